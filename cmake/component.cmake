@@ -1,0 +1,38 @@
+# Defines the library steadydisk_<name> from the sources in the current directory, and the test
+# program <name>_test from its *_test.cc files. Files named *_fuzz.cc and main.cc are excluded.
+function(add_component name)
+  cmake_parse_arguments(PARSE_ARGV 1 component "" "" "DEPENDS;TEST_DEPENDS")
+  file(GLOB sources CONFIGURE_DEPENDS *.cc *.h)
+  file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
+  list(FILTER sources EXCLUDE REGEX "(_test|_fuzz|/main)\\.cc$")
+
+  add_library(steadydisk_${name} STATIC ${sources})
+  set_target_properties(steadydisk_${name} PROPERTIES LINKER_LANGUAGE CXX)
+  target_include_directories(steadydisk_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_link_libraries(steadydisk_${name} PUBLIC ${component_DEPENDS})
+
+  if(BUILD_TESTING AND test_sources)
+    add_executable(${name}_test ${test_sources})
+    target_link_libraries(${name}_test PRIVATE steadydisk_${name} ${component_TEST_DEPENDS}
+                                               GTest::gmock GTest::gtest_main)
+    add_test(NAME ${name} COMMAND ${name}_test)
+  endif()
+endfunction()
+
+# Compiles .proto files of the current directory into steadydisk_<name>. The generated header of
+# src/a/b.proto is included as "a/b.pb.h".
+function(add_protobuf_sources name)
+  set(output_root ${PROJECT_BINARY_DIR}/generated)
+  file(MAKE_DIRECTORY ${output_root})
+  foreach(proto_file ${ARGN})
+    file(RELATIVE_PATH path ${PROJECT_SOURCE_DIR}/src ${CMAKE_CURRENT_SOURCE_DIR}/${proto_file})
+    string(REGEX REPLACE "\\.proto$" ".pb" stem ${output_root}/${path})
+    add_custom_command(
+      OUTPUT ${stem}.cc ${stem}.h
+      COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${output_root} ${path}
+      DEPENDS ${ARGN})
+    target_sources(steadydisk_${name} PRIVATE ${stem}.cc ${stem}.h)
+  endforeach()
+  target_include_directories(steadydisk_${name} SYSTEM PUBLIC ${output_root})
+  target_link_libraries(steadydisk_${name} PUBLIC protobuf::libprotobuf)
+endfunction()

@@ -1,0 +1,140 @@
+#pragma once
+
+#include <bit>
+#include <concepts>
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <optional>
+#include <span>
+#include <tuple>
+#include <type_traits>
+#include <utility>
+#include <variant>
+#include <vector>
+
+#include "base/buffer.h"
+
+// The binary layout of data messages and disk records. Fields follow in the listed order with no
+// padding: a scalar as little-endian bytes, a sequence as a 32-bit count and its elements, an
+// optional as a presence byte and its value, a variant as an index byte and its alternative.
+// A Buffer field is not encoded: it is the value's payload, and travels beside the bytes.
+#define STEADYDISK_FIELDS(...)                        \
+  auto get_fields() { return std::tie(__VA_ARGS__); } \
+  auto get_fields() const { return std::tie(__VA_ARGS__); }
+
+namespace steadydisk {
+
+static_assert(std::endian::native == std::endian::little);
+
+template <typename T>
+concept Scalar = std::is_integral_v<T> || std::is_enum_v<T>;
+template <typename T>
+concept Record = requires(T value) { value.get_fields(); };
+template <typename T>
+concept Sequence = requires(T value) { value.resize(0); };
+
+class Encoder {
+ public:
+  // Appends to `output`, which must outlive the encoder.
+  explicit Encoder(std::vector<std::byte>& output) : output_(output) {}
+
+  template <Scalar T>
+  void encode(T value) {
+    const size_t offset = output_.size();
+    output_.resize(offset + sizeof(value));
+    std::memcpy(&output_[offset], &value, sizeof(value));
+  }
+  template <Record T>
+  void encode(const T& value) {
+    std::apply([&](const auto&... field) { (this->encode(field), ...); }, value.get_fields());
+  }
+  template <Sequence T>
+  void encode(const T& values) {
+    encode(static_cast<uint32_t>(values.size()));
+    for (const auto& value : values) {
+      encode(value);
+    }
+  }
+  template <typename T>
+  void encode(const std::optional<T>& value) {
+    encode(value.has_value());
+    if (value) {
+      encode(*value);
+    }
+  }
+  template <typename... Ts>
+  void encode(const std::variant<Ts...>& value) {
+    encode(static_cast<uint8_t>(value.index()));
+    std::visit([&](const auto& alternative) { this->encode(alternative); }, value);
+  }
+  void encode(const Buffer& payload) { payload_ = &payload; }
+
+  // The Buffer field of the encoded value, or null. A value has at most one.
+  const Buffer* get_payload() const { return payload_; }
+
+ private:
+  std::vector<std::byte>& output_;
+  const Buffer* payload_ = nullptr;
+};
+
+// Safe on arbitrary input: each method returns false if the input is truncated or malformed, and
+// allocates no more elements than the input has bytes. Enumerators are not range-checked.
+class Decoder {
+ public:
+  explicit Decoder(std::span<const std::byte> input, Buffer payload = {})
+      : input_(input), payload_(std::move(payload)) {}
+
+  template <Scalar T>
+  [[nodiscard]] bool decode(T& value) {
+    if (input_.size() < sizeof(value) || (std::same_as<T, bool> && input_[0] > std::byte{1})) {
+      return false;
+    }
+    std::memcpy(&value, input_.data(), sizeof(value));
+    input_ = input_.subspan(sizeof(value));
+    return true;
+  }
+  template <Record T>
+  [[nodiscard]] bool decode(T& value) {
+    return std::apply([&](auto&... field) { return (this->decode(field) && ...); },
+                      value.get_fields());
+  }
+  template <Sequence T>
+  [[nodiscard]] bool decode(T& values) {
+    uint32_t count = 0;
+    if (!decode(count) || count > input_.size()) {
+      return false;
+    }
+    values.resize(count);
+    for (auto& value : values) {
+      if (!decode(value)) {
+        return false;
+      }
+    }
+    return true;
+  }
+  template <typename T>
+  [[nodiscard]] bool decode(std::optional<T>& value) {
+    bool is_present = false;
+    value.reset();
+    return decode(is_present) && (!is_present || decode(value.emplace()));
+  }
+  template <typename... Ts>
+  [[nodiscard]] bool decode(std::variant<Ts...>& value) {
+    uint8_t index = 0;
+    size_t candidate = 0;
+    return decode(index) && ((index == candidate++ && decode(value.template emplace<Ts>())) || ...);
+  }
+  [[nodiscard]] bool decode(Buffer& payload) {
+    payload = std::move(payload_);
+    return true;
+  }
+
+  size_t get_remaining_size() const { return input_.size(); }
+
+ private:
+  std::span<const std::byte> input_;
+  Buffer payload_;
+};
+
+}  // namespace steadydisk

@@ -1,0 +1,46 @@
+#include "base/histogram.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+
+namespace steadydisk {
+
+void LatencyHistogram::record(Duration latency) {
+  const auto value = static_cast<uint64_t>(
+      std::clamp<int64_t>(latency.count(), 0, (int64_t{1} << kValueBits) - 1));
+  const int shift = std::max(0, static_cast<int>(std::bit_width(value)) - kMantissaBits - 1);
+  ++buckets_[(static_cast<size_t>(shift) << kMantissaBits) + (value >> shift)];
+  ++count_;
+  sum_ += latency;
+  maximum_ = std::max(maximum_, latency);
+}
+
+void LatencyHistogram::merge(const LatencyHistogram& other) {
+  for (size_t index = 0; index < buckets_.size(); ++index) {
+    buckets_[index] += other.buckets_[index];
+  }
+  count_ += other.count_;
+  sum_ += other.sum_;
+  maximum_ = std::max(maximum_, other.maximum_);
+}
+
+Duration LatencyHistogram::get_mean() const {
+  return count_ == 0 ? Duration{} : sum_ / static_cast<int64_t>(count_);
+}
+
+Duration LatencyHistogram::get_quantile(double quantile) const {
+  const auto rank = std::max<uint64_t>(1, std::ceil(quantile * static_cast<double>(count_)));
+  uint64_t cumulative_count = 0;
+  for (size_t index = 0; index < buckets_.size(); ++index) {
+    cumulative_count += buckets_[index];
+    if (cumulative_count >= rank) {
+      const size_t shift = std::max<size_t>(1, index >> kMantissaBits) - 1;
+      const uint64_t upper_bound = ((index - (shift << kMantissaBits) + 1) << shift) - 1;
+      return std::min(maximum_, Duration(upper_bound));
+    }
+  }
+  return maximum_;
+}
+
+}  // namespace steadydisk

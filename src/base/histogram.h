@@ -1,0 +1,33 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace steadydisk {
+
+// A log-linear histogram of durations up to 18 minutes, with a relative error below 1.6%.
+// Recording takes constant time and never allocates.
+class LatencyHistogram {
+ public:
+  void record(Duration latency);
+  void merge(const LatencyHistogram& other);
+
+  uint64_t get_count() const { return count_; }
+  Duration get_maximum() const { return maximum_; }
+  Duration get_mean() const;
+  // An upper bound of the given quantile, which is in [0, 1]. Zero if the histogram is empty.
+  Duration get_quantile(double quantile) const;
+
+ private:
+  static constexpr int kMantissaBits = 6;
+  static constexpr int kValueBits = 40;
+
+  std::array<uint64_t, (kValueBits - kMantissaBits + 1) << kMantissaBits> buckets_{};
+  uint64_t count_ = 0;
+  Duration sum_{};
+  Duration maximum_{};
+};
+
+}  // namespace steadydisk

@@ -1,0 +1,1 @@
+add_component(catalog DEPENDS steadydisk_io steadydisk_control)

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/callback.h"
+#include "base/result.h"
+
+namespace steadydisk {
+
+// The linearizable subset of etcd that the catalog uses. Every operation calls back on the event
+// loop within a bounded time, unless the store is destroyed first. After kUnavailable, a
+// transaction may have committed, or may still commit later.
+class KeyValueStore {
+ public:
+  using Revision = int64_t;
+
+  static constexpr size_t kMaxTransactionOperations = 128;
+  static constexpr size_t kMaxTransactionBytes = 1 << 20;
+
+  struct Item {
+    std::string key;
+    std::string value;
+    Revision revision = 0;  // Of the key's last modification.
+  };
+  struct Page {
+    std::vector<Item> items;
+    bool has_more = false;
+  };
+  struct Condition {
+    std::string key;
+    Revision revision = 0;  // Zero requires that the key does not exist.
+  };
+  struct Change {
+    std::string key;
+    std::optional<std::string> value;  // None deletes the key.
+  };
+
+  virtual ~KeyValueStore() = default;
+
+  // The first `limit` items in [begin_key, end_key), ascending.
+  virtual void read_range(std::string begin_key, std::string end_key, size_t limit,
+                          Callback<Result<Page>> on_done) = 0;
+  // Applies all changes, which have distinct keys, if all conditions hold, and returns the new
+  // revision. Fails with kFailedPrecondition if one does not hold.
+  virtual void commit_transaction(std::vector<Condition> conditions, std::vector<Change> changes,
+                                  Callback<Result<Revision>> on_done) = 0;
+  // Discards the history below `revision`.
+  virtual void compact_history(Revision revision) = 0;
+};
+
+}  // namespace steadydisk

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "control/control.pb.h"
+#include "io/runtime.h"
+
+namespace steadydisk {
+
+// Keeps a connection to the leading manager. It moves to the next address when a connection fails,
+// when a manager answers NotLeader, and when it hears nothing for a second. Handlers never run
+// inside the constructor or send(), and must not destroy the link.
+class ManagerLink {
+ public:
+  struct Handlers {
+    // A new connection has begun: send the registration or repeat the request. Messages sent
+    // before may have been lost.
+    Callback<> on_connect;
+    // Everything except NotLeader and KeepAlive.
+    Callback<const proto::FromManager&> on_message;
+  };
+
+  ManagerLink(Runtime runtime, std::vector<std::string> addresses, Handlers handlers);
+  ~ManagerLink();
+
+  // Drops the message if there is no connection.
+  void send(const proto::ToManager& message);
+};
+
+}  // namespace steadydisk

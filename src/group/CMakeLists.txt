@@ -1,0 +1,1 @@
+add_component(group DEPENDS steadydisk_base)

@@ -1,0 +1,109 @@
+#include "group/group_state.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "base/callback.h"
+#include "base/check.h"
+
+namespace steadydisk {
+namespace {
+
+void delete_dead_snapshots(std::vector<SnapshotCut>& snapshots, const SnapshotUpdate& update) {
+  IntervalSet live_epochs = update.live_epochs;
+  live_epochs.insert({update.epoch + 1, std::numeric_limits<SnapshotEpoch>::max()});
+  const std::vector<Interval>& intervals = live_epochs.get_intervals();
+
+  std::vector<SnapshotCut> survivors;
+  for (const SnapshotCut& cut : snapshots) {
+    for (auto live = std::ranges::upper_bound(intervals, cut.epochs.begin, {}, &Interval::end);
+         live != intervals.end() && live->begin < cut.epochs.end; ++live) {
+      survivors.push_back(
+          {{std::max(cut.epochs.begin, live->begin), std::min(cut.epochs.end, live->end)},
+           cut.index});
+    }
+  }
+  snapshots = std::move(survivors);
+}
+
+}  // namespace
+
+void GroupHead::apply_entry(const LogEntry& entry) {
+  STEADYDISK_CHECK(entry.position.index == position.index + 1, "entry_index={} last_index={}",
+                   entry.position.index, position.index);
+  position = entry.position;
+  std::visit(Overloaded{[](const Barrier&) {},
+                        [&](const Mutation& mutation) {
+                          last_sequence = mutation.sequence;
+                          snapshot_epoch = std::max(snapshot_epoch, mutation.snapshot_epoch);
+                        },
+                        [&](const Fence& new_fence) {
+                          fence = new_fence;
+                          last_sequence = 0;
+                        },
+                        [&](const SnapshotUpdate& update) {
+                          snapshot_epoch = std::max(snapshot_epoch, update.epoch);
+                        },
+                        [&](const Membership& new_membership) { membership = new_membership; }},
+             entry.operation);
+}
+
+GroupState GroupState::make_initial(Membership membership, SnapshotEpoch snapshot_epoch) {
+  // Starting above a replacement's position makes every replacement begin with a state transfer.
+  constexpr LogPosition kInitialPosition{1, 1};
+  return {.head = {.position = kInitialPosition,
+                   .snapshot_epoch = snapshot_epoch,
+                   .membership = std::move(membership)},
+          .term_starts = {kInitialPosition}};
+}
+
+void GroupState::apply_entry(const LogEntry& entry) {
+  if (entry.position.term != head.position.term) {
+    if (term_starts.size() >= kMaxTermStarts) {
+      term_starts.erase(term_starts.begin());
+    }
+    term_starts.push_back(entry.position);
+  }
+  const SnapshotEpoch previous_epoch = head.snapshot_epoch;
+  head.apply_entry(entry);
+  if (head.snapshot_epoch > previous_epoch) {
+    snapshots.push_back({{previous_epoch + 1, head.snapshot_epoch + 1}, entry.position.index - 1});
+  }
+  if (const auto* update = std::get_if<SnapshotUpdate>(&entry.operation)) {
+    delete_dead_snapshots(snapshots, *update);
+  }
+}
+
+std::optional<LogIndex> GroupState::find_snapshot(SnapshotEpoch epoch) const {
+  const auto cut = std::ranges::upper_bound(
+      snapshots, epoch, {}, [](const SnapshotCut& candidate) { return candidate.epochs.end; });
+  if (cut == snapshots.end() || cut->epochs.begin > epoch) {
+    return std::nullopt;
+  }
+  return cut->index;
+}
+
+bool GroupState::is_version_retained(LogIndex index, LogIndex successor_index) const {
+  if (snapshots.empty() || snapshots.back().index < index) {
+    return false;
+  }
+  return snapshots.back().index < successor_index ||
+         std::ranges::lower_bound(snapshots, index, {}, &SnapshotCut::index)->index <
+             successor_index;
+}
+
+std::optional<Term> GroupState::find_term(LogIndex index) const {
+  const auto next_start = std::ranges::upper_bound(term_starts, index, {}, &LogPosition::index);
+  if (index > head.position.index || next_start == term_starts.begin()) {
+    return std::nullopt;
+  }
+  return (next_start - 1)->term;
+}
+
+bool GroupState::is_valid() const {
+  return head.membership.is_valid() && std::ranges::is_sorted(snapshots, {}, &SnapshotCut::index) &&
+         !term_starts.empty() && term_starts.back().term == head.position.term &&
+         std::ranges::is_sorted(term_starts, {}, &LogPosition::index);
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "group/log_entry.h"
+
+namespace steadydisk {
+
+// The part of a group's state that decides whether a request is admitted.
+struct GroupHead {
+  LogPosition position;  // Of the last entry reflected here.
+  Fence fence;
+  uint64_t last_sequence = 0;
+  SnapshotEpoch snapshot_epoch = 0;
+  Membership membership;
+
+  STEADYDISK_FIELDS(position, fence, last_sequence, snapshot_epoch, membership)
+
+  // `entry` must directly follow `position`.
+  void apply_entry(const LogEntry& entry);
+};
+
+// Live snapshots that share one cut: each holds the newest version of every block at or below
+// `index`.
+struct SnapshotCut {
+  Interval epochs;
+  LogIndex index = 0;
+
+  STEADYDISK_FIELDS(epochs, index)
+  bool operator==(const SnapshotCut&) const = default;
+};
+
+// Everything that a prefix of a group's log determines, except the block versions. The default
+// value is the state of a replacement member that has received nothing.
+struct GroupState {
+  static constexpr size_t kMaxTermStarts = 32;
+
+  GroupHead head;
+  std::vector<SnapshotCut> snapshots;    // Ascending by epoch, and so by index.
+  std::vector<LogPosition> term_starts;  // The first entry of each of the latest terms.
+
+  STEADYDISK_FIELDS(head, snapshots, term_starts)
+
+  // The state in which the first members of a new group are created.
+  static GroupState make_initial(Membership membership, SnapshotEpoch snapshot_epoch);
+
+  // `entry` must directly follow `head.position`. A snapshot that it takes excludes its mutation.
+  void apply_entry(const LogEntry& entry);
+
+  // The index of the live snapshot `epoch`.
+  std::optional<LogIndex> find_snapshot(SnapshotEpoch epoch) const;
+  // True if a live snapshot holds a version written at `index` and replaced at `successor_index`.
+  bool is_version_retained(LogIndex index, LogIndex successor_index) const;
+  // The term of the entry at `index`, unless it is above `head.position` or before `term_starts`.
+  std::optional<Term> find_term(LogIndex index) const;
+  bool is_valid() const;
+};
+
+}  // namespace steadydisk

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "group/types.h"
+
+namespace steadydisk {
+
+// Each 64 GiB stripe of a volume is distributed, extent by extent, over kGroupsPerStripe groups.
+inline constexpr uint64_t kExtentsPerStripe = uint64_t{kGroupsPerStripe} * kExtentsPerGroup;
+
+struct BlockLocation {
+  uint32_t group_index = 0;  // Into the volume's list of groups.
+  BlockNumber block = 0;
+};
+
+constexpr BlockLocation locate_block(uint64_t volume_block) {
+  const uint64_t extent = volume_block / kBlocksPerExtent;
+  const uint64_t extent_in_group = extent % kExtentsPerStripe / kGroupsPerStripe;
+  return {static_cast<uint32_t>(extent / kExtentsPerStripe * kGroupsPerStripe +
+                                extent % kGroupsPerStripe),
+          static_cast<BlockNumber>(extent_in_group * kBlocksPerExtent +
+                                   volume_block % kBlocksPerExtent)};
+}
+
+// The number of groups that hold at least one extent of a volume of `size_bytes`.
+constexpr uint32_t get_group_count(uint64_t size_bytes) {
+  const uint64_t extent_count = (size_bytes + kExtentSize - 1) / kExtentSize;
+  return static_cast<uint32_t>(
+      extent_count / kExtentsPerStripe * kGroupsPerStripe +
+      std::min<uint64_t>(extent_count % kExtentsPerStripe, kGroupsPerStripe));
+}
+
+}  // namespace steadydisk

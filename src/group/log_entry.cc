@@ -1,0 +1,42 @@
+#include "group/log_entry.h"
+
+#include "base/callback.h"
+
+namespace steadydisk {
+namespace {
+
+bool is_valid_mutation(const Mutation& mutation) {
+  switch (mutation.kind) {
+    case Mutation::Kind::kWrite:
+      return mutation.blocks.is_valid(kMaxTransferBlocks) &&
+             mutation.data.size() == size_t{mutation.blocks.count} * kBlockSize &&
+             mutation.checksums == compute_block_checksums(mutation.data);
+    case Mutation::Kind::kTrim:
+      return mutation.blocks.is_valid(kBlocksPerExtent) && mutation.data.empty() &&
+             mutation.checksums.empty();
+    case Mutation::Kind::kEmpty:
+      return mutation.data.empty() && mutation.checksums.empty();
+  }
+  return false;
+}
+
+}  // namespace
+
+ChecksumList compute_block_checksums(const Buffer& data) {
+  ChecksumList checksums;
+  for (size_t offset = 0; offset < data.size(); offset += kBlockSize) {
+    checksums.push_back(compute_checksum(data.get_bytes().subspan(offset, kBlockSize)));
+  }
+  return checksums;
+}
+
+bool is_valid_operation(const Operation& operation) {
+  return std::visit(
+      Overloaded{[](const Mutation& mutation) { return is_valid_mutation(mutation); },
+                 [](const SnapshotUpdate& update) { return update.live_epochs.is_valid(); },
+                 [](const Membership& membership) { return membership.is_valid(); },
+                 [](const auto&) { return true; }},
+      operation);
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <variant>
+
+#include "base/buffer.h"
+#include "base/checksum.h"
+#include "base/interval_set.h"
+#include "group/membership.h"
+#include "group/types.h"
+
+namespace steadydisk {
+
+using ChecksumList = absl::InlinedVector<Checksum, 4>;
+
+// One checksum for each block of `data`, whose size is a multiple of kBlockSize.
+ChecksumList compute_block_checksums(const Buffer& data);
+
+// Changes nothing. A new primary commits one before it answers.
+struct Barrier {
+  STEADYDISK_FIELDS()
+};
+
+// A gateway's write or trim, applied atomically and at most once.
+struct Mutation {
+  enum class Kind : uint8_t {
+    kWrite,  // Up to kMaxTransferBlocks of one extent.
+    kTrim,   // Up to one extent. The blocks then read as zero.
+    kEmpty,  // Consumes the sequence number of a write that was refused for lack of space.
+  };
+
+  Kind kind = Kind::kEmpty;
+  // Contiguous from 1 for each attachment and group.
+  uint64_t sequence = 0;
+  // If above the group's epoch, the group takes that snapshot before this mutation.
+  SnapshotEpoch snapshot_epoch = 0;
+  BlockRange blocks;
+  ChecksumList checksums;  // kWrite only.
+  Buffer data;             // kWrite only.
+
+  STEADYDISK_FIELDS(kind, sequence, snapshot_epoch, blocks, checksums, data)
+};
+
+// Makes `attachment` the group's only writer, and restarts the sequence numbers.
+struct Fence {
+  AttachmentEpoch attachment;
+  // Random for each gateway process, so that two processes can never share one attachment.
+  // Zero in the manager's own fences.
+  uint64_t session_id = 0;
+
+  STEADYDISK_FIELDS(attachment, session_id)
+};
+
+// Takes the snapshots up to `epoch` that the group has not yet taken, then deletes those up to
+// `epoch` that are not in `live_epochs`. A deleted epoch never becomes live again, so a repeated
+// or delayed update is harmless.
+struct SnapshotUpdate {
+  SnapshotEpoch epoch = 0;
+  IntervalSet live_epochs;
+
+  STEADYDISK_FIELDS(epoch, live_epochs)
+};
+
+// A Membership takes effect when it is appended, and the other operations when they are applied.
+using Operation = std::variant<Barrier, Mutation, Fence, SnapshotUpdate, Membership>;
+
+// Checks an operation received from the network, including its data against its checksums.
+bool is_valid_operation(const Operation& operation);
+
+struct LogEntry {
+  LogPosition position;
+  Operation operation;
+
+  STEADYDISK_FIELDS(position, operation)
+
+  // Null unless the operation is a Mutation.
+  const Mutation* get_mutation() const { return std::get_if<Mutation>(&operation); }
+};
+
+}  // namespace steadydisk

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <vector>
+
+#include "group/types.h"
+
+namespace steadydisk {
+
+// One copy of one group. Its id dies with its stored state.
+struct Member {
+  MemberId id = 0;
+  NodeId node_id = 0;
+
+  STEADYDISK_FIELDS(id, node_id)
+  bool operator==(const Member&) const = default;
+};
+
+struct Membership {
+  // The manager raises it with each change of `voters`. The first is 1.
+  uint64_t generation = 0;
+  std::vector<Member> voters;
+  // During a joint configuration, the previous voters. A quorum needs a majority of both lists.
+  std::vector<Member> outgoing_voters;
+  // Former voters whose data has not been deleted. They are sources for filling gaps.
+  std::vector<Member> retired;
+
+  STEADYDISK_FIELDS(generation, voters, outgoing_voters, retired)
+  bool operator==(const Membership&) const = default;
+
+  bool is_joint() const { return !outgoing_voters.empty(); }
+  // Increases with every membership entry in a log.
+  uint64_t get_version() const { return generation * 2 - (is_joint() ? 1 : 0); }
+  // The union of `voters` and `outgoing_voters`.
+  std::vector<Member> list_all_voters() const;
+  bool is_valid() const;
+
+  template <typename Predicate>
+  bool has_quorum(Predicate is_included) const {
+    const auto has_majority = [&](const std::vector<Member>& members) {
+      return 2 * std::ranges::count_if(members, is_included) > std::ssize(members);
+    };
+    return has_majority(voters) && (!is_joint() || has_majority(outgoing_voters));
+  }
+};
+
+bool contains_member(const std::vector<Member>& members, MemberId id);
+
+}  // namespace steadydisk

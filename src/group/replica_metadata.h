@@ -1,0 +1,58 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <optional>
+
+#include "base/interval_set.h"
+#include "group/block_version.h"
+#include "group/types.h"
+
+namespace steadydisk {
+
+// How far one store has advanced. A store that presents a lower mark than it has reported before
+// has been rolled back.
+struct StoreMark {
+  uint64_t start_count = 0;
+  uint64_t journal_sequence = 0;
+
+  STEADYDISK_FIELDS(start_count, journal_sequence)
+  auto operator<=>(const StoreMark&) const = default;
+};
+
+// Present from a restart until the member has shown that it lost no promise or acknowledgement.
+struct RestartRecord {
+  // The store's mark at the earliest restart that is still unverified.
+  StoreMark mark;
+  // The highest entry that the member may have acknowledged but could not read back.
+  LogPosition damaged_position;
+  // The manager's record of the store is above `mark`.
+  bool is_rolled_back = false;
+
+  STEADYDISK_FIELDS(mark, damaged_position, is_rolled_back)
+};
+
+// A resumable scan that fetches the versions in `indexes` from other members.
+struct FillProgress {
+  IntervalSet indexes;
+  VersionCursor cursor;
+  // The highest applied index of any source so far. A source omits the versions that it has
+  // replaced, so the scan closes its gaps only after the member has applied this far.
+  LogIndex required_index = 0;
+
+  STEADYDISK_FIELDS(indexes, cursor, required_index)
+};
+
+// A member's own durable state, which is not replicated.
+struct ReplicaMetadata {
+  // The member has refused, or will refuse, every entry of a primary with a lower term.
+  Term promised_term = 0;
+  // Committed indexes that the member skipped. It is complete when this is empty.
+  IntervalSet gaps;
+  FillProgress fill;
+  std::optional<RestartRecord> restart;
+
+  STEADYDISK_FIELDS(promised_term, gaps, fill, restart)
+};
+
+}  // namespace steadydisk

@@ -1,0 +1,1 @@
+add_component(io DEPENDS steadydisk_base)

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <utility>
+
+#include "base/callback.h"
+#include "base/time.h"
+
+namespace steadydisk {
+
+// The clock and scheduler of one thread. All I/O interfaces call back on this thread, and never
+// from inside the call that started the operation.
+class EventLoop {
+ public:
+  using TimerId = uint64_t;  // Never zero.
+
+  virtual ~EventLoop() = default;
+
+  virtual Instant get_time() const = 0;
+  // For display only. It can jump in both directions.
+  virtual std::chrono::system_clock::time_point get_wall_time() const = 0;
+
+  // Runs `callback` at or after `deadline`. I/O that has already completed is delivered first, so
+  // a process that was descheduled sees its replies before its timeouts. Prefer class Timer.
+  virtual TimerId start_timer(Instant deadline, Callback<> callback) = 0;
+  // Does nothing if the timer has fired.
+  virtual void cancel_timer(TimerId id) = 0;
+
+  // Runs `callback` after the events now being delivered, before the loop submits their I/O. This
+  // batches work without delaying a lone request. A callback that always defers another starves
+  // I/O: continue long work from a timer.
+  virtual void defer(Callback<> callback) = 0;
+};
+
+// A restartable one-shot timer, cancelled on destruction.
+class Timer {
+ public:
+  explicit Timer(EventLoop& loop) : loop_(loop) {}
+  Timer(const Timer&) = delete;
+  Timer& operator=(const Timer&) = delete;
+  ~Timer() { cancel(); }
+
+  // Replaces any pending callback. The callback may restart or destroy the timer.
+  template <typename Function>
+  void start(Duration delay, Function function) {
+    cancel();
+    id_ = loop_.start_timer(loop_.get_time() + delay,
+                            [this, function = std::move(function)]() mutable {
+                              id_ = 0;
+                              function();
+                            });
+  }
+  void cancel() {
+    if (id_ != 0) {
+      loop_.cancel_timer(std::exchange(id_, 0));
+    }
+  }
+  bool is_pending() const { return id_ != 0; }
+
+ private:
+  EventLoop& loop_;
+  EventLoop::TimerId id_ = 0;
+};
+
+}  // namespace steadydisk

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "base/buffer.h"
+#include "base/callback.h"
+#include "base/result.h"
+
+namespace steadydisk {
+
+// An ordered byte stream. Destroying it closes it, discards unsent bytes and cancels its
+// callbacks; that is allowed from inside one of them.
+class Connection {
+ public:
+  struct Handlers {
+    // The bytes are valid only during the call.
+    Callback<std::span<const std::byte>> on_data;
+    // Called at most once: the connect failed, the peer closed, or the stream broke.
+    Callback<const Error&> on_close;
+    // Optional. Called when get_queued_bytes() has fallen to zero.
+    Callback<> on_drain;
+  };
+
+  virtual ~Connection() = default;
+
+  // Begins receiving. Call once, before returning to the event loop.
+  virtual void start(Handlers handlers) = 0;
+
+  // Both overloads queue without limit, also while connecting, and do nothing after a close.
+  // Callers bound the queue with get_queued_bytes(). One loop iteration's sends go out together.
+  virtual void send(std::span<const std::byte> bytes) = 0;
+  virtual void send(Buffer buffer) = 0;
+  // Bytes that the operating system has not yet accepted.
+  virtual size_t get_queued_bytes() const = 0;
+
+  // While paused, on_data is not called and the peer is subject to flow control.
+  virtual void set_receiving_paused(bool is_paused) = 0;
+};
+
+// Accepts connections until it is destroyed.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+  // The bound address, with the chosen port if port 0 was requested.
+  virtual std::string get_address() const = 0;
+};
+
+// An address is "HOST:PORT" or "unix:PATH". TLS belongs in an implementation of this interface.
+class Network {
+ public:
+  virtual ~Network() = default;
+
+  // Never fails directly: an error, including a malformed address, arrives through on_close.
+  virtual std::unique_ptr<Connection> connect(const std::string& address) = 0;
+  virtual Result<std::unique_ptr<Listener>> listen(
+      const std::string& address, Callback<std::unique_ptr<Connection>> on_accept) = 0;
+};
+
+}  // namespace steadydisk

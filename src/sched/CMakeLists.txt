@@ -1,0 +1,1 @@
+add_component(sched DEPENDS steadydisk_io)

@@ -1,0 +1,1 @@
+add_component(store DEPENDS steadydisk_group steadydisk_io steadydisk_sched)

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "io/device.h"
+#include "io/runtime.h"
+#include "sched/background_scheduler.h"
+#include "store/stored_replica.h"
+
+namespace steadydisk {
+
+enum class SpaceLevel : uint8_t {
+  kAvailable,
+  kFull,      // About 95% used. Primaries admit no new write; rebuilds continue.
+  kCritical,  // About 98% used. The rest is reserved for log tails and repairs.
+};
+
+struct StoreStatistics {
+  uint64_t capacity_bytes = 0;  // All data slots.
+  uint64_t used_bytes = 0;
+  uint64_t retained_bytes = 0;         // The part of used_bytes that is not a newest version.
+  uint64_t reclaim_backlog_bytes = 0;  // An upper estimate of what deletions have yet to examine.
+  uint64_t device_read_bytes = 0;
+  uint64_t device_written_bytes = 0;
+  uint64_t checkpoint_count = 0;
+};
+
+// All replicas on one device. Call it on the device's event loop. Destroying it is a crash.
+class BlockStore {
+ public:
+  virtual ~BlockStore() = default;
+
+  // Random and nonzero, chosen when the device was formatted.
+  virtual uint64_t get_store_id() const = 0;
+  // The sequence number of the last durable journal write. Recovery never yields a lower one
+  // unless the device has lost durable writes.
+  virtual uint64_t get_journal_sequence() const = 0;
+
+  // Up to 1 MiB of the node's own state, which the store does not interpret.
+  virtual const std::string& get_node_metadata() const = 0;
+  virtual void set_node_metadata(std::string metadata) = 0;
+
+  // Ascending by member id. A pointer is valid until its replica is deleted.
+  virtual std::vector<StoredReplica*> list_replicas() = 0;
+  // `member_id` must not exist. One group can have several replicas here. Fails with kNoSpace if
+  // the metadata area cannot hold another.
+  virtual Result<StoredReplica*> create_replica(GroupId group_id, MemberId member_id,
+                                                GroupState state) = 0;
+  // The slots are freed in background steps.
+  virtual void delete_replica(MemberId member_id) = 0;
+
+  // Calls `on_durable` once every earlier change, with its data, is durable, except that it need
+  // not wait for apply_next_entry() calls that no other change has followed. Callbacks run in call
+  // order, never inside this call, and never after a failure.
+  virtual void sync(Callback<> on_durable) = 0;
+
+  // The bytes of changes that are not yet durable, which callers use for backpressure.
+  virtual size_t get_pending_bytes() const = 0;
+  // What a foreground operation would wait now: the larger of the recent typical latency and the
+  // age of the oldest operation in flight.
+  virtual Duration get_device_delay() const = 0;
+  virtual SpaceLevel get_space_level() const = 0;
+  virtual StoreStatistics get_statistics() const = 0;
+};
+
+struct StoreOptions {
+  // Called once, after a write or flush has failed. The store then starts no more device
+  // operations and runs no more callbacks, but its methods stay safe to call.
+  Callback<const Error&> on_failure;
+  // Applied to a device whose superblock area is all zero. Any other unrecognized device is
+  // refused.
+  bool format_if_blank = true;
+};
+
+// Stands for any position when the damaged record could not be read at all.
+inline constexpr LogPosition kUnknownPosition{std::numeric_limits<Term>::max(),
+                                              std::numeric_limits<LogIndex>::max()};
+
+// Recovers the store, and verifies the data of every log tail. `runtime`, `device` and `scheduler`
+// must outlive it. Destroying the returned handle before `on_done` cancels the operation.
+//
+// A torn write and a damaged, acknowledged one look alike, so recovery reports both. Before it
+// returns, it raises `restart->damaged_position` in the metadata of each affected replica, creating
+// `restart` with a zero mark if there is none, and makes that durable no later than the removal of
+// the evidence:
+//  - A tail entry with unreadable data is removed with its successors. The position is that of the
+//    last entry removed.
+//  - If the journal ends in a damaged record, the position is kUnknownPosition, for all replicas.
+// Damage to metadata that later records prove to have been durable fails with kCorruption.
+[[nodiscard]] std::shared_ptr<void> open_block_store(
+    Runtime runtime, Device& device, BackgroundScheduler& scheduler, StoreOptions options,
+    Callback<Result<std::unique_ptr<BlockStore>>> on_done);
+
+}  // namespace steadydisk

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <deque>
+#include <vector>
+
+#include "base/callback.h"
+#include "base/result.h"
+#include "group/block_version.h"
+#include "group/group_state.h"
+#include "group/replica_metadata.h"
+
+namespace steadydisk {
+
+struct BlockData {
+  // Both are empty if every block reads as zero. Otherwise they cover the whole range.
+  ChecksumList checksums;
+  Buffer data;
+  // Versions that failed their checksum or could not be read. If any, `data` is unusable.
+  std::vector<BlockVersion> corrupt_versions;
+};
+
+struct VersionData {
+  VersionBatch batch;  // Omits the corrupt versions.
+  std::vector<BlockVersion> corrupt_versions;
+};
+
+// One member's log tail, block versions and metadata. BlockStore owns it.
+//
+// A change is visible to the getters at once, and durable when a later BlockStore::sync()
+// completes. A crash preserves a prefix of the store's changes, in call order.
+// Callbacks never run inside the call, nor after the replica is deleted or the store has failed.
+class StoredReplica {
+ public:
+  virtual ~StoredReplica() = default;
+
+  virtual GroupId get_group_id() const = 0;
+  virtual MemberId get_member_id() const = 0;
+  virtual uint64_t get_used_bytes() const = 0;
+
+  virtual const ReplicaMetadata& get_metadata() const = 0;
+  virtual void set_metadata(ReplicaMetadata metadata) = 0;
+
+  virtual const GroupState& get_applied_state() const = 0;
+  // The entries above the applied position, with their data, also after a restart.
+  virtual const std::deque<LogEntry>& get_log_tail() const = 0;
+
+  // `entry` must directly follow the tail. Fails only with kNoSpace, only for a write, and only
+  // if too few slots are free even counting the reserve; nothing changes then.
+  virtual Result<> append_entry(LogEntry entry) = 0;
+  // Removes the tail's entries from `first_index` on.
+  virtual void truncate_log(LogIndex first_index) = 0;
+  // Applies the tail's first entry, which must be committed and locally durable, and returns it.
+  // This starts no device operation: it is recorded with the next journal write, which a timer
+  // forces on an idle store. Replaced versions are freed once that record is durable.
+  virtual LogEntry apply_next_entry() = 0;
+  // Atomically drops the whole tail and replaces the applied state and the metadata. Block
+  // versions stay, except those that no snapshot of `state` retains.
+  virtual void install_state(GroupState state, ReplicaMetadata metadata) = 0;
+
+  // In the next three methods, `as_of_index` is the applied index or a live snapshot's index, and
+  // each block resolves to its newest version at or below it. `blocks` lies in one extent.
+
+  // The lowest index among the resolved versions. A block with no version counts as 0.
+  virtual LogIndex get_oldest_version_index(BlockRange blocks, LogIndex as_of_index) const = 0;
+  // The blocks that resolve to data, not to a tombstone or to nothing.
+  virtual IntervalSet list_allocated_blocks(BlockRange blocks, LogIndex as_of_index) const = 0;
+  // Resolves up to kMaxTransferBlocks during the call, then reads and verifies them as foreground
+  // work.
+  virtual void read_blocks(BlockRange blocks, LogIndex as_of_index,
+                           Callback<BlockData> on_done) = 0;
+
+  // The next two methods are background steps: the caller holds a scheduler permit.
+
+  // Resolves one step of a scan during the call, then reads and verifies the data. It skips
+  // extents by their highest index, and bounds its CPU time, so a batch may be empty. Returns the
+  // step's cost for Permit::set_cost().
+  virtual size_t read_versions(const VersionQuery& query, Callback<VersionData> on_done) = 0;
+  // Adds committed versions, none above the applied index, in any order and any number of times.
+  // It keeps for each block the newest version and those that live snapshots retain. A version
+  // that is already held is rewritten only if `is_repair` is set. When `on_done` reports success,
+  // the versions are visible and precede every later change; sync() makes them durable. Fails with
+  // kNoSpace at SpaceLevel::kCritical, unless `is_repair` is set and slots remain.
+  virtual void merge_versions(VersionBatch batch, bool is_repair, Callback<Result<>> on_done) = 0;
+};
+
+}  // namespace steadydisk

@@ -1,0 +1,1 @@
+add_component(volume DEPENDS steadydisk_base)

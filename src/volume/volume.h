@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/callback.h"
+#include "base/interval_set.h"
+#include "base/result.h"
+
+// The interface between the gateway and its front ends, such as NBD.
+namespace steadydisk {
+
+inline constexpr uint32_t kSectorSize = 512;
+inline constexpr uint32_t kMaxRequestBytes = 32 << 20;
+
+// One client connection's handle on a volume or snapshot.
+//
+// Ranges are nonempty, sector-aligned and inside the volume; reads and writes have at most
+// kMaxRequestBytes. Requests wait while a quorum is missing. A completed write is durable, and
+// visible through every handle. Errors are kNoSpace, kFenced (the attachment has ended), kNotFound
+// (the snapshot was deleted) and kCorruption (no copy is intact). Callbacks never run inside the
+// call. Destroying the handle, which a callback may do, cancels its callbacks; none of its writes
+// then takes effect after an overlapping write that is issued later.
+class Volume {
+ public:
+  virtual ~Volume() = default;
+
+  virtual uint64_t get_size() const = 0;
+  virtual bool is_read_only() const = 0;
+
+  // The result is the concatenation of the buffers.
+  virtual void read(uint64_t offset, uint32_t size,
+                    Callback<Result<std::vector<Buffer>>> on_done) = 0;
+  virtual void write(uint64_t offset, Buffer data, Callback<Result<>> on_done) = 0;
+  // Makes the range read as zero, and frees its whole blocks.
+  virtual void write_zeroes(uint64_t offset, uint64_t size, Callback<Result<>> on_done) = 0;
+
+  struct Allocation {
+    uint64_t end_offset = 0;  // The answer covers the request only up to here, and is not empty.
+    IntervalSet data_bytes;   // Volume offsets. All other bytes are holes and read as zero.
+  };
+  virtual void query_allocation(uint64_t offset, uint64_t size,
+                                Callback<Result<Allocation>> on_done) = 0;
+};
+
+class VolumeDirectory {
+ public:
+  virtual ~VolumeDirectory() = default;
+
+  // "VOLUME" and "VOLUME@SNAPSHOT".
+  virtual std::vector<std::string> list_names() const = 0;
+  // Fails with kNotFound. The handle must not outlive the directory.
+  virtual Result<std::unique_ptr<Volume>> open_volume(const std::string& name) = 0;
+};
+
+}  // namespace steadydisk

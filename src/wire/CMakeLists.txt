@@ -1,0 +1,1 @@
+add_component(wire DEPENDS steadydisk_group steadydisk_io)

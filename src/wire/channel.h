@@ -1,0 +1,28 @@
+#pragma once
+
+#include <memory>
+
+#include "io/network.h"
+#include "wire/message.h"
+
+namespace steadydisk {
+
+// Carries Messages over a Connection, in frames with a version and a checksum. A malformed,
+// oversized or foreign frame closes the channel. Destroying the channel is allowed from inside a
+// handler, and cancels both.
+class Channel {
+ public:
+  struct Handlers {
+    Callback<Message&&> on_message;
+    Callback<const Error&> on_close;  // At most once.
+  };
+
+  Channel(std::unique_ptr<Connection> connection, Handlers handlers);
+  ~Channel();
+
+  // Does nothing after a close. Callers bound the queue with get_queued_bytes().
+  void send(const Message& message);
+  size_t get_queued_bytes() const;
+};
+
+}  // namespace steadydisk

@@ -1,0 +1,153 @@
+#pragma once
+
+#include <cstdint>
+
+#include "group/log_entry.h"
+
+// Messages between a node and its clients, the gateways and the manager. A node answers on the
+// connection that carried the request. Any message can be lost with its connection, and every
+// request is safe to repeat.
+namespace steadydisk {
+
+// The first message on every connection to a node, which closes it if the cluster differs.
+struct Hello {
+  ClusterId cluster_id = 0;
+  NodeId sender_node_id = 0;  // Zero for a client.
+
+  STEADYDISK_FIELDS(cluster_id, sender_node_id)
+};
+
+// Answered at once from the event loop, without any device operation.
+struct Ping {
+  uint64_t token = 0;
+
+  STEADYDISK_FIELDS(token)
+};
+
+struct Pong {
+  uint64_t token = 0;
+  uint32_t device_delay_us = 0;  // BlockStore::get_device_delay().
+
+  STEADYDISK_FIELDS(token, device_delay_us)
+};
+
+struct RequestHeader {
+  GroupId group_id = 0;
+  MemberId member_id = 0;
+  uint64_t request_id = 0;  // Chosen by the client, and echoed in the reply or Rejection.
+  // The highest committed position that the client has seen in this group.
+  LogPosition watermark;
+
+  STEADYDISK_FIELDS(group_id, member_id, request_id, watermark)
+};
+
+// Asks the primary to commit an operation.
+//  - Mutation: the primary accepts only the sequence number after its last. It answers a lower one
+//    once the original has committed. A reply implies that all lower numbers have committed too.
+//  - Fence: refused if below the group's, or equal to it with another session_id.
+//  - Membership: `outgoing_voters` must be empty. The reply comes once a final configuration of at
+//    least that generation has committed.
+//  - Barrier, SnapshotUpdate: always appended.
+struct CommitRequest {
+  RequestHeader header;
+  // Zero asks the member to refuse if it is not the primary. Otherwise a member that is not the
+  // primary, and has promised no term above this one, tries to take over. It holds this request
+  // and those that follow, and serves or refuses them when the attempt ends, within 500 ms.
+  // A new group is in term 1 and has no primary.
+  Term replaced_term = 0;
+  AttachmentEpoch attachment;  // Mutation only.
+  Operation operation;
+
+  STEADYDISK_FIELDS(header, replaced_term, attachment, operation)
+};
+
+struct CommitReply {
+  GroupId group_id = 0;
+  MemberId member_id = 0;
+  uint64_t request_id = 0;
+  // A committed position at or after the operation. Its term is the primary's.
+  LogPosition position;
+  SnapshotEpoch snapshot_epoch = 0;
+  // The committed membership at `position`. Absent for a Mutation.
+  std::optional<Membership> membership;
+
+  STEADYDISK_FIELDS(group_id, member_id, request_id, position, snapshot_epoch, membership)
+};
+
+// Any member can answer. A read of the volume is valid once two distinct `voters` of the committed
+// membership that the request named have replied to requests sent after the read began, one of
+// them with the data. A read of a snapshot needs only the data, from any member.
+struct ReadRequest {
+  enum class Kind : uint8_t {
+    kData,        // Up to kMaxTransferBlocks of one extent.
+    kAllocation,  // Up to one extent.
+    kConfirm,     // Checks only the attachment and the membership, from memory.
+  };
+
+  RequestHeader header;
+  Kind kind = Kind::kData;
+  BlockRange blocks;
+  // Nonzero reads that snapshot; the watermark and the next two fields are then ignored.
+  SnapshotEpoch snapshot_epoch = 0;
+  AttachmentEpoch attachment;
+  uint64_t membership_version = 0;
+
+  STEADYDISK_FIELDS(header, kind, blocks, snapshot_epoch, attachment, membership_version)
+};
+
+struct ReadReply {
+  GroupId group_id = 0;
+  MemberId member_id = 0;
+  uint64_t request_id = 0;
+  ReadRequest::Kind kind = ReadRequest::Kind::kData;
+  // Committed, and at or after every version returned. The reader raises its watermark to it.
+  LogPosition position;
+  SnapshotEpoch snapshot_epoch = 0;
+  uint32_t device_delay_us = 0;
+  IntervalSet allocated_blocks;  // kAllocation only.
+  // kData only. Both are empty if every block reads as zero.
+  ChecksumList checksums;
+  Buffer data;
+
+  STEADYDISK_FIELDS(group_id, member_id, request_id, kind, position, snapshot_epoch,
+                    device_delay_us, allocated_blocks, checksums, data)
+};
+
+// The negative answer to a CommitRequest or ReadRequest. A rejected operation can still commit,
+// through an earlier copy of the request.
+struct Rejection {
+  enum class Reason : uint8_t {
+    kUnknownMember,     // The node has no such member.
+    kUnavailable,       // The member has restarted and is unverified, or its store is failing.
+    kBusy,              // Backpressure, or a membership change in progress. Retry shortly.
+    kNotPrimary,        // See `term` and `primary_hint`.
+    kFenced,            // See `attachment`.
+    kOutOfOrder,        // An earlier sequence number is missing. Resend from the first unanswered.
+    kNoSpace,           // Resend this sequence number as Mutation::Kind::kEmpty.
+    kWatermarkMissing,  // The log contradicts the watermark: committed entries were lost.
+    kInvalid,           // Malformed, or the data does not match its checksums.
+    // The remaining reasons apply to reads. All but the first two count as a confirmation.
+    kStaleMembership,  // The log has a newer membership, which `membership` shows once committed.
+    kNoSnapshot,       // The snapshot has been deleted.
+    kBehind,           // The member has not yet received the watermark or applied the snapshot.
+    kIncomplete,       // The blocks may have versions in the member's gaps.
+    kCorrupt,          // The member's copy is damaged, and it has started a repair.
+  };
+
+  GroupId group_id = 0;
+  MemberId member_id = 0;
+  uint64_t request_id = 0;
+  Reason reason = Reason::kInvalid;
+  // The fields below are zero or empty for kUnknownMember.
+  Term term = 0;  // The highest that the member knows.
+  // The primary or candidate of `term`, or a member whose log is better for a takeover. May be
+  // none.
+  Member primary_hint;
+  AttachmentEpoch attachment;
+  Membership membership;  // The newest that the member knows to be committed.
+
+  STEADYDISK_FIELDS(group_id, member_id, request_id, reason, term, primary_hint, attachment,
+                    membership)
+};
+
+}  // namespace steadydisk

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <string>
+
+#include "io/runtime.h"
+#include "wire/channel.h"
+
+namespace steadydisk {
+
+// An outgoing channel to one node. It connects on demand, sends `hello` first, and after a failure
+// waits for a bounded, growing delay before it connects again. An idle dialer has no timer.
+// Handlers must not destroy the dialer.
+class Dialer {
+ public:
+  // `on_close` is called for every lost connection and failed attempt.
+  Dialer(Runtime runtime, Hello hello, Channel::Handlers handlers);
+  ~Dialer();
+
+  // A different address closes the connection and clears the delay.
+  void set_address(const std::string& address);
+
+  // Returns false, and drops the message, while there is no address or the delay is running.
+  bool send(const Message& message);
+  size_t get_queued_bytes() const;
+
+  // Closes the connection without calling on_close. The next send connects at once. Use it when a
+  // peer has been silent for seconds, because TCP retransmits only rarely after a partition.
+  void reset_connection();
+};
+
+}  // namespace steadydisk

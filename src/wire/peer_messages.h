@@ -1,0 +1,144 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "group/block_version.h"
+#include "group/group_state.h"
+
+// Messages between the members of a group. A message for an unknown member is dropped.
+namespace steadydisk {
+
+struct PeerHeader {
+  GroupId group_id = 0;
+  MemberId receiver_id = 0;
+  Member sender;
+
+  STEADYDISK_FIELDS(group_id, receiver_id, sender)
+};
+
+// Without an entry, it announces the commit index or tests where the backup's log ends.
+struct AppendRequest {
+  PeerHeader header;
+  Term term = 0;
+  // Raised whenever the primary rewinds, so that it can ignore replies to earlier requests.
+  uint32_t stream_id = 0;
+  LogPosition previous;
+  LogIndex commit_index = 0;
+  // Entries above it stay in memory after they are applied, for a member that lags.
+  LogIndex release_index = 0;
+  bool needs_reply = true;
+  std::optional<LogEntry> entry;
+
+  STEADYDISK_FIELDS(header, term, stream_id, previous, commit_index, release_index, needs_reply,
+                    entry)
+};
+
+// Lets a backup skip committed entries that the primary no longer has in memory.
+struct InstallRequest {
+  PeerHeader header;
+  Term term = 0;
+  uint32_t stream_id = 0;
+  GroupState state;
+
+  STEADYDISK_FIELDS(header, term, stream_id, state)
+};
+
+struct AppendReply {
+  enum class Status : uint8_t {
+    kDurable,   // The log matches the primary's, durably, through `index`.
+    kMismatch,  // Resend the entries above `index`.
+    kRefused,   // The term is stale, or the backup cannot store entries now.
+  };
+
+  PeerHeader header;
+  Term term = 0;
+  uint32_t stream_id = 0;
+  Status status = Status::kRefused;
+  LogIndex index = 0;
+
+  STEADYDISK_FIELDS(header, term, stream_id, status, index)
+};
+
+// Asks for a member's state, and changes nothing durable.
+struct ProbeRequest {
+  enum class Purpose : uint8_t { kPreVote, kRestart, kFill };
+
+  PeerHeader header;
+  Purpose purpose = Purpose::kPreVote;
+  uint64_t nonce = 0;
+
+  STEADYDISK_FIELDS(header, purpose, nonce)
+};
+
+struct ProbeReply {
+  PeerHeader header;
+  ProbeRequest::Purpose purpose = ProbeRequest::Purpose::kPreVote;
+  uint64_t nonce = 0;
+  Term promised_term = 0;
+  bool is_primary = false;
+  bool can_vote = false;
+  bool is_rolled_back = false;
+  LogPosition last_position;
+  LogPosition commit_position;
+  // The member votes only for a log that ends at or above it.
+  LogPosition vote_floor;
+  Membership membership;  // The newest in the log.
+  Membership committed_membership;
+  IntervalSet gaps;
+  uint32_t device_delay_us = 0;
+
+  STEADYDISK_FIELDS(header, purpose, nonce, promised_term, is_primary, can_vote, is_rolled_back,
+                    last_position, commit_position, vote_floor, membership, committed_membership,
+                    gaps, device_delay_us)
+};
+
+struct VoteRequest {
+  PeerHeader header;
+  Term term = 0;
+  LogPosition last_position;
+
+  STEADYDISK_FIELDS(header, term, last_position)
+};
+
+struct VoteReply {
+  PeerHeader header;
+  Term term = 0;  // Of the request.
+  bool is_granted = false;
+  bool has_better_log = false;
+
+  STEADYDISK_FIELDS(header, term, is_granted, has_better_log)
+};
+
+// One step of a fill or a repair. It travels on a connection of its own.
+struct FetchRequest {
+  PeerHeader header;
+  uint64_t nonce = 0;
+  bool is_critical = false;
+  // The requester's applied position and term history, from which a member without a primary
+  // learns which of its entries are committed.
+  LogPosition applied_position;
+  std::vector<LogPosition> term_starts;
+  VersionQuery query;
+
+  STEADYDISK_FIELDS(header, nonce, is_critical, applied_position, term_starts, query)
+};
+
+struct FetchReply {
+  PeerHeader header;
+  uint64_t nonce = 0;
+  LogPosition applied_position;
+  // Absent if the source does not hold every queried index, or its copy is damaged.
+  std::optional<VersionBatch> batch;
+
+  STEADYDISK_FIELDS(header, nonce, applied_position, batch)
+};
+
+// Sent to a peer on connecting and on every change.
+struct SpaceNotice {
+  bool is_full = false;
+
+  STEADYDISK_FIELDS(is_full)
+};
+
+}  // namespace steadydisk
