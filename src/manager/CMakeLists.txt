@@ -1,0 +1,1 @@
+add_component(manager DEPENDS steadydisk_catalog)

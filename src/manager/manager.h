@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+
+#include "catalog/key_value_store.h"
+#include "io/runtime.h"
+#include "manager/manager_options.h"
+
+namespace steadydisk {
+
+class Leader;
+class LeaderElection;
+class SessionTable;
+
+// A manager daemon. It competes for leadership, and while it leads it serves nodes, gateways and
+// administrators. Destroying it is a crash.
+class Manager {
+ public:
+  // `on_fatal_error` is called at most once, from the event loop, if the manager cannot listen or
+  // cannot decode the catalog. An unreachable `store` is retried without limit.
+  // `runtime` and `store` must outlive the manager.
+  Manager(Runtime runtime, KeyValueStore& store, ManagerOptions options,
+          Callback<const Error&> on_fatal_error);
+  ~Manager();
+
+  // True once this manager has won the election and loaded the catalog.
+  bool is_leader() const { return leader_ != nullptr; }
+
+ private:
+  void report_fatal_error(const Error& error);
+
+  Runtime runtime_;
+  ManagerOptions options_;
+  Callback<const Error&> on_fatal_error_;
+  std::unique_ptr<SessionTable> sessions_;
+  std::unique_ptr<LeaderElection> election_;
+  std::unique_ptr<Leader> leader_;
+  Lifetime lifetime_;
+};
+
+}  // namespace steadydisk

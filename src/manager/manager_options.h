@@ -1,0 +1,26 @@
+#pragma once
+
+#include <string>
+
+#include "base/time.h"
+
+namespace steadydisk {
+
+struct ManagerOptions {
+  // Unique among the cluster's managers. A manager that finds its own name in the leader key at
+  // startup takes over at once.
+  std::string name;
+  std::string listen_address;
+  // A standby takes over when the leader key has not changed for this long.
+  Duration leader_timeout = 2s;
+  // A node that is silent for this long is down, and its voters are replaced.
+  Duration node_timeout = 600ms;
+  // A gateway that is silent for this long is down.
+  Duration gateway_timeout = 2s;
+  // A voter on a live node that stays unverified or lagging for this long is replaced.
+  Duration member_timeout = 30s;
+  // An administrative request that makes no progress for this long fails and names the cause.
+  Duration request_timeout = 20s;
+};
+
+}  // namespace steadydisk
