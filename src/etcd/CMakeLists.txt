@@ -1,0 +1,1 @@
+add_component(etcd DEPENDS steadydisk_catalog)

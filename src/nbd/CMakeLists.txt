@@ -1,0 +1,1 @@
+add_component(nbd DEPENDS steadydisk_io steadydisk_volume)
