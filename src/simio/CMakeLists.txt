@@ -1,0 +1,1 @@
+add_component(simio DEPENDS steadydisk_io)

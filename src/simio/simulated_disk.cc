@@ -1,0 +1,251 @@
+#include "simio/simulated_disk.h"
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+
+#include "base/check.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr size_t kBlockBytes = Device::kDeviceBlockSize;
+constexpr std::array<std::byte, kBlockBytes> kZeroBlock{};
+
+// An empty buffer stands for a block of zeros.
+std::span<const std::byte> get_block_bytes(const Buffer& block) {
+  return block.empty() ? std::span<const std::byte>(kZeroBlock) : block.get_bytes();
+}
+
+uint64_t get_total_size(const BufferList& buffers) {
+  uint64_t size = 0;
+  for (const Buffer& buffer : buffers) {
+    size += buffer.size();
+  }
+  return size;
+}
+
+}  // namespace
+
+class SimulatedDisk::OpenDevice final : public Device {
+ public:
+  OpenDevice(SimulatedDisk& disk, SimulatedProcess& process) : disk_(disk), process_(process) {}
+  ~OpenDevice() override { disk_.abandon_operations(this); }
+
+  uint64_t get_size() const override { return disk_.size_; }
+  void read(uint64_t offset, Buffer destination, Completion on_done) override {
+    submit({Operation::Kind::kRead, offset, {std::move(destination)}, std::move(on_done), this});
+  }
+  void write(uint64_t offset, BufferList buffers, Durability durability,
+             Completion on_done) override {
+    const auto kind = durability == Durability::kDurable ? Operation::Kind::kDurableWrite
+                                                         : Operation::Kind::kVolatileWrite;
+    submit({kind, offset, std::move(buffers), std::move(on_done), this});
+  }
+  void flush(Completion on_done) override {
+    submit({Operation::Kind::kFlush, 0, {}, std::move(on_done), this});
+  }
+
+  void report_result(Completion on_done, Result<> result) {
+    process_.post_completion(
+        lifetime_.bind([on_done = std::move(on_done), result = std::move(result)]() mutable {
+          on_done(std::move(result));
+        }));
+  }
+
+ private:
+  void submit(Operation operation) {
+    if (!process_.is_crashed()) {
+      disk_.submit_operation(std::move(operation));
+    }
+  }
+
+  SimulatedDisk& disk_;
+  SimulatedProcess& process_;
+  Lifetime lifetime_;
+};
+
+std::unique_ptr<Device> SimulatedDisk::open_device(SimulatedProcess& process) {
+  return std::make_unique<OpenDevice>(*this, process);
+}
+
+void SimulatedDisk::set_hanging(bool is_hanging) {
+  if (std::exchange(is_hanging_, is_hanging) && !is_hanging) {
+    for (const auto& [id, operation] : operations_) {
+      schedule_operation(id);
+    }
+  }
+}
+
+void SimulatedDisk::lose_power() {
+  abandon_operations(nullptr);
+  Random& random = world_.get_random();
+  // The extremes reach the states in which nothing, everything or only whole blocks survive.
+  const double keep_probability = std::array{0.0, 0.5, 0.5, 0.9, 1.0}[random.draw_below(5)];
+  const size_t unit_size = random.draw_chance(0.5) ? kSectorSize : kBlockBytes;
+  for (const auto& [block_index, history] : std::exchange(volatile_history_, {})) {
+    const Buffer block = Buffer::copy_from(get_block_bytes(get_block(block_index)));
+    for (size_t offset = 0; offset < kBlockBytes; offset += unit_size) {
+      if (!random.draw_chance(keep_probability)) {
+        const size_t index = keep_probability == 0 ? 0 : random.draw_below(history.size());
+        std::memcpy(block.data() + offset, &get_block_bytes(history[index].contents)[offset],
+                    unit_size);
+      }
+    }
+    set_block(block_index, block.get_bytes());
+  }
+}
+
+void SimulatedDisk::corrupt_block(uint64_t offset) {
+  const Buffer block = Buffer::copy_from(get_block_bytes(get_block(offset / kBlockBytes)));
+  Random& random = world_.get_random();
+  const uint64_t bit_index = random.draw_below(kBlockBytes * 8);
+  block.data()[bit_index / 8] ^= std::byte{1} << (bit_index % 8);
+  set_block(offset / kBlockBytes, block.get_bytes());
+}
+
+Buffer SimulatedDisk::get_durable_block(uint64_t block_index) const {
+  const auto history = volatile_history_.find(block_index);
+  Buffer block = history == volatile_history_.end() ? get_block(block_index)
+                                                    : history->second.front().contents;
+  return block.empty() ? Buffer::allocate_zeroed(kBlockBytes) : std::move(block);
+}
+
+void SimulatedDisk::restore_image(Image image) {
+  image_ = std::move(image);
+  volatile_history_.clear();
+}
+
+void SimulatedDisk::submit_operation(Operation operation) {
+  const uint64_t size = get_total_size(operation.buffers);
+  STEADYDISK_CHECK(operation.offset % kBlockBytes == 0 && operation.offset + size <= size_ &&
+                       operation.buffers.size() <= Device::kMaxBuffersPerWrite,
+                   "offset={} size={} buffer_count={} device_size={}", operation.offset, size,
+                   operation.buffers.size(), size_);
+  for (const Buffer& buffer : operation.buffers) {
+    const uint64_t misalignment = reinterpret_cast<uintptr_t>(buffer.data()) % kBlockBytes;
+    STEADYDISK_CHECK(misalignment == 0 && buffer.size() % kBlockBytes == 0,
+                     "buffer_size={} address_misalignment={}", buffer.size(), misalignment);
+  }
+  world_.add_to_trace(operation.offset + size);
+  operation.preceding_write_number = write_number_;
+  operations_.emplace(next_operation_id_, std::move(operation));
+  schedule_operation(next_operation_id_++);
+}
+
+void SimulatedDisk::schedule_operation(uint64_t id) {
+  world_.schedule_event(options_.latency.draw_latency(world_.get_random()),
+                        lifetime_.bind([this, id] { complete_operation(id); }));
+}
+
+void SimulatedDisk::complete_operation(uint64_t id) {
+  if (is_hanging_ || !operations_.contains(id)) {
+    return;
+  }
+  Operation operation = std::move(operations_.extract(id).mapped());
+  Result<> result = operation.kind == Operation::Kind::kRead    ? execute_read(operation)
+                    : operation.kind == Operation::Kind::kFlush ? execute_flush(operation)
+                                                                : execute_write(operation);
+  operation.device->report_result(std::move(operation.on_done), std::move(result));
+}
+
+// Abandons the operations of `device`, or all if it is null.
+void SimulatedDisk::abandon_operations(const OpenDevice* device) {
+  for (auto& [id, operation] : std::exchange(operations_, {})) {
+    if (device != nullptr && operation.device != device) {
+      operations_.emplace(id, std::move(operation));
+    } else if (operation.kind != Operation::Kind::kRead && draw_fault(0.6)) {
+      store_buffers(operation.offset, operation.buffers, /*is_durable=*/false);
+    }
+  }
+}
+
+Result<> SimulatedDisk::execute_read(const Operation& operation) {
+  const Buffer& destination = operation.buffers.front();
+  ++statistics_.read_count;
+  statistics_.read_bytes += destination.size();
+  if (draw_fault(options_.read_error_probability)) {
+    return make_error(ErrorCode::kIoError, "simulated read error at offset={}", operation.offset);
+  }
+  auto entry = image_.lower_bound(operation.offset / kBlockBytes);
+  for (size_t offset = 0; offset < destination.size(); offset += kBlockBytes) {
+    if (entry != image_.end() && entry->first * kBlockBytes == operation.offset + offset) {
+      std::memcpy(destination.data() + offset, (entry++)->second.data(), kBlockBytes);
+    } else {
+      std::memset(destination.data() + offset, 0, kBlockBytes);
+    }
+  }
+  return {};
+}
+
+Result<> SimulatedDisk::execute_write(const Operation& operation) {
+  const uint64_t size = get_total_size(operation.buffers);
+  ++statistics_.write_count;
+  statistics_.written_bytes += size;
+  if (draw_fault(options_.write_error_probability)) {
+    if (draw_fault(0.5)) {
+      store_buffers(operation.offset, operation.buffers, /*is_durable=*/false);
+    }
+    return make_error(ErrorCode::kIoError, "simulated write error at offset={}", operation.offset);
+  }
+  if (draw_fault(options_.lost_write_probability)) {
+    ++statistics_.damaged_write_count;
+    return {};
+  }
+  uint64_t offset = operation.offset;
+  if (!image_.empty() && draw_fault(options_.misdirected_write_probability)) {
+    ++statistics_.damaged_write_count;
+    const auto victim = std::next(image_.begin(), world_.get_random().draw_below(image_.size()));
+    offset = std::min(victim->first * kBlockBytes, size_ - size);
+  }
+  store_buffers(offset, operation.buffers, operation.kind == Operation::Kind::kDurableWrite);
+  return {};
+}
+
+Result<> SimulatedDisk::execute_flush(const Operation& operation) {
+  ++statistics_.flush_count;
+  if (draw_fault(options_.flush_error_probability)) {
+    return make_error(ErrorCode::kIoError, "simulated flush error");
+  }
+  for (auto& [block_index, history] : volatile_history_) {
+    std::erase_if(history, [&](const OverwrittenBlock& block) {
+      return block.write_number <= operation.preceding_write_number;
+    });
+  }
+  std::erase_if(volatile_history_, [](const auto& entry) { return entry.second.empty(); });
+  return {};
+}
+
+void SimulatedDisk::store_buffers(uint64_t offset, const BufferList& buffers, bool is_durable) {
+  ++write_number_;
+  uint64_t block_index = offset / kBlockBytes;
+  for (const Buffer& buffer : buffers) {
+    for (size_t position = 0; position < buffer.size(); position += kBlockBytes, ++block_index) {
+      if (is_durable) {
+        volatile_history_.erase(block_index);
+      } else {
+        volatile_history_[block_index].push_back({write_number_, get_block(block_index)});
+      }
+      set_block(block_index, buffer.get_bytes().subspan(position, kBlockBytes));
+    }
+  }
+}
+
+Buffer SimulatedDisk::get_block(uint64_t block_index) const {
+  const auto entry = image_.find(block_index);
+  return entry == image_.end() ? Buffer() : entry->second;
+}
+
+void SimulatedDisk::set_block(uint64_t block_index, std::span<const std::byte> bytes) {
+  if (std::memcmp(bytes.data(), kZeroBlock.data(), kBlockBytes) == 0) {
+    image_.erase(block_index);
+  } else {
+    image_[block_index] = Buffer::copy_from(bytes);
+  }
+}
+
+bool SimulatedDisk::draw_fault(double probability) {
+  return probability > 0 && world_.get_random().draw_chance(probability);
+}
+
+}  // namespace steadydisk

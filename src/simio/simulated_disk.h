@@ -1,0 +1,109 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "io/device.h"
+#include "simio/simulated_process.h"
+
+namespace steadydisk {
+
+// A sparse in-memory disk with a volatile write cache. Its contents outlive the processes that
+// open it. It must outlive its devices.
+class SimulatedDisk {
+ public:
+  static constexpr size_t kSectorSize = 512;
+
+  // The blocks that are not all zeros, by index. A copy shares the immutable buffers.
+  using Image = absl::btree_map<uint64_t, Buffer>;
+
+  // Each probability applies to one operation. Changes take effect at once.
+  struct Options {
+    LatencyModel latency{20us, 200us};
+    double read_error_probability = 0;
+    double write_error_probability = 0;  // The write may still have reached any of its sectors.
+    double flush_error_probability = 0;
+    double lost_write_probability = 0;         // Succeeds and changes nothing.
+    double misdirected_write_probability = 0;  // Succeeds and overwrites other blocks in use.
+  };
+  struct Statistics {
+    uint64_t read_count = 0;
+    uint64_t write_count = 0;
+    uint64_t flush_count = 0;
+    uint64_t read_bytes = 0;
+    uint64_t written_bytes = 0;
+    uint64_t damaged_write_count = 0;  // Lost or misdirected.
+  };
+
+  SimulatedDisk(SimulatedWorld& world, uint64_t size) : world_(world), size_(size) {}
+
+  // Destroying the device is a process kill: each write in flight takes effect or not, and the
+  // volatile cache stays volatile.
+  std::unique_ptr<Device> open_device(SimulatedProcess& process);
+
+  Options& get_options() { return options_; }
+  const Statistics& get_statistics() const { return statistics_; }
+
+  // While the disk hangs, no operation takes effect or completes.
+  void set_hanging(bool is_hanging);
+  // Each sector that is not durable keeps one of the values it has had since it last was.
+  // Operations in flight never complete.
+  void lose_power();
+  // Flips one random bit in the block that contains `offset`.
+  void corrupt_block(uint64_t offset);
+
+  // The contents as a read would return them.
+  const Image& get_image() const { return image_; }
+  // The contents that a power loss would leave if it dropped the whole volatile cache.
+  Buffer get_durable_block(uint64_t block_index) const;
+  // Replaces the contents durably.
+  void restore_image(Image image);
+  void wipe() { restore_image({}); }
+
+ private:
+  class OpenDevice;
+  struct Operation {
+    enum class Kind : uint8_t { kRead, kVolatileWrite, kDurableWrite, kFlush };
+
+    Kind kind;
+    uint64_t offset = 0;
+    BufferList buffers;
+    Device::Completion on_done;
+    OpenDevice* device = nullptr;
+    uint64_t preceding_write_number = 0;
+  };
+  // What a block held before the volatile write `write_number`.
+  struct OverwrittenBlock {
+    uint64_t write_number;
+    Buffer contents;
+  };
+
+  void submit_operation(Operation operation);
+  void schedule_operation(uint64_t id);
+  void complete_operation(uint64_t id);
+  void abandon_operations(const OpenDevice* device);
+  Result<> execute_read(const Operation& operation);
+  Result<> execute_write(const Operation& operation);
+  Result<> execute_flush(const Operation& operation);
+  void store_buffers(uint64_t offset, const BufferList& buffers, bool is_durable);
+  Buffer get_block(uint64_t block_index) const;
+  void set_block(uint64_t block_index, std::span<const std::byte> bytes);
+  bool draw_fault(double probability);
+
+  SimulatedWorld& world_;
+  uint64_t size_;
+  Options options_;
+  Statistics statistics_;
+  bool is_hanging_ = false;
+  Image image_;
+  std::map<uint64_t, std::vector<OverwrittenBlock>> volatile_history_;
+  uint64_t write_number_ = 0;
+  std::map<uint64_t, Operation> operations_;
+  uint64_t next_operation_id_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace steadydisk

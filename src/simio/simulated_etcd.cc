@@ -1,0 +1,140 @@
+#include "simio/simulated_etcd.h"
+
+#include <algorithm>
+#include <set>
+
+#include "simio/simulated_network.h"
+
+namespace steadydisk {
+namespace {
+
+Result<> validate_transaction(const std::vector<KeyValueStore::Condition>& conditions,
+                              const std::vector<KeyValueStore::Change>& changes) {
+  size_t byte_count = 0;
+  std::set<std::string_view> keys;
+  for (const auto& change : changes) {
+    byte_count += change.key.size() + (change.value ? change.value->size() : 0);
+    if (!keys.insert(change.key).second) {
+      return make_error(ErrorCode::kInvalidArgument, "transaction repeats key={}", change.key);
+    }
+  }
+  if (std::max(conditions.size(), changes.size()) > KeyValueStore::kMaxTransactionOperations ||
+      byte_count > KeyValueStore::kMaxTransactionBytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "transaction is too large: condition_count={} change_count={} byte_count={}",
+                      conditions.size(), changes.size(), byte_count);
+  }
+  return {};
+}
+
+}  // namespace
+
+class SimulatedEtcd::Client final : public KeyValueStore {
+ public:
+  Client(SimulatedEtcd& server, SimulatedProcess& process) : server_(server), process_(process) {}
+
+  void read_range(std::string begin_key, std::string end_key, size_t limit,
+                  Callback<Result<Page>> on_done) override {
+    send_request<Page>(
+        [&server = server_, begin_key = std::move(begin_key), end_key = std::move(end_key), limit] {
+          return server.read_range(begin_key, end_key, limit);
+        },
+        std::move(on_done));
+  }
+  void commit_transaction(std::vector<Condition> conditions, std::vector<Change> changes,
+                          Callback<Result<Revision>> on_done) override {
+    send_request<Revision>(
+        [&server = server_, conditions = std::move(conditions), changes = std::move(changes)] {
+          return server.commit_transaction(conditions, changes);
+        },
+        std::move(on_done));
+  }
+  void compact_history(Revision revision) override {
+    server_.compacted_revision_ = std::max(server_.compacted_revision_, revision);
+  }
+
+ private:
+  template <typename Value, typename Function>
+  void send_request(Function execute, Callback<Result<Value>> on_done) {
+    SimulatedWorld& world = server_.world_;
+    Random& random = world.get_random();
+    const Options& options = server_.options_;
+    const SimulatedNetwork& network = world.get_network();
+    const bool is_lost = !server_.is_available_ || process_.is_crashed() ||
+                         !network.is_reachable(process_.get_name(), kHost) ||
+                         random.draw_chance(options.lost_request_probability);
+    const bool is_late = random.draw_chance(options.late_request_probability);
+    const bool times_out = is_lost || is_late ||
+                           !network.is_reachable(kHost, process_.get_name()) ||
+                           random.draw_chance(options.lost_reply_probability);
+    const Duration request_latency =
+        is_late ? options.timeout + random.draw_duration(0ns, options.max_lateness)
+                : options.latency.draw_latency(random);
+    const Duration reply_time =
+        times_out ? options.timeout : request_latency + options.latency.draw_latency(random);
+
+    auto result = std::make_shared<Result<Value>>(
+        make_error(ErrorCode::kUnavailable, "simulated etcd request timed out"));
+    if (!is_lost) {
+      world.schedule_event(request_latency, server_.lifetime_.bind(
+                                                [execute = std::move(execute), result, times_out] {
+                                                  Result<Value> outcome = execute();
+                                                  if (!times_out) {
+                                                    *result = std::move(outcome);
+                                                  }
+                                                }));
+    }
+    process_.post_completion(reply_time,
+                             lifetime_.bind([result, on_done = std::move(on_done)]() mutable {
+                               on_done(std::move(*result));
+                             }));
+  }
+
+  SimulatedEtcd& server_;
+  SimulatedProcess& process_;
+  Lifetime lifetime_;
+};
+
+std::unique_ptr<KeyValueStore> SimulatedEtcd::create_client(SimulatedProcess& process) {
+  return std::make_unique<Client>(*this, process);
+}
+
+KeyValueStore::Page SimulatedEtcd::read_range(const std::string& begin_key,
+                                              const std::string& end_key, size_t limit) const {
+  KeyValueStore::Page page;
+  for (auto entry = items_.lower_bound(begin_key); entry != items_.end() && entry->first < end_key;
+       ++entry) {
+    if (page.items.size() == limit) {
+      page.has_more = true;
+      break;
+    }
+    page.items.push_back(entry->second);
+  }
+  return page;
+}
+
+Result<SimulatedEtcd::Revision> SimulatedEtcd::commit_transaction(
+    const std::vector<KeyValueStore::Condition>& conditions,
+    const std::vector<KeyValueStore::Change>& changes) {
+  if (Result<> validity = validate_transaction(conditions, changes); !validity) {
+    return tl::unexpected(validity.error());
+  }
+  for (const auto& condition : conditions) {
+    const auto entry = items_.find(condition.key);
+    const Revision revision = entry == items_.end() ? 0 : entry->second.revision;
+    if (revision != condition.revision) {
+      return make_error(ErrorCode::kFailedPrecondition, "key={} has revision={}, expected {}",
+                        condition.key, revision, condition.revision);
+    }
+  }
+  bool is_modified = false;
+  for (const auto& change : changes) {
+    if (change.value) {
+      items_[change.key] = {change.key, *change.value, revision_ + 1};
+    }
+    is_modified |= change.value || items_.erase(change.key) > 0;
+  }
+  return is_modified ? ++revision_ : revision_;
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "catalog/key_value_store.h"
+#include "simio/simulated_process.h"
+
+namespace steadydisk {
+
+// A linearizable key-value server. It must outlive its clients. In partitions it is the host
+// kHost. A request that it has received takes effect even if its client has crashed.
+class SimulatedEtcd {
+ public:
+  static constexpr const char* kHost = "etcd";
+
+  using Revision = KeyValueStore::Revision;
+  using Items = std::map<std::string, KeyValueStore::Item>;
+
+  // Each probability applies to one request, which fails with kUnavailable after `timeout`.
+  struct Options {
+    LatencyModel latency{200us, 2ms};  // One way.
+    Duration timeout = 1s;
+    double lost_request_probability = 0;
+    double lost_reply_probability = 0;    // The request has taken effect.
+    double late_request_probability = 0;  // It takes effect up to `max_lateness` after the timeout.
+    Duration max_lateness = 3s;
+  };
+
+  explicit SimulatedEtcd(SimulatedWorld& world) : world_(world) {}
+
+  std::unique_ptr<KeyValueStore> create_client(SimulatedProcess& process);
+
+  Options& get_options() { return options_; }
+  // During an outage every request is lost.
+  void set_available(bool is_available) { is_available_ = is_available; }
+
+  const Items& get_items() const { return items_; }
+  Revision get_revision() const { return revision_; }
+  Revision get_compacted_revision() const { return compacted_revision_; }
+
+ private:
+  class Client;
+
+  KeyValueStore::Page read_range(const std::string& begin_key, const std::string& end_key,
+                                 size_t limit) const;
+  Result<Revision> commit_transaction(const std::vector<KeyValueStore::Condition>& conditions,
+                                      const std::vector<KeyValueStore::Change>& changes);
+
+  SimulatedWorld& world_;
+  Options options_;
+  bool is_available_ = true;
+  Items items_;
+  Revision revision_ = 1;
+  Revision compacted_revision_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace steadydisk

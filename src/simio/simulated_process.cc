@@ -1,0 +1,172 @@
+#include "simio/simulated_process.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "simio/simulated_network.h"
+
+namespace steadydisk {
+namespace {
+
+// Lets virtual time advance under a timer that keeps restarting itself with no delay.
+constexpr Duration kMinIterationInterval = 1us;
+
+}  // namespace
+
+SimulatedProcess::SimulatedProcess(SimulatedWorld& world, std::string name)
+    : world_(world),
+      name_(std::move(name)),
+      random_(world.get_random().draw_bits()),
+      clock_offset_(world.get_random().draw_duration(1s, 1000h)) {}
+
+SimulatedProcess::~SimulatedProcess() { crash(); }
+
+void SimulatedProcess::set_paused(bool is_paused) {
+  is_paused_ = is_paused;
+  schedule_iteration();
+}
+
+void SimulatedProcess::crash(CrashKind kind) {
+  STEADYDISK_CHECK(!is_executing_, "process {} crashed from its own callback", name_);
+  is_crashed_ = true;
+  is_paused_ = false;
+  lifetime_.reset();
+  next_iteration_time_ = Duration::max();
+  world_.get_network().close_sockets(*this, kind == CrashKind::kPowerLoss);
+  timer_deadlines_.clear();
+  std::exchange(timers_, {});
+  completions_.clear();
+  deferred_.clear();
+  submissions_.clear();
+}
+
+void SimulatedProcess::restart() {
+  is_crashed_ = false;
+  lifetime_.reset();
+  next_iteration_time_ = Duration::max();
+  world_.get_network().power_on_host(name_);
+}
+
+void SimulatedProcess::advance_clock(Duration jump) {
+  STEADYDISK_CHECK(jump >= 0ns, "jump={}ns", jump.count());
+  clock_offset_ += jump;
+  schedule_iteration();
+}
+
+void SimulatedProcess::post_completion(Callback<> callback) {
+  enqueue_callback(completions_, std::move(callback));
+}
+
+void SimulatedProcess::post_completion(Duration delay, Callback<> callback) {
+  world_.schedule_event(delay, lifetime_.bind([this, callback = std::move(callback)]() mutable {
+    post_completion(std::move(callback));
+  }));
+}
+
+void SimulatedProcess::post_submission(Callback<> callback) {
+  enqueue_callback(submissions_, std::move(callback));
+}
+
+std::chrono::system_clock::time_point SimulatedProcess::get_wall_time() const {
+  return std::chrono::system_clock::time_point(world_.get_elapsed_time() + wall_clock_offset_);
+}
+
+EventLoop::TimerId SimulatedProcess::start_timer(Instant deadline, Callback<> callback) {
+  const TimerId id = next_timer_id_++;
+  if (!is_crashed_) {
+    deadline = std::max(deadline, get_time());
+    timers_.emplace(std::pair(deadline, id), std::move(callback));
+    timer_deadlines_.emplace(id, deadline);
+    schedule_iteration();
+  }
+  return id;
+}
+
+void SimulatedProcess::cancel_timer(TimerId id) {
+  if (const auto entry = timer_deadlines_.extract(id)) {
+    // The callback is destroyed outside the map, because its captures may cancel other timers.
+    const auto timer = timers_.extract({entry.mapped(), id});
+  }
+}
+
+void SimulatedProcess::defer(Callback<> callback) {
+  enqueue_callback(deferred_, std::move(callback));
+}
+
+std::unique_ptr<Connection> SimulatedProcess::connect(const std::string& address) {
+  return world_.get_network().connect(*this, address);
+}
+
+Result<std::unique_ptr<Listener>> SimulatedProcess::listen(
+    const std::string& address, Callback<std::unique_ptr<Connection>> on_accept) {
+  return world_.get_network().listen(*this, address, std::move(on_accept));
+}
+
+void SimulatedProcess::enqueue_callback(std::vector<Callback<>>& queue, Callback<> callback) {
+  if (!is_crashed_) {
+    queue.push_back(std::move(callback));
+    schedule_iteration();
+  }
+}
+
+void SimulatedProcess::schedule_iteration(Duration min_timer_delay) {
+  if (is_executing_ || is_paused_ || is_crashed_) {
+    return;
+  }
+  Duration delay = 0ns;
+  if (completions_.empty() && deferred_.empty() && submissions_.empty()) {
+    if (timers_.empty()) {
+      return;
+    }
+    delay = timers_.begin()->first.first - get_time();
+    delay = delay > 0ns ? delay : min_timer_delay;
+  }
+  if (world_.get_elapsed_time() + delay + max_wake_delay_ >= next_iteration_time_) {
+    return;
+  }
+  if (max_wake_delay_ > 0ns) {
+    delay += world_.get_random().draw_duration(0ns, max_wake_delay_);
+  }
+  next_iteration_time_ = world_.get_elapsed_time() + delay;
+  world_.schedule_event(delay, lifetime_.bind([this] {
+    if (world_.get_elapsed_time() == next_iteration_time_) {
+      next_iteration_time_ = Duration::max();
+      run_iteration();
+    }
+  }));
+}
+
+void SimulatedProcess::run_iteration() {
+  if (is_paused_) {
+    return;
+  }
+  is_executing_ = true;
+  run_callbacks(completions_);
+  run_expired_timers();
+  while (!deferred_.empty()) {
+    run_callbacks(deferred_);
+  }
+  run_callbacks(submissions_);
+  is_executing_ = false;
+  schedule_iteration(kMinIterationInterval);
+}
+
+void SimulatedProcess::run_callbacks(std::vector<Callback<>>& queue) {
+  running_batch_.swap(queue);
+  for (Callback<>& callback : running_batch_) {
+    std::exchange(callback, nullptr)();
+  }
+  running_batch_.clear();
+}
+
+void SimulatedProcess::run_expired_timers() {
+  // A timer started from here waits for the next iteration.
+  const std::pair limit(get_time(), next_timer_id_);
+  while (!timers_.empty() && timers_.begin()->first < limit) {
+    auto timer = timers_.extract(timers_.begin());
+    timer_deadlines_.erase(timer.key().second);
+    timer.mapped()();
+  }
+}
+
+}  // namespace steadydisk

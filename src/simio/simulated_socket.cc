@@ -1,0 +1,219 @@
+#include "simio/simulated_socket.h"
+
+#include <algorithm>
+
+#include "simio/simulated_process.h"
+
+namespace steadydisk {
+namespace {
+
+using Bytes = std::vector<std::byte>;
+
+Bytes remove_prefix(Bytes& bytes, size_t size) {
+  Bytes suffix(bytes.begin() + size, bytes.end());
+  bytes.resize(size);
+  return std::exchange(bytes, std::move(suffix));
+}
+
+}  // namespace
+
+class SimulatedSocket::Handle final : public Connection {
+ public:
+  explicit Handle(std::shared_ptr<SimulatedSocket> socket) : socket_(std::move(socket)) {}
+  ~Handle() override {
+    socket_->close(/*is_silent=*/false);
+    socket_->handlers_.reset();
+  }
+
+  void start(Handlers handlers) override {
+    socket_->handlers_ = std::make_shared<Handlers>(std::move(handlers));
+    socket_->schedule_delivery();
+  }
+  void send(std::span<const std::byte> bytes) override { socket_->send(bytes); }
+  void send(Buffer buffer) override { socket_->send(buffer.get_bytes()); }
+  size_t get_queued_bytes() const override { return socket_->queued_.size(); }
+  void set_receiving_paused(bool is_paused) override {
+    socket_->is_receiving_paused_ = is_paused;
+    socket_->schedule_delivery();
+  }
+
+ private:
+  std::shared_ptr<SimulatedSocket> socket_;
+};
+
+SimulatedSocket::SimulatedSocket(SimulatedNetwork& network, SimulatedProcess& process)
+    : network_(network),
+      world_(network.get_world()),
+      process_(process.is_crashed() ? nullptr : &process),
+      host_(process.get_name()) {}
+
+void SimulatedSocket::join_sockets(const std::shared_ptr<SimulatedSocket>& client,
+                                   const std::shared_ptr<SimulatedSocket>& server) {
+  client->peer_ = server;
+  client->peer_host_ = server->host_;
+  server->peer_ = client;
+  server->peer_host_ = client->host_;
+  client->schedule_transmission();
+}
+
+std::unique_ptr<Connection> SimulatedSocket::create_connection() {
+  return std::make_unique<Handle>(shared_from_this());
+}
+
+bool SimulatedSocket::is_finished() const {
+  if (!is_closed()) {
+    return false;
+  }
+  const auto peer = peer_.lock();
+  return peer == nullptr || peer->is_closed();
+}
+
+void SimulatedSocket::close(bool is_silent) {
+  if (is_closed()) {
+    return;
+  }
+  process_ = nullptr;
+  queued_ = {};
+  received_ = {};
+  if (is_silent) {
+    discard_bytes_in_flight();
+  } else {
+    transmit_segment({});
+  }
+}
+
+void SimulatedSocket::discard_bytes_in_flight() {
+  in_flight_.clear();
+  is_close_sent_ = false;
+}
+
+void SimulatedSocket::fail(Error error) {
+  if (!error_) {
+    error_ = std::move(error);
+    schedule_delivery();
+  }
+}
+
+void SimulatedSocket::reset_both_ends() {
+  for (const auto& socket : {shared_from_this(), peer_.lock()}) {
+    if (socket != nullptr) {
+      socket->discard_bytes_in_flight();
+      socket->fail({ErrorCode::kUnavailable, "connection reset"});
+    }
+  }
+}
+
+void SimulatedSocket::retransmit() {
+  if (!in_flight_.empty()) {
+    world_.schedule_event(network_.get_options().latency.draw_latency(world_.get_random()),
+                          [self = shared_from_this()] { self->move_arrived_segments(); });
+  }
+}
+
+void SimulatedSocket::send(std::span<const std::byte> bytes) {
+  if (!is_closed()) {
+    queued_.insert(queued_.end(), bytes.begin(), bytes.end());
+    schedule_transmission();
+  }
+}
+
+void SimulatedSocket::schedule_transmission() {
+  if (!is_closed() && !queued_.empty() && !std::exchange(is_transmission_scheduled_, true)) {
+    process_->post_submission([self = shared_from_this()] { self->transmit_queued_bytes(); });
+  }
+}
+
+void SimulatedSocket::transmit_queued_bytes() {
+  is_transmission_scheduled_ = false;
+  const size_t window_bytes = network_.get_options().window_bytes;
+  if (is_closed() || error_ || peer_.expired() || unconsumed_bytes_ >= window_bytes) {
+    return;
+  }
+  const size_t size = std::min(queued_.size(), window_bytes - unconsumed_bytes_);
+  unconsumed_bytes_ += size;
+  world_.add_to_trace(size);
+  transmit_segment(remove_prefix(queued_, size));
+  if (queued_.empty() && handlers_ != nullptr && handlers_->on_drain) {
+    process_->post_completion([self = shared_from_this()] {
+      if (const auto handlers = self->handlers_; !self->is_closed() && self->queued_.empty()) {
+        handlers->on_drain();
+      }
+    });
+  }
+}
+
+void SimulatedSocket::transmit_segment(Bytes bytes) {
+  if (is_close_sent_ || peer_.expired()) {
+    return;
+  }
+  is_close_sent_ = bytes.empty();
+  const Duration latency = network_.get_options().latency.draw_latency(world_.get_random());
+  in_flight_.push_back({world_.get_elapsed_time() + latency, std::move(bytes)});
+  world_.schedule_event(latency, [self = shared_from_this()] { self->move_arrived_segments(); });
+}
+
+void SimulatedSocket::move_arrived_segments() {
+  const auto peer = peer_.lock();
+  if (peer == nullptr || !network_.is_reachable(host_, peer_host_)) {
+    return;
+  }
+  while (!in_flight_.empty() && in_flight_.front().arrival_time <= world_.get_elapsed_time()) {
+    peer->receive_segment(std::move(in_flight_.front().bytes));
+    in_flight_.pop_front();
+  }
+}
+
+void SimulatedSocket::receive_segment(Bytes bytes) {
+  if (bytes.empty()) {
+    fail({ErrorCode::kUnavailable, "connection closed by peer"});
+  } else if (is_closed()) {
+    transmit_segment({});
+  } else if (!error_) {
+    if (received_.empty()) {
+      received_ = std::move(bytes);
+    } else {
+      received_.insert(received_.end(), bytes.begin(), bytes.end());
+    }
+    schedule_delivery();
+  }
+}
+
+void SimulatedSocket::schedule_delivery(Duration delay) {
+  if (is_closed() || (received_.empty() && !error_) ||
+      std::exchange(is_delivery_scheduled_, true)) {
+    return;
+  }
+  auto deliver = [self = shared_from_this()] { self->deliver_received_bytes(); };
+  if (delay > 0ns) {
+    process_->post_completion(delay, std::move(deliver));
+  } else {
+    process_->post_completion(std::move(deliver));
+  }
+}
+
+void SimulatedSocket::deliver_received_bytes() {
+  is_delivery_scheduled_ = false;
+  const auto handlers = handlers_;  // A handler may destroy the connection.
+  if (is_closed() || handlers == nullptr || is_receiving_paused_) {
+    return;
+  }
+  if (received_.empty()) {
+    close(/*is_silent=*/false);
+    handlers->on_close(*error_);
+    return;
+  }
+  Random& random = world_.get_random();
+  size_t size = received_.size();
+  if (random.draw_chance(network_.get_options().split_probability)) {
+    // Short prefixes are preferred, because they end inside a header.
+    size = 1 + random.draw_below(random.draw_chance(0.5) ? std::min<size_t>(size, 32) : size);
+  }
+  if (const auto peer = peer_.lock()) {
+    peer->unconsumed_bytes_ -= size;
+    peer->schedule_transmission();
+  }
+  handlers->on_data(remove_prefix(received_, size));
+  schedule_delivery(1us);
+}
+
+}  // namespace steadydisk
