@@ -1,0 +1,1 @@
+add_component(client DEPENDS steadydisk_wire)

@@ -1,0 +1,1 @@
+add_component(gateway DEPENDS steadydisk_client steadydisk_control steadydisk_volume)
