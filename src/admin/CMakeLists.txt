@@ -1,0 +1,1 @@
+add_component(admin DEPENDS steadydisk_control TEST_DEPENDS steadydisk_simio)

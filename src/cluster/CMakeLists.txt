@@ -1,0 +1,1 @@
+add_component(cluster DEPENDS steadydisk_admin steadydisk_config)

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+
+namespace steadydisk {
+
+// Keys of docs/configuration.md, with each value spelled as on the command line:
+// {{"scrub_interval", "60s"}, {"wait_for_all_copies", "true"}}.
+using SettingOverrides = std::map<std::string, std::string>;
+
+// The shape of a local cluster. When a cluster is resumed, an unset field keeps its value and a
+// different value is an error.
+struct ClusterOptions {
+  std::optional<uint32_t> node_count;         // Default 6.
+  std::optional<uint32_t> gateway_count;      // Default 1.
+  std::optional<uint32_t> manager_count;      // Default 1.
+  std::optional<uint64_t> capacity_bytes;     // Of each node. Default 2 GiB.
+  std::optional<std::string> device_profile;  // "none" (default), "nvme" or "fiora".
+  SettingOverrides node_settings;
+  SettingOverrides gateway_settings;
+  SettingOverrides manager_settings;
+};
+
+}  // namespace steadydisk

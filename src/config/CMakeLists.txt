@@ -1,0 +1,1 @@
+add_component(config DEPENDS steadydisk_base absl::int128 absl::time)

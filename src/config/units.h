@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "base/time.h"
+
+namespace steadydisk {
+
+// Parses "1073741824", "1G", "1GB", "1GiB", "1 gib" or "1.5G". Every unit is binary. The result
+// must be a whole number of bytes below 2^63.
+Result<uint64_t> parse_size(std::string_view text);
+
+// Rounds for display: "512 B", "2 GiB", "1.5 TiB".
+std::string format_size(uint64_t size_bytes);
+
+// Parses a positive duration with a unit: "600ms", "2s", "1h30m" or "7d".
+Result<Duration> parse_duration(std::string_view text);
+
+}  // namespace steadydisk
