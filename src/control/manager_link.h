@@ -5,6 +5,7 @@
 
 #include "control/control.pb.h"
 #include "io/runtime.h"
+#include "wire/channel.h"
 
 namespace steadydisk {
 
@@ -26,6 +27,23 @@ class ManagerLink {
 
   // Drops the message if there is no connection.
   void send(const proto::ToManager& message);
+
+  // Why the latest connection ended, with its address. Empty if none has.
+  const std::string& get_last_error() const { return last_error_; }
+
+ private:
+  void open_channel();
+  void handle_message(const Message& message);
+  void restart_silence_timer();
+  void advance_address(std::string_view reason);
+
+  Runtime runtime_;
+  std::vector<std::string> addresses_;
+  Handlers handlers_;
+  size_t address_index_ = 0;
+  std::string last_error_;
+  Timer timer_;  // The silence timeout while there is a channel, otherwise the connect delay.
+  std::unique_ptr<Channel> channel_;
 };
 
 }  // namespace steadydisk

@@ -19,6 +19,16 @@ enum class WorkClass : uint8_t {
 
 enum class DeviceOperation : uint8_t { kRead, kWrite };
 
+// What bounds the background rate now.
+enum class LimitReason : uint8_t {
+  kNoForegroundLoad,   // Only the bytes in flight are limited.
+  kDemand,             // The background work needs less than the limit.
+  kProbing,            // Foreground latency is near its baseline, so the limit is rising.
+  kForegroundLatency,  // Background work delayed the foreground, so the limit was cut.
+  kFloor,              // The limit is at its minimum.
+  kConfiguration,      // The options fix the rate or disable pacing.
+};
+
 // Paces all background work of one node against its foreground latency.
 class BackgroundScheduler {
  public:
@@ -46,6 +56,10 @@ class BackgroundScheduler {
 
   // The store reports the latency of every foreground device operation.
   virtual void record_foreground_latency(DeviceOperation operation, Duration latency) = 0;
+
+  // For status. The limit is in cost bytes per second, and zero if the rate is not limited.
+  virtual uint64_t get_rate_limit() const { return 0; }
+  virtual LimitReason get_limit_reason() const { return LimitReason::kConfiguration; }
 };
 
 }  // namespace steadydisk

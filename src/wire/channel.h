@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "io/network.h"
+#include "wire/frame.h"
 #include "wire/message.h"
 
 namespace steadydisk {
@@ -23,6 +24,21 @@ class Channel {
   // Does nothing after a close. Callers bound the queue with get_queued_bytes().
   void send(const Message& message);
   size_t get_queued_bytes() const;
+
+ private:
+  // Shared with a running handler, which may destroy the channel.
+  struct SharedState {
+    Handlers handlers;
+    bool is_open = true;
+  };
+
+  void receive_bytes(std::span<const std::byte> bytes);
+  void close_with_error(Error error);
+
+  std::shared_ptr<SharedState> state_;
+  FrameParser parser_;
+  std::vector<std::byte> encoded_prefix_;
+  std::unique_ptr<Connection> connection_;  // Null after a close.
 };
 
 }  // namespace steadydisk

@@ -26,6 +26,19 @@ class Dialer {
   // Closes the connection without calling on_close. The next send connects at once. Use it when a
   // peer has been silent for seconds, because TCP retransmits only rarely after a partition.
   void reset_connection();
+
+ private:
+  void open_channel();
+  void handle_close(const Error& error);
+
+  Runtime runtime_;
+  Hello hello_;
+  Channel::Handlers handlers_;
+  std::string address_;
+  Duration retry_delay_{};
+  Instant connect_time_;
+  Instant next_connect_time_ = Instant::min();
+  std::unique_ptr<Channel> channel_;
 };
 
 }  // namespace steadydisk

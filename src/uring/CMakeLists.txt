@@ -1,0 +1,1 @@
+add_component(uring DEPENDS steadydisk_io uring)

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "io/device.h"
+#include "uring/uring_event_loop.h"
+
+namespace steadydisk {
+
+class FileDescriptor;
+
+// A regular file or block device, accessed with O_DIRECT and locked against other processes.
+class FileDevice final : public Device {
+ public:
+  // Creates a zeroed file of `size` bytes with mode 0600, atomically and durably. Every block is
+  // written, so that later writes change no file system metadata. Blocks. Fails with
+  // kAlreadyExists if `path` exists.
+  static Result<> create_file(const std::string& path, uint64_t size);
+  // Fails with kNotFound if `path` is missing, and kFailedPrecondition if it is in use.
+  static Result<std::unique_ptr<FileDevice>> open(UringEventLoop& loop, const std::string& path);
+
+  uint64_t get_size() const override { return size_; }
+  void read(uint64_t offset, Buffer destination, Completion on_done) override;
+  void write(uint64_t offset, BufferList buffers, Durability durability,
+             Completion on_done) override;
+  void flush(Completion on_done) override;
+
+ private:
+  struct Request;
+
+  FileDevice(UringEventLoop& loop, std::string path, std::shared_ptr<FileDescriptor> file,
+             uint64_t size, bool is_memory_backed);
+
+  void submit_request(std::unique_ptr<Request> request);
+  void execute_inline(std::unique_ptr<Request> request);
+  void finish_request(std::unique_ptr<Request> request, int64_t result);
+
+  UringEventLoop& loop_;
+  std::string path_;
+  // Requests in flight share it, so the lock outlasts the last write.
+  std::shared_ptr<FileDescriptor> file_;
+  uint64_t size_;
+  bool is_memory_backed_;
+  Lifetime lifetime_;
+};
+
+}  // namespace steadydisk

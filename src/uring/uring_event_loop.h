@@ -1,0 +1,91 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "base/histogram.h"
+#include "base/result.h"
+#include "io/event_loop.h"
+#include "uring/timer_queue.h"
+
+namespace steadydisk {
+
+class Ring;
+
+struct EventLoopOptions {
+  // The longest time for which the loop polls for completions before it sleeps. Zero never polls.
+  Duration max_poll_duration = 0us;
+  // An iteration whose callbacks take longer is logged and counted as a stall.
+  Duration stall_threshold = 20ms;
+};
+
+struct EventLoopStatistics {
+  uint64_t stall_count = 0;
+  LatencyHistogram iteration_durations;  // Without the time spent waiting.
+};
+
+// The production EventLoop. Create, use and destroy it on one thread; only post() may be called
+// from others. It must outlive the networks, devices and state files that use it.
+class UringEventLoop final : public EventLoop {
+ public:
+  // Fails if the kernel is older than 6.1 or does not permit io_uring.
+  static Result<std::unique_ptr<UringEventLoop>> create(EventLoopOptions options = {});
+  // Drops pending callbacks, and waits for the I/O in flight.
+  ~UringEventLoop() override;
+
+  // Delivers events until stop() is called. It can be called again afterwards.
+  void run();
+  // Makes the current or next run() return at the end of an iteration.
+  void stop() { is_stop_requested_ = true; }
+  // Makes SIGTERM and SIGINT call stop(). At most one loop in a process may use it.
+  void stop_on_termination_signals();
+  // Runs `callback` on the loop's thread, in call order. Thread-safe.
+  void post(Callback<> callback);
+
+  Instant get_time() const override { return std::chrono::steady_clock::now(); }
+  std::chrono::system_clock::time_point get_wall_time() const override {
+    return std::chrono::system_clock::now();
+  }
+  TimerId start_timer(Instant deadline, Callback<> callback) override;
+  void cancel_timer(TimerId id) override { timers_.cancel_timer(id); }
+  void defer(Callback<> callback) override { deferred_.push_back(std::move(callback)); }
+
+  const EventLoopStatistics& get_statistics() const { return statistics_; }
+
+  // For the I/O classes of this directory.
+  Ring& get_ring() { return *ring_; }
+  // Runs `callback` after the deferred callbacks, so that it submits everything they queued.
+  void defer_submission(Callback<> callback) { submissions_.push_back(std::move(callback)); }
+  // Delivers the result of an operation that needed no waiting, in the next iteration.
+  void post_completion(Callback<> callback) { completions_.push_back(std::move(callback)); }
+
+ private:
+  UringEventLoop(EventLoopOptions options, std::unique_ptr<Ring> ring, int wake_descriptor);
+
+  void wait_for_events();
+  void run_callbacks(std::vector<Callback<>>& queue);
+  void read_wake_descriptor();
+  void record_iteration(Instant start_time);
+
+  EventLoopOptions options_;
+  std::unique_ptr<Ring> ring_;
+  TimerQueue timers_;
+  std::vector<Callback<>> completions_;
+  std::vector<Callback<>> deferred_;
+  std::vector<Callback<>> submissions_;
+  std::vector<Callback<>> running_batch_;
+  bool is_stop_requested_ = false;
+  bool handles_signals_ = false;
+  Duration mean_wait_ = 1s;
+
+  int wake_descriptor_;  // An eventfd.
+  uint64_t wake_count_ = 0;
+  std::mutex posted_mutex_;
+  std::vector<Callback<>> posted_;
+
+  EventLoopStatistics statistics_;
+  Instant next_stall_warning_time_;
+};
+
+}  // namespace steadydisk

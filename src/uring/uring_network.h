@@ -1,0 +1,30 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "io/network.h"
+#include "uring/uring_event_loop.h"
+
+namespace steadydisk {
+
+// TCP and Unix sockets. An IPv6 host is written in brackets. connect() resolves a host name on
+// another thread; listen() blocks while it does, so call it at start-up. A Unix socket gets mode
+// 0600, replaces a stale socket file, and is removed with its listener.
+class UringNetwork final : public Network {
+ public:
+  explicit UringNetwork(UringEventLoop& loop) : loop_(loop) {}
+
+  std::unique_ptr<Connection> connect(const std::string& address) override;
+  Result<std::unique_ptr<Listener>> listen(
+      const std::string& address, Callback<std::unique_ptr<Connection>> on_accept) override;
+
+ private:
+  UringEventLoop& loop_;
+};
+
+// Whether only this host can reach `address`: a Unix socket, or a host that resolves to loopback
+// addresses only. False if it is malformed. Blocks to resolve a host name.
+bool is_loopback_address(const std::string& address);
+
+}  // namespace steadydisk

@@ -1,0 +1,72 @@
+#include "wire/dialer.h"
+
+#include <algorithm>
+
+namespace steadydisk {
+namespace {
+
+constexpr Duration kMinRetryDelay = 5ms;
+constexpr Duration kMaxRetryDelay = 250ms;
+// A connection that lasted this long was a success, even if the peer never sent on it.
+constexpr Duration kStableConnectionAge = 1s;
+
+}  // namespace
+
+Dialer::Dialer(Runtime runtime, Hello hello, Channel::Handlers handlers)
+    : runtime_(runtime), hello_(hello), handlers_(std::move(handlers)) {}
+
+Dialer::~Dialer() = default;
+
+void Dialer::set_address(const std::string& address) {
+  if (address != address_) {
+    address_ = address;
+    reset_connection();
+  }
+}
+
+bool Dialer::send(const Message& message) {
+  if (!channel_) {
+    if (address_.empty() || runtime_.loop.get_time() < next_connect_time_) {
+      return false;
+    }
+    open_channel();
+  }
+  channel_->send(message);
+  return true;
+}
+
+size_t Dialer::get_queued_bytes() const { return channel_ ? channel_->get_queued_bytes() : 0; }
+
+void Dialer::reset_connection() {
+  channel_.reset();
+  retry_delay_ = {};
+  next_connect_time_ = Instant::min();
+}
+
+void Dialer::open_channel() {
+  connect_time_ = runtime_.loop.get_time();
+  channel_ = std::make_unique<Channel>(
+      runtime_.network.connect(address_),
+      Channel::Handlers{
+          .on_message =
+              [this](Message&& message) {
+                retry_delay_ = {};
+                handlers_.on_message(std::move(message));
+              },
+          .on_close = [this](const Error& error) { handle_close(error); },
+      });
+  channel_->send(hello_);
+}
+
+void Dialer::handle_close(const Error& error) {
+  const Instant now = runtime_.loop.get_time();
+  if (now - connect_time_ >= kStableConnectionAge) {
+    retry_delay_ = {};
+  }
+  retry_delay_ = std::clamp(2 * retry_delay_, kMinRetryDelay, kMaxRetryDelay);
+  next_connect_time_ = now + retry_delay_;
+  channel_.reset();
+  handlers_.on_close(error);
+}
+
+}  // namespace steadydisk

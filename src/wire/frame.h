@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/checksum.h"
+#include "base/result.h"
+#include "wire/message.h"
+
+// A frame is a FrameHeader, a body (the encoded Message) and a payload (its Buffer field).
+namespace steadydisk {
+
+inline constexpr uint16_t kFrameMagic = 0xd15c;
+inline constexpr size_t kMaxFrameBodyBytes = size_t{1} << 20;
+inline constexpr size_t kMaxDataPayloadBytes = size_t{1} << 20;
+inline constexpr size_t kMaxControlPayloadBytes = size_t{64} << 20;
+
+// The positions of `magic` and `version` never change, so any two versions can name each other.
+struct FrameHeader {
+  uint16_t magic = kFrameMagic;
+  uint16_t version = kWireVersion;
+  Checksum checksum = 0;  // Of the remaining fields and the body.
+  uint32_t body_size = 0;
+  uint32_t payload_size = 0;
+  // ControlFrame only. Other payloads are blocks, whose checksums are in the body.
+  Checksum payload_checksum = 0;
+};
+static_assert(sizeof(FrameHeader) == 20);
+
+// Replaces `output` with the header and body of `message`. Returns the payload, or null if empty.
+const Buffer* encode_frame(const Message& message, std::vector<std::byte>& output);
+
+// Splits a byte stream into messages. Safe on arbitrary input: it allocates a payload only after
+// the header and body have passed their checksum.
+class FrameParser {
+ public:
+  // Consumes a prefix of `input`. Returns true if that completed a frame, which is then in
+  // `message`, and false if `input` is exhausted. After an error the parser must not be used.
+  Result<bool> parse_message(std::span<const std::byte>& input, Message& message);
+
+ private:
+  Result<> parse_header(std::span<const std::byte> bytes);
+  Result<> allocate_payload(std::span<const std::byte> prefix);
+  Result<> decode_message(std::span<const std::byte> prefix, Message& message);
+  bool buffer_prefix(std::span<const std::byte>& input, size_t size);
+  size_t get_prefix_size() const { return sizeof(FrameHeader) + header_.body_size; }
+
+  FrameHeader header_;
+  // The header and body of a frame that spans several inputs.
+  std::vector<std::byte> prefix_;
+  bool is_receiving_payload_ = false;
+  Buffer payload_;
+  size_t received_payload_size_ = 0;
+};
+
+}  // namespace steadydisk
