@@ -1,0 +1,202 @@
+#include "client/commit_stream.h"
+
+#include <algorithm>
+
+#include "base/rare_path.h"
+#include "client/backoff.h"
+
+namespace steadydisk {
+namespace {
+
+// Far below the range of a tag, so that the tag of a committed operation is never ambiguous.
+constexpr size_t kMaxSentOperations = 4096;
+// Enough to leave a dead primary, learn the term and follow a hint.
+constexpr uint32_t kImmediateRetryCount = 3;
+constexpr Duration kInitialRetryDelay = 250us;
+constexpr Duration kMaxRetryDelay = 100ms;
+constexpr Duration kMaxCommitTimeout = 4s;
+
+}  // namespace
+
+CommitStream::CommitStream(NodePool& pool, GroupId group_id, std::vector<Member> placement,
+                           Duration commit_timeout, Observer& observer)
+    : pool_(pool),
+      group_id_(group_id),
+      observer_(observer),
+      locator_(pool, std::move(placement)),
+      exchange_(pool, *this),
+      deadline_(pool.get_deadlines(), [this] { handle_deadline(); }),
+      minimum_timeout_(commit_timeout),
+      timeout_(commit_timeout) {}
+
+void CommitStream::submit(Operation operation) {
+  operations_.push_back(std::move(operation));
+  if (operations_.size() == 1) {
+    start_attempt();
+  } else if (!is_retry_scheduled_) {
+    send_operations();
+  }
+}
+
+void CommitStream::clear() {
+  operations_.clear();
+  exchange_.close();
+  deadline_.cancel();
+  retry_count_ = 0;
+}
+
+void CommitStream::start_attempt() {
+  exchange_.close();
+  sent_count_ = 0;
+  is_retry_scheduled_ = false;
+  const std::optional<Member> target = locator_.select_target();
+  if (!target) {
+    schedule_retry();
+    return;
+  }
+  replaced_term_ = locator_.get_term();
+  if (primary_id_ != 0 && target->id != primary_id_) {
+    ++takeover_request_count_;
+  }
+  target_ = *target;
+  exchange_.open(target_.node_id);
+  progress_time_ = pool_.get_time();
+  deadline_.start(timeout_);
+  send_operations();
+}
+
+void CommitStream::send_operations() {
+  const auto is_mutation = [&](size_t index) {
+    return std::holds_alternative<Mutation>(operations_[index]);
+  };
+  while (sent_count_ < std::min(operations_.size(), kMaxSentOperations) &&
+         (sent_count_ == 0 || (is_mutation(0) && is_mutation(sent_count_)))) {
+    const auto tag = static_cast<uint16_t>(first_tag_ + sent_count_);
+    if (!exchange_.send(CommitRequest{
+            .header = {group_id_, target_.id, exchange_.make_request_id(tag), watermark_},
+            .replaced_term = replaced_term_,
+            .attachment = attachment_,
+            .operation = operations_[sent_count_]})) {
+      schedule_retry();
+      return;
+    }
+    ++sent_count_;
+  }
+}
+
+void CommitStream::schedule_retry() {
+  is_retry_scheduled_ = true;
+  Duration delay{};
+  if (retry_count_ >= kImmediateRetryCount) {
+    delay =
+        compute_backoff(kInitialRetryDelay, retry_count_ - kImmediateRetryCount, kMaxRetryDelay);
+    delay = pool_.get_runtime().random.draw_duration(delay / 2, delay);
+  }
+  ++retry_count_;
+  deadline_.start(delay);
+}
+
+void CommitStream::handle_reply(uint16_t tag, Message&& message) {
+  const size_t index = static_cast<uint16_t>(tag - first_tag_);
+  if (index >= sent_count_) {
+    return;
+  }
+  if (const auto* reply = std::get_if<CommitReply>(&message)) {
+    handle_commit(*reply, index);
+  } else if (const auto* rejection = std::get_if<Rejection>(&message)) {
+    handle_rejection(*rejection, index);
+  }
+}
+
+void CommitStream::handle_commit(const CommitReply& reply, size_t index) {
+  const size_t count = index + 1;
+  operations_.erase(operations_.begin(), operations_.begin() + static_cast<ptrdiff_t>(count));
+  first_tag_ += count;
+  sent_count_ -= count;
+  primary_id_ = target_.id;
+  retry_count_ = 0;
+  raise_watermark(reply.position);
+  locator_.record_commit(reply);
+
+  const Instant now = pool_.get_time();
+  timeout_ = std::clamp(std::max(timeout_ * 7 / 8, 2 * (now - progress_time_)), minimum_timeout_,
+                        kMaxCommitTimeout);
+  progress_time_ = now;
+  if (operations_.empty()) {
+    clear();
+  } else if (!is_retry_scheduled_) {
+    send_operations();
+  }
+  observer_.handle_commit(reply, count);
+}
+
+void CommitStream::handle_rejection(const Rejection& rejection, size_t index) {
+  if (is_superseded(rejection, operations_[index])) {
+    clear();
+    observer_.handle_fenced(rejection.attachment);
+    return;
+  }
+  if (is_retry_scheduled_) {
+    return;
+  }
+  locator_.adopt_membership(rejection.membership);
+  auto* mutation = std::get_if<Mutation>(&operations_[index]);
+  if (rejection.reason == Rejection::Reason::kNoSpace && mutation != nullptr &&
+      mutation->kind != Mutation::Kind::kEmpty) {
+    count_rare_path<"client.no_space">();
+    *mutation = {.sequence = mutation->sequence, .snapshot_epoch = mutation->snapshot_epoch};
+    retry_count_ = 0;
+    observer_.handle_no_space(index);
+  } else if (rejection.reason != Rejection::Reason::kBusy &&
+             rejection.reason != Rejection::Reason::kNoSpace &&
+             (rejection.reason != Rejection::Reason::kOutOfOrder || index == 0)) {
+    locator_.record_rejection(rejection, replaced_term_);
+  }
+  schedule_retry();
+  observer_.handle_retry(&rejection);
+}
+
+// A deposed primary can report an older attachment, which proves nothing.
+bool CommitStream::is_superseded(const Rejection& rejection, const Operation& operation) const {
+  if (rejection.reason != Rejection::Reason::kFenced) {
+    return false;
+  }
+  const auto* fence = std::get_if<Fence>(&operation);
+  return fence != nullptr ? rejection.attachment >= fence->attachment
+                          : rejection.attachment > attachment_;
+}
+
+void CommitStream::handle_suspicion(bool is_connection_lost) {
+  if (!is_retry_scheduled_ && (is_connection_lost || locator_.has_alternative())) {
+    schedule_retry();
+    observer_.handle_retry(nullptr);
+  }
+}
+
+void CommitStream::handle_deadline() {
+  if (is_retry_scheduled_) {
+    start_attempt();
+    if (is_retry_scheduled_) {
+      observer_.handle_retry(nullptr);
+    }
+    return;
+  }
+  // The deadline is not moved for each commit. Its last part is timed separately, so that a client
+  // that was descheduled does not count its own absence.
+  const Instant now = pool_.get_time();
+  const Duration overdue_time = now - (progress_time_ + timeout_);
+  if (overdue_time > timeout_ / 4) {
+    progress_time_ = now - timeout_ / 2;
+  }
+  if (progress_time_ + timeout_ > now) {
+    deadline_.start(progress_time_ + timeout_ - now);
+    return;
+  }
+  count_rare_path<"client.commit_timeout">();
+  timeout_ = std::min(2 * timeout_, kMaxCommitTimeout);
+  locator_.record_failure();
+  schedule_retry();
+  observer_.handle_retry(nullptr);
+}
+
+}  // namespace steadydisk

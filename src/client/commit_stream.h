@@ -1,0 +1,88 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+
+#include "client/node_pool.h"
+#include "client/primary_locator.h"
+
+namespace steadydisk {
+
+// Drives a group's operations to commit, in order, through any number of failovers. Mutations are
+// pipelined and resent go-back-N. Any other operation is in flight alone.
+class CommitStream : private Exchange::Observer {
+ public:
+  // No method runs inside submit() or clear().
+  class Observer {
+   public:
+    // The oldest `operation_count` operations have committed. May destroy the stream.
+    virtual void handle_commit(const CommitReply& reply, size_t operation_count) = 0;
+    // The group's `attachment` has superseded the operations, and the stream has dropped them all.
+    // May destroy the stream.
+    virtual void handle_fenced(AttachmentEpoch attachment) = 0;
+    // An attempt has failed and will be repeated. `rejection` is null if there was no answer.
+    // May destroy the stream.
+    virtual void handle_retry(const Rejection* rejection) = 0;
+    // The pending mutation at `index`, oldest first, has been replaced by an empty one.
+    virtual void handle_no_space(size_t /*index*/) {}
+
+   protected:
+    ~Observer() = default;
+  };
+
+  // A primary that answers pings is replaced only after `commit_timeout` without any commit. It
+  // probably waits for two slow devices, which a takeover would have to wait for as well.
+  CommitStream(NodePool& pool, GroupId group_id, std::vector<Member> placement,
+               Duration commit_timeout, Observer& observer);
+
+  // The caller numbers mutations contiguously, and bounds the number of pending operations.
+  void submit(Operation operation);
+  // Drops every pending operation. They may still commit.
+  void clear();
+  bool is_idle() const { return operations_.empty(); }
+
+  GroupId get_group_id() const { return group_id_; }
+  PrimaryLocator& get_locator() { return locator_; }
+  AttachmentEpoch get_attachment() const { return attachment_; }
+  void set_attachment(AttachmentEpoch attachment) { attachment_ = attachment; }
+  LogPosition get_watermark() const { return watermark_; }
+  void raise_watermark(LogPosition position) { watermark_ = std::max(watermark_, position); }
+  // Counts the attempts that named a term to replace, and did not go to its known primary.
+  uint64_t get_takeover_request_count() const { return takeover_request_count_; }
+
+ private:
+  void handle_reply(uint16_t tag, Message&& message) override;
+  void handle_suspicion(bool is_connection_lost) override;
+  void handle_commit(const CommitReply& reply, size_t index);
+  void handle_rejection(const Rejection& rejection, size_t index);
+  void handle_deadline();
+  bool is_superseded(const Rejection& rejection, const Operation& operation) const;
+  void start_attempt();
+  void send_operations();
+  void schedule_retry();
+
+  NodePool& pool_;
+  GroupId group_id_;
+  Observer& observer_;
+  PrimaryLocator locator_;
+  Exchange exchange_;
+  Deadline deadline_;
+  AttachmentEpoch attachment_;
+  LogPosition watermark_;
+
+  std::deque<Operation> operations_;
+  uint16_t first_tag_ = 0;  // Of operations_.front().
+  size_t sent_count_ = 0;   // In the current attempt.
+  Member target_;
+  MemberId primary_id_ = 0;  // The sender of the last CommitReply.
+  Term replaced_term_ = 0;
+  // The attempt has ended. Its commits still count, until `deadline_` starts the next one.
+  bool is_retry_scheduled_ = false;
+  uint32_t retry_count_ = 0;
+  Duration minimum_timeout_;
+  Duration timeout_;
+  Instant progress_time_;
+  uint64_t takeover_request_count_ = 0;
+};
+
+}  // namespace steadydisk

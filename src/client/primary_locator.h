@@ -1,0 +1,56 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "client/node_pool.h"
+
+namespace steadydisk {
+
+// Tracks a group's members, and decides which one receives the next CommitRequest. Every request
+// names get_term() as its replaced_term, so any target but the primary attempts a takeover.
+class PrimaryLocator {
+ public:
+  PrimaryLocator(NodePool& pool, std::vector<Member> placement)
+      : pool_(pool), placement_(std::move(placement)) {}
+
+  // The manager's intended voters, preferred primary first.
+  void set_placement(std::vector<Member> placement) { placement_ = std::move(placement); }
+  // Restricts the targets to the placement.
+  void ignore_other_members() { is_restricted_ = true; }
+  // `membership` must be committed. Returns true if it is newer than the known one.
+  bool adopt_membership(const Membership& membership);
+  // The newest that is known to be committed. Its generation is zero if none is known.
+  const Membership& get_membership() const { return membership_; }
+  // The placement, followed by the other voters.
+  std::vector<Member> list_members() const;
+
+  Term get_term() const { return term_; }
+  // The current target, or else the preferred primary.
+  Member get_likely_primary() const;
+  // Keeps the target unless it has failed or is suspect. Empty if every member is suspect.
+  std::optional<Member> select_target();
+  // True if a member other than the target is not suspect.
+  bool has_alternative();
+
+  void record_commit(const CommitReply& reply);
+  // The target has refused a request that named `replaced_term`, for a reason of its own.
+  void record_rejection(const Rejection& rejection, Term replaced_term);
+  // The target has not answered.
+  void record_failure();
+
+ private:
+  std::optional<Member> find_best_candidate();
+  bool has_failed(MemberId member_id) const;
+
+  NodePool& pool_;
+  std::vector<Member> placement_;
+  Membership membership_;
+  bool is_restricted_ = false;
+  Term term_ = 0;
+  std::optional<Member> target_;
+  // Not tried again until the other members have failed too.
+  std::vector<MemberId> failed_member_ids_;
+};
+
+}  // namespace steadydisk
