@@ -28,6 +28,14 @@ void delete_dead_snapshots(std::vector<SnapshotCut>& snapshots, const SnapshotUp
 
 }  // namespace
 
+std::optional<Term> find_term(std::span<const LogPosition> term_starts, LogIndex index) {
+  const auto next_start = std::ranges::upper_bound(term_starts, index, {}, &LogPosition::index);
+  if (next_start == term_starts.begin()) {
+    return std::nullopt;
+  }
+  return (next_start - 1)->term;
+}
+
 void GroupHead::apply_entry(const LogEntry& entry) {
   STEADYDISK_CHECK(entry.position.index == position.index + 1, "entry_index={} last_index={}",
                    entry.position.index, position.index);
@@ -93,11 +101,7 @@ bool GroupState::is_version_retained(LogIndex index, LogIndex successor_index) c
 }
 
 std::optional<Term> GroupState::find_term(LogIndex index) const {
-  const auto next_start = std::ranges::upper_bound(term_starts, index, {}, &LogPosition::index);
-  if (index > head.position.index || next_start == term_starts.begin()) {
-    return std::nullopt;
-  }
-  return (next_start - 1)->term;
+  return index <= head.position.index ? steadydisk::find_term(term_starts, index) : std::nullopt;
 }
 
 bool GroupState::is_valid() const {

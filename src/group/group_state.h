@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "group/log_entry.h"
@@ -30,6 +31,10 @@ struct SnapshotCut {
   STEADYDISK_FIELDS(epochs, index)
   bool operator==(const SnapshotCut&) const = default;
 };
+
+// The term of the entry at `index`, in a log that reaches it and whose latest terms begin at
+// `term_starts`. None if the entry is older than those.
+std::optional<Term> find_term(std::span<const LogPosition> term_starts, LogIndex index);
 
 // Everything that a prefix of a group's log determines, except the block versions. The default
 // value is the state of a replacement member that has received nothing.

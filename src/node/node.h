@@ -1,31 +1,14 @@
 #pragma once
 
 #include <memory>
-#include <string>
-#include <vector>
 
 #include "io/device.h"
 #include "io/runtime.h"
+#include "node/node_options.h"
 #include "sched/background_scheduler.h"
 #include "store/block_store.h"
 
 namespace steadydisk {
-
-struct NodeOptions {
-  std::string name;
-  std::string host;
-  std::string rack;
-  std::string listen_address;
-  std::string advertised_address;  // Empty advertises the bound address.
-  std::vector<std::string> manager_addresses;
-  // One pass over all stored data takes at least this long.
-  Duration scrub_interval = 24h * 7;
-  // Memory for applied entries that lagging members have yet to receive.
-  size_t log_cache_bytes = size_t{32} << 20;
-  // Off by default, and gains nothing: it makes every write wait for the slowest reachable copy.
-  // Turn it on only to show that the benchmark detects this. See journal/replication.md.
-  bool wait_for_all_copies = false;
-};
 
 // A storage daemon: one block store, its replicas, and their connections. Destroying it is a crash,
 // which loses nothing that was acknowledged.
@@ -40,7 +23,23 @@ class Node {
   ~Node();
 
   // For inspection. Null until the store is open.
-  BlockStore* get_store();
+  BlockStore* get_store() { return store_.get(); }
+
+ private:
+  struct Services;
+
+  Result<> start_services();
+  void handle_store_failure(const Error& error);
+  void report_fatal_error(const Error& error);
+
+  Runtime runtime_;
+  BackgroundScheduler& scheduler_;
+  NodeOptions options_;
+  Callback<const Error&> on_fatal_error_;
+  std::shared_ptr<void> opening_store_;
+  std::unique_ptr<BlockStore> store_;
+  std::unique_ptr<Services> services_;
+  Lifetime lifetime_;
 };
 
 }  // namespace steadydisk

@@ -67,8 +67,12 @@ struct ProbeRequest {
   PeerHeader header;
   Purpose purpose = Purpose::kPreVote;
   uint64_t nonce = 0;
+  // kFill only: the requester's applied index and term history, from which a member without a
+  // primary learns which of its entries are committed.
+  LogIndex applied_index = 0;
+  std::vector<LogPosition> term_starts;
 
-  STEADYDISK_FIELDS(header, purpose, nonce)
+  STEADYDISK_FIELDS(header, purpose, nonce, applied_index, term_starts)
 };
 
 struct ProbeReply {
@@ -84,13 +88,11 @@ struct ProbeReply {
   // The member votes only for a log that ends at or above it.
   LogPosition vote_floor;
   Membership membership;  // The newest in the log.
-  Membership committed_membership;
   IntervalSet gaps;
   uint32_t device_delay_us = 0;
 
   STEADYDISK_FIELDS(header, purpose, nonce, promised_term, is_primary, can_vote, is_rolled_back,
-                    last_position, commit_position, vote_floor, membership, committed_membership,
-                    gaps, device_delay_us)
+                    last_position, commit_position, vote_floor, membership, gaps, device_delay_us)
 };
 
 struct VoteRequest {
@@ -115,13 +117,9 @@ struct FetchRequest {
   PeerHeader header;
   uint64_t nonce = 0;
   bool is_critical = false;
-  // The requester's applied position and term history, from which a member without a primary
-  // learns which of its entries are committed.
-  LogPosition applied_position;
-  std::vector<LogPosition> term_starts;
   VersionQuery query;
 
-  STEADYDISK_FIELDS(header, nonce, is_critical, applied_position, term_starts, query)
+  STEADYDISK_FIELDS(header, nonce, is_critical, query)
 };
 
 struct FetchReply {

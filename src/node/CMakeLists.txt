@@ -1,0 +1,1 @@
+add_component(node DEPENDS steadydisk_control steadydisk_replication)

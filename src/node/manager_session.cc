@@ -1,0 +1,221 @@
+#include "node/manager_session.h"
+
+#include <spdlog/spdlog.h>
+
+#include "node/statistics.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr Duration kHeartbeatInterval = 100ms;
+constexpr Duration kReportDelay = 2ms;  // Gathers the changes that one event causes.
+constexpr size_t kHeartbeatsPerRefresh = 20;
+
+void fill_report(const Replica& replica, proto::ReplicaReport& report) {
+  const ReplicaStatus& status = replica.get_status();
+  report.set_group_id(replica.get_group_id());
+  report.set_is_complete(status.is_complete);
+  report.set_is_verified(status.can_vote);
+  report.set_is_primary(status.is_primary);
+  report.set_term(status.term);
+  report.set_membership_version(status.membership_version);
+  report.set_used_bytes(replica.get_used_bytes());
+  report.mutable_lagging_member_ids()->Add(status.lagging_member_ids.begin(),
+                                           status.lagging_member_ids.end());
+}
+
+GroupState make_group_state(const proto::CreateReplica& creation) {
+  if (creation.initial_voters().empty()) {
+    return {};
+  }
+  Membership membership{.generation = 1};
+  for (const proto::Member& voter : creation.initial_voters()) {
+    membership.voters.push_back({voter.id(), voter.node_id()});
+  }
+  return GroupState::make_initial(std::move(membership), creation.initial_snapshot_epoch());
+}
+
+}  // namespace
+
+ManagerSession::ManagerSession(Parts parts, const NodeOptions& options,
+                               Callback<const Error&> on_refused)
+    : parts_(parts),
+      on_refused_(std::move(on_refused)),
+      heartbeat_timer_(parts.context.runtime.loop),
+      report_timer_(parts.context.runtime.loop),
+      link_(parts.context.runtime, options.manager_addresses,
+            {[this] { send_registration(); },
+             [this](const proto::FromManager& message) { handle_message(message); }}) {
+  const BlockStore& store = parts.context.store;
+  registration_.set_name(options.name);
+  registration_.set_host(options.host);
+  registration_.set_rack(options.rack);
+  registration_.set_address(options.advertised_address);
+  registration_.set_store_id(store.get_store_id());
+  registration_.set_capacity_bytes(store.get_statistics().capacity_bytes);
+  registration_.set_session_id(parts.context.runtime.random.draw_bits() | 1);
+}
+
+void ManagerSession::report_replica(MemberId member_id) {
+  changed_member_ids_.insert(member_id);
+  if (heartbeat_timer_.is_pending() && !report_timer_.is_pending()) {
+    report_timer_.start(kReportDelay, [this] { send_reports(false); });
+  }
+}
+
+void ManagerSession::report_store_failure(const Error& error) {
+  failure_ = error.message;
+  report_timer_.cancel();
+  if (is_registered_) {
+    send_reports(true);
+  }
+}
+
+void ManagerSession::send_registration() {
+  is_registered_ = false;
+  connection_lifetime_.reset();
+  heartbeat_timer_.cancel();
+  report_timer_.cancel();
+  registration_.set_cluster_id(parts_.identity.cluster_id);
+  registration_.set_start_count(parts_.identity.start_count);
+  proto::ToManager message;
+  *message.mutable_register_node() = registration_;
+  link_.send(message);
+}
+
+void ManagerSession::handle_message(const proto::FromManager& message) {
+  if (message.has_registration_failure()) {
+    const proto::Failure& failure = message.registration_failure();
+    on_refused_({static_cast<ErrorCode>(failure.code()), failure.message()});
+  } else if (message.has_node_registered()) {
+    handle_registered(message.node_registered());
+  } else if (message.has_node_commands() && is_registered_ && failure_.empty()) {
+    handle_commands(message.node_commands());
+  } else if (message.has_directory_update()) {
+    handle_directory(message.directory_update());
+  }
+}
+
+void ManagerSession::handle_registered(const proto::NodeRegistered& registered) {
+  NodeIdentity& identity = parts_.identity;
+  if (!std::exchange(has_compared_record_, true)) {
+    // The verdict precedes the new start count in the journal, so a crash cannot hide a rollback.
+    parts_.replicas.compare_with_record(
+        {registered.recorded_mark().start_count(), registered.recorded_mark().journal_sequence()});
+    spdlog::info("joined the cluster (node_id={} start_count={} replica_count={})",
+                 registered.node_id(), registered.start_count(),
+                 parts_.replicas.get_replicas().size());
+  }
+  if (identity.start_count != registered.start_count()) {
+    identity.cluster_id = registered.cluster_id();
+    identity.node_id = registered.node_id();
+    identity.start_count = registered.start_count();
+    identity.save_to(parts_.context.store);
+    parts_.context.node_id = identity.node_id;
+  }
+  is_registered_ = true;
+  send_reports(true);
+}
+
+void ManagerSession::handle_commands(const proto::NodeCommands& commands) {
+  for (const proto::CreateReplica& creation : commands.creations()) {
+    if (creation.start_count() != parts_.identity.start_count) {
+      continue;
+    }
+    const Result<> result = parts_.replicas.create_replica(
+        creation.group_id(), creation.member_id(), make_group_state(creation));
+    if (result) {
+      report_replica(creation.member_id());
+    } else {
+      spdlog::warn("cannot create a replica (group_id={}): {}", creation.group_id(),
+                   result.error().message);
+    }
+  }
+  for (const proto::DeleteReplica& deletion : commands.deletions()) {
+    parts_.replicas.delete_replica(deletion.member_id());
+    report_replica(deletion.member_id());
+  }
+}
+
+void ManagerSession::handle_directory(const proto::DirectoryUpdate& update) {
+  bool is_changed = false;
+  for (const proto::NodeAddress& peer : update.nodes()) {
+    if (parts_.identity.set_peer_address(peer.node_id(), peer.address())) {
+      parts_.transport.set_peer_address(peer.node_id(), peer.address());
+      is_changed = true;
+    }
+  }
+  if (is_changed) {
+    parts_.identity.save_to(parts_.context.store);
+  }
+}
+
+void ManagerSession::handle_heartbeat_timer() {
+  send_heartbeat({});
+  refresh_used_bytes();
+}
+
+void ManagerSession::refresh_used_bytes() {
+  for (size_t count = parts_.replicas.get_replicas().size() / kHeartbeatsPerRefresh + 1; count > 0;
+       --count) {
+    const Replica* replica = parts_.replicas.find_next_replica(next_refreshed_member_id_);
+    next_refreshed_member_id_ = replica != nullptr ? replica->get_member_id() + 1 : 0;
+    if (replica != nullptr &&
+        reported_used_bytes_[replica->get_member_id()] != replica->get_used_bytes()) {
+      report_replica(replica->get_member_id());
+    }
+  }
+}
+
+void ManagerSession::send_reports(bool is_full_report) {
+  proto::NodeHeartbeat heartbeat;
+  heartbeat.set_is_full_report(is_full_report);
+  std::set<MemberId> member_ids = std::exchange(changed_member_ids_, {});
+  if (is_full_report) {
+    member_ids.clear();
+    for (const StoredReplica* stored : parts_.context.store.list_replicas()) {
+      member_ids.insert(stored->get_member_id());
+    }
+  }
+  for (const MemberId member_id : member_ids) {
+    proto::ReplicaReport& report = *heartbeat.add_replicas();
+    report.set_member_id(member_id);
+    if (const Replica* replica = parts_.replicas.find_replica(member_id)) {
+      fill_report(*replica, report);
+      reported_used_bytes_[member_id] = report.used_bytes();
+    } else {
+      // The members of a failed store are silent, but not lost: a restart may recover them.
+      report.set_is_deleted(failure_.empty());
+      reported_used_bytes_.erase(member_id);
+    }
+  }
+  if (!failure_.empty()) {
+    send_heartbeat(std::move(heartbeat));
+    return;
+  }
+  parts_.context.store.sync(
+      connection_lifetime_.bind([this, heartbeat = std::move(heartbeat)]() mutable {
+        durable_start_count_ = parts_.identity.start_count;
+        send_heartbeat(std::move(heartbeat));
+        if (!changed_member_ids_.empty()) {
+          report_replica(*changed_member_ids_.begin());
+        }
+      }));
+}
+
+void ManagerSession::send_heartbeat(proto::NodeHeartbeat heartbeat) {
+  const BlockStore& store = parts_.context.store;
+  parts_.transport.set_store_full(store.get_space_level() != SpaceLevel::kAvailable);
+  heartbeat.mutable_mark()->set_start_count(durable_start_count_);
+  heartbeat.mutable_mark()->set_journal_sequence(store.get_journal_sequence());
+  heartbeat.set_failure(failure_);
+  *heartbeat.mutable_statistics() = collect_statistics(parts_.context);
+  proto::ToManager message;
+  *message.mutable_node_heartbeat() = std::move(heartbeat);
+  link_.send(message);
+  if (!heartbeat_timer_.is_pending()) {
+    heartbeat_timer_.start(kHeartbeatInterval, [this] { handle_heartbeat_timer(); });
+  }
+}
+
+}  // namespace steadydisk

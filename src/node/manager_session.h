@@ -1,0 +1,59 @@
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "control/manager_link.h"
+#include "node/node_identity.h"
+#include "node/node_options.h"
+#include "node/node_transport.h"
+#include "node/replica_set.h"
+
+namespace steadydisk {
+
+// The node's side of the control plane: it registers, obeys commands, and reports. A replica's
+// state is reported only once it is durable, because the manager deletes copies on that basis.
+class ManagerSession {
+ public:
+  struct Parts {
+    NodeContext& context;
+    NodeIdentity& identity;
+    NodeTransport& transport;
+    ReplicaSet& replicas;
+  };
+
+  // `options.advertised_address` is set.
+  ManagerSession(Parts parts, const NodeOptions& options, Callback<const Error&> on_refused);
+
+  void report_replica(MemberId member_id);
+  void report_store_failure(const Error& error);
+
+ private:
+  void send_registration();
+  void handle_message(const proto::FromManager& message);
+  void handle_registered(const proto::NodeRegistered& registered);
+  void handle_commands(const proto::NodeCommands& commands);
+  void handle_directory(const proto::DirectoryUpdate& update);
+
+  void handle_heartbeat_timer();
+  void refresh_used_bytes();
+  void send_reports(bool is_full_report);
+  void send_heartbeat(proto::NodeHeartbeat heartbeat);
+
+  Parts parts_;
+  proto::RegisterNode registration_;
+  Callback<const Error&> on_refused_;
+  bool is_registered_ = false;  // On the current connection.
+  bool has_compared_record_ = false;
+  uint64_t durable_start_count_ = 0;
+  std::string failure_;
+  std::set<MemberId> changed_member_ids_;
+  std::map<MemberId, uint64_t> reported_used_bytes_;
+  MemberId next_refreshed_member_id_ = 0;
+  Timer heartbeat_timer_;  // Pending once the full report has been sent on this connection.
+  Timer report_timer_;
+  Lifetime connection_lifetime_;
+  ManagerLink link_;
+};
+
+}  // namespace steadydisk

@@ -1,0 +1,106 @@
+#include "node/node.h"
+
+#include <spdlog/spdlog.h>
+
+#include "node/manager_session.h"
+#include "node/scrubber.h"
+
+namespace steadydisk {
+
+// Everything that needs an open store, in order of dependency.
+struct Node::Services {
+  Services(Node& node, NodeIdentity loaded_identity)
+      : identity(std::move(loaded_identity)),
+        transport(
+            node.runtime_, identity,
+            [this](ChannelId channel, Message&& message) {
+              replicas.dispatch_message(channel, std::move(message));
+              transport.set_store_full(context.store.get_space_level() != SpaceLevel::kAvailable);
+            }),
+        context{.runtime = node.runtime_,
+                .store = *node.store_,
+                .scheduler = node.scheduler_,
+                .transport = transport,
+                .options = {node.options_.log_cache_bytes, node.options_.wait_for_all_copies},
+                .on_status_change = [](MemberId) {},
+                .node_id = identity.node_id},
+        replicas(context, {identity.start_count, node.store_->get_journal_sequence()}),
+        scrubber(context, replicas, node.options_.scrub_interval) {}
+
+  NodeIdentity identity;
+  NodeTransport transport;
+  NodeContext context;
+  ReplicaSet replicas;
+  Scrubber scrubber;
+  std::optional<ManagerSession> session;
+};
+
+Node::Node(Runtime runtime, Device& device, BackgroundScheduler& scheduler, NodeOptions options,
+           Callback<const Error&> on_fatal_error)
+    : runtime_(runtime),
+      scheduler_(scheduler),
+      options_(std::move(options)),
+      on_fatal_error_(std::move(on_fatal_error)) {
+  StoreOptions store_options{.on_failure = [this](const Error& error) {
+    runtime_.loop.defer(lifetime_.bind([this, error] { handle_store_failure(error); }));
+  }};
+  opening_store_ = open_block_store(runtime, device, scheduler, std::move(store_options),
+                                    [this](Result<std::unique_ptr<BlockStore>> store) {
+                                      if (!store) {
+                                        report_fatal_error(store.error());
+                                        return;
+                                      }
+                                      store_ = std::move(*store);
+                                      if (const Result<> result = start_services(); !result) {
+                                        report_fatal_error(result.error());
+                                      }
+                                    });
+}
+
+Node::~Node() = default;
+
+Result<> Node::start_services() {
+  Result<NodeIdentity> identity = NodeIdentity::load_from(*store_);
+  if (!identity) {
+    return tl::unexpected(identity.error());
+  }
+  auto services = std::make_unique<Services>(*this, std::move(*identity));
+  const Result<std::string> address = services->transport.start_listening(options_.listen_address);
+  if (!address) {
+    return tl::unexpected(address.error());
+  }
+  if (options_.advertised_address.empty()) {
+    options_.advertised_address = *address;
+  }
+  services_ = std::move(services);
+  services_->session.emplace(ManagerSession::Parts{services_->context, services_->identity,
+                                                   services_->transport, services_->replicas},
+                             options_, [this](const Error& error) { report_fatal_error(error); });
+  services_->context.on_status_change = [this](MemberId member_id) {
+    services_->session->report_replica(member_id);
+  };
+  return {};
+}
+
+void Node::handle_store_failure(const Error& error) {
+  spdlog::error("the store is out of service: {}", error.message);
+  if (!services_) {
+    report_fatal_error(error);
+    return;
+  }
+  services_->replicas.stop_replicas();
+  // The reset makes clients resend at once what the members will never answer.
+  services_->transport.close_accepted_channels();
+  services_->session->report_store_failure(error);
+}
+
+void Node::report_fatal_error(const Error& error) {
+  // Deferred, because the callback may destroy the node.
+  runtime_.loop.defer(lifetime_.bind([this, error] {
+    if (auto on_fatal_error = std::exchange(on_fatal_error_, nullptr)) {
+      on_fatal_error(error);
+    }
+  }));
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,39 @@
+#include "node/node_identity.h"
+
+#include <algorithm>
+
+namespace steadydisk {
+
+Result<NodeIdentity> NodeIdentity::load_from(const BlockStore& store) {
+  NodeIdentity identity;
+  const std::string& bytes = store.get_node_metadata();
+  if (bytes.empty()) {
+    return identity;
+  }
+  Decoder decoder(std::as_bytes(std::span(bytes)));
+  uint16_t version = 0;
+  if (!decoder.decode(version) || version != kFormatVersion || !decoder.decode(identity)) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "cannot decode the node identity (format_version={}, supported={})", version,
+                      kFormatVersion);
+  }
+  return identity;
+}
+
+void NodeIdentity::save_to(BlockStore& store) const {
+  std::vector<std::byte> bytes;
+  Encoder encoder(bytes);
+  encoder.encode(kFormatVersion);
+  encoder.encode(*this);
+  store.set_node_metadata({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
+}
+
+bool NodeIdentity::set_peer_address(NodeId peer_id, const std::string& address) {
+  auto peer = std::ranges::lower_bound(peers, peer_id, {}, &PeerAddress::node_id);
+  if (peer == peers.end() || peer->node_id != peer_id) {
+    peer = peers.insert(peer, {peer_id, {}});
+  }
+  return std::exchange(peer->address, address) != address;
+}
+
+}  // namespace steadydisk

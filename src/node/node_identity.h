@@ -1,0 +1,37 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "group/types.h"
+#include "store/block_store.h"
+
+namespace steadydisk {
+
+struct PeerAddress {
+  NodeId node_id = 0;
+  std::string address;
+
+  STEADYDISK_FIELDS(node_id, address)
+};
+
+// What a node keeps in its store so that it can restart and serve with no manager.
+struct NodeIdentity {
+  static constexpr uint16_t kFormatVersion = 1;
+
+  ClusterId cluster_id = 0;
+  NodeId node_id = 0;
+  uint64_t start_count = 0;
+  std::vector<PeerAddress> peers;  // Ascending by node id.
+
+  STEADYDISK_FIELDS(cluster_id, node_id, start_count, peers)
+
+  // All zero for a store that has not joined a cluster.
+  static Result<NodeIdentity> load_from(const BlockStore& store);
+  void save_to(BlockStore& store) const;
+
+  // Returns true if the address is new or different.
+  bool set_peer_address(NodeId peer_id, const std::string& address);
+};
+
+}  // namespace steadydisk

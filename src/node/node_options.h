@@ -1,0 +1,26 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+
+namespace steadydisk {
+
+struct NodeOptions {
+  std::string name;
+  std::string host;
+  std::string rack;
+  std::string listen_address;
+  std::string advertised_address;  // Empty advertises the bound address.
+  std::vector<std::string> manager_addresses;
+  // One pass over all stored data takes at least this long.
+  Duration scrub_interval = 24h * 7;
+  // Memory for applied entries that lagging members have yet to receive.
+  size_t log_cache_bytes = size_t{32} << 20;
+  // Off by default, and gains nothing: it makes every write wait for the slowest reachable copy.
+  // Turn it on only to show that the benchmark detects this. See journal/replication.md.
+  bool wait_for_all_copies = false;
+};
+
+}  // namespace steadydisk

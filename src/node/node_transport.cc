@@ -1,0 +1,180 @@
+#include "node/node_transport.h"
+
+#include "base/rare_path.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr size_t kMaxQueuedPeerBytes = size_t{4} << 20;
+// A client that leaves this much unread has stopped, and will resend its requests.
+constexpr size_t kMaxQueuedReplyBytes = size_t{128} << 20;
+constexpr Duration kHelloTimeout = 10s;
+constexpr Duration kSilentLinkTimeout = 3s;
+
+bool expects_reply(const Message& message) {
+  const auto* append = std::get_if<AppendRequest>(&message);
+  return append == nullptr || append->needs_reply;
+}
+
+}  // namespace
+
+NodeTransport::NodeTransport(Runtime runtime, const NodeIdentity& identity,
+                             Callback<ChannelId, Message&&> on_message)
+    : runtime_(runtime), identity_(identity), on_message_(std::move(on_message)) {
+  for (const PeerAddress& peer : identity.peers) {
+    set_peer_address(peer.node_id, peer.address);
+  }
+}
+
+Result<std::string> NodeTransport::start_listening(const std::string& address) {
+  return runtime_.network
+      .listen(address,
+              [this](std::unique_ptr<Connection> connection) {
+                accept_connection(std::move(connection));
+              })
+      .map([&](std::unique_ptr<Listener> listener) {
+        listener_ = std::move(listener);
+        return listener_->get_address();
+      });
+}
+
+void NodeTransport::set_peer_address(NodeId node_id, const std::string& address) {
+  peers_[node_id] = std::make_unique<Peer>(Peer{.address = address});
+}
+
+void NodeTransport::set_store_full(bool is_full) {
+  if (std::exchange(is_store_full_, is_full) != is_full) {
+    for (const ChannelId channel : peer_channels_) {
+      channels_.at(channel).channel->send(SpaceNotice{is_full});
+    }
+  }
+}
+
+void NodeTransport::close_accepted_channels() {
+  channels_.clear();
+  peer_channels_.clear();
+}
+
+bool NodeTransport::send_to_peer(NodeId node_id, const Message& message) {
+  return send_on_link(node_id, &Peer::foreground, message);
+}
+
+bool NodeTransport::send_fetch(NodeId node_id, const Message& message) {
+  return send_on_link(node_id, &Peer::bulk, message);
+}
+
+void NodeTransport::send_reply(ChannelId channel, const Message& message) {
+  const auto accepted = channels_.find(channel);
+  if (accepted == channels_.end()) {
+    return;
+  }
+  if (accepted->second.channel->get_queued_bytes() > kMaxQueuedReplyBytes) {
+    count_rare_path<"node.stalled_client_closed">();
+    close_channel(channel);
+    return;
+  }
+  accepted->second.channel->send(message);
+}
+
+bool NodeTransport::has_send_capacity(NodeId node_id) const {
+  const Peer* peer = find_peer(node_id);
+  return peer == nullptr || !peer->foreground.dialer ||
+         peer->foreground.dialer->get_queued_bytes() < kMaxQueuedPeerBytes ||
+         // The next send replaces the connection.
+         is_link_silent(peer->foreground);
+}
+
+bool NodeTransport::is_peer_full(NodeId node_id) const {
+  const Peer* peer = find_peer(node_id);
+  return peer != nullptr && peer->foreground.is_peer_full;
+}
+
+NodeTransport::Peer* NodeTransport::find_peer(NodeId node_id) const {
+  const auto peer = peers_.find(node_id);
+  return peer != peers_.end() ? peer->second.get() : nullptr;
+}
+
+bool NodeTransport::is_link_silent(const Link& link) const {
+  return link.unanswered_since &&
+         runtime_.loop.get_time() - *link.unanswered_since > kSilentLinkTimeout;
+}
+
+bool NodeTransport::send_on_link(NodeId node_id, Link Peer::*link_member, const Message& message) {
+  Peer* peer = find_peer(node_id);
+  if (peer == nullptr) {
+    return false;
+  }
+  Link& link = peer->*link_member;
+  if (!link.dialer) {
+    create_dialer(link, peer->address);
+  } else if (is_link_silent(link)) {
+    count_rare_path<"node.silent_link_reset">();
+    link.dialer->reset_connection();
+    link.unanswered_since.reset();
+    link.is_peer_full = false;
+  }
+  if (!link.dialer->send(message)) {
+    return false;
+  }
+  if (!link.unanswered_since && expects_reply(message)) {
+    link.unanswered_since = runtime_.loop.get_time();
+  }
+  return true;
+}
+
+void NodeTransport::create_dialer(Link& link, const std::string& address) {
+  const auto handle_message = [this, &link](Message&& message) {
+    link.unanswered_since.reset();
+    if (const auto* notice = std::get_if<SpaceNotice>(&message)) {
+      link.is_peer_full = notice->is_full;
+    } else {
+      on_message_(0, std::move(message));
+    }
+  };
+  const auto handle_close = [&link](const Error&) {
+    link.unanswered_since.reset();
+    link.is_peer_full = false;
+  };
+  link.dialer = std::make_unique<Dialer>(runtime_, Hello{identity_.cluster_id, identity_.node_id},
+                                         Channel::Handlers{handle_message, handle_close});
+  link.dialer->set_address(address);
+}
+
+void NodeTransport::accept_connection(std::unique_ptr<Connection> connection) {
+  const ChannelId channel = ++last_channel_id_;
+  AcceptedChannel& accepted = channels_[channel];
+  accepted.channel = std::make_unique<Channel>(
+      std::move(connection),
+      Channel::Handlers{[this, channel](Message&& message) {
+                          handle_accepted_message(channel, std::move(message));
+                        },
+                        [this, channel](const Error&) { close_channel(channel); }});
+  accepted.hello_timer = std::make_unique<Timer>(runtime_.loop);
+  accepted.hello_timer->start(kHelloTimeout, [this, channel] { close_channel(channel); });
+}
+
+void NodeTransport::handle_accepted_message(ChannelId channel, Message&& message) {
+  AcceptedChannel& accepted = channels_.at(channel);
+  if (!accepted.hello_timer) {
+    on_message_(channel, std::move(message));
+    return;
+  }
+  // Identifiers are unique only within one cluster.
+  const auto* hello = std::get_if<Hello>(&message);
+  if (hello == nullptr || hello->cluster_id == 0 || hello->cluster_id != identity_.cluster_id) {
+    close_channel(channel);
+    return;
+  }
+  accepted.hello_timer.reset();
+  if (hello->sender_node_id != 0) {
+    peer_channels_.insert(channel);
+    accepted.channel->send(SpaceNotice{is_store_full_});
+  }
+}
+
+void NodeTransport::close_channel(ChannelId channel) {
+  peer_channels_.erase(channel);
+  channels_.erase(channel);
+}
+
+}  // namespace steadydisk

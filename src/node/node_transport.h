@@ -1,0 +1,71 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "node/node_identity.h"
+#include "replication/node_context.h"
+#include "wire/dialer.h"
+
+namespace steadydisk {
+
+// A node's data connections. Requests leave on connections that the node dials, and replies on the
+// accepted connection that carried the request.
+class NodeTransport final : public Transport {
+ public:
+  // `on_message` receives channel 0 for a reply. `identity` must outlive the transport.
+  NodeTransport(Runtime runtime, const NodeIdentity& identity,
+                Callback<ChannelId, Message&&> on_message);
+
+  // Returns the bound address.
+  Result<std::string> start_listening(const std::string& address);
+  void set_peer_address(NodeId node_id, const std::string& address);
+  // Tells the peers if the value has changed.
+  void set_store_full(bool is_full);
+  void close_accepted_channels();
+
+  bool send_to_peer(NodeId node_id, const Message& message) override;
+  bool send_fetch(NodeId node_id, const Message& message) override;
+  void send_reply(ChannelId channel, const Message& message) override;
+  bool has_send_capacity(NodeId node_id) const override;
+  bool is_peer_full(NodeId node_id) const override;
+
+ private:
+  struct Link {
+    std::unique_ptr<Dialer> dialer;  // Created on first use.
+    std::optional<Instant> unanswered_since;
+    bool is_peer_full = false;
+  };
+  struct Peer {
+    std::string address;
+    Link foreground;
+    Link bulk;
+  };
+  struct AcceptedChannel {
+    std::unique_ptr<Channel> channel;
+    std::unique_ptr<Timer> hello_timer;  // Null once the Hello has arrived.
+  };
+
+  Peer* find_peer(NodeId node_id) const;
+  bool is_link_silent(const Link& link) const;
+  bool send_on_link(NodeId node_id, Link Peer::*link_member, const Message& message);
+  void create_dialer(Link& link, const std::string& address);
+  void accept_connection(std::unique_ptr<Connection> connection);
+  void handle_accepted_message(ChannelId channel, Message&& message);
+  void close_channel(ChannelId channel);
+
+  Runtime runtime_;
+  const NodeIdentity& identity_;
+  Callback<ChannelId, Message&&> on_message_;
+  std::map<NodeId, std::unique_ptr<Peer>> peers_;
+  std::map<ChannelId, AcceptedChannel> channels_;
+  std::set<ChannelId> peer_channels_;
+  ChannelId last_channel_id_ = 0;
+  bool is_store_full_ = false;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace steadydisk

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <map>
+#include <memory>
+
+#include "replication/replica.h"
+
+namespace steadydisk {
+
+// The members on one node. It routes each data message to its member.
+class ReplicaSet {
+ public:
+  // Starts a member for every stored replica. `mark` is the store's mark at this start.
+  ReplicaSet(NodeContext& context, StoreMark mark);
+
+  const std::map<MemberId, Replica>& get_replicas() const { return replicas_; }
+  Replica* find_replica(MemberId member_id);
+  // The member with the lowest id at or above `member_id`, or null.
+  Replica* find_next_replica(MemberId member_id);
+
+  // Does nothing if the member exists, or has been deleted since the node started.
+  Result<> create_replica(GroupId group_id, MemberId member_id, GroupState state);
+  void delete_replica(MemberId member_id);
+  void compare_with_record(StoreMark recorded_mark);
+  // After a store failure: every member falls silent, and clients are refused.
+  void stop_replicas();
+
+  void dispatch_message(ChannelId channel, Message&& message);
+
+ private:
+  void start_replica(StoredReplica& stored, std::optional<StoreMark> restart_mark);
+  Replica* find_receiver(GroupId group_id, MemberId member_id);
+
+  NodeContext& context_;
+  std::map<MemberId, Replica> replicas_;
+  absl::flat_hash_map<MemberId, Replica*> index_;
+  absl::flat_hash_set<MemberId> deleted_member_ids_;
+  bool is_stopped_ = false;
+};
+
+}  // namespace steadydisk

@@ -1,0 +1,53 @@
+#include "node/statistics.h"
+
+#include "control/latency_summary.h"
+
+namespace steadydisk {
+namespace {
+
+const char* describe_limit_reason(LimitReason reason) {
+  switch (reason) {
+    case LimitReason::kNoForegroundLoad:
+      return "device speed";
+    case LimitReason::kDemand:
+      return "available work";
+    case LimitReason::kProbing:
+      return "rising while foreground latency holds";
+    case LimitReason::kForegroundLatency:
+      return "foreground latency";
+    case LimitReason::kFloor:
+      return "floor rate";
+    case LimitReason::kConfiguration:
+      break;
+  }
+  return "configuration";
+}
+
+}  // namespace
+
+proto::NodeStatistics collect_statistics(const NodeContext& context) {
+  const StoreStatistics store = context.store.get_statistics();
+  const ReplicationStatistics& replication = context.statistics;
+  proto::NodeStatistics statistics;
+  statistics.set_capacity_bytes(store.capacity_bytes);
+  statistics.set_used_bytes(store.used_bytes);
+  statistics.set_retained_bytes(store.retained_bytes);
+  statistics.set_reclaim_backlog_bytes(store.reclaim_backlog_bytes);
+  statistics.set_is_full(context.store.get_space_level() != SpaceLevel::kAvailable);
+  statistics.set_device_delay_us(context.get_device_delay_us());
+  statistics.set_device_read_bytes(store.device_read_bytes);
+  statistics.set_device_written_bytes(store.device_written_bytes);
+  statistics.set_checkpoint_count(store.checkpoint_count);
+  statistics.set_rebuild_received_bytes(replication.rebuild_received_bytes);
+  statistics.set_scrubbed_bytes(replication.scrubbed_bytes);
+  statistics.set_corrupt_block_count(replication.corrupt_block_count);
+  statistics.set_repaired_block_count(replication.repaired_block_count);
+  statistics.set_takeover_count(replication.takeover_count);
+  statistics.set_background_rate_bytes_per_second(context.scheduler.get_rate_limit());
+  statistics.set_background_limit(describe_limit_reason(context.scheduler.get_limit_reason()));
+  *statistics.add_latencies() = summarize_latency("commit", replication.commit_latency);
+  *statistics.add_latencies() = summarize_latency("takeover", replication.takeover_latency);
+  return statistics;
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "control/admin.pb.h"
+#include "replication/node_context.h"
+
+namespace steadydisk {
+
+proto::NodeStatistics collect_statistics(const NodeContext& context);
+
+}  // namespace steadydisk

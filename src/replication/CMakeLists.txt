@@ -1,0 +1,1 @@
+add_component(replication DEPENDS steadydisk_store steadydisk_wire)

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "replication/member_context.h"
+
+namespace steadydisk {
+
+// The primary's view of one other voter. It pipelines entries, and never makes the primary wait:
+// a backup that refuses or stays silent is paused and probed until it answers.
+class BackupStream {
+ public:
+  // Assumes that the backup holds the entries below `next_index`, until it says otherwise.
+  BackupStream(MemberContext& context, Term term, Member backup, LogIndex next_index);
+
+  const Member& get_backup() const { return backup_; }
+  // The backup durably holds the log through this index.
+  LogIndex get_match_index() const { return match_index_; }
+  // True once the backup has left entries unacknowledged for a second.
+  bool is_lagging() const { return is_lagging_; }
+
+  void set_release_index(LogIndex index) { release_index_ = index; }
+  // Sends what the window and the connection allow.
+  void send_entries();
+  void announce_commit();
+  void handle_reply(const AppendReply& reply);
+  // Forgets the backup's acknowledgements, which it may have lost in a restart.
+  void reset_after_restart();
+
+  // Retries and announces. Returns false once the backup knows everything.
+  bool handle_tick();
+
+ private:
+  AppendRequest make_request();
+  void send_message(const Message& message);
+  void send_probe();
+  void rewind_to(LogIndex index);
+  void record_progress();
+
+  MemberContext* context_;
+  Term term_;
+  Member backup_;
+  uint32_t stream_id_ = 0;
+  LogIndex next_index_;
+  LogIndex match_index_ = 0;
+  LogIndex window_start_index_;
+  LogIndex release_index_ = 0;
+  LogIndex announced_commit_index_ = 0;
+  LogIndex announced_release_index_ = 0;
+  bool is_paused_ = false;
+  bool is_lagging_ = false;
+  bool is_idle_ = true;  // Every entry is acknowledged.
+  Instant progress_time_;
+  Instant probe_time_;
+  Duration probe_interval_{};
+};
+
+}  // namespace steadydisk

@@ -1,0 +1,35 @@
+#include "replication/fill_queue.h"
+
+#include <algorithm>
+
+namespace steadydisk {
+
+void FillQueue::enqueue(MemberId member_id, bool is_critical, Callback<> on_admitted) {
+  waiting_.emplace(std::pair(!is_critical, member_id), std::move(on_admitted));
+  admit_waiting_members();
+}
+
+void FillQueue::remove(MemberId member_id) {
+  waiting_.erase({false, member_id});
+  waiting_.erase({true, member_id});
+  if (active_.erase(member_id) > 0) {
+    admit_waiting_members();
+  }
+}
+
+void FillQueue::admit_waiting_members() {
+  while (!waiting_.empty()) {
+    const bool is_critical = !waiting_.begin()->first.first;
+    // A critical fill does not wait for ordinary ones, which can run for minutes.
+    const size_t competing_count = std::ranges::count_if(
+        active_, [&](const auto& fill) { return fill.second || !is_critical; });
+    if (competing_count >= kMaxActiveCount) {
+      return;
+    }
+    auto admitted = waiting_.extract(waiting_.begin());
+    active_.emplace(admitted.key().second, is_critical);
+    admitted.mapped()();
+  }
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstddef>
+#include <map>
+#include <utility>
+
+#include "base/callback.h"
+#include "group/types.h"
+
+namespace steadydisk {
+
+// Limits how many replicas of a node fill gaps at once. That bounds their memory, and completes
+// groups one after another instead of all at the end. Critical groups go first.
+class FillQueue {
+ public:
+  // `on_admitted` runs, possibly inside this call, once the member may start.
+  void enqueue(MemberId member_id, bool is_critical, Callback<> on_admitted);
+  // Withdraws the member, whether it is waiting, admitted or neither.
+  void remove(MemberId member_id);
+
+ private:
+  static constexpr size_t kMaxActiveCount = 16;
+
+  void admit_waiting_members();
+
+  // Keyed by (is not critical, member id).
+  std::map<std::pair<bool, MemberId>, Callback<>> waiting_;
+  std::map<MemberId, bool> active_;  // The value is is_critical.
+};
+
+}  // namespace steadydisk

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <vector>
+
+#include "replication/version_transfer.h"
+
+namespace steadydisk {
+
+// Fetches the versions in a member's gaps. It exists only while there are gaps. Backfill of a new
+// member and catch-up of a returning one are both this operation.
+class GapFiller {
+ public:
+  explicit GapFiller(MemberContext& context);
+  ~GapFiller();
+
+  void handle_probe_reply(const ProbeReply& reply);
+  void handle_fetch_reply(FetchReply& reply) { transfer_.handle_reply(reply); }
+  // Closes the scanned gaps if the member has applied far enough. Call when it may have.
+  void close_scanned_gaps();
+
+ private:
+  struct Source {
+    Member member;
+    IntervalSet indexes;  // The part of the gaps that it holds.
+    bool is_complete;
+    bool is_slow;
+  };
+
+  void probe_sources();
+  void choose_source();
+  void fetch_next_step();
+  void record_step(const VersionTransfer::Outcome& outcome);
+  void save_progress();
+  void retry_later();
+
+  MemberContext& context_;
+  VersionTransfer transfer_;
+  FillProgress progress_;
+  size_t unsaved_step_count_ = 0;
+  uint64_t nonce_ = 0;  // Zero unless probes are outstanding.
+  size_t expected_reply_count_ = 0;
+  std::vector<Source> sources_;
+  Member source_;
+  bool is_critical_ = false;
+  Duration retry_delay_;
+  Timer timer_;
+};
+
+}  // namespace steadydisk

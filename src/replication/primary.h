@@ -1,0 +1,67 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "replication/backup_stream.h"
+
+namespace steadydisk {
+
+// The role of an elected member for one term: it admits operations, replicates them, and answers
+// when they commit.
+class Primary {
+ public:
+  // Appends the term's first entry. No request is answered before that commits.
+  Primary(MemberContext& context, Term term);
+
+  // The request has passed validation and the attachment check.
+  void handle_request(ChannelId channel, CommitRequest&& request);
+  void handle_reply(const AppendReply& reply);
+  void handle_backup_restart(MemberId member_id);
+  // Call when the local durable index has advanced.
+  void advance_commit_index();
+
+  // True once a configuration without this member has committed.
+  bool is_removed() const;
+  std::vector<MemberId> list_lagging_members() const;
+  // Refuses the requests that are still waiting. Call before destruction.
+  void reject_waiting_requests();
+
+ private:
+  struct Waiter {
+    uint64_t threshold;  // A log index, or a generation in membership_waiters_.
+    ChannelId channel;
+    uint64_t request_id;
+    bool is_mutation;
+    Instant start_time;
+  };
+
+  // Returns why the operation is refused. Otherwise it is in the log.
+  std::optional<Rejection::Reason> admit_mutation(AttachmentEpoch attachment, Mutation&& mutation);
+  std::optional<Rejection::Reason> admit_control_operation(Operation&& operation);
+  bool is_any_voter_full() const;
+
+  Result<> append_operation(Operation operation);
+  void update_streams();
+  BackupStream* find_stream(MemberId member_id);
+  bool is_replicated(LogIndex index);
+  void answer_waiters();
+  void send_commit_reply(const Waiter& waiter);
+  void advance_membership();
+  void release_cached_entries();
+  void schedule_tick();
+
+  MemberContext& context_;
+  const Term term_;
+  const LogIndex first_index_;
+  LogIndex last_control_index_ = 0;
+  std::vector<BackupStream> streams_;
+  std::deque<Waiter> waiters_;
+  size_t control_waiter_count_ = 0;
+  std::vector<Waiter> membership_waiters_;
+  std::optional<Membership> requested_membership_;
+  Timer tick_timer_;
+};
+
+}  // namespace steadydisk

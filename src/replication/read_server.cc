@@ -1,0 +1,149 @@
+#include "replication/read_server.h"
+
+#include "base/rare_path.h"
+
+namespace steadydisk {
+namespace {
+
+using Kind = ReadRequest::Kind;
+using Reason = Rejection::Reason;
+
+// Bounds the memory of reads that wait for a hung device.
+constexpr size_t kMaxPendingReadCount = 512;
+
+bool is_valid_request(const ReadRequest& request) {
+  switch (request.kind) {
+    case Kind::kData:
+      return request.blocks.is_valid(kMaxTransferBlocks);
+    case Kind::kAllocation:
+      return request.blocks.is_valid(kBlocksPerExtent);
+    case Kind::kConfirm:
+      return request.snapshot_epoch == 0;
+  }
+  return false;
+}
+
+}  // namespace
+
+void ReadServer::handle_request(ChannelId channel, const ReadRequest& request, bool is_verified) {
+  const GroupHead& head = context_.log.get_head();
+  const auto reject = [&](Reason reason) {
+    context_.reject_request(channel, request.header.request_id, reason);
+  };
+  if (!is_valid_request(request)) {
+    reject(Reason::kInvalid);
+  } else if (request.kind != Kind::kConfirm &&
+             waiting_reads_.size() + device_read_count_ >= kMaxPendingReadCount) {
+    reject(Reason::kBusy);
+  } else if (request.snapshot_epoch != 0) {
+    read_snapshot(channel, request);
+  } else if (head.fence.attachment > request.attachment) {
+    count_rare_path<"replication.read_fenced">();
+    reject(Reason::kFenced);
+  } else if (!is_verified) {
+    reject(Reason::kUnavailable);
+  } else if (head.membership.get_version() > request.membership_version) {
+    reject(Reason::kStaleMembership);
+  } else {
+    read_volume(channel, request);
+  }
+}
+
+void ReadServer::read_volume(ChannelId channel, const ReadRequest& request) {
+  ReplicaLog& log = context_.log;
+  const LogPosition watermark = request.header.watermark;
+  if (request.kind == Kind::kConfirm) {
+    context_.node.transport.send_reply(channel, make_reply(request));
+    return;
+  }
+  if (!log.contains_position(watermark)) {
+    context_.reject_request(
+        channel, request.header.request_id,
+        watermark.index <= log.get_commit_index() ? Reason::kWatermarkMissing : Reason::kBehind);
+    return;
+  }
+  log.commit_through(watermark.index);
+  if (const LogIndex required_index = find_required_index(request); required_index != 0) {
+    count_rare_path<"replication.read_waited_for_apply">();
+    waiting_reads_.push_back({required_index, channel, request});
+    return;
+  }
+  read_as_of(channel, request, log.get_applied_index());
+}
+
+void ReadServer::read_snapshot(ChannelId channel, const ReadRequest& request) {
+  const GroupState& state = context_.log.get_applied_state();
+  if (const std::optional<LogIndex> index = state.find_snapshot(request.snapshot_epoch)) {
+    read_as_of(channel, request, *index);
+    return;
+  }
+  context_.reject_request(
+      channel, request.header.request_id,
+      state.head.snapshot_epoch < request.snapshot_epoch ? Reason::kBehind : Reason::kNoSnapshot);
+}
+
+LogIndex ReadServer::find_required_index(const ReadRequest& request) const {
+  const ReplicaLog& log = context_.log;
+  for (LogIndex index = request.header.watermark.index; index > log.get_applied_index(); --index) {
+    const Mutation* mutation = log.get_entry(index).get_mutation();
+    if (mutation != nullptr && mutation->blocks.overlaps(request.blocks)) {
+      return index;
+    }
+  }
+  return 0;
+}
+
+void ReadServer::resume_waiting_reads() {
+  const LogIndex applied_index = context_.log.get_applied_index();
+  std::erase_if(waiting_reads_, [&](const WaitingRead& read) {
+    if (read.required_index <= applied_index) {
+      read_as_of(read.channel, read.request, applied_index);
+    }
+    return read.required_index <= applied_index;
+  });
+}
+
+void ReadServer::read_as_of(ChannelId channel, const ReadRequest& request, LogIndex as_of_index) {
+  StoredReplica& stored = context_.stored;
+  const IntervalSet& gaps = context_.get_metadata().gaps;
+  if (!gaps.empty() &&
+      gaps.intersects(
+          {stored.get_oldest_version_index(request.blocks, as_of_index) + 1, as_of_index + 1})) {
+    count_rare_path<"replication.read_in_gap">();
+    context_.reject_request(channel, request.header.request_id, Reason::kIncomplete);
+    return;
+  }
+  ReadReply reply = make_reply(request);
+  if (request.kind == Kind::kAllocation) {
+    reply.allocated_blocks = stored.list_allocated_blocks(request.blocks, as_of_index);
+    context_.node.transport.send_reply(channel, std::move(reply));
+    return;
+  }
+  ++device_read_count_;
+  stored.read_blocks(
+      request.blocks, as_of_index,
+      lifetime_.bind([this, channel, reply = std::move(reply)](BlockData blocks) mutable {
+        --device_read_count_;
+        if (!blocks.corrupt_versions.empty()) {
+          repairer_.repair_versions(blocks.corrupt_versions);
+          context_.reject_request(channel, reply.request_id, Reason::kCorrupt);
+          return;
+        }
+        reply.device_delay_us = context_.node.get_device_delay_us();
+        reply.checksums = std::move(blocks.checksums);
+        reply.data = std::move(blocks.data);
+        context_.node.transport.send_reply(channel, std::move(reply));
+      }));
+}
+
+ReadReply ReadServer::make_reply(const ReadRequest& request) const {
+  return {.group_id = context_.group_id,
+          .member_id = context_.self.id,
+          .request_id = request.header.request_id,
+          .kind = request.kind,
+          .position = context_.log.get_applied_state().head.position,
+          .snapshot_epoch = context_.log.get_head().snapshot_epoch,
+          .device_delay_us = context_.node.get_device_delay_us()};
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <vector>
+
+#include "replication/block_repairer.h"
+#include "replication/member_context.h"
+
+namespace steadydisk {
+
+// Answers reads, in any role.
+class ReadServer {
+ public:
+  ReadServer(MemberContext& context, BlockRepairer& repairer)
+      : context_(context), repairer_(repairer) {}
+
+  // Volume reads and confirmations need `is_verified`: the log holds every fence and membership
+  // that the member has ever acknowledged. Applied snapshots are right in any case.
+  void handle_request(ChannelId channel, const ReadRequest& request, bool is_verified);
+  // Call when the applied index may have advanced.
+  void resume_waiting_reads();
+
+ private:
+  struct WaitingRead {
+    LogIndex required_index;
+    ChannelId channel;
+    ReadRequest request;
+  };
+
+  void read_volume(ChannelId channel, const ReadRequest& request);
+  void read_snapshot(ChannelId channel, const ReadRequest& request);
+  // The last unapplied entry through the watermark that changes the requested blocks, or zero.
+  LogIndex find_required_index(const ReadRequest& request) const;
+  void read_as_of(ChannelId channel, const ReadRequest& request, LogIndex as_of_index);
+  ReadReply make_reply(const ReadRequest& request) const;
+
+  MemberContext& context_;
+  BlockRepairer& repairer_;
+  std::vector<WaitingRead> waiting_reads_;
+  size_t device_read_count_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace steadydisk

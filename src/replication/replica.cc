@@ -1,0 +1,322 @@
+#include "replication/replica.h"
+
+#include <algorithm>
+
+#include "base/rare_path.h"
+
+namespace steadydisk {
+
+using Purpose = ProbeRequest::Purpose;
+using Reason = Rejection::Reason;
+
+Replica::Replica(NodeContext& node, StoredReplica& stored, std::optional<StoreMark> restart_mark)
+    : context_(node, stored,
+               [this] {
+                 if (primary_) {
+                   primary_->advance_commit_index();
+                 } else {
+                   backup_.acknowledge_durable_entries();
+                 }
+                 update_roles();
+               }),
+      backup_(context_),
+      repairer_(context_),
+      read_server_(context_, repairer_),
+      version_source_(context_, repairer_),
+      durable_term_(context_.get_promised_term()) {
+  context_.on_change = [this] { update_roles(); };
+  if (restart_mark) {
+    restart_check_ = std::make_unique<RestartCheck>(context_, *restart_mark);
+  } else {
+    promise_term(context_.log.get_last_position().term, {});
+  }
+  update_roles();
+}
+
+void Replica::compare_with_record(StoreMark recorded_mark) {
+  if (restart_check_) {
+    restart_check_->compare_with_record(recorded_mark);
+    update_roles();
+  }
+}
+
+void Replica::handle_message(ChannelId channel, CommitRequest&& request) {
+  if (is_valid_operation(request.operation)) {
+    dispatch_request(channel, std::move(request));
+  } else {
+    context_.reject_request(channel, request.header.request_id, Reason::kInvalid);
+  }
+}
+
+bool Replica::is_fenced(const CommitRequest& request) const {
+  const Fence& current = context_.log.get_head().fence;
+  if (const auto* fence = std::get_if<Fence>(&request.operation)) {
+    return fence->attachment < current.attachment ||
+           (fence->attachment == current.attachment && fence->session_id != current.session_id);
+  }
+  return std::holds_alternative<Mutation>(request.operation) &&
+         request.attachment < current.attachment;
+}
+
+void Replica::dispatch_request(ChannelId channel, CommitRequest&& request) {
+  const auto reject = [&](Reason reason) {
+    context_.reject_request(channel, request.header.request_id, reason);
+  };
+  // Any role refuses a fenced client, so that it cannot cause takeovers.
+  if (is_fenced(request)) {
+    count_rare_path<"replication.request_fenced">();
+    reject(Reason::kFenced);
+    return;
+  }
+  if (primary_ && request.header.watermark.term > context_.get_promised_term()) {
+    count_rare_path<"replication.deposed_by_watermark">();
+    promise_term(request.header.watermark.term, {});
+  }
+  if (primary_) {
+    primary_->handle_request(channel, std::move(request));
+    return;
+  }
+  if (!may_participate() || context_.log.get_head().membership.generation == 0) {
+    reject(Reason::kUnavailable);
+    return;
+  }
+  if (!candidate_ || !candidate_->is_attempt_running()) {
+    // Waiting for the last promise paces elections by the device, however slow it is.
+    if (request.replaced_term == 0 || request.replaced_term < context_.get_promised_term() ||
+        (!is_promise_durable() && context_.primary_hint.id != 0)) {
+      reject(Reason::kNotPrimary);
+      return;
+    }
+    if (!candidate_) {
+      candidate_ = std::make_unique<Candidate>(context_);
+    }
+    candidate_->start_attempt(request.replaced_term,
+                              std::max(request.header.watermark, get_vote_floor()));
+  }
+  candidate_->hold_request(channel, std::move(request));
+}
+
+void Replica::handle_message(ChannelId channel, const ReadRequest& request) {
+  read_server_.handle_request(channel, request, restart_check_ == nullptr);
+}
+
+bool Replica::follow_primary(ChannelId channel, const PeerHeader& header, Term term,
+                             uint32_t stream_id) {
+  if (!may_participate()) {
+    restart_check_->add_contact(header.sender);
+  }
+  if (!may_participate() || term < context_.get_promised_term() ||
+      (primary_ && term == context_.get_promised_term())) {
+    backup_.refuse_request(channel, header, stream_id);
+    return false;
+  }
+  if (term > context_.get_promised_term()) {
+    promise_term(term, header.sender);
+  }
+  context_.primary_hint = header.sender;
+  // A pre-vote continues: the primary that it would replace may well be alive.
+  if (candidate_ && (candidate_->get_term() == term || !candidate_->is_attempt_running())) {
+    end_current_role();
+  }
+  return true;
+}
+
+void Replica::handle_message(ChannelId channel, AppendRequest&& request) {
+  if (request.entry && (request.entry->position.index != request.previous.index + 1 ||
+                        !is_valid_operation(request.entry->operation))) {
+    backup_.refuse_request(channel, request.header, request.stream_id);
+  } else if (follow_primary(channel, request.header, request.term, request.stream_id)) {
+    backup_.handle_append(channel, std::move(request));
+  }
+}
+
+void Replica::handle_message(ChannelId channel, InstallRequest&& request) {
+  if (request.state.is_valid() &&
+      follow_primary(channel, request.header, request.term, request.stream_id)) {
+    backup_.handle_install(channel, std::move(request));
+  }
+}
+
+void Replica::handle_message(ChannelId /*channel*/, const AppendReply& reply) {
+  if (primary_ && reply.term > context_.get_promised_term()) {
+    count_rare_path<"replication.deposed_by_backup">();
+    promise_term(reply.term, {});
+  } else if (primary_) {
+    primary_->handle_reply(reply);
+  }
+}
+
+void Replica::handle_message(ChannelId channel, const ProbeRequest& request) {
+  ReplicaLog& log = context_.log;
+  if (request.purpose == Purpose::kRestart && primary_) {
+    primary_->handle_backup_restart(request.header.sender.id);
+  } else if (request.purpose == Purpose::kFill) {
+    log.learn_history(request.term_starts, request.applied_index);
+  }
+  if (restart_check_) {
+    restart_check_->add_contact(request.header.sender);
+  }
+  const ReplicaMetadata& metadata = context_.get_metadata();
+  const bool awaits_election = request.purpose == Purpose::kPreVote && !is_promise_durable() &&
+                               context_.primary_hint.id != 0;
+  context_.node.transport.send_reply(
+      channel, ProbeReply{.header = context_.make_header(request.header.sender.id),
+                          .purpose = request.purpose,
+                          .nonce = request.nonce,
+                          .promised_term = metadata.promised_term,
+                          .is_primary = primary_ != nullptr,
+                          .can_vote = may_participate() && !awaits_election,
+                          .is_rolled_back = metadata.restart && metadata.restart->is_rolled_back,
+                          .last_position = log.get_last_position(),
+                          .commit_position = log.get_position(log.get_commit_index()),
+                          .vote_floor = get_vote_floor(),
+                          .membership = log.get_head().membership,
+                          .gaps = metadata.gaps,
+                          .device_delay_us = context_.node.get_device_delay_us()});
+}
+
+void Replica::handle_message(ChannelId /*channel*/, const ProbeReply& reply) {
+  if (reply.purpose == Purpose::kPreVote && candidate_) {
+    if (const std::optional<Term> term = candidate_->handle_probe_reply(reply)) {
+      // The promise ends every role but this one.
+      std::unique_ptr<Candidate> candidate = std::move(candidate_);
+      promise_term(*term, context_.self);
+      candidate_ = std::move(candidate);
+      candidate_->request_votes(*term);
+    }
+  } else if (reply.purpose == Purpose::kRestart && restart_check_) {
+    restart_check_->handle_probe_reply(reply);
+  } else if (reply.purpose == Purpose::kFill && gap_filler_) {
+    gap_filler_->handle_probe_reply(reply);
+  }
+}
+
+void Replica::handle_message(ChannelId channel, const VoteRequest& request) {
+  const LogPosition last_position = context_.log.get_last_position();
+  VoteReply reply{.header = context_.make_header(request.header.sender.id), .term = request.term};
+  if (may_participate() && request.term > context_.get_promised_term()) {
+    reply.has_better_log = last_position > request.last_position;
+    reply.is_granted = !reply.has_better_log && request.last_position >= get_vote_floor();
+    // Promising even to a worse log stops this one from growing, so the next attempt succeeds.
+    promise_term(request.term, reply.is_granted ? request.header.sender : Member{});
+  }
+  if (!reply.is_granted) {
+    context_.node.transport.send_reply(channel, reply);
+    return;
+  }
+  context_.node.store.sync(lifetime_.bind(
+      [this, channel, reply] { context_.node.transport.send_reply(channel, reply); }));
+}
+
+void Replica::handle_message(ChannelId /*channel*/, const VoteReply& reply) {
+  if (candidate_) {
+    candidate_->handle_vote_reply(reply);
+  }
+}
+
+void Replica::handle_message(ChannelId channel, FetchRequest&& request) {
+  version_source_.handle_fetch(channel, std::move(request));
+}
+
+void Replica::handle_message(ChannelId /*channel*/, FetchReply&& reply) {
+  repairer_.handle_fetch_reply(reply);
+  if (gap_filler_) {
+    gap_filler_->handle_fetch_reply(reply);
+  }
+}
+
+void Replica::promise_term(Term term, Member primary_hint) {
+  context_.primary_hint = primary_hint;
+  context_.update_metadata([&](ReplicaMetadata& metadata) { metadata.promised_term = term; });
+  context_.node.store.sync(lifetime_.bind([this, term] {
+    durable_term_ = term;
+    update_roles();
+  }));
+  end_current_role();
+}
+
+void Replica::end_current_role() {
+  if (const std::unique_ptr<Primary> primary = std::move(primary_)) {
+    primary->reject_waiting_requests();
+  }
+  if (const std::unique_ptr<Candidate> candidate = std::move(candidate_)) {
+    candidate->end_attempt(context_.primary_hint);
+  }
+}
+
+bool Replica::may_participate() const {
+  return !restart_check_ || restart_check_->get_vote_floor().has_value();
+}
+
+LogPosition Replica::get_vote_floor() const {
+  return restart_check_ ? restart_check_->get_vote_floor().value_or(LogPosition{}) : LogPosition{};
+}
+
+void Replica::update_roles() {
+  if (restart_check_) {
+    update_restart_check();
+  }
+  if (candidate_ && candidate_->has_won(is_promise_durable())) {
+    const std::unique_ptr<Candidate> candidate = std::move(candidate_);
+    ReplicationStatistics& statistics = context_.node.statistics;
+    ++statistics.takeover_count;
+    statistics.takeover_latency.record(context_.node.get_time() - candidate->get_start_time());
+    context_.primary_hint = context_.self;
+    primary_ = std::make_unique<Primary>(context_, candidate->get_term());
+    for (Candidate::HeldRequest& held : candidate->take_held_requests()) {
+      dispatch_request(held.channel, std::move(held.request));
+    }
+  }
+  if (primary_ && primary_->is_removed()) {
+    count_rare_path<"replication.primary_removed">();
+    context_.primary_hint = {};
+    end_current_role();
+  }
+  read_server_.resume_waiting_reads();
+  update_gap_filler();
+  update_status();
+}
+
+void Replica::update_restart_check() {
+  if (!may_participate()) {
+    return;
+  }
+  if (restart_check_->get_highest_term() > context_.get_promised_term()) {
+    promise_term(restart_check_->get_highest_term(), {});
+  }
+  if (context_.log.get_last_position() >= get_vote_floor()) {
+    restart_check_.reset();
+    context_.update_metadata([](ReplicaMetadata& metadata) { metadata.restart.reset(); });
+  }
+}
+
+void Replica::update_gap_filler() {
+  if (!gap_filler_ && !context_.get_metadata().gaps.empty()) {
+    gap_filler_ = std::make_unique<GapFiller>(context_);
+  }
+  if (gap_filler_) {
+    gap_filler_->close_scanned_gaps();
+    if (context_.get_metadata().gaps.empty()) {
+      gap_filler_.reset();
+    }
+  }
+}
+
+void Replica::update_status() {
+  const ReplicaMetadata& metadata = context_.get_metadata();
+  const uint64_t version = context_.log.get_applied_state().head.membership.get_version();
+  ReplicaStatus status{
+      .is_complete = version != 0 && metadata.gaps.empty() &&
+                     !(metadata.restart && metadata.restart->is_rolled_back),
+      .can_vote = may_participate(),
+      .is_primary = primary_ != nullptr,
+      .term = metadata.promised_term,
+      .membership_version = version,
+      .lagging_member_ids = primary_ ? primary_->list_lagging_members() : std::vector<MemberId>{}};
+  if (status != status_) {
+    status_ = std::move(status);
+    context_.node.on_status_change(context_.self.id);
+  }
+}
+
+}  // namespace steadydisk

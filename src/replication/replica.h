@@ -1,0 +1,98 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "replication/backup.h"
+#include "replication/block_repairer.h"
+#include "replication/candidate.h"
+#include "replication/gap_filler.h"
+#include "replication/member_context.h"
+#include "replication/primary.h"
+#include "replication/read_server.h"
+#include "replication/restart_check.h"
+#include "replication/version_source.h"
+
+namespace steadydisk {
+
+// What the manager needs to know of a member. It is true only once the store has synced.
+struct ReplicaStatus {
+  bool is_complete = false;
+  bool can_vote = false;
+  bool is_primary = false;
+  Term term = 0;
+  uint64_t membership_version = 0;
+  std::vector<MemberId> lagging_member_ids;
+
+  bool operator==(const ReplicaStatus&) const = default;
+};
+
+// One member of a replica group. It keeps the member's promises, switches its role, and routes each
+// message to the part that handles it. An idle member has no timer and sends nothing.
+class Replica {
+ public:
+  // `restart_mark` is the store's mark at this start, or none for a member that was just created.
+  Replica(NodeContext& node, StoredReplica& stored, std::optional<StoreMark> restart_mark);
+
+  GroupId get_group_id() const { return context_.group_id; }
+  MemberId get_member_id() const { return context_.self.id; }
+  uint64_t get_used_bytes() const { return context_.stored.get_used_bytes(); }
+  const ReplicaStatus& get_status() const { return status_; }
+  VersionSource& get_version_source() { return version_source_; }
+
+  // Call once after a restart, with the manager's record of the store.
+  void compare_with_record(StoreMark recorded_mark);
+
+  // `channel` is the connection that carried the message.
+  template <typename MessageType>
+  void receive_message(ChannelId channel, MessageType message) {
+    handle_message(channel, std::move(message));
+    update_roles();
+  }
+
+ private:
+  void handle_message(ChannelId channel, CommitRequest&& request);
+  void handle_message(ChannelId channel, const ReadRequest& request);
+  void handle_message(ChannelId channel, AppendRequest&& request);
+  void handle_message(ChannelId channel, InstallRequest&& request);
+  void handle_message(ChannelId channel, const AppendReply& reply);
+  void handle_message(ChannelId channel, const ProbeRequest& request);
+  void handle_message(ChannelId channel, const ProbeReply& reply);
+  void handle_message(ChannelId channel, const VoteRequest& request);
+  void handle_message(ChannelId channel, const VoteReply& reply);
+  void handle_message(ChannelId channel, FetchRequest&& request);
+  void handle_message(ChannelId channel, FetchReply&& reply);
+
+  bool is_fenced(const CommitRequest& request) const;
+  void dispatch_request(ChannelId channel, CommitRequest&& request);
+  // Returns false, having refused the request, unless the member follows the sender in `term`.
+  bool follow_primary(ChannelId channel, const PeerHeader& header, Term term, uint32_t stream_id);
+  // Promises a higher term, which ends the current role.
+  void promise_term(Term term, Member primary_hint);
+  void end_current_role();
+
+  bool may_participate() const;
+  bool is_promise_durable() const { return durable_term_ == context_.get_promised_term(); }
+  LogPosition get_vote_floor() const;
+
+  // Runs after every event, when no role is on the call stack.
+  void update_roles();
+  void update_restart_check();
+  void update_gap_filler();
+  void update_status();
+
+  MemberContext context_;
+  Backup backup_;
+  BlockRepairer repairer_;
+  ReadServer read_server_;
+  VersionSource version_source_;
+  std::unique_ptr<Primary> primary_;
+  std::unique_ptr<Candidate> candidate_;
+  std::unique_ptr<RestartCheck> restart_check_;
+  std::unique_ptr<GapFiller> gap_filler_;
+  Term durable_term_;
+  ReplicaStatus status_;
+  Lifetime lifetime_;
+};
+
+}  // namespace steadydisk

@@ -1,0 +1,134 @@
+#include "replication/restart_check.h"
+
+#include <algorithm>
+
+#include "base/rare_path.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr Duration kSilentVoterTimeout = 200ms;
+// Members that restart together wait this long for the manager, since only its record can show
+// that several of their disks are old.
+constexpr Duration kManagerTimeout = 5s;
+constexpr Duration kMinProbeInterval = 20ms;
+constexpr Duration kMaxProbeInterval = 500ms;
+constexpr size_t kMaxContactCount = 32;
+
+}  // namespace
+
+RestartCheck::RestartCheck(MemberContext& context, StoreMark mark)
+    : context_(context),
+      nonce_(context.node.runtime.random.draw_bits()),
+      start_time_(context.node.get_time()),
+      best_membership_(context.log.get_head().membership),
+      best_position_(context.log.get_last_position()),
+      probe_timer_(context.node.runtime.loop) {
+  context_.update_metadata([&](ReplicaMetadata& metadata) {
+    metadata.restart = metadata.restart.value_or(RestartRecord{});
+    if (metadata.restart->mark == StoreMark{}) {
+      metadata.restart->mark = mark;
+    }
+  });
+  for (const Member& voter : context_.list_other_voters()) {
+    add_contact(voter);
+  }
+  send_probes();
+}
+
+void RestartCheck::compare_with_record(StoreMark recorded_mark) {
+  has_manager_record_ = true;
+  context_.update_metadata([&](ReplicaMetadata& metadata) {
+    if (metadata.restart->mark < recorded_mark) {
+      count_rare_path<"replication.rollback_detected">();
+      metadata.restart->is_rolled_back = true;
+    }
+    // The record is about to advance, so the next start must compare its own mark.
+    metadata.restart->mark = {};
+  });
+  update_vote_floor();
+}
+
+void RestartCheck::add_contact(const Member& member) {
+  if (member != context_.self && contacts_.size() < kMaxContactCount) {
+    contacts_.emplace(member.id, member);
+  }
+}
+
+void RestartCheck::handle_probe_reply(const ProbeReply& reply) {
+  if (reply.nonce != nonce_ || !contacts_.contains(reply.header.sender.id)) {
+    return;
+  }
+  highest_term_ = std::max(highest_term_, reply.promised_term);
+  best_commit_position_ = std::max(best_commit_position_, reply.commit_position);
+  if (reply.last_position > best_position_) {
+    best_position_ = reply.last_position;
+    best_membership_ = reply.membership;
+    for (const Member& voter : best_membership_.list_all_voters()) {
+      add_contact(voter);
+    }
+  }
+  answers_[reply.header.sender.id] = reply;
+  update_vote_floor();
+}
+
+void RestartCheck::send_probes() {
+  for (const auto& [member_id, member] : contacts_) {
+    const auto answer = answers_.find(member_id);
+    if (answer == answers_.end() || !answer->second.can_vote || answer->second.is_rolled_back) {
+      context_.node.transport.send_to_peer(
+          member.node_id,
+          ProbeRequest{context_.make_header(member_id), ProbeRequest::Purpose::kRestart, nonce_});
+    }
+  }
+  const Duration age = context_.node.get_time() - start_time_;
+  probe_timer_.start(std::clamp(age / 4, kMinProbeInterval, kMaxProbeInterval), [this] {
+    update_vote_floor();
+    // Further answers can lower only a floor that a damaged position has raised.
+    if (!vote_floor_ || *vote_floor_ > best_position_) {
+      send_probes();
+    }
+    context_.on_change();
+  });
+}
+
+bool RestartCheck::have_all_voters_answered() const {
+  const bool awaits_manager =
+      !has_manager_record_ && context_.node.get_time() - start_time_ < kManagerTimeout;
+  const bool is_rolled_back = get_record().is_rolled_back;
+  return best_membership_.generation > 0 &&
+         std::ranges::all_of(best_membership_.list_all_voters(), [&](const Member& voter) {
+           if (voter == context_.self) {
+             return true;
+           }
+           const auto answer = answers_.find(voter.id);
+           return answer != answers_.end() &&
+                  (!(awaits_manager || is_rolled_back) ||
+                   (answer->second.can_vote && !answer->second.is_rolled_back));
+         });
+}
+
+std::optional<LogPosition> RestartCheck::compute_vote_floor() const {
+  const RestartRecord& record = get_record();
+  const bool is_vouched_for = has_manager_record_ && !record.is_rolled_back;
+  // A committed position never blocks an election among intact logs, and still protects against a
+  // rollback that is newer than the manager's record.
+  const LogPosition vouched_floor = std::max(best_commit_position_, record.damaged_position);
+  if (have_all_voters_answered()) {
+    return is_vouched_for ? std::min(vouched_floor, best_position_) : best_position_;
+  }
+  if (is_vouched_for && record.damaged_position != kUnknownPosition &&
+      context_.node.get_time() - start_time_ >= kSilentVoterTimeout) {
+    count_rare_path<"replication.silent_voter_waived">();
+    return vouched_floor;
+  }
+  return std::nullopt;
+}
+
+void RestartCheck::update_vote_floor() {
+  if (const std::optional<LogPosition> floor = compute_vote_floor()) {
+    vote_floor_ = std::min(vote_floor_.value_or(*floor), *floor);
+  }
+}
+
+}  // namespace steadydisk

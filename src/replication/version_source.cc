@@ -1,0 +1,86 @@
+#include "replication/version_source.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace steadydisk {
+namespace {
+
+using Permit = BackgroundScheduler::Permit;
+
+constexpr size_t kMaxQueuedFetchCount = 1024;  // For the whole node.
+
+bool is_valid_query(const VersionQuery& query) {
+  return !query.indexes.empty() && query.indexes.is_valid() && query.max_data_blocks > 0 &&
+         query.start.block < query.end_block && query.end_block <= kBlocksPerGroup;
+}
+
+}  // namespace
+
+VersionSource::~VersionSource() { context_.node.queued_fetch_count -= queued_fetch_count_; }
+
+void VersionSource::handle_fetch(ChannelId channel, FetchRequest&& request) {
+  NodeContext& node = context_.node;
+  FetchReply reply{.header = context_.make_header(request.header.sender.id),
+                   .nonce = request.nonce};
+  if (!is_valid_query(request.query) || node.queued_fetch_count >= kMaxQueuedFetchCount) {
+    node.transport.send_reply(channel, reply);
+    return;
+  }
+  ++queued_fetch_count_;
+  ++node.queued_fetch_count;
+  node.scheduler.submit_step(
+      request.is_critical ? WorkClass::kCriticalRebuild : WorkClass::kRebuild,
+      node.scheduler.get_step_bytes(),
+      lifetime_.bind([this, channel, reply = std::move(reply),
+                      query = std::move(request.query)](std::unique_ptr<Permit> permit) mutable {
+        --queued_fetch_count_;
+        --context_.node.queued_fetch_count;
+        reply.applied_position = context_.log.get_applied_state().head.position;
+        if (!holds_indexes(query.indexes)) {
+          context_.node.transport.send_reply(channel, reply);
+          return;
+        }
+        read_step(std::move(query), std::move(permit),
+                  [this, channel, reply = std::move(reply)](VersionData versions) mutable {
+                    if (versions.corrupt_versions.empty()) {
+                      reply.batch = std::move(versions.batch);
+                    }
+                    context_.node.transport.send_reply(channel, std::move(reply));
+                  });
+      }));
+}
+
+void VersionSource::scrub_versions(VersionCursor start, Callback<VersionCursor, size_t> on_done) {
+  BackgroundScheduler& scheduler = context_.node.scheduler;
+  scheduler.submit_step(
+      WorkClass::kScrub, scheduler.get_step_bytes(),
+      lifetime_.bind(
+          [this, start, on_done = std::move(on_done)](std::unique_ptr<Permit> permit) mutable {
+            read_step({.indexes = {{1, std::numeric_limits<LogIndex>::max()}}, .start = start},
+                      std::move(permit),
+                      [on_done = std::move(on_done)](const VersionData& versions) mutable {
+                        on_done(versions.batch.next, versions.batch.data.size());
+                      });
+          }));
+}
+
+bool VersionSource::holds_indexes(const IntervalSet& indexes) const {
+  return indexes.get_intervals().back().end <= context_.log.get_applied_index() + 1 &&
+         indexes.get_intersection(context_.get_metadata().gaps).empty();
+}
+
+void VersionSource::read_step(VersionQuery query, std::unique_ptr<Permit> permit,
+                              Callback<VersionData> on_done) {
+  query.max_data_blocks = std::min<size_t>(query.max_data_blocks,
+                                           context_.node.scheduler.get_step_bytes() / kBlockSize);
+  const std::shared_ptr<Permit> shared_permit = std::move(permit);
+  shared_permit->set_cost(context_.stored.read_versions(
+      query, lifetime_.bind(
+                 [this, shared_permit, on_done = std::move(on_done)](VersionData versions) mutable {
+                   repairer_.repair_versions(versions.corrupt_versions);
+                   on_done(std::move(versions));
+                 })));
+}
+
+}  // namespace steadydisk

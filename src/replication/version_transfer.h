@@ -1,0 +1,48 @@
+#pragma once
+
+#include <optional>
+
+#include "replication/member_context.h"
+
+namespace steadydisk {
+
+// The receiving side of one background step: fetches versions from another member, and merges them
+// under a scheduler permit. Destroying it, or starting another step, cancels the step.
+class VersionTransfer {
+ public:
+  struct Step {
+    Member source;
+    VersionQuery query;
+    WorkClass work_class = WorkClass::kRebuild;
+    bool is_repair = false;
+    Duration timeout{};
+  };
+  struct Outcome {
+    VersionCursor next;
+    LogIndex source_applied_index = 0;
+    size_t data_bytes = 0;
+  };
+
+  explicit VersionTransfer(MemberContext& context)
+      : context_(context), timeout_timer_(context.node.runtime.loop) {}
+
+  // `on_done` receives nothing if the source refused or was silent, or the store is full. It never
+  // runs inside this call.
+  void start_step(Step step, Callback<std::optional<Outcome>> on_done);
+  // Ignores the reply, and leaves it unchanged, if it belongs to another step.
+  void handle_reply(FetchReply& reply);
+
+ private:
+  bool is_expected_batch(const VersionBatch& batch) const;
+  void merge_batch(VersionBatch batch, Outcome outcome);
+  void finish_step(std::optional<Outcome> outcome);
+
+  MemberContext& context_;
+  Step step_;
+  uint64_t nonce_ = 0;  // Zero unless a reply is expected.
+  Callback<std::optional<Outcome>> on_done_;
+  Timer timeout_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace steadydisk
