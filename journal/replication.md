@@ -1,0 +1,89 @@
+# Replication
+
+## Problem
+
+A write above 10 ms times a database out. Devices stall for 20 ms, one host in a hundred is slow,
+and hosts die or pause without closing their sockets. Write-all replication shows every one of
+these to the client, and lease-based failover waits seconds. The starting design answers with a
+primary-copy log for each group, commit on any two of three, and takeover on request. This entry
+records where the implementation departs from that design, and why.
+
+The protocol itself is in [docs/replication.md](../docs/replication.md). The departures below were
+decided by reasoning, before any code ran. What the simulator and the model found later is in
+[bugs.md](bugs.md).
+
+## The best log wins the election, instead of being fetched
+
+The starting design lets any backup collect promises and then adopt the best log among them, as
+Viewstamped Replication does. That needs a transfer of entries inside the election, and it has a
+hazard: the promises must form a majority of every configuration in the *adopted* log, which the
+candidate learns only afterwards.
+
+We use Raft's rule instead: a voter refuses a candidate whose log is worse than its own. The cost
+is a redirect when the client picks the backup that is one entry behind. The pre-vote finds that
+out from memory, so the redirect costs one round trip and no durable write. The primary sends each
+entry to both backups in the same loop iteration, so their logs usually agree anyway.
+
+One race remains. A primary that is slow but alive keeps appending between the pre-vote and the
+vote, so the candidate's log falls behind again. A voter therefore promises the term even when it
+refuses the log. That freezes its log, and the next attempt succeeds.
+
+A candidate's own vote counts only once its promise is durable, but it does not need that vote if
+both others grant theirs. So a takeover, like a write, never waits for the slowest device.
+
+## An incomplete member may lead
+
+The starting design has a candidate fill its gaps before it leads. With an 8 GiB group and a
+replacement that is one second old, that is a failover of minutes whenever the replacement has the
+best log.
+
+The primary turned out to need no blocks. It assigns indexes, checks sequence numbers, and sends
+its *state* to members that lag. Reads go to any member that holds the block, and fills to any
+member that covers the gap. So any voter may lead, and the rule is gone.
+
+## Gaps are a set of intervals, with no per-extent marks
+
+First idea: one interval for each member. A counterexample on paper killed it. B skips (10, 20] and
+later (50, 60]; C skips (30, 40]; then the only complete member is destroyed. Every committed write
+is still on B or C. With one interval B's gap is (10, 60], so it cannot supply (30, 40], and C
+cannot supply all of B's gap: the group deadlocks with all its data present. With a set, each fills
+from the other.
+
+The starting design also marks extents as filled, so that a member can serve them early. The other
+two copies serve those reads anyway, so we keep only a cursor, for resuming. The read rule becomes
+one line: no gap lies between the version held and the index being read.
+
+A skip must not discard entries that the member has acknowledged. Such an entry may be committed on
+exactly two members, and the member may never have heard so. The installed state carries the term
+history, from which the member finds those entries and applies them first. A retired member learns
+its commit index the same way, from the probe of the member that wants to fill from it.
+
+## An old disk keeps its identity, and gets a vote floor
+
+The starting design makes a rolled-back store rejoin as new members, and has peers remember each
+store's highest journal position. Two things argued against it. Rejoining copies everything again,
+though the old disk is a consistent earlier state that a catch-up repairs. And a damaged journal
+tail needs a second mechanism anyway, in which the member asks its peers.
+
+One mechanism now serves both. After every restart a member asks the other voters for their terms
+and logs, promises the highest term, and votes only for logs at or above a floor. The manager's
+record decides only whether a silent voter may be waived.
+
+The first version of the floor was always the best *last* position among the answers. That can
+block a healthy group for good: a member restarts, hears of an uncommitted entry that only the
+primary has, and the primary is destroyed. No surviving log reaches the floor. For a store that the
+manager vouches for, the floor is therefore the best *commit* position, which every legal election
+reaches anyway.
+
+## Space: refuse when any voter is full
+
+The starting design admits writes against the space credits of a commit quorum. The third member
+then keeps receiving entries that it has no room for, and needs a way to refuse some and accept
+those that a commit depends on. We refuse a write when any reachable voter is above 95%. The last
+2% is for entries already in flight. This gives up writes that two members could have stored, but a
+write is never silently left with two copies because of space.
+
+## Waiting for all three copies
+
+`wait_for_all_copies` exists only to show that the benchmark detects the customer's problem. The
+figures are in [docs/performance.md](../docs/performance.md).
