@@ -1,0 +1,193 @@
+#include "nbd/handshake.h"
+
+#include <array>
+#include <utility>
+
+#include "nbd/reply.h"
+
+namespace steadydisk::nbd {
+namespace {
+
+constexpr uint16_t kHandshakeFlags = kHandshakeFixedNewstyle | kHandshakeNoZeroes;
+constexpr uint32_t kPreferredBlockSize = 4096;
+constexpr std::array<std::byte, 124> kExportNamePadding{};
+
+}  // namespace
+
+Handshake::Handshake(Connection& connection, VolumeDirectory& directory)
+    : connection_(connection), directory_(directory) {
+  connection_.send(Packet(kGreetingMagic, kOptionMagic, kHandshakeFlags).get_bytes());
+}
+
+Result<> Handshake::handle_client_flags(uint32_t flags) {
+  if ((flags & ~uint32_t{kHandshakeFlags}) != 0) {
+    return make_error(ErrorCode::kInvalidArgument, "client flags={:#x} are unknown", flags);
+  }
+  omits_padding_ = (flags & kHandshakeNoZeroes) != 0;
+  return {};
+}
+
+Result<Handshake::Progress> Handshake::handle_option(Option option,
+                                                     std::span<const std::byte> payload) {
+  if ((option == Option::kList || option == Option::kStructuredReply) && !payload.empty()) {
+    send_error(option, OptionReply::kInvalid,
+               fmt::format("length={}, but the option takes no data", payload.size()));
+    return Progress::kNegotiating;
+  }
+  switch (option) {
+    case Option::kExportName:
+      return handle_export_name({reinterpret_cast<const char*>(payload.data()), payload.size()});
+    case Option::kAbort:
+      send_reply(option, OptionReply::kAck);
+      return Progress::kAborted;
+    case Option::kInfo:
+    case Option::kGo:
+      return handle_info(option, PacketReader(payload));
+    case Option::kList:
+      handle_list();
+      break;
+    case Option::kStructuredReply:
+      export_.has_structured_replies = true;
+      send_reply(option, OptionReply::kAck);
+      break;
+    case Option::kListMetaContext:
+    case Option::kSetMetaContext:
+      handle_meta_context(option, PacketReader(payload));
+      break;
+    default:
+      send_error(option, OptionReply::kUnsupported,
+                 fmt::format("option={} is not supported", static_cast<uint32_t>(option)));
+  }
+  return Progress::kNegotiating;
+}
+
+Result<Handshake::Progress> Handshake::reject_oversized_option(Option option, uint32_t size) {
+  auto error =
+      make_error(ErrorCode::kInvalidArgument, "option length={} exceeds {}", size, kMaxOptionSize);
+  if (option == Option::kExportName) {
+    return error;
+  }
+  if (option == Option::kSetMetaContext) {
+    allocation_export_name_.reset();
+  }
+  send_error(option, OptionReply::kTooBig, error.value().message);
+  return Progress::kNegotiating;
+}
+
+// This option has no error reply.
+Result<Handshake::Progress> Handshake::handle_export_name(std::string_view name) {
+  auto volume = directory_.open_volume(std::string(name));
+  if (!volume) {
+    return tl::unexpected(std::move(volume.error()));
+  }
+  connection_.send(Packet((*volume)->get_size(), get_export_flags(**volume)).get_bytes());
+  if (!omits_padding_) {
+    connection_.send(kExportNamePadding);
+  }
+  select_export(name, std::move(*volume));
+  return Progress::kComplete;
+}
+
+void Handshake::handle_list() {
+  for (const std::string& name : directory_.list_names()) {
+    send_reply(Option::kList, OptionReply::kServer,
+               Packet(static_cast<uint32_t>(name.size()), name));
+  }
+  send_reply(Option::kList, OptionReply::kAck);
+}
+
+Handshake::Progress Handshake::handle_info(Option option, PacketReader reader) {
+  const std::string_view name = reader.read_string();
+  bool is_name_requested = false;
+  for (auto count = reader.read_field<uint16_t>(); count > 0 && !reader.is_truncated(); --count) {
+    is_name_requested |= reader.read_field<InfoType>() == InfoType::kName;
+  }
+  if (!reader.is_complete()) {
+    send_error(option, OptionReply::kInvalid,
+               "the option length does not match the name length and request count");
+    return Progress::kNegotiating;
+  }
+  auto volume = open_export(option, name);
+  if (!volume) {
+    return Progress::kNegotiating;
+  }
+  send_reply(option, OptionReply::kInfo,
+             Packet(InfoType::kExport, volume->get_size(), get_export_flags(*volume)));
+  send_reply(option, OptionReply::kInfo,
+             Packet(InfoType::kBlockSize, kSectorSize, kPreferredBlockSize, kMaxRequestBytes));
+  if (is_name_requested) {
+    send_reply(option, OptionReply::kInfo, Packet(InfoType::kName, name));
+  }
+  send_reply(option, OptionReply::kAck);
+  if (option == Option::kInfo) {
+    return Progress::kNegotiating;
+  }
+  select_export(name, std::move(volume));
+  return Progress::kComplete;
+}
+
+void Handshake::handle_meta_context(Option option, PacketReader reader) {
+  const bool is_selection = option == Option::kSetMetaContext;
+  if (is_selection) {
+    allocation_export_name_.reset();  // Even a failed selection replaces the previous one.
+  }
+  const std::string_view name = reader.read_string();
+  const auto query_count = reader.read_field<uint32_t>();
+  bool is_match = !is_selection && query_count == 0;
+  for (uint32_t index = 0; index < query_count && !reader.is_truncated(); ++index) {
+    const std::string_view query = reader.read_string();
+    is_match |= query == kAllocationContext || (!is_selection && query == "base:");
+  }
+  if (!reader.is_complete()) {
+    send_error(option, OptionReply::kInvalid,
+               "the option length does not match the name length and queries");
+    return;
+  }
+  if (is_selection && !export_.has_structured_replies) {
+    send_error(option, OptionReply::kInvalid, "metadata contexts require structured replies");
+    return;
+  }
+  if (!open_export(option, name)) {
+    return;
+  }
+  if (is_match) {
+    send_reply(option, OptionReply::kMetaContext,
+               Packet(is_selection ? kAllocationContextId : 0, kAllocationContext));
+    if (is_selection) {
+      allocation_export_name_ = name;
+    }
+  }
+  send_reply(option, OptionReply::kAck);
+}
+
+std::unique_ptr<Volume> Handshake::open_export(Option option, std::string_view name) {
+  auto volume = directory_.open_volume(std::string(name));
+  if (!volume) {
+    send_error(option, OptionReply::kUnknownExport, volume.error().message);
+    return nullptr;
+  }
+  return std::move(*volume);
+}
+
+void Handshake::select_export(std::string_view name, std::unique_ptr<Volume> volume) {
+  export_.name = name;
+  export_.volume = std::move(volume);
+  export_.has_allocation_context = allocation_export_name_ == name;
+}
+
+uint16_t Handshake::get_export_flags(const Volume& volume) const {
+  return kExportHasFlags | kExportSendFlush | kExportSendFua | kExportCanMultiConn |
+         (export_.has_structured_replies ? kExportSendDontFragment : 0) |
+         (volume.is_read_only() ? kExportReadOnly
+                                : kExportSendTrim | kExportSendWriteZeroes | kExportSendFastZero);
+}
+
+void Handshake::send_reply(Option option, OptionReply type, const Packet& payload) {
+  connection_.send(encode_option_reply(option, type, payload).get_bytes());
+}
+
+void Handshake::send_error(Option option, OptionReply type, std::string_view message) {
+  connection_.send(encode_option_error(option, type, message).get_bytes());
+}
+
+}  // namespace steadydisk::nbd

@@ -1,0 +1,94 @@
+#include "nbd/memory_budget.h"
+
+#include <utility>
+
+#include "base/rare_path.h"
+
+namespace steadydisk::nbd {
+
+MemoryBudget::Account::~Account() {
+  budget_.remove_waiter(*this);
+  release_requests(request_count_, bytes_);
+}
+
+bool MemoryBudget::Account::try_charge_request(size_t bytes) {
+  if (!budget_.has_room(*this, bytes)) {
+    if (request_count_ == 0 && ticket_ == 0) {
+      budget_.add_waiter(*this);
+    }
+    return false;
+  }
+  budget_.remove_waiter(*this);
+  ++request_count_;
+  bytes_ += bytes;
+  budget_.used_bytes_ += bytes;
+  return true;
+}
+
+void MemoryBudget::Account::release_requests(size_t request_count, size_t bytes) {
+  request_count_ -= request_count;
+  bytes_ -= bytes;
+  budget_.used_bytes_ -= bytes;
+  budget_.schedule_wakeup();
+}
+
+MemoryBudget::MemoryBudget(EventLoop& loop, const NbdLimits& limits, Callback<> on_exhausted)
+    : limits_(limits),
+      on_exhausted_(std::move(on_exhausted)),
+      wakeup_timer_(loop),
+      exhaustion_timer_(loop) {}
+
+bool MemoryBudget::has_room(const Account& account, size_t bytes) const {
+  const size_t account_bytes = account.bytes_ + bytes;
+  const bool is_first_request = account.request_count_ == 0;
+  if (!is_first_request && (account.request_count_ >= limits_.max_connection_request_count ||
+                            account_bytes > limits_.max_connection_bytes)) {
+    return false;
+  }
+  if (account_bytes <= limits_.reserved_connection_bytes) {
+    return true;
+  }
+  if (!waiters_.empty() && waiters_.begin()->second != &account) {
+    return false;
+  }
+  return used_bytes_ == 0 ||
+         used_bytes_ + bytes <= limits_.max_server_bytes / (is_first_request ? 1 : 2);
+}
+
+void MemoryBudget::add_waiter(Account& account) {
+  count_rare_path<"nbd.server_memory_exhausted">();
+  account.ticket_ = next_ticket_++;
+  waiters_.emplace(account.ticket_, &account);
+  if (!exhaustion_timer_.is_pending()) {
+    start_exhaustion_timer();
+  }
+}
+
+void MemoryBudget::remove_waiter(Account& account) {
+  if (account.ticket_ != 0) {
+    waiters_.erase(std::exchange(account.ticket_, 0));
+    schedule_wakeup();
+  }
+}
+
+// The timer keeps one connection's handlers from running inside another's.
+void MemoryBudget::schedule_wakeup() {
+  if (!waiters_.empty() && !wakeup_timer_.is_pending()) {
+    wakeup_timer_.start(0s, [this] {
+      if (!waiters_.empty()) {
+        waiters_.begin()->second->on_available();
+      }
+    });
+  }
+}
+
+void MemoryBudget::start_exhaustion_timer() {
+  exhaustion_timer_.start(limits_.stall_timeout, [this] {
+    if (!waiters_.empty()) {
+      start_exhaustion_timer();
+      on_exhausted_();
+    }
+  });
+}
+
+}  // namespace steadydisk::nbd

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+
+#include "base/callback.h"
+#include "io/event_loop.h"
+#include "nbd/nbd_limits.h"
+
+namespace steadydisk::nbd {
+
+// Divides the server's request memory among its connections. A connection that already has a
+// request may use only the first half of max_server_bytes, so that a few deep queues cannot take
+// all of it. A connection with none waits in FIFO order.
+class MemoryBudget {
+ public:
+  // The requests of one connection. Destruction releases them.
+  class Account {
+   public:
+    explicit Account(MemoryBudget& budget) : budget_(budget) {}
+    Account(const Account&) = delete;
+    Account& operator=(const Account&) = delete;
+    ~Account();
+
+    // Charges one request, or returns false. After false, retry with the same size, after the next
+    // release_requests() or when `on_available` is called.
+    bool try_charge_request(size_t bytes);
+    void release_requests(size_t request_count, size_t bytes);
+    bool exceeds_reservation() const { return bytes_ > budget_.limits_.reserved_connection_bytes; }
+
+    // May destroy the account.
+    Callback<> on_available;
+
+   private:
+    friend class MemoryBudget;
+
+    MemoryBudget& budget_;
+    size_t request_count_ = 0;
+    size_t bytes_ = 0;
+    uint64_t ticket_ = 0;  // The key in waiters_, or zero.
+  };
+
+  // `on_exhausted` is called every stall_timeout while an account waits.
+  MemoryBudget(EventLoop& loop, const NbdLimits& limits, Callback<> on_exhausted);
+
+ private:
+  bool has_room(const Account& account, size_t bytes) const;
+  void add_waiter(Account& account);
+  void remove_waiter(Account& account);
+  void schedule_wakeup();
+  void start_exhaustion_timer();
+
+  const NbdLimits& limits_;
+  Callback<> on_exhausted_;
+  size_t used_bytes_ = 0;
+  uint64_t next_ticket_ = 1;
+  std::map<uint64_t, Account*> waiters_;
+  Timer wakeup_timer_;
+  Timer exhaustion_timer_;
+};
+
+}  // namespace steadydisk::nbd

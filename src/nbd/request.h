@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "base/result.h"
+#include "nbd/protocol.h"
+#include "volume/volume.h"
+
+namespace steadydisk::nbd {
+
+// What a client has negotiated.
+struct Export {
+  std::string name;
+  std::unique_ptr<Volume> volume;
+  bool has_structured_replies = false;
+  bool has_allocation_context = false;
+};
+
+struct Request {
+  uint16_t flags = 0;
+  Command command = Command::kRead;
+  uint64_t cookie = 0;
+  uint64_t offset = 0;
+  uint32_t size = 0;
+};
+
+struct Failure {
+  Status status;
+  std::string message;
+};
+
+// Fails on a wrong magic number, after which the stream cannot be resynchronized.
+Result<Request> decode_request(std::span<const std::byte> header);
+
+// Returns nothing if `request` meets the preconditions of the export's Volume.
+std::optional<Failure> validate_request(const Request& request, const Export& target);
+
+}  // namespace steadydisk::nbd

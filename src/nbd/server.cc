@@ -1,0 +1,112 @@
+#include "nbd/server.h"
+
+#include <spdlog/spdlog.h>
+
+#include <cstdint>
+#include <map>
+#include <set>
+#include <utility>
+
+#include "base/rare_path.h"
+#include "nbd/memory_budget.h"
+#include "nbd/session.h"
+
+namespace steadydisk {
+namespace nbd {
+namespace {
+
+class Server final : public NbdServer {
+ public:
+  Server(EventLoop& loop, VolumeDirectory& directory, const NbdLimits& limits)
+      : limits_(limits),
+        budget_(loop, limits_, [this] { close_stalled_sessions(); }),
+        context_{.loop = loop, .directory = directory, .budget = budget_, .limits = limits_} {}
+
+  Result<> start_listening(Network& network, const std::string& address) {
+    return network
+        .listen(address,
+                [this](std::unique_ptr<Connection> connection) {
+                  accept_connection(std::move(connection));
+                })
+        .map([this](std::unique_ptr<Listener> listener) { listener_ = std::move(listener); });
+  }
+
+  std::string get_address() const override { return listener_->get_address(); }
+  size_t get_connection_count() const override { return sessions_.size(); }
+
+ private:
+  using SessionId = uint64_t;
+
+  void accept_connection(std::unique_ptr<Connection> connection) {
+    if (sessions_.size() >= limits_.max_connection_count) {
+      count_rare_path<"nbd.connection_limit">();
+      spdlog::warn("nbd: refusing a connection: max_connection_count={} are open",
+                   limits_.max_connection_count);
+      return;
+    }
+    const SessionId id = next_session_id_++;
+    sessions_.try_emplace(id, context_, std::move(connection),
+                          Session::Handlers{.on_export_opened = [this, id] { register_writer(id); },
+                                            .on_finished = [this, id] { close_session(id); }});
+  }
+
+  // A client that reconnects resends its unanswered writes. The originals may still be executing,
+  // or unread in the old socket ahead of its end-of-stream. Closing the old session here, before
+  // the new one reads a request, keeps them from overwriting later data.
+  void register_writer(SessionId id) {
+    const Export& target = sessions_.at(id).get_export();
+    if (target.volume->is_read_only()) {
+      return;
+    }
+    auto writer = writers_.lower_bound({target.name, 0});
+    while (writer != writers_.end() && writer->first == target.name) {
+      const SessionId other_id = (writer++)->second;
+      if (sessions_.at(other_id).is_abandoned()) {
+        count_rare_path<"nbd.abandoned_connection">();
+        close_session(other_id);
+      }
+    }
+    writers_.emplace(target.name, id);
+  }
+
+  void close_stalled_sessions() {
+    for (auto entry = sessions_.begin(); entry != sessions_.end();) {
+      const auto& [id, session] = *entry++;
+      if (session.is_stalled()) {
+        count_rare_path<"nbd.stalled_connection">();
+        spdlog::warn("nbd: closing a stalled connection (export={}): max_server_bytes={} are used",
+                     session.get_export().name, limits_.max_server_bytes);
+        close_session(id);
+      }
+    }
+  }
+
+  void close_session(SessionId id) {
+    writers_.erase({sessions_.at(id).get_export().name, id});
+    sessions_.erase(id);
+  }
+
+  NbdLimits limits_;
+  MemoryBudget budget_;
+  Session::Context context_;
+  SessionId next_session_id_ = 1;
+  std::map<SessionId, Session> sessions_;
+  std::set<std::pair<std::string, SessionId>> writers_;  // By export name.
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace
+}  // namespace nbd
+
+Result<std::unique_ptr<NbdServer>> NbdServer::start_server(EventLoop& loop, Network& network,
+                                                           VolumeDirectory& directory,
+                                                           const std::string& address,
+                                                           const NbdLimits& limits) {
+  auto server = std::make_unique<nbd::Server>(loop, directory, limits);
+  if (auto result = server->start_listening(network, address); !result) {
+    return tl::unexpected(std::move(result.error()));
+  }
+  return server;
+}
+
+}  // namespace steadydisk

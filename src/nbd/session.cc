@@ -1,0 +1,282 @@
+#include "nbd/session.h"
+
+#include <absl/strings/escaping.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/rare_path.h"
+#include "nbd/reply.h"
+
+namespace steadydisk::nbd {
+namespace {
+
+// The memory that a valid request holds, apart from a constant.
+size_t get_charged_bytes(const Request& request) {
+  switch (request.command) {
+    case Command::kRead:
+    case Command::kWrite:
+      return std::max<size_t>(request.size, Buffer::kAlignment);
+    case Command::kBlockStatus:
+      return kMaxExtentCount * kExtentDescriptorSize;
+    default:
+      return 0;
+  }
+}
+
+}  // namespace
+
+Session::Session(const Context& context, std::unique_ptr<Connection> connection, Handlers handlers)
+    : context_(context),
+      connection_(std::move(connection)),
+      handlers_(std::move(handlers)),
+      account_(context.budget),
+      handshake_timer_(context.loop) {
+  account_.on_available = [this] { resume_input(); };
+  connection_->start({.on_data = [this](std::span<const std::byte> bytes) { handle_data(bytes); },
+                      .on_close = [this](const Error&) { handle_close(); },
+                      .on_drain = [this] { handle_drain(); }});
+  handshake_ = std::make_unique<Handshake>(*connection_, context.directory);
+  handshake_timer_.start(context.limits.handshake_timeout, [this] {
+    fail_connection("the handshake timed out");
+    finish_event();
+  });
+  expect_input(State::kClientFlags, header_.data(), kClientFlagsSize);
+}
+
+bool Session::is_stalled() const {
+  const Instant threshold = context_.loop.get_time() - context_.limits.stall_timeout;
+  return account_.exceeds_reservation() &&
+         ((state_ == State::kRequestPayload && payload_start_time_ <= threshold) ||
+          (unsent_count_ > 0 && first_unsent_time_ <= threshold));
+}
+
+void Session::handle_data(std::span<const std::byte> bytes) {
+  const auto remainder = consume_input(bytes);
+  backlog_.assign(remainder.begin(), remainder.end());
+  finish_event();
+}
+
+// The protocol requires the requests before a disconnect command to finish. Any other close
+// cancels them.
+void Session::handle_close() {
+  is_closed_ = true;
+  if (state_ != State::kDisconnecting) {
+    state_ = State::kFailed;
+  }
+  finish_event();
+}
+
+void Session::handle_drain() {
+  account_.release_requests(std::exchange(unsent_count_, 0),
+                            std::exchange(unsent_charged_bytes_, 0));
+  resume_input();
+}
+
+void Session::resume_input() {
+  if (std::exchange(is_blocked_, false)) {
+    const size_t remaining_size = consume_input(std::span(backlog_).subspan(backlog_offset_)).size();
+    backlog_offset_ = backlog_.size() - remaining_size;
+    if (remaining_size == 0) {
+      backlog_ = std::vector<std::byte>();
+      backlog_offset_ = 0;
+    }
+  }
+  finish_event();
+}
+
+void Session::finish_event() {
+  const bool is_disconnected = state_ == State::kDisconnecting && executing_count_ == 0 &&
+                               (is_closed_ || connection_->get_queued_bytes() == 0);
+  if (state_ == State::kFailed || is_disconnected) {
+    std::exchange(handlers_.on_finished, nullptr)();
+  } else if (is_paused_ != is_blocked_) {
+    is_paused_ = is_blocked_;
+    connection_->set_receiving_paused(is_paused_);
+  }
+}
+
+std::span<const std::byte> Session::consume_input(std::span<const std::byte> bytes) {
+  while (!is_blocked_) {
+    const size_t size = std::min(missing_size_, bytes.size());
+    if (destination_ != nullptr) {
+      destination_ = std::copy_n(bytes.data(), size, destination_);
+    }
+    bytes = bytes.subspan(size);
+    missing_size_ -= size;
+    if (missing_size_ > 0) {
+      break;
+    }
+    run_step();
+  }
+  return bytes;
+}
+
+void Session::expect_input(State state, std::byte* destination, size_t size) {
+  state_ = state;
+  destination_ = destination;
+  missing_size_ = size;
+}
+
+void Session::run_step() {
+  switch (state_) {
+    case State::kClientFlags:
+      return process_client_flags();
+    case State::kOptionHeader:
+      return process_option_header();
+    case State::kOptionPayload:
+      return process_option_payload();
+    case State::kRequestHeader:
+      return process_request_header();
+    case State::kAdmission:
+      return admit_request();
+    case State::kRequestPayload:
+      return execute_request();
+    case State::kDisconnecting:  // Not reading the end of the stream keeps replies flowing.
+    case State::kFailed:
+      is_blocked_ = true;
+  }
+}
+
+void Session::process_client_flags() {
+  const auto result = handshake_->handle_client_flags(PacketReader(header_).read_field<uint32_t>());
+  if (!result) {
+    return fail_connection(result.error().message);
+  }
+  expect_input(State::kOptionHeader, header_.data(), kOptionHeaderSize);
+}
+
+void Session::process_option_header() {
+  // At most one option's replies are queued.
+  if (connection_->get_queued_bytes() > 0) {
+    is_blocked_ = true;
+    return;
+  }
+  PacketReader reader(header_);
+  if (const auto magic = reader.read_field<uint64_t>(); magic != kOptionMagic) {
+    return fail_connection(fmt::format("option magic={:#x}, expected {:#x}", magic, kOptionMagic));
+  }
+  option_ = reader.read_field<Option>();
+  option_size_ = reader.read_field<uint32_t>();
+  payload_ = Buffer::allocate(option_size_ <= Handshake::kMaxOptionSize ? option_size_ : 0);
+  expect_input(State::kOptionPayload, payload_.data(), option_size_);
+}
+
+void Session::process_option_payload() {
+  const Buffer payload = std::move(payload_);
+  const auto progress = payload.size() == option_size_
+                            ? handshake_->handle_option(option_, payload.get_bytes())
+                            : handshake_->reject_oversized_option(option_, option_size_);
+  if (!progress) {
+    return fail_connection(progress.error().message);
+  }
+  switch (*progress) {
+    case Handshake::Progress::kNegotiating:
+      return expect_input(State::kOptionHeader, header_.data(), kOptionHeaderSize);
+    case Handshake::Progress::kAborted:
+      return expect_input(State::kDisconnecting, nullptr, 0);
+    case Handshake::Progress::kComplete:
+      export_ = handshake_->take_export();
+      handshake_.reset();
+      handshake_timer_.cancel();
+      handlers_.on_export_opened();
+      return expect_input(State::kRequestHeader, header_.data(), kRequestHeaderSize);
+  }
+}
+
+void Session::process_request_header() {
+  const auto request = decode_request(header_);
+  if (!request) {
+    return fail_connection(request.error().message);
+  }
+  if (request->command == Command::kDisconnect) {
+    return expect_input(State::kDisconnecting, nullptr, 0);
+  }
+  request_ = *request;
+  request_failure_ = validate_request(request_, export_);
+  expect_input(State::kAdmission, nullptr, 0);
+}
+
+void Session::admit_request() {
+  if (!account_.try_charge_request(request_failure_ ? 0 : get_charged_bytes(request_))) {
+    is_blocked_ = true;
+    return;
+  }
+  // An invalid write still has a payload, which is discarded.
+  const size_t payload_size = request_.command == Command::kWrite ? request_.size : 0;
+  payload_ = Buffer::allocate(request_failure_ ? 0 : payload_size);
+  payload_start_time_ = context_.loop.get_time();
+  expect_input(State::kRequestPayload, payload_.data(), payload_size);
+}
+
+void Session::execute_request() {
+  expect_input(State::kRequestHeader, header_.data(), kRequestHeaderSize);
+  if (request_failure_) {
+    count_rare_path<"nbd.invalid_request">();
+    return queue_reply(encode_failure(request_, *request_failure_, export_.has_structured_replies),
+                       0);
+  }
+  // A completed write is already durable, so a flush and the FUA flag need no work.
+  if (request_.command == Command::kFlush) {
+    return queue_reply(encode_success(request_), 0);
+  }
+
+  ++executing_count_;
+  const auto on_mutated = [this, request = request_](Result<> result) {
+    result ? complete_request(request, encode_success(request))
+           : fail_request(request, result.error());
+  };
+  const auto on_read = [this, request = request_](Result<std::vector<Buffer>> data) {
+    data ? complete_request(request, encode_read_header(request, export_.has_structured_replies),
+                            *data)
+         : fail_request(request, data.error());
+  };
+  const auto on_queried = [this, request = request_](Result<Volume::Allocation> allocation) {
+    allocation ? complete_request(request, encode_block_status(request, *allocation))
+               : fail_request(request, allocation.error());
+  };
+  Volume& volume = *export_.volume;
+  switch (request_.command) {
+    case Command::kRead:
+      return volume.read(request_.offset, request_.size, on_read);
+    case Command::kWrite:
+      return volume.write(request_.offset, std::move(payload_), on_mutated);
+    case Command::kBlockStatus:
+      return volume.query_allocation(request_.offset, request_.size, on_queried);
+    default:  // kTrim or kWriteZeroes.
+      return volume.write_zeroes(request_.offset, request_.size, on_mutated);
+  }
+}
+
+void Session::fail_connection(std::string_view cause) {
+  count_rare_path<"nbd.protocol_error">();
+  spdlog::warn("nbd: closing a connection (export={}): {}", export_.name, absl::CHexEscape(cause));
+  expect_input(State::kFailed, nullptr, 0);
+}
+
+void Session::complete_request(const Request& request, const Packet& reply,
+                               std::span<Buffer> data) {
+  --executing_count_;
+  queue_reply(reply, get_charged_bytes(request));
+  for (Buffer& buffer : data) {
+    connection_->send(std::move(buffer));
+  }
+  finish_event();
+}
+
+void Session::fail_request(const Request& request, const Error& error) {
+  const Failure failure{error.code == ErrorCode::kNoSpace ? Status::kNoSpace : Status::kIoError,
+                        error.message};
+  complete_request(request, encode_failure(request, failure, export_.has_structured_replies));
+}
+
+void Session::queue_reply(const Packet& reply, size_t charged_bytes) {
+  if (unsent_count_++ == 0) {
+    first_unsent_time_ = context_.loop.get_time();
+  }
+  unsent_charged_bytes_ += charged_bytes;
+  connection_->send(reply.get_bytes());
+}
+
+}  // namespace steadydisk::nbd

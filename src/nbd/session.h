@@ -1,0 +1,121 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/callback.h"
+#include "io/event_loop.h"
+#include "io/network.h"
+#include "nbd/handshake.h"
+#include "nbd/memory_budget.h"
+#include "nbd/nbd_limits.h"
+#include "nbd/request.h"
+
+namespace steadydisk::nbd {
+
+// Serves one client connection. Destroying it closes the connection and the Volume handle.
+class Session {
+ public:
+  // The referents outlive the session.
+  struct Context {
+    EventLoop& loop;
+    VolumeDirectory& directory;
+    MemoryBudget& budget;
+    const NbdLimits& limits;
+  };
+  struct Handlers {
+    // Called before the first request is read. Must not destroy this session.
+    Callback<> on_export_opened;
+    // Must destroy this session.
+    Callback<> on_finished;
+  };
+
+  Session(const Context& context, std::unique_ptr<Connection> connection, Handlers handlers);
+
+  // Its volume is null during the handshake.
+  const Export& get_export() const { return export_; }
+  // True if the client can no longer receive replies, even if some of its requests are unread.
+  bool is_abandoned() const { return is_closed_ || connection_->is_closed_by_peer(); }
+  // True if the client has held shared memory for stall_timeout by not sending or not receiving.
+  bool is_stalled() const;
+
+ private:
+  // The step that runs when the expected input is complete.
+  enum class State : uint8_t {
+    kClientFlags,
+    kOptionHeader,
+    kOptionPayload,
+    kRequestHeader,
+    kAdmission,
+    kRequestPayload,
+    kDisconnecting,
+    kFailed,
+  };
+
+  // The event handlers. Each may destroy the session.
+  void handle_data(std::span<const std::byte> bytes);
+  void handle_close();
+  void handle_drain();
+  void resume_input();
+  void finish_event();
+
+  // Returns the bytes that must wait.
+  std::span<const std::byte> consume_input(std::span<const std::byte> bytes);
+  // A null `destination` discards the bytes.
+  void expect_input(State state, std::byte* destination, size_t size);
+  // Sets is_blocked_ if the step must be repeated later.
+  void run_step();
+  void process_client_flags();
+  void process_option_header();
+  void process_option_payload();
+  void process_request_header();
+  void admit_request();
+  void execute_request();
+  void fail_connection(std::string_view cause);
+
+  void complete_request(const Request& request, const Packet& reply,
+                        std::span<Buffer> data = {});
+  void fail_request(const Request& request, const Error& error);
+  void queue_reply(const Packet& reply, size_t charged_bytes);
+
+  const Context& context_;
+  std::unique_ptr<Connection> connection_;
+  Handlers handlers_;
+  MemoryBudget::Account account_;
+  std::unique_ptr<Handshake> handshake_;
+  Timer handshake_timer_;
+  Export export_;
+
+  State state_ = State::kClientFlags;
+  std::byte* destination_ = nullptr;
+  size_t missing_size_ = 0;
+  std::array<std::byte, kRequestHeaderSize> header_{};
+  Buffer payload_;
+  Option option_{};
+  uint32_t option_size_ = 0;
+  Request request_;
+  std::optional<Failure> request_failure_;
+  Instant payload_start_time_;
+
+  bool is_blocked_ = false;
+  bool is_paused_ = false;
+  bool is_closed_ = false;
+  // The rest of the delivery during which input became blocked.
+  std::vector<std::byte> backlog_;
+  size_t backlog_offset_ = 0;
+
+  size_t executing_count_ = 0;
+  // Replies queued since the connection last drained.
+  size_t unsent_count_ = 0;
+  size_t unsent_charged_bytes_ = 0;
+  Instant first_unsent_time_;
+};
+
+}  // namespace steadydisk::nbd
