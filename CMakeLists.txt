@@ -12,6 +12,7 @@ add_compile_options(
   "$<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized;-Wno-restrict;-Wno-free-nonheap-object>")
 
 option(BUILD_TESTING "Build the tests" ON)
+option(BUILD_FUZZERS "Link the fuzz targets with libFuzzer" OFF)
 
 find_package(absl REQUIRED)
 find_package(fmt REQUIRED)

@@ -1,5 +1,8 @@
-# Defines the library steadydisk_<name> from the sources in the current directory, and the test
-# program <name>_test from its *_test.cc files. Files named *_fuzz.cc and main.cc are excluded.
+add_custom_target(fuzzers)
+add_custom_target(generated_sources)
+
+# Defines the library steadydisk_<name> from the sources in the current directory except main.cc,
+# the test program <name>_test from its *_test.cc files, and <name>_X_fuzz from each X_fuzz.cc.
 function(add_component name)
   cmake_parse_arguments(PARSE_ARGV 1 component "" "" "DEPENDS;TEST_DEPENDS")
   file(GLOB sources CONFIGURE_DEPENDS *.cc *.h)
@@ -17,6 +20,20 @@ function(add_component name)
                                                GTest::gmock GTest::gtest_main)
     add_test(NAME ${name} COMMAND ${name}_test)
   endif()
+
+  # Without BUILD_FUZZERS a fuzz target is only compiled, so that it stays correct and is linted.
+  file(GLOB fuzz_sources CONFIGURE_DEPENDS *_fuzz.cc)
+  foreach(fuzz_source ${fuzz_sources})
+    get_filename_component(stem ${fuzz_source} NAME_WE)
+    if(BUILD_FUZZERS)
+      add_executable(${name}_${stem} ${fuzz_source})
+      target_link_options(${name}_${stem} PRIVATE -fsanitize=fuzzer)
+      add_dependencies(fuzzers ${name}_${stem})
+    else()
+      add_library(${name}_${stem} OBJECT ${fuzz_source})
+    endif()
+    target_link_libraries(${name}_${stem} PRIVATE steadydisk_${name} ${component_TEST_DEPENDS})
+  endforeach()
 endfunction()
 
 # Compiles .proto files of the current directory into steadydisk_<name>. The generated header of
@@ -32,7 +49,10 @@ function(add_protobuf_sources name)
       COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${output_root} ${path}
       DEPENDS ${ARGN})
     target_sources(steadydisk_${name} PRIVATE ${stem}.cc ${stem}.h)
+    list(APPEND headers ${stem}.h)
   endforeach()
+  add_custom_target(${name}_generated_sources DEPENDS ${headers})
+  add_dependencies(generated_sources ${name}_generated_sources)
   target_include_directories(steadydisk_${name} SYSTEM PUBLIC ${output_root})
   target_link_libraries(steadydisk_${name} PUBLIC protobuf::libprotobuf)
 endfunction()

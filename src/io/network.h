@@ -38,6 +38,10 @@ class Connection {
 
   // While paused, on_data is not called and the peer is subject to flow control.
   virtual void set_receiving_paused(bool is_paused) = 0;
+
+  // Whether the peer has closed both directions, even if bytes before its close are still unread.
+  // On a Unix socket this is true as soon as the peer's close() or shutdown() has returned.
+  virtual bool is_closed_by_peer() const { return false; }
 };
 
 // Accepts connections until it is destroyed.

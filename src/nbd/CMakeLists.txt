@@ -1,1 +1,1 @@
-add_component(nbd DEPENDS steadydisk_io steadydisk_volume)
+add_component(nbd DEPENDS steadydisk_io steadydisk_volume TEST_DEPENDS steadydisk_simio)

@@ -76,7 +76,8 @@ void Session::handle_drain() {
 
 void Session::resume_input() {
   if (std::exchange(is_blocked_, false)) {
-    const size_t remaining_size = consume_input(std::span(backlog_).subspan(backlog_offset_)).size();
+    const size_t remaining_size =
+        consume_input(std::span(backlog_).subspan(backlog_offset_)).size();
     backlog_offset_ = backlog_.size() - remaining_size;
     if (remaining_size == 0) {
       backlog_ = std::vector<std::byte>();
@@ -251,7 +252,8 @@ void Session::execute_request() {
 
 void Session::fail_connection(std::string_view cause) {
   count_rare_path<"nbd.protocol_error">();
-  spdlog::warn("nbd: closing a connection (export={}): {}", export_.name, absl::CHexEscape(cause));
+  spdlog::warn("nbd: closing a connection (export={}): {}", export_.name,
+               absl::CHexEscape(std::string(cause)));
   expect_input(State::kFailed, nullptr, 0);
 }
 

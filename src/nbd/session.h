@@ -80,8 +80,7 @@ class Session {
   void execute_request();
   void fail_connection(std::string_view cause);
 
-  void complete_request(const Request& request, const Packet& reply,
-                        std::span<Buffer> data = {});
+  void complete_request(const Request& request, const Packet& reply, std::span<Buffer> data = {});
   void fail_request(const Request& request, const Error& error);
   void queue_reply(const Packet& reply, size_t charged_bytes);
 

@@ -36,6 +36,10 @@ class SimulatedSocket::Handle final : public Connection {
     socket_->is_receiving_paused_ = is_paused;
     socket_->schedule_delivery();
   }
+  bool is_closed_by_peer() const override {
+    const auto peer = socket_->peer_.lock();
+    return socket_->error_ || (peer != nullptr && peer->is_closed());
+  }
 
  private:
   std::shared_ptr<SimulatedSocket> socket_;

@@ -1,0 +1,57 @@
+# shellcheck shell=bash
+# Functions shared by the scripts. Sourcing this file changes to the repository root.
+
+set -euo pipefail
+cd "$(dirname "${BASH_SOURCE[0]}")/.." || exit
+
+run_as_root() {
+  if ((EUID == 0)); then
+    "$@"
+  else
+    sudo "$@"
+  fi
+}
+
+# install_packages PURPOSE...: installs the missing packages of scripts/packages.txt.
+install_packages() {
+  local purpose package missing_packages=()
+  while read -r purpose package; do
+    if [[ " $* " == *" $purpose "* &&
+      $(dpkg-query --show --showformat='${db:Status-Status}' "$package" 2>&1) != installed* ]]; then
+      missing_packages+=("$package")
+    fi
+  done <scripts/packages.txt
+  ((${#missing_packages[@]} > 0)) || return 0
+
+  echo "Installing Debian packages: ${missing_packages[*]}"
+  run_as_root apt-get update -qq
+  run_as_root env DEBIAN_FRONTEND=noninteractive \
+    apt-get install -qq --no-install-recommends "${missing_packages[@]}"
+  # The package starts a system service, but only its binary is needed.
+  if [[ " ${missing_packages[*]} " == *" etcd-server "* ]]; then
+    run_as_root service etcd stop
+    run_as_root update-rc.d etcd disable
+  fi
+}
+
+# Prints STEADYDISK_JOBS if set, and otherwise one job for each core and 2 GiB of memory.
+get_job_count() {
+  local memory_bytes limit_file limit job_count
+  memory_bytes=$(($(awk '/^MemAvailable:/ {print $2}' /proc/meminfo) * 1024))
+  for limit_file in /sys/fs/cgroup/{memory.max,memory/memory.limit_in_bytes}; do
+    if [[ -r $limit_file ]] && limit=$(<"$limit_file") && [[ $limit != max ]]; then
+      memory_bytes=$((limit < memory_bytes ? limit : memory_bytes))
+    fi
+  done
+  job_count=$((memory_bytes >> 31))
+  job_count=$((job_count < $(nproc) ? job_count : $(nproc)))
+  echo "${STEADYDISK_JOBS:-$((job_count > 0 ? job_count : 1))}"
+}
+
+# build_targets PRESET [TARGET...]: without a target, builds the preset's default targets.
+build_targets() {
+  local preset=$1
+  shift
+  cmake --preset "$preset" --log-level=WARNING >/dev/null
+  cmake --build --preset "$preset" --parallel "$(get_job_count)" ${1:+--target "$@"}
+}

@@ -1,0 +1,126 @@
+#include "etcd/etcd_client.h"
+
+#include <grpcpp/create_channel.h>
+#include <grpcpp/generic/generic_stub.h>
+#include <grpcpp/impl/codegen/proto_utils.h>
+#include <grpcpp/security/credentials.h>
+
+#include <optional>
+#include <utility>
+
+namespace steadydisk::etcd {
+namespace {
+
+std::shared_ptr<grpc::Channel> create_channel(const std::string& address) {
+  grpc::ChannelArguments arguments;
+  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  arguments.SetInt(GRPC_ARG_SERVICE_CONFIG_DISABLE_RESOLUTION, 1);
+  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
+  // The default backoff grows to two minutes.
+  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
+  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 250);
+  // Despite its name, this is the connect timeout.
+  arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, 2000);
+  // Detects a dead host. etcd closes a connection that pings more often than every 5 s.
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, 10000);
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, 5000);
+  arguments.SetMaxReceiveMessageSize(-1);  // The caller's page limit bounds a response.
+  return grpc::CreateCustomChannel("dns:///" + address, grpc::InsecureChannelCredentials(),
+                                   arguments);
+}
+
+// Every other status leaves the outcome unknown. Even "database space exceeded" can follow a
+// commit.
+bool is_refusal(const grpc::Status& status) {
+  return status.error_code() == grpc::StatusCode::INVALID_ARGUMENT ||
+         status.error_code() == grpc::StatusCode::OUT_OF_RANGE;
+}
+
+}  // namespace
+
+struct EtcdClient::Call {
+  Method method;
+  std::unique_ptr<Message> request;
+  std::unique_ptr<Message> response;
+  Callback<Result<Message*>> on_done;
+  size_t attempt_count = 0;
+  size_t endpoint_index = 0;
+  std::optional<grpc::ClientContext> context;
+  std::unique_ptr<grpc::ClientAsyncResponseReader<Message>> reader;  // Allocated in `context`.
+  grpc::Status status;
+};
+
+EtcdClient::EtcdClient(UringEventLoop& loop, const std::vector<std::string>& addresses,
+                       Duration timeout)
+    : loop_(loop), timeout_(timeout), completion_thread_([this] { forward_completions(); }) {
+  for (const std::string& address : addresses) {
+    endpoints_.push_back({address, create_channel(address)});
+  }
+}
+
+EtcdClient::~EtcdClient() {
+  for (const auto& [key, call] : calls_) {
+    call->context->TryCancel();
+  }
+  completion_queue_.Shutdown();
+  completion_thread_.join();
+}
+
+void EtcdClient::start_call(Method method, std::unique_ptr<Message> request,
+                            std::unique_ptr<Message> response, Callback<Result<Message*>> on_done) {
+  auto call = std::make_unique<Call>();
+  call->method = method;
+  call->request = std::move(request);
+  call->response = std::move(response);
+  call->on_done = std::move(on_done);
+  Call* key = call.get();
+  calls_.emplace(key, std::move(call));
+  start_attempt(*key, endpoint_index_);
+}
+
+void EtcdClient::start_attempt(Call& call, size_t endpoint_index) {
+  ++call.attempt_count;
+  call.endpoint_index = endpoint_index;
+  call.reader.reset();
+  grpc::ClientContext& context = call.context.emplace();
+  context.set_deadline(gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC),
+                                    gpr_time_from_nanos(timeout_.count(), GPR_TIMESPAN)));
+  // A member that is cut off from its leader then fails at once.
+  context.AddMetadata("hasleader", "true");
+  grpc::TemplatedGenericStub<Message, Message> stub(endpoints_[endpoint_index].channel);
+  call.reader = stub.PrepareUnaryCall(&context, std::string(call.method.name), *call.request,
+                                      &completion_queue_);
+  call.reader->StartCall();
+  call.reader->Finish(call.response.get(), &call.status, &call);
+}
+
+void EtcdClient::finish_attempt(Call& call) {
+  if (!call.status.ok() && !is_refusal(call.status)) {
+    const size_t next_index = (call.endpoint_index + 1) % endpoints_.size();
+    if (endpoint_index_ == call.endpoint_index) {
+      endpoint_index_ = next_index;
+    }
+    if (call.method.is_idempotent && call.attempt_count < endpoints_.size()) {
+      return start_attempt(call, next_index);
+    }
+  }
+  // The callback may destroy this client.
+  const auto finished_call = calls_.extract(&call);
+  if (call.status.ok()) {
+    return call.on_done(call.response.get());
+  }
+  call.on_done(
+      make_error(is_refusal(call.status) ? ErrorCode::kInvalidArgument : ErrorCode::kUnavailable,
+                 "etcd {} on endpoint={}: {}", call.method.name,
+                 endpoints_[call.endpoint_index].address, call.status.error_message()));
+}
+
+void EtcdClient::forward_completions() {
+  void* tag = nullptr;
+  bool is_ok = false;
+  while (completion_queue_.Next(&tag, &is_ok)) {
+    loop_.post(lifetime_.bind([this, tag] { finish_attempt(*static_cast<Call*>(tag)); }));
+  }
+}
+
+}  // namespace steadydisk::etcd

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <google/protobuf/message_lite.h>
+#include <grpcpp/channel.h>
+#include <grpcpp/completion_queue.h>
+
+#include <cstddef>
+#include <map>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <thread>
+#include <vector>
+
+#include "base/callback.h"
+#include "base/result.h"
+#include "base/time.h"
+#include "uring/uring_event_loop.h"
+
+namespace steadydisk::etcd {
+
+// Calls the KV service on one endpoint at a time, and moves to the next when it is unavailable.
+// Use and destroy it on the loop's thread. Destruction cancels the calls and their callbacks.
+class EtcdClient {
+ public:
+  using Message = google::protobuf::MessageLite;
+
+  struct Method {
+    std::string_view name;
+    bool is_idempotent = false;  // If so, a call tries each endpoint once before it fails.
+  };
+
+  // `addresses` is a nonempty list of "HOST:PORT". `timeout` applies to each attempt.
+  EtcdClient(UringEventLoop& loop, const std::vector<std::string>& addresses, Duration timeout);
+  ~EtcdClient();
+
+  // Fails with kInvalidArgument if etcd refused the request, and otherwise with kUnavailable.
+  template <typename Response, typename Request>
+  void call_method(Method method, Request request, Callback<Result<Response>> on_done) {
+    start_call(method, std::make_unique<Request>(std::move(request)), std::make_unique<Response>(),
+               [on_done = std::move(on_done)](Result<Message*> response) mutable {
+                 on_done(response.map(
+                     [](Message* message) { return std::move(*static_cast<Response*>(message)); }));
+               });
+  }
+
+ private:
+  struct Endpoint {
+    std::string address;
+    std::shared_ptr<grpc::Channel> channel;
+  };
+  struct Call;
+
+  void start_call(Method method, std::unique_ptr<Message> request,
+                  std::unique_ptr<Message> response, Callback<Result<Message*>> on_done);
+  void start_attempt(Call& call, size_t endpoint_index);
+  void finish_attempt(Call& call);
+  void forward_completions();
+
+  UringEventLoop& loop_;
+  Duration timeout_;
+  grpc::CompletionQueue completion_queue_;
+  std::vector<Endpoint> endpoints_;
+  size_t endpoint_index_ = 0;
+  std::map<Call*, std::unique_ptr<Call>> calls_;
+  Lifetime lifetime_;
+  std::thread completion_thread_;
+};
+
+}  // namespace steadydisk::etcd

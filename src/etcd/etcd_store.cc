@@ -1,0 +1,143 @@
+#include "etcd/etcd_store.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/strip.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+#include "etcd/etcd_api.pb.h"
+#include "etcd/etcd_client.h"
+
+namespace steadydisk {
+namespace etcd {
+namespace {
+
+constexpr EtcdClient::Method kRange{"/etcdserverpb.KV/Range", /*is_idempotent=*/true};
+constexpr EtcdClient::Method kCompact{"/etcdserverpb.KV/Compact", /*is_idempotent=*/true};
+// A repeated transaction could report a failed condition although its first attempt committed.
+constexpr EtcdClient::Method kTransaction{"/etcdserverpb.KV/Txn", /*is_idempotent=*/false};
+
+Result<std::string> parse_endpoint(const std::string& endpoint) {
+  const std::string address(absl::StripSuffix(absl::StripPrefix(endpoint, "http://"), "/"));
+  const size_t colon_index = address.rfind(':');
+  uint32_t port = 0;
+  if (colon_index == std::string::npos || colon_index == 0 ||
+      address.find_first_of("/, ") != std::string::npos ||
+      !absl::SimpleAtoi(address.substr(colon_index + 1), &port) || port == 0 || port > 65535) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "etcd endpoint='{}' is not HOST:PORT or http://HOST:PORT", endpoint);
+  }
+  return address;
+}
+
+KeyValueStore::Page convert_page(RangeResponse&& response) {
+  KeyValueStore::Page page{.has_more = response.more()};
+  for (KeyValue& item : *response.mutable_kvs()) {
+    page.items.push_back(
+        {std::move(*item.mutable_key()), std::move(*item.mutable_value()), item.mod_revision()});
+  }
+  return page;
+}
+
+Result<KeyValueStore::Revision> convert_outcome(const TxnResponse& response) {
+  if (!response.succeeded()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "etcd transaction: a condition does not hold at revision={}",
+                      response.header().revision());
+  }
+  return response.header().revision();
+}
+
+class EtcdStore final : public KeyValueStore {
+ public:
+  EtcdStore(UringEventLoop& loop, const std::vector<std::string>& addresses, Duration timeout)
+      : client_(loop, addresses, timeout) {}
+
+  void read_range(std::string begin_key, std::string end_key, size_t limit,
+                  Callback<Result<Page>> on_done) override {
+    // etcd rejects an empty key, and gives special meanings to a range_end of "" or "\0" and to a
+    // limit of zero.
+    const std::string min_key(1, '\0');
+    begin_key = std::max(begin_key, min_key);
+    if (end_key <= begin_key) {
+      begin_key = end_key = "\1";
+    }
+    RangeRequest request;
+    request.set_key(std::move(begin_key));
+    request.set_range_end(std::move(end_key));
+    request.set_limit(std::clamp<size_t>(limit, 1, std::numeric_limits<int32_t>::max()));
+    client_.call_method<RangeResponse>(
+        kRange, std::move(request),
+        [limit, on_done = std::move(on_done)](Result<RangeResponse> response) mutable {
+          Result<Page> page = std::move(response).map(convert_page);
+          if (page && page->items.size() > limit) {
+            page = Page{.has_more = true};
+          }
+          on_done(std::move(page));
+        });
+  }
+
+  void commit_transaction(std::vector<Condition> conditions, std::vector<Change> changes,
+                          Callback<Result<Revision>> on_done) override {
+    TxnRequest request;
+    for (Condition& condition : conditions) {
+      Compare& compare = *request.add_compare();
+      compare.set_target(Compare::MOD);
+      compare.set_key(std::move(condition.key));
+      compare.set_mod_revision(condition.revision);
+    }
+    for (Change& change : changes) {
+      RequestOp& operation = *request.add_success();
+      if (change.value) {
+        operation.mutable_request_put()->set_key(std::move(change.key));
+        operation.mutable_request_put()->set_value(std::move(*change.value));
+      } else {
+        operation.mutable_request_delete_range()->set_key(std::move(change.key));
+      }
+    }
+    client_.call_method<TxnResponse>(
+        kTransaction, std::move(request),
+        [on_done = std::move(on_done)](Result<TxnResponse> response) mutable {
+          on_done(response.and_then(convert_outcome));
+        });
+  }
+
+  void compact_history(Revision revision) override {
+    CompactionRequest request;
+    request.set_revision(revision);
+    client_.call_method<CompactionResponse>(
+        kCompact, std::move(request), [](const Result<CompactionResponse>& response) {
+          // A refusal means that the revision is already compacted.
+          if (!response && response.error().code == ErrorCode::kUnavailable) {
+            spdlog::warn("{}", response.error().message);
+          }
+        });
+  }
+
+ private:
+  EtcdClient client_;
+};
+
+}  // namespace
+}  // namespace etcd
+
+Result<std::unique_ptr<KeyValueStore>> open_etcd_store(UringEventLoop& loop,
+                                                       const EtcdOptions& options) {
+  if (options.endpoints.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "the list of etcd endpoints is empty");
+  }
+  std::vector<std::string> addresses;
+  for (const std::string& endpoint : options.endpoints) {
+    auto address = etcd::parse_endpoint(endpoint);
+    if (!address) {
+      return tl::unexpected(std::move(address.error()));
+    }
+    addresses.push_back(std::move(*address));
+  }
+  return std::make_unique<etcd::EtcdStore>(loop, addresses, options.request_timeout);
+}
+
+}  // namespace steadydisk
