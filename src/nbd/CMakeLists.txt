@@ -1,1 +1,2 @@
-add_component(nbd DEPENDS steadydisk_io steadydisk_volume TEST_DEPENDS steadydisk_simio)
+add_component(nbd DEPENDS steadydisk_io steadydisk_volume
+              TEST_DEPENDS steadydisk_simio steadydisk_uring)
