@@ -21,3 +21,10 @@ sockets.
 
 Both the simulated and the real-socket test pause a connection behind a limit of one request, close
 it, and write the same sector through a new one.
+
+## A bug that a test found
+
+libnbd half-closes its socket after `DISC`. The server pauses the connection at that point, but the
+multishot receive had already seen the end of the stream, and the socket reported the close while
+paused. The pending write's reply was lost ("Transport endpoint is not connected"). A paused socket
+now holds back its close as well as its data.
