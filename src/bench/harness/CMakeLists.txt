@@ -1,0 +1,1 @@
+add_component(bench_harness DEPENDS steadydisk_bench_report steadydisk_cluster)

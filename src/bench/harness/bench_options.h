@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+
+#include "cluster/cluster_options.h"
+
+namespace steadydisk::bench {
+
+struct BenchOptions {
+  // In (0, 1]. Load and sizes shrink in proportion, and durations by its square root.
+  double scale = 1;
+  // The parent of the cluster's temporary directory. By default the scenario decides.
+  std::optional<std::filesystem::path> directory;
+  // Receives the daemons' logs before the cluster is deleted.
+  std::optional<std::filesystem::path> log_directory;
+  uint64_t seed = 1;
+  std::optional<uint32_t> thread_count;  // Of the load generator.
+  bool is_victim_slow = false;
+  bool pauses_second_node = false;
+  SettingOverrides node_settings;
+  SettingOverrides gateway_settings;
+  SettingOverrides manager_settings;
+};
+
+}  // namespace steadydisk::bench

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "bench/load/recording.h"
+#include "control/admin.pb.h"
+
+namespace steadydisk::bench {
+
+struct StatusSample {
+  Instant time;
+  uint64_t degraded_group_count = 0;
+  uint64_t single_copy_group_count = 0;
+  uint64_t down_node_count = 0;
+  uint64_t used_bytes = 0;
+  uint64_t capacity_bytes = 0;
+  // Summed over all nodes, and cumulative across their restarts.
+  uint64_t device_read_bytes = 0;
+  uint64_t device_written_bytes = 0;
+  uint64_t rebuild_received_bytes = 0;
+  uint64_t scrubbed_bytes = 0;
+  uint64_t checkpoint_count = 0;
+  uint64_t takeover_count = 0;
+};
+
+// Status samples in time order.
+class StatusHistory {
+ public:
+  using Counter = uint64_t StatusSample::*;
+
+  StatusHistory() = default;
+  explicit StatusHistory(std::vector<StatusSample> samples) : samples_(std::move(samples)) {}
+
+  const std::vector<StatusSample>& get_samples() const { return samples_; }
+  // Interpolates between samples.
+  double get_value(Counter counter, Instant time) const;
+  double get_increase(Counter counter, Interval interval) const;
+  double get_nonzero_seconds(Counter counter, Interval interval) const;
+  // From the first degraded sample after `fault_time` to the next one that is not degraded.
+  std::optional<Interval> find_degraded_interval(Instant fault_time) const;
+
+ private:
+  std::vector<StatusSample> samples_;
+};
+
+// Polls the cluster's status on a thread of its own.
+class ClusterMonitor {
+ public:
+  ClusterMonitor(std::vector<std::string> manager_addresses, Duration poll_interval);
+
+  // Both are empty until the first poll has succeeded.
+  proto::ClusterStatus get_latest_status() const;
+  StatusSample get_latest_sample() const;
+  StatusHistory get_history() const;
+
+ private:
+  void record_status(proto::ClusterStatus status);
+
+  mutable std::mutex mutex_;
+  proto::ClusterStatus latest_status_;
+  std::map<std::string, proto::NodeStatistics> node_statistics_;  // The last seen, by node name.
+  std::vector<StatusSample> samples_;
+  std::jthread thread_;
+};
+
+}  // namespace steadydisk::bench

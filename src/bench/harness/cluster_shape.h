@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "bench/harness/bench_options.h"
+#include "bench/load/traffic.h"
+
+namespace steadydisk::bench {
+
+inline constexpr uint64_t kMiB = uint64_t{1} << 20;
+inline constexpr uint64_t kGiB = uint64_t{1} << 30;
+
+struct ClusterShape {
+  uint32_t node_count = 0;
+  uint64_t capacity_bytes = 0;  // Of each node.
+  std::string device_profile;
+  uint32_t gateway_count = 4;
+  uint32_t disk_count = 0;
+  uint64_t disk_bytes = 0;
+  double iops = 0;
+  bool is_on_disk = false;  // Otherwise on tmpfs.
+  uint32_t unit_bytes = 4096;
+  uint32_t thread_count = 4;  // Of the load generator.
+  SettingOverrides node_settings;
+
+  OpenLoopTraffic get_default_traffic() const { return {.requests_per_second = iops}; }
+};
+
+// Applies the scale and the settings of `options`. The node count does not change.
+ClusterShape scale_shape(ClusterShape shape, const BenchOptions& options);
+Duration scale_duration(Duration duration, const BenchOptions& options);
+// Rounds up.
+uint32_t scale_count(uint32_t count, const BenchOptions& options);
+
+}  // namespace steadydisk::bench

@@ -1,0 +1,91 @@
+#include "bench/harness/host.h"
+
+#include <linux/magic.h>
+#include <sys/resource.h>
+#include <sys/vfs.h>
+
+#include <atomic>
+#include <csignal>
+#include <cstring>
+#include <ctime>
+#include <fstream>
+
+#include "config/units.h"
+
+namespace steadydisk::bench {
+namespace {
+
+std::atomic<bool> has_received_signal = false;
+
+}  // namespace
+
+void prepare_process() {
+  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP, SIGPIPE}) {
+    std::signal(signal_number, [](int) { has_received_signal = true; });
+  }
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+bool is_interrupted() { return has_received_signal; }
+
+bool is_on_tmpfs(const std::filesystem::path& directory) {
+  struct statfs file_system {};
+  return statfs(directory.c_str(), &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;
+}
+
+Result<> check_available_memory(uint64_t required_bytes) {
+  std::ifstream file("/proc/meminfo");
+  std::string word;
+  while (file >> word && word != "MemAvailable:") {
+  }
+  uint64_t available_kib = 0;
+  file >> available_kib;
+  if (required_bytes > available_kib * 1024) {
+    return make_error(ErrorCode::kNoSpace, "the benchmark needs {} of memory, but {} is available",
+                      format_size(required_bytes), format_size(available_kib * 1024));
+  }
+  return {};
+}
+
+Result<> check_available_space(const std::filesystem::path& directory, uint64_t file_bytes,
+                               uint64_t memory_bytes) {
+  struct statfs file_system {};
+  if (statfs(directory.c_str(), &file_system) != 0) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot use directory={}: {}",
+                      directory.string(), std::strerror(errno));
+  }
+  const uint64_t free_bytes = file_system.f_bavail * file_system.f_bsize;
+  Result<> result =
+      check_available_memory(memory_bytes + (is_on_tmpfs(directory) ? file_bytes : 0));
+  if (file_bytes > free_bytes) {
+    result = make_error(ErrorCode::kNoSpace, "the benchmark needs {} in {}, but {} is free",
+                        format_size(file_bytes), directory.string(), format_size(free_bytes));
+  }
+  if (!result) {
+    result.error().message += "; lower --scale or choose another --directory";
+  }
+  return result;
+}
+
+Result<std::filesystem::path> create_temporary_directory(const std::filesystem::path& parent) {
+  std::string path = std::filesystem::absolute(parent / "steadydisk-bench-XXXXXX");
+  if (mkdtemp(path.data()) == nullptr) {
+    return make_error(ErrorCode::kIoError, "cannot create a directory in {}: {}", parent.string(),
+                      std::strerror(errno));
+  }
+  return path;
+}
+
+double read_cpu_seconds(pid_t pid) {
+  clockid_t clock = 0;
+  timespec time{};
+  if (clock_getcpuclockid(pid, &clock) != 0 || clock_gettime(clock, &time) != 0) {
+    return 0;
+  }
+  return time.tv_sec + time.tv_nsec * 1e-9;
+}
+
+}  // namespace steadydisk::bench

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <limits>
+#include <span>
+#include <vector>
+
+#include "base/result.h"
+
+namespace steadydisk::bench {
+
+// Numbers one disk's writes in the order of issue, from 1.
+using Version = uint32_t;
+
+// Limits the versions that a read, or a snapshot, may contain.
+struct VersionBounds {
+  uint64_t first_unit = 0;
+  // For each unit, the highest version that was acknowledged when the operation began.
+  absl::InlinedVector<Version, 4> floors;
+  // For a snapshot, the highest version that had been issued when it was acknowledged.
+  Version ceiling = std::numeric_limits<Version>::max();
+};
+
+// Generates one disk's data and knows what each unit may contain. A unit holds its version and
+// pseudorandom bytes keyed by (disk_key, unit, version). Overlapping requests are not serialized:
+// a version stays legal until a write that was issued after its acknowledgement is acknowledged.
+// Offsets and sizes are multiples of `unit_bytes`, which is a multiple of 8.
+class DiskModel {
+ public:
+  DiskModel(uint64_t disk_key, uint64_t size_bytes, uint32_t unit_bytes);
+
+  uint64_t get_size_bytes() const { return floors_.size() * unit_bytes_; }
+  Version get_last_version() const { return last_concurrent_versions_.size() - 1; }
+
+  // Fills `data`. A write that is never acknowledged may take effect at any later time.
+  Version begin_write(uint64_t offset, std::span<std::byte> data);
+  void acknowledge_write(Version version, uint64_t offset, uint64_t size_bytes);
+
+  // Call it before the read or the snapshot request is sent.
+  VersionBounds capture_bounds(uint64_t offset, uint64_t size_bytes) const;
+  // Fails with kCorruption and describes the first unit that is corrupt, stale or too new.
+  Result<> verify_data(uint64_t offset, std::span<const std::byte> data,
+                       const VersionBounds& bounds) const;
+
+ private:
+  uint64_t get_unit_key(uint64_t unit, Version version) const;
+  Result<> verify_unit(uint64_t unit, const std::byte* data, const VersionBounds& bounds) const;
+
+  uint64_t disk_key_;
+  uint32_t unit_bytes_;
+  std::vector<Version> floors_;
+  // By version: the last version that was issued before its acknowledgement.
+  std::deque<Version> last_concurrent_versions_{0};
+};
+
+}  // namespace steadydisk::bench

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <memory>
+#include <variant>
+#include <vector>
+
+#include "bench/load/disk.h"
+
+namespace steadydisk::bench {
+
+inline constexpr uint32_t kDefaultRequestBytes = 8192;
+inline constexpr uint32_t kSectorBytes = 512;
+
+// Poisson arrivals. Disks are chosen by Zipf 0.9, and 80% of a disk's requests go to a scattered
+// 20% of its blocks.
+struct OpenLoopTraffic {
+  double requests_per_second = 0;
+  double write_fraction = 0.5;
+  uint32_t request_bytes = kDefaultRequestBytes;
+  uint32_t burst_request_count = 1;  // How many requests each arrival sends to its disk.
+};
+
+// Each completion sends the next request. Random offsets are uniform.
+struct ClosedLoopTraffic {
+  uint32_t queue_depth = 1;  // Of each disk.
+  double write_fraction = 0.5;
+  uint32_t request_bytes = kDefaultRequestBytes;
+  bool is_sequential = false;
+  // The traffic ends after transferring this multiple of each disk's size. Zero never ends.
+  double pass_count = 0;
+  uint32_t thread_queue_depth = std::numeric_limits<uint32_t>::max();  // Over a thread's disks.
+  bool is_measured = true;
+};
+
+// Transactions arrive like open-loop requests, and each appends 1 to 4 sectors to a circular log
+// in the first eighth of its disk. A disk has one log write or flush in flight, and the
+// transactions that arrive meanwhile share the next. The disks need a unit size of kSectorBytes.
+struct CommitTraffic {
+  double commits_per_second = 0;
+};
+
+using TrafficPattern = std::variant<OpenLoopTraffic, ClosedLoopTraffic, CommitTraffic>;
+
+// One thread's part of a traffic pattern.
+class TrafficSource : public RequestOwner {
+ public:
+  // Submits the requests that are due, and returns when the next will be, or Instant::max().
+  virtual Instant submit_due_requests(Instant now) = 0;
+  // True if no request is pending.
+  virtual bool is_idle() const = 0;
+};
+
+// `disks` is the thread's nonempty part of `range`, whose first disk is the busiest.
+std::unique_ptr<TrafficSource> make_traffic_source(const TrafficPattern& pattern,
+                                                   std::vector<Disk*> disks, DiskRange range,
+                                                   uint64_t seed);
+
+// The expected number of distinct bytes that `traffic` overwrites in `duration`.
+double estimate_overwritten_bytes(const OpenLoopTraffic& traffic, uint32_t disk_count,
+                                  uint64_t disk_bytes, Duration duration);
+
+}  // namespace steadydisk::bench

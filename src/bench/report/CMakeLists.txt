@@ -1,0 +1,2 @@
+find_package(nlohmann_json REQUIRED)
+add_component(bench_report DEPENDS steadydisk_bench_load nlohmann_json::nlohmann_json)

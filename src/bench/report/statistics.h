@@ -1,0 +1,59 @@
+#pragma once
+
+#include <limits>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "bench/load/recording.h"
+
+namespace steadydisk::bench {
+
+// Stands for a figure that could not be measured. It propagates, and meets no target.
+inline constexpr double kNotMeasured = std::numeric_limits<double>::quiet_NaN();
+
+// Exact nearest-rank quantiles, in milliseconds.
+struct Distribution {
+  uint64_t count = 0;
+  double mean = kNotMeasured;
+  double p50 = kNotMeasured;
+  double p99 = kNotMeasured;
+  double p999 = kNotMeasured;
+  double maximum = kNotMeasured;
+};
+
+// Describes the requests whose intended time lies in an interval, whenever they completed.
+struct PhaseSummary {
+  std::string name;
+  Interval interval;
+  Distribution writes;
+  Distribution reads;
+  Distribution commits;
+  Distribution send_lag;
+  double iops = 0;
+  uint64_t written_bytes = 0;
+  uint64_t read_bytes = 0;
+  // The disk with the highest write p99.
+  uint32_t worst_disk_index = 0;
+  Distribution worst_disk_writes;
+  // The share of all (disk, second) pairs that hold a write slower than 10 ms.
+  double late_disk_seconds_percent = kNotMeasured;
+  double device_bytes_per_client_byte = kNotMeasured;  // Both written.
+};
+
+struct TimelinePoint {
+  Instant time;  // The start of the bucket.
+  Distribution writes;
+  Distribution reads;
+};
+
+Distribution compute_distribution(std::vector<float> values);
+
+// `samples` is ascending by intended_time.
+PhaseSummary summarize_phase(std::string name, std::span<const Sample> samples, Interval interval,
+                             DiskRange disks);
+uint64_t sum_written_bytes(std::span<const Sample> samples, Interval interval);
+// Has at most about 600 points, at least 100 ms apart.
+std::vector<TimelinePoint> compute_timeline(std::span<const Sample> samples, DiskRange disks);
+
+}  // namespace steadydisk::bench
