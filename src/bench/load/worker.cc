@@ -14,8 +14,9 @@
 namespace steadydisk::bench {
 namespace {
 
-// Waking from a sleep takes longer than this, so the loop polls instead.
-constexpr Duration kMinimumSleep = 20us;
+// Waking from a sleep takes tens of microseconds, so the loop polls for this long before a request
+// is due. See journal/benchmark-method.md.
+constexpr Duration kPollWindow = 150us;
 // Bounds how long stopped traffic goes unnoticed.
 constexpr Duration kMaximumSleep = 100ms;
 
@@ -67,8 +68,9 @@ void Worker::run_loop() {
   std::array<epoll_event, 64> events{};
   Instant due_time = Instant::max();
   while (true) {
-    const Duration delay = std::min(due_time - get_time(), kMaximumSleep);
-    const timespec timeout{.tv_sec = 0, .tv_nsec = delay < kMinimumSleep ? 0 : delay.count()};
+    const Duration delay =
+        std::clamp(due_time - get_time() - kPollWindow, Duration{}, kMaximumSleep);
+    const timespec timeout{.tv_sec = 0, .tv_nsec = delay.count()};
     const int event_count =
         epoll_pwait2(context_.epoll_descriptor, events.data(), events.size(), &timeout, nullptr);
     STEADYDISK_CHECK(event_count >= 0 || errno == EINTR, "epoll_pwait2: {}", std::strerror(errno));
