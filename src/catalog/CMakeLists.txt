@@ -1,1 +1,2 @@
-add_component(catalog DEPENDS steadydisk_io steadydisk_control)
+add_component(catalog DEPENDS steadydisk_io steadydisk_control TEST_DEPENDS steadydisk_simio)
+add_protobuf_sources(catalog catalog.proto)

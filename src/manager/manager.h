@@ -8,9 +8,11 @@
 
 namespace steadydisk {
 
+class CatalogLoader;
+class CatalogWriter;
+class ControlServer;
 class Leader;
 class LeaderElection;
-class SessionTable;
 
 // A manager daemon. It competes for leadership, and while it leads it serves nodes, gateways and
 // administrators. Destroying it is a crash.
@@ -27,13 +29,19 @@ class Manager {
   bool is_leader() const { return leader_ != nullptr; }
 
  private:
+  void start_campaign();
+  void load_catalog();
+  void stop_leading();
   void report_fatal_error(const Error& error);
 
   Runtime runtime_;
+  KeyValueStore& store_;
   ManagerOptions options_;
   Callback<const Error&> on_fatal_error_;
-  std::unique_ptr<SessionTable> sessions_;
+  std::unique_ptr<ControlServer> server_;
   std::unique_ptr<LeaderElection> election_;
+  std::unique_ptr<CatalogWriter> writer_;
+  std::unique_ptr<CatalogLoader> loader_;
   std::unique_ptr<Leader> leader_;
   Lifetime lifetime_;
 };

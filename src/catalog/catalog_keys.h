@@ -1,0 +1,43 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <cstdint>
+#include <string>
+
+#include "catalog/catalog.pb.h"
+
+namespace steadydisk {
+
+inline constexpr uint32_t kCatalogFormatVersion = 1;
+// Deletion records overwrite each other in a ring of this size.
+inline constexpr uint64_t kDeletionRecordCount = 256;
+
+inline constexpr const char* kLeaderKey = "steadydisk/leader";
+inline constexpr const char* kRecordKeyBegin = "steadydisk/catalog/";
+inline constexpr const char* kRecordKeyEnd = "steadydisk/catalog0";
+
+// A record's key is kRecordKeyBegin, its kind, a slash and its identity.
+inline std::string make_key(const proto::ClusterRecord& /*record*/) {
+  return fmt::format("{}cluster/", kRecordKeyBegin);
+}
+inline std::string make_key(const proto::NodeRecord& record) {
+  return fmt::format("{}node/{}", kRecordKeyBegin, record.id());
+}
+inline std::string make_key(const proto::GatewayRecord& record) {
+  return fmt::format("{}gateway/{}", kRecordKeyBegin, record.name());
+}
+inline std::string make_key(const proto::VolumeRecord& record) {
+  return fmt::format("{}volume/{}", kRecordKeyBegin, record.id());
+}
+inline std::string make_key(const proto::StripeRecord& record) {
+  return fmt::format("{}stripe/{}/{}", kRecordKeyBegin, record.volume_id(), record.index());
+}
+inline std::string make_key(const proto::SnapshotRecord& record) {
+  return fmt::format("{}snapshot/{}/{}", kRecordKeyBegin, record.volume_id(), record.name());
+}
+inline std::string make_key(const proto::DeletionRecord& record) {
+  return fmt::format("{}deletion/{}", kRecordKeyBegin, record.sequence() % kDeletionRecordCount);
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "catalog/catalog_keys.h"
+#include "catalog/leader_election.h"
+
+namespace steadydisk {
+
+// Commits the leader's changes in order, in batches, so the durable catalog is always a prefix of
+// them. Each transaction is conditional on the leader key and rewrites it. That renews the
+// leadership, and lets at most one copy of a resent transaction commit.
+class CatalogWriter {
+ public:
+  // The leader key takes one operation of each transaction.
+  static constexpr size_t kMaxAtomicChanges = KeyValueStore::kMaxTransactionOperations - 1;
+
+  // `on_deposed` is called once, when another manager leads or no transaction has committed for
+  // `leader_timeout`. It may destroy the writer. No other callback runs after it.
+  CatalogWriter(EventLoop& loop, KeyValueStore& store, Leadership leadership,
+                Duration leader_timeout, Callback<> on_deposed);
+
+  template <typename Record>
+  void put_record(const Record& record) {
+    add_change(make_key(record), record.SerializeAsString());
+  }
+  template <typename Record>
+  void erase_record(const Record& record) {
+    add_change(make_key(record), std::nullopt);
+  }
+  // Makes the next `change_count` changes atomic. Add them before returning to the event loop.
+  void reserve_changes(size_t change_count);
+
+  // Runs `callback` once every change added so far is durable, at once if there is none. Callbacks
+  // run in order, and must not destroy the writer.
+  void run_when_durable(Callback<> callback);
+
+  // The number of transactions that are not yet durable.
+  size_t get_backlog() const { return transactions_.size(); }
+
+ private:
+  struct Transaction {
+    std::map<std::string, std::optional<std::string>> changes;
+    size_t size_bytes = 0;
+    std::vector<Callback<>> callbacks;
+    bool is_sent = false;
+    bool is_ambiguous = false;  // A copy of it has failed with kUnavailable.
+  };
+
+  void add_change(std::string key, std::optional<std::string> value);
+  void send_next_transaction();
+  void send_transaction();
+  void resolve_ambiguous_transaction();
+  void finish_transaction(KeyValueStore::Revision revision);
+  void start_timers();
+  void step_down();
+
+  EventLoop& loop_;
+  KeyValueStore& store_;
+  Leadership leadership_;
+  Duration leader_timeout_;
+  Callback<> on_deposed_;
+  std::deque<Transaction> transactions_;
+  size_t reserved_change_count_ = 0;
+  Instant compaction_time_;
+  KeyValueStore::Revision compaction_revision_;
+  Timer send_timer_;
+  Timer expiry_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace steadydisk

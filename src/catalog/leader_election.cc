@@ -1,0 +1,80 @@
+#include "catalog/leader_election.h"
+
+#include <utility>
+
+#include "catalog/catalog_keys.h"
+
+namespace steadydisk {
+
+void read_leader_key(KeyValueStore& store, Callback<Result<KeyValueStore::Item>> on_done) {
+  store.read_range(kLeaderKey, std::string(kLeaderKey) + '\0', 1,
+                   [on_done = std::move(on_done)](const Result<KeyValueStore::Page>& page) mutable {
+                     on_done(page.map([](const KeyValueStore::Page& found) {
+                       return found.items.empty() ? KeyValueStore::Item{} : found.items.front();
+                     }));
+                   });
+}
+
+LeaderElection::LeaderElection(Runtime runtime, KeyValueStore& store, std::string name,
+                               Duration leader_timeout)
+    : runtime_(runtime), store_(store), leader_timeout_(leader_timeout), timer_(runtime.loop) {
+  record_.set_name(std::move(name));
+}
+
+void LeaderElection::start_campaign(Callback<Leadership> on_elected) {
+  on_elected_ = std::move(on_elected);
+  observed_revision_ = 0;
+  poll_leader_key();
+}
+
+void LeaderElection::poll_leader_key() {
+  read_leader_key(store_, lifetime_.bind([this](const Result<KeyValueStore::Item>& item) {
+    if (!item) {
+      // The leader cannot renew during an outage either, so the timeout starts again.
+      observed_revision_ = 0;
+      schedule_poll();
+    } else if (is_vacant(*item)) {
+      claim_leader_key(item->revision);
+    } else {
+      schedule_poll();
+    }
+  }));
+}
+
+void LeaderElection::schedule_poll() {
+  timer_.start(leader_timeout_ / 10, [this] { poll_leader_key(); });
+}
+
+bool LeaderElection::is_vacant(const KeyValueStore::Item& item) {
+  if (item.revision == 0) {
+    return true;
+  }
+  // After it has led, a manager recognizes only its own session. Otherwise two live managers with
+  // one name would depose each other without end.
+  proto::LeaderRecord holder;
+  if (holder.ParseFromString(item.value) && holder.name() == record_.name() &&
+      (!has_led_ || holder.session_id() == record_.session_id())) {
+    return true;
+  }
+  if (item.revision != observed_revision_) {
+    observed_revision_ = item.revision;
+    observed_time_ = runtime_.loop.get_time();
+  }
+  return runtime_.loop.get_time() - observed_time_ >= leader_timeout_;
+}
+
+void LeaderElection::claim_leader_key(KeyValueStore::Revision expected_revision) {
+  record_.set_session_id(runtime_.random.draw_bits());
+  store_.commit_transaction({{kLeaderKey, expected_revision}},
+                            {{kLeaderKey, record_.SerializeAsString()}},
+                            lifetime_.bind([this](const Result<KeyValueStore::Revision>& revision) {
+                              if (!revision) {
+                                schedule_poll();
+                                return;
+                              }
+                              has_led_ = true;
+                              std::exchange(on_elected_, nullptr)({record_, *revision});
+                            }));
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <string>
+
+#include "catalog/catalog.pb.h"
+#include "catalog/key_value_store.h"
+#include "io/runtime.h"
+
+namespace steadydisk {
+
+// The value and revision with which a manager has won the leader key.
+struct Leadership {
+  proto::LeaderRecord record;
+  KeyValueStore::Revision revision = 0;
+};
+
+// Reads the leader key. An absent key has revision zero.
+void read_leader_key(KeyValueStore& store, Callback<Result<KeyValueStore::Item>> on_done);
+
+// Takes the leader key by compare-and-swap when it is absent, was left by this manager, or has not
+// changed for `leader_timeout`. The timeout affects only availability, because every transaction
+// is conditional on the key.
+class LeaderElection {
+ public:
+  LeaderElection(Runtime runtime, KeyValueStore& store, std::string name, Duration leader_timeout);
+
+  // Polls until it has won. Call it again after losing leadership.
+  void start_campaign(Callback<Leadership> on_elected);
+
+ private:
+  void poll_leader_key();
+  void schedule_poll();
+  bool is_vacant(const KeyValueStore::Item& item);
+  void claim_leader_key(KeyValueStore::Revision expected_revision);
+
+  Runtime runtime_;
+  KeyValueStore& store_;
+  Duration leader_timeout_;
+  proto::LeaderRecord record_;  // Of the latest claim.
+  Callback<Leadership> on_elected_;
+  bool has_led_ = false;
+  KeyValueStore::Revision observed_revision_ = 0;
+  Instant observed_time_;
+  Timer timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace steadydisk

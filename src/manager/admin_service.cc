@@ -1,0 +1,148 @@
+#include "manager/admin_service.h"
+
+#include <algorithm>
+
+#include "manager/attachment_tasks.h"
+#include "manager/cluster_status.h"
+#include "manager/listing.h"
+#include "manager/names.h"
+#include "manager/snapshot_tasks.h"
+#include "manager/volume_tasks.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr size_t kMaxOperations = 4096;
+constexpr size_t kMaxRunningTasks = 256;  // Of one operation.
+constexpr size_t kMaxCatalogBacklog = 3;
+// Polling slows down while nothing ends.
+constexpr Duration kMinPollInterval = 1ms;
+constexpr Duration kMaxPollInterval = 50ms;
+
+}  // namespace
+
+AdminService::AdminService(const AdminContext& context, const FailureDetector& detector)
+    : context_(context), detector_(detector), timer_(context.runtime.loop) {}
+
+void AdminService::handle_request(ConnectionId id, const proto::AdminRequest& request) {
+  for (Operation& operation : operations_) {
+    if (request.request_id() != 0 && operation.reply.request_id() == request.request_id()) {
+      operation.connection_id = id;
+      return;
+    }
+  }
+  Operation operation{.connection_id = id};
+  operation.reply.set_request_id(request.request_id());
+  if (Result<AdminTasks> tasks = plan_request(request, operation.reply)) {
+    operation.tasks = std::move(*tasks);
+  } else {
+    operation.first_error = tasks.error();
+  }
+  if (operation.tasks.empty()) {
+    send_reply(operation);
+    return;
+  }
+  operations_.push_back(std::move(operation));
+  last_progress_time_ = context_.get_time();
+  timer_.start(0ns, [this] { poll_operations(); });
+}
+
+Result<AdminTasks> AdminService::plan_request(const proto::AdminRequest& request,
+                                              proto::AdminReply& reply) {
+  if (operations_.size() >= kMaxOperations) {
+    return make_error(ErrorCode::kUnavailable, "the manager is already running {} requests",
+                      operations_.size());
+  }
+  const auto make_no_tasks = [] { return AdminTasks{}; };
+  switch (request.body_case()) {
+    case proto::AdminRequest::kCreateVolumes:
+      return plan_volume_creation(context_, request.create_volumes(), request.request_id());
+    case proto::AdminRequest::kDeleteVolumes:
+      return plan_volume_deletion(context_, request.delete_volumes(), request.request_id());
+    case proto::AdminRequest::kAttachVolumes:
+      return plan_attachment(context_, request.attach_volumes());
+    case proto::AdminRequest::kDetachVolumes:
+      return plan_detachment(context_, request.detach_volumes());
+    case proto::AdminRequest::kCreateSnapshots:
+      return plan_snapshot_creation(context_, request.create_snapshots(), request.request_id());
+    case proto::AdminRequest::kDeleteSnapshots:
+      return plan_snapshot_deletion(context_, request.delete_snapshots(), request.request_id());
+    case proto::AdminRequest::kListVolumes:
+      return list_volumes(context_.state, request.list_volumes(), reply).map(make_no_tasks);
+    case proto::AdminRequest::kListSnapshots:
+      return list_snapshots(context_.state, request.list_snapshots(), reply).map(make_no_tasks);
+    case proto::AdminRequest::kGetStatus:
+      *reply.mutable_status() = make_cluster_status(context_.state, detector_.is_mass_failure());
+      return make_no_tasks();
+    case proto::AdminRequest::BODY_NOT_SET:
+      break;
+  }
+  return make_error(ErrorCode::kUnsupportedVersion, "this manager does not know the request");
+}
+
+void AdminService::poll_operations() {
+  for (auto operation = operations_.begin(); operation != operations_.end();) {
+    advance_operation(*operation);
+    if (operation->running.empty() && operation->started_count == operation->tasks.size()) {
+      send_reply(*operation);
+      operation = operations_.erase(operation);
+    } else {
+      ++operation;
+    }
+  }
+  if (!operations_.empty()) {
+    // Rotating shares the catalog's capacity between operations.
+    operations_.splice(operations_.end(), operations_, operations_.begin());
+    const Duration idle_time = context_.get_time() - last_progress_time_;
+    timer_.start(std::clamp(idle_time / 8, kMinPollInterval, kMaxPollInterval),
+                 [this] { poll_operations(); });
+  }
+}
+
+void AdminService::advance_operation(Operation& operation) {
+  const Instant now = context_.get_time();
+  operation.running.remove_if([&](const RunningTask& running) {
+    return advance_task(operation, *running.task,
+                        now - running.start_time >= context_.options.request_timeout);
+  });
+  while (operation.started_count < operation.tasks.size() &&
+         operation.running.size() < kMaxRunningTasks &&
+         context_.state.get_writer().get_backlog() < kMaxCatalogBacklog) {
+    std::unique_ptr<AdminTask> task = std::move(operation.tasks[operation.started_count++]);
+    if (!advance_task(operation, *task, /*is_expired=*/false)) {
+      operation.running.push_back({std::move(task), now});
+    }
+  }
+}
+
+bool AdminService::advance_task(Operation& operation, AdminTask& task, bool is_expired) {
+  const AdminTask::Outcome outcome = task.advance_task(is_expired);
+  if (!outcome) {
+    return false;
+  }
+  last_progress_time_ = context_.get_time();
+  if (*outcome) {
+    task.fill_reply(operation.reply);
+  } else {
+    operation.failed_subjects.push_back(task.get_subject());
+    operation.first_error = operation.first_error.value_or(outcome->error());
+  }
+  return true;
+}
+
+void AdminService::send_reply(Operation& operation) {
+  if (operation.first_error) {
+    Error& error = *operation.first_error;
+    std::vector<std::string>& subjects = operation.failed_subjects;
+    if (operation.tasks.size() > 1) {
+      std::ranges::sort(subjects);
+      error.message += "; the request failed for: " + format_name_list(subjects, subjects.size());
+    }
+    *operation.reply.mutable_failure() = make_failure(error);
+  }
+  proto::FromManager message;
+  *message.mutable_admin_reply() = std::move(operation.reply);
+  context_.send_when_durable(operation.connection_id, std::move(message));
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <list>
+
+#include "manager/admin_task.h"
+#include "manager/failure_detector.h"
+
+namespace steadydisk {
+
+// Answers administrative requests. It runs a bounded window of each request's tasks, and starts
+// none while the catalog has a backlog, so a repair never waits behind a large request.
+class AdminService {
+ public:
+  AdminService(const AdminContext& context, const FailureDetector& detector);
+
+  void handle_request(ConnectionId id, const proto::AdminRequest& request);
+
+ private:
+  struct RunningTask {
+    std::unique_ptr<AdminTask> task;
+    Instant start_time;
+  };
+  struct Operation {
+    ConnectionId connection_id = 0;
+    proto::AdminReply reply;
+    AdminTasks tasks;
+    size_t started_count = 0;
+    std::list<RunningTask> running;
+    std::vector<std::string> failed_subjects;
+    std::optional<Error> first_error;
+  };
+
+  Result<AdminTasks> plan_request(const proto::AdminRequest& request, proto::AdminReply& reply);
+  void poll_operations();
+  void advance_operation(Operation& operation);
+  // Returns true if the task has ended.
+  bool advance_task(Operation& operation, AdminTask& task, bool is_expired);
+  void send_reply(Operation& operation);
+
+  AdminContext context_;
+  const FailureDetector& detector_;
+  std::list<Operation> operations_;
+  Instant last_progress_time_;
+  Timer timer_;
+};
+
+}  // namespace steadydisk

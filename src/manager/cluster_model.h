@@ -1,0 +1,163 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <algorithm>
+#include <array>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/interval_set.h"
+#include "catalog/catalog.pb.h"
+#include "client/group_command.h"
+
+// The leader's view of the cluster. Each `record` mirrors the catalog. Everything else is derived,
+// or learned again from nodes and gateways after a failover.
+namespace steadydisk {
+
+using VolumeId = uint64_t;
+using ConnectionId = uint64_t;  // Of a connection to this manager. Zero means none.
+
+// The process that is registered as a node or gateway.
+struct Presence {
+  ConnectionId connection_id = 0;
+  uint64_t session_id = 0;
+  Instant last_message_time;
+};
+
+struct NodeState {
+  enum class Liveness : uint8_t {
+    kUnknown,  // Its process has neither reported to this leader nor timed out.
+    kUp,
+    kDown,
+    kFailed,
+  };
+
+  proto::NodeRecord record;
+  Presence presence;
+  Liveness liveness = Liveness::kUnknown;
+  Instant deadline;  // It is down if it stays silent until then.
+  Instant last_irregularity_time;
+  bool is_late = false;  // Silent for half of the timeout.
+  bool is_slow = false;
+  bool is_mark_dirty = false;
+  bool has_full_report = false;  // On the current connection.
+  std::string failure;
+  proto::NodeStatistics statistics;
+  double mean_device_delay_us = 0;
+  uint64_t sampled_rebuild_bytes = 0;
+  uint64_t rebuild_bytes_per_second = 0;
+
+  absl::btree_map<MemberId, proto::ReplicaReport> replicas;
+  absl::btree_set<MemberId> unknown_member_ids;    // Reported, but never issued by the catalog.
+  absl::btree_set<MemberId> requested_member_ids;  // CreateReplica is sent but unanswered.
+  uint32_t primary_count = 0;
+
+  absl::btree_set<GroupId> group_ids;  // With a voter or a retired member here.
+  uint32_t voter_count = 0;
+  uint32_t preferred_primary_count = 0;
+  uint64_t expected_bytes = 0;  // If every voter's extents were written.
+  uint64_t incoming_bytes = 0;  // That rebuilds have yet to copy here.
+
+  bool is_up() const { return liveness == Liveness::kUp; }
+  bool is_down() const { return liveness == Liveness::kDown || liveness == Liveness::kFailed; }
+  double get_used_fraction(uint64_t additional_bytes = 0) const {
+    return static_cast<double>(statistics.used_bytes() + additional_bytes) /
+           static_cast<double>(record.capacity_bytes());
+  }
+};
+
+struct GatewayState {
+  std::string name;
+  Presence presence;
+  bool is_down = false;                  // False also while a new leader waits for it to register.
+  absl::btree_set<VolumeId> volume_ids;  // With the volume or one of its snapshots attached here.
+  absl::btree_set<VolumeId> dirty_volume_ids;
+  uint64_t sent_revision = 0;
+  proto::GatewayHeartbeat heartbeat;
+  absl::btree_map<VolumeId, proto::ReleaseReply> release_replies;
+
+  bool is_up() const { return presence.connection_id != 0 && !is_down; }
+  // The revision that will include every change so far, also after a reconnection.
+  uint64_t get_pending_revision() const {
+    return sent_revision + (dirty_volume_ids.empty() ? 0 : 1);
+  }
+};
+
+// One kind of operation that the manager commits in a group, numbered by an increasing value.
+struct CommitProgress {
+  uint64_t requested = 0;
+  uint64_t committed = 0;
+  std::unique_ptr<GroupCommand> command;
+
+  bool is_in_flight() const { return requested > committed; }
+};
+
+struct VolumeState;
+
+struct GroupEntry {
+  enum CommitKind : uint8_t {
+    kMembership,  // Numbered by generation.
+    kFence,       // By grant.
+    kSnapshots,   // By VolumeState::snapshot_revision.
+    kBarrier,     // Consecutively.
+    kCommitKindCount,
+  };
+  // A voter that is unusable although its node is up.
+  struct Impairment {
+    MemberId member_id = 0;
+    Instant start_time;
+  };
+
+  proto::GroupRecord record;
+  VolumeState* volume = nullptr;
+  std::array<CommitProgress, kCommitKindCount> commits;
+  Instant next_barrier_time;
+  Impairment impairment;
+  std::array<uint64_t, kReplicaCount> incoming_bytes{};  // Of each voter.
+  std::vector<Member> dropped_members;                   // To delete once the group is complete.
+  std::array<bool, 2> is_queued{};                       // By Urgency.
+};
+
+struct VolumeState {
+  proto::VolumeRecord record;
+  std::vector<GroupEntry> groups;  // Never resized.
+  std::map<std::string, proto::SnapshotRecord> snapshots;
+  IntervalSet live_epochs;
+  uint64_t snapshot_revision = 1;          // Raised when the groups need a new SnapshotUpdate.
+  std::vector<std::string> gateway_names;  // Those that list it in GatewayState::volume_ids.
+
+  // Groups finish in order, so the last one usually decides at once.
+  bool have_groups_committed(GroupEntry::CommitKind kind, uint64_t number) const {
+    return std::all_of(groups.rbegin(), groups.rend(), [&](const GroupEntry& group) {
+      return group.commits[kind].committed >= number;
+    });
+  }
+};
+
+inline Member make_member(const proto::MemberRecord& record) {
+  return {record.id(), record.node_id()};
+}
+
+inline std::vector<Member> make_members(
+    const google::protobuf::RepeatedPtrField<proto::MemberRecord>& records) {
+  std::vector<Member> members;
+  for (const proto::MemberRecord& record : records) {
+    members.push_back(make_member(record));
+  }
+  return members;
+}
+
+inline void copy_voters(const proto::GroupRecord& group,
+                        google::protobuf::RepeatedPtrField<proto::Member>& destination) {
+  for (const proto::MemberRecord& voter : group.voters()) {
+    proto::Member& member = *destination.Add();
+    member.set_id(voter.id());
+    member.set_node_id(voter.node_id());
+  }
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,116 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <deque>
+#include <optional>
+
+#include "catalog/catalog_loader.h"
+#include "catalog/catalog_writer.h"
+#include "manager/cluster_model.h"
+
+namespace steadydisk {
+
+enum Urgency : uint8_t { kUrgent, kRoutine };
+
+// The catalog in memory, with its indexes and dirty sets. A change applies here at once and
+// becomes durable later, so whatever is derived from it leaves the process only through
+// CatalogWriter::run_when_durable(). A leader that cannot make it durable is destroyed.
+class ClusterState {
+ public:
+  // These only schedule work.
+  struct Handlers {
+    Callback<> on_dirty_group;
+    Callback<> on_dirty_gateway;
+  };
+
+  ClusterState(CatalogWriter& writer, Handlers handlers);
+
+  // Also abandons pending snapshots, and erases the stripes that have no volume.
+  Result<> load_catalog(CatalogContents contents);
+
+  CatalogWriter& get_writer() { return writer_; }
+  ClusterId get_cluster_id() const { return cluster_.cluster_id(); }
+  uint64_t allocate_id();
+  bool was_id_issued(uint64_t id) const;
+  // Ensures that `id`, which was never issued, never will be.
+  void skip_unknown_id(uint64_t id);
+
+  // Node ids are dense, and nodes are never removed.
+  std::deque<NodeState>& get_nodes() { return nodes_; }
+  const std::deque<NodeState>& get_nodes() const { return nodes_; }
+  NodeState& get_node(NodeId id) { return nodes_.at(id - 1); }
+  const NodeState& get_node(NodeId id) const { return nodes_.at(id - 1); }
+  NodeState& add_node();
+
+  std::map<std::string, GatewayState>& get_gateways() { return gateways_; }
+  const std::map<std::string, GatewayState>& get_gateways() const { return gateways_; }
+  GatewayState* find_gateway(const std::string& name);
+  GatewayState& add_gateway(const std::string& name);
+  // Schedules an update for the gateways that export the volume, or did before.
+  void publish_volume(VolumeState& volume);
+  absl::btree_set<std::string> take_dirty_gateways();
+
+  const std::map<std::string, VolumeState*>& get_volumes() const { return volumes_by_name_; }
+  VolumeState* find_volume(VolumeId id);
+  VolumeState* find_volume(const std::string& name);
+  std::vector<VolumeState*> list_consistency_group(const std::string& name);
+  // The volumes that share a snapshot epoch with `volume`, itself included.
+  std::vector<VolumeState*> list_epoch_peers(VolumeState& volume);
+  // Each call of `place_group` sees the load of the groups before it.
+  VolumeState& add_volume(proto::VolumeRecord record,
+                          absl::FunctionRef<proto::GroupRecord()> place_group);
+  void save_volume(const VolumeState& volume) { writer_.put_record(volume.record); }
+  // Returns the members that were dropped with it. The volume must have no snapshots.
+  std::vector<Member> erase_volume(VolumeState& volume);
+
+  void put_snapshot(VolumeState& volume, const proto::SnapshotRecord& snapshot);
+  void erase_snapshot(VolumeState& volume, const std::string& name);
+  // Saves the volume, and has its groups commit its epoch and live epochs.
+  void request_snapshot_update(VolumeState& volume);
+
+  GroupEntry* find_group(GroupId id);
+  const GroupEntry* find_group(GroupId id) const;
+  size_t get_group_count() const { return groups_.size(); }
+  // `record` may have a new id if the volume is not ready.
+  void update_group(GroupEntry& group, proto::GroupRecord record);
+  void set_incoming_bytes(GroupEntry& group, const std::array<uint64_t, kReplicaCount>& bytes);
+  static uint64_t get_expected_bytes(const GroupEntry& group);
+
+  // A group is unsettled from when it is marked until the reconciler finds nothing left to do.
+  void mark_group_dirty(GroupEntry& group, Urgency urgency);
+  void mark_volume_dirty(VolumeState& volume);
+  void mark_node_dirty(const NodeState& node);
+  GroupEntry* take_dirty_group();
+  bool has_dirty_groups() const;
+  void mark_group_settled(const GroupEntry& group);
+  const absl::btree_set<GroupId>& get_unsettled_group_ids() const { return unsettled_group_ids_; }
+
+  const proto::DeletionRecord* find_deletion(uint64_t request_id) const;
+  void add_deletion(uint64_t request_id);
+
+ private:
+  VolumeState& insert_volume(proto::VolumeRecord record);
+  Result<> load_stripe(proto::StripeRecord& stripe);
+  Result<> finish_loading_volume(VolumeState& volume);
+  void index_group(GroupEntry& group);
+  void unindex_group(GroupEntry& group);
+  void save_stripe(const VolumeState& volume, uint32_t stripe_index);
+
+  CatalogWriter& writer_;
+  Handlers handlers_;
+  proto::ClusterRecord cluster_;
+  std::deque<NodeState> nodes_;
+  std::map<std::string, GatewayState> gateways_;
+  absl::btree_set<std::string> dirty_gateway_names_;
+  std::map<VolumeId, VolumeState> volumes_;
+  std::map<std::string, VolumeState*> volumes_by_name_;
+  std::map<std::string, std::vector<VolumeState*>> consistency_groups_;
+  absl::flat_hash_map<GroupId, GroupEntry*> groups_;
+  std::array<std::deque<GroupId>, 2> dirty_group_ids_;  // By Urgency.
+  absl::btree_set<GroupId> unsettled_group_ids_;
+  std::deque<proto::DeletionRecord> deletions_;  // Ascending by sequence.
+};
+
+}  // namespace steadydisk

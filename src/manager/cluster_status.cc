@@ -1,0 +1,201 @@
+#include "manager/cluster_status.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "manager/group_health.h"
+#include "manager/names.h"
+
+namespace steadydisk {
+namespace {
+
+class StatusBuilder {
+ public:
+  explicit StatusBuilder(const ClusterState& state) : state_(state) {}
+
+  void add_groups() {
+    uint64_t rebuilding_count = 0;
+    uint64_t unreplaced_count = 0;
+    for (const GroupId id : state_.get_unsettled_group_ids()) {
+      const GroupEntry& group = *state_.find_group(id);
+      const GroupHealth health = assess_group(state_, group.record);
+      // Without a primary, nothing shows whether a member has missed entries.
+      if (!group.volume->record.is_ready() || (health.is_complete() && health.has_primary())) {
+        continue;
+      }
+      add_degraded_group(health);
+      if (health.may_have_quorum()) {
+        ++(std::ranges::any_of(health.voters, &MemberHealth::is_gone) ? unreplaced_count
+                                                                      : rebuilding_count);
+      } else {
+        status_.set_unavailable_group_count(status_.unavailable_group_count() + 1);
+        unavailable_volume_names_.insert(group.volume->record.name());
+      }
+    }
+    if (status_.unavailable_group_count() > 0) {
+      add_cause(
+          "{} groups have fewer than two reachable copies, so I/O stalls on volumes {}",
+          status_.unavailable_group_count(),
+          format_name_list({unavailable_volume_names_.begin(), unavailable_volume_names_.end()}));
+    }
+    if (unreplaced_count > 0) {
+      add_cause("{} groups have lost a copy, and wait for its node or for a spare host with space",
+                unreplaced_count);
+    }
+    if (rebuilding_count > 0) {
+      add_cause("{} groups have a copy that is being rebuilt, caught up or verified",
+                rebuilding_count);
+    }
+  }
+
+  void add_nodes() {
+    std::set<std::string_view> up_hosts;
+    std::vector<std::string> unreported_names;
+    std::vector<std::string> down_names;
+    for (const NodeState& node : state_.get_nodes()) {
+      if (node.record.is_replaced()) {
+        continue;
+      }
+      *status_.add_nodes() = make_node_info(node);
+      if (node.is_up()) {
+        up_hosts.insert(node.record.host());
+        add_live_node(node);
+      } else if (node.liveness == NodeState::Liveness::kFailed) {
+        add_cause("the store of node {} has failed: {}", node.record.name(), node.failure);
+      } else {
+        (node.is_down() ? down_names : unreported_names).push_back(node.record.name());
+      }
+    }
+    if (!down_names.empty()) {
+      add_cause("nodes are down: {}", format_name_list(down_names));
+    }
+    if (!unreported_names.empty()) {
+      is_degraded_ = true;
+      add_cause("nodes have not yet reported: {}", format_name_list(unreported_names));
+    } else if (up_hosts.size() < kReplicaCount) {
+      is_degraded_ = true;
+      add_cause("{} hosts are up, and three copies need {}", up_hosts.size(), kReplicaCount);
+    }
+  }
+
+  void add_gateways() {
+    for (const auto& [name, gateway] : state_.get_gateways()) {
+      proto::GatewayInfo& info = *status_.add_gateways();
+      info.set_name(name);
+      info.set_state(gateway.is_up() ? "up" : "down");
+      info.set_volume_count(gateway.volume_ids.size());
+      *info.mutable_alarms() = gateway.heartbeat.alarms();
+      *info.mutable_statistics() = gateway.heartbeat.statistics();
+      if (gateway.is_down && !gateway.volume_ids.empty()) {
+        add_cause("gateway {} is down, with {} volumes attached", name, gateway.volume_ids.size());
+      }
+      for (const std::string& alarm : gateway.heartbeat.alarms()) {
+        add_cause("gateway {} reports: {}", name, alarm);
+      }
+    }
+  }
+
+  proto::ClusterStatus finish_status(bool is_mass_failure) {
+    if (is_mass_failure) {
+      add_cause("over a third of the hosts are down, so their copies are not being rebuilt");
+    }
+    status_.set_group_count(state_.get_group_count());
+    status_.set_volume_count(state_.get_volumes().size());
+    if (status_.rebuild_bytes_per_second() > 0) {
+      status_.set_rebuild_remaining_seconds(
+          (status_.rebuild_remaining_bytes() + status_.rebuild_bytes_per_second() - 1) /
+          status_.rebuild_bytes_per_second());
+    }
+    if (status_.unavailable_group_count() > 0) {
+      status_.set_health("unavailable");
+    } else {
+      status_.set_health(is_degraded_ || status_.degraded_group_count() > 0 ? "degraded" : "ok");
+    }
+    return std::move(status_);
+  }
+
+ private:
+  template <typename... Arguments>
+  void add_cause(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    status_.add_causes(fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+
+  void add_degraded_group(const GroupHealth& health) {
+    status_.set_degraded_group_count(status_.degraded_group_count() + 1);
+    // A copy that has only a membership change to apply still holds all the data.
+    const auto copy_count = std::ranges::count_if(health.voters, [](const MemberHealth& voter) {
+      return voter.is_voting() && voter.report->is_complete();
+    });
+    if (copy_count <= 1) {
+      status_.set_single_copy_group_count(status_.single_copy_group_count() + 1);
+    }
+    for (int index = 0; index < std::ssize(health.voters); ++index) {
+      status_.set_rebuild_remaining_bytes(
+          status_.rebuild_remaining_bytes() +
+          (health.voters[index].is_gone() ? health.used_bytes : health.get_missing_bytes(index)));
+    }
+  }
+
+  static proto::NodeInfo make_node_info(const NodeState& node) {
+    proto::NodeInfo info;
+    info.set_name(node.record.name());
+    info.set_host(node.record.host());
+    info.set_rack(node.record.rack());
+    info.set_address(node.record.address());
+    if (node.liveness == NodeState::Liveness::kFailed) {
+      info.set_state("failed");
+    } else {
+      info.set_state(node.is_up() ? "up" : "down");
+    }
+    info.set_failure(node.failure);
+    info.set_replica_count(node.voter_count);
+    info.set_primary_count(node.is_up() ? node.primary_count : 0);
+    info.set_is_slow(node.is_slow);
+    *info.mutable_statistics() = node.statistics;
+    return info;
+  }
+
+  void add_live_node(const NodeState& node) {
+    const std::string& name = node.record.name();
+    status_.set_used_bytes(status_.used_bytes() + node.statistics.used_bytes());
+    status_.set_capacity_bytes(status_.capacity_bytes() + node.record.capacity_bytes());
+    status_.set_rebuild_bytes_per_second(status_.rebuild_bytes_per_second() +
+                                         node.rebuild_bytes_per_second);
+    // The node with the most left to receive decides when the rebuild ends.
+    if (node.incoming_bytes > largest_incoming_bytes_) {
+      largest_incoming_bytes_ = node.incoming_bytes;
+      status_.set_rebuild_limit(node.statistics.background_limit());
+    }
+    if (node.statistics.is_full()) {
+      is_degraded_ = true;
+      add_cause("node {} is full, so its groups refuse writes", name);
+    }
+    if (node.is_slow) {
+      add_cause("node {} is slow: its device delay averages {:.1f} ms", name,
+                node.mean_device_delay_us / 1000);
+    }
+    if (!node.unknown_member_ids.empty()) {
+      add_cause("node {} holds {} replicas that the catalog does not know; they are kept", name,
+                node.unknown_member_ids.size());
+    }
+  }
+
+  const ClusterState& state_;
+  proto::ClusterStatus status_;
+  bool is_degraded_ = false;  // For a reason other than a degraded group.
+  uint64_t largest_incoming_bytes_ = 0;
+  std::set<std::string> unavailable_volume_names_;
+};
+
+}  // namespace
+
+proto::ClusterStatus make_cluster_status(const ClusterState& state, bool is_mass_failure) {
+  StatusBuilder builder(state);
+  builder.add_groups();
+  builder.add_nodes();
+  builder.add_gateways();
+  return builder.finish_status(is_mass_failure);
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "manager/cluster_model.h"
+#include "wire/channel.h"
+
+namespace steadydisk {
+
+// The manager's listener and its connections. Without an observer it answers NotLeader.
+class ControlServer {
+ public:
+  class Observer {
+   public:
+    virtual void handle_message(ConnectionId id, const proto::ToManager& message) = 0;
+    // Not called for close_connection().
+    virtual void handle_close(ConnectionId id) = 0;
+
+   protected:
+    ~Observer() = default;
+  };
+
+  explicit ControlServer(Runtime runtime) : runtime_(runtime), timer_(runtime.loop) {}
+
+  Result<> listen_on(const std::string& address);
+  // Every existing connection gets NotLeader, so an observer sees whole connections only.
+  void set_observer(Observer* observer);
+
+  // Both do nothing if the connection is closed.
+  void send_message(ConnectionId id, const proto::FromManager& message);
+  void close_connection(ConnectionId id) { peers_.erase(id); }
+
+ private:
+  struct Peer {
+    std::unique_ptr<Channel> channel;
+    std::optional<Instant> rejection_time;
+  };
+
+  void accept_connection(std::unique_ptr<Connection> connection);
+  void handle_message(ConnectionId id, const Message& message);
+  void drop_connection(ConnectionId id);
+  void reject_connection(ConnectionId id);
+  void send_keep_alives();
+
+  Runtime runtime_;
+  Observer* observer_ = nullptr;
+  std::unique_ptr<Listener> listener_;
+  std::map<ConnectionId, Peer> peers_;
+  ConnectionId next_id_ = 1;
+  Timer timer_;
+};
+
+}  // namespace steadydisk

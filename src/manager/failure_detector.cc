@@ -1,0 +1,165 @@
+#include "manager/failure_detector.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "base/rare_path.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr Duration kTickInterval = 50ms;
+constexpr uint64_t kTicksPerSample = 20;
+constexpr uint64_t kTicksPerMarkSave = 60;
+// A node spends a second on each silent manager before it finds the leader.
+constexpr Duration kMaxGracePeriod = 3s;
+// A slow node's mean device delay exceeds both this floor and a multiple of the median.
+constexpr double kMinSlowDelayUs = 5000;
+constexpr double kSlowDelayRatio = 5;
+
+}  // namespace
+
+void set_liveness(const LeaderContext& context, NodeState& node, NodeState::Liveness liveness) {
+  if (node.liveness == liveness) {
+    return;
+  }
+  const bool was_down = node.is_down();
+  node.liveness = liveness;
+  node.last_irregularity_time = context.get_time();
+  if (node.is_down()) {
+    spdlog::warn("node '{}' is {}", node.record.name(),
+                 liveness == NodeState::Liveness::kDown ? "down" : "failed: " + node.failure);
+  } else if (was_down) {
+    spdlog::info("node '{}' is up again", node.record.name());
+  }
+  context.pool.set_node_down(node.record.id(), node.is_down());
+  context.state.mark_node_dirty(node);
+}
+
+FailureDetector::FailureDetector(const LeaderContext& context)
+    : context_(context), timer_(context.runtime.loop) {}
+
+void FailureDetector::start_detection() {
+  last_tick_time_ = last_sample_time_ = context_.get_time();
+  for (NodeState& node : context_.state.get_nodes()) {
+    context_.pool.set_node_address(node.record.id(), node.record.address());
+    node.deadline = context_.get_time() + kMaxGracePeriod;
+    if (node.record.is_replaced()) {
+      node.liveness = NodeState::Liveness::kDown;
+      context_.pool.set_node_down(node.record.id(), true);
+    }
+  }
+  for (auto& [name, gateway] : context_.state.get_gateways()) {
+    gateway.presence.last_message_time = context_.get_time();
+  }
+  timer_.start(kTickInterval, [this] { run_tick(); });
+}
+
+void FailureDetector::run_tick() {
+  const Instant now = context_.get_time();
+  const Duration pause = now - std::exchange(last_tick_time_, now) - kTickInterval;
+  if (pause > context_.options.node_timeout / 4) {
+    count_rare_path<"manager.paused">();
+    extend_deadlines(std::min(kMaxGracePeriod, context_.options.node_timeout + 2 * pause));
+  }
+  detect_silence();
+  detect_mass_failure();
+  if (++tick_count_ % kTicksPerSample == 0) {
+    sample_statistics();
+  }
+  if (tick_count_ % kTicksPerMarkSave == 0) {
+    save_marks();
+  }
+  timer_.start(kTickInterval, [this] { run_tick(); });
+}
+
+void FailureDetector::extend_deadlines(Duration grace_period) {
+  for (NodeState& node : context_.state.get_nodes()) {
+    node.deadline = std::max(node.deadline, context_.get_time() + grace_period);
+  }
+}
+
+void FailureDetector::detect_silence() {
+  const Instant now = context_.get_time();
+  for (NodeState& node : context_.state.get_nodes()) {
+    node.is_late = node.deadline - now < context_.options.node_timeout / 2;
+    if (node.is_late) {
+      node.last_irregularity_time = now;
+    }
+    if (now >= node.deadline) {
+      set_liveness(context_, node, NodeState::Liveness::kDown);
+    }
+  }
+  for (auto& [name, gateway] : context_.state.get_gateways()) {
+    if (now - gateway.presence.last_message_time >= context_.options.gateway_timeout) {
+      gateway.is_down = true;
+    }
+  }
+}
+
+// Late nodes count, because the nodes of one failure time out over a whole heartbeat interval.
+// Nodes without voters do not: their failure has already been repaired.
+void FailureDetector::detect_mass_failure() {
+  absl::flat_hash_set<std::string_view> silent_hosts;
+  for (const NodeState& node : context_.state.get_nodes()) {
+    if ((node.is_late || node.is_down()) && node.voter_count > 0 && !node.record.is_replaced()) {
+      silent_hosts.insert(node.record.host());
+    }
+  }
+  if (silent_hosts.size() <= 2) {
+    is_mass_failure_ = false;
+    return;
+  }
+  absl::flat_hash_set<std::string_view> hosts;
+  for (const NodeState& node : context_.state.get_nodes()) {
+    if (!node.record.is_replaced() && (node.voter_count > 0 || node.is_up())) {
+      hosts.insert(node.record.host());
+    }
+  }
+  is_mass_failure_ = 3 * silent_hosts.size() > hosts.size();
+}
+
+void FailureDetector::sample_statistics() {
+  const Instant now = context_.get_time();
+  const std::chrono::duration<double> elapsed = now - std::exchange(last_sample_time_, now);
+  std::vector<double> delays_us;
+  for (NodeState& node : context_.state.get_nodes()) {
+    const uint64_t total = node.statistics.rebuild_received_bytes();
+    const uint64_t previous = std::exchange(node.sampled_rebuild_bytes, total);
+    const bool has_interval = total >= previous && tick_count_ > kTicksPerSample;
+    node.rebuild_bytes_per_second =
+        has_interval
+            ? static_cast<uint64_t>(static_cast<double>(total - previous) / elapsed.count())
+            : 0;
+    if (node.is_up()) {
+      delays_us.push_back(node.mean_device_delay_us);
+    }
+  }
+  if (delays_us.empty()) {
+    return;
+  }
+  const auto median = delays_us.begin() + (std::ssize(delays_us) - 1) / 2;
+  std::ranges::nth_element(delays_us, median);
+  const double limit_us = std::max(kMinSlowDelayUs, kSlowDelayRatio * *median);
+  for (NodeState& node : context_.state.get_nodes()) {
+    node.is_slow = node.is_up() && node.mean_device_delay_us > limit_us;
+    if (node.is_slow) {
+      node.last_irregularity_time = now;
+    }
+  }
+}
+
+void FailureDetector::save_marks() {
+  for (NodeState& node : context_.state.get_nodes()) {
+    if (std::exchange(node.is_mark_dirty, false)) {
+      context_.state.get_writer().put_record(node.record);
+    }
+  }
+}
+
+}  // namespace steadydisk

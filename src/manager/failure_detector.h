@@ -1,0 +1,38 @@
+#pragma once
+
+#include "manager/leader_context.h"
+
+namespace steadydisk {
+
+// Records a change of liveness, and has the node's groups reconciled.
+void set_liveness(const LeaderContext& context, NodeState& node, NodeState::Liveness liveness);
+
+// Periodically finds the nodes and gateways that are silent and the nodes that are slow, and saves
+// the nodes' marks. Its work depends on the number of processes, not of groups.
+class FailureDetector {
+ public:
+  explicit FailureDetector(const LeaderContext& context);
+
+  // Call once the catalog is loaded. Every node then has a grace period.
+  void start_detection();
+
+  // True while so many hosts are silent that a partition or a power loss is the likely cause.
+  bool is_mass_failure() const { return is_mass_failure_; }
+
+ private:
+  void run_tick();
+  void extend_deadlines(Duration grace_period);
+  void detect_silence();
+  void detect_mass_failure();
+  void sample_statistics();
+  void save_marks();
+
+  const LeaderContext& context_;
+  Instant last_tick_time_;
+  Instant last_sample_time_;
+  uint64_t tick_count_ = 0;
+  bool is_mass_failure_ = false;
+  Timer timer_;
+};
+
+}  // namespace steadydisk

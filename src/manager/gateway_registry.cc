@@ -1,0 +1,139 @@
+#include "manager/gateway_registry.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "manager/names.h"
+#include "manager/node_registry.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr Duration kUpdateDelay = 2ms;
+
+void fill_assignment(const VolumeState& volume, const std::string& gateway_name,
+                     proto::VolumeAssignment& assignment) {
+  const proto::VolumeRecord& record = volume.record;
+  const bool is_attached = record.gateway() == gateway_name;
+  assignment.set_volume_id(record.id());
+  assignment.set_name(record.name());
+  assignment.set_size_bytes(record.size_bytes());
+  assignment.set_grant(is_attached ? record.grant() : 0);
+  assignment.set_consistency_group_id(record.consistency_group_id());
+  assignment.set_snapshot_epoch(record.snapshot_epoch());
+  for (const GroupEntry& group : volume.groups) {
+    proto::GroupPlacement& placement = *assignment.add_groups();
+    placement.set_group_id(group.record.id());
+    copy_voters(group.record, *placement.mutable_members());
+  }
+  for (const auto& [name, snapshot] : volume.snapshots) {
+    if (snapshot.is_ready() &&
+        (is_attached || std::ranges::count(snapshot.gateways(), gateway_name) > 0)) {
+      proto::SnapshotExport& snapshot_export = *assignment.add_snapshots();
+      snapshot_export.set_name(name);
+      snapshot_export.set_epoch(snapshot.epoch());
+      snapshot_export.set_size_bytes(record.size_bytes());
+    }
+  }
+}
+
+}  // namespace
+
+GatewayRegistry::GatewayRegistry(const LeaderContext& context)
+    : context_(context), update_timer_(context.runtime.loop) {}
+
+GatewayState* GatewayRegistry::find_gateway(ConnectionId id) {
+  const auto found = gateways_.find(id);
+  return found == gateways_.end() ? nullptr : found->second;
+}
+
+Result<Admission> GatewayRegistry::register_gateway(ConnectionId id,
+                                                    const proto::RegisterGateway& request,
+                                                    Instant arrival_time) {
+  ClusterState& state = context_.state;
+  if (request.cluster_id() != 0 && request.cluster_id() != state.get_cluster_id()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the state of gateway '{}' belongs to cluster_id={}, not to cluster_id={}",
+                      request.name(), request.cluster_id(), state.get_cluster_id());
+  }
+  if (Result<> valid = validate_name("gateway", request.name()); !valid) {
+    return tl::unexpected(valid.error());
+  }
+  GatewayState* known = state.find_gateway(request.name());
+  GatewayState& gateway = known != nullptr ? *known : state.add_gateway(request.name());
+  Result<Admission> admission =
+      arbitrate_identity(gateway.presence, gateway.name, request.session_id(), arrival_time,
+                         context_.get_time(), context_.options.gateway_timeout);
+  if (admission != Admission::kAdmitted) {
+    return admission;
+  }
+  context_.server.close_connection(gateway.presence.connection_id);
+  handle_close(gateway.presence.connection_id);
+  gateways_[id] = &gateway;
+  gateway.presence = {id, request.session_id(), context_.get_time()};
+  gateway.is_down = false;
+  gateway.heartbeat.Clear();
+  gateway.release_replies.clear();
+
+  proto::FromManager message;
+  message.mutable_gateway_registered()->set_cluster_id(state.get_cluster_id());
+  context_.send_when_durable(id, std::move(message));
+  context_.send_when_durable(id, make_directory(state));
+  send_update(gateway, /*is_full=*/true);
+  return Admission::kAdmitted;
+}
+
+void GatewayRegistry::handle_heartbeat(ConnectionId id, const proto::GatewayHeartbeat& heartbeat) {
+  if (GatewayState* gateway = find_gateway(id)) {
+    gateway->presence.last_message_time = context_.get_time();
+    gateway->is_down = false;
+    gateway->heartbeat = heartbeat;
+  }
+}
+
+void GatewayRegistry::handle_release_reply(ConnectionId id, const proto::ReleaseReply& reply) {
+  GatewayState* gateway = find_gateway(id);
+  if (gateway != nullptr && gateway->volume_ids.contains(reply.volume_id())) {
+    gateway->release_replies[reply.volume_id()] = reply;
+  }
+}
+
+void GatewayRegistry::handle_close(ConnectionId id) {
+  if (GatewayState* gateway = find_gateway(id)) {
+    gateway->presence.connection_id = 0;
+    gateways_.erase(id);
+  }
+}
+
+void GatewayRegistry::schedule_updates() {
+  if (update_timer_.is_pending()) {
+    return;
+  }
+  update_timer_.start(kUpdateDelay, [this] {
+    for (const std::string& name : context_.state.take_dirty_gateways()) {
+      send_update(*context_.state.find_gateway(name), /*is_full=*/false);
+    }
+  });
+}
+
+void GatewayRegistry::send_update(GatewayState& gateway, bool is_full) {
+  const absl::btree_set<VolumeId> dirty_ids = std::exchange(gateway.dirty_volume_ids, {});
+  ++gateway.sent_revision;
+  if (gateway.presence.connection_id == 0) {
+    return;
+  }
+  proto::FromManager message;
+  proto::AssignmentUpdate& update = *message.mutable_assignment_update();
+  update.set_revision(gateway.sent_revision);
+  update.set_is_full(is_full);
+  for (const VolumeId id : is_full ? gateway.volume_ids : dirty_ids) {
+    if (gateway.volume_ids.contains(id)) {
+      fill_assignment(*context_.state.find_volume(id), gateway.name, *update.add_volumes());
+    } else {
+      update.add_removed_volume_ids(id);
+    }
+  }
+  context_.send_when_durable(gateway.presence.connection_id, std::move(message));
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "manager/leader_context.h"
+#include "manager/registration.h"
+
+namespace steadydisk {
+
+// Registers gateways, and sends each the changes to its volumes.
+class GatewayRegistry {
+ public:
+  explicit GatewayRegistry(const LeaderContext& context);
+
+  Result<Admission> register_gateway(ConnectionId id, const proto::RegisterGateway& request,
+                                     Instant arrival_time);
+  void handle_heartbeat(ConnectionId id, const proto::GatewayHeartbeat& heartbeat);
+  void handle_release_reply(ConnectionId id, const proto::ReleaseReply& reply);
+  void handle_close(ConnectionId id);
+
+  // Sends an update to each dirty gateway shortly, so that changes share one.
+  void schedule_updates();
+
+ private:
+  GatewayState* find_gateway(ConnectionId id);
+  void send_update(GatewayState& gateway, bool is_full);
+
+  const LeaderContext& context_;
+  absl::flat_hash_map<ConnectionId, GatewayState*> gateways_;
+  Timer update_timer_;
+};
+
+}  // namespace steadydisk

@@ -1,0 +1,268 @@
+#include "manager/group_reconciler.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/rare_path.h"
+
+namespace steadydisk {
+namespace {
+
+// 16,000 actions a second. Replacing a voter takes two, so 750 groups take about 100 ms.
+constexpr Duration kStepInterval = 2ms;
+constexpr int kMaxActionsPerStep = 32;
+constexpr int kMaxGroupsPerStep = 1024;
+// The sweep revisits groups that wait for time to pass, for a spare host or for space.
+constexpr Duration kSweepInterval = 250ms;
+constexpr int kMaxGroupsPerSweep = 8192;
+// Allows the reports that follow a commit to arrive.
+constexpr Duration kBarrierInterval = 1s;
+
+}  // namespace
+
+GroupReconciler::GroupReconciler(const LeaderContext& context, NodeRegistry& nodes,
+                                 MembershipPlanner& planner, const FailureDetector& detector)
+    : context_(context),
+      state_(context.state),
+      nodes_(nodes),
+      planner_(planner),
+      detector_(detector),
+      next_step_time_(context.get_time()),
+      step_timer_(context.runtime.loop),
+      sweep_timer_(context.runtime.loop) {}
+
+void GroupReconciler::schedule_step() {
+  if (!step_timer_.is_pending()) {
+    step_timer_.start(std::max(0ns, next_step_time_ - context_.get_time()), [this] { run_step(); });
+  }
+}
+
+void GroupReconciler::run_step() {
+  next_step_time_ = context_.get_time() + kStepInterval;
+  action_count_ = 0;
+  for (int count = 0; count < kMaxGroupsPerStep && action_count_ < kMaxActionsPerStep; ++count) {
+    GroupEntry* group = state_.take_dirty_group();
+    if (group == nullptr) {
+      break;
+    }
+    if (group->volume->record.is_ready()) {
+      reconcile_group(*group);
+    } else {
+      reconcile_new_group(*group);
+    }
+  }
+  if (state_.has_dirty_groups()) {
+    schedule_step();
+  }
+  if (!state_.get_unsettled_group_ids().empty() && !sweep_timer_.is_pending()) {
+    sweep_timer_.start(kSweepInterval, [this] { run_sweep(); });
+  }
+}
+
+void GroupReconciler::run_sweep() {
+  const absl::btree_set<GroupId>& unsettled_ids = state_.get_unsettled_group_ids();
+  std::vector<GroupId> ids;
+  auto next = unsettled_ids.lower_bound(sweep_cursor_);
+  for (; next != unsettled_ids.end() && ids.size() < kMaxGroupsPerSweep; ++next) {
+    ids.push_back(*next);
+  }
+  sweep_cursor_ = next == unsettled_ids.end() ? 0 : *next;
+  for (const GroupId id : ids) {
+    state_.mark_group_dirty(*state_.find_group(id), kRoutine);
+  }
+  schedule_step();
+}
+
+// Until its volume is ready a group holds no data, so one that has lost a member is placed anew.
+// Hence first members are created only while the record still lists the first voters.
+void GroupReconciler::reconcile_new_group(GroupEntry& group) {
+  const GroupHealth health = assess_group(state_, group.record);
+  if (std::ranges::any_of(health.voters, &MemberHealth::is_gone)) {
+    if (Result<proto::GroupRecord> record = planner_.plan_new_group()) {
+      count_rare_path<"manager.new_group_placed_again">();
+      const std::vector<Member> members = make_members(group.record.voters());
+      state_.update_group(group, std::move(*record));
+      for (const Member member : members) {
+        nodes_.delete_replica(member);
+      }
+      ++action_count_;
+    }
+    return;
+  }
+  create_members(group, health);
+  if (group.commits[GroupEntry::kBarrier].requested == 0 &&
+      std::ranges::all_of(health.voters, &MemberHealth::is_voting)) {
+    start_commit(group, GroupEntry::kBarrier, 1, Barrier{});
+  }
+}
+
+void GroupReconciler::reconcile_group(GroupEntry& group) {
+  GroupHealth health = assess_group(state_, group.record);
+  if (auto record = planner_.plan_repair(group.record, health, track_impairment(group, health),
+                                         detector_.is_mass_failure())) {
+    change_voters(group, std::move(*record));
+    health = assess_group(state_, group.record);
+  }
+  state_.set_incoming_bytes(group, {health.get_missing_bytes(0), health.get_missing_bytes(1),
+                                    health.get_missing_bytes(2)});
+  create_members(group, health);
+  commit_membership(group, health);
+  commit_volume_operations(group);
+
+  // Only a primary notices a member that has missed entries, and brings it up to date.
+  const bool is_busy = std::ranges::any_of(group.commits, &CommitProgress::is_in_flight);
+  if (!health.has_primary() && !is_busy && context_.get_time() >= group.next_barrier_time &&
+      health.count_voters(MemberCondition::kUnreported) == 0 &&
+      std::ranges::count_if(health.voters, &MemberHealth::is_voting) > 1) {
+    start_commit(group, GroupEntry::kBarrier, group.commits[GroupEntry::kBarrier].requested + 1,
+                 Barrier{});
+  }
+  if (health.is_complete()) {
+    delete_retired_members(group);
+    if (health.has_primary()) {
+      state_.mark_group_settled(group);
+    }
+  }
+}
+
+MemberId GroupReconciler::track_impairment(GroupEntry& group, const GroupHealth& health) {
+  MemberId member_id = 0;
+  // While a second voter is unusable, the first may be waiting for it through no fault of its own.
+  if (std::ranges::count_if(health.voters, &MemberHealth::is_voting) == kReplicaCount - 1) {
+    const auto voter = std::ranges::min_element(health.voters, {}, &MemberHealth::condition);
+    if (voter->condition >= MemberCondition::kUncreated) {
+      member_id = group.record.voters(static_cast<int>(voter - health.voters.begin())).id();
+    }
+  }
+  if (member_id != group.impairment.member_id) {
+    group.impairment = {member_id, context_.get_time()};
+  }
+  const Duration duration = context_.get_time() - group.impairment.start_time;
+  return duration >= context_.options.member_timeout ? member_id : 0;
+}
+
+void GroupReconciler::change_voters(GroupEntry& group, proto::GroupRecord record) {
+  ++action_count_;
+  state_.update_group(group, std::move(record));
+  state_.get_writer().run_when_durable(
+      [this, id = group.record.id(), candidates = list_candidates(group)] {
+        if (GroupEntry* current = state_.find_group(id)) {
+          for (CommitProgress& progress : current->commits) {
+            if (progress.command) {
+              progress.command->set_members(candidates);
+            }
+          }
+        }
+      });
+}
+
+void GroupReconciler::create_members(GroupEntry& group, const GroupHealth& health) {
+  for (int index = 0; index < group.record.voters_size(); ++index) {
+    if (health.voters[index].condition == MemberCondition::kUncreated) {
+      nodes_.create_replica(group, group.record.voters(index));
+    }
+  }
+}
+
+// A new voter must exist first: the joint configuration would otherwise need both survivors.
+void GroupReconciler::commit_membership(GroupEntry& group, const GroupHealth& health) {
+  const proto::GroupRecord& record = group.record;
+  if (record.generation() > std::max<uint64_t>(1, health.membership_version / 2) &&
+      record.generation() > group.commits[GroupEntry::kMembership].requested &&
+      health.count_voters(MemberCondition::kUncreated) == 0 &&
+      std::ranges::count_if(health.voters, &MemberHealth::is_voting) > 1) {
+    start_commit(group, GroupEntry::kMembership, record.generation(),
+                 Membership{.generation = record.generation(),
+                            .voters = make_members(record.voters()),
+                            .retired = make_members(record.retired())});
+  }
+}
+
+void GroupReconciler::commit_volume_operations(GroupEntry& group) {
+  const VolumeState& volume = *group.volume;
+  const auto is_due = [&](GroupEntry::CommitKind kind, uint64_t number) {
+    return !group.commits[kind].is_in_flight() && group.commits[kind].committed < number;
+  };
+  if (volume.record.is_fence_pending() && is_due(GroupEntry::kFence, volume.record.grant())) {
+    start_commit(group, GroupEntry::kFence, volume.record.grant(),
+                 Fence{.attachment = {.grant = volume.record.grant()}});
+  }
+  if (volume.record.is_snapshot_update_pending() &&
+      is_due(GroupEntry::kSnapshots, volume.snapshot_revision)) {
+    start_commit(group, GroupEntry::kSnapshots, volume.snapshot_revision,
+                 SnapshotUpdate{volume.record.snapshot_epoch(), volume.live_epochs});
+  }
+}
+
+void GroupReconciler::delete_retired_members(GroupEntry& group) {
+  if (!group.record.retired().empty()) {
+    std::ranges::transform(group.record.retired(), std::back_inserter(group.dropped_members),
+                           make_member);
+    proto::GroupRecord record = group.record;
+    record.clear_retired();
+    state_.update_group(group, std::move(record));
+    ++action_count_;
+  }
+  for (const Member member : std::exchange(group.dropped_members, {})) {
+    nodes_.delete_replica(member);
+  }
+}
+
+void GroupReconciler::start_commit(GroupEntry& group, GroupEntry::CommitKind kind, uint64_t number,
+                                   Operation operation) {
+  ++action_count_;
+  group.commits[kind].requested = number;
+  state_.get_writer().run_when_durable([this, id = group.record.id(), kind, number,
+                                        candidates = list_candidates(group),
+                                        operation = std::move(operation)]() mutable {
+    GroupEntry* current = state_.find_group(id);
+    if (current == nullptr) {
+      return;
+    }
+    // The only error is a superseded Fence, whose purpose is then met.
+    current->commits[kind].command = std::make_unique<GroupCommand>(
+        context_.pool, id, std::move(candidates), std::move(operation),
+        [this, current, kind, number](const Result<CommitReply>&) {
+          finish_commit(*current, kind, number);
+        });
+  });
+}
+
+void GroupReconciler::finish_commit(GroupEntry& group, GroupEntry::CommitKind kind,
+                                    uint64_t number) {
+  group.commits[kind].committed = number;
+  group.commits[kind].command.reset();
+  group.next_barrier_time = context_.get_time() + kBarrierInterval;
+  state_.mark_group_dirty(group, kRoutine);
+  finish_volume_operations(*group.volume);
+}
+
+void GroupReconciler::finish_volume_operations(VolumeState& volume) {
+  proto::VolumeRecord& record = volume.record;
+  if (!record.is_ready() && volume.have_groups_committed(GroupEntry::kBarrier, 1)) {
+    record.set_is_ready(true);
+    state_.save_volume(volume);
+    state_.mark_volume_dirty(volume);
+  }
+  if (record.is_fence_pending() &&
+      volume.have_groups_committed(GroupEntry::kFence, record.grant())) {
+    record.set_is_fence_pending(false);
+    state_.save_volume(volume);
+  }
+  if (record.is_snapshot_update_pending() &&
+      volume.have_groups_committed(GroupEntry::kSnapshots, volume.snapshot_revision)) {
+    record.set_is_snapshot_update_pending(false);
+    state_.save_volume(volume);
+  }
+}
+
+std::vector<Member> GroupReconciler::list_candidates(const GroupEntry& group) const {
+  const GroupHealth health = assess_group(state_, group.record);
+  std::vector<Member> members = make_members(group.record.voters());
+  if (health.has_primary()) {
+    std::swap(members.front(), members[health.primary_index]);
+  }
+  return members;
+}
+
+}  // namespace steadydisk

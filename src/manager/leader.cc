@@ -1,0 +1,88 @@
+#include "manager/leader.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+namespace steadydisk {
+namespace {
+
+constexpr Duration kRegistrationRetryInterval = 20ms;
+
+}  // namespace
+
+Leader::Leader(Runtime runtime, const ManagerOptions& options, ControlServer& server,
+               CatalogWriter& writer, ClusterId cluster_id)
+    : pool_(runtime, cluster_id),
+      state_(writer, {.on_dirty_group = [this] { reconciler_.schedule_step(); },
+                      .on_dirty_gateway = [this] { gateways_.schedule_updates(); }}),
+      context_{runtime, options, state_, server, pool_},
+      nodes_(context_),
+      gateways_(context_),
+      planner_(state_, runtime.random),
+      detector_(context_),
+      reconciler_(context_, nodes_, planner_, detector_),
+      balancer_(context_),
+      admin_({context_, nodes_, planner_}, detector_),
+      registration_timer_(runtime.loop) {}
+
+Result<> Leader::load_catalog(CatalogContents contents) {
+  return state_.load_catalog(std::move(contents)).map([&] { detector_.start_detection(); });
+}
+
+void Leader::handle_message(ConnectionId id, const proto::ToManager& message) {
+  switch (message.body_case()) {
+    case proto::ToManager::kRegisterNode:
+    case proto::ToManager::kRegisterGateway:
+      // A second registration on one connection replaces the first.
+      handle_close(id);
+      undecided_registrations_[id] = {message, context_.get_time()};
+      decide_registrations();
+      break;
+    case proto::ToManager::kNodeHeartbeat:
+      nodes_.handle_heartbeat(id, message.node_heartbeat());
+      break;
+    case proto::ToManager::kGatewayHeartbeat:
+      gateways_.handle_heartbeat(id, message.gateway_heartbeat());
+      break;
+    case proto::ToManager::kReleaseReply:
+      gateways_.handle_release_reply(id, message.release_reply());
+      break;
+    case proto::ToManager::kAdminRequest:
+      admin_.handle_request(id, message.admin_request());
+      break;
+    case proto::ToManager::BODY_NOT_SET:
+      break;
+  }
+}
+
+void Leader::handle_close(ConnectionId id) {
+  undecided_registrations_.erase(id);
+  nodes_.handle_close(id);
+  gateways_.handle_close(id);
+}
+
+bool Leader::decide_registration(ConnectionId id, const Registration& registration) {
+  const auto& [message, arrival_time] = registration;
+  const Result<Admission> admission =
+      message.has_register_node()
+          ? nodes_.register_node(id, message.register_node(), arrival_time)
+          : gateways_.register_gateway(id, message.register_gateway(), arrival_time);
+  if (!admission) {
+    spdlog::warn("refused a registration: {}", admission.error().message);
+    proto::FromManager reply;
+    *reply.mutable_registration_failure() = make_failure(admission.error());
+    context_.send_when_durable(id, std::move(reply));
+  }
+  return admission != Admission::kUndecided;
+}
+
+void Leader::decide_registrations() {
+  std::erase_if(undecided_registrations_,
+                [&](const auto& entry) { return decide_registration(entry.first, entry.second); });
+  if (!undecided_registrations_.empty()) {
+    registration_timer_.start(kRegistrationRetryInterval, [this] { decide_registrations(); });
+  }
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "manager/admin_service.h"
+#include "manager/gateway_registry.h"
+#include "manager/group_reconciler.h"
+#include "manager/primary_balancer.h"
+
+namespace steadydisk {
+
+// Everything that exists for one period of leadership. It must be destroyed before `writer`, and no
+// callback of `writer` may run afterwards.
+class Leader final : public ControlServer::Observer {
+ public:
+  Leader(Runtime runtime, const ManagerOptions& options, ControlServer& server,
+         CatalogWriter& writer, ClusterId cluster_id);
+
+  // Call once, before any message. After a failure the leader must be destroyed.
+  Result<> load_catalog(CatalogContents contents);
+
+  void handle_message(ConnectionId id, const proto::ToManager& message) override;
+  void handle_close(ConnectionId id) override;
+
+ private:
+  struct Registration {
+    proto::ToManager message;
+    Instant arrival_time;
+  };
+
+  // Returns false while the registration is undecided.
+  bool decide_registration(ConnectionId id, const Registration& registration);
+  void decide_registrations();
+
+  NodePool pool_;  // Outlives the commands in `state_`.
+  ClusterState state_;
+  LeaderContext context_;
+  NodeRegistry nodes_;
+  GatewayRegistry gateways_;
+  MembershipPlanner planner_;
+  FailureDetector detector_;
+  GroupReconciler reconciler_;
+  PrimaryBalancer balancer_;
+  AdminService admin_;
+  std::map<ConnectionId, Registration> undecided_registrations_;
+  Timer registration_timer_;
+};
+
+}  // namespace steadydisk

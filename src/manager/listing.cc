@@ -1,0 +1,143 @@
+#include "manager/listing.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "manager/group_health.h"
+
+namespace steadydisk {
+namespace {
+
+// At this count, a reply with the longest names still fits in one control frame.
+constexpr size_t kMaxListedSnapshots = 200'000;
+
+Result<std::vector<const VolumeState*>> select_volumes(ClusterState& state,
+                                                       const std::string& name) {
+  std::vector<const VolumeState*> volumes;
+  if (name.empty()) {
+    for (const auto& [volume_name, volume] : state.get_volumes()) {
+      volumes.push_back(volume);
+    }
+  } else if (const VolumeState* volume = state.find_volume(name)) {
+    volumes.push_back(volume);
+  } else {
+    return make_error(ErrorCode::kNotFound, "volume '{}' does not exist", name);
+  }
+  return volumes;
+}
+
+const char* get_state_name(const proto::VolumeRecord& volume) {
+  if (!volume.is_ready()) {
+    return "creating";
+  }
+  if (volume.is_fence_pending()) {
+    return "detaching";
+  }
+  return volume.gateway().empty() ? "detached" : "attached";
+}
+
+}  // namespace
+
+Result<VolumeState*> find_ready_volume(ClusterState& state, const std::string& name) {
+  VolumeState* volume = state.find_volume(name);
+  if (volume == nullptr) {
+    return make_error(ErrorCode::kNotFound, "volume '{}' does not exist", name);
+  }
+  if (!volume->record.is_ready()) {
+    return make_error(ErrorCode::kFailedPrecondition, "volume '{}' is still being created", name);
+  }
+  return volume;
+}
+
+Result<const proto::SnapshotRecord*> find_ready_snapshot(ClusterState& state,
+                                                         const std::string& volume_name,
+                                                         const std::string& snapshot_name) {
+  const Result<VolumeState*> volume = find_ready_volume(state, volume_name);
+  if (!volume) {
+    return tl::unexpected(volume.error());
+  }
+  const auto found = (*volume)->snapshots.find(snapshot_name);
+  if (found == (*volume)->snapshots.end() || !found->second.is_ready()) {
+    return make_error(ErrorCode::kNotFound, "snapshot '{}@{}' does not exist", volume_name,
+                      snapshot_name);
+  }
+  return &found->second;
+}
+
+proto::VolumeInfo make_volume_info(const ClusterState& state, const VolumeState& volume,
+                                   bool with_groups) {
+  proto::VolumeInfo info;
+  info.set_name(volume.record.name());
+  info.set_size_bytes(volume.record.size_bytes());
+  info.set_state(get_state_name(volume.record));
+  info.set_gateway(volume.record.gateway());
+  info.set_consistency_group(volume.record.consistency_group());
+  info.set_snapshot_count(volume.snapshots.size());
+  for (const GroupEntry& group : volume.groups) {
+    const GroupHealth health = assess_group(state, group.record);
+    info.set_used_bytes(info.used_bytes() + health.used_bytes);
+    if (!with_groups) {
+      continue;
+    }
+    proto::GroupInfo& group_info = *info.add_groups();
+    group_info.set_group_id(group.record.id());
+    for (const proto::MemberRecord& voter : group.record.voters()) {
+      group_info.add_nodes(state.get_node(voter.node_id()).record.name());
+    }
+    if (health.has_primary()) {
+      group_info.set_primary(group_info.nodes(health.primary_index));
+    }
+    group_info.set_complete_copy_count(health.count_voters(MemberCondition::kComplete));
+  }
+  return info;
+}
+
+proto::SnapshotInfo make_snapshot_info(const VolumeState& volume,
+                                       const proto::SnapshotRecord& snapshot) {
+  proto::SnapshotInfo info;
+  info.set_volume(volume.record.name());
+  info.set_name(snapshot.name());
+  info.set_size_bytes(volume.record.size_bytes());
+  info.set_state(snapshot.is_ready() ? "ready" : "pending");
+  info.set_created_unix_seconds(snapshot.created_unix_seconds());
+  return info;
+}
+
+Result<> list_volumes(ClusterState& state, const proto::ListVolumes& request,
+                      proto::AdminReply& reply) {
+  return select_volumes(state, request.name()).map([&](const auto& volumes) {
+    for (const VolumeState* volume : volumes) {
+      *reply.add_volumes() = make_volume_info(state, *volume, !request.name().empty());
+    }
+  });
+}
+
+Result<> list_snapshots(ClusterState& state, const proto::ListSnapshots& request,
+                        proto::AdminReply& reply) {
+  const auto volumes = select_volumes(state, request.volume());
+  if (!volumes) {
+    return tl::unexpected(volumes.error());
+  }
+  size_t count = 0;
+  for (const VolumeState* volume : *volumes) {
+    count += volume->snapshots.size();
+  }
+  if (count > kMaxListedSnapshots) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "snapshot_count={} exceeds the {} that one list can hold; name a volume",
+                      count, kMaxListedSnapshots);
+  }
+  for (const VolumeState* volume : *volumes) {
+    std::vector<const proto::SnapshotRecord*> snapshots;
+    for (const auto& [name, snapshot] : volume->snapshots) {
+      snapshots.push_back(&snapshot);
+    }
+    std::ranges::sort(snapshots, {}, &proto::SnapshotRecord::epoch);
+    for (const proto::SnapshotRecord* snapshot : snapshots) {
+      *reply.add_snapshots() = make_snapshot_info(*volume, *snapshot);
+    }
+  }
+  return {};
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <string>
+
+#include "manager/cluster_state.h"
+
+namespace steadydisk {
+
+// Fails unless the volume exists and is ready.
+Result<VolumeState*> find_ready_volume(ClusterState& state, const std::string& name);
+// Fails unless the snapshot exists and is ready.
+Result<const proto::SnapshotRecord*> find_ready_snapshot(ClusterState& state,
+                                                         const std::string& volume_name,
+                                                         const std::string& snapshot_name);
+
+proto::VolumeInfo make_volume_info(const ClusterState& state, const VolumeState& volume,
+                                   bool with_groups);
+proto::SnapshotInfo make_snapshot_info(const VolumeState& volume,
+                                       const proto::SnapshotRecord& snapshot);
+
+Result<> list_volumes(ClusterState& state, const proto::ListVolumes& request,
+                      proto::AdminReply& reply);
+Result<> list_snapshots(ClusterState& state, const proto::ListSnapshots& request,
+                        proto::AdminReply& reply);
+
+}  // namespace steadydisk

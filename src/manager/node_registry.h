@@ -1,0 +1,46 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "manager/leader_context.h"
+#include "manager/registration.h"
+
+namespace steadydisk {
+
+// A DirectoryUpdate that lists every node.
+proto::FromManager make_directory(const ClusterState& state);
+
+// Registers nodes, records their reports, and sends them their commands.
+class NodeRegistry {
+ public:
+  explicit NodeRegistry(const LeaderContext& context);
+
+  Result<Admission> register_node(ConnectionId id, const proto::RegisterNode& request,
+                                  Instant arrival_time);
+  void handle_heartbeat(ConnectionId id, const proto::NodeHeartbeat& heartbeat);
+  void handle_close(ConnectionId id);
+
+  // Sends CreateReplica, once for each connection.
+  void create_replica(const GroupEntry& group, const proto::MemberRecord& member);
+  // Sends DeleteReplica for a member that the catalog has dropped, if its node has reported it.
+  // Otherwise the node's next report leads here again.
+  void delete_replica(Member member);
+
+ private:
+  NodeState* find_node(ConnectionId id);
+  Result<> validate_registration(const proto::RegisterNode& request) const;
+  Result<> validate_host_change(const NodeState& node, const std::string& host) const;
+  void disconnect_node(NodeState& node);
+  void admit_node(NodeState& node, ConnectionId id, const proto::RegisterNode& request);
+  void send_directory(const NodeState& node, bool is_address_changed);
+  void record_report(NodeState& node, const proto::ReplicaReport& report);
+  proto::NodeCommands& get_commands(const NodeState& node);
+  void flush_commands();
+
+  const LeaderContext& context_;
+  absl::flat_hash_map<ConnectionId, NodeId> node_ids_;
+  std::map<ConnectionId, proto::FromManager> commands_;
+  Timer flush_timer_;
+};
+
+}  // namespace steadydisk

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "manager/admin_task.h"
+
+namespace steadydisk {
+
+inline constexpr uint64_t kMaxVolumeSize = uint64_t{64} << 40;
+// A snapshot changes two records for each volume of a consistency group, in one transaction.
+inline constexpr size_t kMaxConsistencyGroupSize = CatalogWriter::kMaxAtomicChanges / 2;
+
+// Both validate the whole request before anything changes.
+Result<AdminTasks> plan_volume_creation(const AdminContext& context,
+                                        const proto::CreateVolumes& request, uint64_t request_id);
+Result<AdminTasks> plan_volume_deletion(const AdminContext& context,
+                                        const proto::DeleteVolumes& request, uint64_t request_id);
+
+}  // namespace steadydisk
