@@ -1,0 +1,132 @@
+#include <gtest/gtest.h>
+
+#include "catalog/catalog_loader.h"
+#include "catalog/catalog_writer.h"
+#include "simio/simulated_etcd.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr Duration kLeaderTimeout = 2s;
+
+// A process that campaigns, and has a writer while it leads.
+struct Candidate {
+  Candidate(SimulatedWorld& world, SimulatedEtcd& etcd, const std::string& host,
+            const std::string& name, Duration timeout = kLeaderTimeout)
+      : process(world, host),
+        store(etcd.create_client(process)),
+        election(process.get_runtime(), *store, name, timeout) {
+    election.start_campaign([this, timeout](Leadership leadership) {
+      writer = std::make_unique<CatalogWriter>(process, *store, std::move(leadership), timeout,
+                                               [this] { writer.reset(); });
+    });
+  }
+
+  SimulatedProcess process;
+  std::unique_ptr<KeyValueStore> store;
+  LeaderElection election;
+  std::unique_ptr<CatalogWriter> writer;
+};
+
+proto::ClusterRecord make_cluster(uint32_t format_version = kCatalogFormatVersion) {
+  proto::ClusterRecord record;
+  record.set_format_version(format_version);
+  return record;
+}
+
+proto::VolumeRecord make_volume(uint64_t id) {
+  proto::VolumeRecord record;
+  record.set_id(id);
+  return record;
+}
+
+class CatalogTest : public testing::Test {
+ protected:
+  bool wait_until_elected(const Candidate& candidate, Duration timeout = 60s) {
+    return world_.run_until([&] { return candidate.writer != nullptr; }, timeout);
+  }
+
+  Result<CatalogContents> flush_and_load(Candidate& candidate) {
+    bool is_durable = false;
+    candidate.writer->run_when_durable([&] { is_durable = true; });
+    EXPECT_TRUE(world_.run_until([&] { return is_durable; }, 600s));
+    std::optional<Result<CatalogContents>> contents;
+    const CatalogLoader loader(
+        candidate.process, *candidate.store,
+        [&](Result<CatalogContents> result) { contents = std::move(result); });
+    EXPECT_TRUE(world_.run_until([&] { return contents.has_value(); }));
+    return contents.value();
+  }
+
+  SimulatedWorld world_;
+  SimulatedEtcd etcd_{world_};
+};
+
+TEST_F(CatalogTest, StandbyTakesOverOnlyWhenTheLeaderStopsRenewing) {
+  Candidate first(world_, etcd_, "a", "a");
+  ASSERT_TRUE(wait_until_elected(first));
+  const Candidate second(world_, etcd_, "b", "b");
+  EXPECT_FALSE(wait_until_elected(second, 200s));
+  EXPECT_GT(etcd_.get_compacted_revision(), 0);
+
+  first.process.set_paused(true);
+  EXPECT_TRUE(wait_until_elected(second, 3s));
+}
+
+TEST_F(CatalogTest, DeposedLeaderCommitsNothing) {
+  Candidate first(world_, etcd_, "a", "manager");
+  ASSERT_TRUE(wait_until_elected(first));
+  const Candidate restarted(world_, etcd_, "b", "manager");
+  ASSERT_TRUE(wait_until_elected(restarted, 100ms));
+
+  bool is_durable = false;
+  first.writer->put_record(make_volume(1));
+  first.writer->run_when_durable([&] { is_durable = true; });
+  world_.run_for(1s);
+  EXPECT_EQ(first.writer, nullptr);
+  EXPECT_FALSE(is_durable);
+  EXPECT_FALSE(etcd_.get_items().contains(make_key(make_volume(1))));
+}
+
+TEST_F(CatalogTest, LostAndLateTransactionsApplyOnceAndInOrder) {
+  Candidate leader(world_, etcd_, "a", "a", /*timeout=*/100s);
+  ASSERT_TRUE(wait_until_elected(leader));
+  etcd_.get_options().lost_request_probability = 0.1;
+  etcd_.get_options().lost_reply_probability = 0.2;
+  etcd_.get_options().late_request_probability = 0.2;
+  leader.writer->put_record(make_cluster());
+  for (uint64_t id = 1; id <= 6000; ++id) {
+    leader.writer->put_record(make_volume(id));
+  }
+  for (uint64_t id = 1; id <= 1000; ++id) {
+    leader.writer->erase_record(make_volume(id));
+  }
+  EXPECT_EQ(flush_and_load(leader).value().volumes.size(), 5000);
+}
+
+TEST_F(CatalogTest, ReservedChangesShareOneTransaction) {
+  Candidate leader(world_, etcd_, "a", "a");
+  ASSERT_TRUE(wait_until_elected(leader));
+  leader.writer->put_record(make_cluster());
+  for (uint64_t id = 1; id <= 200; ++id) {
+    if (id == 101) {
+      leader.writer->reserve_changes(100);
+    }
+    leader.writer->put_record(make_volume(id));
+  }
+  ASSERT_TRUE(flush_and_load(leader));
+  EXPECT_EQ(etcd_.get_items().at(make_key(make_volume(101))).revision,
+            etcd_.get_items().at(make_key(make_volume(200))).revision);
+}
+
+TEST_F(CatalogTest, LoaderRefusesAnotherFormatVersion) {
+  Candidate leader(world_, etcd_, "a", "a");
+  ASSERT_TRUE(wait_until_elected(leader));
+  leader.writer->put_record(make_cluster(kCatalogFormatVersion + 1));
+  const Result<CatalogContents> contents = flush_and_load(leader);
+  ASSERT_FALSE(contents);
+  EXPECT_EQ(contents.error().code, ErrorCode::kUnsupportedVersion);
+}
+
+}  // namespace
+}  // namespace steadydisk

@@ -1,0 +1,225 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <list>
+#include <map>
+#include <set>
+
+#include "control/manager_link.h"
+#include "group/group_state.h"
+#include "simio/simulated_process.h"
+#include "wire/channel.h"
+
+// For tests: nodes and a gateway that speak the control protocol and store no blocks.
+namespace steadydisk {
+
+// The committed state of every group, which all fake nodes share instead of replicating it.
+struct FakeGroups {
+  std::map<GroupId, GroupState> states;
+  std::map<GroupId, MemberId> primaries;
+  std::set<MemberId> created_member_ids;
+  bool is_rebuild_paused = false;
+  bool is_commit_paused = false;
+};
+
+struct FakeStore {
+  uint64_t id = 0;
+  std::map<MemberId, proto::ReplicaReport> replicas;
+};
+
+class FakeNode {
+ public:
+  FakeNode(SimulatedProcess& process, const std::string& name, FakeStore& store, FakeGroups& groups,
+           std::vector<std::string> manager_addresses)
+      : store_(store),
+        groups_(groups),
+        timer_(process),
+        link_(
+            process.get_runtime(), std::move(manager_addresses),
+            {[this] { send_registration(); }, [this](auto& message) { handle_command(message); }}) {
+    listener_ = process
+                    .listen(process.get_name() + ":1",
+                            [this](auto connection) { accept_connection(std::move(connection)); })
+                    .value();
+    registration_.set_name(name);
+    registration_.set_host(name);
+    registration_.set_address(listener_->get_address());
+    registration_.set_store_id(store.id);
+    registration_.set_capacity_bytes(uint64_t{1} << 40);
+    registration_.set_session_id(process.get_runtime().random.draw_bits());
+  }
+
+  uint64_t get_start_count() const { return start_count_; }
+  bool is_refused() const { return is_refused_; }
+
+ private:
+  void send_registration() {
+    timer_.cancel();
+    proto::ToManager message;
+    *message.mutable_register_node() = registration_;
+    link_.send(message);
+  }
+
+  void handle_command(const proto::FromManager& message) {
+    is_refused_ |= message.has_registration_failure();
+    if (message.has_node_registered()) {
+      start_count_ = message.node_registered().start_count();
+      send_heartbeat(/*is_full=*/true);
+    }
+    for (const proto::CreateReplica& creation : message.node_commands().creations()) {
+      if (creation.start_count() == start_count_ &&
+          !store_.replicas.contains(creation.member_id())) {
+        create_replica(creation);
+      }
+    }
+    for (const proto::DeleteReplica& deletion : message.node_commands().deletions()) {
+      store_.replicas[deletion.member_id()].set_is_deleted(true);
+    }
+  }
+
+  void create_replica(const proto::CreateReplica& creation) {
+    EXPECT_TRUE(groups_.created_member_ids.insert(creation.member_id()).second);
+    proto::ReplicaReport& report = store_.replicas[creation.member_id()];
+    report.set_group_id(creation.group_id());
+    report.set_member_id(creation.member_id());
+    report.set_is_complete(!creation.initial_voters().empty());
+    Membership membership{.generation = 1};
+    for (const proto::Member& voter : creation.initial_voters()) {
+      membership.voters.push_back({voter.id(), voter.node_id()});
+    }
+    groups_.states.try_emplace(
+        creation.group_id(),
+        GroupState::make_initial(membership, creation.initial_snapshot_epoch()));
+  }
+
+  // Returns true if the report has changed.
+  bool refresh_report(proto::ReplicaReport& report) {
+    const Membership& membership = groups_.states[report.group_id()].head.membership;
+    const auto get_fields = [&] {
+      return std::tuple(report.is_verified(), report.is_primary(), report.is_complete(),
+                        report.membership_version());
+    };
+    const auto previous_fields = get_fields();
+    const bool is_voter = contains_member(membership.voters, report.member_id());
+    report.set_is_verified(true);
+    report.set_is_primary(is_voter && groups_.primaries[report.group_id()] == report.member_id());
+    if (is_voter) {
+      report.set_membership_version(membership.get_version());
+      report.set_is_complete(report.is_complete() || !groups_.is_rebuild_paused);
+    }
+    return report.is_deleted() || get_fields() != previous_fields;
+  }
+
+  void send_heartbeat(bool is_full) {
+    proto::ToManager message;
+    message.mutable_node_heartbeat()->set_is_full_report(is_full);
+    for (auto& [id, report] : store_.replicas) {
+      if (refresh_report(report) || is_full) {
+        *message.mutable_node_heartbeat()->add_replicas() = report;
+      }
+    }
+    std::erase_if(store_.replicas, [](const auto& entry) { return entry.second.is_deleted(); });
+    link_.send(message);
+    timer_.start(100ms, [this] { send_heartbeat(/*is_full=*/false); });
+  }
+
+  void accept_connection(std::unique_ptr<Connection> connection) {
+    std::unique_ptr<Channel>& channel = channels_.emplace_back();
+    channel = std::make_unique<Channel>(std::move(connection),
+                                        Channel::Handlers{[this, &channel](Message&& message) {
+                                                            handle_request(*channel, message);
+                                                          },
+                                                          [](const Error&) {}});
+  }
+
+  void handle_request(Channel& channel, const Message& message) {
+    if (const auto* ping = std::get_if<Ping>(&message)) {
+      channel.send(Pong{ping->token});
+    }
+    const auto* request = std::get_if<CommitRequest>(&message);
+    if (request == nullptr) {
+      return;
+    }
+    const RequestHeader& header = request->header;
+    GroupState& state = groups_.states.at(header.group_id);
+    if (groups_.is_commit_paused) {
+      channel.send(Rejection{header.group_id, header.member_id, header.request_id,
+                             Rejection::Reason::kBusy});
+      return;
+    }
+    groups_.primaries[header.group_id] = header.member_id;
+    state.apply_entry({{1, state.head.position.index + 1}, request->operation});
+    channel.send(CommitReply{header.group_id, header.member_id, header.request_id,
+                             state.head.position, state.head.snapshot_epoch,
+                             state.head.membership});
+  }
+
+  FakeStore& store_;
+  FakeGroups& groups_;
+  proto::RegisterNode registration_;
+  uint64_t start_count_ = 0;
+  bool is_refused_ = false;
+  std::unique_ptr<Listener> listener_;
+  std::list<std::unique_ptr<Channel>> channels_;
+  Timer timer_;
+  ManagerLink link_;
+};
+
+class FakeGateway {
+ public:
+  FakeGateway(SimulatedProcess& process, std::vector<std::string> manager_addresses)
+      : name_(process.get_name()),
+        timer_(process),
+        link_(
+            process.get_runtime(), std::move(manager_addresses),
+            {[this] { send_registration(); }, [this](auto& message) { handle_command(message); }}) {
+  }
+
+  std::map<uint64_t, proto::VolumeAssignment> volumes;
+  bool is_busy = false;
+
+ private:
+  void send_registration() {
+    revision_ = 0;
+    proto::ToManager message;
+    message.mutable_register_gateway()->set_name(name_);
+    link_.send(message);
+  }
+
+  void handle_command(const proto::FromManager& message) {
+    if (message.has_release_request()) {
+      proto::ToManager reply;
+      reply.mutable_release_reply()->set_volume_id(message.release_request().volume_id());
+      reply.mutable_release_reply()->set_grant(message.release_request().grant());
+      reply.mutable_release_reply()->set_is_released(!is_busy);
+      link_.send(reply);
+    }
+    const proto::AssignmentUpdate& update = message.assignment_update();
+    if (update.is_full()) {
+      volumes.clear();
+    }
+    for (const proto::VolumeAssignment& volume : update.volumes()) {
+      volumes[volume.volume_id()] = volume;
+    }
+    for (const uint64_t id : update.removed_volume_ids()) {
+      volumes.erase(id);
+    }
+    revision_ = std::max(revision_, update.revision());
+    send_heartbeat();
+  }
+
+  void send_heartbeat() {
+    proto::ToManager message;
+    message.mutable_gateway_heartbeat()->set_applied_revision(revision_);
+    link_.send(message);
+    timer_.start(500ms, [this] { send_heartbeat(); });
+  }
+
+  std::string name_;
+  uint64_t revision_ = 0;
+  Timer timer_;
+  ManagerLink link_;
+};
+
+}  // namespace steadydisk
