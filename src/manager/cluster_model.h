@@ -30,7 +30,7 @@ struct Presence {
 
 struct NodeState {
   enum class Liveness : uint8_t {
-    kUnknown,  // Its process has neither reported to this leader nor timed out.
+    kUnknown,  // It has not timed out, but has no connection on which it has reported.
     kUp,
     kDown,
     kFailed,

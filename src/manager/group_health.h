@@ -10,7 +10,7 @@ namespace steadydisk {
 enum class MemberCondition : uint8_t {
   kLost,        // Its store was replaced, or has restarted without it.
   kDown,        // Its node is silent or has failed.
-  kUnreported,  // Its node has not yet reported to this leader, or since it restarted.
+  kUnreported,  // Its node's liveness is unknown.
   kUncreated,
   kUnverified,
   kLagging,

@@ -6,7 +6,6 @@
 
 #include <deque>
 
-#include "admin/admin_client.h"
 #include "manager/fake_processes.h"
 #include "simio/simulated_etcd.h"
 
@@ -59,26 +58,32 @@ class ManagerTest : public testing::Test {
     hosts_[index].node.reset();
   }
 
-  // The result is set once the manager has replied.
-  std::shared_ptr<std::optional<Result<proto::AdminReply>>> start_request(const std::string& text) {
-    proto::AdminRequest request;
-    EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &request));
-    auto reply = std::make_shared<std::optional<Result<proto::AdminReply>>>();
-    admin_.send_request(request, [reply](auto result) { *reply = std::move(result); });
-    return reply;
+  void send_unanswered_request() {
+    if (request_.has_admin_request() && !reply_) {
+      admin_link_.send(request_);
+    }
   }
 
-  Result<proto::AdminReply> run_request(const std::string& text) {
-    const auto reply = start_request(text);
-    EXPECT_TRUE(world_.run_until([&] { return reply->has_value(); }, 10min));
-    return reply->value();
+  void start_request(const std::string& text) {
+    proto::AdminRequest& request = *request_.mutable_admin_request();
+    EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &request));
+    request.set_request_id(world_.get_random().draw_bits());
+    reply_.reset();
+    send_unanswered_request();
+  }
+
+  proto::AdminReply wait_for_reply() {
+    EXPECT_TRUE(world_.run_until([&] { return reply_.has_value(); }, 10min));
+    return reply_.value();
+  }
+
+  proto::AdminReply run_request(const std::string& text) {
+    start_request(text);
+    return wait_for_reply();
   }
 
   // Returns an empty string for a success.
-  std::string get_failure(const std::string& text) {
-    const Result<proto::AdminReply> reply = run_request(text);
-    return reply ? "" : reply.error().message;
-  }
+  std::string get_failure(const std::string& text) { return run_request(text).failure().message(); }
 
   void create_volumes(int count, const std::string& fields = "") {
     std::string names;
@@ -90,7 +95,7 @@ class ManagerTest : public testing::Test {
     ASSERT_TRUE(wait_for_health("ok"));
   }
 
-  proto::ClusterStatus get_status() { return run_request("get_status {}").value().status(); }
+  proto::ClusterStatus get_status() { return run_request("get_status {}").status(); }
 
   bool wait_for_health(const std::string& health) {
     for (int attempt = 0; attempt < 100; ++attempt) {
@@ -127,7 +132,12 @@ class ManagerTest : public testing::Test {
   SimulatedProcess gateway_process_{world_, "gateway"};
   FakeGateway gateway_{gateway_process_, addresses_};
   SimulatedProcess admin_process_{world_, "admin"};
-  AdminClient admin_{admin_process_.get_runtime(), addresses_};
+  proto::ToManager request_;
+  std::optional<proto::AdminReply> reply_;
+  ManagerLink admin_link_{admin_process_.get_runtime(),
+                          addresses_,
+                          {[this] { send_unanswered_request(); },
+                           [this](auto& message) { reply_ = message.admin_reply(); }}};
 };
 
 TEST_F(ManagerTest, InvalidRequestChangesNothing) {
@@ -173,13 +183,11 @@ TEST_F(ManagerTest, FailoverAbandonsPendingEpochOfConsistencyGroup) {
   start_cluster(3);
   create_volumes(2, "consistency_group: 'database'");
   groups_.is_commit_paused = true;
-  const auto reply =
-      start_request("create_snapshots { snapshot: 's' consistency_group: 'database' }");
+  start_request("create_snapshots { snapshot: 's' consistency_group: 'database' }");
   world_.run_for(500ms);
   restart_manager();
   groups_.is_commit_paused = false;
-  ASSERT_TRUE(world_.run_until([&] { return reply->has_value(); }));
-  EXPECT_TRUE(reply->value());
+  EXPECT_EQ(wait_for_reply().failure().message(), "");
   EXPECT_EQ(count_groups_with_snapshot(1), 0);
   EXPECT_EQ(count_groups_with_snapshot(2), 16);
 }
@@ -206,11 +214,10 @@ TEST_F(ManagerTest, RequestsSucceedWhereverFailoverInterruptsThem) {
           "delete_snapshots { names { volume: 'a' snapshot: 's' } }",
           "detach_volumes { names: 'a' }", "delete_volumes { names: 'a' names: 'b' }"}) {
       world_.run_for(500ms);
-      const auto reply = start_request(text);
+      start_request(text);
       world_.run_for(delay);
       restart_manager();
-      ASSERT_TRUE(world_.run_until([&] { return reply->has_value(); }));
-      ASSERT_TRUE(reply->value()) << text << ": " << reply->value().error().message;
+      ASSERT_EQ(wait_for_reply().failure().message(), "") << text;
     }
   }
   EXPECT_TRUE(world_.run_until([&] { return count_replicas() == 0; }));
@@ -222,6 +229,8 @@ TEST_F(ManagerTest, RetiredCopiesAreKeptUntilTheRebuildEnds) {
   const size_t lost_count = hosts_[0].store.replicas.size();
   groups_.is_rebuild_paused = true;
   kill_node(0);
+  world_.run_for(10ms);
+  EXPECT_EQ(get_status().degraded_group_count(), lost_count);
   world_.run_for(2s);
   EXPECT_EQ(get_status().degraded_group_count(), lost_count);
   EXPECT_EQ(count_replicas(), 96 + lost_count);
@@ -303,9 +312,9 @@ TEST_F(ManagerTest, MemberThatTheCatalogNeverIssuedIsKept) {
 TEST_F(ManagerTest, RequestLargerThanTheTaskWindowCompletes) {
   start_cluster(12);
   create_volumes(600);
-  EXPECT_EQ(run_request("create_snapshots { snapshot: 's' }").value().snapshots_size(), 600);
+  EXPECT_EQ(run_request("create_snapshots { snapshot: 's' }").snapshots_size(), 600);
   EXPECT_EQ(count_groups_with_snapshot(1), 4800);
-  EXPECT_EQ(run_request("create_snapshots { snapshot: 's' }").value().snapshots_size(), 0);
+  EXPECT_EQ(run_request("create_snapshots { snapshot: 's' }").snapshots_size(), 0);
 }
 
 }  // namespace

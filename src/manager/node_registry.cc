@@ -147,14 +147,14 @@ void NodeRegistry::disconnect_node(NodeState& node) {
   context_.server.close_connection(node.presence.connection_id);
   node_ids_.erase(std::exchange(node.presence.connection_id, 0));
   node.has_full_report = false;
+  if (node.is_up()) {
+    set_liveness(context_, node, NodeState::Liveness::kUnknown);
+  }
 }
 
 void NodeRegistry::admit_node(NodeState& node, ConnectionId id,
                               const proto::RegisterNode& request) {
   disconnect_node(node);
-  if (node.is_up() && node.presence.session_id != request.session_id()) {
-    set_liveness(context_, node, NodeState::Liveness::kUnknown);
-  }
   node_ids_[id] = node.record.id();
   node.presence = {id, request.session_id(), context_.get_time()};
   // Its first heartbeat waits for this transaction and for a write to its own store.
