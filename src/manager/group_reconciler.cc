@@ -108,6 +108,9 @@ void GroupReconciler::reconcile_group(GroupEntry& group) {
   create_members(group, health);
   commit_membership(group, health);
   commit_volume_operations(group);
+  if (!health.has_primary()) {
+    announce_lost_members(group);
+  }
 
   // Only a primary notices a member that has missed entries, and brings it up to date.
   const bool is_busy = std::ranges::any_of(group.commits, &CommitProgress::is_in_flight);
@@ -191,6 +194,26 @@ void GroupReconciler::commit_volume_operations(GroupEntry& group) {
       is_due(GroupEntry::kSnapshots, volume.snapshot_revision)) {
     start_commit(group, GroupEntry::kSnapshots, volume.snapshot_revision,
                  SnapshotUpdate{volume.record.snapshot_epoch(), volume.live_epochs});
+  }
+}
+
+// A member with a torn log tail blocks elections until it has heard from every voter that exists.
+void GroupReconciler::announce_lost_members(const GroupEntry& group) {
+  std::vector<Member> survivors;
+  std::vector<MemberId> lost_ids;
+  for (const auto* members : {&group.record.voters(), &group.record.retired()}) {
+    for (const proto::MemberRecord& member : *members) {
+      if (assess_member(state_, group.record, member).condition == MemberCondition::kLost) {
+        lost_ids.push_back(member.id());
+      } else {
+        survivors.push_back(make_member(member));
+      }
+    }
+  }
+  for (const MemberId lost_id : lost_ids) {
+    for (const Member survivor : survivors) {
+      nodes_.announce_loss(survivor, lost_id);
+    }
   }
 }
 

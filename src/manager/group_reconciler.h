@@ -27,6 +27,7 @@ class GroupReconciler {
   void create_members(GroupEntry& group, const GroupHealth& health);
   void commit_membership(GroupEntry& group, const GroupHealth& health);
   void commit_volume_operations(GroupEntry& group);
+  void announce_lost_members(const GroupEntry& group);
   void delete_retired_members(GroupEntry& group);
   void start_commit(GroupEntry& group, GroupEntry::CommitKind kind, uint64_t number,
                     Operation operation);

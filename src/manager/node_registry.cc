@@ -304,6 +304,15 @@ void NodeRegistry::delete_replica(Member member) {
   }
 }
 
+void NodeRegistry::announce_loss(Member member, MemberId lost_member_id) {
+  const NodeState& node = context_.state.get_node(member.node_id);
+  if (node.has_full_report && node.replicas.contains(member.id)) {
+    proto::MemberLoss& loss = *get_commands(node).add_losses();
+    loss.set_member_id(member.id);
+    loss.set_lost_member_id(lost_member_id);
+  }
+}
+
 proto::NodeCommands& NodeRegistry::get_commands(const NodeState& node) {
   if (!flush_timer_.is_pending()) {
     flush_timer_.start(0ns, [this] { flush_commands(); });

@@ -25,6 +25,8 @@ class NodeRegistry {
   // Sends DeleteReplica for a member that the catalog has dropped, if its node has reported it.
   // Otherwise the node's next report leads here again.
   void delete_replica(Member member);
+  // Sends MemberLoss to `member`, if its node has reported it.
+  void announce_loss(Member member, MemberId lost_member_id);
 
  private:
   NodeState* find_node(ConnectionId id);

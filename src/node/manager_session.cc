@@ -135,6 +135,11 @@ void ManagerSession::handle_commands(const proto::NodeCommands& commands) {
     parts_.replicas.delete_replica(deletion.member_id());
     report_replica(deletion.member_id());
   }
+  for (const proto::MemberLoss& loss : commands.losses()) {
+    if (Replica* replica = parts_.replicas.find_replica(loss.member_id())) {
+      replica->record_lost_member(loss.lost_member_id());
+    }
+  }
 }
 
 void ManagerSession::handle_directory(const proto::DirectoryUpdate& update) {

@@ -52,7 +52,8 @@ void BackupStream::announce_commit() {
        announced_release_index_ < release_index_) &&
       context_->node.transport.has_send_capacity(backup_.node_id)) {
     AppendRequest request = make_request();
-    request.needs_reply = false;
+    // No later request would repeat an idle group's last notice if its connection lost it.
+    request.needs_reply = is_idle_;
     send_message(std::move(request));
   }
 }
@@ -64,6 +65,7 @@ void BackupStream::handle_reply(const AppendReply& reply) {
   switch (reply.status) {
     case AppendReply::Status::kDurable:
       is_paused_ = false;
+      confirmed_commit_index_ = std::max(confirmed_commit_index_, reply.commit_index);
       if (reply.index > match_index_) {
         match_index_ = reply.index;
         window_start_index_ = std::max(window_start_index_, match_index_);
@@ -101,7 +103,10 @@ void BackupStream::reset_after_restart() {
 
 bool BackupStream::handle_tick() {
   const Instant now = context_->node.get_time();
-  if (!is_idle_ || is_paused_) {
+  const auto has_work = [this] {
+    return !is_idle_ || is_paused_ || confirmed_commit_index_ < context_->log.get_commit_index();
+  };
+  if (has_work()) {
     is_lagging_ = !is_idle_ && now - progress_time_ > kLagTimeout;
     if (now >= probe_time_) {
       is_paused_ = is_paused_ || now - progress_time_ > kPauseTimeout;
@@ -112,7 +117,7 @@ bool BackupStream::handle_tick() {
     send_entries();
   }
   announce_commit();
-  return !is_idle_ || is_paused_ || announced_commit_index_ < context_->log.get_commit_index();
+  return has_work();
 }
 
 AppendRequest BackupStream::make_request() {
@@ -146,6 +151,7 @@ void BackupStream::rewind_to(LogIndex index) {
   window_start_index_ = index;
   match_index_ = std::min(match_index_, index);
   announced_commit_index_ = 0;
+  confirmed_commit_index_ = 0;
 }
 
 void BackupStream::record_progress() {

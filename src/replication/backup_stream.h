@@ -44,6 +44,7 @@ class BackupStream {
   LogIndex window_start_index_;
   LogIndex release_index_ = 0;
   LogIndex announced_commit_index_ = 0;
+  LogIndex confirmed_commit_index_ = 0;
   LogIndex announced_release_index_ = 0;
   bool is_paused_ = false;
   bool is_lagging_ = false;

@@ -40,6 +40,13 @@ void Replica::compare_with_record(StoreMark recorded_mark) {
   }
 }
 
+void Replica::record_lost_member(MemberId member_id) {
+  if (restart_check_) {
+    restart_check_->record_lost_member(member_id);
+    update_roles();
+  }
+}
+
 void Replica::handle_message(ChannelId channel, CommitRequest&& request) {
   if (is_valid_operation(request.operation)) {
     dispatch_request(channel, std::move(request));

@@ -42,6 +42,7 @@ class Replica {
 
   // Call once after a restart, with the manager's record of the store.
   void compare_with_record(StoreMark recorded_mark);
+  void record_lost_member(MemberId member_id);
 
   // `channel` is the connection that carried the message.
   template <typename MessageType>

@@ -55,6 +55,11 @@ void RestartCheck::add_contact(const Member& member) {
   }
 }
 
+void RestartCheck::record_lost_member(MemberId member_id) {
+  lost_member_ids_.insert(member_id);
+  update_vote_floor();
+}
+
 void RestartCheck::handle_probe_reply(const ProbeReply& reply) {
   if (reply.nonce != nonce_ || !contacts_.contains(reply.header.sender.id)) {
     return;
@@ -96,9 +101,14 @@ bool RestartCheck::have_all_voters_answered() const {
   const bool awaits_manager =
       !has_manager_record_ && context_.node.get_time() - start_time_ < kManagerTimeout;
   const bool is_rolled_back = get_record().is_rolled_back;
+  // A torn tail is the ordinary result of a power loss, and no lost voter can supply it. Any other
+  // damage together with a lost voter is two faults, and the member keeps waiting.
+  const bool ignores_lost_voters =
+      has_manager_record_ && !is_rolled_back && get_record().damaged_position != kUnknownPosition;
   return best_membership_.generation > 0 &&
          std::ranges::all_of(best_membership_.list_all_voters(), [&](const Member& voter) {
-           if (voter == context_.self) {
+           if (voter == context_.self ||
+               (ignores_lost_voters && lost_member_ids_.contains(voter.id))) {
              return true;
            }
            const auto answer = answers_.find(voter.id);

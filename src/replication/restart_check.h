@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "replication/member_context.h"
 
@@ -18,6 +19,8 @@ class RestartCheck {
   void compare_with_record(StoreMark recorded_mark);
   // A member with an outdated membership learns of the current voters when they contact it.
   void add_contact(const Member& member);
+  // The manager knows that `member_id` has lost its data.
+  void record_lost_member(MemberId member_id);
   void handle_probe_reply(const ProbeReply& reply);
 
   // None until the member may vote and acknowledge. It can only fall afterwards.
@@ -37,6 +40,7 @@ class RestartCheck {
   bool has_manager_record_ = false;
   std::map<MemberId, Member> contacts_;
   std::map<MemberId, ProbeReply> answers_;
+  std::set<MemberId> lost_member_ids_;
   Membership best_membership_;  // Of the best log among this member's and the answers.
   LogPosition best_position_;
   LogPosition best_commit_position_;

@@ -56,8 +56,9 @@ struct AppendReply {
   uint32_t stream_id = 0;
   Status status = Status::kRefused;
   LogIndex index = 0;
+  LogIndex commit_index = 0;
 
-  STEADYDISK_FIELDS(header, term, stream_id, status, index)
+  STEADYDISK_FIELDS(header, term, stream_id, status, index, commit_index)
 };
 
 // Asks for a member's state, and changes nothing durable.
