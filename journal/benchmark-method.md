@@ -64,3 +64,10 @@ These come from arithmetic, not from runs.
   85% of live data alone, the snapshots would push the survivors into refusing writes.
 - `failover`: the victim is the node with the most primaries. A node that has just returned may lead
   nothing, and its loss would flatter the result.
+
+## Finding the rebuild in the status samples
+
+The first version took the rebuild to begin with the first degraded sample after the fault. The
+first full-size storm reported a detection time of 0.11 s, where a small run had shown 0.62 s: on
+the overloaded machine, groups were also degraded briefly with no node down. Such an episode could
+have ended the measured rebuild before it began. It now begins when a node is reported down.

@@ -37,13 +37,13 @@ double StatusHistory::get_nonzero_seconds(Counter counter, Interval interval) co
 }
 
 std::optional<Interval> StatusHistory::find_degraded_interval(Instant fault_time) const {
-  const auto is_degraded = [](const StatusSample& sample) {
-    return sample.degraded_group_count > 0;
-  };
-  const auto first =
-      std::find_if(std::ranges::lower_bound(samples_, fault_time, {}, &StatusSample::time),
-                   samples_.end(), is_degraded);
-  const auto last = std::find_if_not(first, samples_.end(), is_degraded);
+  // Lagging members also degrade groups briefly, which must not pass for the rebuild.
+  const auto first = std::find_if(
+      std::ranges::lower_bound(samples_, fault_time, {}, &StatusSample::time), samples_.end(),
+      [](const StatusSample& sample) { return sample.down_node_count > 0; });
+  const auto last = std::find_if(first, samples_.end(), [](const StatusSample& sample) {
+    return sample.degraded_group_count == 0;
+  });
   if (last == samples_.end()) {
     return std::nullopt;
   }
