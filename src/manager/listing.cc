@@ -129,6 +129,7 @@ Result<> list_snapshots(ClusterState& state, const proto::ListSnapshots& request
   }
   for (const VolumeState* volume : *volumes) {
     std::vector<const proto::SnapshotRecord*> snapshots;
+    snapshots.reserve(volume->snapshots.size());
     for (const auto& [name, snapshot] : volume->snapshots) {
       snapshots.push_back(&snapshot);
     }

@@ -115,7 +115,7 @@ class CreateSnapshotsTask final : public AdminTask {
       record_pending_snapshots();
     }
     if (!is_ready_) {
-      const Outcome committed = wait_for_groups(is_expired);
+      Outcome committed = wait_for_groups(is_expired);
       if (!committed) {
         return committed;
       }

@@ -41,6 +41,7 @@ Result<> check_deletable(const VolumeState& volume) {
                       volume.record.name(), volume.record.gateway());
   }
   std::vector<std::string> snapshot_names;
+  snapshot_names.reserve(volume.snapshots.size());
   for (const auto& [name, snapshot] : volume.snapshots) {
     snapshot_names.push_back(name);
   }
