@@ -42,6 +42,9 @@ No workflow is stored. One function compares a group's record with its members' 
 the next step, so a new leader needs no recovery code. Events put groups in one of two queues, and
 repair precedes fences and snapshots. A step takes at most 32 actions every 2 ms.
 
+In simulation, with 400 fake nodes and an etcd round trip of 5 ms, creating 12,000 volumes of 8
+groups took 9.6 s of virtual time. Snapshotting them all took 6.0 s, which is that pacing limit.
+
 A group is *unsettled* from any event until the reconciler finds it complete. Status assesses only
 those groups, at the time of the request, so it cannot lag behind the queues.
 
