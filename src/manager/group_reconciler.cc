@@ -170,9 +170,13 @@ void GroupReconciler::create_members(GroupEntry& group, const GroupHealth& healt
 // A new voter must exist first: the joint configuration would otherwise need both survivors.
 void GroupReconciler::commit_membership(GroupEntry& group, const GroupHealth& health) {
   const proto::GroupRecord& record = group.record;
+  // Also for a voter whose node is down: it may have gone down before it created the member.
+  const auto is_created = [&](const proto::MemberRecord& voter) {
+    return state_.get_node(voter.node_id()).replicas.contains(voter.id());
+  };
   if (record.generation() > std::max<uint64_t>(1, health.membership_version / 2) &&
       record.generation() > group.commits[GroupEntry::kMembership].requested &&
-      health.count_voters(MemberCondition::kUncreated) == 0 &&
+      std::ranges::all_of(record.voters(), is_created) &&
       std::ranges::count_if(health.voters, &MemberHealth::is_voting) > 1) {
     start_commit(group, GroupEntry::kMembership, record.generation(),
                  Membership{.generation = record.generation(),

@@ -12,6 +12,9 @@ using Reason = Rejection::Reason;
 constexpr size_t kMaxWaiterCount = 8192;
 // Retries of control operations each append an entry, so a group without a quorum limits them.
 constexpr size_t kMaxControlWaiterCount = 16;
+// A voter that is not yet full has 5% of its store free. Uncommitted writes must fit there, or a
+// full quorum could commit neither them nor the deletions that follow them.
+constexpr uint64_t kCapacityPerUncommittedByte = 128;
 constexpr Duration kTickInterval = 10ms;
 
 }  // namespace
@@ -20,6 +23,8 @@ Primary::Primary(MemberContext& context, Term term)
     : context_(context),
       term_(term),
       first_index_(context.log.get_last_index() + 1),
+      max_uncommitted_bytes_(context.node.store.get_statistics().capacity_bytes /
+                             kCapacityPerUncommittedByte),
       tick_timer_(context.node.runtime.loop) {
   update_streams();
   append_operation(Barrier{});
@@ -31,6 +36,7 @@ void Primary::handle_request(ChannelId channel, CommitRequest&& request) {
   auto* mutation = std::get_if<Mutation>(&request.operation);
   const auto* membership = std::get_if<Membership>(&request.operation);
   const uint64_t generation = membership != nullptr ? membership->generation : 0;
+  const size_t previous_bytes = uncommitted_bytes_;
 
   std::optional<Reason> refusal;
   if (!log.contains_position(request.header.watermark)) {
@@ -46,8 +52,12 @@ void Primary::handle_request(ChannelId channel, CommitRequest&& request) {
     return;
   }
 
-  Waiter waiter{log.get_last_index(), channel, request_id, mutation != nullptr,
-                context_.node.get_time()};
+  Waiter waiter{log.get_last_index(),
+                channel,
+                request_id,
+                mutation != nullptr,
+                context_.node.get_time(),
+                uncommitted_bytes_ - previous_bytes};
   if (generation != 0) {
     waiter.threshold = generation;
     membership_waiters_.push_back(waiter);
@@ -79,11 +89,17 @@ std::optional<Reason> Primary::admit_mutation(AttachmentEpoch attachment, Mutati
     count_rare_path<"replication.primary_backlogged">();
     return log.get_commit_index() > log.get_durable_index() ? Reason::kUnavailable : Reason::kBusy;
   }
+  const size_t data_bytes = mutation.data.size();
+  if (data_bytes > 0 && uncommitted_bytes_ > max_uncommitted_bytes_) {
+    count_rare_path<"replication.uncommitted_limit_reached">();
+    return Reason::kBusy;
+  }
   if ((mutation.kind == Mutation::Kind::kWrite && is_any_voter_full()) ||
       !append_operation(std::move(mutation))) {
     count_rare_path<"replication.write_refused_for_space">();
     return Reason::kNoSpace;
   }
+  uncommitted_bytes_ += data_bytes;
   return std::nullopt;
 }
 
@@ -219,6 +235,7 @@ void Primary::answer_waiters() {
     } else {
       --control_waiter_count_;
     }
+    uncommitted_bytes_ -= waiter.appended_bytes;
     send_commit_reply(waiter);
     waiters_.pop_front();
   }

@@ -35,6 +35,7 @@ class Primary {
     uint64_t request_id;
     bool is_mutation;
     Instant start_time;
+    size_t appended_bytes;  // The data that this request added to the log.
   };
 
   // Returns why the operation is refused. Otherwise it is in the log.
@@ -55,6 +56,8 @@ class Primary {
   MemberContext& context_;
   const Term term_;
   const LogIndex first_index_;
+  const size_t max_uncommitted_bytes_;
+  size_t uncommitted_bytes_ = 0;
   LogIndex last_control_index_ = 0;
   std::vector<BackupStream> streams_;
   std::deque<Waiter> waiters_;
