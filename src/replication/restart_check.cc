@@ -97,18 +97,31 @@ void RestartCheck::send_probes() {
   });
 }
 
+// A torn tail is the ordinary result of a power loss, and no lost voter can supply it. Any other
+// damage together with a lost voter is two faults, and the member keeps waiting.
+bool RestartCheck::is_ignored(MemberId member_id) const {
+  return lost_member_ids_.contains(member_id) && has_manager_record_ &&
+         !get_record().is_rolled_back && get_record().damaged_position != kUnknownPosition;
+}
+
+// A voter can answer with an uncommitted entry that only it holds, and be lost afterwards.
+LogPosition RestartCheck::find_best_remaining_position() const {
+  LogPosition position = std::max(context_.log.get_last_position(), best_commit_position_);
+  for (const auto& [member_id, answer] : answers_) {
+    if (!is_ignored(member_id)) {
+      position = std::max(position, answer.last_position);
+    }
+  }
+  return position;
+}
+
 bool RestartCheck::have_all_voters_answered() const {
   const bool awaits_manager =
       !has_manager_record_ && context_.node.get_time() - start_time_ < kManagerTimeout;
   const bool is_rolled_back = get_record().is_rolled_back;
-  // A torn tail is the ordinary result of a power loss, and no lost voter can supply it. Any other
-  // damage together with a lost voter is two faults, and the member keeps waiting.
-  const bool ignores_lost_voters =
-      has_manager_record_ && !is_rolled_back && get_record().damaged_position != kUnknownPosition;
   return best_membership_.generation > 0 &&
          std::ranges::all_of(best_membership_.list_all_voters(), [&](const Member& voter) {
-           if (voter == context_.self ||
-               (ignores_lost_voters && lost_member_ids_.contains(voter.id))) {
+           if (voter == context_.self || is_ignored(voter.id)) {
              return true;
            }
            const auto answer = answers_.find(voter.id);
@@ -125,7 +138,8 @@ std::optional<LogPosition> RestartCheck::compute_vote_floor() const {
   // rollback that is newer than the manager's record.
   const LogPosition vouched_floor = std::max(best_commit_position_, record.damaged_position);
   if (have_all_voters_answered()) {
-    return is_vouched_for ? std::min(vouched_floor, best_position_) : best_position_;
+    return is_vouched_for ? std::min(vouched_floor, find_best_remaining_position())
+                          : best_position_;
   }
   if (is_vouched_for && record.damaged_position != kUnknownPosition &&
       context_.node.get_time() - start_time_ >= kSilentVoterTimeout) {

@@ -30,6 +30,8 @@ class RestartCheck {
  private:
   const RestartRecord& get_record() const { return *context_.get_metadata().restart; }
   void send_probes();
+  bool is_ignored(MemberId member_id) const;
+  LogPosition find_best_remaining_position() const;
   bool have_all_voters_answered() const;
   std::optional<LogPosition> compute_vote_floor() const;
   void update_vote_floor();
