@@ -1,0 +1,64 @@
+#include "bench/external_load.h"
+
+#include <numeric>
+
+#include "bench/harness/host.h"
+#include "bench/harness/load_run.h"
+
+namespace steadydisk::bench {
+namespace {
+
+// Samples exist twice while they are merged. A closed loop's rate is not known in advance.
+uint64_t estimate_memory_bytes(const ExternalLoadOptions& options) {
+  Duration duration = options.warm_up_duration;
+  for (const auto& phase : options.phases) {
+    duration += phase.duration;
+  }
+  return options.queue_depth ? 0 : options.iops * to_seconds(duration) * 2 * sizeof(Sample);
+}
+
+TrafficPattern make_traffic(const ExternalLoadOptions& options) {
+  if (options.queue_depth) {
+    return ClosedLoopTraffic{.queue_depth = *options.queue_depth,
+                             .write_fraction = options.write_fraction,
+                             .request_bytes = options.request_bytes};
+  }
+  return OpenLoopTraffic{.requests_per_second = options.iops,
+                         .write_fraction = options.write_fraction,
+                         .request_bytes = options.request_bytes};
+}
+
+}  // namespace
+
+void run_external_load(Report& report, const ExternalLoadOptions& options) {
+  report.setup = {{"seed", options.seed},
+                  {"disk_count", options.uris.size()},
+                  {"request_bytes", options.request_bytes},
+                  {"write_fraction", options.write_fraction},
+                  {"load_thread_count", options.thread_count}};
+  if (options.queue_depth) {
+    report.setup["queue_depth"] = *options.queue_depth;
+  } else {
+    report.setup["offered_iops"] = options.iops;
+  }
+  report.details["uris"] = options.uris;
+  LoadRun run(report, options.thread_count, options.seed);
+  run.check_result(check_available_memory(estimate_memory_bytes(options)));
+  const DiskRange disks =
+      run.add_disks(options.uris, {.unit_bytes = std::gcd(options.request_bytes, 4096U),
+                                   .minimum_size_bytes = options.request_bytes,
+                                   .maximum_size_bytes = options.maximum_size_bytes});
+  run.start_traffic(make_traffic(options), disks);
+  if (options.warm_up_duration > 0s) {
+    run.warm_up(options.warm_up_duration);
+  }
+  for (const auto& phase : options.phases) {
+    run.measure_phase(phase.name, phase.duration, disks);
+  }
+  run.stop_traffic();
+  run.drain_traffic();
+  run.verify_disks(disks, "verifying disks");
+  run.finish_run(disks);
+}
+
+}  // namespace steadydisk::bench

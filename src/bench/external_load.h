@@ -1,0 +1,34 @@
+#pragma once
+
+#include <limits>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "bench/load/traffic.h"
+#include "bench/report/report.h"
+
+namespace steadydisk::bench {
+
+struct ExternalLoadOptions {
+  struct Phase {
+    std::string name;
+    Duration duration;
+  };
+
+  std::vector<std::string> uris;  // The first is the busiest.
+  std::vector<Phase> phases;      // Back to back, with distinct names.
+  Duration warm_up_duration{};
+  double iops = 3'000;
+  std::optional<uint32_t> queue_depth;  // Of each disk. Replaces the open loop and its `iops`.
+  double write_fraction = 0.5;
+  uint32_t request_bytes = kDefaultRequestBytes;
+  uint64_t maximum_size_bytes = std::numeric_limits<uint64_t>::max();
+  uint32_t thread_count = 4;
+  uint64_t seed = 1;
+};
+
+// Overwrites existing NBD exports, runs the phases against them, and verifies them.
+void run_external_load(Report& report, const ExternalLoadOptions& options);
+
+}  // namespace steadydisk::bench

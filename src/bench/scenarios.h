@@ -1,0 +1,44 @@
+#pragma once
+
+#include <array>
+#include <string_view>
+
+#include "bench/harness/bench_options.h"
+#include "bench/report/report.h"
+
+// docs/benchmarks.md defines the scenarios. Each runs its own clusters, removes them again, and
+// adds its results and failures to `report`.
+namespace steadydisk::bench {
+
+void run_storm(Report& report, const BenchOptions& options);
+void run_storm_disk(Report& report, const BenchOptions& options);
+void run_failover(Report& report, const BenchOptions& options);
+void run_snapshots(Report& report, const BenchOptions& options);
+void run_aged(Report& report, const BenchOptions& options);
+void run_commit(Report& report, const BenchOptions& options);
+void run_neighbor(Report& report, const BenchOptions& options);
+void run_pacing(Report& report, const BenchOptions& options);
+void run_speed(Report& report, const BenchOptions& options);
+void run_fleet(Report& report, const BenchOptions& options);
+
+struct Scenario {
+  std::string_view name;
+  std::string_view description;
+  void (*run)(Report&, const BenchOptions&);
+  bool has_storm_fault;  // Whether is_victim_slow and pauses_second_node apply.
+};
+
+inline constexpr std::array<Scenario, 10> kScenarios = {{
+    {"storm", "Lose a node, snapshot every disk and delete the older snapshots", run_storm, true},
+    {"storm-disk", "The storm on the real disk, with 6 nodes", run_storm_disk, true},
+    {"failover", "The longest write when a node dies, pauses or hangs", run_failover, false},
+    {"snapshots", "The cost of one snapshot, and of 1,000", run_snapshots, false},
+    {"aged", "The storm on an aged cluster that is 85% full", run_aged, true},
+    {"commit", "The storm with database log writes and checkpoints", run_commit, true},
+    {"neighbor", "Latency beside two disks that write at full speed", run_neighbor, false},
+    {"pacing", "The rebuild rate while the load changes in steps", run_pacing, false},
+    {"speed", "Latency at queue depth 1, peak IOPS and CPU cost", run_speed, false},
+    {"fleet", "The storm with 400 nodes and 12,000 disks", run_fleet, true},
+}};
+
+}  // namespace steadydisk::bench

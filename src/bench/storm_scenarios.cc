@@ -1,0 +1,162 @@
+#include <cmath>
+
+#include "bench/scenarios.h"
+#include "bench/storm.h"
+
+namespace steadydisk::bench {
+namespace {
+
+// The best figures recorded for Ceph and Vitastor; see docs/benchmarks.md.
+constexpr double kBestPeerIdleP99Milliseconds = 3.9;
+constexpr double kBestPeerRebuildMegabytesPerSecond = 181;
+
+// Measures the phase `name` on a cluster of its own.
+void measure_baseline(Report& report, const BenchOptions& options, const ClusterShape& shape,
+                      const std::string& name) {
+  ClusterRun run(report, options, scale_shape(shape, options));
+  run.start_traffic(run.get_shape().get_default_traffic(), run.get_disks());
+  run_idle_phase(run, options, name);
+  run.finish_run();
+}
+
+// Measures the phases "idle", "storm" and "rebuild" under the traffic that is running.
+std::pair<StormEvents, RebuildSummary> measure_storm(Report& report, const BenchOptions& options,
+                                                     ClusterRun& run, int fault_signal) {
+  run_idle_phase(run, options);
+  const StormEvents events = run_storm_phase(run, options, fault_signal);
+  run.finish_run();
+  return {events, report_storm(report, run, events)};
+}
+
+// Adds volumes without foreground load, so that the cluster is 85% full when the storm begins.
+// That includes what the first snapshot has retained by then.
+DiskRange add_filler_volumes(ClusterRun& run, const BenchOptions& options) {
+  constexpr double kFullness = 0.85;
+  const ClusterShape& shape = run.get_shape();
+  const double retained_bytes =
+      estimate_overwritten_bytes(shape.get_default_traffic(), shape.disk_count, shape.disk_bytes,
+                                 scale_duration(kWarmUpDuration + kPhaseDuration, options));
+  const double volume_bytes =
+      kFullness * run.get_latest_sample().capacity_bytes / 3 - retained_bytes;
+  const auto filler_count = std::llround(volume_bytes / shape.disk_bytes) - shape.disk_count;
+  return {0, shape.disk_count + (filler_count > 0 ? run.add_volumes(filler_count, {}).count : 0)};
+}
+
+}  // namespace
+
+void run_storm(Report& report, const BenchOptions& options) {
+  ClusterShape quiet_shape = make_storm_shape();
+  quiet_shape.device_profile = "nvme";
+  quiet_shape.iops *= 0.05;
+  // At this load the amount of data does not matter, and less of it starts sooner.
+  quiet_shape.capacity_bytes /= 4;
+  quiet_shape.disk_bytes /= 4;
+  measure_baseline(report, options, quiet_shape, "quiet");
+
+  ClusterRun run(report, options, scale_shape(make_storm_shape(), options));
+  run.start_traffic(run.get_shape().get_default_traffic(), run.get_disks());
+  const RebuildSummary rebuild = measure_storm(report, options, run, SIGSTOP).second;
+
+  const PhaseSummary idle = report.get_phase("idle");
+  const PhaseSummary storm = report.get_phase("storm");
+  add_write_p99_target(report, "storm", "idle", 1.25);
+  report.add_target("idle_write_p99_ms", idle.writes.p99, Bound::kAtMost, 1.5);
+  report.add_target("late_disk_seconds_increase_points",
+                    storm.late_disk_seconds_percent - idle.late_disk_seconds_percent,
+                    Bound::kAtMost, 1);
+  report.add_target("storm_to_idle_read_p99_ratio", storm.reads.p99 / idle.reads.p99,
+                    Bound::kAtMost, 1.25);
+  report.add_target("rebuild_seconds", rebuild.seconds, Bound::kAtMost, 15);
+  report.add_target("rebuild_mb_per_second_per_survivor", rebuild.survivor_megabytes_per_second,
+                    Bound::kAtLeast, 35);
+  add_p5_targets(report, "idle");
+  add_p5_targets(report, "quiet");
+}
+
+void run_storm_disk(Report& report, const BenchOptions& options) {
+  ClusterRun run(report, options, scale_shape(make_peer_shape(), options));
+  run.start_traffic(run.get_shape().get_default_traffic(), run.get_disks());
+  const RebuildSummary rebuild = measure_storm(report, options, run, SIGKILL).second;
+
+  add_write_p99_target(report, "storm", "idle", 1.5);
+  report.add_target("storm_write_p99_ms", report.get_phase("storm").writes.p99, Bound::kAtMost, 3);
+  report.add_target("idle_write_p99_ms", report.get_phase("idle").writes.p99, Bound::kAtMost,
+                    kBestPeerIdleP99Milliseconds / 2);
+  report.add_target("rebuild_mb_per_second", rebuild.megabytes_per_second, Bound::kAtLeast,
+                    kBestPeerRebuildMegabytesPerSecond);
+  add_p5_targets(report, "idle");
+}
+
+void run_aged(Report& report, const BenchOptions& options) {
+  measure_baseline(report, options, make_storm_shape(), "fresh");
+
+  ClusterShape shape = make_storm_shape();
+  shape.node_settings["scrub_interval"] = "5m";
+  ClusterRun run(report, options, scale_shape(shape, options));
+  const DiskRange all_disks = add_filler_volumes(run, options);
+  // Each client byte is stored three times, so this overwrites the capacity three times.
+  const double pass_count = static_cast<double>(run.get_latest_sample().capacity_bytes) /
+                            (all_disks.count * run.get_shape().disk_bytes);
+  run.begin_step("overwriting the capacity three times");
+  run.start_traffic(ClosedLoopTraffic{.queue_depth = 8,
+                                      .write_fraction = 1,
+                                      .pass_count = pass_count,
+                                      .thread_queue_depth = 128,
+                                      .is_measured = false},
+                    all_disks);
+  run.drain_traffic();
+  run.start_traffic(run.get_shape().get_default_traffic(), run.get_disks());
+  measure_storm(report, options, run, SIGSTOP);
+
+  const StatusHistory& history = run.get_history();
+  const Interval storm = report.get_phase("storm").interval;
+  report.add_measurement("fullness_at_storm_percent",
+                         100 * history.get_value(&StatusSample::used_bytes, storm.start) /
+                             history.get_value(&StatusSample::capacity_bytes, storm.start));
+  report.add_measurement("storm_checkpoint_count",
+                         std::round(history.get_increase(&StatusSample::checkpoint_count, storm)));
+  report.add_measurement("storm_scrubbed_megabytes",
+                         history.get_increase(&StatusSample::scrubbed_bytes, storm) / 1e6);
+  add_write_p99_target(report, "storm", "fresh", 1.25);
+  add_p5_targets(report, "idle");
+}
+
+void run_commit(Report& report, const BenchOptions& options) {
+  ClusterShape shape = make_storm_shape();
+  shape.unit_bytes = kSectorBytes;
+  ClusterRun run(report, options, scale_shape(shape, options));
+  const double iops = run.get_shape().iops;
+  run.start_traffic(OpenLoopTraffic{.requests_per_second = iops / 2, .write_fraction = 0},
+                    run.get_disks());
+  run.start_traffic(CommitTraffic{.commits_per_second = iops / 4}, run.get_disks());
+  run.start_traffic(
+      OpenLoopTraffic{
+          .requests_per_second = iops / 4, .write_fraction = 1, .burst_request_count = 32},
+      run.get_disks());
+  measure_storm(report, options, run, SIGSTOP);
+
+  report.add_target("storm_to_idle_commit_p99_ratio",
+                    report.get_phase("storm").commits.p99 / report.get_phase("idle").commits.p99,
+                    Bound::kAtMost, 1.25);
+  add_p5_targets(report, "idle");
+}
+
+void run_fleet(Report& report, const BenchOptions& options) {
+  ClusterShape shape = scale_shape({.capacity_bytes = 128 * kMiB,
+                                    .device_profile = "fiora",
+                                    .gateway_count = 8,
+                                    .disk_count = 12'000,
+                                    .disk_bytes = kMiB / 2,
+                                    .iops = 20'000},
+                                   options);
+  shape.node_count = std::max(6U, scale_count(400, options));
+  ClusterRun run(report, options, shape);
+  run.start_traffic(shape.get_default_traffic(), run.get_disks());
+  const StormEvents events = measure_storm(report, options, run, SIGSTOP).first;
+
+  report.add_target("snapshot_all_seconds", events.snapshot_seconds, Bound::kAtMost, 10);
+  add_write_p99_target(report, "storm", "idle", 1.25);
+  add_p5_targets(report, "idle");
+}
+
+}  // namespace steadydisk::bench

@@ -1,0 +1,232 @@
+#include <absl/strings/str_split.h>
+
+#include <fstream>
+#include <iostream>
+#include <memory>
+#include <set>
+
+#include "bench/external_load.h"
+#include "bench/harness/host.h"
+#include "bench/scenarios.h"
+#include "cli/command.h"
+#include "config/units.h"
+
+namespace steadydisk {
+namespace {
+
+using Assignment = std::pair<std::string, std::string>;
+
+struct BenchArguments {
+  std::optional<std::string> plot_path;
+  bench::BenchOptions scenario;
+  bench::ExternalLoadOptions load;
+};
+
+// Reports a parser's error as a usage error of `option_name`.
+template <typename Value>
+Value unwrap_value(const std::string& option_name, Result<Value> result) {
+  if (!result) {
+    throw CLI::ValidationError(option_name, result.error().message);
+  }
+  return *result;
+}
+
+Assignment split_assignment(const std::string& option_name, const std::string& text) {
+  Assignment assignment = absl::StrSplit(text, absl::MaxSplits('=', 1));
+  if (assignment.first.empty() || assignment.second.empty()) {
+    throw CLI::ValidationError(option_name, fmt::format("expected NAME=VALUE, got \"{}\"", text));
+  }
+  return assignment;
+}
+
+// Unlike CLI::Range, it rejects NaN.
+CLI::Validator make_range_validator(double minimum, double maximum) {
+  return {[=](const std::string& text) {
+            const double value = std::strtod(text.c_str(), nullptr);
+            return value >= minimum && value <= maximum
+                       ? ""
+                       : fmt::format("{} is not between {} and {}", text, minimum, maximum);
+          },
+          fmt::format("in [{}, {}]", minimum, maximum)};
+}
+
+Result<> run_benchmark(const CommandContext& context, const BenchArguments& arguments,
+                       std::string_view name, const std::function<void(bench::Report&)>& run) {
+  // Opened first, so that a bad path does not waste a run.
+  std::ofstream plot_file;
+  if (arguments.plot_path) {
+    plot_file.open(*arguments.plot_path);
+  }
+  bench::Report report{.scenario = std::string(name)};
+  if (plot_file.good()) {
+    bench::prepare_process();
+    run(report);
+    std::cout << (context.is_json ? format_json(report) : format_table(report));
+  }
+  if (arguments.plot_path && !(plot_file << format_plot(report) << std::flush)) {
+    return make_error(ErrorCode::kIoError, "cannot write --plot {}", *arguments.plot_path);
+  }
+  if (!report.is_correct()) {
+    return make_error(ErrorCode::kIoError, "{}", report.correctness.failures.front());
+  }
+  return {};
+}
+
+void add_plot_option(CLI::App& command, BenchArguments& arguments) {
+  command.add_option("--plot", arguments.plot_path, "Draw latency over time as SVG")
+      ->type_name("FILE");
+}
+
+void add_settings_option(CLI::App& command, const std::string& role, SettingOverrides& settings) {
+  const std::string name = fmt::format("--{}-setting", role);
+  command
+      .add_option_function<std::vector<std::string>>(
+          name,
+          [name, &settings](const std::vector<std::string>& texts) {
+            for (const std::string& text : texts) {
+              const auto [key, value] = split_assignment(name, text);
+              settings[key] = value;
+            }
+          },
+          fmt::format("Override a setting of every {}", role))
+      ->type_name("KEY=VALUE");
+}
+
+void add_scenario_command(CLI::App& parent, CommandContext& context,
+                          const std::shared_ptr<BenchArguments>& arguments,
+                          const bench::Scenario& scenario) {
+  CLI::App& command = context.add_command(
+      parent, std::string(scenario.name), std::string(scenario.description),
+      [&context, arguments, &scenario] {
+        return run_benchmark(context, *arguments, scenario.name, [&](bench::Report& report) {
+          scenario.run(report, arguments->scenario);
+        });
+      });
+  bench::BenchOptions& options = arguments->scenario;
+  command.add_option("--scale", options.scale, "Shrink load, sizes and durations")
+      ->check(make_range_validator(0.001, 1));
+  command
+      .add_option("--directory", options.directory,
+                  "Where to create the cluster (default: /dev/shm, or /var/tmp for a real disk)")
+      ->type_name("DIR");
+  command.add_option("--log-directory", options.log_directory, "Keep the daemons' logs here")
+      ->type_name("DIR");
+  command.add_option("--seed", options.seed, "Seed of arrivals and offsets")->capture_default_str();
+  command.add_option("--threads", options.thread_count, "Threads of the load generator")
+      ->check(CLI::Range(1, 256));
+  add_plot_option(command, *arguments);
+  if (scenario.has_storm_fault) {
+    command
+        .add_option_function<std::string>(
+            "--victim",
+            [&options](const std::string& victim) { options.is_victim_slow = victim == "slow"; },
+            "The node that fails (default: healthy)")
+        ->check(CLI::IsMember({"healthy", "slow"}));
+    command.add_flag("--pause-second-node", options.pauses_second_node,
+                     "Pause another node for 2 s once the rebuild has begun");
+  }
+  add_settings_option(command, "node", options.node_settings);
+  add_settings_option(command, "gateway", options.gateway_settings);
+  add_settings_option(command, "manager", options.manager_settings);
+}
+
+void add_timing_options(CLI::App& command, bench::ExternalLoadOptions& options) {
+  options.phases = {{"load", 30s}};
+  CLI::Option* duration_option = command.add_option_function<std::string>(
+      "--duration",
+      [&options](const std::string& text) {
+        options.phases = {{"load", unwrap_value("--duration", parse_duration(text))}};
+      },
+      "How long to measure (default: 30s)");
+  command
+      .add_option_function<std::vector<std::string>>(
+          "--phase",
+          [&options](const std::vector<std::string>& texts) {
+            options.phases.clear();
+            std::set<std::string> names;
+            for (const std::string& text : texts) {
+              const auto [name, duration] = split_assignment("--phase", text);
+              if (!names.insert(name).second) {
+                throw CLI::ValidationError("--phase", fmt::format("\"{}\" is repeated", name));
+              }
+              options.phases.push_back({name, unwrap_value("--phase", parse_duration(duration))});
+            }
+          },
+          "Measure consecutive phases, such as idle=30s storm=30s")
+      ->type_name("NAME=DURATION")
+      ->excludes(duration_option);
+  command.add_option_function<std::string>(
+      "--warm-up",
+      [&options](const std::string& text) {
+        options.warm_up_duration = unwrap_value("--warm-up", parse_duration(text));
+      },
+      "How long to send load before measuring");
+}
+
+void add_traffic_options(CLI::App& command, bench::ExternalLoadOptions& options) {
+  CLI::Option* iops_option =
+      command.add_option("--iops", options.iops, "Open-loop rate over all exports")
+          ->check(make_range_validator(1, 1e7))
+          ->capture_default_str();
+  command.add_option("--queue-depth", options.queue_depth, "Use a closed loop on each export")
+      ->check(CLI::Range(1, 256))
+      ->excludes(iops_option);
+  command.add_option("--write-fraction", options.write_fraction, "Share of writes")
+      ->check(make_range_validator(0, 1))
+      ->capture_default_str();
+  command.add_option_function<std::string>(
+      "--request-size",
+      [&options](const std::string& text) {
+        const uint64_t size_bytes = unwrap_value("--request-size", parse_size(text));
+        if (size_bytes == 0 || size_bytes % bench::kSectorBytes != 0 || size_bytes > 32 << 20) {
+          throw CLI::ValidationError("--request-size",
+                                     text + " is not a positive multiple of 512 B up to 32 MiB");
+        }
+        options.request_bytes = size_bytes;
+      },
+      "Size of each request (default: 8KiB)");
+  command.add_option_function<std::string>(
+      "--size",
+      [&options](const std::string& text) {
+        options.maximum_size_bytes = unwrap_value("--size", parse_size(text));
+      },
+      "Use only this much of each export");
+}
+
+void add_load_command(CLI::App& parent, CommandContext& context,
+                      const std::shared_ptr<BenchArguments>& arguments) {
+  CLI::App& command = context.add_command(
+      parent, "load", "Overwrite existing NBD exports with the same verified load",
+      [&context, arguments] {
+        return run_benchmark(context, *arguments, "load", [&](bench::Report& report) {
+          bench::run_external_load(report, arguments->load);
+        });
+      });
+  bench::ExternalLoadOptions& options = arguments->load;
+  command.add_option("--uri", options.uris, "NBD URIs of distinct exports, the busiest first")
+      ->required();
+  command.add_flag("--overwrite")
+      ->description("Confirm that the exports' contents may be destroyed")
+      ->disable_flag_override()
+      ->required();
+  add_timing_options(command, options);
+  add_traffic_options(command, options);
+  command.add_option("--seed", options.seed, "Seed of arrivals and offsets")->capture_default_str();
+  command.add_option("--threads", options.thread_count, "Threads of the load generator")
+      ->check(CLI::Range(1, 256))
+      ->capture_default_str();
+  add_plot_option(command, *arguments);
+}
+
+}  // namespace
+
+void add_bench_commands(CLI::App& app, CommandContext& context) {
+  CLI::App& group = add_command_group(app, "bench", "Run a benchmark that verifies every read");
+  const auto arguments = std::make_shared<BenchArguments>();
+  for (const bench::Scenario& scenario : bench::kScenarios) {
+    add_scenario_command(group, context, arguments, scenario);
+  }
+  add_load_command(group, context, arguments);
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,147 @@
+"""Runs scaled-down benchmarks. Asserts correctness and cleanup, never speed."""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+from xml.etree import ElementTree
+
+import pytest
+
+BINARY = os.environ.get(
+    "STEADYDISK_BINARY", str(Path(__file__).parents[2] / "build/release/steadydisk"))
+IMAGE_BYTES = 8 << 20
+TIMEOUT_SECONDS = 600
+
+
+@pytest.fixture
+def directory():
+    """Has a shorter path than tmp_path, since it holds Unix sockets."""
+    with tempfile.TemporaryDirectory(dir="/var/tmp") as path:
+        yield Path(path)
+
+
+@contextlib.contextmanager
+def start_process(*command):
+    with subprocess.Popen(
+            command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
+        try:
+            yield process
+        finally:
+            process.terminate()
+
+
+def start_bench(*arguments):
+    return start_process(BINARY, "bench", *arguments, "--json")
+
+
+def wait_for_step(bench, step_name):
+    assert any(f"] {step_name} " in line for line in bench.stderr), f"no step {step_name}"
+
+
+def read_report(bench, expected_status):
+    output, progress = bench.communicate(timeout=TIMEOUT_SECONDS)
+    assert bench.returncode == expected_status, progress
+    report = json.loads(output)
+    assert report["is_correct"] == (expected_status == 0)
+    return report
+
+
+def assert_cluster_removed(directory):
+    assert list(directory.iterdir()) == []
+    processes = subprocess.run(["pgrep", "-af", str(directory)], capture_output=True, text=True)
+    assert processes.stdout == ""
+
+
+@pytest.mark.parametrize("arguments, expected_phase, has_snapshots", [
+    (["storm"], "rebuild", True),
+    (["storm-disk", "--victim", "slow", "--pause-second-node"], "rebuild", True),
+    (["failover"], "hang", False),
+    (["snapshots"], "read_oldest_snapshot", True),
+    (["aged"], "rebuild", True),
+    (["commit"], "rebuild", True),
+    (["neighbor"], "with_neighbors", True),
+    (["pacing"], "load_200", False),
+    (["speed"], "one_disk", False),
+    (["fleet"], "rebuild", True),
+], ids=lambda value: value[0] if isinstance(value, list) else None)
+def test_scenario_verifies_its_data(directory, arguments, expected_phase, has_snapshots):
+    with start_bench(*arguments, "--scale", "0.01", "--directory", directory) as bench:
+        report = read_report(bench, expected_status=0)
+    assert report["correctness"]["verified_bytes"] > 0
+    assert (report["correctness"]["verified_snapshot_bytes"] > 0) == has_snapshots
+    phase, = (value for name, value in report["phases"].items() if name.endswith(expected_phase))
+    assert phase["iops"] > 0
+    assert_cluster_removed(directory)
+
+
+def test_interrupt_removes_the_cluster(directory):
+    with start_bench("storm-disk", "--scale", "0.01", "--directory", directory) as bench:
+        wait_for_step(bench, "storm")
+        bench.send_signal(signal.SIGINT)
+        report = read_report(bench, expected_status=1)
+    assert report["correctness"]["failures"][0] == "interrupted by a signal"
+    assert_cluster_removed(directory)
+
+
+@contextlib.contextmanager
+def start_external_load(directory, *arguments, server_arguments=()):
+    """Loads directory/image through qemu-nbd. Yields the server and the benchmark."""
+    image, socket, pid_file = directory / "image", directory / "socket", directory / "pid"
+    image.write_bytes(bytes(IMAGE_BYTES))
+    with start_process("qemu-nbd", "--format=raw", f"--socket={socket}", f"--pid-file={pid_file}",
+                       *server_arguments, image) as server:
+        while not pid_file.exists():
+            assert server.poll() is None, server.stderr.read()
+            time.sleep(0.01)
+        with start_bench("load", "--overwrite", "--uri", f"nbd+unix:///?socket={socket}",
+                         "--threads", "1", "--phase", "first=1s", "second=2s", *arguments) as bench:
+            yield server, bench
+
+
+def overwrite_image(directory, data):
+    with open(directory / "image", "r+b") as image:
+        image.write(data)
+
+
+def test_load_accepts_overlapping_requests_and_plots_them(directory):
+    plot = directory / "plot.svg"
+    with start_external_load(directory, "--size", "64KiB", "--queue-depth", "16", "--request-size",
+                             "1536", "--plot", plot) as (_, bench):
+        report = read_report(bench, expected_status=0)
+    assert report["phases"]["second"]["read"]["count"] > 0
+    assert "second" in ElementTree.parse(plot).getroot().itertext()
+
+
+@pytest.mark.parametrize("expected_failure, damage_image", [
+    ("stale data", lambda old_data: old_data),
+    ("zeroed data", lambda old_data: bytes(IMAGE_BYTES)),
+    ("corrupt data", lambda old_data: old_data[4096:]),
+], ids=["rolled_back", "lost", "misplaced"])
+def test_load_detects_damaged_data(directory, expected_failure, damage_image):
+    with start_external_load(directory, "--iops", "500") as (_, bench):
+        wait_for_step(bench, "first")
+        old_data = (directory / "image").read_bytes()
+        wait_for_step(bench, "second")
+        overwrite_image(directory, damage_image(old_data))
+        report = read_report(bench, expected_status=1)
+    assert report["correctness"]["wrong_read_count"] > 0
+    assert any(expected_failure in failure for failure in report["correctness"]["failures"])
+
+
+def test_load_reports_io_errors(directory):
+    with start_external_load(directory, server_arguments=["--read-only"]) as (_, bench):
+        report = read_report(bench, expected_status=1)
+    assert report["correctness"]["io_error_count"] > 0
+
+
+def test_load_counts_requests_that_never_complete(directory):
+    with start_external_load(directory) as (server, bench):
+        wait_for_step(bench, "first")
+        server.kill()
+        report = read_report(bench, expected_status=1)
+    assert report["correctness"]["unfinished_request_count"] > 0
