@@ -89,10 +89,8 @@ void RestartCheck::send_probes() {
   const Duration age = context_.node.get_time() - start_time_;
   probe_timer_.start(std::clamp(age / 4, kMinProbeInterval, kMaxProbeInterval), [this] {
     update_vote_floor();
-    // Further answers can lower only a floor that a damaged position has raised.
-    if (!vote_floor_ || *vote_floor_ > best_position_) {
-      send_probes();
-    }
+    // Further answers can still lower the floor, if the voter whose log meets it is lost.
+    send_probes();
     context_.on_change();
   });
 }
