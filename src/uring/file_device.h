@@ -32,9 +32,10 @@ class FileDevice final : public Device {
   FileDevice(UringEventLoop& loop, std::string path, std::shared_ptr<FileDescriptor> file,
              uint64_t size, bool is_memory_backed);
 
-  void submit_request(std::unique_ptr<Request> request);
-  void execute_inline(std::unique_ptr<Request> request);
-  void finish_request(std::unique_ptr<Request> request, int64_t result);
+  void start_request(std::unique_ptr<Request> request);
+  void submit_request(std::unique_ptr<Request> owned_request);
+  int64_t execute_request(const Request& request) const;
+  void finish_request(Request& request, int64_t result) const;
 
   UringEventLoop& loop_;
   std::string path_;

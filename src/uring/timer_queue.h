@@ -15,6 +15,7 @@ class TimerQueue {
  public:
   EventLoop::TimerId start_timer(Instant deadline, Callback<> callback);
   void cancel_timer(EventLoop::TimerId id);
+  void cancel_all_timers();
   // Instant::max() if there is no timer.
   Instant get_next_deadline() const;
   // Runs the timers that are due at `now`. Timers that they start wait for the next call.

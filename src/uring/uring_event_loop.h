@@ -64,6 +64,8 @@ class UringEventLoop final : public EventLoop {
   UringEventLoop(EventLoopOptions options, std::unique_ptr<Ring> ring, int wake_descriptor);
 
   void wait_for_events();
+  void poll_for_events(Instant deadline);
+  void run_expired_timers(Instant now);
   void run_callbacks(std::vector<Callback<>>& queue);
   void read_wake_descriptor();
   void record_iteration(Instant start_time);
@@ -77,7 +79,8 @@ class UringEventLoop final : public EventLoop {
   std::vector<Callback<>> running_batch_;
   bool is_stop_requested_ = false;
   bool handles_signals_ = false;
-  Duration mean_wait_ = 1s;
+  int timer_postponement_count_ = 0;
+  Duration mean_wait_{};  // A moving average of the time until the next event.
 
   int wake_descriptor_;  // An eventfd.
   uint64_t wake_count_ = 0;

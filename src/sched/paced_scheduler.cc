@@ -1,0 +1,241 @@
+#include "sched/paced_scheduler.h"
+
+#include <algorithm>
+
+#include "sched/feedback_controller.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr size_t kIdleStepBytes = 128 << 10;
+constexpr size_t kLoadedStepBytes = 64 << 10;
+constexpr size_t kIdleInFlightBytes = 2 << 20;
+// Under load, the bytes in flight are what the rate delivers during a typical step, doubled.
+constexpr size_t kMinLoadedInFlightBytes = 128 << 10;
+constexpr size_t kMaxLoadedInFlightBytes = 1 << 20;
+
+// Unused credit expires after this time, which only needs to cover a late timer.
+constexpr Duration kMaxBurstDuration = 200us;
+// A foreground operation counts as load for this long.
+constexpr Duration kForegroundLoadDuration = 100ms;
+// Bounds the time for which one dispatch holds the thread.
+constexpr size_t kMaxCostPerDispatch = 256 << 10;
+
+constexpr double kMinRate = 40e6;
+constexpr double kInitialRate = 120e6;
+constexpr double kMaxRate = 4e9;
+
+constexpr auto kScrubIndex = static_cast<size_t>(WorkClass::kScrub);
+
+std::unique_ptr<RateController> make_controller(const PacedSchedulerOptions& options) {
+  if (options.mode == PacingMode::kFeedback) {
+    return std::make_unique<FeedbackController>(kMinRate, kInitialRate, kMaxRate);
+  }
+  return std::make_unique<FixedRateController>(options.fixed_rate);
+}
+
+}  // namespace
+
+class PacedScheduler::StepPermit final : public Permit {
+ public:
+  StepPermit(PacedScheduler& scheduler, size_t class_index, Instant start_time)
+      : scheduler_(scheduler.self_),
+        class_index_(class_index),
+        start_time_(start_time) {}
+
+  ~StepPermit() override {
+    if (PacedScheduler* scheduler = get_scheduler()) {
+      set_in_flight_bytes(*scheduler, 0);
+      const Instant now = scheduler->loop_.get_time();
+      scheduler->last_step_end_time_ = now;
+      scheduler->mean_step_duration_ += (now - start_time_ - scheduler->mean_step_duration_) / 16;
+      scheduler->schedule_dispatch();
+    }
+  }
+
+  void set_cost(size_t cost_bytes) override {
+    if (PacedScheduler* scheduler = get_scheduler()) {
+      scheduler->charge_cost(class_index_,
+                             static_cast<double>(cost_bytes) - static_cast<double>(cost_bytes_));
+      set_in_flight_bytes(*scheduler, cost_bytes);
+      scheduler->schedule_dispatch();
+    }
+  }
+
+ private:
+  PacedScheduler* get_scheduler() const {
+    const auto scheduler = scheduler_.lock();
+    return scheduler ? *scheduler : nullptr;
+  }
+
+  void set_in_flight_bytes(PacedScheduler& scheduler, size_t cost_bytes) {
+    scheduler.in_flight_bytes_ += cost_bytes - cost_bytes_;
+    scheduler.classes_[class_index_].in_flight_bytes += cost_bytes - cost_bytes_;
+    cost_bytes_ = cost_bytes;
+  }
+
+  std::weak_ptr<PacedScheduler*> scheduler_;
+  size_t class_index_;
+  Instant start_time_;
+  size_t cost_bytes_ = 0;
+};
+
+// A negative cost is a refund.
+void PacedScheduler::TokenBucket::charge_cost(double cost_bytes, double rate, Instant now) {
+  const Duration cost_duration(static_cast<int64_t>(cost_bytes * 1e9 / std::max(rate, 1.0)));
+  // Steps that the other bucket admits add no debt beyond their own, which would block this one
+  // long after the other has stopped admitting them.
+  ready_time = std::min(std::max(ready_time, now - kMaxBurstDuration) + cost_duration,
+                        std::max(ready_time, now + 2 * cost_duration));
+}
+
+PacedScheduler::PacedScheduler(EventLoop& loop, PacedSchedulerOptions options)
+    : PacedScheduler(loop, options, make_controller(options)) {}
+
+PacedScheduler::PacedScheduler(EventLoop& loop, PacedSchedulerOptions options,
+                               std::unique_ptr<RateController> controller)
+    : loop_(loop), options_(options), controller_(std::move(controller)), dispatch_timer_(loop) {}
+
+// Queued steps may own permits, which must not call back during destruction.
+PacedScheduler::~PacedScheduler() { self_.reset(); }
+
+void PacedScheduler::submit_step(WorkClass work_class, size_t cost_bytes, Step step) {
+  classes_.at(static_cast<size_t>(work_class)).queue.push_back({cost_bytes, loop_.get_time(), std::move(step)});
+  schedule_dispatch();
+}
+
+size_t PacedScheduler::get_step_bytes() const {
+  const bool is_loaded =
+      options_.mode != PacingMode::kUnpaced && has_foreground_load(loop_.get_time());
+  return is_loaded ? kLoadedStepBytes : kIdleStepBytes;
+}
+
+void PacedScheduler::record_foreground_latency(DeviceOperation operation, Duration latency) {
+  const Instant now = loop_.get_time();
+  foreground_load_end_time_ = now + kForegroundLoadDuration;
+  controller_->record_sample({
+      .end_time = now,
+      .operation = operation,
+      .latency = latency,
+      .overlaps_background = in_flight_bytes_ > 0 || last_step_end_time_ >= now - latency,
+  });
+}
+
+uint64_t PacedScheduler::get_rate_limit() const {
+  return is_rate_limited(loop_.get_time()) ? static_cast<uint64_t>(controller_->get_rate()) : 0;
+}
+
+LimitReason PacedScheduler::get_limit_reason() const {
+  return options_.mode == PacingMode::kFeedback && !has_foreground_load(loop_.get_time())
+             ? LimitReason::kNoForegroundLoad
+             : controller_->get_limit_reason();
+}
+
+bool PacedScheduler::is_rate_limited(Instant now) const {
+  return options_.mode == PacingMode::kFixedRate ||
+         (options_.mode == PacingMode::kFeedback && has_foreground_load(now));
+}
+
+// When the class's floor admits its next step. Instant::max() means that a step must end first.
+// The floor ignores the steps of other classes, so that those cannot starve it.
+Instant PacedScheduler::get_floor_start_time(size_t class_index) const {
+  const ClassState& state = classes_[class_index];
+  return state.in_flight_bytes < get_in_flight_limit(options_.floor_rates[class_index])
+             ? state.floor_bucket.ready_time
+             : Instant::max();
+}
+
+// When the capacity that the classes share admits the next step of this one.
+Instant PacedScheduler::get_shared_start_time(size_t class_index, Instant now) const {
+  if (options_.mode == PacingMode::kUnpaced) {
+    return now;
+  }
+  if (!is_rate_limited(now)) {
+    return in_flight_bytes_ < kIdleInFlightBytes ? now : Instant::max();
+  }
+  if (class_index == kScrubIndex && has_foreground_load(now)) {
+    return foreground_load_end_time_;
+  }
+  return in_flight_bytes_ < get_in_flight_limit(controller_->get_rate()) ? shared_bucket_.ready_time
+                                                                         : Instant::max();
+}
+
+size_t PacedScheduler::get_in_flight_limit(double rate) const {
+  const double bytes = 2 * rate * std::chrono::duration<double>(mean_step_duration_).count();
+  return std::clamp(static_cast<size_t>(bytes), kMinLoadedInFlightBytes, kMaxLoadedInFlightBytes);
+}
+
+void PacedScheduler::schedule_dispatch() {
+  const Instant now = loop_.get_time();
+  Instant start_time = Instant::max();
+  for (size_t index = 0; index < kWorkClassCount; ++index) {
+    if (!classes_[index].queue.empty()) {
+      start_time =
+          std::min({start_time, get_floor_start_time(index), get_shared_start_time(index, now)});
+    }
+  }
+  start_time = std::max(start_time, now);
+  if (start_time != Instant::max() && (!dispatch_timer_.is_pending() || start_time < dispatch_time_)) {
+    dispatch_time_ = start_time;
+    dispatch_timer_.start(start_time - now, [this] { dispatch_steps(); });
+  }
+}
+
+void PacedScheduler::dispatch_steps() {
+  const std::weak_ptr<PacedScheduler*> self = self_;
+  const Instant now = loop_.get_time();
+  size_t total_cost = 0;
+  while (total_cost < kMaxCostPerDispatch) {
+    const std::optional<size_t> class_index = select_class(now);
+    if (!class_index) {
+      break;
+    }
+    total_cost += std::max(classes_[*class_index].queue.front().cost_bytes, kOperationCostBytes);
+    start_step(*class_index, now);
+    if (self.expired()) {
+      return;
+    }
+  }
+  schedule_dispatch();
+}
+
+std::optional<size_t> PacedScheduler::select_class(Instant now) const {
+  std::optional<size_t> shared_choice;
+  for (size_t index = 0; index < kWorkClassCount; ++index) {
+    if (classes_[index].queue.empty()) {
+      continue;
+    }
+    if (get_floor_start_time(index) <= now) {
+      return index;
+    }
+    if (!shared_choice && get_shared_start_time(index, now) <= now) {
+      shared_choice = index;
+    }
+  }
+  return shared_choice;
+}
+
+void PacedScheduler::start_step(size_t class_index, Instant now) {
+  auto& queue = classes_[class_index].queue;
+  QueuedStep queued = std::move(queue.front());
+  queue.pop_front();
+  if (class_index != kScrubIndex && is_rate_limited(now) &&
+      queued.submit_time < shared_bucket_.ready_time) {
+    controller_->record_throttling();
+  }
+  auto permit = std::make_unique<StepPermit>(*this, class_index, now);
+  permit->set_cost(queued.cost_bytes);
+  queued.step(std::move(permit));
+}
+
+// Every step counts against both its class's floor and the shared limit, whichever admitted it.
+void PacedScheduler::charge_cost(size_t class_index, double cost_bytes) {
+  const Instant now = loop_.get_time();
+  classes_[class_index].floor_bucket.charge_cost(
+      cost_bytes, static_cast<double>(options_.floor_rates[class_index]), now);
+  if (is_rate_limited(now)) {
+    shared_bucket_.charge_cost(cost_bytes, controller_->get_rate(), now);
+  }
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <memory>
+#include <optional>
+
+#include "io/event_loop.h"
+#include "sched/background_scheduler.h"
+#include "sched/rate_controller.h"
+
+namespace steadydisk {
+
+inline constexpr size_t kWorkClassCount = 4;
+
+enum class PacingMode : uint8_t {
+  kFeedback,
+  // `fixed_rate` whatever the load. It makes the rebuild time predictable, but is off by default
+  // because no one rate suits both an idle and a busy node. See journal/pacing.md.
+  kFixedRate,
+  // Every step starts at once. It gives the shortest rebuild, but is off by default because it
+  // multiplies the foreground tail latency. Use it only to measure that. See journal/pacing.md.
+  kUnpaced,
+};
+
+// Rates are in cost bytes per second, and positive.
+struct PacedSchedulerOptions {
+  PacingMode mode = PacingMode::kFeedback;
+  uint64_t fixed_rate = 100'000'000;
+  // What each WorkClass gets under any load, even if their sum exceeds the rate limit.
+  std::array<uint64_t, kWorkClassCount> floor_rates = {100'000'000, 40'000'000, 10'000'000,
+                                                       500'000};
+};
+
+// A token bucket for the rate, and a limit on the bytes in flight. Without foreground load only the
+// latter applies. With it, kScrub gets only its floor. It has no timer while no step is queued.
+class PacedScheduler final : public BackgroundScheduler {
+ public:
+  explicit PacedScheduler(EventLoop& loop, PacedSchedulerOptions options = {});
+  // `controller` replaces the one that options.mode selects.
+  PacedScheduler(EventLoop& loop, PacedSchedulerOptions options,
+                 std::unique_ptr<RateController> controller);
+  ~PacedScheduler() override;
+
+  void submit_step(WorkClass work_class, size_t cost_bytes, Step step) override;
+  size_t get_step_bytes() const override;
+  void record_foreground_latency(DeviceOperation operation, Duration latency) override;
+  uint64_t get_rate_limit() const override;
+  LimitReason get_limit_reason() const override;
+
+ private:
+  class StepPermit;
+
+  // A token bucket, kept as the time at which it is out of debt.
+  struct TokenBucket {
+    Instant ready_time;
+
+    void charge_cost(double cost_bytes, double rate, Instant now);
+  };
+
+  struct QueuedStep {
+    size_t cost_bytes;
+    Instant submit_time;
+    Step step;
+  };
+
+  struct ClassState {
+    std::deque<QueuedStep> queue;
+    TokenBucket floor_bucket;
+    size_t in_flight_bytes = 0;
+  };
+
+  bool has_foreground_load(Instant now) const { return now < foreground_load_end_time_; }
+  bool is_rate_limited(Instant now) const;
+  Instant get_floor_start_time(size_t class_index) const;
+  Instant get_shared_start_time(size_t class_index, Instant now) const;
+  size_t get_in_flight_limit(double rate) const;
+  std::optional<size_t> select_class(Instant now) const;
+  void schedule_dispatch();
+  void dispatch_steps();
+  void start_step(size_t class_index, Instant now);
+  void charge_cost(size_t class_index, double cost_bytes);
+
+  EventLoop& loop_;
+  PacedSchedulerOptions options_;
+  std::unique_ptr<RateController> controller_;
+  std::array<ClassState, kWorkClassCount> classes_;
+  TokenBucket shared_bucket_;
+  size_t in_flight_bytes_ = 0;
+  Instant last_step_end_time_;
+  Duration mean_step_duration_{};
+  Instant foreground_load_end_time_;
+  Timer dispatch_timer_;
+  Instant dispatch_time_;
+  // Permits and running steps hold it weakly, to learn whether the scheduler still exists.
+  std::shared_ptr<PacedScheduler*> self_ = std::make_shared<PacedScheduler*>(this);
+};
+
+}  // namespace steadydisk

@@ -1,0 +1,223 @@
+#include "uring/file_device.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+#include <sys/vfs.h>
+
+#include "uring/posix.h"
+#include "uring/ring.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr size_t kZeroFillBytes = size_t{4} << 20;
+
+Result<FileDescriptor> open_exclusively(const std::string& path, int extra_flags) {
+  FileDescriptor file(open(path.c_str(), O_RDWR | O_CLOEXEC | extra_flags, 0600));
+  if (!file.is_valid()) {
+    return make_system_error(errno, "open", path);
+  }
+  if (!retry_until_released([&] { return flock(file.get(), LOCK_EX | LOCK_NB) == 0; })) {
+    return make_error(ErrorCode::kFailedPrecondition, "{} is in use by another process", path);
+  }
+  return file;
+}
+
+// The node of a block device is on devtmpfs, which also reports TMPFS_MAGIC.
+bool is_on_tmpfs(const FileDescriptor& file) {
+  struct stat status {};
+  struct statfs file_system {};
+  return fstat(file.get(), &status) == 0 && S_ISREG(status.st_mode) &&
+         fstatfs(file.get(), &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;
+}
+
+// tmpfs has no cache to bypass, and rejects the flag before Linux 6.6.
+Result<> enable_direct_io(const FileDescriptor& file, const std::string& path) {
+  if (!is_on_tmpfs(file) && fcntl(file.get(), F_SETFL, O_DIRECT) != 0) {
+    return make_system_error(errno, "enable O_DIRECT on", path);
+  }
+  return {};
+}
+
+Result<> fill_with_zeros(const FileDescriptor& file, const std::string& path, uint64_t size) {
+  if (ftruncate(file.get(), 0) != 0) {
+    return make_system_error(errno, "truncate", path);
+  }
+  if (const int error_number = posix_fallocate(file.get(), 0, size); error_number != 0) {
+    return make_system_error(error_number, fmt::format("allocate {} bytes for", size), path);
+  }
+  Result<> result = enable_direct_io(file, path);
+  const Buffer zeros = Buffer::allocate_zeroed(kZeroFillBytes);
+  for (uint64_t offset = 0; result && offset < size; offset += zeros.size()) {
+    result = write_bytes(file, path, zeros.get_bytes().first(std::min(zeros.size(), size - offset)));
+  }
+  return result;
+}
+
+}  // namespace
+
+struct FileDevice::Request {
+  enum class Kind : uint8_t { kRead, kWrite, kFlush };
+
+  Kind kind;
+  uint64_t offset = 0;
+  BufferList buffers;
+  int write_flags = 0;
+  Completion on_done;
+  absl::InlinedVector<iovec, 4> vectors;
+  uint64_t size = 0;
+};
+
+Result<> FileDevice::create_file(const std::string& path, uint64_t size) {
+  if (size == 0 || size % kDeviceBlockSize != 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "cannot create {}: size={} is not a positive multiple of {}", path, size,
+                      kDeviceBlockSize);
+  }
+  if (access(path.c_str(), F_OK) == 0) {
+    return make_system_error(EEXIST, "create", path);
+  }
+  const std::string temporary_path = path + ".tmp";
+  const auto file = open_exclusively(temporary_path, O_CREAT | O_NOFOLLOW);
+  if (!file) {
+    return tl::unexpected(file.error());
+  }
+  // While this call waited for the lock, its holder may have renamed the same file to `path`.
+  if (access(path.c_str(), F_OK) == 0) {
+    return make_system_error(EEXIST, "create", path);
+  }
+  Result<> result = fill_with_zeros(*file, temporary_path, size).and_then([&] {
+    return rename_durably(*file, temporary_path, path, RENAME_NOREPLACE);
+  });
+  if (!result) {
+    unlink(temporary_path.c_str());
+  }
+  return result;
+}
+
+Result<std::unique_ptr<FileDevice>> FileDevice::open(UringEventLoop& loop,
+                                                     const std::string& path) {
+  auto file = open_exclusively(path, 0);
+  if (!file) {
+    return tl::unexpected(file.error());
+  }
+  if (const Result<> result = enable_direct_io(*file, path); !result) {
+    return tl::unexpected(result.error());
+  }
+  const off_t size = lseek(file->get(), 0, SEEK_END);
+  if (size < 0) {
+    return make_system_error(errno, "get the size of", path);
+  }
+  const bool is_memory_backed = is_on_tmpfs(*file);
+  return std::unique_ptr<FileDevice>(
+      new FileDevice(loop, path, std::make_shared<FileDescriptor>(std::move(*file)),
+                     size - size % kDeviceBlockSize, is_memory_backed));
+}
+
+FileDevice::FileDevice(UringEventLoop& loop, std::string path, std::shared_ptr<FileDescriptor> file,
+                       uint64_t size, bool is_memory_backed)
+    : loop_(loop),
+      path_(std::move(path)),
+      file_(std::move(file)),
+      size_(size),
+      is_memory_backed_(is_memory_backed) {}
+
+void FileDevice::read(uint64_t offset, Buffer destination, Completion on_done) {
+  start_request(std::make_unique<Request>(Request{.kind = Request::Kind::kRead,
+                                                  .offset = offset,
+                                                  .buffers = {std::move(destination)},
+                                                  .on_done = std::move(on_done)}));
+}
+
+void FileDevice::write(uint64_t offset, BufferList buffers, Durability durability,
+                       Completion on_done) {
+  start_request(std::make_unique<Request>(
+      Request{.kind = Request::Kind::kWrite,
+              .offset = offset,
+              .buffers = std::move(buffers),
+              .write_flags = durability == Durability::kDurable ? RWF_DSYNC : 0,
+              .on_done = std::move(on_done)}));
+}
+
+void FileDevice::flush(Completion on_done) {
+  start_request(std::make_unique<Request>(
+      Request{.kind = Request::Kind::kFlush, .on_done = std::move(on_done)}));
+}
+
+void FileDevice::start_request(std::unique_ptr<Request> request) {
+  uint64_t address_bits = request->offset;
+  for (const Buffer& buffer : request->buffers) {
+    request->vectors.push_back({buffer.data(), buffer.size()});
+    request->size += buffer.size();
+    address_bits |= reinterpret_cast<uintptr_t>(buffer.data()) | buffer.size();
+  }
+  // tmpfs would accept a misaligned request, and any file would grow.
+  const bool is_valid = address_bits % kDeviceBlockSize == 0 && request->offset <= size_ &&
+                        request->size <= size_ - request->offset;
+  if (is_valid && !is_memory_backed_) {
+    submit_request(std::move(request));
+    return;
+  }
+  const int64_t result = is_valid ? execute_request(*request) : -EINVAL;
+  loop_.post_completion(lifetime_.bind(
+      [this, result, request = std::move(request)] { finish_request(*request, result); }));
+}
+
+// io_uring hands every tmpfs operation to a kernel thread, whose wake-up costs far more than the
+// copy. See journal/event-loop.md.
+int64_t FileDevice::execute_request(const Request& request) const {
+  const auto& vectors = request.vectors;
+  ssize_t result = 0;
+  switch (request.kind) {
+    case Request::Kind::kRead:
+      result = preadv(file_->get(), vectors.data(), vectors.size(), request.offset);
+      break;
+    case Request::Kind::kWrite:
+      result = pwritev2(file_->get(), vectors.data(), vectors.size(), request.offset,
+                        request.write_flags);
+      break;
+    case Request::Kind::kFlush:
+      result = fdatasync(file_->get());
+      break;
+  }
+  return result < 0 ? -errno : result;
+}
+
+void FileDevice::submit_request(std::unique_ptr<Request> owned_request) {
+  const Request& request = *owned_request;
+  io_uring_sqe* entry = loop_.get_ring().add_operation(lifetime_.bind(
+      [this, file = file_, request = std::move(owned_request)](const io_uring_cqe& completion) {
+        finish_request(*request, completion.res);
+      }));
+  const auto& vectors = request.vectors;
+  switch (request.kind) {
+    case Request::Kind::kRead:
+      io_uring_prep_readv(entry, file_->get(), vectors.data(), vectors.size(), request.offset);
+      break;
+    case Request::Kind::kWrite:
+      io_uring_prep_writev2(entry, file_->get(), vectors.data(), vectors.size(), request.offset,
+                            request.write_flags);
+      break;
+    case Request::Kind::kFlush:
+      io_uring_prep_fsync(entry, file_->get(), IORING_FSYNC_DATASYNC);
+      break;
+  }
+}
+
+void FileDevice::finish_request(Request& request, int64_t result) const {
+  if (result == static_cast<int64_t>(request.size)) {
+    request.on_done(Result<>());
+    return;
+  }
+  constexpr std::array kActions = {"read", "write", "flush"};
+  const std::string cause = result < 0 ? std::generic_category().message(-result)
+                                       : fmt::format("only {} bytes were transferred", result);
+  request.on_done(make_error(ErrorCode::kIoError, "cannot {} {} at offset={} size={}: {}",
+                             kActions.at(static_cast<size_t>(request.kind)), path_, request.offset,
+                             request.size, cause));
+}
+
+}  // namespace steadydisk

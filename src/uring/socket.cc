@@ -1,0 +1,257 @@
+#include "uring/socket.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <poll.h>
+#include <sys/eventfd.h>
+
+#include <future>
+#include <thread>
+
+#include "uring/ring.h"
+
+namespace steadydisk {
+namespace {
+
+// These free the sockets of a host that vanished. Failure detection does not depend on them.
+constexpr int kKeepAliveIdleSeconds = 10;
+constexpr int kKeepAliveIntervalSeconds = 5;
+constexpr int kUserTimeoutMilliseconds = 30'000;
+
+void set_tcp_options(int descriptor) {
+  const auto set_option = [&](int level, int name, int value) {
+    setsockopt(descriptor, level, name, &value, sizeof(value));
+  };
+  set_option(IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveIdleSeconds);
+  set_option(IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveIntervalSeconds);
+  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kUserTimeoutMilliseconds);
+  // Otherwise an outgoing socket, also in TIME_WAIT, blocks a listener that needs its port.
+  set_option(SOL_SOCKET, SO_REUSEADDR, 1);
+}
+
+}  // namespace
+
+void Socket::adopt_descriptor(FileDescriptor descriptor, const SocketAddress& address) {
+  descriptor_ = std::move(descriptor);
+  state_ = State::kConnected;
+  if (!address.is_unix()) {
+    set_tcp_options(descriptor_.get());
+  }
+}
+
+void Socket::connect_to_address(const std::string& address) {
+  // From a completion, because an error must not reach the handlers inside this call.
+  loop_.post_completion([self = shared_from_this(), address] {
+    auto addresses = resolve_address(address, NameLookup::kForbidden);
+    if (!addresses && addresses.error().code == ErrorCode::kNotFound) {
+      self->resolve_host_name(address);
+    } else {
+      self->handle_resolution(std::move(addresses));
+    }
+  });
+}
+
+// getaddrinfo() blocks and cannot be cancelled, so its thread shares nothing with the loop except
+// an eventfd and the result.
+void Socket::resolve_host_name(const std::string& address) {
+  auto event = std::make_shared<FileDescriptor>(eventfd(0, EFD_CLOEXEC));
+  if (!event->is_valid()) {
+    close_with_error(make_socket_error(errno));
+    return;
+  }
+  std::promise<Result<std::vector<SocketAddress>>> promise;
+  io_uring_sqe* entry = loop_.get_ring().add_operation(
+      [self = shared_from_this(), event, future = promise.get_future()](
+          const io_uring_cqe&) mutable { self->handle_resolution(future.get()); });
+  io_uring_prep_poll_add(entry, event->get(), POLLIN);
+  std::thread([address, event, promise = std::move(promise)]() mutable {
+    promise.set_value(resolve_address(address, NameLookup::kAllowed));
+    eventfd_write(event->get(), 1);
+  }).detach();
+}
+
+void Socket::handle_resolution(Result<std::vector<SocketAddress>> addresses) {
+  if (!addresses) {
+    close_with_error(addresses.error());
+  } else if (state_ != State::kClosed) {
+    candidates_ = std::move(*addresses);
+    connect_to_candidate(0);
+  }
+}
+
+void Socket::connect_to_candidate(size_t index) {
+  const SocketAddress& address = candidates_[index];
+  const int descriptor = socket(address.storage.ss_family, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  if (descriptor < 0) {
+    handle_connect(index, errno);
+    return;
+  }
+  descriptor_ = FileDescriptor(descriptor);
+  if (!address.is_unix()) {
+    set_tcp_options(descriptor);
+  }
+  io_uring_sqe* entry = loop_.get_ring().add_operation(
+      [self = shared_from_this(), index](const io_uring_cqe& completion) {
+        self->handle_connect(index, -completion.res);
+      });
+  io_uring_prep_connect(entry, descriptor, address.get_pointer(), address.size);
+}
+
+void Socket::handle_connect(size_t index, int error_number) {
+  if (state_ == State::kClosed) {
+    return;
+  }
+  if (error_number == 0) {
+    state_ = State::kConnected;
+    submit_receive();
+    schedule_send();
+  } else if (index + 1 < candidates_.size()) {
+    connect_to_candidate(index + 1);
+  } else {
+    close_with_error(make_socket_error(error_number));
+  }
+}
+
+void Socket::start(Connection::Handlers handlers) {
+  handlers_ = std::move(handlers);
+  submit_receive();
+}
+
+void Socket::send_bytes(std::span<const std::byte> bytes) {
+  if (state_ != State::kClosed) {
+    send_queue_.append_bytes(bytes);
+    schedule_send();
+  }
+}
+
+void Socket::send_buffer(Buffer buffer) {
+  if (state_ != State::kClosed) {
+    send_queue_.append_buffer(std::move(buffer));
+    schedule_send();
+  }
+}
+
+void Socket::schedule_send() {
+  if (state_ == State::kConnected && !is_sending_ && send_queue_.get_size() > 0) {
+    is_sending_ = true;
+    loop_.defer_submission([self = shared_from_this()] { self->submit_send(); });
+  }
+}
+
+void Socket::submit_send() {
+  if (state_ == State::kClosed) {
+    return;
+  }
+  send_queue_.gather_vectors(send_vectors_);
+  send_header_.msg_iov = send_vectors_.data();
+  send_header_.msg_iovlen = send_vectors_.size();
+  io_uring_sqe* entry =
+      loop_.get_ring().add_operation([self = shared_from_this()](const io_uring_cqe& completion) {
+        self->handle_send(completion.res);
+      });
+  io_uring_prep_sendmsg(entry, descriptor_.get(), &send_header_, MSG_NOSIGNAL);
+}
+
+void Socket::handle_send(int result) {
+  is_sending_ = false;
+  if (result < 0) {
+    close_with_error(make_socket_error(-result));
+    return;
+  }
+  send_queue_.remove_prefix(result);
+  schedule_send();
+  if (state_ == State::kConnected && send_queue_.get_size() == 0 && handlers_.on_drain) {
+    handlers_.on_drain();
+  }
+}
+
+void Socket::submit_receive() {
+  if (state_ != State::kConnected || !handlers_.on_data || is_paused_ || receive_operation_ ||
+      receive_error_ || !backlog_.empty()) {
+    return;
+  }
+  io_uring_sqe* entry =
+      loop_.get_ring().add_operation([self = shared_from_this()](const io_uring_cqe& completion) {
+        self->handle_receive(completion);
+      });
+  io_uring_prep_recv_multishot(entry, descriptor_.get(), nullptr, 0, 0);
+  entry->flags |= IOSQE_BUFFER_SELECT;
+  entry->buf_group = Ring::kReceiveBufferGroup;
+  receive_operation_ = entry->user_data;
+}
+
+void Socket::handle_receive(const io_uring_cqe& completion) {
+  if ((completion.flags & IORING_CQE_F_MORE) == 0) {
+    receive_operation_.reset();
+  }
+  if (state_ == State::kClosed) {
+    return;
+  }
+  if (completion.res > 0) {
+    const auto bytes = loop_.get_ring().get_received_bytes(completion);
+    if (is_paused_ || !backlog_.empty()) {
+      backlog_.push_back(Buffer::copy_from(bytes));
+    } else {
+      handlers_.on_data(bytes);
+    }
+  } else if (completion.res != -ENOBUFS && completion.res != -ECANCELED) {
+    receive_error_ = make_socket_error(-completion.res);
+  }
+  deliver_backlog();
+}
+
+void Socket::deliver_backlog() {
+  while (state_ == State::kConnected && !is_paused_ && !backlog_.empty()) {
+    const Buffer buffer = std::move(backlog_.front());
+    backlog_.pop_front();
+    handlers_.on_data(buffer.get_bytes());
+  }
+  if (receive_error_ && backlog_.empty()) {
+    close_with_error(*receive_error_);
+  }
+  submit_receive();
+}
+
+void Socket::set_receiving_paused(bool is_paused) {
+  if (std::exchange(is_paused_, is_paused) == is_paused) {
+    return;
+  }
+  if (!is_paused) {
+    loop_.post_completion([self = shared_from_this()] { self->deliver_backlog(); });
+  } else if (receive_operation_) {
+    loop_.get_ring().cancel_operation(*receive_operation_);
+  }
+}
+
+void Socket::close_silently() {
+  if (std::exchange(state_, State::kClosed) == State::kClosed || !descriptor_.is_valid()) {
+    return;
+  }
+  // The peer learns at once. The descriptor closes when the last operation has ended.
+  shutdown(descriptor_.get(), SHUT_RDWR);
+  io_uring_sqe* entry =
+      loop_.get_ring().add_operation([self = shared_from_this()](const io_uring_cqe&) {});
+  io_uring_prep_cancel_fd(entry, descriptor_.get(), IORING_ASYNC_CANCEL_ALL);
+}
+
+void Socket::close_with_error(const Error& error) {
+  if (state_ == State::kClosed) {
+    return;
+  }
+  close_silently();
+  if (handlers_.on_close) {
+    handlers_.on_close(error);
+  }
+}
+
+// An `error_number` of zero is the end of the stream.
+Error Socket::make_socket_error(int error_number) const {
+  return {ErrorCode::kUnavailable,
+          fmt::format("connection {}: {}", description_,
+                      error_number == 0 ? "closed by the peer"
+                                        : std::generic_category().message(error_number))};
+}
+
+}  // namespace steadydisk

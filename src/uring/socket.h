@@ -1,0 +1,72 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "io/network.h"
+#include "uring/posix.h"
+#include "uring/send_queue.h"
+#include "uring/socket_address.h"
+#include "uring/uring_event_loop.h"
+
+struct io_uring_cqe;
+
+namespace steadydisk {
+
+// The state of one Connection. Its operations in flight keep it alive after close_silently().
+class Socket : public std::enable_shared_from_this<Socket> {
+ public:
+  // `description` names the peer in errors.
+  Socket(UringEventLoop& loop, std::string description)
+      : loop_(loop), description_(std::move(description)) {}
+
+  // Call exactly one of these two.
+  void adopt_descriptor(FileDescriptor descriptor, const SocketAddress& address);
+  void connect_to_address(const std::string& address);
+
+  void start(Connection::Handlers handlers);
+  void send_bytes(std::span<const std::byte> bytes);
+  void send_buffer(Buffer buffer);
+  size_t get_queued_bytes() const { return state_ == State::kClosed ? 0 : send_queue_.get_size(); }
+  void set_receiving_paused(bool is_paused);
+  // No handler is called afterwards.
+  void close_silently();
+
+ private:
+  enum class State : uint8_t { kConnecting, kConnected, kClosed };
+
+  void resolve_host_name(const std::string& address);
+  void handle_resolution(Result<std::vector<SocketAddress>> addresses);
+  void connect_to_candidate(size_t index);
+  void handle_connect(size_t index, int error_number);
+  void schedule_send();
+  void submit_send();
+  void handle_send(int result);
+  void submit_receive();
+  void handle_receive(const io_uring_cqe& completion);
+  void deliver_backlog();
+  void close_with_error(const Error& error);
+  Error make_socket_error(int error_number) const;
+
+  UringEventLoop& loop_;
+  std::string description_;
+  State state_ = State::kConnecting;
+  FileDescriptor descriptor_;
+  std::vector<SocketAddress> candidates_;
+  Connection::Handlers handlers_;
+
+  SendQueue send_queue_;
+  bool is_sending_ = false;  // Scheduled or in flight.
+  std::vector<iovec> send_vectors_;
+  msghdr send_header_{};
+
+  std::optional<uint64_t> receive_operation_;
+  bool is_paused_ = false;
+  // What the kernel had received before a pause took effect.
+  std::deque<Buffer> backlog_;
+  std::optional<Error> receive_error_;  // Reported after the backlog.
+};
+
+}  // namespace steadydisk

@@ -1,0 +1,178 @@
+#include "uring/uring_event_loop.h"
+
+#include <sched.h>
+#include <spdlog/spdlog.h>
+#include <sys/eventfd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <csignal>
+
+#include "uring/posix.h"
+#include "uring/ring.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr Duration kMaxSleep = 1h;
+constexpr Duration kStallWarningInterval = 10s;
+// A timer this late means that the thread was descheduled, and that replies may be waiting. The
+// kernel hands over a limited number for each system call, so timers wait for several iterations.
+constexpr Duration kLateTimerThreshold = 1ms;
+constexpr int kMaxTimerPostponements = 8;
+
+std::atomic<int> signal_wake_descriptor = -1;
+std::atomic<bool> has_termination_signal = false;
+
+void handle_termination_signal(int /*signal_number*/) {
+  const int saved_errno = errno;
+  has_termination_signal = true;
+  eventfd_write(signal_wake_descriptor, 1);
+  errno = saved_errno;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<UringEventLoop>> UringEventLoop::create(EventLoopOptions options) {
+  auto ring = Ring::create();
+  if (!ring) {
+    return tl::unexpected(std::move(ring.error()));
+  }
+  const int wake_descriptor = eventfd(0, EFD_CLOEXEC);
+  if (wake_descriptor < 0) {
+    return make_system_error(errno, "create", "an eventfd");
+  }
+  return std::unique_ptr<UringEventLoop>(
+      new UringEventLoop(options, std::move(*ring), wake_descriptor));
+}
+
+UringEventLoop::UringEventLoop(EventLoopOptions options, std::unique_ptr<Ring> ring,
+                               int wake_descriptor)
+    : options_(options), ring_(std::move(ring)), wake_descriptor_(wake_descriptor) {
+  read_wake_descriptor();
+}
+
+UringEventLoop::~UringEventLoop() {
+  if (handles_signals_) {
+    signal_wake_descriptor = -1;
+  }
+  // A callback may own an object whose destructor uses the loop.
+  while (!posted_.empty() || !completions_.empty() || !deferred_.empty() || !submissions_.empty() ||
+         timers_.get_next_deadline() != Instant::max()) {
+    for (auto* queue : {&posted_, &completions_, &deferred_, &submissions_}) {
+      std::exchange(*queue, {});
+    }
+    timers_.cancel_all_timers();
+  }
+  ring_.reset();
+  close(wake_descriptor_);
+}
+
+void UringEventLoop::stop_on_termination_signals() {
+  handles_signals_ = true;
+  signal_wake_descriptor = wake_descriptor_;
+  std::signal(SIGTERM, handle_termination_signal);
+  std::signal(SIGINT, handle_termination_signal);
+}
+
+void UringEventLoop::post(Callback<> callback) {
+  const std::lock_guard lock(posted_mutex_);
+  posted_.push_back(std::move(callback));
+  if (posted_.size() == 1) {
+    eventfd_write(wake_descriptor_, 1);
+  }
+}
+
+void UringEventLoop::read_wake_descriptor() {
+  io_uring_sqe* entry = ring_->add_operation([this](const io_uring_cqe&) {
+    read_wake_descriptor();
+    if (handles_signals_ && has_termination_signal.exchange(false)) {
+      stop();
+    }
+    const std::lock_guard lock(posted_mutex_);
+    std::ranges::move(posted_, std::back_inserter(completions_));
+    posted_.clear();
+  });
+  io_uring_prep_read(entry, wake_descriptor_, &wake_count_, sizeof(wake_count_), 0);
+}
+
+EventLoop::TimerId UringEventLoop::start_timer(Instant deadline, Callback<> callback) {
+  return timers_.start_timer(deadline, std::move(callback));
+}
+
+void UringEventLoop::run() {
+  do {
+    wait_for_events();
+    const Instant start_time = get_time();
+    ring_->deliver_completions();
+    run_callbacks(completions_);
+    run_expired_timers(start_time);
+    while (!deferred_.empty() || !submissions_.empty()) {
+      run_callbacks(deferred_.empty() ? submissions_ : deferred_);
+    }
+    record_iteration(start_time);
+  } while (!is_stop_requested_);
+  is_stop_requested_ = false;
+  ring_->submit_and_wait(0s);  // The last iteration's sends.
+}
+
+void UringEventLoop::wait_for_events() {
+  const Instant now = get_time();
+  const Instant deadline = std::clamp(timers_.get_next_deadline(), now, now + kMaxSleep);
+  if (deadline == now || is_stop_requested_ || !completions_.empty() || !deferred_.empty() ||
+      !submissions_.empty()) {
+    ring_->submit_and_wait(0s);
+    return;
+  }
+  if (mean_wait_ < options_.max_poll_duration) {
+    poll_for_events(std::min(deadline, now + options_.max_poll_duration));
+  }
+  if (!ring_->has_completions()) {
+    ring_->submit_and_wait(deadline - get_time());
+  }
+  // The cap lets a few short waits outweigh one idle period.
+  mean_wait_ += (std::min(get_time() - now, 2 * options_.max_poll_duration) - mean_wait_) / 8;
+}
+
+void UringEventLoop::poll_for_events(Instant deadline) {
+  if (ring_->has_queued_entries()) {
+    ring_->submit_and_wait(0s);
+  }
+  while (!ring_->has_pending_events() && get_time() < deadline) {
+    sched_yield();  // The thread that would produce the event may need this core.
+  }
+}
+
+void UringEventLoop::run_expired_timers(Instant now) {
+  if (timers_.get_next_deadline() < now - kLateTimerThreshold && ring_->has_pending_events() &&
+      timer_postponement_count_++ < kMaxTimerPostponements) {
+    return;
+  }
+  timer_postponement_count_ = 0;
+  timers_.run_expired_timers(now);
+}
+
+void UringEventLoop::run_callbacks(std::vector<Callback<>>& queue) {
+  running_batch_.swap(queue);
+  for (Callback<>& callback : running_batch_) {
+    std::exchange(callback, nullptr)();
+  }
+  running_batch_.clear();
+}
+
+void UringEventLoop::record_iteration(Instant start_time) {
+  const Instant now = get_time();
+  const Duration duration = now - start_time;
+  statistics_.iteration_durations.record(duration);
+  if (duration < options_.stall_threshold) {
+    return;
+  }
+  ++statistics_.stall_count;
+  if (now >= next_stall_warning_time_) {
+    next_stall_warning_time_ = now + kStallWarningInterval;
+    spdlog::warn("event loop stalled: one iteration took {} ms (stall_count={})", duration / 1ms,
+                 statistics_.stall_count);
+  }
+}
+
+}  // namespace steadydisk

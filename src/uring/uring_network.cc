@@ -1,0 +1,173 @@
+#include "uring/uring_network.h"
+
+#include <poll.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "uring/ring.h"
+#include "uring/socket.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr Duration kAcceptRetryDelay = 50ms;
+
+class UringConnection final : public Connection {
+ public:
+  explicit UringConnection(std::shared_ptr<Socket> socket) : socket_(std::move(socket)) {}
+  ~UringConnection() override { socket_->close_silently(); }
+
+  void start(Handlers handlers) override { socket_->start(std::move(handlers)); }
+  void send(std::span<const std::byte> bytes) override { socket_->send_bytes(bytes); }
+  void send(Buffer buffer) override { socket_->send_buffer(std::move(buffer)); }
+  size_t get_queued_bytes() const override { return socket_->get_queued_bytes(); }
+  void set_receiving_paused(bool is_paused) override { socket_->set_receiving_paused(is_paused); }
+
+ private:
+  std::shared_ptr<Socket> socket_;
+};
+
+class UringListener final : public Listener {
+ public:
+  UringListener(UringEventLoop& loop, FileDescriptor descriptor, const SocketAddress& address,
+                Callback<std::unique_ptr<Connection>> on_accept)
+      : loop_(loop),
+        shared_(std::make_shared<SharedState>(
+            SharedState{std::move(descriptor), std::move(on_accept)})),
+        address_(address),
+        retry_timer_(loop) {
+    wait_for_connection();
+  }
+
+  ~UringListener() override {
+    // Frees the port at once, although the poll operation still holds the descriptor.
+    shutdown(shared_->descriptor.get(), SHUT_RDWR);
+    loop_.get_ring().cancel_operation(poll_operation_);
+    if (address_.is_unix()) {
+      unlink(address_.get_unix_path().c_str());
+    }
+  }
+
+  std::string get_address() const override { return address_.format_address(); }
+
+ private:
+  // Shared with the poll operation, during whose handler the listener may be destroyed.
+  struct SharedState {
+    FileDescriptor descriptor;
+    Callback<std::unique_ptr<Connection>> on_accept;
+  };
+
+  void wait_for_connection() {
+    io_uring_sqe* entry = loop_.get_ring().add_operation(
+        lifetime_.bind([this, shared = shared_](const io_uring_cqe&) { accept_connection(); }));
+    io_uring_prep_poll_add(entry, shared_->descriptor.get(), POLLIN);
+    poll_operation_ = entry->user_data;
+  }
+
+  void accept_connection() {
+    FileDescriptor descriptor(accept4(shared_->descriptor.get(), nullptr, nullptr, SOCK_CLOEXEC));
+    if (!descriptor.is_valid()) {
+      handle_accept_error(errno);
+      return;
+    }
+    has_logged_error_ = false;
+    wait_for_connection();
+    auto socket = std::make_shared<Socket>(loop_, "accepted on " + get_address());
+    socket->adopt_descriptor(std::move(descriptor), address_);
+    shared_->on_accept(std::make_unique<UringConnection>(std::move(socket)));
+  }
+
+  void handle_accept_error(int error_number) {
+    if (error_number == EAGAIN || error_number == ECONNABORTED) {
+      wait_for_connection();
+      return;
+    }
+    // After EMFILE the connection is still queued, so an immediate retry would spin.
+    retry_timer_.start(kAcceptRetryDelay, [this] { wait_for_connection(); });
+    if (!std::exchange(has_logged_error_, true)) {
+      spdlog::warn("{}", make_system_error(error_number, "accept on", get_address()).value().message);
+    }
+  }
+
+  UringEventLoop& loop_;
+  std::shared_ptr<SharedState> shared_;
+  SocketAddress address_;
+  uint64_t poll_operation_ = 0;
+  bool has_logged_error_ = false;
+  Timer retry_timer_;
+  Lifetime lifetime_;
+};
+
+FileDescriptor create_nonblocking_socket(const SocketAddress& address) {
+  return FileDescriptor(
+      socket(address.storage.ss_family, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+}
+
+// Leaves any other kind of file, and a socket that has a listener.
+void remove_stale_socket_file(const SocketAddress& address) {
+  const std::string path = address.get_unix_path();
+  struct stat status {};
+  if (lstat(path.c_str(), &status) != 0 || !S_ISSOCK(status.st_mode)) {
+    return;
+  }
+  const FileDescriptor probe = create_nonblocking_socket(address);
+  if (connect(probe.get(), address.get_pointer(), address.size) != 0 && errno == ECONNREFUSED) {
+    unlink(path.c_str());
+  }
+}
+
+// Returns zero or an error number.
+int bind_and_listen(const FileDescriptor& descriptor, const SocketAddress& address) {
+  const int enabled = 1;
+  // On Linux, bind() gives a socket file the mode of its descriptor, so it is never more open.
+  if ((address.is_unix() ? fchmod(descriptor.get(), 0600)
+                         : setsockopt(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, &enabled,
+                                      sizeof(enabled))) != 0) {
+    return errno;
+  }
+  int error_number = 0;
+  retry_until_released([&] {
+    if (address.is_unix()) {
+      remove_stale_socket_file(address);
+    }
+    error_number = bind(descriptor.get(), address.get_pointer(), address.size) == 0 ? 0 : errno;
+    return error_number != EADDRINUSE;
+  });
+  return error_number == 0 && listen(descriptor.get(), SOMAXCONN) != 0 ? errno : error_number;
+}
+
+}  // namespace
+
+std::unique_ptr<Connection> UringNetwork::connect(const std::string& address) {
+  auto socket = std::make_shared<Socket>(loop_, "to " + address);
+  socket->connect_to_address(address);
+  return std::make_unique<UringConnection>(std::move(socket));
+}
+
+Result<std::unique_ptr<Listener>> UringNetwork::listen(
+    const std::string& address, Callback<std::unique_ptr<Connection>> on_accept) {
+  const auto addresses = resolve_address(address, NameLookup::kAllowed);
+  if (!addresses) {
+    return tl::unexpected(addresses.error());
+  }
+  SocketAddress bound_address = addresses->front();
+  FileDescriptor descriptor = create_nonblocking_socket(bound_address);
+  const int error_number =
+      descriptor.is_valid() ? bind_and_listen(descriptor, bound_address) : errno;
+  if (error_number != 0) {
+    return make_system_error(error_number, "listen on", address);
+  }
+  getsockname(descriptor.get(), reinterpret_cast<sockaddr*>(&bound_address.storage),
+              &bound_address.size);
+  return std::make_unique<UringListener>(loop_, std::move(descriptor), bound_address,
+                                         std::move(on_accept));
+}
+
+bool is_loopback_address(const std::string& address) {
+  const auto addresses = resolve_address(address, NameLookup::kAllowed);
+  return addresses && std::ranges::all_of(*addresses, &SocketAddress::is_loopback);
+}
+
+}  // namespace steadydisk
