@@ -66,6 +66,10 @@ class BlockStore {
   virtual Duration get_device_delay() const = 0;
   virtual SpaceLevel get_space_level() const = 0;
   virtual StoreStatistics get_statistics() const = 0;
+
+  // Slow, for tests. Checks that every slot is free, owned exactly once or about to be freed, and
+  // that a replica holds no unneeded version unless its reclamation is pending.
+  virtual Result<> check_consistency() const = 0;
 };
 
 struct StoreOptions {

@@ -46,8 +46,9 @@ class StoredReplica {
   // The entries above the applied position, with their data, also after a restart.
   virtual const std::deque<LogEntry>& get_log_tail() const = 0;
 
-  // `entry` must directly follow the tail. Fails only with kNoSpace, only for a write, and only
-  // if too few slots are free even counting the reserve; nothing changes then.
+  // `entry` must directly follow the tail. Fails only with kNoSpace, and nothing changes then: a
+  // write if too few slots are free even counting the reserve, and a write or trim if the reserve
+  // of the metadata area is used up as well.
   virtual Result<> append_entry(LogEntry entry) = 0;
   // Removes the tail's entries from `first_index` on.
   virtual void truncate_log(LogIndex first_index) = 0;
@@ -75,7 +76,8 @@ class StoredReplica {
 
   // Resolves one step of a scan during the call, then reads and verifies the data. It skips
   // extents by their highest index, and bounds its CPU time, so a batch may be empty. Returns the
-  // step's cost for Permit::set_cost().
+  // step's cost for Permit::set_cost(). A trim of a whole extent is returned whole, by every step
+  // that touches the extent, even for blocks that have since been written.
   virtual size_t read_versions(const VersionQuery& query, Callback<VersionData> on_done) = 0;
   // Adds committed versions, none above the applied index, in any order and any number of times.
   // It keeps for each block the newest version and those that live snapshots retain. A version

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "store/superblock.h"
+
+namespace steadydisk {
+
+// Copies journal payloads densely into the checkpoint log, which releases their journal blocks.
+//
+// Between the payloads it inserts pieces of a pass over the whole state, at a fixed ratio to their
+// size. A completed pass releases the log before its start. Because the ratio holds in log order,
+// not in time, the log always has room for the next frame however late the writes are.
+class Checkpointer {
+ public:
+  // `superblock` is durable in both copies, and `state` reflects its checkpoint log.
+  Checkpointer(StoreDevice& device, BackgroundScheduler& scheduler, const StoreState& state,
+               const Superblock& superblock);
+
+  // Runs after each checkpoint. The next one waits for a call of set_journal_progress().
+  void set_checkpoint_handler(Callback<> handler) { on_checkpoint_ = std::move(handler); }
+
+  // Queues the payload of the record that ends at `journal_end`. The state must reflect exactly
+  // the payloads added so far.
+  void add_payload(std::span<const std::byte> payload, uint64_t journal_end);
+  // The checkpoint that includes the last added payload starts the next journal generation.
+  void start_next_generation() { frames_.back().generation += 1; }
+  // Payloads up to `durable_position` may be checkpointed. With `is_blocking`, foreground work
+  // waits for that, so it is not paced.
+  void set_journal_progress(uint64_t durable_position, bool is_blocking);
+
+  const Superblock& get_superblock() const { return superblock_; }
+  uint64_t get_checkpoint_count() const { return checkpoint_count_; }
+
+ private:
+  enum class Urgency : uint8_t { kNone, kDue, kOverdue, kBlocking };
+
+  struct Frame {
+    std::vector<std::byte> bytes;
+    uint64_t journal_end = 0;
+    uint64_t generation = 0;
+    bool starts_pass = false;
+    bool ends_pass = false;
+    PassCursor pass_cursor;
+  };
+
+  // A checkpoint in progress. It takes frames from the queue as it writes.
+  struct Checkpoint {
+    Superblock superblock;
+    size_t remaining_frame_count = 0;
+    std::vector<std::byte> unwritten_bytes;
+  };
+
+  Urgency get_urgency() const;
+  void schedule_step();
+  void run_step(std::unique_ptr<BackgroundScheduler::Permit> permit);
+  bool start_checkpoint();
+  void take_frame();
+  void finish_checkpoint();
+
+  StoreDevice& device_;
+  BackgroundScheduler& scheduler_;
+  const StoreState& state_;
+  Superblock superblock_;
+  const Geometry geometry_;
+  const size_t max_checkpoint_bytes_;
+  Callback<> on_checkpoint_;
+
+  std::deque<Frame> frames_;
+  size_t queued_bytes_ = 0;
+  PassCursor pass_cursor_;
+  int64_t image_debt_bytes_;  // A pass continues while this is positive.
+
+  uint64_t durable_position_;
+  bool is_blocking_ = false;
+  std::optional<Checkpoint> checkpoint_;
+  bool is_writing_ = false;
+  bool is_due_step_queued_ = false;
+  bool is_overdue_step_queued_ = false;
+  uint64_t checkpoint_count_ = 0;
+};
+
+}  // namespace steadydisk

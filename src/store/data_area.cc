@@ -1,0 +1,127 @@
+#include "store/data_area.h"
+
+#include <algorithm>
+
+#include "base/rare_path.h"
+
+namespace steadydisk {
+namespace {
+
+// Larger writes would delay the reads queued behind them, and gain little.
+constexpr size_t kMaxWriteBytes = size_t{256} << 10;
+static_assert(kMaxWriteBytes / kBlockSize <= Device::kMaxBuffersPerWrite);
+
+}  // namespace
+
+struct DataArea::Read {
+  uint64_t id = 0;
+  VersionList versions;
+  SlotData result;
+  size_t pending_count = 0;
+  Callback<SlotData> on_done;
+};
+
+void append_slot_writes(std::span<const Slot> slots, Buffer data, std::vector<SlotWrite>& writes) {
+  if (reinterpret_cast<uintptr_t>(data.data()) % Buffer::kAlignment != 0) {
+    data = Buffer::copy_from(data.get_bytes());
+  }
+  for (size_t first = 0, end = 1; first < slots.size(); first = end++) {
+    while (end < slots.size() && slots[end] == slots[end - 1] + 1) {
+      ++end;
+    }
+    writes.push_back(
+        {slots[first], data.get_slice(first * kBlockSize, (end - first) * kBlockSize)});
+  }
+}
+
+void DataArea::read_slots(VersionList versions, IoClass io_class, Callback<SlotData> on_done) {
+  const size_t count = versions.size();
+  const auto read = std::make_shared<Read>(Read{.id = reads_.start_operation({}),
+                                                .versions = std::move(versions),
+                                                .result = {Buffer::allocate(count * kBlockSize)},
+                                                .on_done = std::move(on_done)});
+  for (size_t first = 0, end = 1; first < count; first = end++) {
+    const Slot slot = read->versions[first].slot;
+    if (slot == kNoSlot) {
+      std::memset(read->result.data.data() + first * kBlockSize, 0, kBlockSize);
+      continue;
+    }
+    while (end < count && read->versions[end].slot == slot + (end - first)) {
+      ++end;
+    }
+    ++read->pending_count;
+    device_.read_blocks(
+        slot, read->result.data.get_slice(first * kBlockSize, (end - first) * kBlockSize), io_class,
+        [this, read, first, end](const Result<>& result) {
+          for (size_t block = first; block < end; ++block) {
+            const auto bytes =
+                read->result.data.get_bytes().subspan(block * kBlockSize, kBlockSize);
+            read->result.is_corrupt[block] =
+                !result || compute_checksum(bytes) != read->versions[block].checksum;
+          }
+          if (--read->pending_count == 0) {
+            finish_read(*read);
+          }
+        });
+  }
+  if (read->pending_count == 0) {
+    device_.defer_callback([this, read] { finish_read(*read); });
+  }
+}
+
+void DataArea::write_slots(std::vector<SlotWrite> writes, IoClass io_class, Callback<> on_done) {
+  struct Progress {
+    size_t pending_count;
+    Callback<> on_done;
+  };
+  const auto progress = std::make_shared<Progress>(Progress{0, std::move(on_done)});
+  for (auto write = writes.begin(); write != writes.end();) {
+    const Slot first_slot = write->first_slot;
+    BufferList buffers;
+    size_t size = 0;
+    do {
+      size += write->data.size();
+      buffers.push_back(std::move(write->data));
+    } while (++write != writes.end() && write->first_slot == first_slot + size / kBlockSize &&
+             size + write->data.size() <= kMaxWriteBytes);
+    ++progress->pending_count;
+    device_.write_blocks(first_slot, std::move(buffers), io_class, [progress] {
+      if (--progress->pending_count == 0) {
+        progress->on_done();
+      }
+    });
+  }
+}
+
+void DataArea::free_slots(std::vector<Slot> slots) {
+  if (!slots.empty()) {
+    pending_frees_.push_back({reads_.get_next_id(), std::move(slots)});
+    free_unused_slots();
+  }
+}
+
+void DataArea::collect_pending_slots(std::vector<Slot>& slots) const {
+  for (const PendingFree& pending : pending_frees_) {
+    slots.insert(slots.end(), pending.slots.begin(), pending.slots.end());
+  }
+}
+
+void DataArea::finish_read(Read& read) {
+  reads_.finish_operation(read.id);
+  free_unused_slots();
+  if (read.result.is_corrupt.any()) {
+    count_rare_path<"store.corrupt_slot">();
+  }
+  read.on_done(std::move(read.result));
+}
+
+void DataArea::free_unused_slots() {
+  while (!pending_frees_.empty() && pending_frees_.front().next_read_id <= reads_.get_oldest_id()) {
+    for (const Slot slot : pending_frees_.front().slots) {
+      allocator_.free_slot(slot);
+    }
+    pending_frees_.pop_front();
+  }
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <bitset>
+#include <deque>
+#include <span>
+#include <vector>
+
+#include "store/slot_allocator.h"
+#include "store/store_device.h"
+
+namespace steadydisk {
+
+// Data for consecutive slots.
+struct SlotWrite {
+  Slot first_slot = kNoSlot;
+  Buffer data;
+};
+
+// Appends the writes that store the blocks of `data` in `slots`.
+void append_slot_writes(std::span<const Slot> slots, Buffer data, std::vector<SlotWrite>& writes);
+
+struct SlotData {
+  Buffer data;  // One block for each version. A version without data reads as zero.
+  std::bitset<kMaxTransferBlocks> is_corrupt;
+};
+
+// The data slots: their allocation, and their device operations, which join adjacent slots.
+class DataArea {
+ public:
+  using VersionList = absl::InlinedVector<StoredVersion, 4>;
+
+  DataArea(StoreDevice& device, Slot first_slot, uint64_t slot_count)
+      : device_(device), allocator_(first_slot, slot_count) {}
+
+  SlotAllocator& get_allocator() { return allocator_; }
+  const SlotAllocator& get_allocator() const { return allocator_; }
+
+  // Reads and verifies up to kMaxTransferBlocks. `on_done` never runs inside the call.
+  void read_slots(VersionList versions, IoClass io_class, Callback<SlotData> on_done);
+  // `writes` is not empty. They are durable at `on_done`.
+  void write_slots(std::vector<SlotWrite> writes, IoClass io_class, Callback<> on_done);
+  // Frees `slots` once the reads now in flight have finished.
+  void free_slots(std::vector<Slot> slots);
+  void collect_pending_slots(std::vector<Slot>& slots) const;
+
+ private:
+  struct Read;
+  struct PendingFree {
+    uint64_t next_read_id;
+    std::vector<Slot> slots;
+  };
+
+  void finish_read(Read& read);
+  void free_unused_slots();
+
+  StoreDevice& device_;
+  SlotAllocator allocator_;
+  InFlightQueue reads_;
+  std::deque<PendingFree> pending_frees_;
+};
+
+}  // namespace steadydisk

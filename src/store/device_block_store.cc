@@ -1,0 +1,66 @@
+#include "store/device_block_store.h"
+
+namespace steadydisk {
+
+DeviceBlockStore::DeviceBlockStore(std::unique_ptr<StoreCore> core,
+                                   Callback<const Error&> on_failure)
+    : core_(std::move(core)) {
+  core_->device.set_failure_handler(std::move(on_failure));
+  core_->journal.emplace(core_->loop, core_->device, *core_->data_area, core_->state,
+                         *core_->checkpointer);
+  core_->reclaimer.emplace(core_->device, core_->scheduler, core_->state, *core_->journal);
+  core_->state.reclaim_requests.clear();
+  for (const auto& [member_id, state] : core_->state.get_replicas()) {
+    replicas_.try_emplace(member_id, *core_, state);
+    core_->state.reclaim_requests.insert(member_id);
+  }
+  core_->reclaimer->schedule_step();
+}
+
+void DeviceBlockStore::set_node_metadata(std::string metadata) {
+  core_->commit_change(change::SetNodeMetadata{std::move(metadata)}, Journal::Commit::kAtOnce);
+}
+
+std::vector<StoredReplica*> DeviceBlockStore::list_replicas() {
+  std::vector<StoredReplica*> replicas;
+  replicas.reserve(replicas_.size());
+  for (auto& [member_id, replica] : replicas_) {
+    replicas.push_back(&replica);
+  }
+  return replicas;
+}
+
+Result<StoredReplica*> DeviceBlockStore::create_replica(GroupId group_id, MemberId member_id,
+                                                        GroupState state) {
+  if (member_id == 0 || replicas_.contains(member_id)) {
+    return make_error(member_id == 0 ? ErrorCode::kInvalidArgument : ErrorCode::kAlreadyExists,
+                      "create_replica: member_id={} is zero or in use (group_id={})", member_id,
+                      group_id);
+  }
+  if (Result<> space = core_->check_space(0, StoreCore::kMetadataCriticalPercent); !space) {
+    return tl::unexpected(space.error());
+  }
+  core_->commit_change(change::DefineReplica{member_id, group_id, std::move(state)},
+                       Journal::Commit::kAtOnce);
+  return &replicas_.try_emplace(member_id, *core_, core_->state.get_replicas().at(member_id))
+              .first->second;
+}
+
+void DeviceBlockStore::delete_replica(MemberId member_id) {
+  if (replicas_.erase(member_id) > 0) {
+    core_->commit_change(change::DeleteReplica{member_id}, Journal::Commit::kAtOnce);
+  }
+}
+
+StoreStatistics DeviceBlockStore::get_statistics() const {
+  const SlotAllocator& allocator = core_->data_area->get_allocator();
+  return {.capacity_bytes = allocator.get_slot_count() * kBlockSize,
+          .used_bytes = (allocator.get_slot_count() - allocator.get_free_count()) * kBlockSize,
+          .retained_bytes = core_->state.get_usage().retained_slot_count * kBlockSize,
+          .reclaim_backlog_bytes = core_->reclaimer->count_backlog_slots() * kBlockSize,
+          .device_read_bytes = core_->device.get_read_bytes(),
+          .device_written_bytes = core_->device.get_written_bytes(),
+          .checkpoint_count = core_->checkpointer->get_checkpoint_count()};
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "store/device_replica.h"
+
+namespace steadydisk {
+
+class DeviceBlockStore final : public BlockStore {
+ public:
+  // `core` has been recovered up to its checkpointer.
+  DeviceBlockStore(std::unique_ptr<StoreCore> core, Callback<const Error&> on_failure);
+
+  uint64_t get_store_id() const override { return core_->checkpointer->get_superblock().store_id; }
+  uint64_t get_journal_sequence() const override { return core_->journal->get_durable_position(); }
+  const std::string& get_node_metadata() const override { return core_->state.get_node_metadata(); }
+  void set_node_metadata(std::string metadata) override;
+
+  std::vector<StoredReplica*> list_replicas() override;
+  Result<StoredReplica*> create_replica(GroupId group_id, MemberId member_id,
+                                        GroupState state) override;
+  void delete_replica(MemberId member_id) override;
+  void sync(Callback<> on_durable) override { core_->journal->sync(std::move(on_durable)); }
+
+  size_t get_pending_bytes() const override { return core_->journal->get_pending_bytes(); }
+  Duration get_device_delay() const override { return core_->device.get_delay(); }
+  SpaceLevel get_space_level() const override { return core_->get_space_level(); }
+  StoreStatistics get_statistics() const override;
+  Result<> check_consistency() const override { return core_->check_consistency(); }
+
+ private:
+  std::unique_ptr<StoreCore> core_;
+  std::map<MemberId, DeviceReplica> replicas_;
+};
+
+}  // namespace steadydisk

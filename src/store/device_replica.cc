@@ -1,0 +1,254 @@
+#include "store/device_replica.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/check.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr size_t kNanosecondsPerVisit = 10;
+// A scan step makes at most one device read for this many of the scheduler's step bytes.
+constexpr size_t kStepBytesPerRead = size_t{16} << 10;
+constexpr size_t kMaxVersionsPerChange = 128;
+
+Checksum get_zero_block_checksum() {
+  static const Checksum checksum = compute_checksum(std::array<std::byte, kBlockSize>{});
+  return checksum;
+}
+
+BlockData make_block_data(BlockNumber first_block, const DataArea::VersionList& versions,
+                          SlotData slot_data) {
+  BlockData result{.data = std::move(slot_data.data)};
+  for (uint32_t block = 0; block < versions.size(); ++block) {
+    const StoredVersion& version = versions[block];
+    result.checksums.push_back(version.has_data() ? version.checksum : get_zero_block_checksum());
+    if (slot_data.is_corrupt[block]) {
+      result.corrupt_versions.push_back(
+          {{first_block + block, 1}, version.index, false, version.checksum});
+    }
+  }
+  return result;
+}
+
+// Moves the corrupt versions out of the batch, and closes the holes that they leave in its data.
+VersionData make_version_data(const VersionScan& scan, const SlotData& slot_data) {
+  VersionData result{.batch = {.next = scan.next}};
+  size_t read_count = 0;
+  size_t kept_count = 0;
+  for (const BlockVersion& version : scan.versions) {
+    if (!version.is_tombstone) {
+      const size_t block = read_count++;
+      if (slot_data.is_corrupt[block]) {
+        result.corrupt_versions.push_back(version);
+        continue;
+      }
+      if (kept_count != block) {
+        std::memcpy(slot_data.data.data() + kept_count * kBlockSize,
+                    slot_data.data.data() + block * kBlockSize, kBlockSize);
+      }
+      ++kept_count;
+    }
+    result.batch.versions.push_back(version);
+  }
+  result.batch.data = slot_data.data.get_slice(0, kept_count * kBlockSize);
+  return result;
+}
+
+}  // namespace
+
+void DeviceReplica::set_metadata(ReplicaMetadata metadata) {
+  core_.commit_change(change::SetMetadata{get_member_id(), std::move(metadata)},
+                      Journal::Commit::kAtOnce);
+}
+
+Result<> DeviceReplica::append_entry(LogEntry entry) {
+  SlotList slots;
+  if (const Mutation* mutation = entry.get_mutation();
+      mutation != nullptr && mutation->kind != Mutation::Kind::kEmpty) {
+    const bool is_write = mutation->kind == Mutation::Kind::kWrite;
+    const size_t slot_count = is_write ? mutation->blocks.count : 0;
+    if (auto space = core_.check_space(slot_count, is_write ? StoreCore::kMetadataWritePercent
+                                                            : StoreCore::kMetadataTrimPercent);
+        !space) {
+      return space;
+    }
+    slots = core_.data_area->get_allocator().allocate_slots(slot_count);
+  }
+  core_.commit_change(change::AppendEntry{get_member_id(), std::move(entry), std::move(slots)},
+                      Journal::Commit::kAtOnce);
+  return {};
+}
+
+void DeviceReplica::truncate_log(LogIndex first_index) {
+  core_.commit_change(change::TruncateLog{get_member_id(), first_index}, Journal::Commit::kAtOnce);
+}
+
+LogEntry DeviceReplica::apply_next_entry() {
+  STEADYDISK_CHECK(!get_log_tail().empty(), "member_id={}", get_member_id());
+  LogEntry entry = get_log_tail().front();
+  core_.commit_change(change::ApplyEntry{get_member_id()}, Journal::Commit::kLazy);
+  return entry;
+}
+
+void DeviceReplica::install_state(GroupState state, ReplicaMetadata metadata) {
+  core_.commit_change(change::InstallState{get_member_id(), std::move(state), std::move(metadata)},
+                      Journal::Commit::kAtOnce);
+}
+
+LogIndex DeviceReplica::get_oldest_version_index(BlockRange blocks, LogIndex as_of_index) const {
+  LogIndex oldest_index = kMaxLogIndex;
+  for (BlockNumber block = blocks.first; block < blocks.get_end() && oldest_index > 0; ++block) {
+    oldest_index =
+        std::min(oldest_index, state_.get_versions().resolve_block(block, as_of_index).index);
+  }
+  return oldest_index;
+}
+
+IntervalSet DeviceReplica::list_allocated_blocks(BlockRange blocks, LogIndex as_of_index) const {
+  IntervalSet allocated;
+  for (BlockNumber block = blocks.first; block < blocks.get_end(); ++block) {
+    const BlockNumber first = block;
+    while (block < blocks.get_end() &&
+           state_.get_versions().resolve_block(block, as_of_index).has_data()) {
+      ++block;
+    }
+    if (block > first) {
+      allocated.insert({first, block});
+    }
+  }
+  return allocated;
+}
+
+void DeviceReplica::read_blocks(BlockRange blocks, LogIndex as_of_index,
+                                Callback<BlockData> on_done) {
+  STEADYDISK_CHECK(blocks.count <= kMaxTransferBlocks, "block_count={}", blocks.count);
+  DataArea::VersionList versions;
+  for (BlockNumber block = blocks.first; block < blocks.get_end(); ++block) {
+    versions.push_back(state_.get_versions().resolve_block(block, as_of_index));
+  }
+  if (std::ranges::none_of(versions, &StoredVersion::has_data)) {
+    core_.device.defer_callback(
+        lifetime_.bind([on_done = std::move(on_done)]() mutable { on_done(BlockData{}); }));
+    return;
+  }
+  core_.data_area->read_slots(
+      versions, IoClass::kForeground,
+      lifetime_.bind([blocks, versions, on_done = std::move(on_done)](SlotData data) mutable {
+        on_done(make_block_data(blocks.first, versions, std::move(data)));
+      }));
+}
+
+size_t DeviceReplica::read_versions(const VersionQuery& query, Callback<VersionData> on_done) {
+  const size_t step_bytes = core_.scheduler.get_step_bytes();
+  const ScanLimits limits{.data_block_count = std::min<size_t>(
+                              {query.max_data_blocks, kMaxTransferBlocks, step_bytes / kBlockSize}),
+                          .read_count = step_bytes / kStepBytesPerRead};
+  VersionScan scan = state_.get_versions().scan_versions(query, limits, get_applied_state());
+  const size_t cost_bytes = scan.data_versions.size() * kBlockSize +
+                            scan.read_count * BackgroundScheduler::kOperationCostBytes +
+                            (scan.visited_count + 1) * kNanosecondsPerVisit;
+  DataArea::VersionList versions(scan.data_versions.begin(), scan.data_versions.end());
+  core_.data_area->read_slots(std::move(versions), IoClass::kBackground,
+                              lifetime_.bind([scan = std::move(scan), on_done = std::move(on_done)](
+                                                 const SlotData& data) mutable {
+                                on_done(make_version_data(scan, data));
+                              }));
+  return cost_bytes;
+}
+
+void DeviceReplica::merge_versions(VersionBatch batch, bool is_repair, Callback<Result<>> on_done) {
+  const auto is_written = [&](const BlockVersion& version) {
+    return !version.is_tombstone && is_data_needed(version, is_repair);
+  };
+  const size_t slot_count = std::ranges::count_if(batch.versions, is_written);
+  if (Result<> result = check_merge(batch, is_repair).and_then([&] {
+        return core_.check_space(slot_count, StoreCore::kMetadataTrimPercent);
+      });
+      !result) {
+    core_.device.defer_callback(
+        lifetime_.bind([result, on_done = std::move(on_done)]() mutable { on_done(result); }));
+    return;
+  }
+
+  const SlotList slots = core_.data_area->get_allocator().allocate_slots(slot_count);
+  std::vector<change::MergedVersion> versions;
+  std::vector<SlotWrite> writes;
+  size_t data_offset = 0;
+  for (const BlockVersion& version : batch.versions) {
+    if (version.is_tombstone) {
+      versions.push_back({version.blocks, {version.index}});
+      continue;
+    }
+    if (is_written(version)) {
+      const Slot slot = slots[writes.size()];
+      append_slot_writes({&slot, 1}, batch.data.get_slice(data_offset, kBlockSize), writes);
+      versions.push_back({version.blocks, {version.index, slot, version.checksum}});
+    }
+    data_offset += kBlockSize;
+  }
+  auto finish_merge = [this, versions = std::move(versions), is_repair,
+                       on_done = std::move(on_done)]() mutable {
+    commit_merge(versions, is_repair);
+    on_done(Result<>{});
+  };
+  if (writes.empty()) {
+    core_.device.defer_callback(lifetime_.bind(std::move(finish_merge)));
+    return;
+  }
+
+  // The data is durable before any record names it, so no foreground batch waits for it.
+  core_.merging_slots[slots.front()] = slots;
+  auto adopt_slots = lifetime_.bind([](bool& is_adopted) { is_adopted = true; });
+  core_.data_area->write_slots(
+      std::move(writes), IoClass::kBackground,
+      [&core = core_, slots, adopt_slots, finish_merge = std::move(finish_merge)]() mutable {
+        core.merging_slots.erase(slots.front());
+        bool is_adopted = false;
+        adopt_slots(is_adopted);
+        if (is_adopted) {
+          finish_merge();
+        } else {
+          core.data_area->free_slots({slots.begin(), slots.end()});
+        }
+      });
+}
+
+Result<> DeviceReplica::check_merge(const VersionBatch& batch, bool is_repair) const {
+  const LogIndex applied_index = std::min(get_applied_state().head.position.index, kMaxLogIndex);
+  for (const BlockVersion& version : batch.versions) {
+    if (version.index > applied_index) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "merge_versions: index={} is above applied_index={} (member_id={})",
+                        version.index, applied_index, get_member_id());
+    }
+  }
+  if (!is_repair && core_.get_space_level() == SpaceLevel::kCritical) {
+    return make_error(ErrorCode::kNoSpace,
+                      "merge_versions: only the store's reserve is free (member_id={})",
+                      get_member_id());
+  }
+  return {};
+}
+
+bool DeviceReplica::is_data_needed(const BlockVersion& version, bool is_repair) const {
+  const ExtentVersions* extent = state_.get_versions().find_extent(version.blocks.first);
+  const uint32_t offset = version.blocks.first % kBlocksPerExtent;
+  return extent == nullptr ||
+         (extent->is_version_needed(offset, version.index, get_applied_state()) &&
+          (is_repair || !extent->contains_version(offset, version.index)));
+}
+
+void DeviceReplica::commit_merge(const std::vector<change::MergedVersion>& versions,
+                                 bool is_repair) {
+  for (std::span rest(versions); !rest.empty();) {
+    const auto part = rest.first(std::min(rest.size(), kMaxVersionsPerChange));
+    core_.commit_change(
+        change::MergeVersions{get_member_id(), is_repair, {part.begin(), part.end()}},
+        Journal::Commit::kOnSync);
+    rest = rest.subspan(part.size());
+  }
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "store/store_core.h"
+
+namespace steadydisk {
+
+// Turns the calls of one replica into changes and data transfers.
+class DeviceReplica final : public StoredReplica {
+ public:
+  DeviceReplica(StoreCore& core, const ReplicaState& state) : core_(core), state_(state) {}
+
+  GroupId get_group_id() const override { return state_.get_group_id(); }
+  MemberId get_member_id() const override { return state_.get_member_id(); }
+  uint64_t get_used_bytes() const override { return state_.get_usage().slot_count * kBlockSize; }
+  const ReplicaMetadata& get_metadata() const override { return state_.get_metadata(); }
+  void set_metadata(ReplicaMetadata metadata) override;
+  const GroupState& get_applied_state() const override { return state_.get_applied_state(); }
+  const std::deque<LogEntry>& get_log_tail() const override { return state_.get_tail(); }
+
+  Result<> append_entry(LogEntry entry) override;
+  void truncate_log(LogIndex first_index) override;
+  LogEntry apply_next_entry() override;
+  void install_state(GroupState state, ReplicaMetadata metadata) override;
+
+  LogIndex get_oldest_version_index(BlockRange blocks, LogIndex as_of_index) const override;
+  IntervalSet list_allocated_blocks(BlockRange blocks, LogIndex as_of_index) const override;
+  void read_blocks(BlockRange blocks, LogIndex as_of_index, Callback<BlockData> on_done) override;
+  size_t read_versions(const VersionQuery& query, Callback<VersionData> on_done) override;
+  void merge_versions(VersionBatch batch, bool is_repair, Callback<Result<>> on_done) override;
+
+ private:
+  Result<> check_merge(const VersionBatch& batch, bool is_repair) const;
+  bool is_data_needed(const BlockVersion& version, bool is_repair) const;
+  void commit_merge(const std::vector<change::MergedVersion>& versions, bool is_repair);
+
+  StoreCore& core_;
+  const ReplicaState& state_;
+  Lifetime lifetime_;
+};
+
+}  // namespace steadydisk

@@ -1,0 +1,203 @@
+#include "store/journal.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/rare_path.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr Duration kLazyCommitDelay = 200ms;
+// Bounds the time to seal a batch, which encodes a multiple of its size for the checkpointer.
+constexpr size_t kMaxBatchBytes = size_t{15} << 10;
+
+}  // namespace
+
+Journal::Journal(EventLoop& loop, StoreDevice& device, DataArea& data_area, StoreState& state,
+                 Checkpointer& checkpointer)
+    : device_(device),
+      data_area_(data_area),
+      state_(state),
+      checkpointer_(checkpointer),
+      identity_{checkpointer.get_superblock().store_id, checkpointer.get_superblock().generation},
+      ring_(Geometry(checkpointer.get_superblock().block_count).journal),
+      max_batch_bytes_(std::min(ring_.block_count * kBlockSize / 48, kMaxBatchBytes)),
+      durable_position_(checkpointer.get_superblock().journal_start),
+      sync_position_(durable_position_),
+      lazy_timer_(loop) {
+  open_batch_.position = durable_position_;
+  checkpointer_.set_checkpoint_handler([this] { submit_batches(); });
+}
+
+void Journal::commit_change(Change change, Commit commit) {
+  Batch& batch = open_batch_;
+  const size_t old_size = batch.payload.size();
+  Encoder encoder(batch.payload);
+  encoder.encode(change);
+  size_t size = batch.payload.size() - old_size;
+  if (const auto* append = std::get_if<change::AppendEntry>(&change);
+      append != nullptr && !append->slots.empty()) {
+    append_slot_writes(append->slots, *encoder.get_payload(), batch.data_writes);
+    size += append->slots.size() * kBlockSize;
+  }
+  STEADYDISK_CHECK(state_.apply_change(change, batch.released_slots), "change_type={}",
+                   change.index());
+  if (device_.has_failed()) {
+    batch.payload.clear();
+    batch.data_writes.clear();
+    return;
+  }
+
+  if (commit != Commit::kLazy) {
+    sync_position_ = batch.position + 1;
+    batch.pending_bytes += size;
+    pending_bytes_ += size;
+  }
+  const bool is_full = batch.payload.size() >= max_batch_bytes_;
+  if (is_full) {
+    seal_batch();
+  }
+  if (is_full || commit == Commit::kAtOnce) {
+    request_submission();
+  } else if (!lazy_timer_.is_pending()) {
+    lazy_timer_.start(kLazyCommitDelay, [this] { request_submission(); });
+  }
+}
+
+void Journal::release_slots(std::vector<Slot> slots) {
+  if (open_batch_.payload.empty() && sealed_batches_.empty()) {
+    data_area_.free_slots(std::move(slots));
+    return;
+  }
+  Batch& batch = open_batch_.payload.empty() ? sealed_batches_.back() : open_batch_;
+  batch.released_slots.insert(batch.released_slots.end(), slots.begin(), slots.end());
+}
+
+void Journal::request_submission() {
+  is_open_batch_requested_ = !open_batch_.payload.empty();
+  if (!std::exchange(is_submission_deferred_, true)) {
+    device_.defer_callback([this] {
+      is_submission_deferred_ = false;
+      submit_batches();
+    });
+  }
+}
+
+void Journal::sync(Callback<> on_durable) {
+  if (device_.has_failed()) {
+    return;
+  }
+  waiters_.push_back({sync_position_, std::move(on_durable)});
+  if (sync_position_ > open_batch_.position) {
+    request_submission();
+  } else if (sync_position_ <= durable_position_ &&
+             !std::exchange(is_notification_deferred_, true)) {
+    device_.defer_callback([this] {
+      is_notification_deferred_ = false;
+      notify_waiters();
+    });
+  }
+}
+
+void Journal::collect_pending_slots(std::vector<Slot>& slots) const {
+  slots.insert(slots.end(), open_batch_.released_slots.begin(), open_batch_.released_slots.end());
+  for (const Batch& batch : sealed_batches_) {
+    slots.insert(slots.end(), batch.released_slots.begin(), batch.released_slots.end());
+  }
+}
+
+void Journal::seal_batch() {
+  const uint64_t block_count = count_journal_blocks(open_batch_.payload.size());
+  if (block_count > ring_.block_count) {
+    device_.report_failure(make_error(ErrorCode::kNoSpace,
+                                      "a change of size_bytes={} exceeds journal_bytes={}",
+                                      open_batch_.payload.size(), ring_.block_count * kBlockSize)
+                               .value());
+    return;
+  }
+  const uint64_t end_position = open_batch_.position + block_count;
+  open_batch_.end_position = end_position;
+  checkpointer_.add_payload(open_batch_.payload, end_position);
+  sealed_batches_.push_back(std::exchange(open_batch_, {.position = end_position}));
+  open_batch_.payload.reserve(512);
+  is_open_batch_requested_ = false;
+}
+
+void Journal::submit_batches() {
+  const uint64_t position_limit = checkpointer_.get_superblock().journal_start + ring_.block_count;
+  bool is_blocked = false;
+  while (!is_blocked) {
+    // While the journal is full, the open batch keeps growing, which saves journal blocks.
+    if (submitted_count_ == sealed_batches_.size() && is_open_batch_requested_) {
+      seal_batch();
+    }
+    if (submitted_count_ == sealed_batches_.size()) {
+      break;
+    }
+    is_blocked = sealed_batches_[submitted_count_].end_position > position_limit;
+    if (is_blocked) {
+      count_rare_path<"store.journal_full">();
+    } else {
+      write_batch(sealed_batches_[submitted_count_++]);
+    }
+  }
+  checkpointer_.set_journal_progress(durable_position_, is_blocked);
+}
+
+void Journal::write_batch(Batch& batch) {
+  // A deque keeps `batch` at its address until it is popped, after its last write.
+  const auto start_write = [this, &batch] {
+    ++batch.pending_write_count;
+    return [this, &batch] { finish_write(batch); };
+  };
+  if (!batch.data_writes.empty()) {
+    data_area_.write_slots(std::move(batch.data_writes), IoClass::kForeground, start_write());
+  }
+  const Buffer record =
+      encode_journal_record(identity_, batch.position, durable_position_, batch.payload);
+  for (uint64_t position = batch.position; position < batch.end_position;) {
+    const uint64_t count =
+        std::min(batch.end_position - position, ring_.count_blocks_before_wrap(position));
+    device_.write_blocks(
+        ring_.get_block(position),
+        {record.get_slice((position - batch.position) * kBlockSize, count * kBlockSize)},
+        IoClass::kForeground, start_write());
+    position += count;
+  }
+}
+
+void Journal::finish_write(Batch& batch) {
+  if (--batch.pending_write_count > 0 || &batch != &sealed_batches_.front()) {
+    return;
+  }
+  for (; submitted_count_ > 0 && sealed_batches_.front().pending_write_count == 0;
+       --submitted_count_) {
+    Batch& durable_batch = sealed_batches_.front();
+    durable_position_ = durable_batch.end_position;
+    pending_bytes_ -= durable_batch.pending_bytes;
+    data_area_.free_slots(std::move(durable_batch.released_slots));
+    sealed_batches_.pop_front();
+  }
+  const bool is_blocked = !is_submission_deferred_ && submitted_count_ < sealed_batches_.size();
+  checkpointer_.set_journal_progress(durable_position_, is_blocked);
+  notify_waiters();
+}
+
+void Journal::notify_waiters() {
+  // A callback may destroy the store, after which the bound function does nothing.
+  bool has_progress = true;
+  auto notify_first = device_.bind_callback([this, &has_progress] {
+    if (waiters_.front().position <= durable_position_) {
+      has_progress = true;
+      Callback<> on_durable = std::move(waiters_.front().on_durable);
+      waiters_.pop_front();
+      on_durable();
+    }
+  });
+  for (size_t count = waiters_.size(); count > 0 && std::exchange(has_progress, false); --count) {
+    notify_first();
+  }
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "store/checkpointer.h"
+#include "store/data_area.h"
+#include "store/journal_format.h"
+
+namespace steadydisk {
+
+// Applies changes to the state and makes them durable in batches. A batch is one journal record,
+// written in parallel with its data. Batches overlap on the device, and complete in order.
+class Journal {
+ public:
+  enum class Commit : uint8_t {
+    kAtOnce,  // The batch is submitted after the current events.
+    kOnSync,  // It is submitted by sync(), by a later change, or by the timer.
+    kLazy,    // Like kOnSync, but sync() does not wait for it.
+  };
+
+  // Starts at the checkpointer's journal position.
+  Journal(EventLoop& loop, StoreDevice& device, DataArea& data_area, StoreState& state,
+          Checkpointer& checkpointer);
+
+  // `change` must be valid. The slots that it releases are freed once it is durable.
+  void commit_change(Change change, Commit commit);
+  // Frees `slots` once every change so far is durable.
+  void release_slots(std::vector<Slot> slots);
+  // Submits the open batch after the current events.
+  void request_submission();
+  void sync(Callback<> on_durable);
+
+  uint64_t get_durable_position() const { return durable_position_; }
+  size_t get_pending_bytes() const { return pending_bytes_; }
+  void collect_pending_slots(std::vector<Slot>& slots) const;
+
+ private:
+  struct Batch {
+    std::vector<std::byte> payload;
+    std::vector<SlotWrite> data_writes;
+    std::vector<Slot> released_slots;
+    size_t pending_bytes = 0;
+    uint64_t position = 0;
+    uint64_t end_position = 0;
+    size_t pending_write_count = 0;
+  };
+  struct Waiter {
+    uint64_t position;
+    Callback<> on_durable;
+  };
+
+  void seal_batch();
+  void submit_batches();
+  void write_batch(Batch& batch);
+  void finish_write(Batch& batch);
+  void notify_waiters();
+
+  StoreDevice& device_;
+  DataArea& data_area_;
+  StoreState& state_;
+  Checkpointer& checkpointer_;
+  const JournalIdentity identity_;
+  const Ring ring_;
+  const size_t max_batch_bytes_;
+
+  Batch open_batch_;
+  bool is_open_batch_requested_ = false;
+  std::deque<Batch> sealed_batches_;
+  size_t submitted_count_ = 0;  // A prefix of `sealed_batches_`. The others wait for space.
+  uint64_t durable_position_;
+  uint64_t sync_position_;  // What sync() waits for.
+  size_t pending_bytes_ = 0;
+  std::deque<Waiter> waiters_;
+  bool is_submission_deferred_ = false;
+  bool is_notification_deferred_ = false;
+  Timer lazy_timer_;
+};
+
+}  // namespace steadydisk

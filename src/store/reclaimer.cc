@@ -1,0 +1,105 @@
+#include "store/reclaimer.h"
+
+#include <algorithm>
+
+namespace steadydisk {
+namespace {
+
+constexpr size_t kVersionsPerStep = 1024;
+constexpr size_t kNanosecondsPerVersion = 50;
+constexpr size_t kVersionsPerRange = 8;  // The cost of finding a range.
+
+}  // namespace
+
+void Reclaimer::schedule_step() {
+  for (const MemberId member_id : state_.reclaim_requests) {
+    Scan& scan = scans_[member_id];
+    scan.must_repeat = scan.next_block > 0;
+  }
+  state_.reclaim_requests.clear();
+  if ((scans_.empty() && state_.deleted_versions.empty()) || std::exchange(is_step_queued_, true)) {
+    return;
+  }
+  scheduler_.submit_step(
+      WorkClass::kMaintenance, kVersionsPerStep * kNanosecondsPerVersion,
+      device_.bind_callback(
+          [this](std::unique_ptr<BackgroundScheduler::Permit> permit) { run_step(*permit); }));
+}
+
+bool Reclaimer::has_pending_scan(MemberId member_id) const { return scans_.contains(member_id); }
+
+uint64_t Reclaimer::count_backlog_slots() const {
+  uint64_t slot_count = 0;
+  for (const DeletedVersions& deleted : state_.deleted_versions) {
+    slot_count += deleted.versions.get_usage().slot_count;
+  }
+  for (const auto& [member_id, scan] : scans_) {
+    const auto replica = state_.get_replicas().find(member_id);
+    if (replica != state_.get_replicas().end()) {
+      slot_count += replica->second.get_usage().retained_slot_count;
+    }
+  }
+  return slot_count;
+}
+
+void Reclaimer::run_step(BackgroundScheduler::Permit& permit) {
+  size_t version_count = 0;
+  while (version_count < kVersionsPerStep && !(scans_.empty() && state_.deleted_versions.empty())) {
+    version_count += kVersionsPerRange +
+                     (state_.deleted_versions.empty() ? continue_scan() : free_deleted_range());
+  }
+  permit.set_cost(version_count * kNanosecondsPerVersion);
+  is_step_queued_ = false;
+  schedule_step();
+  if (!is_step_queued_) {
+    journal_.request_submission();
+  }
+}
+
+size_t Reclaimer::free_deleted_range() {
+  auto& [versions, next_block] = state_.deleted_versions.front();
+  const std::optional<BlockRange> blocks = versions.find_step_range(next_block);
+  if (!blocks) {
+    state_.deleted_versions.pop_front();
+    return 0;
+  }
+  std::vector<Slot> slots;
+  const size_t version_count = versions.collect_slots(*blocks, slots);
+  versions.erase_range(*blocks);
+  next_block = blocks->get_end();
+  journal_.release_slots(std::move(slots));
+  return version_count;
+}
+
+size_t Reclaimer::continue_scan() {
+  auto entry = scans_.upper_bound(last_member_id_);
+  if (entry == scans_.end()) {
+    entry = scans_.begin();
+  }
+  auto& [member_id, scan] = *entry;
+  last_member_id_ = member_id;
+  const auto replica = state_.get_replicas().find(member_id);
+  const std::optional<BlockRange> blocks =
+      replica == state_.get_replicas().end()
+          ? std::nullopt
+          : replica->second.get_versions().find_step_range(scan.next_block);
+  if (!blocks) {
+    if (scan.must_repeat) {
+      scan = {};
+    } else {
+      scans_.erase(entry);
+    }
+    return 0;
+  }
+  scan.next_block = blocks->get_end();
+  const ExtentVersions& extent = *replica->second.get_versions().find_extent(blocks->first);
+  const uint32_t offset = blocks->first % kBlocksPerExtent;
+  const size_t version_count = std::min(extent.count_retained_versions(), kVersionsPerStep);
+  if (extent.has_unneeded_version(offset, offset + blocks->count,
+                                  replica->second.get_applied_state())) {
+    journal_.commit_change(change::ReclaimVersions{member_id, *blocks}, Journal::Commit::kLazy);
+  }
+  return version_count;
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+
+#include "store/journal.h"
+
+namespace steadydisk {
+
+// Frees the versions of deleted snapshots and deleted replicas, in scheduler steps. Its progress is
+// not stored: after a restart it examines every retained version again.
+class Reclaimer {
+ public:
+  Reclaimer(StoreDevice& device, BackgroundScheduler& scheduler, StoreState& state,
+            Journal& journal)
+      : device_(device), scheduler_(scheduler), state_(state), journal_(journal) {}
+
+  // Starts on any work that changes have left in the state.
+  void schedule_step();
+
+  bool has_pending_scan(MemberId member_id) const;
+  uint64_t count_backlog_slots() const;
+
+ private:
+  struct Scan {
+    BlockNumber next_block = 0;
+    bool must_repeat = false;  // A request arrived after the scan had begun.
+  };
+
+  // Each returns the number of versions that it examined.
+  size_t free_deleted_range();
+  size_t continue_scan();
+  void run_step(BackgroundScheduler::Permit& permit);
+
+  StoreDevice& device_;
+  BackgroundScheduler& scheduler_;
+  StoreState& state_;
+  Journal& journal_;
+  std::map<MemberId, Scan> scans_;
+  MemberId last_member_id_ = 0;  // Scans take turns.
+  bool is_step_queued_ = false;
+};
+
+}  // namespace steadydisk

@@ -1,0 +1,292 @@
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/rare_path.h"
+#include "store/checkpoint_format.h"
+#include "store/device_block_store.h"
+#include "store/superblock_loader.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr uint64_t kBlocksPerRead = 256;
+constexpr size_t kLogReadDepth = 8;
+constexpr size_t kTailReadDepth = 32;
+constexpr size_t kRecordsPerStep = 256;
+constexpr size_t kVersionsPerStep = size_t{1} << 16;
+
+// The steps of open_block_store(), in the order of their definition. Nothing that recovery
+// concludes takes effect before its last superblock write, so a crash repeats it.
+class Recovery {
+ public:
+  Recovery(Runtime runtime, Device& device, BackgroundScheduler& scheduler, StoreOptions options,
+           Callback<Result<std::unique_ptr<BlockStore>>> on_done)
+      : core_(std::make_unique<StoreCore>(runtime.loop, device, scheduler)),
+        options_(std::move(options)),
+        on_done_(std::move(on_done)),
+        step_timer_(runtime.loop) {
+    core_->device.set_failure_handler(
+        [this](const Error& error) { finish(tl::unexpected(error)); });
+    // A killed process leaves writes that are readable but not yet durable.
+    core_->device.flush_writes([this, &random = runtime.random] {
+      load_or_format_superblock(core_->device, random, options_.format_if_blank,
+                                [this](const Result<Superblock>& superblock) {
+                                  if (check_result(superblock)) {
+                                    start_log_replay(*superblock);
+                                  }
+                                });
+    });
+  }
+
+ private:
+  struct LogRead {
+    Buffer pages;
+    bool is_complete = false;
+  };
+  struct TailWrite {
+    ReplicaState* replica;
+    size_t tail_offset;
+  };
+
+  void start_log_replay(const Superblock& superblock) {
+    superblock_ = superblock;
+    const Geometry& geometry = core_->geometry.emplace(superblock.block_count);
+    core_->data_area.emplace(core_->device, geometry.first_slot, geometry.slot_count);
+    log_reader_.emplace(core_->state, superblock.log_start);
+    log_read_position_ = superblock.log_start;
+    continue_log_replay();
+  }
+
+  void continue_log_replay() {
+    for (; !log_reads_.empty() && log_reads_.front().is_complete; log_reads_.pop_front()) {
+      if (!check_result(log_reader_->replay_pages(log_reads_.front().pages.get_bytes()))) {
+        return;
+      }
+    }
+    const Ring& ring = core_->geometry->checkpoint_log;
+    while (log_reads_.size() < kLogReadDepth && log_read_position_ < superblock_.log_end) {
+      const uint64_t count = std::min({kBlocksPerRead, superblock_.log_end - log_read_position_,
+                                       ring.count_blocks_before_wrap(log_read_position_)});
+      LogRead& read = log_reads_.emplace_back(LogRead{Buffer::allocate(count * kBlockSize)});
+      core_->device.read_blocks(ring.get_block(log_read_position_), read.pages,
+                                IoClass::kBackground, [this, &read](const Result<>& result) {
+                                  if (check_result(result)) {
+                                    read.is_complete = true;
+                                    continue_log_replay();
+                                  }
+                                });
+      log_read_position_ += count;
+    }
+    if (log_reads_.empty() && check_result(log_reader_->check_end(superblock_.last_page_hash))) {
+      core_->checkpointer.emplace(core_->device, core_->scheduler, core_->state, superblock_);
+      read_journal(Buffer::allocate(core_->geometry->journal.block_count * kBlockSize), 0);
+    }
+  }
+
+  void read_journal(const Buffer& journal, size_t offset) {
+    if (offset == journal.size()) {
+      journal_reader_.emplace(journal,
+                              JournalIdentity{superblock_.store_id, superblock_.generation},
+                              superblock_.journal_start);
+      replay_journal();
+      return;
+    }
+    const size_t size = std::min(journal.size() - offset, kBlocksPerRead * kBlockSize);
+    core_->device.read_blocks(core_->geometry->journal.get_block(offset / kBlockSize),
+                              journal.get_slice(offset, size), IoClass::kBackground,
+                              [this, journal, end = offset + size](const Result<>& result) {
+                                if (check_result(result)) {
+                                  read_journal(journal, end);
+                                }
+                              });
+  }
+
+  void replay_journal() {
+    for (size_t count = 0; count < kRecordsPerStep; ++count) {
+      const auto payload = journal_reader_->read_record();
+      if (!payload) {
+        finish_journal_replay();
+        return;
+      }
+      if (!core_->state.replay_changes(*payload)) {
+        check_result<void>(make_error(ErrorCode::kCorruption,
+                                      "the journal has a malformed change before position={}",
+                                      journal_reader_->get_position()));
+        return;
+      }
+      core_->checkpointer->add_payload(*payload, journal_reader_->get_position());
+    }
+    step_timer_.start(0ns, [this] { replay_journal(); });
+  }
+
+  void finish_journal_replay() {
+    const Result<JournalReader::End> end = journal_reader_->classify_end();
+    if (!check_result(end)) {
+      return;
+    }
+    is_journal_damaged_ = *end == JournalReader::End::kDamaged;
+    journal_end_ = journal_reader_->get_position();
+    journal_reader_.reset();
+    // Only the final tails are verified. The slots of other replayed entries may have been reused.
+    for (auto& [member_id, replica] : core_->state.get_replicas()) {
+      for (size_t offset = 0; offset < replica.get_tail().size(); ++offset) {
+        if (!replica.get_tail_slots()[offset].empty()) {
+          unread_tail_writes_.push_back({&replica, offset});
+        }
+      }
+    }
+    read_tails();
+  }
+
+  void read_tails() {
+    for (; tail_read_count_ < kTailReadDepth && !unread_tail_writes_.empty(); ++tail_read_count_) {
+      const TailWrite write = unread_tail_writes_.front();
+      unread_tail_writes_.pop_front();
+      const SlotList& slots = write.replica->get_tail_slots()[write.tail_offset];
+      const LogEntry& entry = write.replica->get_tail()[write.tail_offset];
+      DataArea::VersionList versions;
+      for (size_t block = 0; block < slots.size(); ++block) {
+        if (!check_slot(core_->data_area->get_allocator().is_free(slots[block]), slots[block])) {
+          return;
+        }
+        versions.push_back({0, slots[block], entry.get_mutation()->checksums[block]});
+      }
+      core_->data_area->read_slots(
+          std::move(versions), IoClass::kBackground, [this, write](SlotData result) {
+            if (result.is_corrupt.none()) {
+              write.replica->set_tail_data(write.tail_offset, std::move(result.data));
+            }
+            --tail_read_count_;
+            read_tails();
+          });
+    }
+    if (tail_read_count_ == 0) {
+      record_damage();
+      claim_slots(core_->state.get_replicas().begin(), 0);
+    }
+  }
+
+  // One frame holds the truncations, the damaged positions and the new generation.
+  void record_damage() {
+    if (is_journal_damaged_) {
+      count_rare_path<"store.damaged_journal_end">();
+      spdlog::warn("the journal record at position={} is damaged (store_id={})", journal_end_,
+                   superblock_.store_id);
+    }
+    std::vector<std::byte> payload;
+    Encoder encoder(payload);
+    for (const auto& [member_id, replica] : core_->state.get_replicas()) {
+      const std::deque<LogEntry>& tail = replica.get_tail();
+      const auto unreadable = std::ranges::find_if(tail, [](const LogEntry& entry) {
+        const Mutation* mutation = entry.get_mutation();
+        return mutation != nullptr && mutation->kind == Mutation::Kind::kWrite &&
+               mutation->data.empty();
+      });
+      if (unreadable != tail.end()) {
+        count_rare_path<"store.unreadable_tail">();
+        encoder.encode(Change(change::TruncateLog{member_id, unreadable->position.index}));
+      } else if (!is_journal_damaged_) {
+        continue;
+      }
+      ReplicaMetadata metadata = replica.get_metadata();
+      RestartRecord& restart = metadata.restart ? *metadata.restart : metadata.restart.emplace();
+      restart.damaged_position = std::max(
+          restart.damaged_position, is_journal_damaged_ ? kUnknownPosition : tail.back().position);
+      encoder.encode(Change(change::SetMetadata{member_id, std::move(metadata)}));
+    }
+    STEADYDISK_CHECK(core_->state.replay_changes(payload));
+    core_->checkpointer->add_payload(payload, journal_end_);
+    core_->checkpointer->start_next_generation();
+  }
+
+  void claim_slots(std::map<MemberId, ReplicaState>::iterator entry, BlockNumber next_block) {
+    const auto end = core_->state.get_replicas().end();
+    std::vector<Slot> slots;
+    for (size_t version_count = 0; entry != end && version_count < kVersionsPerStep;) {
+      const ReplicaState& replica = entry->second;
+      if (const auto blocks = replica.get_versions().find_step_range(next_block)) {
+        version_count += 1 + replica.get_versions().collect_slots(*blocks, slots);
+        next_block = blocks->get_end();
+        continue;
+      }
+      for (const SlotList& entry_slots : replica.get_tail_slots()) {
+        slots.insert(slots.end(), entry_slots.begin(), entry_slots.end());
+      }
+      ++entry;
+      next_block = 0;
+    }
+    for (const Slot slot : slots) {
+      if (!check_slot(core_->data_area->get_allocator().claim_slot(slot), slot)) {
+        return;
+      }
+    }
+    if (entry != end) {
+      step_timer_.start(0ns, [this, entry, next_block] { claim_slots(entry, next_block); });
+      return;
+    }
+    core_->checkpointer->set_checkpoint_handler([this] { write_checkpoints(); });
+    write_checkpoints();
+  }
+
+  void write_checkpoints() {
+    if (core_->checkpointer->get_superblock().generation == superblock_.generation) {
+      core_->checkpointer->set_journal_progress(journal_end_, true);
+      return;
+    }
+    // The store replaces the checkpoint handler, which is running now.
+    step_timer_.start(0ns, [this] {
+      finish(std::make_unique<DeviceBlockStore>(std::move(core_), std::move(options_.on_failure)));
+    });
+  }
+
+  void finish(Result<std::unique_ptr<BlockStore>> result) {
+    step_timer_.cancel();
+    auto on_done = std::move(on_done_);  // It may destroy this object.
+    on_done(std::move(result));
+  }
+
+  // Ends the recovery if `result` is an error.
+  template <typename T>
+  bool check_result(const Result<T>& result) {
+    if (!result) {
+      core_->device.report_failure(result.error());
+    }
+    return result.has_value();
+  }
+
+  bool check_slot(bool is_valid, Slot slot) {
+    return is_valid ||
+           check_result<void>(make_error(ErrorCode::kCorruption,
+                                         "slot={} is out of range or has two owners", slot));
+  }
+
+  std::unique_ptr<StoreCore> core_;
+  StoreOptions options_;
+  Callback<Result<std::unique_ptr<BlockStore>>> on_done_;
+  Timer step_timer_;
+  Superblock superblock_;
+
+  std::optional<CheckpointReader> log_reader_;
+  std::deque<LogRead> log_reads_;
+  uint64_t log_read_position_ = 0;
+
+  std::optional<JournalReader> journal_reader_;
+  uint64_t journal_end_ = 0;
+  bool is_journal_damaged_ = false;
+
+  std::deque<TailWrite> unread_tail_writes_;
+  size_t tail_read_count_ = 0;
+};
+
+}  // namespace
+
+std::shared_ptr<void> open_block_store(Runtime runtime, Device& device,
+                                       BackgroundScheduler& scheduler, StoreOptions options,
+                                       Callback<Result<std::unique_ptr<BlockStore>>> on_done) {
+  return std::make_shared<Recovery>(runtime, device, scheduler, std::move(options),
+                                    std::move(on_done));
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,93 @@
+#include "store/store_device.h"
+
+#include <algorithm>
+
+#include "base/rare_path.h"
+
+namespace steadydisk {
+namespace {
+
+// Older samples are ignored, or a device that lost its load for being slow would stay suspect.
+constexpr Duration kLatencySampleLifetime = 1s;
+
+}  // namespace
+
+void StoreDevice::report_failure(Error error) {
+  if (std::exchange(has_failed_, true)) {
+    return;
+  }
+  count_rare_path<"store.failed">();
+  loop_.defer(lifetime_.bind([this, error = std::move(error)] {
+    if (auto handler = std::move(on_failure_)) {
+      handler(error);
+    }
+  }));
+}
+
+void StoreDevice::read_blocks(uint64_t first_block, Buffer destination, IoClass io_class,
+                              Device::Completion on_done) {
+  if (has_failed_) {
+    return;
+  }
+  read_bytes_ += destination.size();
+  device_.read(first_block * Device::kDeviceBlockSize, std::move(destination),
+               bind_callback([this, id = start_operation(io_class),
+                              on_done = std::move(on_done)](Result<> result) mutable {
+                 finish_operation(id, DeviceOperation::kRead);
+                 on_done(std::move(result));
+               }));
+}
+
+void StoreDevice::write_blocks(uint64_t first_block, BufferList buffers, IoClass io_class,
+                               Callback<> on_done) {
+  if (has_failed_) {
+    return;
+  }
+  for (const Buffer& buffer : buffers) {
+    written_bytes_ += buffer.size();
+  }
+  device_.write(first_block * Device::kDeviceBlockSize, std::move(buffers),
+                Device::Durability::kDurable,
+                bind_callback([this, id = start_operation(io_class),
+                               on_done = std::move(on_done)](const Result<>& result) mutable {
+                  finish_operation(id, DeviceOperation::kWrite);
+                  result ? on_done() : report_failure(result.error());
+                }));
+}
+
+void StoreDevice::flush_writes(Callback<> on_done) {
+  if (has_failed_) {
+    return;
+  }
+  device_.flush(bind_callback([this, on_done = std::move(on_done)](const Result<>& result) mutable {
+    result ? on_done() : report_failure(result.error());
+  }));
+}
+
+Duration StoreDevice::get_delay() const {
+  const Instant now = loop_.get_time();
+  return std::max(now - last_completion_time_ < kLatencySampleLifetime ? median_latency_ : 0ns,
+                  foreground_operations_.get_oldest_age(now));
+}
+
+std::optional<uint64_t> StoreDevice::start_operation(IoClass io_class) {
+  if (io_class == IoClass::kBackground) {
+    return std::nullopt;
+  }
+  return foreground_operations_.start_operation(loop_.get_time());
+}
+
+void StoreDevice::finish_operation(std::optional<uint64_t> id, DeviceOperation operation) {
+  if (!id) {
+    return;
+  }
+  last_completion_time_ = loop_.get_time();
+  const Duration latency = last_completion_time_ - foreground_operations_.finish_operation(*id);
+  scheduler_.record_foreground_latency(operation, latency);
+  recent_latencies_[latency_count_++ % recent_latencies_.size()] = latency;
+  auto latencies = recent_latencies_;
+  std::ranges::sort(latencies);
+  median_latency_ = latencies[latencies.size() / 2];
+}
+
+}  // namespace steadydisk
