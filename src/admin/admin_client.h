@@ -44,7 +44,6 @@ class AdminClient {
   std::vector<std::string> manager_addresses_;
   AdminTimeouts timeouts_;
   std::map<uint64_t, PendingRequest> pending_requests_;  // By request_id.
-  Instant last_leader_time_;
   Timer timeout_timer_;
   ManagerLink link_;
   Lifetime lifetime_;

@@ -1,1 +1,3 @@
-add_component(cluster DEPENDS steadydisk_admin steadydisk_config)
+find_package(nlohmann_json REQUIRED)
+add_component(cluster DEPENDS steadydisk_admin steadydisk_config steadydisk_uring absl::cleanup
+                              nlohmann_json::nlohmann_json nbd)

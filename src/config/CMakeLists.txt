@@ -1,1 +1,2 @@
-add_component(config DEPENDS steadydisk_base absl::int128 absl::time)
+find_package(tomlplusplus REQUIRED)
+add_component(config DEPENDS steadydisk_base absl::int128 absl::time tomlplusplus::tomlplusplus)

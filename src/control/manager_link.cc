@@ -53,6 +53,7 @@ void ManagerLink::handle_message(const Message& message) {
   } else if (parsed->has_not_leader()) {
     advance_address("the manager is not the leader");
   } else {
+    last_leader_time_ = runtime_.loop.get_time();
     restart_silence_timer();
     if (!parsed->has_keep_alive()) {
       handlers_.on_message(*parsed);

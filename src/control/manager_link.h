@@ -30,6 +30,8 @@ class ManagerLink {
 
   // Why the latest connection ended, with its address. Empty if none has.
   const std::string& get_last_error() const { return last_error_; }
+  // When a leading manager last sent anything, KeepAlive included. Instant::min() if none has.
+  Instant get_last_leader_time() const { return last_leader_time_; }
 
  private:
   void open_channel();
@@ -42,6 +44,7 @@ class ManagerLink {
   Handlers handlers_;
   size_t address_index_ = 0;
   std::string last_error_;
+  Instant last_leader_time_ = Instant::min();
   Timer timer_;  // The silence timeout while there is a channel, otherwise the connect delay.
   std::unique_ptr<Channel> channel_;
 };

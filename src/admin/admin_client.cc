@@ -1,0 +1,98 @@
+#include "admin/admin_client.h"
+
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+
+namespace steadydisk {
+namespace {
+
+constexpr Duration kTimeoutCheckInterval = 100ms;
+
+double convert_to_seconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
+}  // namespace
+
+AdminClient::AdminClient(Runtime runtime, std::vector<std::string> manager_addresses,
+                         AdminTimeouts timeouts)
+    : runtime_(runtime),
+      manager_addresses_(std::move(manager_addresses)),
+      timeouts_(timeouts),
+      timeout_timer_(runtime.loop),
+      link_(
+          runtime, manager_addresses_,
+          {.on_connect = [this] { repeat_requests(); },
+           .on_message = [this](const proto::FromManager& message) { handle_message(message); }}) {}
+
+void AdminClient::send_request(proto::AdminRequest request,
+                               Callback<Result<proto::AdminReply>> on_done) {
+  const uint64_t request_id = runtime_.random.draw_bits() | 1;
+  request.set_request_id(request_id);
+  PendingRequest& pending = pending_requests_[request_id];
+  *pending.message.mutable_admin_request() = std::move(request);
+  pending.start_time = runtime_.loop.get_time();
+  pending.on_done = std::move(on_done);
+  link_.send(pending.message);
+  if (!timeout_timer_.is_pending()) {
+    timeout_timer_.start(kTimeoutCheckInterval, [this] { check_timeouts(); });
+  }
+}
+
+void AdminClient::repeat_requests() {
+  for (const auto& [request_id, pending] : pending_requests_) {
+    link_.send(pending.message);
+  }
+}
+
+void AdminClient::handle_message(const proto::FromManager& message) {
+  if (!message.has_admin_reply()) {
+    return;
+  }
+  const proto::AdminReply& reply = message.admin_reply();
+  if (reply.has_failure()) {
+    complete_request(reply.request_id(), make_error(static_cast<ErrorCode>(reply.failure().code()),
+                                                    "{}", reply.failure().message()));
+  } else {
+    complete_request(reply.request_id(), reply);
+  }
+}
+
+void AdminClient::check_timeouts() {
+  const Instant now = runtime_.loop.get_time();
+  for (auto iterator = pending_requests_.begin(); iterator != pending_requests_.end();) {
+    const uint64_t request_id = iterator->first;
+    const Instant start_time = (iterator++)->second.start_time;
+    if (now - std::max(start_time, link_.get_last_leader_time()) >= timeouts_.leader_timeout) {
+      complete_request(
+          request_id,
+          make_error(ErrorCode::kUnavailable,
+                     "no leading manager is reachable at {} after {:g} s; last error: {}",
+                     absl::StrJoin(manager_addresses_, ", "),
+                     convert_to_seconds(timeouts_.leader_timeout), link_.get_last_error()));
+    } else if (now - start_time >= timeouts_.request_timeout) {
+      complete_request(request_id,
+                       make_error(ErrorCode::kUnavailable,
+                                  "the manager did not reply within {:g} s; the request may still "
+                                  "take effect",
+                                  convert_to_seconds(timeouts_.request_timeout)));
+    }
+  }
+  if (!pending_requests_.empty()) {
+    timeout_timer_.start(kTimeoutCheckInterval, [this] { check_timeouts(); });
+  }
+}
+
+void AdminClient::complete_request(uint64_t request_id, Result<proto::AdminReply> result) {
+  auto entry = pending_requests_.extract(request_id);
+  if (entry.empty()) {
+    return;
+  }
+  // Deferred, because the callback may destroy the link whose handler is running.
+  runtime_.loop.defer(
+      lifetime_.bind([on_done = std::move(entry.mapped().on_done),
+                      result = std::move(result)]() mutable { on_done(std::move(result)); }));
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,115 @@
+#include <algorithm>
+#include <memory>
+
+#include "cli/command.h"
+#include "cli/output.h"
+#include "cluster/local_cluster.h"
+#include "config/units.h"
+
+namespace steadydisk {
+namespace {
+
+struct ClusterArguments {
+  std::string directory;
+  std::string process_name;
+  std::optional<std::string> capacity;
+  ClusterOptions options;
+};
+
+template <typename Value>
+Json convert_optional(const std::optional<Value>& value) {
+  return value ? Json(*value) : Json();
+}
+
+Json convert_process(const ClusterProcess& process) {
+  return {{"name", process.name},
+          {"role", process.role},
+          {"pid", convert_optional(process.pid)},
+          {"data_directory", convert_optional(process.data_directory)},
+          {"nbd_socket", convert_optional(process.nbd_socket)},
+          {"log_file", process.log_file}};
+}
+
+void print_processes(const CommandContext& context, const LocalCluster& cluster) {
+  Json array = Json::array();
+  std::vector<TableRow> rows = {{"NAME", "ROLE", "PID", "DATA DIRECTORY", "NBD SOCKET"}};
+  for (const ClusterProcess& process : cluster.list_processes()) {
+    array.push_back(convert_process(process));
+    rows.push_back({process.name, process.role, process.pid ? fmt::to_string(*process.pid) : "",
+                    process.data_directory.value_or(""), process.nbd_socket.value_or("")});
+  }
+  context.is_json ? print_json(array) : print_table(rows);
+}
+
+Result<> run_up(const CommandContext& context, ClusterArguments& arguments) {
+  if (arguments.capacity) {
+    const Result<uint64_t> capacity_bytes = parse_size(*arguments.capacity);
+    if (!capacity_bytes) {
+      return make_error(ErrorCode::kInvalidArgument, "--capacity: {}",
+                        capacity_bytes.error().message);
+    }
+    arguments.options.capacity_bytes = *capacity_bytes;
+  }
+  return LocalCluster::start_cluster(arguments.directory, arguments.options)
+      .map([&](const LocalCluster& cluster) {
+        print_processes(context, cluster);
+        if (!context.is_json) {
+          fmt::print("\nThe cluster is up. To administer it, set STEADYDISK_CONFIG to {}\n",
+                     cluster.get_client_config_path().string());
+        }
+      });
+}
+
+Result<> run_start(const CommandContext& context, const LocalCluster& cluster,
+                   const std::string& name) {
+  return cluster.start_process(name).map([&] {
+    const std::vector<ClusterProcess> processes = cluster.list_processes();
+    const ClusterProcess& process = *std::ranges::find(processes, name, &ClusterProcess::name);
+    context.is_json ? print_json(convert_process(process)) : fmt::print("{} is running.\n", name);
+  });
+}
+
+Result<> run_down(const CommandContext& context, const LocalCluster& cluster) {
+  return cluster.stop_cluster().map([&] {
+    context.is_json ? print_processes(context, cluster)
+                    : fmt::print("The cluster is down. `steadydisk cluster up` resumes it.\n");
+  });
+}
+
+}  // namespace
+
+void add_cluster_commands(CLI::App& app, CommandContext& context) {
+  CLI::App& group = add_command_group(app, "cluster", "Run a whole cluster on this machine");
+  const auto arguments = std::make_shared<ClusterArguments>();
+  const auto open_cluster = [arguments] {
+    return LocalCluster::open_cluster(arguments->directory);
+  };
+
+  CLI::App& up = context.add_command(group, "up", "Create or resume a cluster",
+                                     [&context, arguments] { return run_up(context, *arguments); });
+  CLI::App& list = context.add_command(group, "list", "List the processes", [=, &context] {
+    return open_cluster().map(std::bind_front(print_processes, std::cref(context)));
+  });
+  CLI::App& start = context.add_command(group, "start", "Start one process again", [=, &context] {
+    return open_cluster().and_then([&](const LocalCluster& cluster) {
+      return run_start(context, cluster, arguments->process_name);
+    });
+  });
+  CLI::App& down = context.add_command(group, "down", "Stop it and keep its data", [=, &context] {
+    return open_cluster().and_then(std::bind_front(run_down, std::cref(context)));
+  });
+
+  for (CLI::App* command : {&up, &list, &start, &down}) {
+    command->add_option("DIR", arguments->directory, "The cluster's directory")->required();
+  }
+  start.add_option("NAME", arguments->process_name, "Such as node-0")->required();
+  ClusterOptions& options = arguments->options;
+  up.add_option("--nodes", options.node_count, "Default: 6");
+  up.add_option("--gateways", options.gateway_count, "Default: 1");
+  up.add_option("--managers", options.manager_count, "Default: 1");
+  up.add_option("--capacity", arguments->capacity, "Of each node. Default: 2GiB")
+      ->type_name("SIZE");
+  up.add_option("--device-profile", options.device_profile, "none (default), nvme or fiora");
+}
+
+}  // namespace steadydisk

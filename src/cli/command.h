@@ -1,0 +1,42 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "base/result.h"
+#include "control/admin.pb.h"
+
+namespace steadydisk {
+
+// The global options, and the command that the parser selected.
+struct CommandContext {
+  std::optional<std::string> config_path;
+  bool is_json = false;
+  std::function<Result<>()> selected_action;
+
+  // Adds a subcommand whose `action` runs after the whole command line has been parsed.
+  CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& description,
+                        std::function<Result<>()> action);
+
+  // Sends `request` to the cluster that --config or STEADYDISK_CONFIG names.
+  Result<proto::AdminReply> send_request(proto::AdminRequest request) const;
+};
+
+// Adds a subcommand that only groups others.
+CLI::App& add_command_group(CLI::App& parent, const std::string& name,
+                            const std::string& description);
+
+// Refuses text that a request cannot carry: an empty name would select everything, and Protobuf
+// requires UTF-8. The manager applies the naming rules.
+CLI::Validator make_name_validator();
+
+void add_cluster_commands(CLI::App& app, CommandContext& context);
+void add_daemon_commands(CLI::App& app, CommandContext& context);
+void add_snapshot_commands(CLI::App& app, CommandContext& context);
+void add_status_command(CLI::App& app, CommandContext& context);
+void add_volume_commands(CLI::App& app, CommandContext& context);
+
+}  // namespace steadydisk

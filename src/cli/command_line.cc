@@ -1,0 +1,71 @@
+#include "cli/command_line.h"
+
+#include <absl/strings/str_join.h>
+
+#include <cstdio>
+#include <cstring>
+
+#include "cli/command.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr int kFailureStatus = 1;
+constexpr int kUsageStatus = 2;
+
+// CLI11 reports a missing subcommand or option before the misspelled argument that caused it.
+std::string describe_usage_error(const CLI::App& app, const CLI::ParseError& error) {
+  std::string command_name = app.get_name();
+  for (const CLI::App* command = &app; !command->get_subcommands().empty();) {
+    command = command->get_subcommands().front();
+    command_name += " " + command->get_name();
+  }
+  std::vector<std::string> unknown_arguments = app.remaining(true);
+  std::erase(unknown_arguments, "--");
+  const std::string cause = unknown_arguments.empty()
+                                ? error.what()
+                                : "unexpected argument: " + absl::StrJoin(unknown_arguments, " ");
+  return fmt::format("{}\nRun `{} --help` for the usage.", cause, command_name);
+}
+
+}  // namespace
+
+int run_command_line(int argc, const char* const* argv) {
+  CLI::App app("A replicated block store for virtual machine disks.", "steadydisk");
+  CommandContext context;
+  // Subcommands inherit this, so the global options are accepted in any position.
+  app.fallthrough();
+  app.require_subcommand(1);
+  app.set_version_flag("--version", "steadydisk " STEADYDISK_VERSION);
+  app.add_option("--config", context.config_path,
+                 "A daemon's TOML file, or the client.toml that locates the cluster "
+                 "(default: $STEADYDISK_CONFIG)")
+      ->type_name("FILE");
+  app.add_flag("--json", context.is_json, "Print JSON");
+
+  add_cluster_commands(app, context);
+  add_volume_commands(app, context);
+  add_snapshot_commands(app, context);
+  add_status_command(app, context);
+  add_daemon_commands(app, context);
+
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::Success& request) {
+    return app.exit(request);
+  } catch (const CLI::ParseError& error) {
+    fmt::print(stderr, "error: {}\n", describe_usage_error(app, error));
+    return kUsageStatus;
+  }
+  Result<> result = context.selected_action();
+  if (result && std::fflush(stdout) != 0) {
+    result = make_error(ErrorCode::kIoError, "cannot write the output: {}", std::strerror(errno));
+  }
+  if (!result) {
+    fmt::print(stderr, "error: {}\n", result.error().message);
+    return kFailureStatus;
+  }
+  return 0;
+}
+
+}  // namespace steadydisk

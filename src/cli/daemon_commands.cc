@@ -1,0 +1,79 @@
+#include <map>
+#include <memory>
+
+#include "cli/command.h"
+#include "daemon/gateway_daemon.h"
+#include "daemon/manager_daemon.h"
+#include "daemon/node_daemon.h"
+
+namespace steadydisk {
+namespace {
+
+using FlagValues = std::map<std::string, std::string>;  // By setting key.
+
+// A flag overrides the file.
+Result<> load_settings(const CommandContext& context, const FlagValues& flag_values,
+                       SettingTable& table) {
+  if (context.config_path) {
+    if (Result<> result = table.load_file(*context.config_path); !result) {
+      return result;
+    }
+  }
+  for (const auto& [key, value] : flag_values) {
+    if (const Result<> result = table.set_value(key, value); !result) {
+      return make_error(result.error().code, "{}: {}", get_flag_name(key), result.error().message);
+    }
+  }
+  return table.check_required_keys();
+}
+
+void add_setting_flag(CLI::App& command, const Setting& setting, FlagValues& flag_values) {
+  const auto store_value = [&flag_values, key = setting.key](const std::string& value) {
+    flag_values[key] = value;
+  };
+  const std::string name = get_flag_name(setting.key);
+  if (setting.type == SettingType::kBoolean) {
+    command.add_flag(name)->description(setting.description)->each(store_value);
+    return;
+  }
+  const std::map<SettingType, std::string> type_names = {{SettingType::kText, "TEXT"},
+                                                         {SettingType::kPath, "PATH"},
+                                                         {SettingType::kList, "A,B,..."},
+                                                         {SettingType::kSize, "SIZE"},
+                                                         {SettingType::kDuration, "DURATION"}};
+  const char* suffix = setting.presence == Presence::kRequired ? " (required)" : "";
+  command.add_option_function<std::string>(name, store_value, setting.description + suffix)
+      ->type_name(type_names.at(setting.type));
+}
+
+template <typename Daemon>
+void add_daemon_command(CLI::App& app, CommandContext& context, const std::string& name,
+                        const std::string& description) {
+  struct State {
+    Daemon daemon;
+    SettingTable table;
+    FlagValues flag_values;
+  };
+  const auto state = std::make_shared<State>();
+  state->daemon.add_settings(state->table);
+  CLI::App& command = context.add_command(app, name, description, [&context, state] {
+    return load_settings(context, state->flag_values, state->table).and_then([&] {
+      return state->daemon.run_daemon();
+    });
+  });
+  command.footer("--config FILE reads these settings from TOML, with underscores for hyphens.");
+  for (const Setting& setting : state->table.get_settings()) {
+    add_setting_flag(command, setting, state->flag_values);
+  }
+}
+
+}  // namespace
+
+void add_daemon_commands(CLI::App& app, CommandContext& context) {
+  add_daemon_command<NodeDaemon>(app, context, "node", "Run a storage node in the foreground");
+  add_daemon_command<GatewayDaemon>(app, context, "gateway",
+                                    "Run an NBD gateway in the foreground");
+  add_daemon_command<ManagerDaemon>(app, context, "manager", "Run a manager in the foreground");
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,122 @@
+#include <absl/time/time.h>
+
+#include <memory>
+
+#include "cli/command.h"
+#include "cli/output.h"
+#include "config/units.h"
+
+namespace steadydisk {
+namespace {
+
+struct SnapshotArguments {
+  std::vector<std::string> names;
+  bool selects_all = false;
+  std::string consistency_group;
+  std::string volume;
+};
+
+Result<proto::SnapshotSelection> parse_selection(const SnapshotArguments& arguments) {
+  proto::SnapshotSelection selection;
+  if (arguments.selects_all || !arguments.consistency_group.empty()) {
+    if (arguments.names.size() != 1 || arguments.names.front().find('@') != std::string::npos) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--all and --consistency-group take one snapshot name without a volume, "
+                        "found \"{}\"",
+                        fmt::join(arguments.names, " "));
+    }
+    selection.set_snapshot(arguments.names.front());
+    selection.set_consistency_group(arguments.consistency_group);
+    return selection;
+  }
+  for (const std::string& name : arguments.names) {
+    const size_t separator = name.find('@');
+    if (separator == std::string::npos || separator == 0 || separator + 1 == name.size()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "invalid snapshot name \"{}\": expected VOLUME@SNAPSHOT", name);
+    }
+    proto::SnapshotName& entry = *selection.add_names();
+    entry.set_volume(name.substr(0, separator));
+    entry.set_snapshot(name.substr(separator + 1));
+  }
+  return selection;
+}
+
+// Sends a request that changes snapshots, and reports `action` as done.
+Result<> change_snapshots(const CommandContext& context, proto::AdminRequest request,
+                          const std::string& action) {
+  return context.send_request(std::move(request)).map([&](const proto::AdminReply& reply) {
+    std::vector<std::string> names;
+    for (const proto::SnapshotInfo& snapshot : reply.snapshots()) {
+      names.push_back(snapshot.volume() + "@" + snapshot.name());
+    }
+    print_changed_names(context.is_json, action, names, "snapshot");
+  });
+}
+
+Result<> run_create(const CommandContext& context, const SnapshotArguments& arguments) {
+  return parse_selection(arguments).and_then([&](const proto::SnapshotSelection& selection) {
+    proto::AdminRequest request;
+    *request.mutable_create_snapshots() = selection;
+    return change_snapshots(context, std::move(request), "created");
+  });
+}
+
+Result<> run_delete(const CommandContext& context, const SnapshotArguments& arguments) {
+  return parse_selection(arguments).and_then([&](const proto::SnapshotSelection& selection) {
+    proto::AdminRequest request;
+    *request.mutable_delete_snapshots() = selection;
+    return change_snapshots(context, std::move(request), "deleted");
+  });
+}
+
+Result<> run_list(const CommandContext& context, const SnapshotArguments& arguments) {
+  proto::AdminRequest request;
+  request.mutable_list_snapshots()->set_volume(arguments.volume);
+  return context.send_request(std::move(request)).map([&](const proto::AdminReply& reply) {
+    if (context.is_json) {
+      print_json(convert_to_json(reply.snapshots()));
+      return;
+    }
+    std::vector<TableRow> rows = {{"NAME", "SIZE", "STATE", "CREATED (UTC)"}};
+    for (const proto::SnapshotInfo& snapshot : reply.snapshots()) {
+      const absl::Time creation_time = absl::FromUnixSeconds(snapshot.created_unix_seconds());
+      rows.push_back({snapshot.volume() + "@" + snapshot.name(), format_size(snapshot.size_bytes()),
+                      snapshot.state(),
+                      absl::FormatTime("%Y-%m-%d %H:%M:%S", creation_time, absl::UTCTimeZone())});
+    }
+    print_table(rows);
+  });
+}
+
+}  // namespace
+
+void add_snapshot_commands(CLI::App& app, CommandContext& context) {
+  CLI::App& group = add_command_group(app, "snapshot", "Manage snapshots");
+  const auto arguments = std::make_shared<SnapshotArguments>();
+  const auto add_command = [&](const char* name, const char* description, auto run) -> CLI::App& {
+    return context.add_command(group, name, description,
+                               [&context, arguments, run] { return run(context, *arguments); });
+  };
+  const CLI::Validator name_validator = make_name_validator();
+
+  for (CLI::App* command : {&add_command("create", "Take crash-consistent snapshots", run_create),
+                            &add_command("delete", "Delete snapshots", run_delete)}) {
+    command
+        ->add_option("NAME", arguments->names,
+                     "VOLUME@SNAPSHOT, or SNAPSHOT with --all or --consistency-group")
+        ->required()
+        ->check(name_validator);
+    CLI::Option* all_flag = command->add_flag("--all", arguments->selects_all, "Of every volume");
+    command
+        ->add_option("--consistency-group", arguments->consistency_group,
+                     "Of every volume in this group")
+        ->excludes(all_flag)
+        ->check(name_validator);
+  }
+  add_command("list", "List the snapshots", run_list)
+      .add_option("VOLUME", arguments->volume, "Default: every volume")
+      ->check(name_validator);
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,80 @@
+#include "cli/command.h"
+#include "cli/output.h"
+#include "config/units.h"
+
+namespace steadydisk {
+namespace {
+
+std::vector<TableRow> make_summary_rows(const proto::ClusterStatus& status) {
+  std::vector<TableRow> rows = {{"Health:", status.health()}};
+  for (const std::string& cause : status.causes()) {
+    rows.push_back({"Cause:", cause});
+  }
+  rows.push_back({"Volumes:", fmt::to_string(status.volume_count())});
+  rows.push_back(
+      {"Groups:", fmt::format("{} ({} degraded, {} with one copy, {} unavailable)",
+                              status.group_count(), status.degraded_group_count(),
+                              status.single_copy_group_count(), status.unavailable_group_count())});
+  rows.push_back({"Used:", fmt::format("{} of {}", format_size(status.used_bytes()),
+                                       format_size(status.capacity_bytes()))});
+  if (status.rebuild_remaining_bytes() > 0) {
+    std::string progress = format_size(status.rebuild_remaining_bytes()) + " remaining";
+    if (status.rebuild_bytes_per_second() > 0) {
+      progress += fmt::format(", {}/s, about {} s", format_size(status.rebuild_bytes_per_second()),
+                              status.rebuild_remaining_seconds());
+    }
+    if (!status.rebuild_limit().empty()) {
+      progress += fmt::format(" (limit: {})", status.rebuild_limit());
+    }
+    rows.push_back({"Rebuild:", progress});
+  }
+  return rows;
+}
+
+std::vector<TableRow> make_node_rows(const proto::ClusterStatus& status) {
+  std::vector<TableRow> rows = {
+      {"NODE", "HOST", "ADDRESS", "STATE", "USED", "CAPACITY", "REPLICAS", "PRIMARIES", "NOTE"}};
+  for (const proto::NodeInfo& node : status.nodes()) {
+    std::vector<std::string> notes = {node.failure(), node.is_slow() ? "slow" : "",
+                                      node.statistics().is_full() ? "full" : ""};
+    std::erase(notes, "");
+    rows.push_back({node.name(), node.host(), node.address(), node.state(),
+                    format_size(node.statistics().used_bytes()),
+                    format_size(node.statistics().capacity_bytes()),
+                    fmt::to_string(node.replica_count()), fmt::to_string(node.primary_count()),
+                    fmt::to_string(fmt::join(notes, "; "))});
+  }
+  return rows;
+}
+
+std::vector<TableRow> make_gateway_rows(const proto::ClusterStatus& status) {
+  std::vector<TableRow> rows = {{"GATEWAY", "STATE", "VOLUMES", "ALARMS"}};
+  for (const proto::GatewayInfo& gateway : status.gateways()) {
+    rows.push_back({gateway.name(), gateway.state(), fmt::to_string(gateway.volume_count()),
+                    fmt::to_string(fmt::join(gateway.alarms(), "; "))});
+  }
+  return rows;
+}
+
+Result<> run_status(const CommandContext& context) {
+  proto::AdminRequest request;
+  request.mutable_get_status();
+  return context.send_request(std::move(request)).map([&](const proto::AdminReply& reply) {
+    const proto::ClusterStatus& status = reply.status();
+    if (context.is_json) {
+      print_json(convert_to_json(status));
+    } else {
+      fmt::print("{}\n{}\n{}", format_table(make_summary_rows(status)),
+                 format_table(make_node_rows(status)), format_table(make_gateway_rows(status)));
+    }
+  });
+}
+
+}  // namespace
+
+void add_status_command(CLI::App& app, CommandContext& context) {
+  context.add_command(app, "status", "Show the cluster's health, nodes and gateways",
+                      [&context] { return run_status(context); });
+}
+
+}  // namespace steadydisk

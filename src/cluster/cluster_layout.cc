@@ -1,0 +1,230 @@
+#include "cluster/cluster_layout.h"
+
+#include <fcntl.h>
+#include <nlohmann/json.hpp>
+#include <sys/un.h>
+
+#include <algorithm>
+#include <array>
+#include <random>
+
+#include "base/random.h"
+#include "cluster/socket_probe.h"
+#include "config/text_file.h"
+#include "io/profiled_device.h"
+#include "uring/posix.h"
+
+namespace steadydisk {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterManifest, version, host, first_port, node_count,
+                                   gateway_count, manager_count, capacity_bytes, device_profile,
+                                   node_settings, gateway_settings, manager_settings)
+
+namespace {
+
+constexpr uint32_t kMinNodeCount = 3;
+constexpr uint32_t kMaxProcessCountPerRole = 1000;
+// Ports lie below Linux's ephemeral range, which begins at 32768.
+constexpr uint32_t kMinFirstPort = 10000;
+constexpr uint32_t kMaxFirstPort = 30000;
+constexpr uint32_t kEtcdPortCount = 2;
+constexpr int kMaxAddressAttemptCount = 50;
+
+// Visits each option that is fixed at creation, with its flag and its field of the manifest.
+template <typename Visitor>
+void visit_shape(const ClusterOptions& options, ClusterManifest& manifest, Visitor visit) {
+  visit("--nodes", options.node_count, manifest.node_count);
+  visit("--gateways", options.gateway_count, manifest.gateway_count);
+  visit("--managers", options.manager_count, manifest.manager_count);
+  visit("--capacity", options.capacity_bytes, manifest.capacity_bytes);
+  visit("--device-profile", options.device_profile, manifest.device_profile);
+}
+
+void merge_settings(const ClusterOptions& options, ClusterManifest& manifest) {
+  const auto merge = [](SettingOverrides source, SettingOverrides& target) {
+    source.merge(target);
+    target = std::move(source);
+  };
+  merge(options.node_settings, manifest.node_settings);
+  merge(options.gateway_settings, manifest.gateway_settings);
+  merge(options.manager_settings, manifest.manager_settings);
+}
+
+Result<> check_count(std::string_view flag, uint32_t count, uint32_t minimum) {
+  if (count < minimum || count > kMaxProcessCountPerRole) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is {}, but must be from {} to {}", flag,
+                      count, minimum, kMaxProcessCountPerRole);
+  }
+  return {};
+}
+
+Result<> check_manifest(const ClusterManifest& manifest) {
+  return check_count("--nodes", manifest.node_count, kMinNodeCount)
+      .and_then([&] { return check_count("--gateways", manifest.gateway_count, 1); })
+      .and_then([&] { return check_count("--managers", manifest.manager_count, 1); })
+      .and_then([&] { return parse_device_profile(manifest.device_profile).map([](auto) {}); });
+}
+
+}  // namespace
+
+std::string ProcessId::get_role_name() const {
+  constexpr std::array kRoleNames = {"etcd", "manager", "node", "gateway"};
+  return kRoleNames[static_cast<size_t>(role)];
+}
+
+Result<ClusterLayout> ClusterLayout::create_layout(const std::filesystem::path& directory,
+                                                   const ClusterOptions& options) {
+  ClusterManifest manifest;
+  visit_shape(options, manifest,
+              [](const char*, const auto& option, auto& field) { field = option.value_or(field); });
+  merge_settings(options, manifest);
+  ClusterLayout layout(directory, manifest);
+  return check_manifest(manifest).and_then([&] { return layout.choose_addresses(); }).map([&] {
+    return layout;
+  });
+}
+
+Result<ClusterLayout> ClusterLayout::load_layout(const std::filesystem::path& directory,
+                                                 const ClusterOptions& options) {
+  ClusterLayout layout(directory, {});
+  const std::filesystem::path path = layout.get_manifest_path();
+  const Result<std::string> contents = read_text_file(path);
+  if (!contents) {
+    return make_error(contents.error().code, "no cluster in {}: {}", directory.string(),
+                      contents.error().message);
+  }
+  try {
+    const nlohmann::json json = nlohmann::json::parse(*contents);
+    if (json.at("version") != layout.manifest_.version) {
+      return make_error(ErrorCode::kUnsupportedVersion, "{} has version {}, expected {}",
+                        path.string(), json.at("version").dump(), layout.manifest_.version);
+    }
+    json.get_to(layout.manifest_);
+  } catch (const nlohmann::json::exception& error) {
+    return make_error(ErrorCode::kCorruption, "cannot parse {}: {}", path.string(), error.what());
+  }
+  Result<> result = check_manifest(layout.manifest_);
+  visit_shape(options, layout.manifest_, [&](const char* flag, const auto& option, auto& field) {
+    if (option && *option != field) {
+      result = make_error(ErrorCode::kFailedPrecondition,
+                          "the cluster in {} was created with {} {} and cannot change to {}",
+                          directory.string(), flag, field, *option);
+    }
+  });
+  merge_settings(options, layout.manifest_);
+  return result.map([&] { return layout; });
+}
+
+Result<> ClusterLayout::save_manifest() const {
+  const std::string json =
+      nlohmann::json(manifest_).dump(2, ' ', false, nlohmann::json::error_handler_t::replace) +
+      "\n";
+  const std::string temporary_path = get_manifest_path().string() + ".tmp";
+  const FileDescriptor file(
+      open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0644));
+  if (!file.is_valid()) {
+    return make_system_error(errno, "create", temporary_path);
+  }
+  return write_bytes(file, temporary_path, std::as_bytes(std::span(json))).and_then([&] {
+    return rename_durably(file, temporary_path, get_manifest_path(), 0);
+  });
+}
+
+Result<> ClusterLayout::choose_addresses() {
+  Random random(std::random_device{}());
+  const uint32_t port_count = kEtcdPortCount + manifest_.manager_count + manifest_.node_count;
+  for (int attempt = 0; attempt < kMaxAddressAttemptCount; ++attempt) {
+    manifest_.host = fmt::format("127.{}.{}.{}", 1 + random.draw_below(254), random.draw_below(256),
+                                 1 + random.draw_below(254));
+    manifest_.first_port = kMinFirstPort + random.draw_below(kMaxFirstPort - kMinFirstPort);
+    uint32_t free_port_count = 0;
+    while (free_port_count < port_count && can_bind(format_address(free_port_count))) {
+      ++free_port_count;
+    }
+    if (free_port_count == port_count) {
+      return {};
+    }
+  }
+  return make_error(ErrorCode::kUnavailable, "found no {} consecutive free ports on loopback",
+                    port_count);
+}
+
+std::vector<ProcessId> ClusterLayout::list_process_ids() const {
+  std::vector<ProcessId> ids;
+  for (const auto& [role, count] : {std::pair{ProcessRole::kEtcd, uint32_t{1}},
+                                    {ProcessRole::kManager, manifest_.manager_count},
+                                    {ProcessRole::kNode, manifest_.node_count},
+                                    {ProcessRole::kGateway, manifest_.gateway_count}}) {
+    for (uint32_t index = 0; index < count; ++index) {
+      ids.push_back({role, index});
+    }
+  }
+  return ids;
+}
+
+Result<ProcessId> ClusterLayout::find_process(const std::string& name) const {
+  for (const ProcessId id : list_process_ids()) {
+    if (id.get_name() == name) {
+      return id;
+    }
+  }
+  return make_error(ErrorCode::kNotFound, "the cluster in {} has no process named \"{}\"",
+                    directory_.string(), name);
+}
+
+std::string ClusterLayout::format_address(uint32_t port_offset) const {
+  return fmt::format("{}:{}", manifest_.host, manifest_.first_port + port_offset);
+}
+
+std::string ClusterLayout::get_address(ProcessId id) const {
+  switch (id.role) {
+    case ProcessRole::kEtcd:
+      return format_address(0);
+    case ProcessRole::kManager:
+      return format_address(kEtcdPortCount + id.index);
+    case ProcessRole::kNode:
+      return format_address(kEtcdPortCount + manifest_.manager_count + id.index);
+    default:
+      return "unix:" + get_nbd_socket_path(id).string();
+  }
+}
+
+std::string ClusterLayout::get_etcd_peer_address() const { return format_address(1); }
+
+std::vector<std::string> ClusterLayout::get_manager_addresses() const {
+  std::vector<std::string> addresses;
+  addresses.reserve(manifest_.manager_count);
+  for (uint32_t index = 0; index < manifest_.manager_count; ++index) {
+    addresses.push_back(get_address({ProcessRole::kManager, index}));
+  }
+  return addresses;
+}
+
+std::filesystem::path ClusterLayout::get_data_directory(ProcessId id) const {
+  return directory_ / id.get_name();
+}
+
+std::filesystem::path ClusterLayout::get_config_path(ProcessId id) const {
+  return directory_ / "config" / (id.get_name() + ".toml");
+}
+
+std::filesystem::path ClusterLayout::get_log_path(ProcessId id) const {
+  return directory_ / "logs" / (id.get_name() + ".log");
+}
+
+std::filesystem::path ClusterLayout::get_pid_path(ProcessId id) const {
+  return directory_ / "run" / (id.get_name() + ".pid");
+}
+
+std::filesystem::path ClusterLayout::get_socket_directory() const {
+  if ((directory_ / "gateway-999.sock").native().size() < sizeof(sockaddr_un::sun_path)) {
+    return directory_;
+  }
+  return fmt::format("/tmp/steadydisk-{}-{}", manifest_.host, manifest_.first_port);
+}
+
+std::filesystem::path ClusterLayout::get_nbd_socket_path(ProcessId id) const {
+  return get_socket_directory() / (id.get_name() + ".sock");
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,134 @@
+#include "cluster/detached_process.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <poll.h>
+#include <spawn.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstring>
+
+#include "config/text_file.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr Duration kExitTimeout = 30s;
+
+struct ProcessStatus {
+  std::string identity;  // The contents of the pid file.
+  bool is_exiting = false;
+};
+
+std::optional<ProcessStatus> read_process_status(pid_t pid) {
+  // The field numbers of proc(5), counted from the state, which follows the command name.
+  constexpr size_t kFlagsField = 9 - 3;
+  constexpr size_t kStartTimeField = 22 - 3;
+  constexpr size_t kPendingSignalsField = 31 - 3;
+  constexpr uint64_t kExitingFlags = 0x4 | 0x400;  // PF_EXITING and PF_SIGNALED.
+
+  const std::string stat = read_text_file(fmt::format("/proc/{}/stat", pid)).value_or("");
+  const std::vector<std::string> fields =
+      absl::StrSplit(stat.substr(stat.rfind(')') + 1), ' ', absl::SkipEmpty());
+  uint64_t flags = 0;
+  uint64_t pending_signals = 0;
+  if (fields.size() <= kPendingSignalsField || !absl::SimpleAtoi(fields[kFlagsField], &flags) ||
+      !absl::SimpleAtoi(fields[kPendingSignalsField], &pending_signals)) {
+    return std::nullopt;
+  }
+  return ProcessStatus{
+      .identity = fmt::format("{}\n{}\n{}", pid, fields[kStartTimeField],
+                              read_text_file("/proc/sys/kernel/random/boot_id").value_or("")),
+      .is_exiting = (flags & kExitingFlags) != 0 || (pending_signals & (1 << (SIGKILL - 1))) != 0,
+  };
+}
+
+}  // namespace
+
+Result<> DetachedProcess::spawn_process(const std::vector<std::string>& command,
+                                        const std::filesystem::path& log_path,
+                                        const std::filesystem::path& pid_path) {
+  posix_spawn_file_actions_t actions;
+  posix_spawnattr_t attributes;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawnattr_init(&attributes);
+  const absl::Cleanup cleanup = [&] {
+    posix_spawn_file_actions_destroy(&actions);
+    posix_spawnattr_destroy(&attributes);
+  };
+  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, log_path.c_str(),
+                                   O_WRONLY | O_CREAT | O_APPEND, 0600);
+  posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
+  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  sigset_t signals;
+  sigemptyset(&signals);
+  posix_spawnattr_setsigmask(&attributes, &signals);
+  sigfillset(&signals);
+  posix_spawnattr_setsigdefault(&attributes, &signals);
+  posix_spawnattr_setflags(&attributes,
+                           POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
+
+  std::vector<char*> arguments;
+  arguments.reserve(command.size() + 1);
+  for (const std::string& argument : command) {
+    arguments.push_back(const_cast<char*>(argument.c_str()));
+  }
+  arguments.push_back(nullptr);
+  pid_t pid = 0;
+  const int error =
+      posix_spawnp(&pid, arguments[0], &actions, &attributes, arguments.data(), environ);
+  if (error != 0) {
+    return make_error(ErrorCode::kFailedPrecondition, "cannot run {}: {}", command[0],
+                      std::strerror(error));
+  }
+  const std::string identity = read_process_status(pid).value_or(ProcessStatus{}).identity;
+  Result<> result = write_text_file(pid_path, identity);
+  if (!result) {
+    kill(pid, SIGKILL);
+    waitpid(pid, nullptr, 0);
+  }
+  return result;
+}
+
+std::optional<DetachedProcess> DetachedProcess::find_process(
+    const std::filesystem::path& pid_path) {
+  const std::string identity = read_text_file(pid_path).value_or("");
+  pid_t pid = 0;
+  if (!absl::SimpleAtoi(identity.substr(0, identity.find('\n')), &pid)) {
+    return std::nullopt;
+  }
+  // The pidfd is opened first: if the identity still matches afterwards, it is that process's.
+  FileDescriptor pidfd(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
+  const std::optional<ProcessStatus> status = read_process_status(pid);
+  if (!pidfd.is_valid() || !status || status->identity != identity) {
+    return std::nullopt;
+  }
+  DetachedProcess process(pid, std::move(pidfd));
+  if (process.wait_for_exit(status->is_exiting ? kExitTimeout : 0s)) {
+    return std::nullopt;
+  }
+  return process;
+}
+
+void DetachedProcess::send_signal(int signal_number) const {
+  syscall(SYS_pidfd_send_signal, pidfd_.get(), signal_number, nullptr, 0);
+}
+
+bool DetachedProcess::wait_for_exit(Duration timeout) const {
+  pollfd request{.fd = pidfd_.get(), .events = POLLIN};
+  const auto timeout_ms = static_cast<int>(std::max(timeout, Duration(0)) / 1ms);
+  if (TEMP_FAILURE_RETRY(poll(&request, 1, timeout_ms)) <= 0) {
+    return false;
+  }
+  siginfo_t information;
+  waitid(P_PIDFD, pidfd_.get(), &information, WEXITED | WNOHANG);
+  return true;
+}
+
+}  // namespace steadydisk

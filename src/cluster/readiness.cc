@@ -1,0 +1,145 @@
+#include "cluster/readiness.h"
+
+#include <absl/strings/str_join.h>
+
+#include <deque>
+#include <fstream>
+#include <functional>
+#include <map>
+#include <set>
+#include <thread>
+
+#include "cluster/blocking_admin.h"
+#include "cluster/detached_process.h"
+#include "cluster/socket_probe.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr Duration kPollInterval = 20ms;
+constexpr Duration kBaseTimeout = 60s;
+// Formatting writes the whole capacity, so the timeout allows for a disk as slow as this.
+constexpr uint64_t kMinFormatBytesPerSecond = 20 << 20;
+constexpr size_t kLogTailLineCount = 10;
+constexpr AdminTimeouts kProbeTimeouts = {.leader_timeout = 1500ms, .request_timeout = 10s};
+
+std::string read_log_tail(const std::filesystem::path& path) {
+  std::ifstream file(path);
+  std::deque<std::string> lines;
+  for (std::string line; std::getline(file, line);) {
+    lines.push_back("  " + line);
+    if (lines.size() > kLogTailLineCount) {
+      lines.pop_front();
+    }
+  }
+  return absl::StrJoin(lines, "\n");
+}
+
+Result<> check_running(const ClusterLayout& layout, const std::vector<ProcessId>& ids) {
+  for (const ProcessId id : ids) {
+    if (!DetachedProcess::find_process(layout.get_pid_path(id))) {
+      const std::filesystem::path log_path = layout.get_log_path(id);
+      return make_error(ErrorCode::kFailedPrecondition, "{} exited during start-up; {} ends:\n{}",
+                        id.get_name(), log_path.string(), read_log_tail(log_path));
+    }
+  }
+  return {};
+}
+
+Result<> wait_until_ready(const ClusterLayout& layout, const std::vector<ProcessId>& ids,
+                          Duration timeout, const std::function<Result<>()>& check_ready) {
+  const Instant deadline = std::chrono::steady_clock::now() + timeout;
+  while (true) {
+    const Result<> readiness = check_ready();
+    if (Result<> running = check_running(layout, ids); !running || readiness) {
+      return running;
+    }
+    if (std::chrono::steady_clock::now() > deadline) {
+      return make_error(ErrorCode::kUnavailable, "not ready after {} s: {}; the logs are in {}",
+                        timeout / 1s, readiness.error().message,
+                        layout.get_log_path(ids.front()).parent_path().string());
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+Result<> check_status(const ClusterLayout& layout, const proto::ClusterStatus& status) {
+  std::set<std::string> up_names;
+  for (const proto::NodeInfo& node : status.nodes()) {
+    if (node.state() == "up") {
+      up_names.insert(node.name());
+    }
+  }
+  for (const proto::GatewayInfo& gateway : status.gateways()) {
+    if (gateway.state() == "up") {
+      up_names.insert(gateway.name());
+    }
+  }
+  for (const ProcessId id : layout.list_process_ids()) {
+    const bool is_reported = id.role == ProcessRole::kNode || id.role == ProcessRole::kGateway;
+    if (is_reported && !up_names.contains(id.get_name())) {
+      return make_error(ErrorCode::kUnavailable, "{} is not up", id.get_name());
+    }
+  }
+  if (status.health() == "unavailable") {
+    return make_error(ErrorCode::kUnavailable, "the cluster is unavailable: {}",
+                      absl::StrJoin(status.causes(), "; "));
+  }
+  return {};
+}
+
+Result<> check_exports(const ClusterLayout& layout, const proto::AdminReply& listing) {
+  std::map<std::string, std::set<std::string>> exports_by_gateway;
+  for (uint32_t index = 0; index < layout.get_manifest().gateway_count; ++index) {
+    const ProcessId id{ProcessRole::kGateway, index};
+    Result<std::set<std::string>> exports = list_nbd_exports(layout.get_nbd_socket_path(id));
+    if (!exports) {
+      return tl::unexpected(exports.error());
+    }
+    exports_by_gateway[id.get_name()] = std::move(*exports);
+  }
+  for (const proto::VolumeInfo& volume : listing.volumes()) {
+    const auto exports = exports_by_gateway.find(volume.gateway());
+    if (exports != exports_by_gateway.end() && !exports->second.contains(volume.name())) {
+      return make_error(ErrorCode::kUnavailable, "{} does not export volume \"{}\"",
+                        volume.gateway(), volume.name());
+    }
+  }
+  return {};
+}
+
+Result<> check_serving(const ClusterLayout& layout) {
+  const std::vector<std::string> managers = layout.get_manager_addresses();
+  proto::AdminRequest list_request;
+  list_request.mutable_list_volumes();
+  return get_cluster_status(managers, kProbeTimeouts)
+      .and_then([&](const proto::ClusterStatus& status) { return check_status(layout, status); })
+      .and_then([&] { return send_admin_request(managers, list_request, kProbeTimeouts); })
+      .and_then([&](const proto::AdminReply& listing) { return check_exports(layout, listing); });
+}
+
+}  // namespace
+
+Result<> wait_until_listening(const ClusterLayout& layout, const std::vector<ProcessId>& ids) {
+  const Duration timeout =
+      kBaseTimeout + 1s * (layout.get_manifest().capacity_bytes / kMinFormatBytesPerSecond + 1) *
+                         static_cast<int64_t>(ids.size());
+  size_t listening_count = 0;
+  return wait_until_ready(layout, ids, timeout, [&]() -> Result<> {
+    for (; listening_count < ids.size(); ++listening_count) {
+      const ProcessId id = ids[listening_count];
+      if (!can_connect(layout.get_address(id))) {
+        return make_error(ErrorCode::kUnavailable, "{} does not listen on {}", id.get_name(),
+                          layout.get_address(id));
+      }
+    }
+    return {};
+  });
+}
+
+Result<> wait_until_serving(const ClusterLayout& layout) {
+  return wait_until_ready(layout, layout.list_process_ids(), kBaseTimeout,
+                          [&] { return check_serving(layout); });
+}
+
+}  // namespace steadydisk

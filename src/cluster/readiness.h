@@ -1,0 +1,18 @@
+#pragma once
+
+#include <vector>
+
+#include "cluster/cluster_layout.h"
+
+namespace steadydisk {
+
+// Both fail, with the end of its log, as soon as a process that they wait for has exited.
+
+// Waits until each process of `ids` accepts connections.
+Result<> wait_until_listening(const ClusterLayout& layout, const std::vector<ProcessId>& ids);
+
+// Waits until every node and gateway is up, every group has a quorum, and every attached volume is
+// exported.
+Result<> wait_until_serving(const ClusterLayout& layout);
+
+}  // namespace steadydisk

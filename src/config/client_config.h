@@ -1,0 +1,18 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+namespace steadydisk {
+
+// How an administrator finds a cluster.
+struct ClientConfig {
+  std::vector<std::string> manager_addresses;
+};
+
+Result<ClientConfig> load_client_config(const std::filesystem::path& path);
+
+}  // namespace steadydisk

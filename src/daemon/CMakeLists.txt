@@ -1,0 +1,2 @@
+add_component(daemon DEPENDS steadydisk_config steadydisk_etcd steadydisk_gateway steadydisk_manager
+                             steadydisk_nbd steadydisk_node steadydisk_sched steadydisk_uring)

@@ -1,0 +1,108 @@
+#include "daemon/daemon_process.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <array>
+#include <climits>
+#include <csignal>
+
+#include "base/logging.h"
+#include "config/address.h"
+
+namespace steadydisk {
+namespace {
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace
+
+void DaemonConfig::add_settings(SettingTable& table) {
+  table.add_setting("log_level", log_level, "debug, info (default), warning or error");
+  table.add_setting("max_poll_duration", max_poll_duration,
+                    "How long the event loop may poll before it sleeps");
+}
+
+Result<std::unique_ptr<DaemonProcess>> DaemonProcess::create(const DaemonConfig& config) {
+  const spdlog::level::level_enum log_level = spdlog::level::from_str(config.log_level);
+  if (log_level == spdlog::level::off) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid log_level \"{}\": expected debug, info, warning or error",
+                      config.log_level);
+  }
+  std::signal(SIGTERM, [](int /*signal_number*/) { _exit(0); });
+  std::signal(SIGPIPE, SIG_IGN);
+  raise_descriptor_limit();
+  start_asynchronous_logging(log_level);
+  return UringEventLoop::create({.max_poll_duration = config.max_poll_duration})
+      .map([](std::unique_ptr<UringEventLoop> loop) {
+        return std::unique_ptr<DaemonProcess>(new DaemonProcess(std::move(loop)));
+      });
+}
+
+Callback<const Error&> DaemonProcess::make_fatal_error_handler() {
+  return [this](const Error& error) {
+    result_ = tl::unexpected(error);
+    loop_->stop();
+  };
+}
+
+Result<> DaemonProcess::run_loop() {
+  loop_->stop_on_termination_signals();
+  loop_->run();
+  spdlog::info("stopping");
+  return result_;
+}
+
+Result<FileDescriptor> lock_data_directory(const std::filesystem::path& directory) {
+  std::error_code error;
+  std::filesystem::create_directories(directory, error);
+  if (error) {
+    return make_error(ErrorCode::kIoError, "cannot create data directory {}: {}",
+                      directory.string(), error.message());
+  }
+  FileDescriptor lock(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (lock.is_valid() && flock(lock.get(), LOCK_EX | LOCK_NB) == 0) {
+    return lock;
+  }
+  if (errno == EWOULDBLOCK) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "data directory {} is in use by another process", directory.string());
+  }
+  return make_system_error(errno, "lock data directory", directory.string());
+}
+
+void ListenerConfig::add_settings(SettingTable& table) {
+  table.add_setting("listen", address, "HOST:PORT to listen on", Presence::kRequired);
+  table.add_setting("insecure_no_tls", is_insecure_allowed,
+                    "Allow a non-loopback address, without authentication or encryption");
+}
+
+Result<> ListenerConfig::check_address() const {
+  return check_addresses({address}).and_then([&]() -> Result<> {
+    if (!is_insecure_allowed && !is_loopback_address(address)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "refusing to listen on {}, which is not a loopback address: connections "
+                        "are neither authenticated nor encrypted; pass --insecure-no-tls to allow "
+                        "it on a trusted network",
+                        address);
+    }
+    return {};
+  });
+}
+
+std::string get_hostname() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  gethostname(name.data(), HOST_NAME_MAX);
+  return name.data();
+}
+
+}  // namespace steadydisk

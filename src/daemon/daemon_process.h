@@ -1,0 +1,59 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include "config/setting_table.h"
+#include "uring/posix.h"
+#include "uring/process_runtime.h"
+
+namespace steadydisk {
+
+// The settings that every daemon has.
+struct DaemonConfig {
+  std::string log_level = "info";
+  Duration max_poll_duration = EventLoopOptions().max_poll_duration;
+
+  void add_settings(SettingTable& table);
+};
+
+// The environment of one daemon: logging, limits, signals and the event loop. A process has one.
+class DaemonProcess {
+ public:
+  // Until run_loop(), SIGTERM exits at once: start-up can block for long, and is safe to abandon.
+  static Result<std::unique_ptr<DaemonProcess>> create(const DaemonConfig& config);
+
+  UringEventLoop& get_loop() { return *loop_; }
+  Runtime get_runtime() { return runtime_.get_runtime(); }
+
+  // Returns a callback that makes run_loop() fail with its argument.
+  Callback<const Error&> make_fatal_error_handler();
+  // Runs until SIGTERM, SIGINT or a fatal error.
+  Result<> run_loop();
+
+ private:
+  explicit DaemonProcess(std::unique_ptr<UringEventLoop> loop)
+      : loop_(std::move(loop)), runtime_(*loop_) {}
+
+  std::unique_ptr<UringEventLoop> loop_;
+  ProcessRuntime runtime_;
+  Result<> result_;
+};
+
+// Creates `directory` if it is missing, and excludes other processes while the result is open.
+Result<FileDescriptor> lock_data_directory(const std::filesystem::path& directory);
+
+// The settings of a daemon that accepts connections from other daemons.
+struct ListenerConfig {
+  std::string address;
+  bool is_insecure_allowed = false;
+
+  void add_settings(SettingTable& table);
+  // Refuses an address that other hosts can reach, unless that is explicitly allowed.
+  Result<> check_address() const;
+};
+
+std::string get_hostname();
+
+}  // namespace steadydisk

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "daemon/daemon_process.h"
+#include "gateway/gateway.h"
+
+namespace steadydisk {
+
+struct GatewayDaemon {
+  DaemonConfig daemon;
+  std::filesystem::path data_directory;
+  std::filesystem::path nbd_socket;
+  GatewayOptions gateway{.name = get_hostname()};
+
+  void add_settings(SettingTable& table);
+  // Returns after SIGTERM or a fatal error.
+  Result<> run_daemon();
+};
+
+}  // namespace steadydisk

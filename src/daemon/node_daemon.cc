@@ -1,0 +1,142 @@
+#include "daemon/node_daemon.h"
+
+#include <spdlog/spdlog.h>
+
+#include <map>
+#include <optional>
+
+#include "config/address.h"
+#include "config/units.h"
+#include "daemon/hang_signal_listener.h"
+#include "node/node.h"
+#include "uring/file_device.h"
+
+namespace steadydisk {
+namespace {
+
+Result<PacedSchedulerOptions> make_scheduler_options(const NodeDaemon& config) {
+  const std::map<std::string, PacingMode> modes = {{"feedback", PacingMode::kFeedback},
+                                                   {"fixed", PacingMode::kFixedRate},
+                                                   {"unpaced", PacingMode::kUnpaced}};
+  const auto mode = modes.find(config.pacing_mode);
+  if (mode == modes.end()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid pacing_mode \"{}\": expected feedback, fixed or unpaced",
+                      config.pacing_mode);
+  }
+  if (config.scheduler.fixed_rate == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "pacing_rate is 0, but must be positive");
+  }
+  PacedSchedulerOptions options = config.scheduler;
+  options.mode = mode->second;
+  return options;
+}
+
+Result<> check_node_addresses(const NodeDaemon& config) {
+  std::vector<std::string> addresses = config.node.manager_addresses;
+  if (!config.node.advertised_address.empty()) {
+    addresses.push_back(config.node.advertised_address);
+  }
+  return check_addresses(addresses).and_then([&] { return config.listener.check_address(); });
+}
+
+// Creates the data file if it is missing.
+Result<std::unique_ptr<FileDevice>> open_data_file(UringEventLoop& loop, const NodeDaemon& config) {
+  const std::string path = config.data_directory / "store.data";
+  const uint64_t size = config.capacity_bytes - config.capacity_bytes % Device::kDeviceBlockSize;
+  auto device = FileDevice::open(loop, path);
+  if (device && size != 0 && (*device)->get_size() != size) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "capacity is {} bytes, but {} has {} bytes and cannot be resized", size, path,
+                      (*device)->get_size());
+  }
+  if (device || device.error().code != ErrorCode::kNotFound) {
+    return device;
+  }
+  if (size == 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} does not exist: set a capacity, such as --capacity 2GiB, to create it",
+                      path);
+  }
+  std::error_code ignored_error;
+  const uint64_t free_bytes =
+      std::filesystem::space(config.data_directory, ignored_error).available;
+  if (size > free_bytes) {
+    return make_error(ErrorCode::kNoSpace, "capacity {} exceeds the {} of free space in {}",
+                      format_size(size), format_size(free_bytes), config.data_directory.string());
+  }
+  spdlog::info("creating {} with {}", path, format_size(size));
+  return FileDevice::create_file(path, size).and_then([&] { return FileDevice::open(loop, path); });
+}
+
+Result<> run_node(DaemonProcess& process, std::unique_ptr<Device> device,
+                  ProfiledDeviceOptions device_options,
+                  const PacedSchedulerOptions& scheduler_options, const NodeOptions& options) {
+  const Runtime runtime = process.get_runtime();
+  std::optional<HangSignalListener> hang_signal_listener;
+  if (device_options.profile != DeviceProfile::kNone || device_options.is_slow) {
+    auto profiled = std::make_unique<ProfiledDevice>(runtime.loop, runtime.random,
+                                                     std::move(device), device_options);
+    hang_signal_listener.emplace(process.get_loop(), *profiled);
+    device = std::move(profiled);
+  }
+  PacedScheduler scheduler(runtime.loop, scheduler_options);
+  spdlog::info("starting node {} on {}", options.name, options.listen_address);
+  Node service(runtime, *device, scheduler, options, process.make_fatal_error_handler());
+  return process.run_loop();
+}
+
+}  // namespace
+
+void NodeDaemon::add_settings(SettingTable& table) {
+  table.add_setting("name", node.name, "Unique among the nodes; default: the hostname");
+  table.add_setting("host", node.host, "Failure domain label; default: the hostname");
+  table.add_setting("rack", node.rack, "Rack label");
+  listener.add_settings(table);
+  table.add_setting("advertise", node.advertised_address,
+                    "HOST:PORT that others connect to; default: the bound address");
+  table.add_setting("managers", node.manager_addresses, "HOST:PORT of each manager",
+                    Presence::kRequired);
+  table.add_setting("data_directory", data_directory, "Directory for the data file",
+                    Presence::kRequired);
+  table.add_setting("capacity", capacity_bytes, "Size of the data file; required to create it");
+  table.add_setting("scrub_interval", node.scrub_interval,
+                    "Shortest time for one verification of all data");
+  table.add_setting("log_cache_size", node.log_cache_bytes,
+                    "Memory for entries that lagging copies have yet to receive");
+  table.add_setting("device_profile", device_profile,
+                    "Benchmark device model: none (default), nvme or fiora");
+  table.add_setting("slow_device", is_device_slow, "Benchmark only: add 5 ms to each operation");
+  table.add_setting("pacing_mode", pacing_mode,
+                    "Pacing of background work: feedback (default), fixed or unpaced");
+  table.add_setting("pacing_rate", scheduler.fixed_rate, "Bytes per second of pacing mode fixed");
+  table.add_setting("wait_for_all_copies", node.wait_for_all_copies,
+                    "Benchmark only: make writes wait for the slowest copy");
+  daemon.add_settings(table);
+}
+
+Result<> NodeDaemon::run_daemon() {
+  const Result<DeviceProfile> profile = parse_device_profile(device_profile);
+  if (!profile) {
+    return tl::unexpected(profile.error());
+  }
+  const Result<PacedSchedulerOptions> scheduler_options = make_scheduler_options(*this);
+  if (!scheduler_options) {
+    return tl::unexpected(scheduler_options.error());
+  }
+  const auto lock =
+      check_node_addresses(*this).and_then([&] { return lock_data_directory(data_directory); });
+  if (!lock) {
+    return tl::unexpected(lock.error());
+  }
+  node.listen_address = listener.address;
+  HangSignalListener::block_signals();
+  return DaemonProcess::create(daemon).and_then([&](std::unique_ptr<DaemonProcess> process) {
+    return open_data_file(process->get_loop(), *this).and_then([&](std::unique_ptr<Device> device) {
+      return run_node(*process, std::move(device), {*profile, is_device_slow}, *scheduler_options,
+                      node);
+    });
+  });
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "daemon/daemon_process.h"
+#include "node/node_options.h"
+#include "sched/paced_scheduler.h"
+
+namespace steadydisk {
+
+struct NodeDaemon {
+  DaemonConfig daemon;
+  ListenerConfig listener;
+  std::filesystem::path data_directory;
+  uint64_t capacity_bytes = 0;
+  std::string device_profile = "none";
+  bool is_device_slow = false;
+  std::string pacing_mode = "feedback";
+  PacedSchedulerOptions scheduler;
+  NodeOptions node{.name = get_hostname(), .host = get_hostname()};
+
+  void add_settings(SettingTable& table);
+  // Returns after SIGTERM or a fatal error.
+  Result<> run_daemon();
+};
+
+}  // namespace steadydisk
