@@ -1,0 +1,46 @@
+"""Fixtures that start local clusters and always stop and delete them."""
+
+import contextlib
+import shutil
+
+import pytest
+
+pytest.register_assert_rewrite("support")
+
+from support.cluster import Cluster, run_steadydisk  # noqa: E402
+
+
+@contextlib.contextmanager
+def manage_cluster(directory):
+    cluster = Cluster(directory)
+    try:
+        yield cluster
+    finally:
+        run_steadydisk("cluster", "down", directory, check=False)
+        print(cluster.format_log_tails())  # pytest shows it only after a failure.
+        shutil.rmtree(directory, ignore_errors=True)
+
+
+@pytest.fixture
+def make_cluster(tmp_path):
+    """Returns a function that makes a Cluster, not yet started, in a directory with this name."""
+    with contextlib.ExitStack() as stack:
+        yield lambda name="cluster": stack.enter_context(manage_cluster(tmp_path / name))
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    """A running cluster of four nodes that belongs to one test."""
+    cluster = make_cluster()
+    cluster.start_cluster()
+    return cluster
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(tmp_path_factory):
+    """A running cluster for tests that inject no fault. None of its processes may exit."""
+    with manage_cluster(tmp_path_factory.mktemp("shared")) as cluster:
+        cluster.start_cluster(gateways=2, capacity="512MiB")
+        initial_pids = cluster.get_pids()
+        yield cluster
+        assert cluster.get_pids() == initial_pids

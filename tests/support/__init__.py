@@ -1,0 +1,1 @@
+"""Helpers that every system test may use."""

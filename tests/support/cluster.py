@@ -1,0 +1,159 @@
+"""Runs the steadydisk binary and local clusters."""
+
+import contextlib
+import json
+import os
+import select
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import nbd
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+BINARY = os.path.abspath(
+    os.environ.get("STEADYDISK_BINARY", REPOSITORY / "build/release/steadydisk"))
+MIB = 1 << 20
+# Only ends a test that hangs. It is far above any expected duration.
+TIMEOUT_SECONDS = 180
+
+
+def run_program(*command, check=True, environment=None, cwd=None):
+    """Runs `command` without the caller's STEADYDISK_CONFIG, and captures its output."""
+    inherited = {key: value for key, value in os.environ.items() if key != "STEADYDISK_CONFIG"}
+    result = subprocess.run(
+        [str(argument) for argument in command], env={**inherited, **(environment or {})}, cwd=cwd,
+        capture_output=True, text=True, errors="replace", timeout=TIMEOUT_SECONDS)
+    if check:
+        assert result.returncode == 0, (
+            f"{command} exited with {result.returncode}:\n{result.stdout}{result.stderr}")
+    return result
+
+
+def run_steadydisk(*arguments, **options):
+    return run_program(BINARY, *arguments, **options)
+
+
+def assert_failure(result, *expected_fragments):
+    """Asserts an error exit, not a crash, with a message that has each fragment."""
+    assert result.returncode in (1, 2), f"returncode={result.returncode}: {result.stderr}"
+    assert result.stdout == ""
+    for fragment in expected_fragments:
+        assert str(fragment) in result.stderr
+
+
+def wait_until(predicate, description):
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not predicate():
+        assert time.monotonic() < deadline, f"timeout while waiting until {description}"
+        time.sleep(0.05)
+
+
+class Cluster:
+    """A local cluster in `directory`."""
+
+    def __init__(self, directory):
+        self.directory = Path(directory)
+        self.config_path = self.directory / "client.toml"
+
+    def start_cluster(self, nodes=4, gateways=1, managers=1, capacity="256MiB", profile="none"):
+        run_steadydisk(
+            "cluster", "up", self.directory, "--nodes", nodes, "--gateways", gateways,
+            "--managers", managers, "--capacity", capacity, "--device-profile", profile)
+
+    def resume_cluster(self):
+        run_steadydisk("cluster", "up", self.directory)
+
+    def stop_cluster(self):
+        run_steadydisk("cluster", "down", self.directory)
+
+    def start_process(self, name):
+        run_steadydisk("cluster", "start", self.directory, name)
+
+    def get_processes(self):
+        """Returns the entries of `cluster list` by name."""
+        output = run_steadydisk("cluster", "list", self.directory, "--json").stdout
+        return {process["name"]: process for process in json.loads(output)}
+
+    def get_pids(self):
+        return {name: process["pid"] for name, process in self.get_processes().items()}
+
+    def signal_process(self, name, signal_number):
+        os.kill(self.get_pids()[name], signal_number)
+
+    def kill_processes(self, *names):
+        """Sends SIGKILL to all of `names`, then waits until they have exited."""
+        pids = self.get_pids()
+        pidfds = [os.pidfd_open(pids[name]) for name in names]
+        for pidfd in pidfds:
+            signal.pidfd_send_signal(pidfd, signal.SIGKILL)
+        for pidfd in pidfds:
+            assert select.select([pidfd], [], [], TIMEOUT_SECONDS)[0]
+            os.close(pidfd)
+
+    def run_command(self, *arguments, check=True):
+        return run_steadydisk("--config", self.config_path, *arguments, check=check)
+
+    def query_json(self, *arguments):
+        return json.loads(self.run_command(*arguments, "--json").stdout)
+
+    def get_status(self):
+        return self.query_json("status")
+
+    def get_node_state(self, name):
+        return {node["name"]: node["state"] for node in self.get_status()["nodes"]}.get(name)
+
+    def wait_until_healthy(self):
+        def is_healthy():
+            status = self.get_status()
+            return status["health"] == "ok" and status["degraded_group_count"] == 0
+        wait_until(is_healthy, "health is ok")
+
+    def create_attached_volume(self, name, size_bytes, gateway="gateway-0"):
+        self.run_command("volume", "create", name, "--size", size_bytes)
+        self.run_command("volume", "attach", name, "--gateway", gateway)
+
+    def get_nbd_socket(self, gateway="gateway-0"):
+        return self.get_processes()[gateway]["nbd_socket"]
+
+    def get_nbd_uri(self, export, gateway="gateway-0"):
+        return f"nbd+unix:///{export}?socket={self.get_nbd_socket(gateway)}"
+
+    @contextlib.contextmanager
+    def open_export(self, export, gateway="gateway-0"):
+        """Yields a libnbd handle."""
+        handle = nbd.NBD()
+        handle.set_export_name(export)
+        handle.connect_unix(self.get_nbd_socket(gateway))
+        try:
+            yield handle
+        finally:
+            with contextlib.suppress(nbd.Error):
+                handle.shutdown()
+
+    def write_export(self, export, data, offset=0, gateway="gateway-0"):
+        with self.open_export(export, gateway) as handle:
+            for start in range(0, len(data), MIB):
+                handle.pwrite(data[start:start + MIB], offset + start)
+
+    def read_export(self, export, gateway="gateway-0"):
+        with self.open_export(export, gateway) as handle:
+            size = handle.get_size()
+            return b"".join(
+                handle.pread(min(MIB, size - start), start) for start in range(0, size, MIB))
+
+    def assert_contents(self, export, expected, gateway="gateway-0"):
+        """Names the first wrong sector instead of printing both images."""
+        actual = self.read_export(export, gateway)
+        assert len(actual) == len(expected)
+        if actual != expected:
+            offset = next(start for start in range(0, len(actual), 512)
+                          if actual[start:start + 512] != expected[start:start + 512])
+            raise AssertionError(f"export={export} differs at offset={offset}")
+
+    def format_log_tails(self, line_count=15):
+        return "\n".join(
+            f"--- {path.name}\n"
+            + "\n".join(path.read_text(errors="replace").splitlines()[-line_count:])
+            for path in sorted(self.directory.glob("logs/*.log")) if "etcd" not in path.name)
