@@ -1,0 +1,47 @@
+#include "config/units.h"
+
+#include <gmock/gmock.h>
+
+namespace steadydisk {
+namespace {
+
+using testing::HasSubstr;
+
+TEST(ParseSizeTest, EveryUnitIsBinary) {
+  for (const char* text : {"1073741824", "1G", "1g", "1GiB", "1 gib", "1GB", " 1024 M ", "1.0G"}) {
+    EXPECT_EQ(parse_size(text).value_or(0), 1 << 30) << text;
+  }
+  EXPECT_EQ(parse_size("1.5G").value_or(0), 3 << 29);
+  EXPECT_EQ(parse_size("512B").value_or(0), 512);
+  EXPECT_EQ(parse_size("9223372036854775807").value_or(0), INT64_MAX);
+}
+
+TEST(ParseSizeTest, ErrorNamesTheText) {
+  for (const char* text :
+       {"", "G", ".", "-1G", "+1G", "1X", "1Gb/s", "1,5G", "1.2.3G", "1e3", "0x10", "1 000", "0.1K",
+        "8E", "9223372036854775808", "18446744073709551617", "295147905179352825857E",
+        "340282366920938463463374607431768211457"}) {
+    const Result<uint64_t> result = parse_size(text);
+    ASSERT_FALSE(result) << text;
+    EXPECT_THAT(result.error().message, HasSubstr(fmt::format("\"{}\"", text)));
+  }
+}
+
+TEST(FormatSizeTest, UsesTheLargestUnit) {
+  EXPECT_EQ(format_size(0), "0 B");
+  EXPECT_EQ(format_size(1023), "1023 B");
+  EXPECT_EQ(format_size(3 << 29), "1.5 GiB");
+  EXPECT_EQ(format_size(UINT64_MAX), "16 EiB");
+}
+
+TEST(ParseDurationTest, RequiresAPositiveValueWithAUnit) {
+  EXPECT_EQ(parse_duration("600ms").value_or(0s), 600ms);
+  EXPECT_EQ(parse_duration("1h 30m").value_or(0s), 90min);
+  EXPECT_EQ(parse_duration("7d").value_or(0s), 168h);
+  for (const char* text : {"", "5", "0", "0s", "-1s", "inf", "d", "nand", "9999d", "soon"}) {
+    EXPECT_FALSE(parse_duration(text)) << text;
+  }
+}
+
+}  // namespace
+}  // namespace steadydisk
