@@ -1,3 +1,6 @@
+#include <algorithm>
+#include <cstring>
+
 #include "cli/command.h"
 #include "cli/output.h"
 #include "config/units.h"
@@ -56,11 +59,21 @@ std::vector<TableRow> make_gateway_rows(const proto::ClusterStatus& status) {
   return rows;
 }
 
+// Puts node-2 before node-10.
+template <typename Info>
+void sort_by_name(google::protobuf::RepeatedPtrField<Info>& entries) {
+  std::sort(entries.begin(), entries.end(), [](const Info& left, const Info& right) {
+    return strverscmp(left.name().c_str(), right.name().c_str()) < 0;
+  });
+}
+
 Result<> run_status(const CommandContext& context) {
   proto::AdminRequest request;
   request.mutable_get_status();
-  return context.send_request(std::move(request)).map([&](const proto::AdminReply& reply) {
-    const proto::ClusterStatus& status = reply.status();
+  return context.send_request(std::move(request)).map([&](proto::AdminReply reply) {
+    proto::ClusterStatus& status = *reply.mutable_status();
+    sort_by_name(*status.mutable_nodes());
+    sort_by_name(*status.mutable_gateways());
     if (context.is_json) {
       print_json(convert_to_json(status));
     } else {

@@ -269,6 +269,12 @@ class DeleteSnapshotTask final : public AdminTask {
     return finish_after(gateway_wait_, is_expired);
   }
 
+  void fill_reply(proto::AdminReply& reply) const override {
+    proto::SnapshotInfo& info = *reply.add_snapshots();
+    info.set_volume(target_.volume_name);
+    info.set_name(target_.name);
+  }
+
  private:
   SnapshotTarget target_;
   GatewayWait gateway_wait_;
