@@ -1,1 +1,2 @@
-add_component(store DEPENDS steadydisk_group steadydisk_io steadydisk_sched)
+add_component(store DEPENDS steadydisk_group steadydisk_io steadydisk_sched
+              TEST_DEPENDS steadydisk_simio)

@@ -1,0 +1,65 @@
+#include <spdlog/spdlog.h>
+
+#include "store/checkpoint_format.h"
+#include "store/journal_format.h"
+#include "store/store_test_harness.h"
+
+namespace steadydisk {
+namespace {
+
+void store_blocks(SimulatedDisk::Image& image, uint64_t first_block, const Buffer& blocks) {
+  for (size_t offset = 0; offset < blocks.size(); offset += kBlockSize) {
+    image[first_block + offset / kBlockSize] = blocks.get_slice(offset, kBlockSize);
+  }
+}
+
+// The input becomes a checkpoint frame and a journal record with valid hashes, and may then
+// overwrite one sector. Opening must fail cleanly or yield a consistent store.
+void recover_input(std::span<const std::byte> input) {
+  struct Parameters {
+    uint16_t frame_size;
+    uint16_t damaged_sector;
+  } parameters{};
+  if (input.size() < sizeof(parameters) || input.size() > 16384) {
+    return;
+  }
+  std::memcpy(&parameters, input.data(), sizeof(parameters));
+  input = input.subspan(sizeof(parameters));
+  const auto changes = input.first(parameters.frame_size % (input.size() + 1));
+
+  StoreTestHarness harness;
+  const Geometry& geometry = harness.geometry;
+  Superblock superblock{.store_id = 1, .block_count = Geometry::kMinBlockCount};
+  std::vector<std::byte> frame;
+  Encoder(frame).encode(std::vector(changes.begin(), changes.end()));
+  superblock.log_end = count_pages(frame.size());
+
+  SimulatedDisk::Image image;
+  store_blocks(image, geometry.checkpoint_log.first_block,
+               encode_pages(frame, superblock.last_page_hash));
+  store_blocks(image, geometry.journal.first_block,
+               encode_journal_record({superblock.store_id, superblock.generation}, 0, 0,
+                                     input.subspan(changes.size())));
+  image[0] = image[kBlocksPerSuperblockCopy] = encode_superblock(superblock);
+  harness.disk.restore_image(std::move(image));
+  if (parameters.damaged_sector / 8 < geometry.first_slot) {
+    harness.overwrite_sector(parameters.damaged_sector / 8, parameters.damaged_sector % 8);
+  }
+
+  if (harness.open_store()) {
+    const Result<> consistency = harness.store->check_consistency();
+    STEADYDISK_CHECK(consistency, "{}", consistency.error().message);
+    harness.world.run_for(1s);
+    const Result<> result = harness.restart_store();
+    STEADYDISK_CHECK(result, "{}", result.error().message);
+  }
+}
+
+}  // namespace
+}  // namespace steadydisk
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  spdlog::set_level(spdlog::level::off);
+  steadydisk::recover_input(std::as_bytes(std::span(data, size)));
+  return 0;
+}
