@@ -1,1 +1,1 @@
-add_component(io DEPENDS steadydisk_base)
+add_component(io DEPENDS steadydisk_base TEST_DEPENDS steadydisk_simio)

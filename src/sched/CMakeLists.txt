@@ -1,1 +1,1 @@
-add_component(sched DEPENDS steadydisk_io)
+add_component(sched DEPENDS steadydisk_io TEST_DEPENDS steadydisk_simio)

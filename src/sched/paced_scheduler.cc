@@ -55,8 +55,7 @@ class PacedScheduler::StepPermit final : public Permit {
 
   void set_cost(size_t cost_bytes) override {
     if (PacedScheduler* scheduler = get_scheduler()) {
-      scheduler->charge_cost(class_index_,
-                             static_cast<double>(cost_bytes) - static_cast<double>(cost_bytes_));
+      scheduler->charge_cost(class_index_, cost_bytes_, cost_bytes);
       set_in_flight_bytes(*scheduler, cost_bytes);
       scheduler->schedule_dispatch();
     }
@@ -80,13 +79,16 @@ class PacedScheduler::StepPermit final : public Permit {
   size_t cost_bytes_ = 0;
 };
 
-// A negative cost is a refund.
-void PacedScheduler::TokenBucket::charge_cost(double cost_bytes, double rate, Instant now) {
-  const Duration cost_duration(static_cast<int64_t>(cost_bytes * 1e9 / std::max(rate, 1.0)));
-  // Steps that the other bucket admits add no debt beyond their own, which would block this one
-  // long after the other has stopped admitting them.
-  ready_time = std::min(std::max(ready_time, now - kMaxBurstDuration) + cost_duration,
-                        std::max(ready_time, now + 2 * cost_duration));
+void PacedScheduler::TokenBucket::charge_cost(size_t old_cost, size_t new_cost, double rate,
+                                              Instant now) {
+  const auto get_duration = [&](size_t cost) {
+    return Duration(static_cast<int64_t>(static_cast<double>(cost) * 1e9 / std::max(rate, 1.0)));
+  };
+  // The debt is capped, because steps that the other bucket admits would otherwise block this one
+  // long after they have ended.
+  const Instant max_ready_time = std::max(ready_time, now + 2 * get_duration(new_cost));
+  ready_time = std::max(ready_time, now - kMaxBurstDuration);
+  ready_time = std::min(ready_time + get_duration(new_cost) - get_duration(old_cost), max_ready_time);
 }
 
 PacedScheduler::PacedScheduler(EventLoop& loop, PacedSchedulerOptions options)
@@ -229,12 +231,12 @@ void PacedScheduler::start_step(size_t class_index, Instant now) {
 }
 
 // Every step counts against both its class's floor and the shared limit, whichever admitted it.
-void PacedScheduler::charge_cost(size_t class_index, double cost_bytes) {
+void PacedScheduler::charge_cost(size_t class_index, size_t old_cost, size_t new_cost) {
   const Instant now = loop_.get_time();
   classes_[class_index].floor_bucket.charge_cost(
-      cost_bytes, static_cast<double>(options_.floor_rates[class_index]), now);
+      old_cost, new_cost, static_cast<double>(options_.floor_rates[class_index]), now);
   if (is_rate_limited(now)) {
-    shared_bucket_.charge_cost(cost_bytes, controller_->get_rate(), now);
+    shared_bucket_.charge_cost(old_cost, new_cost, controller_->get_rate(), now);
   }
 }
 

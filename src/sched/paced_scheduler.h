@@ -55,7 +55,8 @@ class PacedScheduler final : public BackgroundScheduler {
   struct TokenBucket {
     Instant ready_time;
 
-    void charge_cost(double cost_bytes, double rate, Instant now);
+    // Charges or refunds the change in one step's cost.
+    void charge_cost(size_t old_cost, size_t new_cost, double rate, Instant now);
   };
 
   struct QueuedStep {
@@ -79,7 +80,7 @@ class PacedScheduler final : public BackgroundScheduler {
   void schedule_dispatch();
   void dispatch_steps();
   void start_step(size_t class_index, Instant now);
-  void charge_cost(size_t class_index, double cost_bytes);
+  void charge_cost(size_t class_index, size_t old_cost, size_t new_cost);
 
   EventLoop& loop_;
   PacedSchedulerOptions options_;

@@ -1,1 +1,1 @@
-add_component(wire DEPENDS steadydisk_group steadydisk_io)
+add_component(wire DEPENDS steadydisk_group steadydisk_io TEST_DEPENDS steadydisk_simio)

@@ -1,0 +1,68 @@
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "group/group_state.h"
+#include "group/layout.h"
+
+namespace steadydisk {
+namespace {
+
+TEST(LayoutTest, MapsExtentsToDistinctLocationsInCountedGroups) {
+  std::set<std::pair<uint32_t, BlockNumber>> locations;
+  uint32_t group_count = 0;
+  for (uint64_t extent = 0; extent < kExtentsPerStripe + 20; ++extent) {
+    const BlockLocation location = locate_block(extent * kBlocksPerExtent + 5);
+    ASSERT_LT(location.block, kBlocksPerGroup);
+    ASSERT_EQ(location.block % kBlocksPerExtent, 5);
+    ASSERT_TRUE(locations.emplace(location.group_index, location.block).second);
+    group_count = std::max(group_count, location.group_index + 1);
+    ASSERT_EQ(get_group_count(extent * kExtentSize + 1), group_count);
+  }
+}
+
+class GroupStateTest : public testing::Test {
+ public:
+  void apply_operation(Operation operation, Term term = 1) {
+    state.apply_entry({{term, state.head.position.index + 1}, std::move(operation)});
+  }
+
+  GroupState state = GroupState::make_initial({1, {{1, 1}, {2, 2}, {3, 3}}}, 0);
+};
+
+TEST_F(GroupStateTest, SnapshotExcludesItsMutationAndStaysDeleted) {
+  apply_operation(Mutation{.sequence = 1});
+  apply_operation(Mutation{.sequence = 2, .snapshot_epoch = 3});
+  EXPECT_EQ(state.find_snapshot(2), 2);
+  EXPECT_TRUE(state.is_version_retained(2, 3));
+  EXPECT_FALSE(state.is_version_retained(1, 2));
+  EXPECT_FALSE(state.is_version_retained(3, 4));
+
+  apply_operation(SnapshotUpdate{2, {{1, 2}}});
+  apply_operation(SnapshotUpdate{2, {{1, 3}}});
+  EXPECT_EQ(state.find_snapshot(1), 2);
+  EXPECT_EQ(state.find_snapshot(2), std::nullopt);
+  EXPECT_EQ(state.find_snapshot(3), 2);
+  apply_operation(SnapshotUpdate{3, {}});
+  EXPECT_FALSE(state.is_version_retained(2, 3));
+}
+
+TEST_F(GroupStateTest, FenceRestartsSequenceNumbers) {
+  apply_operation(Mutation{.sequence = 1});
+  apply_operation(Fence{{2, 0}, 7});
+  EXPECT_EQ(state.head.last_sequence, 0);
+  EXPECT_EQ(state.head.fence.attachment.grant, 2);
+}
+
+TEST_F(GroupStateTest, KeepsOnlyLatestTerms) {
+  for (Term term = 2; term <= GroupState::kMaxTermStarts + 1; ++term) {
+    apply_operation(Barrier{}, term);
+  }
+  EXPECT_EQ(state.find_term(1), std::nullopt);
+  EXPECT_EQ(state.find_term(2), 2);
+  EXPECT_EQ(state.find_term(state.head.position.index + 1), std::nullopt);
+  EXPECT_TRUE(state.is_valid());
+}
+
+}  // namespace
+}  // namespace steadydisk

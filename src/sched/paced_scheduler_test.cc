@@ -1,0 +1,189 @@
+#include "sched/paced_scheduler.h"
+
+#include <gtest/gtest.h>
+
+#include "base/histogram.h"
+#include "io/profiled_device.h"
+#include "simio/simulated_process.h"
+
+namespace steadydisk {
+namespace {
+
+// Completes at once, so that all latency comes from the profile.
+class NullDevice final : public Device {
+ public:
+  explicit NullDevice(EventLoop& loop) : loop_(loop) {}
+
+  uint64_t get_size() const override { return 0; }
+  void read(uint64_t, Buffer, Completion on_done) override { flush(std::move(on_done)); }
+  void write(uint64_t, BufferList, Durability, Completion on_done) override {
+    flush(std::move(on_done));
+  }
+  void flush(Completion on_done) override {
+    loop_.defer([on_done = std::move(on_done)]() mutable { on_done(Result<>()); });
+  }
+
+ private:
+  EventLoop& loop_;
+};
+
+// One node in virtual time: Poisson foreground operations of 8 KiB, and closed-loop background work.
+class NodeModel {
+ public:
+  struct Measurement {
+    Duration write_p99;
+    std::array<double, kWorkClassCount> megabytes_per_second;
+  };
+
+  explicit NodeModel(ProfiledDeviceOptions device_options = {DeviceProfile::kNvme},
+                     PacedSchedulerOptions options = {})
+      : device_(process_, random_, std::make_unique<NullDevice>(process_), device_options),
+        scheduler_(process_, options) {}
+
+  PacedScheduler& get_scheduler() { return scheduler_; }
+
+  void set_foreground_rate(double rate) {
+    const std::chrono::duration<double> delay(
+        std::exponential_distribution<double>{rate}(random_.get_engine()));
+    arrival_timer_.start(std::chrono::duration_cast<Duration>(delay), [this, rate] {
+      start_foreground_operation();
+      set_foreground_rate(rate);
+    });
+  }
+
+  void start_background_work(WorkClass work_class) {
+    for (int index = 0; index < 16; ++index) {
+      submit_background_step(work_class, /*is_write=*/index % 2 == 0);
+    }
+  }
+
+  Measurement measure_interval(Duration duration) {
+    write_latencies_ = {};
+    megabytes_ = {};
+    world_.run_for(duration);
+    for (double& value : megabytes_) {
+      value /= std::chrono::duration<double>(duration).count();
+    }
+    const Measurement result{write_latencies_.get_quantile(0.99), megabytes_};
+    fmt::print("write_p99={}us rebuild={:.0f}MB/s\n", result.write_p99 / 1us, megabytes_[1]);
+    return result;
+  }
+
+ private:
+  void start_operation(bool is_write, size_t size, Device::Completion on_done) {
+    if (is_write) {
+      device_.write(0, {data_.get_slice(0, size)}, Device::Durability::kDurable, std::move(on_done));
+    } else {
+      device_.read(0, data_.get_slice(0, size), std::move(on_done));
+    }
+  }
+
+  void start_foreground_operation() {
+    const bool is_write = random_.draw_chance(0.75);
+    start_operation(is_write, 8192, [this, is_write, start = process_.get_time()](const Result<>&) {
+      const Duration latency = process_.get_time() - start;
+      scheduler_.record_foreground_latency(
+          is_write ? DeviceOperation::kWrite : DeviceOperation::kRead, latency);
+      if (is_write) {
+        write_latencies_.record(latency);
+      }
+    });
+  }
+
+  void submit_background_step(WorkClass work_class, bool is_write) {
+    const size_t size = scheduler_.get_step_bytes();
+    scheduler_.submit_step(
+        work_class, size + BackgroundScheduler::kOperationCostBytes, [=, this](auto permit) {
+          start_operation(is_write, size, [=, this, permit = std::move(permit)](const Result<>&) {
+            megabytes_[static_cast<size_t>(work_class)] += static_cast<double>(size) / 1e6;
+            submit_background_step(work_class, is_write);
+          });
+        });
+  }
+
+  SimulatedWorld world_;
+  SimulatedProcess process_{world_, "node"};
+  Random random_{1};
+  Buffer data_ = Buffer::allocate(128 << 10);
+  ProfiledDevice device_;
+  PacedScheduler scheduler_;
+  Timer arrival_timer_{process_};
+  LatencyHistogram write_latencies_;
+  std::array<double, kWorkClassCount> megabytes_{};
+};
+
+constexpr auto kRebuildIndex = static_cast<size_t>(WorkClass::kRebuild);
+
+NodeModel::Measurement measure_loaded_rebuild(NodeModel& node) {
+  node.set_foreground_rate(12'000);
+  node.measure_interval(2s);
+  node.start_background_work(WorkClass::kRebuild);
+  return node.measure_interval(10s);
+}
+
+TEST(PacedSchedulerTest, RebuildsAtDeviceSpeedWithoutForegroundLoad) {
+  NodeModel node;
+  node.start_background_work(WorkClass::kRebuild);
+  EXPECT_GT(node.measure_interval(1s).megabytes_per_second[kRebuildIndex], 850);
+  EXPECT_EQ(node.get_scheduler().get_limit_reason(), LimitReason::kNoForegroundLoad);
+}
+
+TEST(PacedSchedulerTest, KeepsForegroundTailNearBaseline) {
+  NodeModel node;
+  node.set_foreground_rate(12'000);
+  const Duration baseline = node.measure_interval(2s).write_p99;
+  node.start_background_work(WorkClass::kRebuild);
+  const auto measurement = node.measure_interval(5s);
+  EXPECT_LT(measurement.write_p99, baseline * 1.25);
+  EXPECT_GT(measurement.megabytes_per_second[kRebuildIndex], 70);
+}
+
+TEST(PacedSchedulerTest, IgnoresStallsAndUniformSlowness) {
+  for (const bool is_slow : {false, true}) {
+    NodeModel node({DeviceProfile::kFiora, is_slow});
+    EXPECT_GT(measure_loaded_rebuild(node).megabytes_per_second[kRebuildIndex], 70);
+  }
+}
+
+TEST(PacedSchedulerTest, CutsRateOnLoadStepAndKeepsFloors) {
+  NodeModel node;
+  const double initial_rate = measure_loaded_rebuild(node).megabytes_per_second[kRebuildIndex];
+  node.set_foreground_rate(45'000);
+  node.measure_interval(1s);
+  EXPECT_LT(node.measure_interval(1s).megabytes_per_second[kRebuildIndex], initial_rate / 2);
+  for (const auto work_class : {WorkClass::kCriticalRebuild, WorkClass::kMaintenance, WorkClass::kScrub}) {
+    node.start_background_work(work_class);
+  }
+  node.set_foreground_rate(35'000);
+  const auto rates = node.measure_interval(3s).megabytes_per_second;
+  for (size_t index = 0; index < kWorkClassCount; ++index) {
+    // The floors count costs, which include each operation's overhead.
+    EXPECT_GT(rates[index] * 1e6, 0.8 * PacedSchedulerOptions().floor_rates[index]) << index;
+  }
+  EXPECT_LT(rates[static_cast<size_t>(WorkClass::kScrub)], 1);
+}
+
+TEST(PacedSchedulerTest, FixedAndUnpacedModesIgnoreLatency) {
+  NodeModel fixed({DeviceProfile::kNvme}, {.mode = PacingMode::kFixedRate});
+  EXPECT_NEAR(measure_loaded_rebuild(fixed).megabytes_per_second[kRebuildIndex], 90, 5);
+  NodeModel unpaced({DeviceProfile::kNvme}, {.mode = PacingMode::kUnpaced});
+  EXPECT_GT(measure_loaded_rebuild(unpaced).write_p99, 2ms);
+}
+
+TEST(PacedSchedulerTest, StepMayDestroySchedulerAndKeepPermit) {
+  SimulatedWorld world;
+  SimulatedProcess process(world, "node");
+  auto scheduler = std::make_unique<PacedScheduler>(process);
+  std::unique_ptr<BackgroundScheduler::Permit> kept_permit;
+  scheduler->submit_step(WorkClass::kScrub, 1, [](auto) { ADD_FAILURE() << "wrong priority"; });
+  scheduler->submit_step(WorkClass::kRebuild, 1, [&](auto permit) {
+    kept_permit = std::move(permit);
+    scheduler.reset();
+  });
+  world.run_for(1s);
+  ASSERT_NE(kept_permit, nullptr);
+  kept_permit->set_cost(2);
+}
+
+}  // namespace
+}  // namespace steadydisk

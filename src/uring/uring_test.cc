@@ -1,0 +1,232 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <sys/resource.h>
+
+#include <csignal>
+#include <filesystem>
+#include <fstream>
+
+#include "uring/atomic_state_file.h"
+#include "uring/file_device.h"
+#include "uring/posix.h"
+#include "uring/socket_address.h"
+#include "uring/uring_network.h"
+
+namespace steadydisk {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+namespace fs = std::filesystem;
+
+constexpr auto kOwnerOnly = fs::perms::owner_read | fs::perms::owner_write;
+
+Buffer make_pattern(size_t size) {
+  Buffer buffer = Buffer::allocate(size);
+  for (size_t index = 0; index < size; ++index) {
+    buffer.data()[index] = static_cast<std::byte>(index % 251);
+  }
+  return buffer;
+}
+
+// The parameter is the parent of the test's directory.
+class UringTest : public testing::TestWithParam<const char*> {
+ protected:
+  UringTest() { EXPECT_NE(mkdtemp(directory_.data()), nullptr); }
+  ~UringTest() override { fs::remove_all(directory_); }
+
+  void run_for(Duration duration) {
+    loop_->start_timer(loop_->get_time() + duration, [this] { loop_->stop(); });
+    loop_->run();
+  }
+  bool run_until(absl::FunctionRef<bool()> predicate) {
+    const Instant deadline = loop_->get_time() + 30s;
+    while (!predicate() && loop_->get_time() < deadline) {
+      run_for(1ms);
+    }
+    return predicate();
+  }
+  Result<> wait_for_result(absl::FunctionRef<void(Callback<Result<>>)> start_operation) {
+    std::optional<Result<>> result;
+    start_operation([&](Result<> value) { result = std::move(value); });
+    EXPECT_FALSE(result.has_value());
+    EXPECT_TRUE(run_until([&] { return result.has_value(); }));
+    return result.value();
+  }
+  Result<std::unique_ptr<Listener>> listen_and_record(const std::string& address) {
+    return network_.listen(address, [this](std::unique_ptr<Connection> connection) {
+      server_ = std::move(connection);
+      server_->start({.on_data =
+                          [this](auto bytes) {
+                            received_.insert(received_.end(), bytes.begin(), bytes.end());
+                            server_->set_receiving_paused(should_pause_);
+                          },
+                      .on_close = [this](const Error&) { server_.reset(); }});
+    });
+  }
+  std::unique_ptr<Connection> connect_client(const std::string& address) {
+    auto client = network_.connect(address);
+    client->start({.on_data = [](auto) {},
+                   .on_close = [this](const Error& error) { errors_.push_back(error.message); }});
+    return client;
+  }
+  std::string get_path() const { return directory_ + "/file"; }
+
+ public:
+  std::string directory_ = std::string(GetParam()) + "/steadydisk-uring-XXXXXX";
+  std::unique_ptr<UringEventLoop> loop_ = UringEventLoop::create().value();
+  UringNetwork network_{*loop_};
+  std::unique_ptr<Connection> server_;
+  std::vector<std::byte> received_;
+  std::vector<std::string> errors_;
+  bool should_pause_ = false;
+};
+
+INSTANTIATE_TEST_SUITE_P(FileSystems, UringTest, testing::Values("/dev/shm", "/var/tmp"));
+
+TEST_P(UringTest, RunsTimersInOrderAndIgnoresStaleIds) {
+  std::vector<int> order;
+  const Instant now = loop_->get_time();
+  const auto stale_id = loop_->start_timer(now, [&] { order.push_back(0); });
+  loop_->cancel_timer(stale_id);
+  loop_->start_timer(now + 2ms, [&] { order.push_back(2); });
+  loop_->start_timer(now + 1ms, [&] { order.push_back(1); });
+  loop_->cancel_timer(stale_id);
+  run_for(3ms);
+  EXPECT_THAT(order, ElementsAre(1, 2));
+}
+
+TEST_P(UringTest, StopsFromAnotherThreadAndOnSignalAndCountsStalls) {
+  const std::jthread thread([&] {
+    loop_->post([&] {
+      std::this_thread::sleep_for(25ms);
+      loop_->stop();
+    });
+  });
+  loop_->run();
+  EXPECT_GE(loop_->get_statistics().stall_count, 1);
+  loop_->stop_on_termination_signals();
+  raise(SIGTERM);
+  loop_->run();
+  std::signal(SIGTERM, SIG_DFL);
+  std::signal(SIGINT, SIG_DFL);
+}
+
+TEST_P(UringTest, DeliversStreamInOrderAcrossPauses) {
+  for (const std::string& address : {std::string("127.0.0.1:0"), "unix:" + get_path()}) {
+    received_.clear();
+    should_pause_ = true;
+    const auto listener = listen_and_record(address).value();
+    auto client = connect_client(listener->get_address());
+    const Buffer data = make_pattern(32 << 20);
+    for (size_t offset = 0; offset < data.size(); offset += 8192) {
+      client->send(data.get_bytes().subspan(offset, 50));
+      client->send(data.get_bytes().subspan(offset + 50, 50));
+      client->send(data.get_slice(offset + 100, 8092));
+    }
+    ASSERT_TRUE(run_until([&] { return !received_.empty(); }));
+    const size_t paused_size = received_.size();
+    run_for(20ms);
+    EXPECT_EQ(received_.size(), paused_size);
+    should_pause_ = false;
+    server_->set_receiving_paused(false);
+    ASSERT_TRUE(run_until([&] { return client->get_queued_bytes() == 0; }));
+    client.reset();
+    ASSERT_TRUE(run_until([&] { return !server_; }));
+    EXPECT_TRUE(std::ranges::equal(received_, data.get_bytes()));
+  }
+}
+
+TEST_P(UringTest, ResolvesHostNameAndReportsErrorsThroughOnClose) {
+  const auto listener = listen_and_record("127.0.0.1:0").value();
+  const std::string address = listener->get_address();
+  const auto client = connect_client("localhost" + address.substr(address.find(':')));
+  ASSERT_TRUE(run_until([&] { return server_ != nullptr; }));
+  server_.reset();
+  const auto malformed = connect_client("127.0.0.1:65536");
+  const auto missing = connect_client("unix:" + get_path());
+  EXPECT_TRUE(errors_.empty());
+  ASSERT_TRUE(run_until([&] { return errors_.size() == 3; }));
+  EXPECT_THAT(errors_, testing::UnorderedElementsAre(HasSubstr("closed by the peer"),
+                                                     HasSubstr("65536"), HasSubstr(get_path())));
+  EXPECT_TRUE(is_loopback_address("[::1]:1"));
+  EXPECT_FALSE(is_loopback_address("0.0.0.0:1"));
+}
+
+TEST_P(UringTest, ReplacesOnlyStaleSocketFile) {
+  const std::string address = "unix:" + get_path();
+  const SocketAddress resolved = resolve_address(address, NameLookup::kForbidden).value().front();
+  ASSERT_EQ(bind(FileDescriptor(socket(AF_UNIX, SOCK_STREAM, 0)).get(), resolved.get_pointer(),
+                 resolved.size),
+            0);
+  auto listener = listen_and_record(address).value();
+  EXPECT_EQ(fs::status(get_path()).permissions(), kOwnerOnly);
+  EXPECT_FALSE(listen_and_record(address));
+  listener.reset();
+  std::ofstream(get_path()) << "data";
+  EXPECT_FALSE(listen_and_record(address));
+  EXPECT_EQ(fs::file_size(get_path()), 4);
+}
+
+TEST_P(UringTest, AcceptsAgainAfterDescriptorExhaustion) {
+  const auto listener = listen_and_record("unix:" + get_path()).value();
+  const auto address = resolve_address(listener->get_address(), NameLookup::kForbidden)->front();
+  const FileDescriptor client(socket(AF_UNIX, SOCK_STREAM, 0));
+  ASSERT_EQ(connect(client.get(), address.get_pointer(), address.size), 0);
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  const rlimit exhausted_limit{0, limit.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &exhausted_limit);
+  run_for(10ms);
+  setrlimit(RLIMIT_NOFILE, &limit);
+  EXPECT_EQ(server_, nullptr);
+  EXPECT_TRUE(run_until([&] { return server_ != nullptr; }));
+}
+
+TEST_P(UringTest, DeviceStoresDataAndRejectsMisuse) {
+  EXPECT_EQ(FileDevice::open(*loop_, get_path()).error().code, ErrorCode::kNotFound);
+  ASSERT_TRUE(FileDevice::create_file(get_path(), 4 << 20));
+  EXPECT_EQ(fs::status(get_path()).permissions(), kOwnerOnly);
+  EXPECT_EQ(FileDevice::create_file(get_path(), 4096).error().code, ErrorCode::kAlreadyExists);
+  auto device = FileDevice::open(*loop_, get_path()).value();
+  EXPECT_THAT(FileDevice::open(*loop_, get_path()).error().message, HasSubstr("in use"));
+
+  // More writes than the submission queue holds.
+  const Buffer data = make_pattern(device->get_size());
+  size_t written_size = 0;
+  for (size_t offset = 0; offset < data.size(); offset += 8192) {
+    device->write(offset, {data.get_slice(offset, 4096), data.get_slice(offset + 4096, 4096)},
+                  Device::Durability::kDurable,
+                  [&](const Result<>& result) { written_size += result ? 8192 : 0; });
+  }
+  ASSERT_TRUE(run_until([&] { return written_size == data.size(); }));
+  EXPECT_TRUE(wait_for_result([&](auto on_done) { device->flush(std::move(on_done)); }));
+  const Buffer copy = Buffer::allocate(data.size());
+  EXPECT_TRUE(wait_for_result([&](auto on_done) { device->read(0, copy, std::move(on_done)); }));
+  EXPECT_TRUE(std::ranges::equal(copy.get_bytes(), data.get_bytes()));
+  EXPECT_FALSE(wait_for_result([&](auto on_done) {
+    device->write(4096, {data}, Device::Durability::kVolatile, std::move(on_done));
+  }));
+
+  device->read(0, copy, [](const Result<>&) { ADD_FAILURE() << "callback after destruction"; });
+  device.reset();
+  run_for(5ms);
+}
+
+TEST_P(UringTest, StateFileKeepsLastSaveAndDetectsCorruption) {
+  AtomicStateFile file(*loop_, get_path());
+  EXPECT_EQ(file.load().value(), "");
+  std::vector<int> order;
+  for (int index = 0; index < 3; ++index) {
+    file.save(std::to_string(index),
+              [&, index](const Result<>& result) { order.push_back(result ? index : -1); });
+  }
+  ASSERT_TRUE(run_until([&] { return order.size() == 3; }));
+  EXPECT_THAT(order, ElementsAre(0, 1, 2));
+  EXPECT_EQ(file.load().value(), "2");
+  std::ofstream(get_path(), std::ios::app) << "x";
+  EXPECT_EQ(file.load().error().code, ErrorCode::kCorruption);
+}
+
+}  // namespace
+}  // namespace steadydisk
