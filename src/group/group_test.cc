@@ -27,12 +27,17 @@ class GroupStateTest : public testing::Test {
     state.apply_entry({{term, state.head.position.index + 1}, std::move(operation)});
   }
 
+  void apply_mutation(uint64_t sequence, SnapshotEpoch epoch) {
+    apply_operation(
+        Mutation{.sequence = sequence, .snapshot_epoch = epoch, .checksums = {1, 2, 3, 4}});
+  }
+
   GroupState state = GroupState::make_initial({1, {{1, 1}, {2, 2}, {3, 3}}}, 0);
 };
 
 TEST_F(GroupStateTest, SnapshotExcludesItsMutationAndStaysDeleted) {
-  apply_operation(Mutation{.sequence = 1});
-  apply_operation(Mutation{.sequence = 2, .snapshot_epoch = 3});
+  apply_mutation(1, 0);
+  apply_mutation(2, 3);
   EXPECT_EQ(state.find_snapshot(2), 2);
   EXPECT_TRUE(state.is_version_retained(2, 3));
   EXPECT_FALSE(state.is_version_retained(1, 2));
@@ -48,7 +53,7 @@ TEST_F(GroupStateTest, SnapshotExcludesItsMutationAndStaysDeleted) {
 }
 
 TEST_F(GroupStateTest, FenceRestartsSequenceNumbers) {
-  apply_operation(Mutation{.sequence = 1});
+  apply_mutation(1, 0);
   apply_operation(Fence{{2, 0}, 7});
   EXPECT_EQ(state.head.last_sequence, 0);
   EXPECT_EQ(state.head.fence.attachment.grant, 2);

@@ -22,7 +22,9 @@ class ProfiledDeviceTest : public testing::Test {
   SimulatedWorld world;
   SimulatedProcess process{world, "node"};
   SimulatedDisk disk{world, 1 << 20};
-  ProfiledDevice device{process, world.get_random(), disk.open_device(process),
+  ProfiledDevice device{process,
+                        world.get_random(),
+                        disk.open_device(process),
                         {DeviceProfile::kFiora, /*is_slow=*/true}};
   bool is_done = false;
 };

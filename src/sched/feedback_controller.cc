@@ -24,6 +24,8 @@ constexpr double kCutAboveFraction = 0.02;
 constexpr double kHalveAboveFraction = 0.08;
 constexpr double kRaiseFactor = 1.15;
 constexpr double kCutFactor = 0.8;
+constexpr double kDecayFactor = 0.95;
+constexpr double kMinUsedFraction = 0.7;
 
 // Paced steps are too small to silence a device for this long.
 constexpr Duration kMinStallDuration = 5ms;
@@ -92,10 +94,14 @@ double FeedbackController::get_excess_slow_fraction() const {
 
 void FeedbackController::finish_window(Instant now) {
   const double excess = get_excess_slow_fraction();
+  const double used_rate =
+      window_.used_bytes / std::chrono::duration<double>(now - window_.start_time).count();
   if (excess > kCutAboveFraction) {
     rate_ = std::max(min_rate_, rate_ * (excess > kHalveAboveFraction ? 0.5 : kCutFactor));
     reason_ = rate_ > min_rate_ ? LimitReason::kForegroundLatency : LimitReason::kFloor;
-  } else if (!window_.was_throttled) {
+  } else if (used_rate < kMinUsedFraction * rate_) {
+    // An unused limit has not been tested, so it returns to its initial value.
+    rate_ = std::max(std::min(rate_, initial_rate_), rate_ * kDecayFactor);
     reason_ = LimitReason::kDemand;
   } else if (excess <= kRaiseBelowFraction) {
     rate_ = std::min(max_rate_, rate_ * kRaiseFactor);
@@ -103,7 +109,7 @@ void FeedbackController::finish_window(Instant now) {
   } else {
     reason_ = LimitReason::kForegroundLatency;
   }
-  window_ = {.start_time = now};
+  window_ = {};
 }
 
 }  // namespace steadydisk

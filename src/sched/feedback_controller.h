@@ -15,10 +15,13 @@ class FeedbackController final : public RateController {
  public:
   // The rate stays within [min_rate, max_rate].
   FeedbackController(double min_rate, double initial_rate, double max_rate)
-      : min_rate_(min_rate), max_rate_(max_rate), rate_(initial_rate) {}
+      : min_rate_(min_rate),
+        initial_rate_(initial_rate),
+        max_rate_(max_rate),
+        rate_(initial_rate) {}
 
   void record_sample(const Sample& sample) override;
-  void record_throttling() override { window_.was_throttled = true; }
+  void record_usage(double cost_bytes) override { window_.used_bytes += cost_bytes; }
   double get_rate() const override { return rate_; }
   LimitReason get_limit_reason() const override { return reason_; }
 
@@ -37,7 +40,7 @@ class FeedbackController final : public RateController {
     uint32_t slow_count = 0;
     uint32_t overlapping_count = 0;
     uint32_t overlapping_slow_count = 0;
-    bool was_throttled = false;
+    double used_bytes = 0;
   };
 
   bool is_stall_sample(const Sample& sample, const Baseline& baseline);
@@ -45,6 +48,7 @@ class FeedbackController final : public RateController {
   double get_excess_slow_fraction() const;
 
   double min_rate_;
+  double initial_rate_;
   double max_rate_;
   double rate_;
   LimitReason reason_ = LimitReason::kDemand;

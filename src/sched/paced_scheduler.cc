@@ -21,6 +21,8 @@ constexpr Duration kForegroundLoadDuration = 100ms;
 // Bounds the time for which one dispatch holds the thread.
 constexpr size_t kMaxCostPerDispatch = 256 << 10;
 
+constexpr size_t kMaxBusyPeriodCount = 16;
+
 constexpr double kMinRate = 40e6;
 constexpr double kInitialRate = 120e6;
 constexpr double kMaxRate = 4e9;
@@ -39,15 +41,12 @@ std::unique_ptr<RateController> make_controller(const PacedSchedulerOptions& opt
 class PacedScheduler::StepPermit final : public Permit {
  public:
   StepPermit(PacedScheduler& scheduler, size_t class_index, Instant start_time)
-      : scheduler_(scheduler.self_),
-        class_index_(class_index),
-        start_time_(start_time) {}
+      : scheduler_(scheduler.self_), class_index_(class_index), start_time_(start_time) {}
 
   ~StepPermit() override {
     if (PacedScheduler* scheduler = get_scheduler()) {
       set_in_flight_bytes(*scheduler, 0);
       const Instant now = scheduler->loop_.get_time();
-      scheduler->last_step_end_time_ = now;
       scheduler->mean_step_duration_ += (now - start_time_ - scheduler->mean_step_duration_) / 16;
       scheduler->schedule_dispatch();
     }
@@ -68,7 +67,7 @@ class PacedScheduler::StepPermit final : public Permit {
   }
 
   void set_in_flight_bytes(PacedScheduler& scheduler, size_t cost_bytes) {
-    scheduler.in_flight_bytes_ += cost_bytes - cost_bytes_;
+    scheduler.set_in_flight_bytes(scheduler.in_flight_bytes_ + cost_bytes - cost_bytes_);
     scheduler.classes_[class_index_].in_flight_bytes += cost_bytes - cost_bytes_;
     cost_bytes_ = cost_bytes;
   }
@@ -88,7 +87,8 @@ void PacedScheduler::TokenBucket::charge_cost(size_t old_cost, size_t new_cost, 
   // long after they have ended.
   const Instant max_ready_time = std::max(ready_time, now + 2 * get_duration(new_cost));
   ready_time = std::max(ready_time, now - kMaxBurstDuration);
-  ready_time = std::min(ready_time + get_duration(new_cost) - get_duration(old_cost), max_ready_time);
+  ready_time =
+      std::min(ready_time + get_duration(new_cost) - get_duration(old_cost), max_ready_time);
 }
 
 PacedScheduler::PacedScheduler(EventLoop& loop, PacedSchedulerOptions options)
@@ -102,7 +102,7 @@ PacedScheduler::PacedScheduler(EventLoop& loop, PacedSchedulerOptions options,
 PacedScheduler::~PacedScheduler() { self_.reset(); }
 
 void PacedScheduler::submit_step(WorkClass work_class, size_t cost_bytes, Step step) {
-  classes_.at(static_cast<size_t>(work_class)).queue.push_back({cost_bytes, loop_.get_time(), std::move(step)});
+  classes_.at(static_cast<size_t>(work_class)).queue.push_back({cost_bytes, std::move(step)});
   schedule_dispatch();
 }
 
@@ -119,8 +119,31 @@ void PacedScheduler::record_foreground_latency(DeviceOperation operation, Durati
       .end_time = now,
       .operation = operation,
       .latency = latency,
-      .overlaps_background = in_flight_bytes_ > 0 || last_step_end_time_ >= now - latency,
+      .overlaps_background = was_step_in_flight(now - latency),
   });
+}
+
+void PacedScheduler::set_in_flight_bytes(size_t in_flight_bytes) {
+  if (in_flight_bytes_ == 0 && in_flight_bytes > 0) {
+    if (busy_periods_.size() == kMaxBusyPeriodCount) {
+      busy_periods_.pop_front();
+    }
+    busy_periods_.emplace_back(loop_.get_time(), Instant::max());
+  } else if (in_flight_bytes_ > 0 && in_flight_bytes == 0) {
+    busy_periods_.back().second = loop_.get_time();
+  }
+  in_flight_bytes_ = in_flight_bytes;
+}
+
+// Only an operation's start counts. A long operation is more likely to meet a step at some later
+// time, so a test of its whole duration would bias the baseline towards short ones.
+bool PacedScheduler::was_step_in_flight(Instant time) const {
+  const auto period = std::find_if(busy_periods_.rbegin(), busy_periods_.rend(),
+                                   [&](const auto& candidate) { return candidate.first <= time; });
+  if (period != busy_periods_.rend()) {
+    return time < period->second;
+  }
+  return busy_periods_.size() == kMaxBusyPeriodCount;
 }
 
 uint64_t PacedScheduler::get_rate_limit() const {
@@ -177,7 +200,8 @@ void PacedScheduler::schedule_dispatch() {
     }
   }
   start_time = std::max(start_time, now);
-  if (start_time != Instant::max() && (!dispatch_timer_.is_pending() || start_time < dispatch_time_)) {
+  if (start_time != Instant::max() &&
+      (!dispatch_timer_.is_pending() || start_time < dispatch_time_)) {
     dispatch_time_ = start_time;
     dispatch_timer_.start(start_time - now, [this] { dispatch_steps(); });
   }
@@ -221,10 +245,6 @@ void PacedScheduler::start_step(size_t class_index, Instant now) {
   auto& queue = classes_[class_index].queue;
   QueuedStep queued = std::move(queue.front());
   queue.pop_front();
-  if (class_index != kScrubIndex && is_rate_limited(now) &&
-      queued.submit_time < shared_bucket_.ready_time) {
-    controller_->record_throttling();
-  }
   auto permit = std::make_unique<StepPermit>(*this, class_index, now);
   permit->set_cost(queued.cost_bytes);
   queued.step(std::move(permit));
@@ -236,6 +256,7 @@ void PacedScheduler::charge_cost(size_t class_index, size_t old_cost, size_t new
   classes_[class_index].floor_bucket.charge_cost(
       old_cost, new_cost, static_cast<double>(options_.floor_rates[class_index]), now);
   if (is_rate_limited(now)) {
+    controller_->record_usage(static_cast<double>(new_cost) - static_cast<double>(old_cost));
     shared_bucket_.charge_cost(old_cost, new_cost, controller_->get_rate(), now);
   }
 }

@@ -61,7 +61,6 @@ class PacedScheduler final : public BackgroundScheduler {
 
   struct QueuedStep {
     size_t cost_bytes;
-    Instant submit_time;
     Step step;
   };
 
@@ -72,6 +71,8 @@ class PacedScheduler final : public BackgroundScheduler {
   };
 
   bool has_foreground_load(Instant now) const { return now < foreground_load_end_time_; }
+  void set_in_flight_bytes(size_t in_flight_bytes);
+  bool was_step_in_flight(Instant time) const;
   bool is_rate_limited(Instant now) const;
   Instant get_floor_start_time(size_t class_index) const;
   Instant get_shared_start_time(size_t class_index, Instant now) const;
@@ -88,7 +89,8 @@ class PacedScheduler final : public BackgroundScheduler {
   std::array<ClassState, kWorkClassCount> classes_;
   TokenBucket shared_bucket_;
   size_t in_flight_bytes_ = 0;
-  Instant last_step_end_time_;
+  // The latest intervals with a step in flight, oldest first. An open one ends at Instant::max().
+  std::deque<std::pair<Instant, Instant>> busy_periods_;
   Duration mean_step_duration_{};
   Instant foreground_load_end_time_;
   Timer dispatch_timer_;

@@ -27,11 +27,13 @@ class NullDevice final : public Device {
   EventLoop& loop_;
 };
 
-// One node in virtual time: Poisson foreground operations of 8 KiB, and closed-loop background work.
+// One node in virtual time: Poisson foreground operations of 8 KiB, and closed-loop background
+// work.
 class NodeModel {
  public:
   struct Measurement {
     Duration write_p99;
+    Duration read_p99;
     std::array<double, kWorkClassCount> megabytes_per_second;
   };
 
@@ -59,20 +61,24 @@ class NodeModel {
 
   Measurement measure_interval(Duration duration) {
     write_latencies_ = {};
+    read_latencies_ = {};
     megabytes_ = {};
     world_.run_for(duration);
     for (double& value : megabytes_) {
       value /= std::chrono::duration<double>(duration).count();
     }
-    const Measurement result{write_latencies_.get_quantile(0.99), megabytes_};
-    fmt::print("write_p99={}us rebuild={:.0f}MB/s\n", result.write_p99 / 1us, megabytes_[1]);
+    const Measurement result{write_latencies_.get_quantile(0.99),
+                             read_latencies_.get_quantile(0.99), megabytes_};
+    fmt::print("write_p99={}us read_p99={}us rebuild={:.0f}MB/s\n", result.write_p99 / 1us,
+               result.read_p99 / 1us, megabytes_[1]);
     return result;
   }
 
  private:
   void start_operation(bool is_write, size_t size, Device::Completion on_done) {
     if (is_write) {
-      device_.write(0, {data_.get_slice(0, size)}, Device::Durability::kDurable, std::move(on_done));
+      device_.write(0, {data_.get_slice(0, size)}, Device::Durability::kDurable,
+                    std::move(on_done));
     } else {
       device_.read(0, data_.get_slice(0, size), std::move(on_done));
     }
@@ -84,9 +90,7 @@ class NodeModel {
       const Duration latency = process_.get_time() - start;
       scheduler_.record_foreground_latency(
           is_write ? DeviceOperation::kWrite : DeviceOperation::kRead, latency);
-      if (is_write) {
-        write_latencies_.record(latency);
-      }
+      (is_write ? write_latencies_ : read_latencies_).record(latency);
     });
   }
 
@@ -109,6 +113,7 @@ class NodeModel {
   PacedScheduler scheduler_;
   Timer arrival_timer_{process_};
   LatencyHistogram write_latencies_;
+  LatencyHistogram read_latencies_;
   std::array<double, kWorkClassCount> megabytes_{};
 };
 
@@ -151,7 +156,8 @@ TEST(PacedSchedulerTest, CutsRateOnLoadStepAndKeepsFloors) {
   node.set_foreground_rate(45'000);
   node.measure_interval(1s);
   EXPECT_LT(node.measure_interval(1s).megabytes_per_second[kRebuildIndex], initial_rate / 2);
-  for (const auto work_class : {WorkClass::kCriticalRebuild, WorkClass::kMaintenance, WorkClass::kScrub}) {
+  for (const auto work_class :
+       {WorkClass::kCriticalRebuild, WorkClass::kMaintenance, WorkClass::kScrub}) {
     node.start_background_work(work_class);
   }
   node.set_foreground_rate(35'000);

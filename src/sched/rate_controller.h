@@ -13,15 +13,15 @@ class RateController {
     Instant end_time;
     DeviceOperation operation;
     Duration latency;
-    // Whether a background step may have been ahead of the operation in the device's queue.
+    // Whether a background step was in flight when the operation started.
     bool overlaps_background;
   };
 
   virtual ~RateController() = default;
 
   virtual void record_sample(const Sample& sample) = 0;
-  // A step had to wait for the rate limit, so a higher limit would be used.
-  virtual void record_throttling() = 0;
+  // Background work has used `cost_bytes` of the limit. A negative value is a refund.
+  virtual void record_usage(double cost_bytes) = 0;
 
   virtual double get_rate() const = 0;
   virtual LimitReason get_limit_reason() const = 0;
@@ -32,7 +32,7 @@ class FixedRateController final : public RateController {
   explicit FixedRateController(double rate) : rate_(rate) {}
 
   void record_sample(const Sample& /*sample*/) override {}
-  void record_throttling() override {}
+  void record_usage(double /*cost_bytes*/) override {}
   double get_rate() const override { return rate_; }
   LimitReason get_limit_reason() const override { return LimitReason::kConfiguration; }
 

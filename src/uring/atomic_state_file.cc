@@ -82,9 +82,8 @@ void AtomicStateFile::start_save() {
   running_callbacks_ = std::exchange(queued_callbacks_, {});
   auto on_done = lifetime_.bind([this](const Result<>& result) { finish_save(result); });
   writer_ = std::jthread([this, contents = std::move(queued_contents_), on_done] {
-    loop_.post([on_done = on_done, result = replace_file(path_, contents)]() mutable {
-      on_done(result);
-    });
+    loop_.post(
+        [on_done = on_done, result = replace_file(path_, contents)]() mutable { on_done(result); });
   });
 }
 

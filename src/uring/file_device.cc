@@ -52,7 +52,8 @@ Result<> fill_with_zeros(const FileDescriptor& file, const std::string& path, ui
   Result<> result = enable_direct_io(file, path);
   const Buffer zeros = Buffer::allocate_zeroed(kZeroFillBytes);
   for (uint64_t offset = 0; result && offset < size; offset += zeros.size()) {
-    result = write_bytes(file, path, zeros.get_bytes().first(std::min(zeros.size(), size - offset)));
+    result =
+        write_bytes(file, path, zeros.get_bytes().first(std::min(zeros.size(), size - offset)));
   }
   return result;
 }

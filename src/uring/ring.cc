@@ -123,8 +123,8 @@ void Ring::move_overflow_entries() {
 void Ring::submit_and_wait(Duration timeout) {
   const bool should_wait = timeout > 0s && overflow_entries_.empty();
   const __kernel_timespec timespec{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
-  const io_uring_getevents_arg argument{
-      .ts = should_wait ? reinterpret_cast<uintptr_t>(&timespec) : 0};
+  const io_uring_getevents_arg argument{.ts = should_wait ? reinterpret_cast<uintptr_t>(&timespec)
+                                                          : 0};
   ring_.sq.sqe_head = ring_.sq.sqe_tail;
   io_uring_smp_store_release(ring_.sq.ktail, ring_.sq.sqe_tail);
   const long result =

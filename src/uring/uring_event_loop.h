@@ -15,7 +15,8 @@ class Ring;
 
 struct EventLoopOptions {
   // The longest time for which the loop polls for completions before it sleeps. Zero never polls.
-  Duration max_poll_duration = 0us;
+  // It polls only while recent waits were shorter than this. See journal/event-loop.md.
+  Duration max_poll_duration = 50us;
   // An iteration whose callbacks take longer is logged and counted as a stall.
   Duration stall_threshold = 20ms;
 };

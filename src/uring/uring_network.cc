@@ -87,7 +87,8 @@ class UringListener final : public Listener {
     // After EMFILE the connection is still queued, so an immediate retry would spin.
     retry_timer_.start(kAcceptRetryDelay, [this] { wait_for_connection(); });
     if (!std::exchange(has_logged_error_, true)) {
-      spdlog::warn("{}", make_system_error(error_number, "accept on", get_address()).value().message);
+      spdlog::warn("{}",
+                   make_system_error(error_number, "accept on", get_address()).value().message);
     }
   }
 

@@ -169,6 +169,9 @@ TEST_P(UringTest, ReplacesOnlyStaleSocketFile) {
 }
 
 TEST_P(UringTest, AcceptsAgainAfterDescriptorExhaustion) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "the sanitizer's vptr check needs free descriptors for a pipe";
+#endif
   const auto listener = listen_and_record("unix:" + get_path()).value();
   const auto address = resolve_address(listener->get_address(), NameLookup::kForbidden)->front();
   const FileDescriptor client(socket(AF_UNIX, SOCK_STREAM, 0));

@@ -45,16 +45,16 @@ void Dialer::reset_connection() {
 
 void Dialer::open_channel() {
   connect_time_ = runtime_.loop.get_time();
-  channel_ = std::make_unique<Channel>(
-      runtime_.network.connect(address_),
-      Channel::Handlers{
-          .on_message =
-              [this](Message&& message) {
-                retry_delay_ = {};
-                handlers_.on_message(std::move(message));
-              },
-          .on_close = [this](const Error& error) { handle_close(error); },
-      });
+  channel_ =
+      std::make_unique<Channel>(runtime_.network.connect(address_),
+                                Channel::Handlers{
+                                    .on_message =
+                                        [this](Message&& message) {
+                                          retry_delay_ = {};
+                                          handlers_.on_message(std::move(message));
+                                        },
+                                    .on_close = [this](const Error& error) { handle_close(error); },
+                                });
   channel_->send(hello_);
 }
 

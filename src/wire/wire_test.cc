@@ -30,7 +30,8 @@ TEST(FrameTest, ParsesStreamInEveryChunkSize) {
     FrameParser parser;
     std::vector<std::byte> encoded_again;
     for (size_t offset = 0; offset < stream.size(); offset += chunk_size) {
-      std::span<const std::byte> input(&stream[offset], std::min(chunk_size, stream.size() - offset));
+      std::span<const std::byte> input(&stream[offset],
+                                       std::min(chunk_size, stream.size() - offset));
       for (Message message; !input.empty() && parser.parse_message(input, message).value();) {
         std::ranges::copy(encode_whole_frame(message), std::back_inserter(encoded_again));
       }
