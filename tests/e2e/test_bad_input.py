@@ -68,7 +68,7 @@ def test_empty_selector_does_not_select_everything(intact_cluster):
         assert_failure(intact_cluster.run_command(*arguments, check=False), "invalid name")
 
 
-@pytest.mark.parametrize("size", ["", "0", "-1G", "1000", "1X", "1,5G", "1e9", "7E", "99999999999G"])
+@pytest.mark.parametrize("size", ["", "0", "-1G", "1000", "1X", "1,5G", "1e9", "7E", "99999999T"])
 def test_bad_size(intact_cluster, size):
     assert_failure(intact_cluster.run_command("volume", "create", "new", "--size", size,
                                               check=False), "size")

@@ -149,10 +149,11 @@ def test_directory_without_a_cluster_is_an_error(tmp_path, command):
 @pytest.mark.parametrize("name", ["node-0", "gateway-0", "manager-0"])
 def test_daemon_exits_cleanly_on_sigterm(cluster, name):
     cluster.kill_processes(name)
-    command = [BINARY, name.partition("-")[0], "--config", cluster.directory / f"config/{name}.toml"]
+    role = name.partition("-")[0]
+    command = [BINARY, role, "--config", cluster.directory / f"config/{name}.toml"]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as daemon:
         try:
-            assert f"starting {command[1]} {name}" in daemon.stderr.readline()
+            assert f"starting {role} {name}" in daemon.stderr.readline()
             cluster.create_attached_volume("disk", MIB)
             daemon.terminate()
             assert daemon.wait(TIMEOUT_SECONDS) == 0
