@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <concepts>
 #include <cstddef>
@@ -56,6 +57,12 @@ class Encoder {
       encode(value);
     }
   }
+  // The same layout as any sequence, in one copy. A block map is gigabytes of these.
+  void encode(const std::vector<uint64_t>& words) {
+    encode(static_cast<uint32_t>(words.size()));
+    const auto bytes = std::as_bytes(std::span(words));
+    output_.insert(output_.end(), bytes.begin(), bytes.end());
+  }
   template <typename T>
   void encode(const std::optional<T>& value) {
     encode(value.has_value());
@@ -111,6 +118,17 @@ class Decoder {
         return false;
       }
     }
+    return true;
+  }
+  [[nodiscard]] bool decode(std::vector<uint64_t>& words) {
+    uint32_t count = 0;
+    if (!decode(count) || count > input_.size() / sizeof(uint64_t)) {
+      return false;
+    }
+    words.resize(count);
+    const auto bytes = std::as_writable_bytes(std::span(words));
+    std::copy_n(input_.begin(), bytes.size(), bytes.begin());
+    input_ = input_.subspan(bytes.size());
     return true;
   }
   template <typename T>

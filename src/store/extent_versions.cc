@@ -115,6 +115,24 @@ bool ExtentVersions::has_unneeded_version(uint32_t first, uint32_t end,
          });
 }
 
+size_t ExtentVersions::collect_slots(uint32_t first, uint32_t end, std::vector<Slot>& slots) const {
+  size_t version_count = 0;
+  const auto add_slot = [&](Slot slot) {
+    ++version_count;
+    if (slot != kNoSlot) {
+      slots.push_back(slot);
+    }
+  };
+  for (uint32_t offset = first; newest_ && offset < end; ++offset) {
+    add_slot((*newest_)[offset].slot);
+  }
+  for (auto entry = retained_.lower_bound(make_key(first, 0));
+       entry != retained_.end() && get_key_offset(entry->first) < end; ++entry) {
+    add_slot(entry->second.slot);
+  }
+  return version_count;
+}
+
 VersionUsage ExtentVersions::get_usage() const {
   // The extra byte of a retained version pays for the header of each further range.
   return {.slot_count = newest_slot_count_ + retained_slot_count_,
@@ -220,33 +238,18 @@ ExtentImage ExtentVersions::make_image(uint32_t first, uint32_t end) const {
 
 bool ExtentVersions::load_image(uint32_t first, uint32_t end, const ExtentImage& image) {
   if (image.newest.size() % 2 != 0 || image.retained.size() % 2 != 0 ||
-      !std::ranges::is_sorted(image.whole_trims)) {
+      !std::ranges::is_sorted(image.whole_trims) || !load_newest(first, end, image.newest)) {
     return false;
   }
   if (first == 0) {
     whole_trims_ = image.whole_trims;
     highest_index_ = std::max(highest_index_, get_last_whole_trim());
   }
-  for (uint32_t offset = find_populated_offset(first); offset < end;
-       offset = find_populated_offset(offset + 1)) {
-    set_newest(offset, {});
-  }
   auto entry = retained_.lower_bound(make_key(first, 0));
   while (entry != retained_.end() && get_key_offset(entry->first) < end) {
     entry = erase_retained(entry);
   }
 
-  for (size_t word = 0; word < image.newest.size(); word += 2) {
-    const uint32_t offset = get_key_offset(image.newest[word]);
-    StoredVersion version = parse_words(image.newest[word], image.newest[word + 1]);
-    const uint32_t count = version.has_data() ? 1 : std::exchange(version.checksum, 0);
-    if (version.index == 0 || offset < first || uint64_t{offset} + count > end) {
-      return false;
-    }
-    for (uint32_t block = 0; block < count; ++block) {
-      set_newest(offset + block, version);
-    }
-  }
   for (size_t word = 0; word < image.retained.size(); word += 2) {
     const uint32_t offset = get_key_offset(image.retained[word]);
     const StoredVersion version = parse_words(image.retained[word], image.retained[word + 1]);
@@ -256,6 +259,50 @@ bool ExtentVersions::load_image(uint32_t first, uint32_t end, const ExtentImage&
     }
     add_retained(offset, version);
   }
+  return true;
+}
+
+// Fills the array and then counts once, which is faster than set_newest() for each block.
+bool ExtentVersions::load_newest(uint32_t first, uint32_t end, const std::vector<uint64_t>& words) {
+  if (newest_) {
+    std::fill(newest_->begin() + first, newest_->begin() + end, StoredVersion{});
+  } else if (words.empty()) {
+    return true;
+  } else {
+    newest_ = std::make_unique<std::array<StoredVersion, kBlocksPerExtent>>();
+  }
+  StoredVersion* const newest = newest_->data();
+  uint64_t mask = populated_mask_;
+  for (size_t word = 0; word < words.size(); word += 2) {
+    const uint32_t offset = get_key_offset(words[word]);
+    StoredVersion version = parse_words(words[word], words[word + 1]);
+    const uint32_t count = version.has_data() ? 1 : std::exchange(version.checksum, 0);
+    if (version.index == 0 || offset < first || uint64_t{offset} + count > end) {
+      return false;
+    }
+    for (uint32_t block = offset; block < offset + count; ++block) {
+      newest[block] = version;
+      mask |= uint64_t{1} << (block / kBlocksPerMaskBit);
+    }
+  }
+  populated_mask_ = mask;
+
+  uint32_t run_count = 0;
+  uint32_t slot_count = 0;
+  LogIndex highest_index = highest_index_;
+  for (; mask != 0; mask &= mask - 1) {
+    const uint32_t begin = std::countr_zero(mask) * kBlocksPerMaskBit;
+    for (uint32_t offset = begin; offset < begin + kBlocksPerMaskBit; ++offset) {
+      const bool has_data = newest[offset].has_data();
+      slot_count += has_data ? 1 : 0;
+      run_count += has_data || is_run_start(offset) ? 1 : 0;
+      highest_index = std::max(highest_index, newest[offset].index);
+    }
+  }
+  newest_run_count_ = run_count;
+  newest_slot_count_ = slot_count;
+  highest_index_ = highest_index;
+  free_array_if_empty();
   return true;
 }
 
@@ -293,6 +340,10 @@ void ExtentVersions::set_newest(uint32_t offset, StoredVersion version) {
   newest_run_count_ += is_run_start(offset) + is_run_start(offset + 1);
   populated_mask_ |= uint64_t{1} << (offset / kBlocksPerMaskBit);
   highest_index_ = std::max(highest_index_, version.index);
+  free_array_if_empty();
+}
+
+void ExtentVersions::free_array_if_empty() {
   if (newest_run_count_ == 0) {
     newest_.reset();
     populated_mask_ = 0;

@@ -80,6 +80,8 @@ class ExtentVersions {
   // Visits by offset, then by index, from (`first`, `first_index`) on. It omits whole trims.
   // Returns false if `visitor` did.
   bool visit_versions(uint32_t first, LogIndex first_index, uint32_t end, Visitor visitor) const;
+  // Appends the slots of [first, end), and returns the number of entries examined.
+  size_t collect_slots(uint32_t first, uint32_t end, std::vector<Slot>& slots) const;
 
   const std::vector<LogIndex>& get_whole_trims() const { return whole_trims_; }
   LogIndex get_highest_index() const { return highest_index_; }
@@ -118,6 +120,8 @@ class ExtentVersions {
   uint32_t find_populated_offset(uint32_t first) const;
   bool is_run_start(uint32_t offset) const;
   void set_newest(uint32_t offset, StoredVersion version);
+  void free_array_if_empty();
+  bool load_newest(uint32_t first, uint32_t end, const std::vector<uint64_t>& words);
   void replace_newest(uint32_t offset, StoredVersion version, LogIndex successor_index,
                       RetentionContext context);
   void add_retained(uint32_t offset, StoredVersion version);

@@ -114,18 +114,8 @@ std::optional<BlockRange> VersionMap::find_step_range(BlockNumber first) const {
 }
 
 size_t VersionMap::collect_slots(BlockRange blocks, std::vector<Slot>& slots) const {
-  size_t version_count = 0;
   const uint32_t offset = blocks.first % kBlocksPerExtent;
-  find_extent(blocks.first)
-      ->visit_versions(offset, 0, offset + blocks.count,
-                       [&](uint32_t, const StoredVersion& version) {
-                         if (version.has_data()) {
-                           slots.push_back(version.slot);
-                         }
-                         ++version_count;
-                         return true;
-                       });
-  return version_count;
+  return find_extent(blocks.first)->collect_slots(offset, offset + blocks.count, slots);
 }
 
 VersionScan VersionMap::scan_versions(const VersionQuery& query, ScanLimits limits,

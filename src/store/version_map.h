@@ -35,7 +35,7 @@ class VersionMap {
   // The first range at or after `first` that one step can process, in an existing extent.
   std::optional<BlockRange> find_step_range(BlockNumber first) const;
   // Appends the slots of all versions of `blocks`, which lie in an existing extent. Returns the
-  // number of versions, tombstones included.
+  // number of entries examined.
   size_t collect_slots(BlockRange blocks, std::vector<Slot>& slots) const;
   VersionScan scan_versions(const VersionQuery& query, ScanLimits limits,
                             const GroupState& state) const;
