@@ -56,7 +56,7 @@ void CommitStream::start_attempt() {
   }
   replaced_term_ = locator_.get_term();
   if (primary_id_ != 0 && target->id != primary_id_) {
-    ++takeover_request_count_;
+    observer_.handle_takeover_request();
   }
   target_ = *target;
   exchange_.open(target_.node_id);

@@ -12,7 +12,7 @@ namespace steadydisk {
 // pipelined and resent go-back-N. Any other operation is in flight alone.
 class CommitStream : private Exchange::Observer {
  public:
-  // No method runs inside submit() or clear().
+  // Unless it says so, no method runs inside submit() or clear().
   class Observer {
    public:
     // The oldest `operation_count` operations have committed. May destroy the stream.
@@ -25,6 +25,8 @@ class CommitStream : private Exchange::Observer {
     virtual void handle_retry(const Rejection* rejection) = 0;
     // The pending mutation at `index`, oldest first, has been replaced by an empty one.
     virtual void handle_no_space(size_t /*index*/) {}
+    // An attempt goes to a member other than the last primary. Can run inside submit().
+    virtual void handle_takeover_request() {}
 
    protected:
     ~Observer() = default;
@@ -47,8 +49,6 @@ class CommitStream : private Exchange::Observer {
   void set_attachment(AttachmentEpoch attachment) { attachment_ = attachment; }
   LogPosition get_watermark() const { return watermark_; }
   void raise_watermark(LogPosition position) { watermark_ = std::max(watermark_, position); }
-  // Counts the attempts that named a term to replace, and did not go to its known primary.
-  uint64_t get_takeover_request_count() const { return takeover_request_count_; }
 
  private:
   void handle_reply(uint16_t tag, Message&& message) override;
@@ -82,7 +82,6 @@ class CommitStream : private Exchange::Observer {
   Duration minimum_timeout_;
   Duration timeout_;
   Instant progress_time_;
-  uint64_t takeover_request_count_ = 0;
 };
 
 }  // namespace steadydisk

@@ -21,7 +21,7 @@ struct GatewayOptions {
 class Gateway : public VolumeDirectory {
  public:
   // `on_fatal_error` runs at most once, never inside the constructor, and may destroy the gateway:
-  // the state file is unusable, or the manager has refused the registration.
+  // the state file is unreadable or foreign, or the manager has refused the registration.
   Gateway(Runtime runtime, StateFile& state_file, GatewayOptions options,
           Callback<const Error&> on_fatal_error);
   ~Gateway() override;

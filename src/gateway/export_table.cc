@@ -1,0 +1,213 @@
+#include "gateway/export_table.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "group/layout.h"
+
+namespace steadydisk {
+namespace {
+
+bool is_valid_assignment(const proto::VolumeAssignment& assignment) {
+  return assignment.size_bytes() > 0 &&
+         get_group_count(assignment.size_bytes()) ==
+             static_cast<uint32_t>(assignment.groups_size()) &&
+         std::ranges::all_of(assignment.snapshots(), [&](const proto::SnapshotExport& snapshot) {
+           return snapshot.epoch() != 0 && snapshot.size_bytes() <= assignment.size_bytes();
+         });
+}
+
+}  // namespace
+
+void ExportTable::apply_update(const proto::AssignmentUpdate& update) {
+  std::vector<uint64_t> removed_ids(update.removed_volume_ids().begin(),
+                                    update.removed_volume_ids().end());
+  if (update.is_full()) {
+    absl::flat_hash_set<uint64_t> listed_ids;
+    for (const proto::VolumeAssignment& assignment : update.volumes()) {
+      listed_ids.insert(assignment.volume_id());
+    }
+    for (const auto& [volume_id, entry] : entries_) {
+      if (!listed_ids.contains(volume_id)) {
+        removed_ids.push_back(volume_id);
+      }
+    }
+  }
+  for (const uint64_t volume_id : removed_ids) {
+    remove_volume(volume_id);
+  }
+  for (const proto::VolumeAssignment& assignment : update.volumes()) {
+    assign_volume(assignment);
+  }
+  on_change_();
+}
+
+void ExportTable::assign_volume(const proto::VolumeAssignment& assignment) {
+  if (!is_valid_assignment(assignment)) {
+    spdlog::error("ignoring an invalid assignment: volume={} size_bytes={} group_count={}",
+                  assignment.name(), assignment.size_bytes(), assignment.groups_size());
+    return;
+  }
+  Entry& entry = entries_[assignment.volume_id()];
+  if (assignment.grant() != 0 && assignment.grant() < entry.assignment.grant()) {
+    return;  // From a former leader.
+  }
+  entry.assignment = assignment;
+  entry.is_released = false;
+  update_sessions(entry);
+  if (assignment.grant() == 0) {
+    return;
+  }
+  if (!entry.session) {
+    entry.session = std::make_shared<VolumeSession>(
+        context_, assignment, get_snapshot_clock(assignment.consistency_group_id()),
+        [this] { on_change_(); });
+  }
+  SnapshotEpoch& snapshot_clock = *entry.session->get_snapshot_clock();
+  snapshot_clock = std::max(snapshot_clock, assignment.snapshot_epoch());
+}
+
+void ExportTable::remove_volume(uint64_t volume_id) {
+  if (auto node = entries_.extract(volume_id)) {
+    node.mapped().assignment.Clear();
+    update_sessions(node.mapped());
+  }
+}
+
+// Ends the sessions that the assignment no longer covers, and gives the others its placement.
+void ExportTable::update_sessions(Entry& entry) {
+  const proto::VolumeAssignment& assignment = entry.assignment;
+  if (entry.session && entry.session->get_grant() == assignment.grant()) {
+    entry.session->update_placement(assignment);
+  } else if (entry.session) {
+    std::exchange(entry.session, nullptr)
+        ->end_session({ErrorCode::kFenced, "the volume was detached from this gateway"});
+  }
+  std::erase_if(entry.snapshot_sessions, [&](const auto& element) {
+    const std::shared_ptr<VolumeSession> session = element.second.lock();
+    if (session && std::ranges::count(assignment.snapshots(), element.first,
+                                      &proto::SnapshotExport::epoch) > 0) {
+      session->update_placement(assignment);
+      return false;
+    }
+    if (session) {
+      session->end_session({ErrorCode::kNotFound, "the snapshot was deleted or detached"});
+    }
+    return true;
+  });
+}
+
+std::shared_ptr<SnapshotEpoch> ExportTable::get_snapshot_clock(
+    uint64_t consistency_group_id) const {
+  for (const auto& [volume_id, entry] : entries_) {
+    if (entry.session && entry.assignment.consistency_group_id() == consistency_group_id) {
+      return entry.session->get_snapshot_clock();
+    }
+  }
+  return std::make_shared<SnapshotEpoch>();
+}
+
+void ExportTable::copy_assignments(proto::GatewayState& state) const {
+  for (const auto& [volume_id, entry] : entries_) {
+    *state.add_volumes() = entry.assignment;
+  }
+}
+
+uint64_t ExportTable::advance_attachments(uint64_t durable_restart_count) {
+  uint64_t highest_required_count = 0;
+  // A volume whose fence was refused also blocks its consistency group, because its epochs are
+  // unknown. The update that removes it brings the highest epoch.
+  absl::flat_hash_set<uint64_t> blocked_consistency_group_ids;
+  for (auto& [volume_id, entry] : entries_) {
+    if (!entry.session || entry.session->is_fence_committed()) {
+      continue;
+    }
+    blocked_consistency_group_ids.insert(entry.assignment.consistency_group_id());
+    const uint64_t required_count = entry.session->get_required_restart_count();
+    if (required_count != 0 && required_count <= durable_restart_count) {
+      entry.session->start_fence(durable_restart_count);
+    }
+    highest_required_count = std::max(highest_required_count, required_count);
+  }
+  for (auto& [volume_id, entry] : entries_) {
+    if (entry.session &&
+        !blocked_consistency_group_ids.contains(entry.assignment.consistency_group_id())) {
+      entry.session->start_serving();
+    }
+  }
+  return highest_required_count;
+}
+
+bool ExportTable::try_release(uint64_t volume_id, uint64_t grant) {
+  const auto element = entries_.find(volume_id);
+  if (element == entries_.end() || element->second.assignment.grant() != grant || grant == 0) {
+    return true;
+  }
+  Entry& entry = element->second;
+  entry.is_released = entry.session->has_ended() || !entry.session->has_handles();
+  return entry.is_released;
+}
+
+std::vector<std::string> ExportTable::list_names() const {
+  std::vector<std::string> names;
+  for (const auto& [volume_id, entry] : entries_) {
+    if (entry.is_openable()) {
+      names.push_back(entry.assignment.name());
+    }
+    for (const proto::SnapshotExport& snapshot : entry.assignment.snapshots()) {
+      names.push_back(entry.assignment.name() + "@" + snapshot.name());
+    }
+  }
+  return names;
+}
+
+Result<std::unique_ptr<Volume>> ExportTable::open_volume(const std::string& name) {
+  const size_t separator = name.find('@');
+  for (auto& [volume_id, entry] : entries_) {
+    if (entry.assignment.name() != std::string_view(name).substr(0, separator)) {
+      continue;
+    }
+    if (separator == std::string::npos) {
+      if (entry.is_openable()) {
+        return VolumeSession::open_handle(entry.session);
+      }
+      continue;
+    }
+    const auto& snapshots = entry.assignment.snapshots();
+    const auto snapshot =
+        std::ranges::find(snapshots, name.substr(separator + 1), &proto::SnapshotExport::name);
+    if (snapshot != snapshots.end()) {
+      std::shared_ptr<VolumeSession> session = entry.snapshot_sessions[snapshot->epoch()].lock();
+      if (!session) {
+        session = std::make_shared<VolumeSession>(context_, entry.assignment, *snapshot);
+        entry.snapshot_sessions[snapshot->epoch()] = session;
+      }
+      return VolumeSession::open_handle(std::move(session));
+    }
+  }
+  return make_error(ErrorCode::kNotFound, "{} is not attached to this gateway", name);
+}
+
+std::vector<uint64_t> ExportTable::list_fencing_volume_ids() const {
+  std::vector<uint64_t> volume_ids;
+  for (const auto& [volume_id, entry] : entries_) {
+    if (entry.session && !entry.session->is_fence_committed()) {
+      volume_ids.push_back(volume_id);
+    }
+  }
+  return volume_ids;
+}
+
+std::vector<std::string> ExportTable::list_alarms() const {
+  std::vector<std::string> alarms;
+  for (const auto& [volume_id, entry] : entries_) {
+    if (entry.session) {
+      entry.session->append_alarms(alarms);
+    }
+  }
+  return alarms;
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "gateway/gateway_state.pb.h"
+#include "gateway/volume_session.h"
+
+namespace steadydisk {
+
+// The volumes and snapshots that are assigned to a gateway, and their sessions.
+class ExportTable {
+ public:
+  // `on_change` asks for a later call of advance_attachments().
+  ExportTable(GatewayContext& context, Callback<> on_change)
+      : context_(context), on_change_(std::move(on_change)) {}
+
+  void apply_update(const proto::AssignmentUpdate& update);
+  void copy_assignments(proto::GatewayState& state) const;
+
+  // Starts the fences that `durable_restart_count` allows, and serves each consistency group whose
+  // fences have all committed. Returns the restart count that the remaining fences need.
+  uint64_t advance_attachments(uint64_t durable_restart_count);
+  // Refuses new clients of the grant, unless it has one.
+  bool try_release(uint64_t volume_id, uint64_t grant);
+
+  std::vector<std::string> list_names() const;
+  Result<std::unique_ptr<Volume>> open_volume(const std::string& name);
+  std::vector<uint64_t> list_fencing_volume_ids() const;
+  std::vector<std::string> list_alarms() const;
+
+ private:
+  struct Entry {
+    bool is_openable() const { return session && !session->has_ended() && !is_released; }
+
+    proto::VolumeAssignment assignment;
+    std::shared_ptr<VolumeSession> session;  // Null without a grant.
+    bool is_released = false;
+    std::map<SnapshotEpoch, std::weak_ptr<VolumeSession>> snapshot_sessions;
+  };
+
+  void assign_volume(const proto::VolumeAssignment& assignment);
+  void remove_volume(uint64_t volume_id);
+  static void update_sessions(Entry& entry);
+  std::shared_ptr<SnapshotEpoch> get_snapshot_clock(uint64_t consistency_group_id) const;
+
+  GatewayContext& context_;
+  Callback<> on_change_;
+  std::map<uint64_t, Entry> entries_;  // By volume_id.
+};
+
+}  // namespace steadydisk

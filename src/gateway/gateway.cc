@@ -1,0 +1,307 @@
+#include "gateway/gateway.h"
+
+#include <spdlog/spdlog.h>
+
+#include <map>
+#include <optional>
+
+#include "base/rare_path.h"
+#include "control/manager_link.h"
+#include "gateway/export_table.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr uint32_t kStateVersion = 1;
+constexpr Duration kHeartbeatInterval = 500ms;
+constexpr Duration kSaveRetryDelay = 200ms;
+
+// A corrupt file counts as a lost one: the manager and the groups know everything in it.
+Result<proto::GatewayState> load_state(StateFile& state_file, const std::string& name) {
+  const Result<std::string> contents = state_file.load();
+  proto::GatewayState state;
+  if (!contents && contents.error().code != ErrorCode::kCorruption) {
+    return tl::unexpected(contents.error());
+  }
+  if (!contents || !state.ParseFromString(*contents)) {
+    count_rare_path<"gateway.corrupt_state_file">();
+    spdlog::warn("the state file is corrupt; no volume is exported until a manager answers");
+    return proto::GatewayState();
+  }
+  if (!contents->empty() && state.version() != kStateVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion, "the state file has version={}, expected {}",
+                      state.version(), kStateVersion);
+  }
+  if (!contents->empty() && state.name() != name) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the state file belongs to gateway name={}, but this is name={}",
+                      state.name(), name);
+  }
+  return state;
+}
+
+}  // namespace
+
+// The gateway's control plane: its state file, and its dialogue with the manager.
+class Gateway::Implementation {
+ public:
+  Implementation(Runtime runtime, StateFile& state_file, GatewayOptions options,
+                 Callback<const Error&> on_fatal_error)
+      : runtime_(runtime),
+        state_file_(state_file),
+        options_(std::move(options)),
+        on_fatal_error_(std::move(on_fatal_error)) {
+    const Result<proto::GatewayState> state = load_state(state_file_, options_.name);
+    if (!state) {
+      report_fatal_error(state.error());
+      return;
+    }
+    restart_count_ = state->restart_count() + 1;
+    if (state->cluster_id() != 0) {
+      join_cluster(state->cluster_id());
+      update_directory(state->nodes());
+      proto::AssignmentUpdate update;
+      *update.mutable_volumes() = state->volumes();
+      exports_->apply_update(update);
+    }
+    manager_link_.emplace(
+        runtime_, options_.manager_addresses,
+        ManagerLink::Handlers{
+            .on_connect = [this] { send_registration(); },
+            .on_message = [this](const proto::FromManager& message) { handle_message(message); }});
+    send_periodic_heartbeat();
+  }
+
+  // Null until the gateway has joined a cluster.
+  ExportTable* get_exports() { return exports_.get(); }
+  const GatewayMetrics& get_metrics() const { return metrics_; }
+
+  std::vector<std::string> list_alarms() const {
+    std::vector<std::string> alarms = exports_ ? exports_->list_alarms() : decltype(alarms)();
+    if (save_error_) {
+      alarms.push_back("cannot save the state file: " + save_error_->message);
+    }
+    return alarms;
+  }
+
+ private:
+  void report_fatal_error(const Error& error) {
+    runtime_.loop.defer(lifetime_.bind([this, error] {
+      if (on_fatal_error_) {
+        std::exchange(on_fatal_error_, nullptr)(error);
+      }
+    }));
+  }
+
+  void join_cluster(ClusterId cluster_id) {
+    cluster_id_ = cluster_id;
+    context_ = std::make_unique<GatewayContext>(runtime_, cluster_id, metrics_);
+    exports_ = std::make_unique<ExportTable>(*context_, [this] { schedule_advance(); });
+    mark_state_changed();
+  }
+
+  void send_registration() {
+    is_registered_ = false;
+    received_revision_ = saving_revision_ = applied_revision_ = 0;
+    proto::ToManager message;
+    proto::RegisterGateway& registration = *message.mutable_register_gateway();
+    registration.set_cluster_id(cluster_id_);
+    registration.set_name(options_.name);
+    registration.set_session_id(session_id_);
+    manager_link_->send(message);
+  }
+
+  void handle_message(const proto::FromManager& message) {
+    if (message.has_registration_failure()) {
+      report_fatal_error({static_cast<ErrorCode>(message.registration_failure().code()),
+                          message.registration_failure().message()});
+    } else if (message.has_gateway_registered()) {
+      handle_registration(message.gateway_registered().cluster_id());
+    } else if (!is_registered_) {
+      return;
+    } else if (message.has_directory_update()) {
+      update_directory(message.directory_update().nodes());
+    } else if (message.has_assignment_update()) {
+      exports_->apply_update(message.assignment_update());
+      received_revision_ = message.assignment_update().revision();
+      mark_state_changed();
+    } else if (message.has_release_request()) {
+      answer_release_request(message.release_request());
+    }
+  }
+
+  void handle_registration(ClusterId cluster_id) {
+    if (!exports_) {
+      join_cluster(cluster_id);
+    } else if (cluster_id != cluster_id_) {
+      report_fatal_error({ErrorCode::kFailedPrecondition,
+                          fmt::format("the manager has cluster_id={}, but the state file has {}",
+                                      cluster_id, cluster_id_)});
+      return;
+    }
+    is_registered_ = true;
+    schedule_advance();
+  }
+
+  void update_directory(const google::protobuf::RepeatedPtrField<proto::NodeAddress>& nodes) {
+    for (const proto::NodeAddress& node : nodes) {
+      if (std::exchange(node_addresses_[node.node_id()], node.address()) != node.address()) {
+        context_->pool.set_node_address(node.node_id(), node.address());
+        mark_state_changed();
+      }
+    }
+  }
+
+  void answer_release_request(const proto::ReleaseRequest& request) {
+    proto::ToManager message;
+    proto::ReleaseReply& reply = *message.mutable_release_reply();
+    reply.set_volume_id(request.volume_id());
+    reply.set_grant(request.grant());
+    reply.set_is_released(exports_->try_release(request.volume_id(), request.grant()));
+    manager_link_->send(message);
+  }
+
+  void mark_state_changed() {
+    is_state_changed_ = true;
+    schedule_advance();
+  }
+
+  void schedule_advance() {
+    if (!std::exchange(is_advance_scheduled_, true)) {
+      runtime_.loop.defer(lifetime_.bind([this] { advance_state(); }));
+    }
+  }
+
+  void advance_state() {
+    is_advance_scheduled_ = false;
+    const uint64_t required_restart_count = exports_->advance_attachments(durable_restart_count_);
+    if (required_restart_count > restart_count_) {
+      restart_count_ = required_restart_count;
+      is_state_changed_ = true;
+    }
+    if (is_state_changed_ && !is_saving_ && !save_retry_timer_.is_pending()) {
+      save_state();
+    }
+    send_heartbeat();
+  }
+
+  void save_state() {
+    proto::GatewayState state;
+    state.set_version(kStateVersion);
+    state.set_name(options_.name);
+    state.set_cluster_id(cluster_id_);
+    state.set_restart_count(restart_count_);
+    for (const auto& [node_id, address] : node_addresses_) {
+      proto::NodeAddress& node = *state.add_nodes();
+      node.set_node_id(node_id);
+      node.set_address(address);
+    }
+    exports_->copy_assignments(state);
+
+    is_state_changed_ = false;
+    is_saving_ = true;
+    saving_revision_ = received_revision_;
+    state_file_.save(state.SerializeAsString(),
+                     lifetime_.bind([this, restart_count = restart_count_](const Result<>& result) {
+                       handle_save(result, restart_count);
+                     }));
+  }
+
+  // A failure only delays new attachments. Stopping would stall the volumes that are being served.
+  void handle_save(const Result<>& result, uint64_t saved_restart_count) {
+    is_saving_ = false;
+    if (result) {
+      save_error_.reset();
+      durable_restart_count_ = saved_restart_count;
+      applied_revision_ = saving_revision_;
+    } else {
+      count_rare_path<"gateway.save_failed">();
+      if (!std::exchange(save_error_, result.error())) {
+        spdlog::error("cannot save the state file: {}", result.error().message);
+      }
+      save_retry_timer_.start(kSaveRetryDelay, [this] { mark_state_changed(); });
+    }
+    schedule_advance();
+  }
+
+  void send_periodic_heartbeat() {
+    heartbeat_timer_.start(kHeartbeatInterval, [this] { send_periodic_heartbeat(); });
+    if (context_) {
+      context_->pool.ping_suspects();
+    }
+    send_heartbeat();
+  }
+
+  void send_heartbeat() {
+    if (!is_registered_) {
+      return;
+    }
+    proto::ToManager message;
+    proto::GatewayHeartbeat& heartbeat = *message.mutable_gateway_heartbeat();
+    heartbeat.set_applied_revision(applied_revision_);
+    for (const uint64_t volume_id : exports_->list_fencing_volume_ids()) {
+      heartbeat.add_fencing_volume_ids(volume_id);
+    }
+    for (std::string& alarm : list_alarms()) {
+      heartbeat.add_alarms(std::move(alarm));
+    }
+    *heartbeat.mutable_statistics() = metrics_.get_statistics();
+    manager_link_->send(message);
+  }
+
+  Runtime runtime_;
+  StateFile& state_file_;
+  GatewayOptions options_;
+  Callback<const Error&> on_fatal_error_;
+  uint64_t session_id_ = runtime_.random.draw_bits() | 1;
+  GatewayMetrics metrics_;
+
+  ClusterId cluster_id_ = 0;
+  std::map<NodeId, std::string> node_addresses_;
+  std::unique_ptr<GatewayContext> context_;
+  std::unique_ptr<ExportTable> exports_;
+  bool is_advance_scheduled_ = false;
+
+  uint64_t restart_count_ = 0;
+  uint64_t durable_restart_count_ = 0;  // Zero until this process has saved its own.
+  bool is_state_changed_ = false;
+  bool is_saving_ = false;
+  std::optional<Error> save_error_;
+  Timer save_retry_timer_{runtime_.loop};
+
+  std::optional<ManagerLink> manager_link_;
+  bool is_registered_ = false;
+  // Of the current connection.
+  uint64_t received_revision_ = 0;
+  uint64_t saving_revision_ = 0;
+  uint64_t applied_revision_ = 0;
+  Timer heartbeat_timer_{runtime_.loop};
+  Lifetime lifetime_;
+};
+
+Gateway::Gateway(Runtime runtime, StateFile& state_file, GatewayOptions options,
+                 Callback<const Error&> on_fatal_error)
+    : implementation_(std::make_unique<Implementation>(runtime, state_file, std::move(options),
+                                                       std::move(on_fatal_error))) {}
+
+Gateway::~Gateway() = default;
+
+std::vector<std::string> Gateway::list_names() const {
+  const ExportTable* exports = implementation_->get_exports();
+  return exports != nullptr ? exports->list_names() : std::vector<std::string>();
+}
+
+Result<std::unique_ptr<Volume>> Gateway::open_volume(const std::string& name) {
+  if (ExportTable* exports = implementation_->get_exports()) {
+    return exports->open_volume(name);
+  }
+  return make_error(ErrorCode::kNotFound, "cannot open {}: no manager has answered yet", name);
+}
+
+proto::GatewayStatistics Gateway::get_statistics() const {
+  return implementation_->get_metrics().get_statistics();
+}
+
+std::vector<std::string> Gateway::list_alarms() const { return implementation_->list_alarms(); }
+
+}  // namespace steadydisk

@@ -1,0 +1,246 @@
+#include "gateway/request_queue.h"
+
+#include <algorithm>
+
+#include "base/rare_path.h"
+#include "group/layout.h"
+
+namespace steadydisk {
+namespace {
+
+template <typename Kind>
+bool has_kind(const VolumeRequest& request) {
+  return std::holds_alternative<Kind>(request.on_done);
+}
+
+uint64_t round_down(uint64_t value, uint64_t unit) { return value - value % unit; }
+
+// The end of the piece of `request` that starts at `offset`.
+uint64_t find_piece_end(const VolumeRequest& request, uint64_t offset) {
+  const uint64_t end = std::min(request.end_offset, round_down(offset, kExtentSize) + kExtentSize);
+  const uint64_t block_offset = round_down(offset, kBlockSize);
+  if (has_kind<VolumeRequest::AllocationCallback>(request)) {
+    return end;
+  }
+  if (has_kind<VolumeRequest::ReadCallback>(request) || !request.data.empty()) {
+    return std::min(end, block_offset + uint64_t{kMaxTransferBlocks} * kBlockSize);
+  }
+  const bool is_partial_block = offset != block_offset || end - offset < kBlockSize;
+  return is_partial_block ? std::min(end, block_offset + kBlockSize) : round_down(end, kBlockSize);
+}
+
+}  // namespace
+
+RequestQueue::RequestQueue(GatewayContext& context,
+                           const std::vector<std::unique_ptr<GroupClient>>& groups,
+                           std::string name, SnapshotEpoch snapshot_epoch,
+                           Callback<const Error&> on_fenced)
+    : context_(context),
+      groups_(groups),
+      name_(std::move(name)),
+      snapshot_epoch_(snapshot_epoch),
+      on_fenced_(std::move(on_fenced)) {}
+
+RequestQueue::~RequestQueue() { abandon_writes(nullptr); }
+
+void RequestQueue::submit(VolumeRequest volume_request) {
+  Request& request = requests_.emplace_back(Request{std::move(volume_request)});
+  if (failure_) {
+    request.error = failure_;
+    complete_request(request);
+    requests_.pop_back();
+    return;
+  }
+  request.start_time = context_.pool.get_time();
+  request.next_offset = request.offset;
+  request.window =
+      request.end_offset - request.offset > kMaxSmallRequestBytes ? &bulk_window_ : &small_window_;
+  request.window->requests.push_back(std::prev(requests_.end()));
+  fill_window(*request.window);
+}
+
+void RequestQueue::start_serving() {
+  is_serving_ = true;
+  fill_window(small_window_);
+  fill_window(bulk_window_);
+}
+
+// Requests take turns, so that zeroing a whole volume does not hold up the requests behind it.
+void RequestQueue::fill_window(Window& window) {
+  while (is_serving_ && !window.requests.empty() && window.piece_count < window.capacity) {
+    const auto request = window.requests.front();
+    window.requests.pop_front();
+    start_piece(request);
+    if (request->next_offset < request->end_offset) {
+      window.requests.push_back(request);
+    }
+  }
+}
+
+void RequestQueue::start_piece(std::list<Request>::iterator request) {
+  const uint64_t offset = request->next_offset;
+  const uint64_t end = request->next_offset = find_piece_end(*request, offset);
+  const BlockLocation location = locate_block(offset / kBlockSize);
+  GroupClient& group = *groups_[location.group_index];
+  ++request->window->piece_count;
+
+  const auto piece = request->pieces.emplace(request->pieces.end());
+  piece->request = request;
+  piece->offset = offset;
+  piece->range = {.blocks = {location.block, static_cast<uint32_t>((end - 1) / kBlockSize -
+                                                                   offset / kBlockSize + 1)},
+                  .offset = static_cast<uint32_t>(offset % kBlockSize),
+                  .size = static_cast<uint32_t>(end - offset)};
+  if (has_kind<VolumeRequest::WriteCallback>(*request)) {
+    piece->operation.emplace<GroupWrite>(
+        group, piece->range,
+        request->data.empty() ? Buffer()
+                              : request->data.get_slice(offset - request->offset, end - offset),
+        request->window == &bulk_window_,
+        [this, piece](Result<> result) { handle_write(piece, std::move(result)); });
+    return;
+  }
+  const bool is_data = has_kind<VolumeRequest::ReadCallback>(*request);
+  if (is_data) {
+    piece->buffer_index = request->buffers.size();
+    request->buffers.emplace_back();
+  }
+  piece->operation.emplace<GroupRead>(
+      group, is_data ? ReadRequest::Kind::kData : ReadRequest::Kind::kAllocation,
+      piece->range.blocks, snapshot_epoch_,
+      [this, piece](Result<ReadReply> reply) { handle_read(piece, std::move(reply)); });
+}
+
+void RequestQueue::handle_read(std::list<Piece>::iterator piece, Result<ReadReply> reply) {
+  if (!reply) {
+    finish_piece(piece, tl::unexpected(std::move(reply.error())));
+    return;
+  }
+  Request& request = *piece->request;
+  const ByteRange& range = piece->range;
+  if (has_kind<VolumeRequest::ReadCallback>(request)) {
+    request.buffers[piece->buffer_index] = reply->data.get_slice(range.offset, range.size);
+  } else {
+    const auto get_volume_offset = [&](uint64_t block) {
+      return std::clamp(piece->offset - range.offset + (block - range.blocks.first) * kBlockSize,
+                        piece->offset, piece->offset + range.size);
+    };
+    const IntervalSet allocated_blocks =
+        reply->allocated_blocks.get_intersection({{range.blocks.first, range.blocks.get_end()}});
+    for (const Interval& blocks : allocated_blocks.get_intervals()) {
+      request.data_bytes.insert({get_volume_offset(blocks.begin), get_volume_offset(blocks.end)});
+    }
+  }
+  finish_piece(piece, {});
+}
+
+void RequestQueue::handle_write(std::list<Piece>::iterator piece, Result<> result) {
+  const Request& request = *piece->request;
+  if (result && !request.error && !request.data.empty() && request.pieces.size() == 1 &&
+      request.next_offset == request.end_offset) {
+    context_.metrics.record_write(name_, request.data.size(), request.start_time,
+                                  std::get<GroupWrite>(piece->operation).get_trace());
+  }
+  finish_piece(piece, std::move(result));
+}
+
+void RequestQueue::finish_piece(std::list<Piece>::iterator piece, Result<> result) {
+  const auto request = piece->request;
+  if (!result) {
+    if (result.error().code == ErrorCode::kFenced) {
+      on_fenced_(result.error());
+      return;
+    }
+    request->error = std::move(result.error());
+    stop_splitting(request);
+  }
+  Window& window = *request->window;
+  --window.piece_count;
+  request->pieces.erase(piece);
+  if (request->pieces.empty() && request->next_offset == request->end_offset) {
+    complete_request(*request);
+    requests_.erase(request);
+  }
+  fill_window(window);
+}
+
+void RequestQueue::stop_splitting(std::list<Request>::iterator request) {
+  if (std::exchange(request->next_offset, request->end_offset) != request->end_offset) {
+    auto& waiting_requests = request->window->requests;
+    waiting_requests.erase(std::ranges::find(waiting_requests, request));
+  }
+}
+
+// A null `client` stands for all.
+void RequestQueue::abandon_writes(const Lifetime* client) {
+  for (Request& request : requests_) {
+    for (Piece& piece : request.pieces) {
+      auto* write = std::get_if<GroupWrite>(&piece.operation);
+      if (write != nullptr && (client == nullptr || request.client == client)) {
+        write->abandon();
+      }
+    }
+  }
+}
+
+void RequestQueue::cancel_requests(const Lifetime& client) {
+  abandon_writes(&client);
+  for (auto request = requests_.begin(); request != requests_.end();) {
+    if (request->client != &client) {
+      ++request;
+      continue;
+    }
+    count_rare_path<"gateway.request_cancelled">();
+    request->client = nullptr;
+    stop_splitting(request);
+    request->window->piece_count -= request->pieces.remove_if([](const Piece& piece) {
+      const auto* write = std::get_if<GroupWrite>(&piece.operation);
+      return write == nullptr || !write->is_sequenced();
+    });
+    request = request->pieces.empty() ? requests_.erase(request) : std::next(request);
+  }
+  fill_window(small_window_);
+  fill_window(bulk_window_);
+}
+
+void RequestQueue::fail_requests(const Error& error) {
+  failure_ = error;
+  abandon_writes(nullptr);
+  for (Request& request : requests_) {
+    request.error = error;
+    complete_request(request);
+  }
+  small_window_.requests.clear();
+  bulk_window_.requests.clear();
+  requests_.clear();
+}
+
+void RequestQueue::complete_request(Request& request) {
+  if (request.client == nullptr) {
+    return;
+  }
+  const auto defer_callback = [&]<typename Value>(Callback<Result<Value>>& on_done,
+                                                  Result<Value> result) {
+    if (request.error) {
+      result = tl::unexpected(std::move(*request.error));
+    }
+    context_.pool.get_runtime().loop.defer(
+        request.client->bind([on_done = std::move(on_done), result = std::move(result)]() mutable {
+          on_done(std::move(result));
+        }));
+  };
+  if (auto* on_write = std::get_if<VolumeRequest::WriteCallback>(&request.on_done)) {
+    defer_callback(*on_write, Result<>());
+  } else if (auto* on_read = std::get_if<VolumeRequest::ReadCallback>(&request.on_done)) {
+    if (!request.error) {
+      context_.metrics.record_read(context_.pool.get_time() - request.start_time);
+    }
+    defer_callback(*on_read, Result<std::vector<Buffer>>(std::move(request.buffers)));
+  } else {
+    defer_callback(std::get<VolumeRequest::AllocationCallback>(request.on_done),
+                   Result<Volume::Allocation>(
+                       Volume::Allocation{request.end_offset, std::move(request.data_bytes)}));
+  }
+}
+
+}  // namespace steadydisk

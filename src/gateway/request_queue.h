@@ -1,0 +1,94 @@
+#pragma once
+
+#include <deque>
+#include <list>
+#include <memory>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "gateway/group_read.h"
+#include "gateway/group_write.h"
+#include "volume/volume.h"
+
+namespace steadydisk {
+
+struct VolumeRequest {
+  using ReadCallback = Callback<Result<std::vector<Buffer>>>;
+  using WriteCallback = Callback<Result<>>;
+  using AllocationCallback = Callback<Result<Volume::Allocation>>;
+
+  const Lifetime* client = nullptr;  // Of the handle. Null once it has closed.
+  uint64_t offset = 0;
+  uint64_t end_offset = 0;
+  Buffer data;  // Empty in a write of zeroes.
+  std::variant<ReadCallback, WriteCallback, AllocationCallback> on_done;
+};
+
+// Executes one export's requests. It splits each into pieces of one message, only as fast as a
+// bounded window allows. Bulk requests have their own window, so they never delay small ones.
+class RequestQueue {
+ public:
+  // `snapshot_epoch` is zero for the volume itself. `on_fenced` must call fail_requests().
+  RequestQueue(GatewayContext& context, const std::vector<std::unique_ptr<GroupClient>>& groups,
+               std::string name, SnapshotEpoch snapshot_epoch, Callback<const Error&> on_fenced);
+  ~RequestQueue();
+
+  // Callbacks are deferred, so they never find the queue in the middle of an update.
+  void submit(VolumeRequest request);
+  // Requests wait until this call.
+  void start_serving();
+  bool is_serving() const { return is_serving_; }
+  // Drops the client's requests, except for the writes that have a sequence number.
+  void cancel_requests(const Lifetime& client);
+  // Fails all present and future requests. The groups' operations must have been cancelled.
+  void fail_requests(const Error& error);
+  const std::optional<Error>& get_failure() const { return failure_; }
+
+ private:
+  struct Request;
+  struct Piece {
+    std::list<Request>::iterator request;
+    uint64_t offset = 0;
+    ByteRange range;
+    size_t buffer_index = 0;
+    std::variant<std::monostate, GroupRead, GroupWrite> operation;
+  };
+  struct Window {
+    size_t capacity;
+    size_t piece_count = 0;
+    std::deque<std::list<Request>::iterator> requests;  // Not yet split to their end.
+  };
+  struct Request : VolumeRequest {
+    Window* window = nullptr;
+    Instant start_time;
+    uint64_t next_offset = 0;
+    std::list<Piece> pieces;
+    std::vector<Buffer> buffers;
+    IntervalSet data_bytes;
+    std::optional<Error> error;
+  };
+
+  void fill_window(Window& window);
+  void start_piece(std::list<Request>::iterator request);
+  void handle_read(std::list<Piece>::iterator piece, Result<ReadReply> reply);
+  void handle_write(std::list<Piece>::iterator piece, Result<> result);
+  void finish_piece(std::list<Piece>::iterator piece, Result<> result);
+  void stop_splitting(std::list<Request>::iterator request);
+  void abandon_writes(const Lifetime* client);
+  void complete_request(Request& request);
+
+  GatewayContext& context_;
+  const std::vector<std::unique_ptr<GroupClient>>& groups_;
+  std::string name_;
+  SnapshotEpoch snapshot_epoch_;
+  Callback<const Error&> on_fenced_;
+  bool is_serving_ = false;
+  std::optional<Error> failure_;
+  Window small_window_{.capacity = 256};
+  Window bulk_window_{.capacity = 32};
+  std::list<Request> requests_;
+};
+
+}  // namespace steadydisk

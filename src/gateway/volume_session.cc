@@ -1,0 +1,184 @@
+#include "gateway/volume_session.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/rare_path.h"
+#include "group/layout.h"
+
+namespace steadydisk {
+namespace {
+
+// One allocation query fills the bulk window at most once.
+constexpr uint64_t kMaxAllocationQueryBytes = 32 * kExtentSize;
+
+std::vector<Member> list_members(const proto::GroupPlacement& placement) {
+  std::vector<Member> members;
+  for (const proto::Member& member : placement.members()) {
+    members.push_back({member.id(), member.node_id()});
+  }
+  return members;
+}
+
+}  // namespace
+
+class VolumeSession::Handle final : public Volume {
+ public:
+  explicit Handle(std::shared_ptr<VolumeSession> session) : session_(std::move(session)) {
+    ++session_->handle_count_;
+  }
+  ~Handle() override {
+    --session_->handle_count_;
+    session_->requests_.cancel_requests(lifetime_);
+  }
+
+  uint64_t get_size() const override { return session_->size_; }
+  bool is_read_only() const override { return session_->is_snapshot_; }
+
+  void read(uint64_t offset, uint32_t size, VolumeRequest::ReadCallback on_done) override {
+    submit_request(offset, size, {}, std::move(on_done));
+  }
+  void write(uint64_t offset, Buffer data, VolumeRequest::WriteCallback on_done) override {
+    STEADYDISK_CHECK(!is_read_only());
+    const size_t size = data.size();
+    submit_request(offset, size, std::move(data), std::move(on_done));
+  }
+  void write_zeroes(uint64_t offset, uint64_t size, VolumeRequest::WriteCallback on_done) override {
+    STEADYDISK_CHECK(!is_read_only());
+    submit_request(offset, size, {}, std::move(on_done));
+  }
+  void query_allocation(uint64_t offset, uint64_t size,
+                        VolumeRequest::AllocationCallback on_done) override {
+    submit_request(offset, std::min(size, kMaxAllocationQueryBytes - offset % kExtentSize), {},
+                   std::move(on_done));
+  }
+
+ private:
+  template <typename Value>
+  void submit_request(uint64_t offset, uint64_t size, Buffer data,
+                      Callback<Result<Value>> on_done) {
+    STEADYDISK_CHECK(size > 0 && offset < get_size() && size <= get_size() - offset,
+                     "offset={} size={} volume_size={}", offset, size, get_size());
+    session_->requests_.submit(
+        {.client = &lifetime_,
+         .offset = offset,
+         .end_offset = offset + size,
+         .data = std::move(data),
+         .on_done = decltype(VolumeRequest::on_done)(std::in_place_type<Callback<Result<Value>>>,
+                                                     std::move(on_done))});
+  }
+
+  std::shared_ptr<VolumeSession> session_;
+  Lifetime lifetime_;
+};
+
+VolumeSession::VolumeSession(GatewayContext& context, const proto::VolumeAssignment& assignment,
+                             std::shared_ptr<SnapshotEpoch> snapshot_clock, Callback<> on_change)
+    : VolumeSession(context, assignment, assignment.name(), assignment.size_bytes(), 0,
+                    std::move(snapshot_clock), std::move(on_change)) {}
+
+VolumeSession::VolumeSession(GatewayContext& context, const proto::VolumeAssignment& assignment,
+                             const proto::SnapshotExport& snapshot)
+    : VolumeSession(context, assignment, assignment.name() + "@" + snapshot.name(),
+                    snapshot.size_bytes(), snapshot.epoch(), std::make_shared<SnapshotEpoch>(),
+                    [] {}) {
+  start_serving();
+}
+
+VolumeSession::VolumeSession(GatewayContext& context, const proto::VolumeAssignment& assignment,
+                             std::string name, uint64_t size, SnapshotEpoch snapshot_epoch,
+                             std::shared_ptr<SnapshotEpoch> snapshot_clock, Callback<> on_change)
+    : name_(std::move(name)),
+      size_(size),
+      is_snapshot_(snapshot_epoch != 0),
+      grant_(assignment.grant()),
+      session_id_(context.pool.get_runtime().random.draw_bits() | 1),
+      snapshot_clock_(std::move(snapshot_clock)),
+      on_change_(std::move(on_change)),
+      requests_(context, groups_, name_, snapshot_epoch,
+                [this](const Error& error) { end_session(error); }) {
+  for (const proto::GroupPlacement& placement : assignment.groups()) {
+    groups_.push_back(std::make_unique<GroupClient>(context, static_cast<Owner&>(*this),
+                                                    *snapshot_clock_, placement.group_id(),
+                                                    list_members(placement)));
+  }
+}
+
+std::unique_ptr<Volume> VolumeSession::open_handle(std::shared_ptr<VolumeSession> session) {
+  return std::make_unique<Handle>(std::move(session));
+}
+
+void VolumeSession::update_placement(const proto::VolumeAssignment& assignment) {
+  for (int index = 0; index < std::min<int>(assignment.groups_size(), groups_.size()); ++index) {
+    groups_[index]->set_placement(list_members(assignment.groups(index)));
+  }
+}
+
+void VolumeSession::start_fence(uint64_t restart_count) {
+  required_restart_count_ = 0;
+  for (const auto& group : groups_) {
+    group->commit_fence({{grant_, restart_count}, session_id_});
+  }
+}
+
+void VolumeSession::start_serving() {
+  if (!requests_.is_serving()) {
+    requests_.start_serving();
+  }
+}
+
+void VolumeSession::handle_fence_commit() {
+  if (++fenced_group_count_ == groups_.size()) {
+    on_change_();
+  }
+}
+
+void VolumeSession::handle_newer_attachment(AttachmentEpoch attachment) {
+  if (requests_.is_serving() || attachment.grant != grant_) {
+    end_session({ErrorCode::kFenced, fmt::format("a group has grant={} restart_count={}",
+                                                 attachment.grant, attachment.restart_count)});
+    return;
+  }
+  // The state file was lost or is old. No request has been served under the refused attachment.
+  count_rare_path<"gateway.restart_count_outdated">();
+  cancel_group_operations();
+  fenced_group_count_ = 0;
+  required_restart_count_ = attachment.restart_count + 1;
+  on_change_();
+}
+
+void VolumeSession::end_session(const Error& error) {
+  if (has_ended()) {
+    return;
+  }
+  // `error` may belong to a request that is about to be destroyed.
+  const Error failure{error.code, fmt::format("export {} has ended: {}", name_, error.message)};
+  spdlog::info("{}", failure.message);
+  required_restart_count_ = 0;
+  cancel_group_operations();
+  requests_.fail_requests(failure);
+  on_change_();
+}
+
+void VolumeSession::cancel_group_operations() {
+  for (const auto& group : groups_) {
+    group->cancel_operations();
+  }
+}
+
+void VolumeSession::append_alarms(std::vector<std::string>& alarms) const {
+  if (has_ended()) {
+    alarms.push_back(requests_.get_failure()->message);
+    return;
+  }
+  for (const auto& group : groups_) {
+    if (group->is_watermark_missing()) {
+      alarms.push_back(fmt::format("volume {} is stalled: group_id={} has lost committed writes",
+                                   name_, group->get_stream().get_group_id()));
+    }
+  }
+}
+
+}  // namespace steadydisk
