@@ -48,7 +48,7 @@ void CommitStream::clear() {
 void CommitStream::start_attempt() {
   exchange_.close();
   sent_count_ = 0;
-  is_retry_scheduled_ = false;
+  is_retry_scheduled_ = is_timeout_extended_ = false;
   const std::optional<Member> target = locator_.select_target();
   if (!target) {
     schedule_retry();
@@ -181,15 +181,17 @@ void CommitStream::handle_deadline() {
     }
     return;
   }
-  // The deadline is not moved for each commit. Its last part is timed separately, so that a client
-  // that was descheduled does not count its own absence.
+  // The deadline is not moved for each commit. It is extended once, because a client that was
+  // descheduled may only just have sent the request.
   const Instant now = pool_.get_time();
-  const Duration overdue_time = now - (progress_time_ + timeout_);
-  if (overdue_time > timeout_ / 4) {
-    progress_time_ = now - timeout_ / 2;
+  const Duration remaining_time = progress_time_ + timeout_ - now;
+  if (remaining_time > Duration::zero()) {
+    is_timeout_extended_ = false;
+    deadline_.start(remaining_time);
+    return;
   }
-  if (progress_time_ + timeout_ > now) {
-    deadline_.start(progress_time_ + timeout_ - now);
+  if (!std::exchange(is_timeout_extended_, true)) {
+    deadline_.start(minimum_timeout_ / 4);
     return;
   }
   count_rare_path<"client.commit_timeout">();

@@ -41,7 +41,6 @@ class CommitStream : private Exchange::Observer {
   void submit(Operation operation);
   // Drops every pending operation. They may still commit.
   void clear();
-  bool is_idle() const { return operations_.empty(); }
 
   GroupId get_group_id() const { return group_id_; }
   PrimaryLocator& get_locator() { return locator_; }
@@ -81,6 +80,7 @@ class CommitStream : private Exchange::Observer {
   uint32_t retry_count_ = 0;
   Duration minimum_timeout_;
   Duration timeout_;
+  bool is_timeout_extended_ = false;
   Instant progress_time_;
 };
 

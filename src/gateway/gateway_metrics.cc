@@ -6,6 +6,8 @@
 #include <array>
 #include <utility>
 
+#include "control/latency_summary.h"
+
 namespace steadydisk {
 namespace {
 
@@ -13,17 +15,6 @@ constexpr Duration kSlowWriteLatency = 10ms;
 constexpr uint32_t kMaxLogLinesPerSecond = 10;
 
 int64_t count_microseconds(Duration duration) { return duration / 1us; }
-
-void add_summary(proto::GatewayStatistics& statistics, const char* stage,
-                 const LatencyHistogram& histogram) {
-  proto::LatencySummary& summary = *statistics.add_latencies();
-  summary.set_stage(stage);
-  summary.set_count(histogram.get_count());
-  summary.set_p50_us(count_microseconds(histogram.get_quantile(0.5)));
-  summary.set_p99_us(count_microseconds(histogram.get_quantile(0.99)));
-  summary.set_p999_us(count_microseconds(histogram.get_quantile(0.999)));
-  summary.set_max_us(count_microseconds(histogram.get_maximum()));
-}
 
 }  // namespace
 
@@ -71,10 +62,10 @@ proto::GatewayStatistics GatewayMetrics::get_statistics() const {
   statistics.set_written_bytes(written_bytes_);
   statistics.set_hedged_read_count(hedged_read_count_);
   statistics.set_takeover_request_count(takeover_request_count_);
-  add_summary(statistics, "read", read_latency_);
-  add_summary(statistics, "write", write_latency_);
-  add_summary(statistics, "write_queue", write_queue_latency_);
-  add_summary(statistics, "write_commit", write_commit_latency_);
+  *statistics.add_latencies() = summarize_latency("read", read_latency_);
+  *statistics.add_latencies() = summarize_latency("write", write_latency_);
+  *statistics.add_latencies() = summarize_latency("write_queue", write_queue_latency_);
+  *statistics.add_latencies() = summarize_latency("write_commit", write_commit_latency_);
   return statistics;
 }
 

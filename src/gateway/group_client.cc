@@ -11,7 +11,7 @@ namespace steadydisk {
 namespace {
 
 // Well above the 20 ms for which a healthy device can stall.
-constexpr Duration kCommitTimeout = 60ms;
+constexpr Duration kCommitTimeout = 50ms;
 // Spreads a burst of reads over members that look equally fast.
 constexpr Duration kCostPerExchange = 20us;
 
@@ -49,8 +49,10 @@ void GroupClient::commit_mutation(Mutation mutation, Callback<Result<>> on_done)
 }
 
 void GroupClient::request_barrier() {
-  // A pending mutation forces a takeover too, and its commit reveals the membership to the members.
-  if (stream_.is_idle()) {
+  // A pending mutation is no substitute, because its reply has no membership.
+  if (std::ranges::all_of(pending_operations_, [](const PendingOperation& operation) {
+        return operation.on_done != nullptr;
+      })) {
     count_rare_path<"gateway.read_barrier">();
     pending_operations_.emplace_back();
     stream_.submit(Barrier{});

@@ -25,7 +25,7 @@ class GroupClient final : private CommitStream::Observer {
     ~Owner() = default;
   };
 
-  // `snapshot_clock` is the consistency group's Lamport clock. Every reply raises it.
+  // `snapshot_clock` is the consistency group's Lamport clock. Commits and reads raise it.
   GroupClient(GatewayContext& context, Owner& owner, SnapshotEpoch& snapshot_clock,
               GroupId group_id, std::vector<Member> placement);
 

@@ -1,0 +1,139 @@
+#include <gmock/gmock.h>
+
+#include "gateway/gateway_fixture.h"
+
+namespace steadydisk {
+namespace {
+
+using AttachmentTest = GatewayTest;
+using testing::ElementsAre;
+
+TEST_F(AttachmentTest, RestartsWithoutAManager) {
+  ASSERT_TRUE(write_bytes(0, 512, 'a'));
+  manager.get_process().crash();
+  restart_gateway();
+  volume = open_volume("v1");
+  EXPECT_EQ(read_sectors(0, 1024), "a.");
+  EXPECT_EQ(group.fence.attachment, (AttachmentEpoch{1, 2}));
+}
+
+TEST_F(AttachmentTest, FencesOnlyAfterTheRestartCountIsDurable) {
+  state_file.get_options().save_error_probability = 1;
+  restart_gateway();
+  world.run_for(1s);
+  EXPECT_EQ(group.fence.attachment, (AttachmentEpoch{1, 1}));
+  EXPECT_EQ(heartbeat.applied_revision(), 0);
+  EXPECT_THAT(heartbeat.fencing_volume_ids(), ElementsAre(1));
+  EXPECT_EQ(heartbeat.alarms_size(), 1);
+
+  state_file.get_options().save_error_probability = 0;
+  world.run_for(1s);
+  EXPECT_EQ(heartbeat.applied_revision(), assignments.revision());
+  EXPECT_EQ(heartbeat.fencing_volume_ids_size() + heartbeat.alarms_size(), 0);
+}
+
+TEST_F(AttachmentTest, RaisesTheRestartCountAfterLosingTheStateFile) {
+  nodes.groups[1001].fence.attachment.restart_count = 7;
+  state_file.corrupt_contents();
+  restart_gateway();
+  world.run_for(100ms);
+  volume = open_volume("v1");
+  EXPECT_TRUE(write_bytes(0, 512, 'a'));
+  EXPECT_EQ(group.fence.attachment, (AttachmentEpoch{1, 8}));
+}
+
+TEST_F(AttachmentTest, RefusesAnotherGatewaysStateFile) {
+  restart_gateway("other");
+  world.run_for(10ms);
+  EXPECT_EQ(fatal_error.value().code, ErrorCode::kFailedPrecondition);
+}
+
+TEST_F(AttachmentTest, NeverOutbidsAHigherGrant) {
+  group.fence = {{2, 0}, 0};
+  restart_gateway();
+  volume = open_volume("v1");
+  EXPECT_EQ(write_bytes(0, 512, 'a').error().code, ErrorCode::kFenced);
+  EXPECT_FALSE(gateway->open_volume("v1"));
+}
+
+TEST_F(AttachmentTest, NeverRaisesTheRestartCountAfterServing) {
+  group.fence = {{1, 5}, 9};
+  EXPECT_EQ(write_bytes(0, 4096, 'a').error().code, ErrorCode::kFenced);
+  publish_assignments();
+  EXPECT_EQ(read_sectors(kExtentSize, 512).error().code, ErrorCode::kFenced);
+  EXPECT_EQ(group.fence.attachment, (AttachmentEpoch{1, 5}));
+}
+
+TEST_F(AttachmentTest, ARepeatedGrantFencesAgainAndLeavesOldHandlesFailed) {
+  ASSERT_TRUE(write_bytes(0, 4096, 'a'));
+  assignments.clear_volumes();
+  publish_assignments();
+  add_volume(1);
+  publish_assignments();
+  EXPECT_EQ(write_bytes(0, 4096, 'x').error().code, ErrorCode::kFenced);
+  volume = open_volume("v1");
+  ASSERT_TRUE(write_bytes(0, 4096, 'b'));
+  EXPECT_EQ(read_sectors(0, 512), "b");
+}
+
+TEST_F(AttachmentTest, ReleasesOnlyAVolumeWithoutClients) {
+  proto::FromManager message;
+  message.mutable_release_request()->set_volume_id(1);
+  message.mutable_release_request()->set_grant(1);
+  for (const bool is_open : {true, false}) {
+    send_from_manager(message);
+    world.run_for(10ms);
+    EXPECT_EQ(release_reply.is_released(), !is_open);
+    EXPECT_EQ(gateway->open_volume("v1").has_value(), is_open);
+    volume.reset();
+  }
+  publish_assignments();
+  EXPECT_TRUE(gateway->open_volume("v1"));
+}
+
+TEST_F(AttachmentTest, SharesTheSnapshotClockInAConsistencyGroup) {
+  add_volume(2).set_consistency_group_id(1);
+  publish_assignments();
+  nodes.groups[2001].snapshot_epoch = 4;
+  refuse_requests<CommitRequest>(
+      Reason::kBusy, [](NodeId, const auto& request) { return request.header.group_id == 2001; });
+  restart_gateway();
+  volume = open_volume("v1");
+  const auto write = start_write(*volume, 0, 4096, 'a');
+  world.run_for(1s);
+  EXPECT_FALSE(write->has_value());
+  nodes.find_refusal = nullptr;
+  ASSERT_TRUE(wait_for(write));
+  EXPECT_EQ(group.mutations.back().snapshot_epoch, 4);
+
+  nodes.groups[2000].snapshot_epoch = 5;
+  const auto sibling = open_volume("v2");
+  ASSERT_TRUE(wait_for(start_write(*sibling, 0, 4096, 'b')));
+  ASSERT_TRUE(write_bytes(0, 4096, 'c'));
+  EXPECT_EQ(group.mutations.back().snapshot_epoch, 5);
+}
+
+TEST_F(AttachmentTest, ExportsSnapshotsWithoutAGrant) {
+  proto::VolumeAssignment& assignment = add_volume(2);
+  assignment.set_grant(0);
+  proto::SnapshotExport& snapshot = *assignment.add_snapshots();
+  snapshot.set_name("s");
+  snapshot.set_epoch(1);
+  snapshot.set_size_bytes(kExtentSize);
+  publish_assignments();
+  EXPECT_THAT(gateway->list_names(), ElementsAre("v1", "v2@s"));
+
+  // Only a member that the placement does not list has the snapshot.
+  nodes.groups[2000].membership = {.generation = 2, .voters = {{2, 2}, {3, 3}, {4, 4}}};
+  refuse_requests<ReadRequest>(Reason::kIncomplete, [](NodeId id, const auto&) { return id != 4; });
+  volume = open_volume("v2@s");
+  EXPECT_TRUE(volume->is_read_only());
+  EXPECT_EQ(read_sectors(0, 512), ".");
+  EXPECT_EQ(nodes.groups[2000].fence.attachment, AttachmentEpoch{});
+
+  refuse_requests<ReadRequest>(Reason::kNoSnapshot, [](NodeId, const auto&) { return true; });
+  EXPECT_EQ(read_sectors(0, 512).error().code, ErrorCode::kNotFound);
+}
+
+}  // namespace
+}  // namespace steadydisk

@@ -1,0 +1,110 @@
+#include "gateway/gateway_fixture.h"
+
+namespace steadydisk {
+namespace {
+
+// All durations are virtual, so they test the timeouts and not the machine.
+class FailoverTest : public GatewayTest {
+ protected:
+  Duration measure_write() {
+    const Duration start_time = world.get_elapsed_time();
+    EXPECT_TRUE(write_bytes(0, 4096, 'a'));
+    const Duration latency = world.get_elapsed_time() - start_time;
+    RecordProperty("last_write_us", static_cast<int>(latency / 1us));
+    return latency;
+  }
+};
+
+TEST_F(FailoverTest, LeavesAKilledPrimaryWithoutATimeout) {
+  nodes.get_process(1).crash();
+  EXPECT_LT(measure_write(), 1ms);
+}
+
+TEST_F(FailoverTest, LeavesAPausedPrimaryForTheFastestDevice) {
+  nodes.device_delays[2] = 5ms;
+  process.post_completion([this] { start_read(*volume, 0, 512); });
+  world.run_for(10ms);
+  nodes.get_process(1).set_paused(true);
+  EXPECT_LT(measure_write(), 5ms);
+  EXPECT_EQ(group.primary.id, 3);
+}
+
+TEST_F(FailoverTest, ASuspicionCoversAllGroupsAndEnds) {
+  world.get_network().set_partitioned("gateway", "node1", true);
+  measure_write();
+  const auto other_write = start_write(*volume, kExtentSize, 4096, 'b');
+  world.run_for(1ms);
+  EXPECT_TRUE(other_write->has_value());
+
+  world.run_for(10s);
+  world.get_network().heal_partitions();
+  world.run_for(3s);
+  EXPECT_EQ(group.mutations.size(), 1);
+  nodes.get_process(2).crash();
+  EXPECT_LT(measure_write(), 1ms);
+  EXPECT_EQ(group.primary.id, 1);
+}
+
+TEST_F(FailoverTest, AdaptsToALongerRoundTrip) {
+  world.get_network().get_options().latency = {1200us, 1300us};
+  for (int count = 0; count < 200; ++count) {
+    measure_write();
+  }
+  EXPECT_EQ(nodes.takeover_count, 0);
+  nodes.get_process(1).set_paused(true);
+  EXPECT_LT(measure_write(), 12ms);
+}
+
+TEST_F(FailoverTest, KeepsAPrimaryWhoseDevicesStall) {
+  nodes.device_delays[1] = 25ms;
+  measure_write();
+  EXPECT_EQ(nodes.takeover_count, 0);
+}
+
+TEST_F(FailoverTest, ReplacesAPrimaryThatAnswersOnlyPings) {
+  nodes.filter_reply = [](NodeId id, const Message& reply) {
+    return id != 1 || std::holds_alternative<Pong>(reply);
+  };
+  EXPECT_LT(measure_write(), 100ms);
+  EXPECT_EQ(group.mutations.size(), 1);
+}
+
+TEST_F(FailoverTest, MakesProgressWhenEveryCommitOutlastsTheTimeout) {
+  nodes.device_delays = {{1, 300ms}, {2, 300ms}, {3, 300ms}};
+  measure_write();
+  const size_t takeover_count = nodes.takeover_count;
+  for (int count = 0; count < 10; ++count) {
+    measure_write();
+  }
+  EXPECT_EQ(nodes.takeover_count, takeover_count);
+}
+
+TEST_F(FailoverTest, RequestsNoTakeoverWhenAllNodesAreSilent) {
+  for (NodeId id = 1; id <= 3; ++id) {
+    nodes.get_process(id).set_paused(true);
+    world.schedule_event(30ms, [this, id] { nodes.get_process(id).set_paused(false); });
+  }
+  measure_write();
+  EXPECT_EQ(nodes.takeover_count, 0);
+}
+
+TEST_F(FailoverTest, RequestsNoTakeoverAfterTheGatewayWasPaused) {
+  nodes.device_delays[1] = 3ms;
+  for (Duration delay = 0s; delay < 3ms; delay += 100us) {
+    world.schedule_event(delay, [this] { process.set_paused(true); });
+    world.schedule_event(5s, [this] { process.set_paused(false); });
+    measure_write();
+  }
+  EXPECT_EQ(nodes.takeover_count, 0);
+}
+
+TEST_F(FailoverTest, WaitsOutALongPartitionFromAllNodes) {
+  for (NodeId id = 1; id <= 3; ++id) {
+    world.get_network().set_partitioned("gateway", FakeNodes::get_name(id), true);
+  }
+  world.schedule_event(20s, [this] { world.get_network().heal_partitions(); });
+  EXPECT_LT(measure_write(), 23s);
+}
+
+}  // namespace
+}  // namespace steadydisk
