@@ -1,0 +1,61 @@
+# Failover driven by the gateway
+
+## Problem
+
+No write may take more than 10 ms when its primary is killed, paused or cut off. Healthy devices
+stall for 20 ms now and then, and a commit waits whenever two of a group's three stall together. A
+takeover needs durable writes on those same devices, so it only adds to that wait.
+
+## Options
+
+Only the last was built. The others were rejected by reasoning, not by measurement.
+
+| Option | Assessment |
+| --- | --- |
+| One deadline for each request | It must be under 10 ms for a dead node and over 20 ms for two stalled devices. |
+| Heartbeats every millisecond | An idle gateway would never sleep, and each node would answer every gateway. |
+| Ping a node only while it owes a reply | A ping needs no device, so it separates the two cases. It costs nothing while replies arrive. |
+
+## Mechanism
+
+- A failed connection makes a node suspect at once, for all groups.
+- After 1 ms of silence the gateway pings the node, and 2.5 ms later it is suspect. Both grow with
+  the round trip. Another node must have been heard in between, and the gateway pings one if needed.
+  So a gateway that is cut off, or a cluster that is slow everywhere, causes no takeover.
+- A suspect that answers within 200 ms was only delayed. Each such case lengthens the pong timeout
+  for all nodes, and the penalty halves every 500 ms. It is meant for overloaded machines, and its
+  constants have not been tuned on one.
+- A primary that answers pings has 62.5 ms to commit something. This doubles with each expiry and
+  follows the observed commit time, so a slow device cannot cause a livelock.
+- Requests never go to a suspect. It is pinged at most every 10 ms while requests want it, and is
+  cleared by one prompt pong.
+- Every request names the last known term. The primary ignores it, and any other member takes it as
+  a takeover request, so following a hint and replacing a primary are one code path.
+
+## Numbers
+
+The write that meets the fault, in virtual time, against the fake nodes of `failover_test.cc`. They
+elect instantly, so these show the detection and the resend. A real takeover adds its pre-vote, its
+vote and a commit.
+
+| Fault | Round trip | Write |
+| --- | --- | --- |
+| Primary killed | 0.2 ms | 0.25 ms |
+| Primary paused | 0.2 ms | 3.75 ms |
+| Primary paused | 2.5 ms | 9.4 ms |
+| Primary answers only pings | 0.2 ms | 62.6 ms |
+| Devices stall for 25 ms | 0.2 ms | 25.1 ms, no takeover |
+| All nodes paused for 30 ms | 0.2 ms | 30.1 ms, no takeover |
+
+With a 2.5 ms round trip, a real takeover therefore exceeds 10 ms.
+
+## What went wrong
+
+- The first commit timeout recognized a descheduled gateway by a timer that was late by a quarter of
+  the timeout. A test that paused the gateway repeatedly for 5 s got a takeover: the first pause had
+  raised the timeout to 4 s, and the next one no longer looked late. Now every expiry is followed by
+  one short extension, and nothing has to be recognized.
+- A session id for each process is not enough. A volume that is removed and listed again under one
+  grant would restart its sequence numbers under an accepted fence, and the primary would acknowledge
+  new writes as duplicates. The id is drawn for each attachment, so the groups refuse the second
+  fence and the gateway raises its restart count. This was found while designing, and has a test.
