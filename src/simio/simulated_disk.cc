@@ -93,6 +93,7 @@ void SimulatedDisk::lose_power() {
       }
     }
     set_block(block_index, block.get_bytes());
+    on_block_durable_(block.get_bytes());
   }
 }
 
@@ -190,6 +191,11 @@ Result<> SimulatedDisk::execute_write(const Operation& operation) {
   }
   if (draw_fault(options_.lost_write_probability)) {
     ++statistics_.damaged_write_count;
+    for (const Buffer& buffer : operation.buffers) {
+      for (size_t position = 0; position < buffer.size(); position += kBlockBytes) {
+        on_block_durable_(buffer.get_bytes().subspan(position, kBlockBytes));
+      }
+    }
     return {};
   }
   uint64_t offset = operation.offset;
@@ -208,9 +214,11 @@ Result<> SimulatedDisk::execute_flush(const Operation& operation) {
     return make_error(ErrorCode::kIoError, "simulated flush error");
   }
   for (auto& [block_index, history] : volatile_history_) {
-    std::erase_if(history, [&](const OverwrittenBlock& block) {
-      return block.write_number <= operation.preceding_write_number;
-    });
+    while (!history.empty() && history.front().write_number <= operation.preceding_write_number) {
+      history.erase(history.begin());
+      on_block_durable_(
+          get_block_bytes(history.empty() ? get_block(block_index) : history.front().contents));
+    }
   }
   std::erase_if(volatile_history_, [](const auto& entry) { return entry.second.empty(); });
   return {};
@@ -223,6 +231,7 @@ void SimulatedDisk::store_buffers(uint64_t offset, const BufferList& buffers, bo
     for (size_t position = 0; position < buffer.size(); position += kBlockBytes, ++block_index) {
       if (is_durable) {
         volatile_history_.erase(block_index);
+        on_block_durable_(buffer.get_bytes().subspan(position, kBlockBytes));
       } else {
         volatile_history_[block_index].push_back({write_number_, get_block(block_index)});
       }

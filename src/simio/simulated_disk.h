@@ -59,6 +59,10 @@ class SimulatedDisk {
   const Image& get_image() const { return image_; }
   // The contents that a power loss would leave if it dropped the whole volatile cache.
   Buffer get_durable_block(uint64_t block_index) const;
+  // Reports the contents of each block that the disk has made, or claims to have made, durable.
+  void set_durability_observer(Callback<std::span<const std::byte>> observer) {
+    on_block_durable_ = std::move(observer);
+  }
   // Replaces the contents durably.
   void restore_image(Image image);
   void wipe() { restore_image({}); }
@@ -97,6 +101,7 @@ class SimulatedDisk {
   uint64_t size_;
   Options options_;
   Statistics statistics_;
+  Callback<std::span<const std::byte>> on_block_durable_ = [](auto) {};
   bool is_hanging_ = false;
   Image image_;
   std::map<uint64_t, std::vector<OverwrittenBlock>> volatile_history_;

@@ -1,0 +1,17 @@
+add_component(sim DEPENDS steadydisk_simio steadydisk_node steadydisk_gateway steadydisk_manager
+                          steadydisk_admin)
+
+add_executable(steadydisk_simulator main.cc)
+target_link_libraries(steadydisk_simulator PRIVATE steadydisk_sim)
+
+if(BUILD_TESTING)
+  set(seed_count 500)
+  if(CMAKE_CXX_FLAGS_RELEASE MATCHES "-fsanitize")
+    set(seed_count 40)
+  endif()
+  add_test(NAME simulator_seeds COMMAND steadydisk_simulator --seed-count ${seed_count})
+  # Separate executions differ in addresses and in the iteration order of hash containers.
+  add_test(NAME simulator_determinism
+           COMMAND sh -c [[first=$("$0" --seed-count 20) && [ "$first" = "$("$0" --seed-count 20)" ]; ]]
+                   $<TARGET_FILE:steadydisk_simulator>)
+endif()

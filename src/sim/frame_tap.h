@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/random.h"
+#include "io/network.h"
+#include "wire/message.h"
+
+namespace steadydisk::sim {
+
+// The index of an alternative of Message.
+using MessageType = uint8_t;
+
+template <typename T>
+MessageType get_message_type() {
+  return Message(T{}).index();
+}
+
+// True for the messages that concern a replica group, and not a connection or the control plane.
+bool is_group_message(MessageType type);
+
+// Wraps a process's network to observe the frames that it receives, and to deliver some again.
+class FrameTap final : public Network {
+ public:
+  // `network` and `random` must outlive the tap, and the tap its connections.
+  FrameTap(Network& network, Random& random, Callback<MessageType> on_message)
+      : network_(network), random_(random), on_message_(std::move(on_message)) {}
+
+  // The chance that a group message is delivered a second time, after any number of later ones.
+  void set_duplication_probability(double probability) { duplication_probability_ = probability; }
+
+  std::unique_ptr<Connection> connect(const std::string& address) override;
+  Result<std::unique_ptr<Listener>> listen(
+      const std::string& address, Callback<std::unique_ptr<Connection>> on_accept) override;
+
+ private:
+  class TappedConnection;
+
+  Network& network_;
+  Random& random_;
+  Callback<MessageType> on_message_;
+  double duplication_probability_ = 0;
+};
+
+}  // namespace steadydisk::sim

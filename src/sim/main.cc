@@ -1,0 +1,53 @@
+#include <CLI/CLI.hpp>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <thread>
+
+#include "sim/seed_runner.h"
+
+namespace {
+
+using steadydisk::sim::RunSummary;
+
+void print_rare_paths(const RunSummary& summary) {
+  std::vector<std::string_view> unreached_names;
+  for (const auto& [name, count] : summary.rare_path_counts) {
+    if (count == 0) {
+      unreached_names.push_back(name);
+    } else {
+      fmt::print("{:>12} {}\n", count, name);
+    }
+  }
+  fmt::print("never reached: {}\n", fmt::join(unreached_names, " "));
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  steadydisk::sim::SeedRange range{.job_count = std::thread::hardware_concurrency()};
+  size_t verbosity = 0;
+  CLI::App app("Runs simulated steadydisk clusters under faults, and checks the promises.");
+  app.option_defaults()->always_capture_default();
+  app.add_option("--seed", range.first_seed, "The first seed");
+  app.add_option("--seed-count", range.seed_count, "The number of consecutive seeds")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--jobs", range.job_count, "The number of worker processes")
+      ->check(CLI::PositiveNumber);
+  app.add_flag("-v,--verbose", verbosity,
+               "Log faults and daemons; twice adds requests, three times adds messages");
+  CLI11_PARSE(app, argc, argv);
+
+  constexpr std::array kLogLevels = {spdlog::level::off, spdlog::level::info, spdlog::level::debug,
+                                     spdlog::level::trace};
+  const auto log_level = kLogLevels[std::min(verbosity, kLogLevels.size() - 1)];
+  const RunSummary summary = run_seeds(
+      range, [&](uint64_t seed) { return steadydisk::sim::run_simulation(seed, log_level); });
+  if (range.seed_count > 1) {
+    print_rare_paths(summary);
+  }
+  fmt::print("passed={} failed={} requests={} trace_hash={:016x}\n", summary.passed_count,
+             summary.failed_count, summary.request_count, summary.trace_hash);
+  return summary.failed_count == 0 ? 0 : 1;
+}

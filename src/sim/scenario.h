@@ -1,0 +1,94 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "simio/simulated_disk.h"
+#include "simio/simulated_network.h"
+
+namespace steadydisk::sim {
+
+// Faults that destroy no durable data. Any number may overlap, on any hosts.
+enum class Fault : uint8_t {
+  kKill,
+  kPowerLoss,
+  kClusterPowerLoss,
+  kPause,
+  kIsolation,
+  kLinkPartition,
+  kOneWayPartition,
+  kConnectionReset,
+  kNetworkDelay,
+  kDuplication,
+  kDiskHang,
+  kClockJump,
+  kManagerOutage,
+  kEtcdOutage,
+  kEtcdErrors,
+  kStateFileLoss,
+  kGatewayIsolation,
+  kCount,
+};
+
+// Faults that destroy data. They affect one node until the cluster has healed.
+enum class Damage : uint8_t {
+  kNone,
+  kDataRot,
+  kBitRot,  // Any block, metadata included.
+  kLostWrites,
+  kMisdirectedWrites,
+  kReadErrors,
+  kDeviceFailure,
+  kEmptyDisk,
+  kOldDisk,     // An image that is older than the manager's record.
+  kRecentDisk,  // An image that the record may vouch for. No other fault runs in that round.
+  kCount,
+};
+
+// A period of faults, after which the cluster must heal.
+struct Round {
+  Duration duration{};
+  Duration mean_fault_interval{};
+  std::vector<Fault> faults;
+  // The chance that a fault waits for a takeover, rebuild or snapshot message.
+  double trigger_probability = 0;
+  Damage damage = Damage::kNone;
+};
+
+// Everything that a seed decides in advance. Each seed enables its own subset of the features,
+// because a rare interleaving of a few is more likely without the others.
+struct Scenario {
+  size_t node_count = 3;
+  size_t manager_count = 1;
+  size_t gateway_count = 2;
+  uint64_t device_size = 0;
+  size_t log_cache_bytes = 0;
+  Duration scrub_interval{};
+  Duration max_wake_delay{};
+  SimulatedNetwork::Options network;
+  LatencyModel disk_latency;
+
+  size_t volume_set_count = 1;
+  size_t max_region_blocks = 1;
+  size_t clients_per_gateway = 1;
+  size_t queue_depth = 1;
+  size_t max_burst_requests = 1;
+  double write_probability = 0;
+  double zeroes_probability = 0;  // Among the writes.
+  double unaligned_probability = 0;
+  double close_probability = 0;
+  bool takes_snapshots = false;
+  bool moves_attachments = false;
+  bool recreates_volumes = false;
+  bool fills_stores = false;
+
+  std::vector<Round> rounds;
+};
+
+Scenario draw_scenario(Random& random);
+std::string format_scenario(const Scenario& scenario);
+std::string_view get_fault_name(Fault fault);
+std::string_view get_damage_name(Damage damage);
+
+}  // namespace steadydisk::sim

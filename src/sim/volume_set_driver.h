@@ -1,0 +1,75 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "sim/cluster.h"
+#include "sim/recorder.h"
+
+namespace steadydisk::sim {
+
+// Administers one volume, or the volumes of one consistency group: creates and attaches them,
+// moves them between gateways, takes and deletes snapshots, and deletes them. It has at most one
+// request in flight for the volumes and one for their snapshots, and repeats those that fail.
+class VolumeSetDriver {
+ public:
+  enum class Mode : uint8_t {
+    kSettle,  // Finish what was begun, and end with the volumes attached.
+    kChurn,   // Keep making random changes.
+    kDelete,  // Delete the volumes and their snapshots.
+  };
+
+  // A filler's volume is larger than the cluster's capacity. `on_request` runs before each change.
+  VolumeSetDriver(Cluster& cluster, Recorder& recorder, bool is_filler, Callback<> on_request);
+
+  void set_mode(Mode mode) { mode_ = mode; }
+  // True if the mode's goal has been reached and no request is in flight.
+  bool is_settled() const;
+  std::string describe_state() const;
+
+  const std::vector<VolumeModel*>& get_volumes() const { return volumes_; }
+  // The snapshots that were acknowledged, and whose deletion was never requested.
+  const std::set<std::string>& get_live_snapshots() const { return live_snapshots_; }
+
+ private:
+  enum class State : uint8_t { kCreating, kAttaching, kAttached, kDetaching, kDeleting, kDeleted };
+  using ReplyHandler = Callback<const Result<proto::AdminReply>&>;
+
+  void schedule_step();
+  void advance_volumes();
+  void choose_change();
+  void define_volumes();
+  void create_volumes();
+  void attach_volumes();
+  void detach_volumes();
+  void delete_volumes();
+  void advance_snapshots();
+  void create_snapshot();
+  void export_snapshot(const std::string& name);
+  void delete_snapshot(const std::string& name);
+  void send_request(const proto::AdminRequest& request, bool& is_busy, ReplyHandler on_reply);
+  void add_volume_names(google::protobuf::RepeatedPtrField<std::string>& names) const;
+
+  Cluster& cluster_;
+  Recorder& recorder_;
+  const Scenario& scenario_;
+  Random& random_;
+  bool is_filler_;
+  Callback<> on_request_;
+  Mode mode_ = Mode::kSettle;
+  State state_ = State::kCreating;
+  bool is_deletion_planned_ = false;
+  bool is_volume_request_pending_ = false;
+  bool is_snapshot_request_pending_ = false;
+  std::string last_error_;
+
+  std::vector<VolumeModel*> volumes_;
+  std::string consistency_group_;
+  std::set<std::string> live_snapshots_;
+  std::set<std::string> obsolete_snapshots_;  // They may exist, and are to be deleted.
+  std::set<std::string> exported_snapshots_;  // They may be attached to a gateway of their own.
+  uint64_t snapshot_count_ = 0;
+};
+
+}  // namespace steadydisk::sim
