@@ -208,7 +208,8 @@ void Socket::deliver_backlog() {
     backlog_.pop_front();
     handlers_.on_data(buffer.get_bytes());
   }
-  if (receive_error_ && backlog_.empty()) {
+  // A paused owner may still be answering a peer that has closed only its sending direction.
+  if (receive_error_ && backlog_.empty() && !is_paused_) {
     close_with_error(*receive_error_);
   }
   submit_receive();
@@ -223,6 +224,11 @@ void Socket::set_receiving_paused(bool is_paused) {
   } else if (receive_operation_) {
     loop_.get_ring().cancel_operation(*receive_operation_);
   }
+}
+
+bool Socket::is_closed_by_peer() const {
+  pollfd entry{.fd = descriptor_.get()};  // POLLHUP and POLLERR are always reported.
+  return state_ == State::kClosed || (state_ == State::kConnected && poll(&entry, 1, 0) > 0);
 }
 
 void Socket::close_silently() {

@@ -31,6 +31,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   void send_buffer(Buffer buffer);
   size_t get_queued_bytes() const { return state_ == State::kClosed ? 0 : send_queue_.get_size(); }
   void set_receiving_paused(bool is_paused);
+  bool is_closed_by_peer() const;
   // No handler is called afterwards.
   void close_silently();
 

@@ -24,6 +24,7 @@ class UringConnection final : public Connection {
   void send(Buffer buffer) override { socket_->send_buffer(std::move(buffer)); }
   size_t get_queued_bytes() const override { return socket_->get_queued_bytes(); }
   void set_receiving_paused(bool is_paused) override { socket_->set_receiving_paused(is_paused); }
+  bool is_closed_by_peer() const override { return socket_->is_closed_by_peer(); }
 
  private:
   std::shared_ptr<Socket> socket_;
