@@ -2,5 +2,5 @@ find_package(CLI11 REQUIRED)
 add_component(cli DEPENDS steadydisk_bench steadydisk_cluster steadydisk_daemon CLI11::CLI11)
 target_compile_definitions(steadydisk_cli PRIVATE STEADYDISK_VERSION="${PROJECT_VERSION}")
 
-add_executable(steadydisk EXCLUDE_FROM_ALL main.cc)
+add_executable(steadydisk main.cc)
 target_link_libraries(steadydisk PRIVATE steadydisk_cli)

@@ -46,7 +46,7 @@ struct Mutation {
 // Makes `attachment` the group's only writer, and restarts the sequence numbers.
 struct Fence {
   AttachmentEpoch attachment;
-  // Random for each gateway process, so that two processes can never share one attachment.
+  // Random for each gateway session, so that two sessions can never share one attachment.
   // Zero in the manager's own fences.
   uint64_t session_id = 0;
 

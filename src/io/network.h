@@ -41,7 +41,7 @@ class Connection {
 
   // Whether the peer has closed both directions, even if bytes before its close are still unread.
   // On a Unix socket this is true as soon as the peer's close() or shutdown() has returned.
-  virtual bool is_closed_by_peer() const { return false; }
+  virtual bool is_closed_by_peer() const = 0;
 };
 
 // Accepts connections until it is destroyed.
