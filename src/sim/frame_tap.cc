@@ -40,6 +40,7 @@ class FrameTap::TappedConnection final : public Connection {
   void send(std::span<const std::byte> bytes) override { connection_->send(bytes); }
   void send(Buffer buffer) override { connection_->send(std::move(buffer)); }
   size_t get_queued_bytes() const override { return connection_->get_queued_bytes(); }
+  bool is_closed_by_peer() const override { return connection_->is_closed_by_peer(); }
   void set_receiving_paused(bool is_paused) override {
     is_paused_ = is_paused;
     connection_->set_receiving_paused(is_paused);
