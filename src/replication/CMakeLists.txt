@@ -1,1 +1,1 @@
-add_component(replication DEPENDS steadydisk_store steadydisk_wire)
+add_component(replication DEPENDS steadydisk_store steadydisk_wire TEST_DEPENDS steadydisk_simio)

@@ -1,0 +1,107 @@
+#include "replication/group_fixture.h"
+
+namespace steadydisk {
+namespace {
+
+class RestartTest : public GroupFixture {
+ protected:
+  // Flips a bit in the stored copy of the write of `seed` to block 0.
+  void corrupt_write(NodeId id, uint64_t seed) {
+    SimulatedDisk& disk = get_member(id).get_disk();
+    const Buffer data = make_test_data({0, 1}, seed);
+    const auto slot = std::ranges::find_if(disk.get_image(), [&](const auto& entry) {
+      return std::ranges::equal(entry.second.get_bytes(), data.get_bytes());
+    });
+    ASSERT_NE(slot, disk.get_image().end());
+    disk.corrupt_block(slot->first * kBlockSize);
+  }
+
+  // Member 2 has lost the write of seed 1, which only it and the stopped member 1 had stored.
+  void expect_no_election_until_member_1_returns() {
+    watermark = {};
+    deliver_all_messages();
+    get_member(2).restart();
+    world.run_for(10s);
+    EXPECT_FALSE(elect_primary(2));
+    EXPECT_FALSE(elect_primary(3));
+    EXPECT_EQ(get_reason(read_block(2, 0)), Reason::kUnavailable);
+
+    get_member(1).restart();
+    world.run_for(2s);
+    ASSERT_TRUE(elect_primary(1));
+    world.run_for(2s);
+    for (NodeId id = 1; id <= 3; ++id) {
+      EXPECT_TRUE(has_data(id, 0, 1)) << "member_id=" << id;
+    }
+  }
+};
+
+TEST_F(RestartTest, PrimaryNeverLeadsItsOldTerm) {
+  const Term term = get_status(1).term;
+  get_member(1).get_disk().set_hanging(true);
+  ASSERT_TRUE(write_block(1, 0, 1));
+  get_member(1).lose_power();
+  get_member(1).get_disk().set_hanging(false);
+  get_member(1).restart();
+  world.run_for(1s);
+
+  watermark = {};
+  EXPECT_EQ(get_reason(wait_for_reply(send_operation(1, Barrier{}))), Reason::kNotPrimary);
+  EXPECT_FALSE(elect_primary(1));
+  ASSERT_TRUE(elect_primary(2));
+  EXPECT_GT(watermark.term, term);
+  world.run_for(1s);
+  EXPECT_TRUE(has_data(1, 0, 1));
+}
+
+TEST_F(RestartTest, DamagedAcknowledgedEntryPreventsAnElectionWithoutIt) {
+  isolated_ids = {3};
+  ASSERT_TRUE(write_block(1, 0, 1));
+  get_member(1).lose_power();
+  get_member(2).lose_power();
+  corrupt_write(2, 1);
+  expect_no_election_until_member_1_returns();
+}
+
+TEST_F(RestartTest, RolledBackStoreDoesNotVoteWhileAVoterIsSilent) {
+  const SimulatedDisk::Image old_image = get_member(2).get_disk().get_image();
+  isolated_ids = {3};
+  ASSERT_TRUE(write_block(1, 0, 1));
+  get_member(1).lose_power();
+  get_member(2).lose_power();
+  get_member(2).get_disk().restore_image(old_image);
+  expect_no_election_until_member_1_returns();
+}
+
+TEST_F(RestartTest, IntactStoreVotesWhileAVoterIsSilent) {
+  ASSERT_TRUE(write_block(1, 0, 1));
+  world.run_for(1s);
+  get_member(1).lose_power();
+  get_member(2).lose_power();
+  get_member(2).restart();
+  world.run_for(1s);
+  ASSERT_TRUE(elect_primary(2));
+  EXPECT_TRUE(has_data(2, 0, 1));
+}
+
+TEST_F(RestartTest, BestReadableLogWinsWhenEveryTailIsTorn) {
+  ASSERT_TRUE(write_block(1, 0, 1));
+  drop_messages<AppendReply>();
+  ASSERT_FALSE(write_block(1, 0, 2));
+  deliver_all_messages();
+  for (NodeId id = 1; id <= 3; ++id) {
+    get_member(id).lose_power();
+    corrupt_write(id, 2);
+  }
+  get_member(2).restart();
+  get_member(3).restart();
+  world.run_for(10s);
+  EXPECT_FALSE(elect_primary(2));  // Member 1 may hold the entry, and it may have committed.
+  get_member(1).restart();
+  world.run_for(2s);
+  ASSERT_TRUE(elect_primary(2));
+  EXPECT_TRUE(has_data(2, 0, 1));
+}
+
+}  // namespace
+}  // namespace steadydisk

@@ -1,0 +1,109 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "replication/replica.h"
+#include "store/store_test_harness.h"
+
+namespace steadydisk {
+
+// One Replica over a real store on a simulated disk. `id` is its member id, its node id, and the
+// channel on which other members receive its messages.
+class TestMember final : public Transport {
+ public:
+  using Sender = std::function<void(NodeId destination, const Message&)>;
+  static constexpr GroupId kGroupId = 1;
+
+  TestMember(SimulatedWorld& world, NodeId id, GroupState state, Sender send)
+      : id_(id),
+        send_(std::move(send)),
+        process_(world, fmt::format("node{}", id)),
+        disk_(world, 64 << 20) {
+    open_store();
+    replica_.emplace(*context_, *store_->create_replica(kGroupId, id, std::move(state)).value(),
+                     std::nullopt);
+  }
+
+  SimulatedDisk& get_disk() { return disk_; }
+  StoredReplica& get_stored() { return *store_->list_replicas().front(); }
+  const ReplicaStatus& get_status() const { return replica_->get_status(); }
+
+  void lose_power() {
+    recorded_mark_ = std::max(recorded_mark_, get_mark());
+    process_.crash();
+    replica_.reset();
+    context_.reset();
+    store_.reset();
+    scheduler_.reset();
+    device_.reset();
+    disk_.lose_power();
+  }
+  // The manager's record is the highest mark at any power loss.
+  void restart() {
+    process_.restart();
+    open_store();
+    replica_.emplace(*context_, get_stored(), get_mark());
+    replica_->compare_with_record(recorded_mark_);
+  }
+
+  void deliver_message(ChannelId channel, Message message) {
+    process_.post_completion(50us, [this, channel, message = std::move(message)]() mutable {
+      std::visit([&](auto& body) { dispatch_message(channel, std::move(body)); }, message);
+    });
+  }
+
+  bool send_to_peer(NodeId node_id, const Message& message) override {
+    send_(node_id, message);
+    return true;
+  }
+  bool send_fetch(NodeId node_id, const Message& message) override {
+    return send_to_peer(node_id, message);
+  }
+  void send_reply(ChannelId channel, const Message& message) override { send_(channel, message); }
+  bool has_send_capacity(NodeId) const override { return true; }
+  bool is_peer_full(NodeId) const override { return false; }
+
+ private:
+  StoreMark get_mark() const { return {1, store_->get_journal_sequence()}; }
+
+  template <typename T>
+  void dispatch_message(ChannelId channel, T body) {
+    constexpr bool is_for_client = requires { body.request_id; };
+    if constexpr (!is_for_client && requires { body.header; }) {
+      if (replica_) {
+        replica_->receive_message(channel, std::move(body));
+      }
+    }
+  }
+
+  void open_store() {
+    device_ = disk_.open_device(process_);
+    scheduler_.emplace(process_);
+    const auto opening = open_block_store(
+        process_.get_runtime(), *device_, *scheduler_, {.on_failure = [](const Error&) {}},
+        [this](Result<std::unique_ptr<BlockStore>> store) { store_ = std::move(store).value(); });
+    STEADYDISK_CHECK(process_.get_world().run_until([&] { return store_ != nullptr; }));
+    // Without a log cache, every committed entry that a member misses becomes a gap.
+    context_.emplace(NodeContext{.runtime = process_.get_runtime(),
+                                 .store = *store_,
+                                 .scheduler = *scheduler_,
+                                 .transport = *this,
+                                 .options = {.log_cache_bytes = 0},
+                                 .on_status_change = [](MemberId) {},
+                                 .node_id = id_});
+  }
+
+  NodeId id_;
+  Sender send_;
+  SimulatedProcess process_;
+  SimulatedDisk disk_;
+  StoreMark recorded_mark_;
+  std::unique_ptr<Device> device_;
+  std::optional<PacedScheduler> scheduler_;
+  std::unique_ptr<BlockStore> store_;
+  std::optional<NodeContext> context_;
+  std::optional<Replica> replica_;
+};
+
+}  // namespace steadydisk
