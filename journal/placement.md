@@ -22,6 +22,21 @@ late, in a peer's rack, over 85% full or slow are candidates only if no better o
 With 5,000 groups on 50 nodes, `placement_test.cc` finds every node within 3 of 300 members and
 within 5 of 100 preferred primaries. The first node shares groups with all 49 others.
 
+## Filling a cluster
+
+The `aged` benchmark at scale 0.01 creates 25 volumes in one request, to fill 12 nodes to 85%. The
+nodes ended between 63% and 95% full, and the manager refused the first snapshot. Reading the
+placement showed three faults, which were fixed together and not measured apart:
+
+- Real bytes do not grow while a batch is placed, so the node that was emptiest beforehand stayed
+  preferred for the whole batch. Load now uses the larger of the real and the expected bytes. Only
+  an overcommitted cluster, where the expected bytes cannot fit anyway, uses the real bytes alone.
+- Expected bytes counted a partial extent as a whole one.
+- A slow node received no new group until the others were 85% full, so its capacity was missing. It
+  now competes with any node whose members could fill more than half of it.
+
+The same run then left every node between 84% and 87% full.
+
 ## Repair rules
 
 - One voter changes in each generation. A new member is chosen only while the other two vote.

@@ -8,6 +8,14 @@
 namespace steadydisk {
 namespace {
 
+TEST(LayoutTest, GroupSizesIncludeAPartialExtent) {
+  constexpr uint64_t kSize = (kExtentsPerStripe + 9) * kExtentSize + 512;
+  EXPECT_EQ(get_group_size(kSize, 7), kExtentsPerGroup * kExtentSize);
+  EXPECT_EQ(get_group_size(kSize, 8), 2 * kExtentSize);
+  EXPECT_EQ(get_group_size(kSize, 9), kExtentSize + 512);
+  EXPECT_EQ(get_group_size(kSize, 10), kExtentSize);
+}
+
 TEST(LayoutTest, MapsExtentsToDistinctLocationsInCountedGroups) {
   std::set<std::pair<uint32_t, BlockNumber>> locations;
   uint32_t group_count = 0;

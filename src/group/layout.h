@@ -32,4 +32,15 @@ constexpr uint32_t get_group_count(uint64_t size_bytes) {
       std::min<uint64_t>(extent_count % kExtentsPerStripe, kGroupsPerStripe));
 }
 
+// The bytes of a volume of `size_bytes` that its group `group_index` holds.
+constexpr uint64_t get_group_size(uint64_t size_bytes, uint32_t group_index) {
+  constexpr uint64_t kStripeSize = kExtentsPerStripe * kExtentSize;
+  constexpr uint64_t kRowSize = kGroupsPerStripe * kExtentSize;
+  const uint64_t stripe_bytes =
+      std::min(kStripeSize, size_bytes - group_index / kGroupsPerStripe * kStripeSize);
+  const uint64_t offset = group_index % kGroupsPerStripe * kExtentSize;
+  return stripe_bytes / kRowSize * kExtentSize +
+         std::clamp(stripe_bytes % kRowSize, offset, offset + kExtentSize) - offset;
+}
+
 }  // namespace steadydisk

@@ -316,12 +316,7 @@ void ClusterState::set_incoming_bytes(GroupEntry& group,
 }
 
 uint64_t ClusterState::get_expected_bytes(const GroupEntry& group) {
-  const uint64_t extent_count = (group.volume->record.size_bytes() + kExtentSize - 1) / kExtentSize;
-  const uint32_t index = get_group_index(group);
-  const uint64_t stripe_extent_count =
-      std::min(kExtentsPerStripe, extent_count - index / kGroupsPerStripe * kExtentsPerStripe);
-  return (stripe_extent_count + kGroupsPerStripe - 1 - index % kGroupsPerStripe) /
-         kGroupsPerStripe * kExtentSize;
+  return get_group_size(group.volume->record.size_bytes(), get_group_index(group));
 }
 
 void ClusterState::index_group(GroupEntry& group) {

@@ -14,6 +14,15 @@ constexpr double kNearlyFullFraction = 0.85;
 constexpr double kMaxRebuildFraction = 0.95;
 // A node that is fuller by 10% of its capacity ranks like one with 40% more members.
 constexpr double kUsedFractionWeight = 4;
+// Avoiding a slow node forgoes its capacity, so only a node with more to spare is preferred to it.
+constexpr double kAmpleSpaceFraction = 0.5;
+
+// The used fraction once the node's members are fully written.
+double get_projected_fraction(const NodeState& node) {
+  return std::max(
+      node.get_used_fraction(node.incoming_bytes),
+      static_cast<double>(node.expected_bytes) / static_cast<double>(node.record.capacity_bytes()));
+}
 
 }  // namespace
 
@@ -36,8 +45,11 @@ int Placement::get_penalty(const NodeState& node, const PlacementRequest& reques
       });
   const bool is_nearly_full =
       node.get_used_fraction(node.incoming_bytes + request.copy_bytes) > kNearlyFullFraction;
+  // A rebuild writes at once, so for it a slow device always matters.
+  const bool is_space_scarce =
+      request.copy_bytes == 0 && get_projected_fraction(node) > kAmpleSpaceFraction;
   return (node.is_late ? 8 : 0) + (shares_rack ? 4 : 0) + (is_nearly_full ? 2 : 0) +
-         (node.is_slow ? 1 : 0);
+         (node.is_slow || is_space_scarce ? 1 : 0);
 }
 
 std::vector<const NodeState*> Placement::sample_candidates(const PlacementRequest& request) {
@@ -79,6 +91,9 @@ NodeId Placement::choose_node(const PlacementRequest& request) {
     total_count += node->voter_count;
     total_expected_bytes += static_cast<double>(node->expected_bytes);
   }
+  // Used bytes do not grow while a batch of volumes is placed, so the emptiest node would receive
+  // too many. They decide only if the volumes cannot all be fully written.
+  const bool is_overcommitted = total_expected_bytes > total_capacity;
   NodeId best_id = 0;
   double best_load = std::numeric_limits<double>::infinity();
   for (const NodeState* node : candidates) {
@@ -89,7 +104,8 @@ NodeId Placement::choose_node(const PlacementRequest& request) {
         2;
     const double load =
         share * total_capacity / static_cast<double>(node->record.capacity_bytes()) +
-        kUsedFractionWeight * node->get_used_fraction(node->incoming_bytes);
+        kUsedFractionWeight * (is_overcommitted ? node->get_used_fraction(node->incoming_bytes)
+                                                : get_projected_fraction(*node));
     if (load < best_load) {
       best_load = load;
       best_id = node->record.id();

@@ -79,6 +79,34 @@ TEST_F(PlacementTest, AvoidsSlowFullAndDownNodes) {
   }
 }
 
+TEST_F(PlacementTest, FillsNodesEvenlyDespiteSlownessAndUnequalUsage) {
+  constexpr uint64_t kMembersPerNode = 100;
+  add_nodes(12, 12);
+  nodes_[0].is_slow = true;
+  for (NodeState& node : nodes_) {
+    node.record.set_capacity_bytes(kMembersPerNode * kExtentSize);
+    node.voter_count = 20 + node.record.id();
+    node.expected_bytes = node.voter_count * kExtentSize;
+    node.statistics.set_used_bytes(node.expected_bytes);
+  }
+  for (int index = 0; index < 234; ++index) {
+    place_group();
+  }
+  for (const NodeState& node : nodes_) {
+    EXPECT_NEAR(node.voter_count, 85, 2);
+  }
+}
+
+TEST_F(PlacementTest, OvercommittedClusterPrefersFewerUsedBytes) {
+  add_nodes(4, 4);
+  for (NodeState& node : nodes_) {
+    node.voter_count = 100;
+    node.expected_bytes = 2 * kCapacity;
+  }
+  nodes_[0].statistics.set_used_bytes(kCapacity / 2);
+  EXPECT_THAT(place_group(), testing::UnorderedElementsAre(2, 3, 4));
+}
+
 TEST_F(PlacementTest, RebuildTargetNeedsSpaceBeyondItsOtherRebuilds) {
   add_nodes(3, 3);
   const PlacementRequest request{.peer_node_ids = {1, 2}, .copy_bytes = kCapacity / 2};
