@@ -41,7 +41,8 @@ Callback<const Error&> Host::make_fatal_error_handler() {
     environment_.world.schedule_event(0ns, process_.get_lifetime().bind([this, error] {
       crash(CrashKind::kKill);
       if (!repair_host(error)) {
-        environment_.violations.report(fmt::format("{} exited: {}", get_name(), error.message));
+        environment_.violations.report(
+            fmt::format("exit: {} stopped: {}", get_name(), error.message));
       }
       environment_.world.schedule_event(kOperatorDelay, [this] { start(); });
     }));

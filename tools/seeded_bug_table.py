@@ -1,0 +1,111 @@
+"""The bugs that seeded_bugs.py inserts. A bug has several edits if several guards prevent it."""
+
+from typing import NamedTuple
+
+
+class Edit(NamedTuple):
+    path: str  # Relative to src/.
+    search: str  # Must occur exactly once in the file.
+    replacement: str
+
+
+def disable_condition(path: str, condition: str) -> Edit:
+    """Keeps the text of `condition`, so that no variable becomes unused."""
+    return Edit(path, condition, f"(false && ({condition}))")
+
+
+SEEDED_BUGS: dict[str, list[Edit]] = {
+    "acknowledge_one_copy": [
+        Edit("replication/primary.cc",
+             "return log.get_head().membership.has_quorum(",
+             "return log.get_durable_index() >= index || log.get_head().membership.has_quorum("),
+    ],
+    "skip_flush": [
+        Edit("store/store_device.cc", "Durability::kDurable", "Durability::kVolatile"),
+    ],
+    "acknowledge_before_durable": [
+        Edit("replication/backup.cc",
+             "acknowledged_index_ = std::min(match_index_, context_.log.get_durable_index());",
+             "acknowledged_index_ = match_index_;"),
+    ],
+    "read_ignores_watermark": [
+        Edit("replication/read_server.cc",
+             "if (!log.contains_position(watermark)) {",
+             "if (!log.contains_position(watermark)) {"
+             " return read_as_of(channel, request, log.get_applied_index());"),
+    ],
+    "read_before_apply": [
+        disable_condition("replication/read_server.cc", "required_index != 0"),
+    ],
+    "no_write_fence": [
+        disable_condition("replication/replica.cc", "request.attachment < current.attachment"),
+        Edit("replication/primary.cc",
+             "attachment != log.get_head().fence.attachment",
+             "attachment > log.get_head().fence.attachment"),
+    ],
+    "no_read_fence": [
+        disable_condition("replication/read_server.cc",
+                          "head.fence.attachment > request.attachment"),
+    ],
+    "no_epoch_stamp": [
+        Edit("gateway/group_client.cc", "mutation.snapshot_epoch = snapshot_clock_;", ""),
+    ],
+    "reuse_slot_before_commit": [
+        Edit("store/journal.cc",
+             "  if (commit != Commit::kLazy) {",
+             "data_area_.free_slots(std::exchange(batch.released_slots, {}));"
+             " if (commit != Commit::kLazy) {"),
+    ],
+    "reuse_slot_during_read": [
+        Edit("store/data_area.cc",
+             "pending_frees_.push_back({reads_.get_next_id(),",
+             "pending_frees_.push_back({0,"),
+    ],
+    "reuse_snapshot_slot": [
+        Edit("group/group_state.cc",
+             "snapshots.back().index < index)",
+             "snapshots.back().index <= index)"),
+    ],
+    "vote_with_old_disk": [
+        Edit("replication/restart_check.cc",
+             "floor = compute_vote_floor()",
+             "floor = LogPosition{}"),
+    ],
+    "vote_for_worse_log": [
+        disable_condition("replication/replica.cc", "last_position > request.last_position"),
+        Edit("replication/candidate.cc",
+             "std::max(reply.last_position, reply.vote_floor)",
+             "reply.vote_floor"),
+    ],
+    "serve_block_from_gap": [
+        disable_condition("replication/read_server.cc", "!gaps.empty()"),
+    ],
+    "forget_gap": [
+        Edit("replication/replica_log.cc",
+             "metadata.gaps.insert({get_applied_index() + 1, state.head.position.index + 1});",
+             ""),
+    ],
+    "apply_duplicate_write": [
+        disable_condition("replication/primary.cc",
+                          "mutation.sequence <= log.get_head().last_sequence"),
+    ],
+    "skip_checksum": [
+        disable_condition("store/data_area.cc",
+                          "compute_checksum(bytes) != read->versions[block].checksum"),
+        Edit("gateway/group_read.cc",
+             "reply.checksums == compute_block_checksums(reply.data)",
+             "true"),
+    ],
+    "delete_retired_copy_early": [
+        Edit("manager/group_reconciler.cc",
+             "if (health.is_complete()) {",
+             "if (health.membership_version == 2 * group.record.generation()) {"
+             " delete_retired_members(group); } if (health.is_complete()) {"),
+    ],
+    "stale_partial_block": [
+        Edit("gateway/group_write.cc", "group_.get_cache().erase_blocks(range_.blocks);", ""),
+    ],
+    "leak_deleted_slots": [
+        Edit("store/reclaimer.cc", "journal_.release_slots(std::move(slots));", ""),
+    ],
+}

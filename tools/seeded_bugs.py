@@ -1,0 +1,131 @@
+#!/usr/bin/python3
+"""Inserts one bug at a time into a copy of the sources, and checks that the simulator fails."""
+
+import argparse
+import contextlib
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+from seeded_bug_table import SEEDED_BUGS, Edit
+
+REPOSITORY = Path(__file__).resolve().parents[1]
+BUILD_INPUTS = ["CMakeLists.txt", "CMakePresets.json", "cmake", "src"]
+SIMULATOR_TARGET = "steadydisk_simulator"
+MAX_BATCH_SEEDS_PER_JOB = 64
+
+
+class Failure(NamedTuple):
+    seed: int
+    checker: str
+    description: str
+
+
+def apply_edit(text: str, edit: Edit) -> str:
+    if (match_count := text.count(edit.search)) != 1:
+        raise ValueError(
+            f"search={edit.search!r} has match_count={match_count} in src/{edit.path}, expected 1")
+    return text.replace(edit.search, edit.replacement)
+
+
+@contextlib.contextmanager
+def insert_bug(tree: Path, edits: list[Edit]) -> Iterator[None]:
+    with contextlib.ExitStack() as stack:
+        for edit in edits:
+            path = tree / "src" / edit.path
+            text = path.read_text()
+            stack.callback(path.write_text, text)
+            path.write_text(apply_edit(text, edit))
+        yield
+
+
+def run_command(*command: str | Path, directory: Path) -> None:
+    result = subprocess.run(command, cwd=directory, capture_output=True, text=True)
+    if result.returncode != 0:
+        sys.exit(f"{command} exited with status {result.returncode}:\n"
+                 f"{result.stdout}{result.stderr}")
+
+
+def build_simulator(tree: Path, job_count: int) -> Path:
+    run_command("cmake", "--build", "--preset", "release", "--target", SIMULATOR_TARGET,
+                "--parallel", str(job_count), directory=tree)
+    return tree / "build/release" / SIMULATOR_TARGET
+
+
+def run_seeds(simulator: Path, seeds: range, job_count: int) -> list[Failure]:
+    """Returns the failures in ascending order of seed."""
+    result = subprocess.run(
+        [simulator, f"--seed={seeds.start}", f"--seed-count={len(seeds)}", f"--jobs={job_count}"],
+        capture_output=True, text=True)
+    failures = sorted(
+        Failure(int(seed), checker, description) for seed, checker, description
+        in re.findall(r"^seed (\d+) FAILED: (\w+):? ?(.*)$", result.stdout, re.MULTILINE))
+    if result.returncode != (1 if failures else 0):
+        sys.exit(f"{simulator} exited with status {result.returncode} and "
+                 f"failure_count={len(failures)}:\n{result.stderr}")
+    return failures
+
+
+def find_first_failure(mutated_simulator: Path, original_simulator: Path, max_seed: int,
+                       job_count: int) -> Failure | None:
+    """Finds the lowest seed that fails with the bug and passes without it."""
+    seeds = range(1, 1)
+    while seeds.stop <= max_seed:
+        batch_size = min(seeds.stop, MAX_BATCH_SEEDS_PER_JOB) * job_count
+        seeds = range(seeds.stop, min(seeds.stop + batch_size, max_seed + 1))
+        for failure in run_seeds(mutated_simulator, seeds, job_count):
+            if not run_seeds(original_simulator, range(failure.seed, failure.seed + 1), 1):
+                return failure
+            print(f"seed {failure.seed} also fails without a seeded bug", file=sys.stderr)
+    return None
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("bugs", nargs="*", metavar="BUG",
+                        help=f"default: all of {', '.join(SEEDED_BUGS)}")
+    parser.add_argument("--max-seed", type=int, default=20000,
+                        help="the last seed to run for each bug (default: %(default)s)")
+    parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)),
+                        help="the number of parallel processes (default: %(default)s)")
+    arguments = parser.parse_args()
+    if unknown_names := [name for name in arguments.bugs if name not in SEEDED_BUGS]:
+        parser.error(f"unknown bugs: {', '.join(unknown_names)}")
+    if min(arguments.max_seed, arguments.jobs) < 1:
+        parser.error(f"--max-seed={arguments.max_seed} and --jobs={arguments.jobs} must be >= 1")
+    return arguments
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    names = arguments.bugs or list(SEEDED_BUGS)
+    caught_count = 0
+    (REPOSITORY / "build").mkdir(exist_ok=True)
+    with tempfile.TemporaryDirectory(prefix="seeded-bugs-", dir=REPOSITORY / "build") as directory:
+        tree = Path(directory)
+        run_command("cp", "--recursive", *BUILD_INPUTS, tree, directory=REPOSITORY)
+        run_command("cmake", "--preset", "release", directory=tree)
+        original_simulator = tree / "original_simulator"
+        shutil.copy(build_simulator(tree, arguments.jobs), original_simulator)
+        for name in names:
+            with insert_bug(tree, SEEDED_BUGS[name]):
+                failure = find_first_failure(build_simulator(tree, arguments.jobs),
+                                             original_simulator, arguments.max_seed, arguments.jobs)
+            if failure is None:
+                print(f"{name}: SURVIVED max_seed={arguments.max_seed}", flush=True)
+            else:
+                caught_count += 1
+                print(f"{name}: seed={failure.seed} checker={failure.checker}\n"
+                      f"    {failure.description}", flush=True)
+    print(f"caught={caught_count} survived={len(names) - caught_count}")
+    return 0 if caught_count == len(names) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
