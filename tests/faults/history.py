@@ -1,0 +1,95 @@
+"""The record of what clients sent and received. Times are monotonic nanoseconds."""
+
+import json
+import struct
+import threading
+import zlib
+from pathlib import Path
+from typing import NamedTuple, Union
+
+BLOCK_SIZE = 4096
+BLOCK_MAGIC = b"FAULTBLK"
+ZERO_BLOCK = bytes(BLOCK_SIZE)
+# Values other than these two are the unique id of a write.
+ZERO = 0
+CORRUPT = -1
+# Outcomes other than these two are the errno name of an NBD error reply.
+OK = "ok"
+DISCONNECTED = "disconnected"
+
+
+class Request(NamedTuple):
+    kind: str  # "read" or "write". A trim is a write of ZERO.
+    volume: int
+    first_block: int
+    values: list[int]  # One for each block. Empty for a failed read.
+    start: int
+    end: int
+    outcome: str
+    attachment: int
+    gateway_pid: int
+
+
+class SnapshotRead(NamedTuple):
+    """One complete read of a snapshot. `start` and `end` bound its `snapshot create`."""
+    name: str
+    start: int
+    end: int
+    values: list[list[int]]  # By volume, then block.
+
+
+class Reattachment(NamedTuple):
+    """`attachment` was forcibly detached after `start`, and replaced before `end`."""
+    attachment: int
+    start: int
+    end: int
+
+
+class QuorumLoss(NamedTuple):
+    """Two of the three copies of every block were unreachable from `start` to `end`."""
+    start: int
+    end: int
+
+
+class Note(NamedTuple):
+    time: int
+    text: str
+
+
+Event = Union[Request, SnapshotRead, Reattachment, QuorumLoss, Note]
+EVENT_TYPES = {event_type.__name__: event_type
+               for event_type in (Request, SnapshotRead, Reattachment, QuorumLoss, Note)}
+
+
+def encode_block(volume: int, block: int, value: int) -> bytes:
+    """Repeats the block's address and write id, so a torn or misdirected block is detected."""
+    header = struct.pack("<8sQIQ", BLOCK_MAGIC, value, volume, block)
+    return (header + struct.pack("<I", zlib.crc32(header))) * (BLOCK_SIZE // 32)
+
+
+def decode_blocks(volume: int, first_block: int, data: bytes) -> list[int]:
+    values = []
+    for block, offset in enumerate(range(0, len(data), BLOCK_SIZE), first_block):
+        contents = data[offset:offset + BLOCK_SIZE]
+        value = int.from_bytes(contents[8:16], "little")
+        expected = ZERO_BLOCK if value == ZERO else encode_block(volume, block, value)
+        values.append(value if contents == expected else CORRUPT)
+    return values
+
+
+class HistoryWriter:
+    """Appends one JSON line for each event, from any thread."""
+
+    def __init__(self, path: Path) -> None:
+        self.file = path.open("w")
+        self.lock = threading.Lock()
+
+    def append_event(self, event: Event) -> None:
+        line = json.dumps([type(event).__name__, *event], separators=(",", ":"))
+        with self.lock:
+            print(line, file=self.file, flush=True)
+
+
+def load_history(path: Path) -> list[Event]:
+    with path.open() as file:
+        return [EVENT_TYPES[name](*fields) for name, *fields in map(json.loads, file)]

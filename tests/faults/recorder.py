@@ -1,0 +1,266 @@
+"""Records NBD load and rolling snapshots on a running cluster, then checks the history.
+
+Usage: python3 -m faults.recorder --config FILE --gateway NAME=SOCKET --history FILE
+"""
+
+import argparse
+import contextlib
+import itertools
+import json
+import random
+import signal
+import sys
+import threading
+import time
+from collections import deque
+from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
+from typing import Any, Iterator
+
+from faults.checker import report_verdict
+from faults.connection import Connection, RequestError
+from faults.history import (BLOCK_SIZE, DISCONNECTED, OK, ZERO, HistoryWriter, Note, Reattachment,
+                            Request, SnapshotRead, decode_blocks, encode_block)
+from support.cluster import TIMEOUT_SECONDS, run_steadydisk, wait_until
+
+VOLUME_COUNT = 2
+EXTENT_BLOCK_COUNT = 1024
+BLOCK_COUNT = 8 * EXTENT_BLOCK_COUNT  # One extent in each of a volume's eight replica groups.
+SCAN_BLOCK_COUNT = 256
+CLIENTS_PER_VOLUME = 6
+MEAN_THINK_SECONDS = 0.003
+SNAPSHOT_INTERVAL_SECONDS = 5
+RETAINED_SNAPSHOT_COUNT = 3
+
+
+class Recorder:
+    """Owns the volumes of one consistency group, and records every request to them."""
+
+    def __init__(self, config_path: Path, sockets: dict[str, str], history_path: Path,
+                 seed: int = 0, group: str = "recorded") -> None:
+        self.config_path = config_path
+        self.sockets = sockets
+        self.history = HistoryWriter(history_path)
+        self.random = random.Random(seed)
+        self.group = group
+        self.volumes = [f"{group}-{index}" for index in range(VOLUME_COUNT)]
+        self.gateway = next(iter(sockets))
+        self.attachment = 0
+        self.write_ids = itertools.count(1)
+        self.last_write_starts = [0] * VOLUME_COUNT  # Of acknowledged writes.
+        self.snapshots: deque[tuple[str, int, int]] = deque()
+        self.stopping = threading.Event()
+        self.is_aborted = False
+        self.executor = ThreadPoolExecutor(max_workers=256)
+        self.tasks: list[Future[None]] = []
+
+    def record_note(self, text: str) -> None:
+        self.history.append_event(Note(time.monotonic_ns(), text))
+        print(time.strftime("%H:%M:%S"), text, flush=True)
+
+    def try_command(self, *arguments: object) -> Any:
+        """Returns the command's JSON output, or None if it failed."""
+        result = run_steadydisk("--config", self.config_path, "--json", *arguments, check=False)
+        if result.returncode == 0:
+            return json.loads(result.stdout)
+        self.record_note(f"{arguments} failed: {result.stderr.strip()}")
+        assert result.returncode == 1, f"{arguments} exited with {result.returncode}"
+        return None
+
+    def retry_command(self, *arguments: object) -> None:
+        wait_until(lambda: self.try_command(*arguments) is not None, f"{arguments} succeeds")
+
+    def wait_until_healthy(self) -> None:
+        def is_healthy() -> bool:
+            status = self.try_command("status")
+            return bool(status and status["health"] == "ok" and not status["degraded_group_count"])
+        wait_until(is_healthy, "health is ok")
+
+    def wait_for_writes(self) -> None:
+        """Waits until each volume has acknowledged a write that was issued after this call."""
+        now = time.monotonic_ns()
+        wait_until(lambda: min(self.last_write_starts) > now, "every volume acknowledges a write")
+
+    def raise_task_errors(self) -> None:
+        for task in self.tasks:
+            if task.done():
+                task.result()
+
+    def run_request(self, connection: Connection, attachment: int, kind: str, volume: int,
+                    first_block: int, block_count: int) -> bool:
+        """Records one "read", "write" or "trim", and returns whether it succeeded."""
+        offset, size = first_block * BLOCK_SIZE, block_count * BLOCK_SIZE
+        value = next(self.write_ids) if kind == "write" else ZERO
+        values = [] if kind == "read" else [value] * block_count
+        data = b"" if kind != "write" else b"".join(
+            encode_block(volume, first_block + index, value) for index in range(block_count))
+        outcome = OK
+        start = time.monotonic_ns()
+        try:
+            if kind == "read":
+                data = connection.read_bytes(offset, size)
+            elif kind == "write":
+                connection.write_bytes(offset, data)
+            else:
+                connection.trim_bytes(offset, size)
+        except RequestError as error:
+            outcome = error.args[0]
+        end = time.monotonic_ns()
+        if kind == "read":
+            values = decode_blocks(volume, first_block, data)
+        elif outcome == OK:
+            self.last_write_starts[volume] = start
+        self.history.append_event(Request(
+            "read" if kind == "read" else "write", volume, first_block, values, start, end,
+            outcome, attachment, connection.gateway_pid))
+        return outcome == OK
+
+    def run_client(self, volume: int, attachment: int, socket_path: str, seed: float) -> None:
+        """After a reattachment, keeps using the old connection until a request fails."""
+        generator = random.Random(seed)
+        while not self.stopping.is_set() and attachment == self.attachment:
+            try:
+                connection = Connection(socket_path, self.volumes[volume], self.stopping.is_set)
+            except RequestError:
+                time.sleep(0.05)
+                continue
+            is_usable = attachment == self.attachment
+            while is_usable and not self.stopping.is_set():
+                # Half of the requests contend for the first blocks of an extent.
+                block = generator.randrange(BLOCK_COUNT)
+                if generator.random() < 0.5:
+                    block -= block % EXTENT_BLOCK_COUNT - generator.randrange(4)
+                block_count = min(generator.choice((1, 1, 2, 2, 2, 2, 4, 8)), BLOCK_COUNT - block)
+                kind, = generator.choices(("read", "write", "trim"), (48, 50, 2))
+                is_usable = self.run_request(
+                    connection, attachment, kind, volume, block, block_count)
+                time.sleep(generator.uniform(0, 2 * MEAN_THINK_SECONDS))
+            del connection
+
+    def attach_volumes(self) -> None:
+        self.retry_command("volume", "attach", *self.volumes, "--gateway", self.gateway)
+
+    def start_clients(self) -> None:
+        for volume in [*range(VOLUME_COUNT)] * CLIENTS_PER_VOLUME:
+            self.tasks.append(self.executor.submit(
+                self.run_client, volume, self.attachment, self.sockets[self.gateway],
+                self.random.random()))
+
+    def force_reattachment(self, gateway: str) -> None:
+        start = time.monotonic_ns()
+        self.attachment += 1
+        self.retry_command("volume", "detach", *self.volumes, "--force")
+        self.gateway = gateway
+        self.attach_volumes()
+        self.history.append_event(Reattachment(self.attachment - 1, start, time.monotonic_ns()))
+        self.start_clients()
+
+    def read_snapshot_volume(self, volume: int, name: str) -> list[int]:
+        export = f"{self.volumes[volume]}@{name}"
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        values: list[int] = []
+        while len(values) < BLOCK_COUNT:
+            assert time.monotonic() < deadline and not self.is_aborted, f"cannot read {export}"
+            attachment, gateway = self.attachment, self.gateway
+            try:
+                connection = Connection(
+                    self.sockets[gateway], export,
+                    lambda: self.is_aborted or time.monotonic() > deadline)
+                while len(values) < BLOCK_COUNT:
+                    values += decode_blocks(volume, len(values), connection.read_bytes(
+                        len(values) * BLOCK_SIZE, SCAN_BLOCK_COUNT * BLOCK_SIZE))
+            except RequestError as error:
+                is_fenced = (attachment, gateway) != (self.attachment, self.gateway)
+                assert is_fenced or error.args[0] == DISCONNECTED, (
+                    f"reading {export} at block={len(values)} failed with {error}")
+                time.sleep(0.1)
+        return values
+
+    def read_snapshot(self, name: str, start: int, end: int) -> None:
+        self.history.append_event(SnapshotRead(name, start, end, [
+            self.read_snapshot_volume(volume, name) for volume in range(VOLUME_COUNT)]))
+
+    def rotate_snapshots(self) -> None:
+        """Reads each snapshot after its creation and again before its deletion."""
+        for name in (f"s{index}" for index in itertools.count()):
+            start = time.monotonic_ns()
+            if self.try_command("snapshot", "create", "--consistency-group", self.group, name):
+                self.snapshots.append((name, start, time.monotonic_ns()))
+                self.read_snapshot(*self.snapshots[-1])
+            if len(self.snapshots) > RETAINED_SNAPSHOT_COUNT:
+                self.read_snapshot(*self.snapshots.popleft())
+            # This also deletes the snapshots of failed requests that took effect.
+            retained = [snapshot[0] for snapshot in self.snapshots]
+            obsolete = [f"{snapshot['volume']}@{snapshot['name']}"
+                        for snapshot in self.try_command("snapshot", "list") or []
+                        if snapshot["volume"] in self.volumes and snapshot["name"] not in retained]
+            if obsolete:
+                self.try_command("snapshot", "delete", *obsolete)
+            if self.stopping.wait(SNAPSHOT_INTERVAL_SECONDS):
+                return
+
+    def read_all_data(self) -> None:
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        for volume, name in enumerate(self.volumes):
+            connection = Connection(
+                self.sockets[self.gateway], name, lambda: time.monotonic() > deadline)
+            for block in range(0, BLOCK_COUNT, SCAN_BLOCK_COUNT):
+                assert self.run_request(
+                    connection, self.attachment, "read", volume, block, SCAN_BLOCK_COUNT
+                ), f"the final read of {name} failed at block={block}"
+        assert self.snapshots, "no snapshot was created"
+        for snapshot in self.snapshots:
+            self.read_snapshot(*snapshot)
+
+    @contextlib.contextmanager
+    def record_load(self) -> Iterator[None]:
+        """Runs the load during the body. The cluster must then heal and return all its data."""
+        self.retry_command("volume", "create", *self.volumes, "--size", BLOCK_COUNT * BLOCK_SIZE,
+                           "--consistency-group", self.group)
+        self.attach_volumes()
+        try:
+            self.start_clients()
+            self.wait_for_writes()
+            self.tasks.append(self.executor.submit(self.rotate_snapshots))
+            wait_until(lambda: self.snapshots, "a snapshot exists")
+            yield
+            self.wait_until_healthy()
+            self.wait_for_writes()
+            self.stopping.set()
+            for task in self.tasks:
+                task.result()
+            self.read_all_data()
+        finally:
+            self.stopping.set()
+            self.is_aborted = True
+            self.executor.shutdown()
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--config", type=Path, required=True, help="the client file")
+    parser.add_argument("--gateway", action="append", required=True, metavar="NAME=SOCKET",
+                        help="with several, the volumes are forcibly moved every 30 seconds")
+    parser.add_argument("--history", type=Path, required=True, help="the output file")
+    parser.add_argument("--duration", type=float, default=60, help="seconds; SIGUSR1 ends it early")
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--group", default="recorded", help="the consistency group to create")
+    options = parser.parse_args()
+    sockets = dict(gateway.split("=", 1) for gateway in options.gateway)
+    recorder = Recorder(options.config, sockets, options.history, options.seed, options.group)
+    finished = threading.Event()
+    signal.signal(signal.SIGUSR1, lambda *_: finished.set())
+    with recorder.record_load():
+        deadline = time.monotonic() + options.duration
+        while not finished.wait(min(30, deadline - time.monotonic())):
+            recorder.raise_task_errors()
+            if time.monotonic() >= deadline:
+                break
+            if len(sockets) > 1:
+                names = list(sockets)
+                recorder.force_reattachment(names[(recorder.attachment + 1) % len(names)])
+    return 0 if report_verdict(options.history) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
