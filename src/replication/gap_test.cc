@@ -106,6 +106,34 @@ TEST_F(GapTest, SourceRefusesIndexesThatItHasSkippedOrNotApplied) {
   }
 }
 
+TEST_F(GapTest, FillResumesAfterAPowerLossOfTheTarget) {
+  constexpr BlockNumber kWrittenBlockCount = 4 * kBlocksPerExtent;
+  isolated_ids = {3};
+  for (BlockNumber block = 0; block < kWrittenBlockCount; block += kMaxTransferBlocks) {
+    ASSERT_TRUE(commit_operation(1, make_next_write({block, kMaxTransferBlocks}, 1)));
+  }
+  isolated_ids.clear();
+  std::optional<BlockNumber> start_block;
+  is_dropped = [&](NodeId, NodeId, const Message& message) {
+    if (const auto* fetch = std::get_if<FetchRequest>(&message)) {
+      start_block = fetch->query.start.block;
+    }
+    return false;
+  };
+  ASSERT_TRUE(world.run_until([&] { return start_block > kWrittenBlockCount * 3 / 4; }));
+  get_member(3).lose_power();
+  start_block.reset();
+  get_member(3).restart();
+  ASSERT_TRUE(world.run_until([&] { return start_block.has_value(); }));
+  EXPECT_GT(start_block, 0);
+
+  ASSERT_TRUE(wait_until_complete(3));
+  world.run_for(1s);
+  for (BlockNumber block = 0; block < kWrittenBlockCount; ++block) {
+    ASSERT_TRUE(has_data(3, block, 1)) << "block=" << block;
+  }
+}
+
 TEST_F(GapTest, ComplementaryGapsFillEachOtherWithoutAPrimary) {
   skip_write(2, 0, 1);
   skip_write(3, 1, 2);

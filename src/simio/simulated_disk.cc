@@ -189,6 +189,11 @@ Result<> SimulatedDisk::execute_write(const Operation& operation) {
     }
     return make_error(ErrorCode::kIoError, "simulated write error at offset={}", operation.offset);
   }
+  if (operation.kind == Operation::Kind::kDurableWrite &&
+      draw_fault(options_.flush_error_probability)) {
+    store_buffers(operation.offset, operation.buffers, /*is_durable=*/false);
+    return make_error(ErrorCode::kIoError, "simulated flush error at offset={}", operation.offset);
+  }
   if (draw_fault(options_.lost_write_probability)) {
     ++statistics_.damaged_write_count;
     for (const Buffer& buffer : operation.buffers) {

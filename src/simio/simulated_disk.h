@@ -25,8 +25,8 @@ class SimulatedDisk {
     LatencyModel latency{20us, 200us};
     double read_error_probability = 0;
     double write_error_probability = 0;  // The write may still have reached any of its sectors.
-    double flush_error_probability = 0;
-    double lost_write_probability = 0;         // Succeeds and changes nothing.
+    double flush_error_probability = 0;  // Also fails a durable write, which stays volatile.
+    double lost_write_probability = 0;   // Succeeds and changes nothing.
     double misdirected_write_probability = 0;  // Succeeds and overwrites other blocks in use.
   };
   struct Statistics {

@@ -1,0 +1,76 @@
+#include <gmock/gmock.h>
+
+#include "sim/cluster_fixture.h"
+
+namespace steadydisk::sim {
+namespace {
+
+class GatewayScenarioTest : public ClusterFixture {
+ protected:
+  GatewayScenarioTest() : ClusterFixture(3) {}
+
+  void restart_gateway() {
+    volume.reset();
+    pending_count = 0;
+    get_gateway(0).crash(CrashKind::kKill);
+    get_gateway(0).start();
+  }
+};
+
+TEST_F(GatewayScenarioTest, FencedGatewayChangesNothingHoweverOftenItRestarts) {
+  SimulatedNetwork& network = world.get_network();
+  for (const Host* host : cluster.get_hosts()) {
+    network.set_link_blocked("gateway0", host->get_name(), true);
+  }
+  start_write(0, 2);
+  world.run_for(1ms);
+  get_gateway(0).get_process().set_paused(true);
+  ASSERT_TRUE(execute_request("detach_volumes { names: 'v' force: true }"));
+  ASSERT_TRUE(execute_request("attach_volumes { names: 'v' gateway: 'gateway1' }"));
+
+  // Without the manager, the old gateway keeps its cached grant.
+  network.heal_partitions();
+  network.set_partitioned("gateway0", "manager0", true);
+  const std::string old_state = get_gateway(0).get_state_file().load().value();
+  get_gateway(0).get_process().set_paused(false);
+  for (uint32_t restart_count = 1; restart_count <= 4; ++restart_count) {
+    EXPECT_FALSE(wait_for_requests());
+    EXPECT_THAT(last_errors, testing::ElementsAre(ErrorCode::kFenced));
+    get_gateway(0).get_state_file().set_contents(old_state);
+    restart_gateway();
+    volume = open_export("v");
+    start_write(restart_count, 2);
+  }
+  EXPECT_FALSE(wait_for_requests());
+
+  volume = open_export("v", 1);
+  EXPECT_THAT(acknowledged_seeds, testing::Each(1));
+  EXPECT_TRUE(verify_volume());
+  EXPECT_TRUE(write_chunk(0, 3));
+}
+
+TEST_F(GatewayScenarioTest, KillUnderLoadKeepsEveryAcknowledgedWrite) {
+  for (uint64_t seed = 2; seed < 10; ++seed) {
+    for (uint32_t chunk = 0; chunk < kChunkCount; ++chunk) {
+      start_write(chunk, seed);
+    }
+    ASSERT_TRUE(world.run_until([&] { return pending_count <= kChunkCount - 4 * seed; }));
+    ASSERT_GT(pending_count, 0);
+    restart_gateway();
+    volume = open_export("v");
+    for (uint32_t chunk = 0; chunk < kChunkCount; ++chunk) {
+      if (acknowledged_seeds[chunk] == seed) {
+        start_read(*volume, chunk, seed);
+      } else {
+        start_write(chunk, 100 + seed);
+      }
+    }
+    ASSERT_TRUE(wait_for_requests());
+    // A write of the killed gateway must not overtake one of its successor.
+    world.run_for(1s);
+    ASSERT_TRUE(verify_volume());
+  }
+}
+
+}  // namespace
+}  // namespace steadydisk::sim
