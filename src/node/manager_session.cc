@@ -210,7 +210,7 @@ void ManagerSession::send_reports(bool is_full_report) {
 
 void ManagerSession::send_heartbeat(proto::NodeHeartbeat heartbeat) {
   const BlockStore& store = parts_.context.store;
-  parts_.transport.set_store_full(store.get_space_level() != SpaceLevel::kAvailable);
+  parts_.transport.set_space_level(store.get_space_level());
   heartbeat.mutable_mark()->set_start_count(durable_start_count_);
   heartbeat.mutable_mark()->set_journal_sequence(store.get_journal_sequence());
   heartbeat.set_failure(failure_);

@@ -11,12 +11,11 @@ namespace steadydisk {
 struct Node::Services {
   Services(Node& node, NodeIdentity loaded_identity)
       : identity(std::move(loaded_identity)),
-        transport(
-            node.runtime_, identity,
-            [this](ChannelId channel, Message&& message) {
-              replicas.dispatch_message(channel, std::move(message));
-              transport.set_store_full(context.store.get_space_level() != SpaceLevel::kAvailable);
-            }),
+        transport(node.runtime_, identity,
+                  [this](ChannelId channel, Message&& message) {
+                    replicas.dispatch_message(channel, std::move(message));
+                    transport.set_space_level(context.store.get_space_level());
+                  }),
         context{.runtime = node.runtime_,
                 .store = *node.store_,
                 .scheduler = node.scheduler_,

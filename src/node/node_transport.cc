@@ -42,10 +42,10 @@ void NodeTransport::set_peer_address(NodeId node_id, const std::string& address)
   peers_[node_id] = std::make_unique<Peer>(Peer{.address = address});
 }
 
-void NodeTransport::set_store_full(bool is_full) {
-  if (std::exchange(is_store_full_, is_full) != is_full) {
+void NodeTransport::set_space_level(SpaceLevel level) {
+  if (std::exchange(space_level_, level) != level) {
     for (const ChannelId channel : peer_channels_) {
-      channels_.at(channel).channel->send(SpaceNotice{is_full});
+      channels_.at(channel).channel->send(SpaceNotice{level});
     }
   }
 }
@@ -84,9 +84,9 @@ bool NodeTransport::has_send_capacity(NodeId node_id) const {
          is_link_silent(peer->foreground);
 }
 
-bool NodeTransport::is_peer_full(NodeId node_id) const {
+SpaceLevel NodeTransport::get_peer_space_level(NodeId node_id) const {
   const Peer* peer = find_peer(node_id);
-  return peer != nullptr && peer->foreground.is_peer_full;
+  return peer != nullptr ? peer->foreground.peer_space_level : SpaceLevel::kAvailable;
 }
 
 NodeTransport::Peer* NodeTransport::find_peer(NodeId node_id) const {
@@ -111,7 +111,7 @@ bool NodeTransport::send_on_link(NodeId node_id, Link Peer::*link_member, const 
     count_rare_path<"node.silent_link_reset">();
     link.dialer->reset_connection();
     link.unanswered_since.reset();
-    link.is_peer_full = false;
+    link.peer_space_level = SpaceLevel::kAvailable;
   }
   if (!link.dialer->send(message)) {
     return false;
@@ -126,14 +126,14 @@ void NodeTransport::create_dialer(Link& link, const std::string& address) {
   const auto handle_message = [this, &link](Message&& message) {
     link.unanswered_since.reset();
     if (const auto* notice = std::get_if<SpaceNotice>(&message)) {
-      link.is_peer_full = notice->is_full;
+      link.peer_space_level = notice->level;
     } else {
       on_message_(0, std::move(message));
     }
   };
   const auto handle_close = [&link](const Error&) {
     link.unanswered_since.reset();
-    link.is_peer_full = false;
+    link.peer_space_level = SpaceLevel::kAvailable;
   };
   link.dialer = std::make_unique<Dialer>(runtime_, Hello{identity_.cluster_id, identity_.node_id},
                                          Channel::Handlers{handle_message, handle_close});
@@ -168,7 +168,7 @@ void NodeTransport::handle_accepted_message(ChannelId channel, Message&& message
   accepted.hello_timer.reset();
   if (hello->sender_node_id != 0) {
     peer_channels_.insert(channel);
-    accepted.channel->send(SpaceNotice{is_store_full_});
+    accepted.channel->send(SpaceNotice{space_level_});
   }
 }
 

@@ -24,20 +24,20 @@ class NodeTransport final : public Transport {
   Result<std::string> start_listening(const std::string& address);
   void set_peer_address(NodeId node_id, const std::string& address);
   // Tells the peers if the value has changed.
-  void set_store_full(bool is_full);
+  void set_space_level(SpaceLevel level);
   void close_accepted_channels();
 
   bool send_to_peer(NodeId node_id, const Message& message) override;
   bool send_fetch(NodeId node_id, const Message& message) override;
   void send_reply(ChannelId channel, const Message& message) override;
   bool has_send_capacity(NodeId node_id) const override;
-  bool is_peer_full(NodeId node_id) const override;
+  SpaceLevel get_peer_space_level(NodeId node_id) const override;
 
  private:
   struct Link {
     std::unique_ptr<Dialer> dialer;  // Created on first use.
     std::optional<Instant> unanswered_since;
-    bool is_peer_full = false;
+    SpaceLevel peer_space_level = SpaceLevel::kAvailable;
   };
   struct Peer {
     std::string address;
@@ -64,7 +64,7 @@ class NodeTransport final : public Transport {
   std::map<ChannelId, AcceptedChannel> channels_;
   std::set<ChannelId> peer_channels_;
   ChannelId last_channel_id_ = 0;
-  bool is_store_full_ = false;
+  SpaceLevel space_level_ = SpaceLevel::kAvailable;
   std::unique_ptr<Listener> listener_;
 };
 

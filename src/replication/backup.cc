@@ -22,10 +22,11 @@ void Backup::handle_append(ChannelId channel, AppendRequest&& request) {
   // Control entries are few and small, and a takeover or a replacement may be waiting for them.
   const bool is_control = request.entry && request.entry->get_mutation() == nullptr;
   bool is_refused = request.needs_reply && !is_control && context_.node.is_store_backlogged();
-  // The store's reserve is for entries that wait for this member. A committed write can be skipped.
-  if (request.entry && !is_control && request.entry->position.index <= request.commit_index &&
-      !request.entry->get_mutation()->data.empty() &&
-      context_.node.store.get_space_level() == SpaceLevel::kCritical) {
+  // The reserve is for entries that wait for this member. It skips others once they have committed.
+  if (request.entry && !is_control && !request.may_use_reserve &&
+      !log.contains_position(request.entry->position) &&
+      needs_reserve(*request.entry->get_mutation(), context_.node.store.get_space_level())) {
+    count_rare_path<"replication.reserve_withheld">();
     is_refused = true;
   }
   if (request.entry && !is_refused) {

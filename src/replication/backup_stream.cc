@@ -39,6 +39,8 @@ void BackupStream::send_entries() {
       next_index_ = window_start_index_ + 1;
     } else {
       AppendRequest request = make_request();
+      request.may_use_reserve =
+          next_index_ > log.get_commit_index() && next_index_ <= refused_index_;
       request.entry = log.get_entry(next_index_++);
       send_message(std::move(request));
     }
@@ -83,6 +85,7 @@ void BackupStream::handle_reply(const AppendReply& reply) {
     case AppendReply::Status::kRefused:
       count_rare_path<"replication.stream_refused">();
       is_paused_ = true;
+      refused_index_ = context_->log.get_last_index();
       ++stream_id_;
       break;
   }

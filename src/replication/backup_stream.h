@@ -42,6 +42,7 @@ class BackupStream {
   LogIndex next_index_;
   LogIndex match_index_ = 0;
   LogIndex window_start_index_;
+  LogIndex refused_index_ = 0;  // The log's last index at the backup's last refusal.
   LogIndex release_index_ = 0;
   LogIndex announced_commit_index_ = 0;
   LogIndex confirmed_commit_index_ = 0;

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <map>
 
 #include "base/histogram.h"
 #include "io/runtime.h"
@@ -28,7 +29,8 @@ class Transport {
 
   // False while too many bytes are queued for `node_id`.
   virtual bool has_send_capacity(NodeId node_id) const = 0;
-  virtual bool is_peer_full(NodeId node_id) const = 0;
+  // kAvailable while the peer is not connected.
+  virtual SpaceLevel get_peer_space_level(NodeId node_id) const = 0;
 };
 
 struct ReplicationOptions {
@@ -62,6 +64,7 @@ struct NodeContext {
   NodeId node_id = 0;
   size_t log_cache_used_bytes = 0;
   size_t queued_fetch_count = 0;
+  std::map<NodeId, size_t> uncommitted_bytes_by_peer;  // Maintained by SpaceCredit.
   FillQueue fill_queue;
   ReplicationStatistics statistics;
 

@@ -12,10 +12,12 @@ using Reason = Rejection::Reason;
 constexpr size_t kMaxWaiterCount = 8192;
 // Retries of control operations each append an entry, so a group without a quorum limits them.
 constexpr size_t kMaxControlWaiterCount = 16;
-// A voter that is not yet full has 5% of its store free. Uncommitted writes must fit there, or a
-// full quorum could commit neither them nor the deletions that follow them.
-constexpr uint64_t kCapacityPerUncommittedByte = 128;
 constexpr Duration kTickInterval = 10ms;
+
+size_t get_data_size(const LogEntry& entry) {
+  const Mutation* mutation = entry.get_mutation();
+  return mutation != nullptr ? mutation->data.size() : 0;
+}
 
 }  // namespace
 
@@ -23,9 +25,12 @@ Primary::Primary(MemberContext& context, Term term)
     : context_(context),
       term_(term),
       first_index_(context.log.get_last_index() + 1),
-      max_uncommitted_bytes_(context.node.store.get_statistics().capacity_bytes /
-                             kCapacityPerUncommittedByte),
+      space_credit_(context.node),
       tick_timer_(context.node.runtime.loop) {
+  for (LogIndex index = context.log.get_commit_index() + 1; index < first_index_; ++index) {
+    inherited_bytes_ += get_data_size(context.log.get_entry(index));
+  }
+  space_credit_.charge_bytes(inherited_bytes_);
   update_streams();
   append_operation(Barrier{});
 }
@@ -36,7 +41,7 @@ void Primary::handle_request(ChannelId channel, CommitRequest&& request) {
   auto* mutation = std::get_if<Mutation>(&request.operation);
   const auto* membership = std::get_if<Membership>(&request.operation);
   const uint64_t generation = membership != nullptr ? membership->generation : 0;
-  const size_t previous_bytes = uncommitted_bytes_;
+  const LogIndex previous_index = log.get_last_index();
 
   std::optional<Reason> refusal;
   if (!log.contains_position(request.header.watermark)) {
@@ -57,7 +62,10 @@ void Primary::handle_request(ChannelId channel, CommitRequest&& request) {
                 request_id,
                 mutation != nullptr,
                 context_.node.get_time(),
-                uncommitted_bytes_ - previous_bytes};
+                log.get_last_index() > previous_index
+                    ? get_data_size(log.get_entry(log.get_last_index()))
+                    : 0};
+  space_credit_.charge_bytes(waiter.appended_bytes);
   if (generation != 0) {
     waiter.threshold = generation;
     membership_waiters_.push_back(waiter);
@@ -89,17 +97,15 @@ std::optional<Reason> Primary::admit_mutation(AttachmentEpoch attachment, Mutati
     count_rare_path<"replication.primary_backlogged">();
     return log.get_commit_index() > log.get_durable_index() ? Reason::kUnavailable : Reason::kBusy;
   }
-  const size_t data_bytes = mutation.data.size();
-  if (data_bytes > 0 && uncommitted_bytes_ > max_uncommitted_bytes_) {
+  if (!mutation.data.empty() && !has_space_credit(mutation.data.size())) {
     count_rare_path<"replication.uncommitted_limit_reached">();
     return Reason::kBusy;
   }
-  if ((mutation.kind == Mutation::Kind::kWrite && is_any_voter_full()) ||
+  if (!is_mutation_admissible(mutation, find_highest_space_level()) ||
       !append_operation(std::move(mutation))) {
     count_rare_path<"replication.write_refused_for_space">();
     return Reason::kNoSpace;
   }
-  uncommitted_bytes_ += data_bytes;
   return std::nullopt;
 }
 
@@ -127,12 +133,22 @@ std::optional<Reason> Primary::admit_control_operation(Operation&& operation) {
   return std::nullopt;
 }
 
-bool Primary::is_any_voter_full() const {
+// A quorum suffices, so groups that wait for an unavailable peer do not block its other groups.
+bool Primary::has_space_credit(size_t size) const {
+  return context_.log.get_head().membership.has_quorum([&](const Member& voter) {
+    return voter == context_.self || space_credit_.has_credit(voter.node_id, size);
+  });
+}
+
+SpaceLevel Primary::find_highest_space_level() const {
   const NodeContext& node = context_.node;
-  return node.store.get_space_level() != SpaceLevel::kAvailable ||
-         std::ranges::any_of(streams_, [&](const BackupStream& stream) {
-           return !stream.is_lagging() && node.transport.is_peer_full(stream.get_backup().node_id);
-         });
+  SpaceLevel level = node.store.get_space_level();
+  for (const BackupStream& stream : streams_) {
+    if (!stream.is_lagging()) {
+      level = std::max(level, node.transport.get_peer_space_level(stream.get_backup().node_id));
+    }
+  }
+  return level;
 }
 
 Result<> Primary::append_operation(Operation operation) {
@@ -154,6 +170,7 @@ Result<> Primary::append_operation(Operation operation) {
 
 void Primary::update_streams() {
   const std::vector<Member> voters = context_.list_other_voters();
+  space_credit_.set_backups(voters);
   std::erase_if(streams_, [&](const BackupStream& stream) {
     return !contains_member(voters, stream.get_backup().id);
   });
@@ -228,6 +245,9 @@ void Primary::advance_commit_index() {
 }
 
 void Primary::answer_waiters() {
+  if (inherited_bytes_ > 0 && context_.log.get_commit_index() >= first_index_) {
+    space_credit_.release_bytes(std::exchange(inherited_bytes_, 0));
+  }
   while (!waiters_.empty() && waiters_.front().threshold <= context_.log.get_commit_index()) {
     const Waiter& waiter = waiters_.front();
     if (waiter.is_mutation) {
@@ -235,7 +255,7 @@ void Primary::answer_waiters() {
     } else {
       --control_waiter_count_;
     }
-    uncommitted_bytes_ -= waiter.appended_bytes;
+    space_credit_.release_bytes(waiter.appended_bytes);
     send_commit_reply(waiter);
     waiters_.pop_front();
   }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "replication/backup_stream.h"
+#include "replication/space_credit.h"
 
 namespace steadydisk {
 
@@ -41,7 +42,8 @@ class Primary {
   // Returns why the operation is refused. Otherwise it is in the log.
   std::optional<Rejection::Reason> admit_mutation(AttachmentEpoch attachment, Mutation&& mutation);
   std::optional<Rejection::Reason> admit_control_operation(Operation&& operation);
-  bool is_any_voter_full() const;
+  bool has_space_credit(size_t size) const;
+  SpaceLevel find_highest_space_level() const;
 
   Result<> append_operation(Operation operation);
   void update_streams();
@@ -56,8 +58,8 @@ class Primary {
   MemberContext& context_;
   const Term term_;
   const LogIndex first_index_;
-  const size_t max_uncommitted_bytes_;
-  size_t uncommitted_bytes_ = 0;
+  SpaceCredit space_credit_;
+  size_t inherited_bytes_ = 0;  // Uncommitted data of earlier terms.
   LogIndex last_control_index_ = 0;
   std::vector<BackupStream> streams_;
   std::deque<Waiter> waiters_;

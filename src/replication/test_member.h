@@ -62,7 +62,7 @@ class TestMember final : public Transport {
   }
   void send_reply(ChannelId channel, const Message& message) override { send_(channel, message); }
   bool has_send_capacity(NodeId) const override { return true; }
-  bool is_peer_full(NodeId) const override { return false; }
+  SpaceLevel get_peer_space_level(NodeId) const override { return SpaceLevel::kAvailable; }
 
  private:
   StoreMark get_mark() const { return {1, store_->get_journal_sequence()}; }

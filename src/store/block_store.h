@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "group/space_level.h"
 #include "io/device.h"
 #include "io/runtime.h"
 #include "sched/background_scheduler.h"
@@ -14,14 +15,9 @@
 
 namespace steadydisk {
 
-enum class SpaceLevel : uint8_t {
-  kAvailable,
-  kFull,      // About 95% used. Primaries admit no new write; rebuilds continue.
-  kCritical,  // About 98% used. The rest is reserved for log tails and repairs.
-};
-
 struct StoreStatistics {
   uint64_t capacity_bytes = 0;  // All data slots.
+  uint64_t reserve_bytes = 0;   // The part of capacity_bytes that is free at SpaceLevel::kCritical.
   uint64_t used_bytes = 0;
   uint64_t retained_bytes = 0;         // The part of used_bytes that is not a newest version.
   uint64_t reclaim_backlog_bytes = 0;  // An upper estimate of what deletions have yet to examine.

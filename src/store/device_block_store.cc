@@ -55,6 +55,7 @@ void DeviceBlockStore::delete_replica(MemberId member_id) {
 StoreStatistics DeviceBlockStore::get_statistics() const {
   const SlotAllocator& allocator = core_->data_area->get_allocator();
   return {.capacity_bytes = allocator.get_slot_count() * kBlockSize,
+          .reserve_bytes = core_->geometry->get_reserve_slot_count() * kBlockSize,
           .used_bytes = (allocator.get_slot_count() - allocator.get_free_count()) * kBlockSize,
           .retained_bytes = core_->state.get_usage().retained_slot_count * kBlockSize,
           .reclaim_backlog_bytes = core_->reclaimer->count_backlog_slots() * kBlockSize,

@@ -224,7 +224,7 @@ Result<> DeviceReplica::check_merge(const VersionBatch& batch, bool is_repair) c
                         version.index, applied_index, get_member_id());
     }
   }
-  if (!is_repair && core_.get_space_level() == SpaceLevel::kCritical) {
+  if (!is_repair && core_.get_space_level() >= SpaceLevel::kCritical) {
     return make_error(ErrorCode::kNoSpace,
                       "merge_versions: only the store's reserve is free (member_id={})",
                       get_member_id());

@@ -5,8 +5,8 @@
 namespace steadydisk {
 namespace {
 
-constexpr uint64_t kSlotsFullPercent = 95;
-constexpr uint64_t kSlotsCriticalPercent = 98;
+// The slots between SpaceLevel::kFull and the reserve, which let a rebuild finish.
+constexpr uint64_t kRebuildSlotsPercent = 3;
 
 void collect_version_slots(const VersionMap& versions, std::vector<Slot>& slots) {
   for (auto blocks = versions.find_step_range(0); blocks;
@@ -46,12 +46,15 @@ void StoreCore::commit_change(Change change, Journal::Commit commit) {
 }
 
 SpaceLevel StoreCore::get_space_level() const {
-  const uint64_t used_count = geometry->slot_count - data_area->get_allocator().get_free_count();
-  if (used_count * 100 >= geometry->slot_count * kSlotsCriticalPercent ||
-      is_metadata_above(kMetadataCriticalPercent)) {
+  if (is_metadata_above(kMetadataWritePercent)) {
+    return SpaceLevel::kExhausted;
+  }
+  const uint64_t free_count = data_area->get_allocator().get_free_count();
+  const uint64_t reserve_count = geometry->get_reserve_slot_count();
+  if (free_count <= reserve_count || is_metadata_above(kMetadataCriticalPercent)) {
     return SpaceLevel::kCritical;
   }
-  return used_count * 100 >= geometry->slot_count * kSlotsFullPercent ||
+  return free_count <= reserve_count + geometry->slot_count * kRebuildSlotsPercent / 100 ||
                  is_metadata_above(kMetadataFullPercent)
              ? SpaceLevel::kFull
              : SpaceLevel::kAvailable;

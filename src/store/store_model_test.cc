@@ -209,7 +209,7 @@ class ModelRun : StoreTestHarness {
       if (replica.append_entry(entry)) {
         model.tail.push_back(entry);
       } else {
-        EXPECT_EQ(store->get_space_level(), SpaceLevel::kCritical);
+        EXPECT_GE(store->get_space_level(), SpaceLevel::kCritical);
         replica.set_metadata(model.metadata);
       }
     } else if (choice < 91) {

@@ -83,7 +83,7 @@ class StoredReplica {
   // It keeps for each block the newest version and those that live snapshots retain. A version
   // that is already held is rewritten only if `is_repair` is set. When `on_done` reports success,
   // the versions are visible and precede every later change; sync() makes them durable. Fails with
-  // kNoSpace at SpaceLevel::kCritical, unless `is_repair` is set and slots remain.
+  // kNoSpace from SpaceLevel::kCritical on, unless `is_repair` is set and slots remain.
   virtual void merge_versions(VersionBatch batch, bool is_repair, Callback<Result<>> on_done) = 0;
 };
 

@@ -12,6 +12,8 @@ constexpr uint64_t kMinJournalBlocks = 64;
 constexpr uint64_t kMaxJournalBlocks = 32768;
 // A small device gives a larger share to the checkpoint log, up to this size.
 constexpr uint64_t kSmallLogBlocks = 4096;
+// Likewise for the reserve, which must hold several of the largest writes from each peer.
+constexpr uint64_t kSmallReserveSlots = 1024;
 
 }  // namespace
 
@@ -22,6 +24,10 @@ Geometry::Geometry(uint64_t block_count)
                      std::max(block_count / 48, std::min(block_count / 8, kSmallLogBlocks))},
       first_slot(checkpoint_log.first_block + checkpoint_log.block_count),
       slot_count(block_count - first_slot) {}
+
+uint64_t Geometry::get_reserve_slot_count() const {
+  return std::max(slot_count / 50, std::min(slot_count / 4, kSmallReserveSlots));
+}
 
 Buffer encode_superblock(const Superblock& superblock) {
   std::vector<std::byte> bytes;

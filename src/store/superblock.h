@@ -34,6 +34,7 @@ struct Geometry {
 
   // The largest state of which the checkpoint log can hold two passes, with their changes.
   uint64_t get_max_image_bytes() const { return checkpoint_log.block_count * kBlockSize / 3; }
+  uint64_t get_reserve_slot_count() const;
 
   Ring journal;
   Ring checkpoint_log;

@@ -5,6 +5,7 @@
 
 #include "group/block_version.h"
 #include "group/group_state.h"
+#include "group/space_level.h"
 
 // Messages between the members of a group. A message for an unknown member is dropped.
 namespace steadydisk {
@@ -29,9 +30,11 @@ struct AppendRequest {
   LogIndex release_index = 0;
   bool needs_reply = true;
   std::optional<LogEntry> entry;
+  // The entry is still uncommitted after a refusal, so the group probably waits for this backup.
+  bool may_use_reserve = false;
 
   STEADYDISK_FIELDS(header, term, stream_id, previous, commit_index, release_index, needs_reply,
-                    entry)
+                    entry, may_use_reserve)
 };
 
 // Lets a backup skip committed entries that the primary no longer has in memory.
@@ -135,9 +138,9 @@ struct FetchReply {
 
 // Sent to a peer on connecting and on every change.
 struct SpaceNotice {
-  bool is_full = false;
+  SpaceLevel level = SpaceLevel::kAvailable;
 
-  STEADYDISK_FIELDS(is_full)
+  STEADYDISK_FIELDS(level)
 };
 
 }  // namespace steadydisk

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdint>
+
+#include "group/log_entry.h"
+
+namespace steadydisk {
+
+// How much of a store is in use. docs/block-store.md gives the thresholds.
+enum class SpaceLevel : uint8_t {
+  kAvailable,
+  kFull,       // Primaries admit no new write. Rebuilds continue.
+  kCritical,   // Only the reserve is free. It is for log tails and repairs.
+  kExhausted,  // So little metadata space is free that primaries admit no new trim either.
+};
+
+// Whether a primary may append `mutation` while a voter's store is at `level`.
+inline bool is_mutation_admissible(const Mutation& mutation, SpaceLevel level) {
+  return mutation.kind == Mutation::Kind::kEmpty ||
+         level <
+             (mutation.kind == Mutation::Kind::kWrite ? SpaceLevel::kFull : SpaceLevel::kExhausted);
+}
+
+// Whether a store at `level` would hold `mutation` in its reserve.
+inline bool needs_reserve(const Mutation& mutation, SpaceLevel level) {
+  return level >= SpaceLevel::kCritical && !is_mutation_admissible(mutation, level);
+}
+
+}  // namespace steadydisk
