@@ -182,9 +182,18 @@ void FaultInjector::isolate_host(const Host& host, bool is_outgoing_blocked,
 
 // A gateway that reaches the nodes but no manager keeps using an attachment that has ended.
 void FaultInjector::cut_off_gateway() {
-  const std::string& gateway = draw_element(random_, cluster_.get_gateways())->get_name();
+  const size_t index = random_.draw_below(cluster_.get_gateways().size());
+  const Duration duration = round_.duration / 2;
   for (const auto& manager : cluster_.get_managers()) {
-    block_link(manager->get_name(), gateway, round_.duration / 2);
+    block_link(manager->get_name(), cluster_.get_gateways()[index]->get_name(), duration);
+  }
+  // Otherwise its first write would reveal the fence, and no read would test it.
+  if (random_.draw_chance(0.3)) {
+    workload_.set_clients_read_only(index, true);
+    schedule_undo(duration, [this, index] { workload_.set_clients_read_only(index, false); });
+  }
+  if (random_.draw_chance(0.5)) {
+    workload_.move_volumes(index);
   }
 }
 

@@ -69,7 +69,11 @@ class NodeHost final : public Host {
   // Null unless the store is open.
   BlockStore* get_store() { return node_ == nullptr ? nullptr : node_->get_store(); }
   // Only the store of a damaged node may refuse to open. The operator then wipes it.
-  void set_damaged(bool is_damaged) { is_damaged_ = is_damaged; }
+  void set_damaged(bool is_damaged) {
+    is_damaged_ = is_damaged;
+    was_ever_damaged_ |= is_damaged;
+  }
+  bool was_ever_damaged() const { return was_ever_damaged_; }
 
  private:
   void create_daemon() override;
@@ -78,6 +82,7 @@ class NodeHost final : public Host {
 
   SimulatedDisk disk_;
   bool is_damaged_ = false;
+  bool was_ever_damaged_ = false;
   std::unique_ptr<Device> device_;
   std::unique_ptr<BackgroundScheduler> scheduler_;
   std::unique_ptr<Node> node_;

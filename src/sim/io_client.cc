@@ -70,7 +70,8 @@ void IoClient::send_request() {
     send_requests();
   };
   VolumeModel& volume = handle_->get_model();
-  if (handle_->is_snapshot() || !random_.draw_chance(scenario_.write_probability)) {
+  if (is_read_only_ || handle_->is_snapshot() ||
+      !random_.draw_chance(scenario_.write_probability)) {
     if (random_.draw_chance(0.1)) {
       handle_->query_allocation(draw_sectors(), on_done);
     } else {

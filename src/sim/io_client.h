@@ -17,6 +17,7 @@ class IoClient {
   void start_burst(size_t request_count);
   // Sends no further request until the next burst.
   void cancel_burst() { remaining_request_count_ = 0; }
+  void set_read_only(bool is_read_only) { is_read_only_ = is_read_only; }
   void close_handle() { handle_.reset(); }
   size_t get_pending_count() const { return handle_ == nullptr ? 0 : handle_->get_pending_count(); }
 
@@ -34,6 +35,7 @@ class IoClient {
   Random& random_;
   std::unique_ptr<RecordedHandle> handle_;
   size_t remaining_request_count_ = 0;
+  bool is_read_only_ = false;
 };
 
 }  // namespace steadydisk::sim

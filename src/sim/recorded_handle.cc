@@ -140,7 +140,7 @@ Result<> RecordedHandle::finish_read(Interval sectors, ReadRecord read,
 
 // One copy of every block is always intact, so kCorruption is never the right answer.
 void RecordedHandle::check_error(const Error& error, Interval sectors, bool may_lack_space) {
-  spdlog::debug("client: request at {} failed: {}", format_sector(sectors.begin), error.message);
+  spdlog::debug("request at {} failed: {}", format_sector(sectors.begin), error.message);
   if (error.code == ErrorCode::kNoSpace && may_lack_space) {
     count_rare_path<"sim.write_without_space">();
   } else if (error.code != ErrorCode::kFenced &&

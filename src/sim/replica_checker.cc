@@ -110,6 +110,18 @@ Violation check_replicas(Cluster& cluster) {
   return compare_replicas(summaries);
 }
 
+Violation check_no_spurious_corruption(const Cluster& cluster, const proto::ClusterStatus& status) {
+  for (const proto::NodeInfo& node : status.nodes()) {
+    const auto host = std::ranges::find(cluster.get_nodes(), node.name(), &Host::get_name);
+    const uint64_t count = node.statistics().corrupt_block_count();
+    if (count > 0 && !(*host)->was_ever_damaged()) {
+      return fmt::format("corruption: {} has corrupt_block_count={} on an undamaged disk",
+                         node.name(), count);
+    }
+  }
+  return std::nullopt;
+}
+
 Violation check_stores_empty(const Cluster& cluster) {
   for (const auto& node : cluster.get_nodes()) {
     if (Violation violation = check_store(*node)) {

@@ -30,4 +30,7 @@ Violation check_replicas(Cluster& cluster);
 // After all volumes are deleted, no store has a replica or a used slot.
 Violation check_stores_empty(const Cluster& cluster);
 
+// A repair from another copy would otherwise hide a store that overwrites its own blocks.
+Violation check_no_spurious_corruption(const Cluster& cluster, const proto::ClusterStatus& status);
+
 }  // namespace steadydisk::sim

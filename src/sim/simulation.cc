@@ -5,6 +5,7 @@
 #include "sim/fencing_checker.h"
 #include "sim/integrity_checker.h"
 #include "sim/linearizability_checker.h"
+#include "sim/redundancy_checker.h"
 #include "sim/replica_checker.h"
 #include "sim/simulation_log.h"
 #include "sim/snapshot_checker.h"
@@ -75,6 +76,10 @@ class Simulation {
     if (has_failed()) {
       return;
     }
+    std::optional<RedundancyChecker> redundancy_checker;
+    if (!scenario_.recreates_volumes && !scenario_.fills_stores) {
+      redundancy_checker.emplace(cluster_, violations_);
+    }
     DamageInjector damage(cluster_, round.damage);
     if (round.damage == Damage::kOldDisk) {
       damage.restart_victim();
@@ -120,6 +125,7 @@ class Simulation {
       return reply.error().message;
     }
     const proto::ClusterStatus& status = reply->status();
+    violations_.report(check_no_spurious_corruption(cluster_, status));
     if (status.health() != "ok") {
       return fmt::format("{}: {}", status.health(), fmt::join(status.causes(), "; "));
     }

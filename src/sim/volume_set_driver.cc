@@ -41,6 +41,13 @@ VolumeSetDriver::VolumeSetDriver(Cluster& cluster, Recorder& recorder, bool is_f
   schedule_step();
 }
 
+void VolumeSetDriver::force_move(size_t gateway_index) {
+  if (state_ == State::kAttached && volumes_.front()->gateway_index == gateway_index) {
+    state_ = State::kDetaching;
+    detach_volumes(/*is_forced=*/true);
+  }
+}
+
 bool VolumeSetDriver::is_settled() const {
   return state_ == (mode_ == Mode::kDelete ? State::kDeleted : State::kAttached) &&
          !is_volume_request_pending_ && !is_snapshot_request_pending_ &&
@@ -74,7 +81,7 @@ void VolumeSetDriver::advance_volumes() {
     case State::kAttached:
       return choose_change();
     case State::kDetaching:
-      return detach_volumes();
+      return detach_volumes(/*is_forced=*/random_.draw_chance(0.7));
     case State::kDeleting:
       return delete_volumes();
     case State::kDeleted:
@@ -143,10 +150,10 @@ void VolumeSetDriver::attach_volumes() {
   });
 }
 
-void VolumeSetDriver::detach_volumes() {
+void VolumeSetDriver::detach_volumes(bool is_forced) {
   proto::AdminRequest request;
   add_volume_names(*request.mutable_detach_volumes()->mutable_names());
-  request.mutable_detach_volumes()->set_force(random_.draw_chance(0.7));
+  request.mutable_detach_volumes()->set_force(is_forced);
   send_request(request, is_volume_request_pending_, [this](const auto& reply) {
     if (reply) {
       for (VolumeModel* volume : volumes_) {

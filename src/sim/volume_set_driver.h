@@ -24,6 +24,8 @@ class VolumeSetDriver {
   VolumeSetDriver(Cluster& cluster, Recorder& recorder, bool is_filler, Callback<> on_request);
 
   void set_mode(Mode mode) { mode_ = mode; }
+  // Does nothing unless the volumes are attached to that gateway.
+  void force_move(size_t gateway_index);
   // True if the mode's goal has been reached and no request is in flight.
   bool is_settled() const;
   std::string describe_state() const;
@@ -42,7 +44,7 @@ class VolumeSetDriver {
   void define_volumes();
   void create_volumes();
   void attach_volumes();
-  void detach_volumes();
+  void detach_volumes(bool is_forced);
   void delete_volumes();
   void advance_snapshots();
   void create_snapshot();

@@ -69,6 +69,19 @@ void Workload::start_burst() {
   }
 }
 
+void Workload::set_clients_read_only(size_t gateway_index, bool is_read_only) {
+  const size_t client_count = cluster_.get_scenario().clients_per_gateway;
+  for (size_t index = 0; index < client_count; ++index) {
+    clients_[gateway_index * client_count + index].set_read_only(is_read_only);
+  }
+}
+
+void Workload::move_volumes(size_t gateway_index) {
+  for (VolumeSetDriver& driver : drivers_) {
+    driver.force_move(gateway_index);
+  }
+}
+
 Violation Workload::check_settled() const {
   for (const VolumeSetDriver& driver : drivers_) {
     if (!driver.is_settled()) {

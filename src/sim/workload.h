@@ -21,6 +21,9 @@ class Workload {
   // Does nothing unless the load is running. Requests come in bursts, so that a fault meets
   // requests in flight although most of the virtual time is idle.
   void start_burst();
+  void set_clients_read_only(size_t gateway_index, bool is_read_only);
+  // Detaches the gateway's volumes by force, and attaches them anew.
+  void move_volumes(size_t gateway_index);
 
   // None if no request is in flight and every volume is attached, or deleted if it should be.
   Violation check_settled() const;
