@@ -17,13 +17,13 @@ from typing import Callable, Iterator
 from faults.checker import report_verdict
 from faults.history import BLOCK_MAGIC, BLOCK_SIZE
 from faults.recorder import Recorder
-from support.cluster import Cluster
+from support.cluster import BINARY, Cluster
 
 
 def make_recorder(cluster: Cluster, history_path: Path, seed: int = 0) -> Recorder:
     sockets = {name: process["nbd_socket"] for name, process in cluster.get_processes().items()
                if process["role"] == "gateway"}
-    return Recorder(cluster.config_path, sockets, history_path, seed)
+    return Recorder([BINARY, "--config", cluster.config_path], sockets, history_path, seed)
 
 
 @contextlib.contextmanager

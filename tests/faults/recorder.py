@@ -15,13 +15,13 @@ import time
 from collections import deque
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
-from typing import Any, Iterator
+from typing import Any, Iterator, Sequence
 
 from faults.checker import report_verdict
 from faults.connection import Connection, RequestError
 from faults.history import (BLOCK_SIZE, DISCONNECTED, OK, ZERO, HistoryWriter, Note, Reattachment,
                             Request, SnapshotRead, decode_blocks, encode_block)
-from support.cluster import TIMEOUT_SECONDS, run_steadydisk, wait_until
+from support.cluster import BINARY, TIMEOUT_SECONDS, run_program, wait_until
 
 VOLUME_COUNT = 2
 EXTENT_BLOCK_COUNT = 1024
@@ -36,16 +36,18 @@ RETAINED_SNAPSHOT_COUNT = 3
 class Recorder:
     """Owns the volumes of one consistency group, and records every request to them."""
 
-    def __init__(self, config_path: Path, sockets: dict[str, str], history_path: Path,
+    def __init__(self, command: Sequence[object], sockets: dict[str, str], history_path: Path,
                  seed: int = 0, group: str = "recorded") -> None:
-        self.config_path = config_path
+        """`command` runs steadydisk with the client file. `sockets` is keyed by gateway name."""
+        self.command = command
         self.sockets = sockets
         self.history = HistoryWriter(history_path)
         self.random = random.Random(seed)
         self.group = group
         self.volumes = [f"{group}-{index}" for index in range(VOLUME_COUNT)]
         self.gateway = next(iter(sockets))
-        self.attachment = 0
+        self.attachment = 0  # Raised before a forced detach.
+        self.granted_attachment = 0  # Raised after the following attach.
         self.write_ids = itertools.count(1)
         self.last_write_starts = [0] * VOLUME_COUNT  # Of acknowledged writes.
         self.snapshots: deque[tuple[str, int, int]] = deque()
@@ -60,7 +62,7 @@ class Recorder:
 
     def try_command(self, *arguments: object) -> Any:
         """Returns the command's JSON output, or None if it failed."""
-        result = run_steadydisk("--config", self.config_path, "--json", *arguments, check=False)
+        result = run_program(*self.command, "--json", *arguments, check=False)
         if result.returncode == 0:
             return json.loads(result.stdout)
         self.record_note(f"{arguments} failed: {result.stderr.strip()}")
@@ -152,6 +154,7 @@ class Recorder:
         self.retry_command("volume", "detach", *self.volumes, "--force")
         self.gateway = gateway
         self.attach_volumes()
+        self.granted_attachment = self.attachment
         self.history.append_event(Reattachment(self.attachment - 1, start, time.monotonic_ns()))
         self.start_clients()
 
@@ -161,17 +164,16 @@ class Recorder:
         values: list[int] = []
         while len(values) < BLOCK_COUNT:
             assert time.monotonic() < deadline and not self.is_aborted, f"cannot read {export}"
-            attachment, gateway = self.attachment, self.gateway
+            attachment = self.granted_attachment
             try:
                 connection = Connection(
-                    self.sockets[gateway], export,
+                    self.sockets[self.gateway], export,
                     lambda: self.is_aborted or time.monotonic() > deadline)
                 while len(values) < BLOCK_COUNT:
                     values += decode_blocks(volume, len(values), connection.read_bytes(
                         len(values) * BLOCK_SIZE, SCAN_BLOCK_COUNT * BLOCK_SIZE))
             except RequestError as error:
-                is_fenced = (attachment, gateway) != (self.attachment, self.gateway)
-                assert is_fenced or error.args[0] == DISCONNECTED, (
+                assert attachment != self.attachment or error.args[0] == DISCONNECTED, (
                     f"reading {export} at block={len(values)} failed with {error}")
                 time.sleep(0.1)
         return values
@@ -247,7 +249,8 @@ def main() -> int:
     parser.add_argument("--group", default="recorded", help="the consistency group to create")
     options = parser.parse_args()
     sockets = dict(gateway.split("=", 1) for gateway in options.gateway)
-    recorder = Recorder(options.config, sockets, options.history, options.seed, options.group)
+    recorder = Recorder([BINARY, "--config", options.config], sockets, options.history,
+                        options.seed, options.group)
     finished = threading.Event()
     signal.signal(signal.SIGUSR1, lambda *_: finished.set())
     with recorder.record_load():

@@ -1,0 +1,98 @@
+"""Each check rejects a minimal violation, and accepts the nearest legal history."""
+
+import itertools
+import random
+
+import pytest
+
+from faults.checker import check_history
+from faults.history import (BLOCK_SIZE, CORRUPT, DISCONNECTED, OK, ZERO, QuorumLoss, Reattachment,
+                            Request, SnapshotRead, decode_blocks, encode_block)
+
+
+def make_write(value, start, end, outcome=OK, volume=0, attachment=0, gateway_pid=1):
+    return Request("write", volume, 0, [value], start, end, outcome, attachment, gateway_pid)
+
+
+def make_read(*arguments, **options):
+    return make_write(*arguments, **options)._replace(kind="read")
+
+
+def make_snapshot(start, end, *values):
+    return SnapshotRead("s", start, end, [[value] for value in values])
+
+
+FIRST = make_write(1, 1, 2)
+UNANSWERED = make_write(2, 3, 4, DISCONNECTED)
+ORDERED_WRITES = [make_write(1, 2, 3), make_write(2, 4, 5, volume=1)]
+# name: (promise, common events, violating event, legal event)
+CASES = {
+    "lost_write": ("P1/P2", [FIRST], make_read(ZERO, 3, 4), make_read(1, 3, 4)),
+    "stale_read": ("P1/P2", [FIRST, make_write(2, 3, 6)], make_read(1, 7, 8), make_read(1, 5, 8)),
+    "lost_trim": ("P1/P2", [FIRST, make_write(ZERO, 3, 4)],
+                  make_read(1, 5, 6), make_read(ZERO, 5, 6)),
+    "unissued_value": ("P2/P7", [make_write(1, 5, 6)], make_read(1, 1, 2), make_read(1, 1, 7)),
+    "reverted_unanswered_write": ("P2", [FIRST, UNANSWERED, make_read(2, 5, 6)],
+                                  make_read(1, 7, 8), make_read(2, 7, 8)),
+    "snapshot_omission": ("P3", [FIRST], make_snapshot(3, 4, ZERO), make_snapshot(0, 4, ZERO)),
+    "snapshot_later_write": ("P3", [make_write(1, 5, 6)],
+                             make_snapshot(3, 4, 1), make_snapshot(3, 7, 1)),
+    "write_without_quorum": ("P4", [QuorumLoss(2, 5)], make_write(1, 3, 4), make_write(1, 3, 6)),
+    "inconsistent_snapshot": ("P6", ORDERED_WRITES,
+                              make_snapshot(1, 9, ZERO, 2), make_snapshot(1, 9, 1, ZERO)),
+    "changed_snapshot": ("P6", [FIRST, make_snapshot(0, 9, ZERO)],
+                         make_snapshot(0, 9, 1), make_snapshot(0, 9, ZERO)),
+    "fenced_write": ("P7", [Reattachment(0, 1, 4)], make_write(1, 5, 6), make_write(1, 3, 6)),
+    "late_write_of_old_attachment": (
+        "P1/P2", [UNANSWERED, make_write(3, 5, 6, attachment=1), make_write(4, 7, 8, attachment=1)],
+        make_read(2, 9, 10, attachment=1), make_read(4, 9, 10, attachment=1)),
+    "late_write_of_killed_gateway": (
+        "P2", [FIRST, UNANSWERED, make_read(1, 5, 6, gateway_pid=2),
+               make_read(1, 7, 8, gateway_pid=2)],
+        make_read(2, 9, 10, gateway_pid=2), make_read(1, 9, 10, gateway_pid=2)),
+    "corrupt_read": ("P8", [FIRST], make_read(CORRUPT, 3, 4), make_read(1, 3, 4)),
+    "corrupt_snapshot": ("P8", [FIRST], make_snapshot(3, 4, CORRUPT), make_snapshot(3, 4, 1)),
+    "error_reply": ("Availability", [Reattachment(0, 5, 6)],
+                    make_write(1, 3, 4, "EIO"), make_write(1, 3, 7, "EIO")),
+}
+
+
+@pytest.mark.parametrize("promise, events, violating, legal", CASES.values(), ids=CASES)
+def test_checker_separates_violation_from_legal_history(promise, events, violating, legal):
+    assert {text.split(":")[0] for text in check_history([*events, violating])} == {promise}
+    assert check_history([*events, legal]) == []
+
+
+def is_legal_order(requests):
+    current = ZERO
+    for request in requests:
+        if request.kind == "write":
+            current = request.values[0]
+        elif request.values[0] != current:
+            return False
+    return not any(later.outcome == OK and later.end < earlier.start
+                   for earlier, later in itertools.combinations(requests, 2))
+
+
+def test_checker_agrees_with_exhaustive_search():
+    generator = random.Random(1)
+    verdicts = set()
+    for _ in range(1000):
+        times = generator.sample(range(100), 12)
+        intervals = [sorted(times[index:index + 2]) for index in range(0, 12, 2)]
+        requests = [make_write(value, *intervals.pop(), generator.choice((OK, OK, DISCONNECTED)))
+                    for value in (1, 2, 3)]
+        requests += [make_read(generator.randint(1, 3), *interval) for interval in intervals]
+        expected = any(map(is_legal_order, itertools.permutations(requests)))
+        assert (check_history(requests) == []) == expected, requests
+        verdicts.add(expected)
+    assert verdicts == {False, True}
+
+
+def test_decoder_detects_flipped_torn_and_misdirected_blocks():
+    block = encode_block(0, 0, 7)
+    assert decode_blocks(0, 0, block + bytes(BLOCK_SIZE)) == [7, ZERO]
+    for damaged in (block[:-1] + bytes([block[-1] ^ 1]), bytes(512) + block[512:],
+                    block[:512] + encode_block(0, 0, 8)[512:], encode_block(0, 1, 7),
+                    encode_block(1, 0, 7)):
+        assert decode_blocks(0, 0, damaged) == [CORRUPT]
