@@ -103,5 +103,33 @@ TEST_F(PrimaryTest, AHigherTermDoesNotSatisfyAMissingWatermark) {
             Reason::kWatermarkMissing);
 }
 
+class FullBackupTest : public GroupFixture {
+ protected:
+  uint64_t get_device_size(NodeId id) const override { return (id == 3 ? 8 : 64) << 20; }
+};
+
+TEST_F(FullBackupTest, TrimCommitsBehindWritesThatNeedTheFullBackup) {
+  get_member(2).lose_power();
+  BlockNumber block = 0;
+  const auto make_allocating_write = [&] {
+    return make_next_write({std::exchange(block, block + 32), 32}, 1);
+  };
+  while (get_member(3).get_space_level() < SpaceLevel::kCritical) {
+    ASSERT_TRUE(commit_operation(1, make_allocating_write()));
+  }
+  // The primary learns of the backup's level only after it has admitted one more write.
+  EXPECT_TRUE(commit_operation(1, make_allocating_write()));
+  get_member(1).set_peer_space_level(get_member(3).get_space_level());
+  ASSERT_EQ(get_reason(wait_for_reply(send_operation(1, make_allocating_write()))),
+            Reason::kNoSpace);
+  EXPECT_TRUE(commit_operation(1, Mutation{.sequence = last_sequence}));
+
+  Mutation trim = make_trim({0, kBlocksPerExtent});
+  trim.sequence = ++last_sequence;
+  EXPECT_TRUE(commit_operation(1, trim));
+  EXPECT_TRUE(
+      world.run_until([&] { return get_member(3).get_space_level() == SpaceLevel::kAvailable; }));
+}
+
 }  // namespace
 }  // namespace steadydisk

@@ -15,11 +15,11 @@ class TestMember final : public Transport {
   using Sender = std::function<void(NodeId destination, const Message&)>;
   static constexpr GroupId kGroupId = 1;
 
-  TestMember(SimulatedWorld& world, NodeId id, GroupState state, Sender send)
+  TestMember(SimulatedWorld& world, NodeId id, uint64_t device_size, GroupState state, Sender send)
       : id_(id),
         send_(std::move(send)),
         process_(world, fmt::format("node{}", id)),
-        disk_(world, 64 << 20) {
+        disk_(world, device_size) {
     open_store();
     replica_.emplace(*context_, *store_->create_replica(kGroupId, id, std::move(state)).value(),
                      std::nullopt);
@@ -28,6 +28,8 @@ class TestMember final : public Transport {
   SimulatedDisk& get_disk() { return disk_; }
   StoredReplica& get_stored() { return *store_->list_replicas().front(); }
   const ReplicaStatus& get_status() const { return replica_->get_status(); }
+  SpaceLevel get_space_level() const { return store_->get_space_level(); }
+  void set_peer_space_level(SpaceLevel level) { peer_space_level_ = level; }
 
   void lose_power() {
     recorded_mark_ = std::max(recorded_mark_, get_mark());
@@ -62,7 +64,7 @@ class TestMember final : public Transport {
   }
   void send_reply(ChannelId channel, const Message& message) override { send_(channel, message); }
   bool has_send_capacity(NodeId) const override { return true; }
-  SpaceLevel get_peer_space_level(NodeId) const override { return SpaceLevel::kAvailable; }
+  SpaceLevel get_peer_space_level(NodeId) const override { return peer_space_level_; }
 
  private:
   StoreMark get_mark() const { return {1, store_->get_journal_sequence()}; }
@@ -99,6 +101,7 @@ class TestMember final : public Transport {
   SimulatedProcess process_;
   SimulatedDisk disk_;
   StoreMark recorded_mark_;
+  SpaceLevel peer_space_level_ = SpaceLevel::kAvailable;
   std::unique_ptr<Device> device_;
   std::optional<PacedScheduler> scheduler_;
   std::unique_ptr<BlockStore> store_;

@@ -72,5 +72,27 @@ TEST_F(GatewayScenarioTest, KillUnderLoadKeepsEveryAcknowledgedWrite) {
   }
 }
 
+TEST_F(GatewayScenarioTest, RepeatedSnapshotRequestIncludesWritesSinceThePendingOne) {
+  // The group takes the snapshot, but the manager never receives the reply.
+  ASSERT_TRUE(execute_request("create_snapshots { snapshot: 'first' }"));
+  const StoredReplica& replica = *list_voters().front()->get_store()->list_replicas().front();
+  for (const auto& node : cluster.get_nodes()) {
+    world.get_network().set_link_blocked(node->get_name(), "manager0", true);
+  }
+  proto::AdminRequest request;
+  request.mutable_create_snapshots()->set_snapshot("s");
+  cluster.send_admin_request(request, [](const Result<proto::AdminReply>&) {});
+  ASSERT_TRUE(
+      world.run_until([&] { return replica.get_applied_state().find_snapshot(2).has_value(); }));
+  ASSERT_TRUE(write_chunk(0, 2));
+
+  world.schedule_event(100ms, [this] { world.get_network().heal_partitions(); });
+  ASSERT_TRUE(execute_request("create_snapshots { snapshot: 's' }"));
+  ASSERT_TRUE(execute_request("attach_volumes { names: 'v@s' gateway: 'gateway0' }"));
+  const std::unique_ptr<Volume> snapshot = open_export("v@s");
+  start_reads(*snapshot, acknowledged_seeds);
+  EXPECT_TRUE(wait_for_requests());
+}
+
 }  // namespace
 }  // namespace steadydisk::sim
