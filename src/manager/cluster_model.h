@@ -41,7 +41,7 @@ struct NodeState {
   Liveness liveness = Liveness::kUnknown;
   Instant deadline;  // It is down if it stays silent until then.
   Instant last_irregularity_time;
-  bool is_late = false;  // Silent for half of the timeout.
+  bool is_late = false;  // Silent for a third of the timeout.
   bool is_slow = false;
   bool is_mark_dirty = false;
   bool has_full_report = false;  // On the current connection.

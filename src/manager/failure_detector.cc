@@ -13,13 +13,13 @@
 namespace steadydisk {
 namespace {
 
-constexpr Duration kTickInterval = 50ms;
-constexpr uint64_t kTicksPerSample = 20;
-constexpr uint64_t kTicksPerMarkSave = 60;
+constexpr Duration kTickInterval = 25ms;
+constexpr uint64_t kTicksPerSample = 40;
+constexpr uint64_t kTicksPerMarkSave = 120;
 // A node spends a second on each silent manager before it finds the leader.
 constexpr Duration kMaxGracePeriod = 3s;
 // A slow node's mean device delay exceeds both this floor and a multiple of the median.
-constexpr double kMinSlowDelayUs = 5000;
+constexpr double kMinSlowDelayUs = 3000;
 constexpr double kSlowDelayRatio = 5;
 
 }  // namespace
@@ -87,7 +87,11 @@ void FailureDetector::extend_deadlines(Duration grace_period) {
 void FailureDetector::detect_silence() {
   const Instant now = context_.get_time();
   for (NodeState& node : context_.state.get_nodes()) {
-    node.is_late = node.deadline - now < context_.options.node_timeout / 2;
+    const bool was_late =
+        std::exchange(node.is_late, node.deadline - now < context_.options.node_timeout * 2 / 3);
+    if (node.is_late && !was_late) {
+      context_.state.mark_node_dirty(node);
+    }
     if (node.is_late) {
       node.last_irregularity_time = now;
     }

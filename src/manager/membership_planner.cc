@@ -30,13 +30,24 @@ proto::GroupRecord swap_voter(proto::GroupRecord group, int voter_index,
 // The member whose return cancels the replacement of the voter. A voter that is replaced on a live
 // node has none, or it would be reinstated at once.
 MemberId get_returnable_member_id(const proto::GroupRecord& group, int voter_index,
-                                  const MemberHealth& health) {
+                                  bool is_absent) {
   const proto::MemberRecord& voter = group.voters(voter_index);
   if (std::ranges::count(group.retired(), voter.replaced_member_id(), &proto::MemberRecord::id) >
       0) {
     return voter.replaced_member_id();
   }
-  return health.is_gone() ? voter.id() : 0;
+  return is_absent ? voter.id() : 0;
+}
+
+// While a voter is silent, every write waits for both others. If one of those is slow, the group
+// cannot afford the whole node timeout. See journal/failover.md.
+bool needs_early_replacement(const ClusterState& state, const proto::GroupRecord& group,
+                             int voter_index) {
+  const NodeId node_id = group.voters(voter_index).node_id();
+  return state.get_node(node_id).is_late &&
+         std::ranges::any_of(group.voters(), [&](const proto::MemberRecord& other) {
+           return other.node_id() != node_id && state.get_node(other.node_id()).is_slow;
+         });
 }
 
 }  // namespace
@@ -71,10 +82,11 @@ std::optional<proto::GroupRecord> MembershipPlanner::plan_repair(const proto::Gr
                                                                  bool is_mass_failure) {
   for (int index = 0; index < group.voters_size(); ++index) {
     const MemberHealth& voter = health.voters[index];
-    if (!voter.is_gone() && group.voters(index).id() != expired_member_id) {
+    const bool is_absent = voter.is_gone() || needs_early_replacement(state_, group, index);
+    if (!is_absent && group.voters(index).id() != expired_member_id) {
       continue;
     }
-    const MemberId returnable_id = get_returnable_member_id(group, index, voter);
+    const MemberId returnable_id = get_returnable_member_id(group, index, is_absent);
     // Reinstating needs no quorum of the catalog's voters: their generation may never have
     // committed, and then the retired member still votes.
     for (const proto::MemberRecord& retired : group.retired()) {

@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kPreVoteTimeout = 100ms;
 constexpr Duration kVoteTimeout = 400ms;
+constexpr Duration kRefusalGracePeriod = 1ms;
 constexpr size_t kMaxHeldRequestCount = 1024;
 
 bool is_granted(const std::map<MemberId, bool>& answers, MemberId member_id) {
@@ -25,7 +26,10 @@ void Candidate::start_attempt(Term replaced_term, LogPosition minimum_position) 
   start_time_ = context_.node.get_time();
   replaced_primary_ = context_.primary_hint;
   best_hint_ = {};
-  nonce_ = context_.node.runtime.random.draw_bits() | 1;
+  // Keeping the nonce lets a voter that is slower than the client's retries still count.
+  if (nonce_ == 0 || replaced_term != replaced_term_) {
+    nonce_ = context_.node.runtime.random.draw_bits() | 1;
+  }
   replaced_term_ = replaced_term;
   minimum_position_ = minimum_position;
   best_position_ = context_.log.get_last_position();
@@ -77,6 +81,8 @@ std::optional<Term> Candidate::handle_probe_reply(const ProbeReply& reply) {
     end_attempt(voter);
   } else if (have_all_answered(pre_votes_)) {
     end_attempt(best_hint_);
+  } else if (!pre_votes_[voter.id] && !reply.is_primary) {
+    release_requests_soon();
   }
   return std::nullopt;
 }
@@ -107,7 +113,18 @@ void Candidate::handle_vote_reply(const VoteReply& reply) {
   if (!has_won(true) &&
       ((reply.has_better_log && voter != replaced_primary_) || have_all_answered(votes_))) {
     end_attempt(best_hint_);
+  } else if (!has_won(true) && voter != replaced_primary_) {
+    release_requests_soon();
   }
+}
+
+// The voter that has not answered is probably the failed primary, and the one that refused may be
+// a rival candidate. The client should not wait for the timeout, though a late answer still counts.
+void Candidate::release_requests_soon() {
+  timeout_timer_.start(kRefusalGracePeriod, [this] {
+    count_rare_path<"replication.takeover_contested">();
+    reject_held_requests(best_hint_, 0);
+  });
 }
 
 bool Candidate::has_won(bool is_promise_durable) const {
@@ -123,6 +140,10 @@ std::vector<Candidate::HeldRequest> Candidate::take_held_requests() {
 void Candidate::end_attempt(Member hint, Term term) {
   nonce_ = 0;
   timeout_timer_.cancel();
+  reject_held_requests(hint, term);
+}
+
+void Candidate::reject_held_requests(Member hint, Term term) {
   for (const HeldRequest& held : take_held_requests()) {
     const RequestHeader& header = held.request.header;
     const bool is_watermark_lost =

@@ -42,6 +42,8 @@ class Candidate {
 
  private:
   void start_timeout(Duration timeout);
+  void release_requests_soon();
+  void reject_held_requests(Member hint, Term term);
   bool have_all_answered(const std::map<MemberId, bool>& answers) const;
 
   MemberContext& context_;
