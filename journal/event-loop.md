@@ -49,3 +49,19 @@ loops probably shared a core.
 - Multishot receives share 128 buffers of 32 KiB, so an idle connection owns no buffer.
 - The kernel tears down a killed process's ring asynchronously, so binding a port and locking a
   device retry for 500 ms before they report "in use".
+
+## Polling beside CPU-bound threads
+
+A full-size storm on a machine that was also compiling had an idle write p99 of 17 ms, even at nice
+-19. The poll loop calls `sched_yield()`, and a yield to a CPU-bound thread gives away a whole time
+slice. A sleeping loop would have preempted that thread. A hypervisor is exactly such a machine.
+
+A poll that overruns its bound by 0.5 ms now suspends polling for a second. `bench storm --scale 0.1`
+on 8 cores shared with 8 busy loops, alternating, with other load on the machine as well:
+
+| Idle write p99, ms | Run 1 | Run 2 |
+| --- | --- | --- |
+| Always yield | 42.2 | 15.8 |
+| Suspend after an overrun | 8.0 | 10.0 |
+
+The busy loops ended during the last run, so its figure is the least comparable.

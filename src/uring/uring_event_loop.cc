@@ -20,6 +20,8 @@ constexpr Duration kStallWarningInterval = 10s;
 // kernel hands over a limited number for each system call, so timers wait for several iterations.
 constexpr Duration kLateTimerThreshold = 1ms;
 constexpr int kMaxTimerPostponements = 8;
+constexpr Duration kMaxPollOverrun = 500us;
+constexpr Duration kPollSuspension = 1s;
 
 std::atomic<int> signal_wake_descriptor = -1;
 std::atomic<bool> has_termination_signal = false;
@@ -124,7 +126,7 @@ void UringEventLoop::wait_for_events() {
     ring_->submit_and_wait(0s);
     return;
   }
-  if (mean_wait_ < options_.max_poll_duration) {
+  if (mean_wait_ < options_.max_poll_duration && now >= poll_resume_time_) {
     poll_for_events(std::min(deadline, now + options_.max_poll_duration));
   }
   if (!ring_->has_completions()) {
@@ -140,6 +142,10 @@ void UringEventLoop::poll_for_events(Instant deadline) {
   }
   while (!ring_->has_pending_events() && get_time() < deadline) {
     sched_yield();  // The thread that would produce the event may need this core.
+  }
+  // A yield to a CPU-bound thread costs its whole time slice, whereas a sleeping loop preempts it.
+  if (const Instant now = get_time(); now > deadline + kMaxPollOverrun) {
+    poll_resume_time_ = now + kPollSuspension;
   }
 }
 

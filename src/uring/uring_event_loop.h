@@ -82,6 +82,7 @@ class UringEventLoop final : public EventLoop {
   bool handles_signals_ = false;
   int timer_postponement_count_ = 0;
   Duration mean_wait_{};  // A moving average of the time until the next event.
+  Instant poll_resume_time_;
 
   int wake_descriptor_;  // An eventfd.
   uint64_t wake_count_ = 0;
