@@ -17,6 +17,8 @@ class RequestError(Exception):
 class Connection:
     def __init__(self, socket_path: str, export: str, is_cancelled: Callable[[], bool]) -> None:
         self.is_cancelled = is_cancelled
+        # By size. With libnbd 1.14, a new nbd.Buffer for each request leaks memory.
+        self.buffers: dict[int, bytearray] = {}
         self.handle = nbd.NBD()
         self.handle.set_export_name(export)
         try:
@@ -47,13 +49,18 @@ class Connection:
         except nbd.Error as error:
             raise RequestError(error.errno if self.handle.aio_is_ready() else DISCONNECTED)
 
+    def get_buffer(self, size: int) -> bytearray:
+        return self.buffers.setdefault(size, bytearray(size))
+
     def read_bytes(self, offset: int, size: int) -> bytes:
-        buffer = nbd.Buffer(size)
+        buffer = self.get_buffer(size)
+        buffer[:] = b"\xff" * size  # An unfilled buffer decodes as corrupt.
         self.run_request(lambda: self.handle.aio_pread(buffer, offset))
-        return bytes(buffer.to_bytearray())
+        return bytes(buffer)
 
     def write_bytes(self, offset: int, data: bytes) -> None:
-        buffer = nbd.Buffer.from_bytearray(bytearray(data))
+        buffer = self.get_buffer(len(data))
+        buffer[:] = data
         self.run_request(lambda: self.handle.aio_pwrite(buffer, offset))
 
     def trim_bytes(self, offset: int, size: int) -> None:

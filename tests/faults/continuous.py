@@ -68,6 +68,11 @@ class FaultInjector:
         self.recorder.record_note(f"targets={names}")
         return names
 
+    def choose_node_with_data(self) -> str:
+        groups = self.recorder.retry_command("volume", "show", self.recorder.volumes[0])["groups"]
+        node: str = self.random.choice([node for group in groups for node in group["nodes"]])
+        return node
+
     def restart_processes(self, *names: str) -> None:
         self.cluster.kill_processes(*names)
         for name in names:
@@ -107,7 +112,7 @@ class FaultInjector:
     def damage_node(self) -> Iterator[tuple[str, Path]]:
         """Yields a node and its store. Afterwards, interrupts the repair and waits for its end."""
         self.recorder.wait_until_healthy()
-        node = self.random.choice(self.nodes)
+        node = self.choose_node_with_data()
         self.recorder.record_note(f"target={node}")
         yield node, Path(self.cluster.get_processes()[node]["data_directory"]) / "store.data"
         self.cluster.start_process(node)

@@ -69,8 +69,12 @@ class Recorder:
         assert result.returncode == 1, f"{arguments} exited with {result.returncode}"
         return None
 
-    def retry_command(self, *arguments: object) -> None:
-        wait_until(lambda: self.try_command(*arguments) is not None, f"{arguments} succeeds")
+    def retry_command(self, *arguments: object) -> Any:
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while (output := self.try_command(*arguments)) is None:
+            assert time.monotonic() < deadline, f"timeout while retrying {arguments}"
+            time.sleep(0.05)
+        return output
 
     def wait_until_healthy(self) -> None:
         def is_healthy() -> bool:
