@@ -95,11 +95,20 @@ void RestartCheck::send_probes() {
   });
 }
 
+// Until a probe reaches it, a primary can count an acknowledgement from before the restart, and so
+// commit an entry that the earlier answers lack. Answers given after that include every such entry.
+void RestartCheck::start_second_round() {
+  is_second_round_ = true;
+  ++nonce_;
+  answers_.clear();
+  send_probes();
+}
+
 // A torn tail is the ordinary result of a power loss, and no lost voter can supply it. Any other
 // damage together with a lost voter is two faults, and the member keeps waiting.
 bool RestartCheck::is_ignored(MemberId member_id) const {
-  return lost_member_ids_.contains(member_id) && has_manager_record_ &&
-         !get_record().is_rolled_back && get_record().damaged_position != kUnknownPosition;
+  return lost_member_ids_.contains(member_id) && is_vouched_for() &&
+         get_record().damaged_position != kUnknownPosition;
 }
 
 // A voter can answer with an uncommitted entry that only it holds, and be lost afterwards.
@@ -131,15 +140,14 @@ bool RestartCheck::have_all_voters_answered() const {
 
 std::optional<LogPosition> RestartCheck::compute_vote_floor() const {
   const RestartRecord& record = get_record();
-  const bool is_vouched_for = has_manager_record_ && !record.is_rolled_back;
   // A committed position never blocks an election among intact logs, and still protects against a
   // rollback that is newer than the manager's record.
   const LogPosition vouched_floor = std::max(best_commit_position_, record.damaged_position);
   if (have_all_voters_answered()) {
-    return is_vouched_for ? std::min(vouched_floor, find_best_remaining_position())
-                          : best_position_;
+    return is_vouched_for() ? std::min(vouched_floor, find_best_remaining_position())
+                            : best_position_;
   }
-  if (is_vouched_for && record.damaged_position != kUnknownPosition &&
+  if (is_vouched_for() && record.damaged_position != kUnknownPosition &&
       context_.node.get_time() - start_time_ >= kSilentVoterTimeout) {
     count_rare_path<"replication.silent_voter_waived">();
     return vouched_floor;
@@ -148,6 +156,9 @@ std::optional<LogPosition> RestartCheck::compute_vote_floor() const {
 }
 
 void RestartCheck::update_vote_floor() {
+  if (!is_second_round_ && !is_vouched_for() && have_all_voters_answered()) {
+    start_second_round();
+  }
   if (const std::optional<LogPosition> floor = compute_vote_floor()) {
     vote_floor_ = std::min(vote_floor_.value_or(*floor), *floor);
   }

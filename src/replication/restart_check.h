@@ -29,7 +29,9 @@ class RestartCheck {
 
  private:
   const RestartRecord& get_record() const { return *context_.get_metadata().restart; }
+  bool is_vouched_for() const { return has_manager_record_ && !get_record().is_rolled_back; }
   void send_probes();
+  void start_second_round();
   bool is_ignored(MemberId member_id) const;
   LogPosition find_best_remaining_position() const;
   bool have_all_voters_answered() const;
@@ -37,9 +39,10 @@ class RestartCheck {
   void update_vote_floor();
 
   MemberContext& context_;
-  const uint64_t nonce_;
+  uint64_t nonce_;  // Of the current round of probes.
   const Instant start_time_;
   bool has_manager_record_ = false;
+  bool is_second_round_ = false;
   std::map<MemberId, Member> contacts_;
   std::map<MemberId, ProbeReply> answers_;
   std::set<MemberId> lost_member_ids_;

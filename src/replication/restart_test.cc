@@ -73,6 +73,37 @@ TEST_F(RestartTest, RolledBackStoreDoesNotVoteWhileAVoterIsSilent) {
   expect_no_election_until_member_1_returns();
 }
 
+TEST_F(RestartTest, RolledBackStoreProtectsACommitThatCountedItsEarlierAcknowledgement) {
+  const SimulatedDisk::Image old_image = get_member(2).get_disk().get_image();
+  get_member(1).get_disk().set_hanging(true);
+  isolated_ids = {3};
+  const uint64_t request_id = send_operation(1, make_next_write({0, 1}, 1));
+  ASSERT_FALSE(wait_for_reply(request_id, 10ms));
+
+  // Member 3 answers the restart probe before it receives the write.
+  isolated_ids = {1};
+  get_member(2).lose_power();
+  get_member(2).get_disk().restore_image(old_image);
+  get_member(2).restart();
+  world.run_for(10ms);
+  isolated_ids = {2};
+  ASSERT_TRUE(wait_for_commit(request_id));
+
+  // Member 1 answers after it has lost the write, which only member 3 now holds.
+  get_member(1).lose_power();
+  get_member(1).get_disk().set_hanging(false);
+  isolated_ids = {3};
+  get_member(1).restart();
+  world.run_for(10s);
+  watermark = {};
+  EXPECT_FALSE(elect_primary(1));
+
+  deliver_all_messages();
+  world.run_for(2s);
+  ASSERT_TRUE(elect_primary(3));
+  EXPECT_TRUE(has_data(3, 0, 1));
+}
+
 TEST_F(RestartTest, IntactStoreVotesWhileAVoterIsSilent) {
   ASSERT_TRUE(write_block(1, 0, 1));
   world.run_for(1s);
