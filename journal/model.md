@@ -1,0 +1,44 @@
+# The Spin model
+
+## Problem
+
+The protocol differs from Raft where errors are hard to see: a commit without the primary's copy,
+members that acknowledge before they have the data, and old disks that keep their identity. The
+simulator samples interleavings. The model must search all of them, in about a minute and 2 GiB for
+each configuration, so that it can run with the other tests.
+
+## Options
+
+| Option | Assessment |
+| --- | --- |
+| Processes with message channels | Not built. Channel contents would multiply the states. |
+| One model with every feature | Not feasible: a replacement and a fence alone, with 2 terms and 3 entries, passed 8 million states without finishing. |
+| Two models, features as switches, messages as history | Chosen. The largest configuration has 7.3 million states and needs 800 MB. |
+
+A member's log is one byte, its last position, because each term has one log and every member holds
+a prefix of one. That is sound only while a term has one primary, which the model asserts. Dropping
+ordinary writes from the configurations with a fence reduced that 8 million to 1.4 million.
+
+## Small bounds hid errors twice
+
+- Three rules had no counterexample at first. Removing `SOURCE_HAS_NO_GAP` needs two members that
+  skip one entry, so it needs a replacement. The two deletion rules need a write before the joint
+  configuration, so they need three entries. For one of them the model was also too strict: it
+  accepted a voter's report only after the final commit, but the manager can hold an older one.
+- The second flaw below seemed to need a rollback during a membership change. With that excluded,
+  the search passed with 2 entries and failed with 3: a retired member can win a term after the
+  change. The assumption now names the cause, a primary that is not probed.
+
+## Flaws that it found
+
+Both need an acknowledgement that was sent before a disk's rollback and counted after it.
+
+1. Backup R acknowledges entry e and restarts with an old disk. Backup B answers R's probe, then
+   receives e. The primary commits e with R and B, loses power before its own copy is durable, and
+   answers R without e. R's floor is below e, and only B holds it. With a second round of probes
+   the search passes: after the first round, no primary still counts the old acknowledgement.
+2. R awaits only the voters of the best membership among the answers. A replacement or a retired
+   member can lead without being one of them, and keeps R's old acknowledgement. A second round
+   does not help. Awaiting all four members does, within 2 terms and 2 entries.
+
+[The model's page](../docs/model.md#limits-of-the-restart-check) lists both as limits.

@@ -1,0 +1,358 @@
+/*
+ * The replicated log: commits, takeovers, a membership change, fences and an old disk.
+ * docs/model.md describes the abstractions.
+ *
+ * Parameters: MAX_TERM and MAX_INDEX (each at most 4), PROBE_ROUND_COUNT.
+ * Features: REPLACED_MEMBER=0..2, WITH_FENCE (a fence instead of writes), WITH_OLD_DISK.
+ * Assumptions: WITHOUT_RESTART_DURING_PROBES, WITH_NONVOTERS_PROBED.
+ */
+
+#include "quorum.pml"
+
+#define COMMIT_NEEDS_QUORUM 1
+#define COMMIT_NEEDS_OWN_TERM 2
+#define PRIMARY_COUNTS_ONLY_DURABLE_COPY 3
+#define APPEND_RESPECTS_PROMISE 4
+#define ONE_VOTE_PER_TERM 5
+#define VOTE_COMPARES_LOGS 6
+#define RESTART_ENDS_LEADERSHIP 7
+#define WATERMARK_COMPARES_TERM 8
+#define CHANGE_USES_JOINT 9
+#define FINAL_AWAITS_JOINT_COMMIT 10
+#define READ_NEEDS_SECOND_VOTER 11
+#define CONFIRM_CHECKS_FENCE 12
+#define CONFIRM_CHECKS_MEMBERSHIP 13
+#define READ_USES_COMMITTED_MEMBERSHIP 14
+#define RESTART_AWAITS_ALL_VOTERS 15
+#define RESTART_ADOPTS_TERM 16
+#define VOTE_RESPECTS_FLOOR 17
+#define CANDIDATE_RESPECTS_FLOOR 18
+#define CONFIRM_AWAITS_FLOOR 19
+
+#ifndef PROBE_ROUND_COUNT
+#define PROBE_ROUND_COUNT 1
+#endif
+
+/* A position is one integer, ordered by (term, index). Position 0 is an empty replacement. */
+#define ROW_SIZE (MAX_INDEX + 1)
+#define POSITION_COUNT ((MAX_TERM + 1) * ROW_SIZE)
+#define POSITION(term, index) ((term) * ROW_SIZE + (index))
+#define TERM(position) ((position) / ROW_SIZE)
+#define INDEX(position) ((position) % ROW_SIZE)
+
+/*
+ * Row `term` is the log of that term's primary. It only grows, and any prefix of it stays
+ * deliverable forever. A member's log is the prefix that ends at its last position.
+ */
+byte entry_term[POSITION_COUNT];
+byte term_end[MAX_TERM + 1]; /* 0 until the term has a primary. */
+/* The state after an entry: its membership version, plus FENCED once a new attachment exists. */
+byte entry_state[POSITION_COUNT];
+#define FENCED 4
+
+#define VERSION(position) (entry_state[position] % FENCED)
+#define IS_FENCED(position) (entry_state[position] >= FENCED)
+#define POSITION_IN_TERM(term, index) POSITION(entry_term[POSITION(term, index)], index)
+#define CONTAINS(last, position) \
+  (INDEX(last) >= INDEX(position) && POSITION_IN_TERM(TERM(last), INDEX(position)) == (position))
+
+/* Durable state. */
+byte promised_term[MEMBER_COUNT];
+byte durable_position[MEMBER_COUNT];
+
+/* Volatile state. */
+#define NO_MEMBER MEMBER_COUNT
+byte term_primary[MAX_TERM + 1] = NO_MEMBER; /* Set while the primary still leads. */
+byte vote_mask[MEMBER_COUNT]; /* Nonzero for a candidate. */
+byte commit_position[MEMBER_COUNT];
+byte match_index[MEMBER_COUNT * MEMBER_COUNT];
+
+#define IS_PRIMARY(member) (term_primary[promised_term[member]] == (member))
+#define MATCH_INDEX(primary, member) match_index[(primary) * MEMBER_COUNT + (member)]
+#define LAST_POSITION(member) \
+  (IS_PRIMARY(member) -> term_end[promised_term[member]] : durable_position[member])
+
+/* The restart check of the one member that restarts with an old disk. */
+bool has_rolled_back;
+byte probing_mask;
+byte unverified_mask; /* Set until the member's log reaches vote_floor. */
+byte probe_round;
+byte answer_mask;
+byte vote_floor;
+
+#define MAY_PARTICIPATE(member) (!HAS_BIT(probing_mask, member))
+#define VOTE_FLOOR(member) (HAS_BIT(unverified_mask, member) -> vote_floor : 0)
+
+/* History variables. */
+byte acknowledged_position; /* The highest commit of any term. */
+byte confirmation_mask[FINAL + 1]; /* Who could confirm a read after the fence committed. */
+
+hidden byte ordinal, peer, member_mask, head, version;
+
+#include "log_properties.pml"
+
+inline end_role(member) {
+  if
+  :: IS_PRIMARY(member) -> term_primary[promised_term[member]] = NO_MEMBER
+  :: else
+  fi;
+  vote_mask[member] = 0;
+  commit_position[member] = 0;
+  for (peer : 0 .. MEMBER_COUNT - 1) { MATCH_INDEX(member, peer) = 0 }
+}
+
+/* The sync that makes the promise durable also covers a primary's earlier entries. */
+inline promise_term(term) {
+  durable_position[_pid] = LAST_POSITION(_pid);
+  end_role(_pid);
+  promised_term[_pid] = term
+}
+
+/* Acknowledgements arrive at once, since a delay only postpones a commit. */
+inline advance_commit_position(primary) {
+  head = term_end[promised_term[primary]];
+  for (ordinal : 1 .. INDEX(head)) {
+    member_mask = (IS_REMOVED(PRIMARY_COUNTS_ONLY_DURABLE_COPY) -> BIT(primary) : 0);
+    for (peer : 0 .. MEMBER_COUNT - 1) {
+      member_mask = member_mask | (MATCH_INDEX(primary, peer) >= ordinal -> BIT(peer) : 0)
+    }
+    if
+    :: member_mask != 0 && RULE(COMMIT_NEEDS_QUORUM, HAS_QUORUM(member_mask, VERSION(head))) &&
+       RULE(COMMIT_NEEDS_OWN_TERM, entry_term[POSITION(TERM(head), ordinal)] == TERM(head)) &&
+       ordinal > INDEX(commit_position[primary]) ->
+       commit_position[primary] = POSITION_IN_TERM(TERM(head), ordinal);
+       record_commit(commit_position[primary])
+    :: else
+    fi
+  }
+  skip
+}
+
+inline append_entry(state) {
+  head = term_end[promised_term[_pid]] + 1;
+  printf("member=%d appends index=%d state=%d\n", _pid, INDEX(head), state);
+  entry_term[head] = promised_term[_pid];
+  entry_state[head] = state;
+  term_end[promised_term[_pid]] = head;
+  advance_commit_position(_pid)
+}
+
+#define HEAD term_end[promised_term[_pid]]
+#define CAN_APPEND (IS_PRIMARY(_pid) && INDEX(HEAD) < MAX_INDEX)
+
+inline append_write() { d_step { CAN_APPEND -> append_entry(entry_state[head - 1]) } }
+
+inline append_fence() {
+  d_step { CAN_APPEND && !IS_FENCED(HEAD) -> append_entry(entry_state[head - 1] + FENCED) }
+}
+
+inline append_membership() {
+  d_step {
+    CAN_APPEND && VERSION(HEAD) != FINAL && commit_position[_pid] != 0 &&
+    RULE(FINAL_AWAITS_JOINT_COMMIT, VERSION(commit_position[_pid]) == VERSION(HEAD)) ->
+    append_entry(entry_state[head - 1] + (IS_REMOVED(CHANGE_USES_JOINT) -> FINAL : 1))
+  }
+}
+
+#define AWAITS_ACKNOWLEDGEMENT(term, index) \
+  (term_primary[term] != NO_MEMBER && MATCH_INDEX(term_primary[term], _pid) < (index))
+
+/*
+ * Stores and acknowledges the log of `term` through `index`, by appends or by an installed state.
+ * A primary's own write to its disk is the same step.
+ */
+inline store_entries(term, index) {
+  d_step {
+    term <= MAX_TERM && index <= INDEX(term_end[term]) && MAY_PARTICIPATE(_pid) &&
+    RULE(APPEND_RESPECTS_PROMISE, term >= promised_term[_pid]) &&
+    (HAS_BIT(OLD_VOTERS, _pid) || VERSION(term_end[term]) != INITIAL) &&
+    (term > promised_term[_pid] || AWAITS_ACKNOWLEDGEMENT(term, index) ||
+     !CONTAINS(durable_position[_pid], POSITION_IN_TERM(term, index))) ->
+    printf("member=%d stores term=%d through index=%d\n", _pid, term, index);
+    if
+    :: term > promised_term[_pid] || (term == promised_term[_pid] && !IS_PRIMARY(_pid)) ->
+       promise_term(term)
+    :: else
+    fi;
+    if
+    :: !CONTAINS(durable_position[_pid], POSITION_IN_TERM(term, index)) ->
+       durable_position[_pid] = POSITION_IN_TERM(term, index)
+    :: else
+    fi;
+    if
+    :: AWAITS_ACKNOWLEDGEMENT(term, index) ->
+       MATCH_INDEX(term_primary[term], _pid) = index;
+       advance_commit_position(term_primary[term])
+    :: else
+    fi;
+    update_restart_check()
+  }
+}
+
+/* There is no pre-vote: any member may start at any time. */
+inline start_election() {
+  d_step {
+    promised_term[_pid] < MAX_TERM && durable_position[_pid] != 0 && MAY_PARTICIPATE(_pid) &&
+    RULE(CANDIDATE_RESPECTS_FLOOR, durable_position[_pid] >= VOTE_FLOOR(_pid)) ->
+    promise_term(promised_term[_pid] + 1);
+    printf("member=%d requests votes for term=%d\n", _pid, promised_term[_pid]);
+    vote_mask[_pid] = BIT(_pid)
+  }
+}
+
+inline grant_vote(candidate) {
+  d_step {
+    vote_mask[candidate] != 0 && candidate != _pid && MAY_PARTICIPATE(_pid) &&
+    HAS_BIT(VOTERS(VERSION(durable_position[candidate])), _pid) &&
+    promised_term[candidate] >= promised_term[_pid] &&
+    RULE(ONE_VOTE_PER_TERM, promised_term[candidate] != promised_term[_pid]) &&
+    RULE(VOTE_COMPARES_LOGS, durable_position[candidate] >= LAST_POSITION(_pid)) &&
+    RULE(VOTE_RESPECTS_FLOOR, durable_position[candidate] >= VOTE_FLOOR(_pid)) ->
+    printf("member=%d votes for candidate=%d\n", _pid, candidate);
+    promise_term(promised_term[candidate]);
+    vote_mask[candidate] = vote_mask[candidate] | BIT(_pid)
+  }
+}
+
+/* Copies the member's log to the new term's row, and appends the barrier. */
+inline become_primary() {
+  d_step {
+    HAS_QUORUM(vote_mask[_pid], VERSION(durable_position[_pid])) &&
+    INDEX(durable_position[_pid]) < MAX_INDEX ->
+    printf("member=%d leads term=%d\n", _pid, promised_term[_pid]);
+    check_new_primary();
+    head = durable_position[_pid];
+    for (ordinal : 0 .. INDEX(head)) {
+      entry_term[POSITION(promised_term[_pid], ordinal)] = entry_term[POSITION(TERM(head), ordinal)]
+    }
+    vote_mask[_pid] = 0;
+    term_primary[promised_term[_pid]] = _pid;
+    HEAD = POSITION(promised_term[_pid], INDEX(head));
+    append_entry(entry_state[durable_position[_pid]])
+  }
+}
+
+#ifdef WITHOUT_RESTART_DURING_PROBES
+#define MAY_RESTART (probing_mask == 0)
+#else
+#define MAY_RESTART true
+#endif
+
+/* Drops the primary's unsynced entries. A backup's crash has no effect on the model's state. */
+inline restart_primary() {
+  d_step {
+    IS_PRIMARY(_pid) && MAY_RESTART ->
+    printf("member=%d restarts\n", _pid);
+    if
+    :: IS_REMOVED(RESTART_ENDS_LEADERSHIP) && TERM(durable_position[_pid]) == TERM(HEAD) ->
+       HEAD = durable_position[_pid]
+    :: else -> end_role(_pid)
+    fi
+  }
+}
+
+/* The old disk may end at any entry of a term that the member has promised. */
+inline restore_old_disk(term, index) {
+  d_step {
+    !has_rolled_back && term <= promised_term[_pid] && index <= MAX_INDEX &&
+    entry_term[POSITION(term, index)] == term ->
+    end_role(_pid);
+    promised_term[_pid] = term;
+    durable_position[_pid] = POSITION(term, index);
+    printf("member=%d restores an old disk at term=%d index=%d\n", _pid, term, index);
+    has_rolled_back = true;
+    probing_mask = BIT(_pid);
+    unverified_mask = BIT(_pid);
+    answer_mask = BIT(_pid);
+    vote_floor = durable_position[_pid]
+  }
+}
+
+#ifdef WITH_NONVOTERS_PROBED
+#define AWAITED_MEMBERS (OLD_VOTERS | NEW_VOTERS)
+#else
+#define AWAITED_MEMBERS VOTERS(VERSION(vote_floor))
+#endif
+
+inline probe_voter(voter) {
+  d_step {
+    HAS_BIT(probing_mask, _pid) && !HAS_BIT(answer_mask, voter) ->
+    answer_mask = answer_mask | BIT(voter);
+    printf("member=%d probes voter=%d\n", _pid, voter);
+    MATCH_INDEX(voter, _pid) = 0;
+    vote_floor = (LAST_POSITION(voter) > vote_floor -> LAST_POSITION(voter) : vote_floor);
+    if
+    :: !IS_REMOVED(RESTART_ADOPTS_TERM) && promised_term[voter] > promised_term[_pid] ->
+       promised_term[_pid] = promised_term[voter]
+    :: else
+    fi;
+    if
+    :: RULE(RESTART_AWAITS_ALL_VOTERS, (AWAITED_MEMBERS & ~answer_mask) == 0) ->
+       probe_round++;
+       probing_mask = (probe_round < PROBE_ROUND_COUNT -> probing_mask : 0);
+       answer_mask = probing_mask
+    :: else
+    fi;
+    update_restart_check()
+  }
+}
+
+inline update_restart_check() {
+  if
+  :: HAS_BIT(unverified_mask, _pid) && MAY_PARTICIPATE(_pid) &&
+     durable_position[_pid] >= vote_floor ->
+     unverified_mask = 0;
+     vote_floor = 0
+  :: else
+  fi
+}
+
+#define FOR_EACH_INDEX_IN_TERM(action, term) \
+  :: action(term, 1) :: action(term, 2) :: action(term, 3) :: action(term, 4)
+#define FOR_EACH_POSITION(action) \
+  FOR_EACH_INDEX_IN_TERM(action, 1) FOR_EACH_INDEX_IN_TERM(action, 2) \
+  FOR_EACH_INDEX_IN_TERM(action, 3) FOR_EACH_INDEX_IN_TERM(action, 4)
+
+active [MEMBER_COUNT] proctype run_member() {
+end:
+  do
+  :: start_election()
+  :: become_primary()
+  :: restart_primary()
+  FOR_EACH_MEMBER(grant_vote)
+  FOR_EACH_POSITION(store_entries)
+#ifdef REPLACED_MEMBER
+  :: append_membership()
+#endif
+#ifdef WITH_FENCE
+  :: append_fence()
+#else
+  :: append_write()
+#endif
+#ifdef WITH_OLD_DISK
+  :: restore_old_disk(1, 0)
+  FOR_EACH_POSITION(restore_old_disk)
+  FOR_EACH_MEMBER(probe_voter)
+#endif
+  od
+}
+
+/* Member 0 leads term 1, and the initial voters hold its barrier at index 0. */
+init {
+  d_step {
+    head = POSITION(1, 0);
+    entry_term[head] = 1;
+    term_end[1] = head;
+    for (peer : 0 .. 2) {
+      promised_term[peer] = 1;
+      durable_position[peer] = head
+    }
+    term_primary[1] = 0;
+    commit_position[0] = head;
+    acknowledged_position = head
+  }
+end:
+  do
+  :: d_step { check_state() }
+  od
+}

@@ -1,0 +1,115 @@
+"""Verifies the Spin models in model/, and that each of their safety rules is necessary."""
+
+import pathlib
+import re
+import subprocess
+
+import pytest
+
+MODEL_DIRECTORY = pathlib.Path(__file__).resolve().parents[2] / "model"
+
+# A configuration is a model file and its preprocessor definitions.
+CONFIGURATIONS = {
+    "takeover": "log.pml MAX_TERM=3 MAX_INDEX=3",
+    "four_terms": "log.pml MAX_TERM=4 MAX_INDEX=2",
+    "replace_backup": "log.pml MAX_TERM=2 MAX_INDEX=3 REPLACED_MEMBER=2",
+    "replace_primary": "log.pml MAX_TERM=3 MAX_INDEX=2 REPLACED_MEMBER=0",
+    "fence": "log.pml MAX_TERM=2 MAX_INDEX=3 REPLACED_MEMBER=2 WITH_FENCE",
+    "old_disk": "log.pml MAX_TERM=3 MAX_INDEX=2 WITH_OLD_DISK WITHOUT_RESTART_DURING_PROBES",
+    "old_disk_fence": (
+        "log.pml MAX_TERM=2 MAX_INDEX=2 WITH_OLD_DISK WITH_FENCE WITHOUT_RESTART_DURING_PROBES"
+    ),
+    "old_disk_two_rounds": "log.pml MAX_TERM=3 MAX_INDEX=2 WITH_OLD_DISK PROBE_ROUND_COUNT=2",
+    "old_disk_replacement": (
+        "log.pml MAX_TERM=2 MAX_INDEX=2 WITH_OLD_DISK REPLACED_MEMBER=2 "
+        "WITHOUT_RESTART_DURING_PROBES WITH_NONVOTERS_PROBED"
+    ),
+    "gaps": "blocks.pml MAX_INDEX=4 BLOCK_COUNT=2 MAX_SKIP_COUNT=2",
+    "deletion": "blocks.pml MAX_INDEX=3 BLOCK_COUNT=1 MAX_SKIP_COUNT=2 REPLACED_MEMBER=2",
+}
+
+# Each rule, and a configuration that must have a counterexample without it.
+RULE_CONFIGURATIONS = {
+    "COMMIT_NEEDS_QUORUM": "takeover",
+    "COMMIT_NEEDS_OWN_TERM": "four_terms",
+    "PRIMARY_COUNTS_ONLY_DURABLE_COPY": "takeover",
+    "APPEND_RESPECTS_PROMISE": "takeover",
+    "ONE_VOTE_PER_TERM": "takeover",
+    "VOTE_COMPARES_LOGS": "takeover",
+    "RESTART_ENDS_LEADERSHIP": "takeover",
+    "WATERMARK_COMPARES_TERM": "takeover",
+    "CHANGE_USES_JOINT": "replace_backup",
+    "FINAL_AWAITS_JOINT_COMMIT": "replace_backup",
+    "READ_NEEDS_SECOND_VOTER": "fence",
+    "CONFIRM_CHECKS_FENCE": "fence",
+    "CONFIRM_CHECKS_MEMBERSHIP": "fence",
+    "READ_USES_COMMITTED_MEMBERSHIP": "fence",
+    "RESTART_AWAITS_ALL_VOTERS": "old_disk",
+    "RESTART_ADOPTS_TERM": "old_disk",
+    "VOTE_RESPECTS_FLOOR": "old_disk",
+    "CANDIDATE_RESPECTS_FLOOR": "old_disk",
+    "CONFIRM_AWAITS_FLOOR": "old_disk_fence",
+    "SKIP_APPLIES_DURABLE_ENTRIES": "gaps",
+    "READ_CHECKS_GAPS": "gaps",
+    "READ_AWAITS_APPLY": "gaps",
+    "SOURCE_HAS_APPLIED": "gaps",
+    "SOURCE_HAS_NO_GAP": "deletion",
+    "GAP_CLOSE_AWAITS_SOURCE_INDEX": "gaps",
+    "FILL_KEEPS_NEWER_VERSION": "gaps",
+    "DELETE_AWAITS_COMPLETE_VOTERS": "deletion",
+    "DELETE_AWAITS_FINAL_APPLY": "deletion",
+}
+
+# The limits in docs/model.md: a configuration that has a counterexample without its assumption.
+ASSUMPTION_CONFIGURATIONS = {
+    "WITHOUT_RESTART_DURING_PROBES": "old_disk",
+    "WITH_NONVOTERS_PROBED": "old_disk_replacement",
+}
+
+PROPERTY_VIOLATION = re.compile(
+    r"assertion violated "
+    r"(committed_entries_survive|one_primary_per_term|two_copies|no_stale_read)\b"
+)
+
+
+def run_search(configuration, output_directory):
+    """Builds the verifier for `configuration` in `output_directory`, and returns its report."""
+    model_name, *definitions = configuration.split()
+    for path in MODEL_DIRECTORY.glob("*.pml"):
+        (output_directory / path.name).symlink_to(path)
+    for command in (
+        ["spin", *(f"-D{definition}" for definition in definitions), "-a", model_name],
+        ["gcc", "-O1", "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=2048", "-o", "pan", "pan.c"],
+    ):
+        subprocess.run(command, cwd=output_directory, check=True)
+    report = subprocess.run(
+        ["./pan", "-n"], cwd=output_directory, check=True, stdout=subprocess.PIPE, text=True
+    ).stdout
+    print(report)
+    return report
+
+
+@pytest.mark.parametrize("name", CONFIGURATIONS)
+def test_exhaustive_search_finds_no_violation(name, tmp_path):
+    report = run_search(CONFIGURATIONS[name], tmp_path)
+    assert "Full statespace search" in report
+    assert "errors: 0\n" in report
+    # pan reports zero errors also when it reaches its memory or depth limit.
+    assert not re.search("Search not completed|depth too small|MEMLIM|out of memory", report)
+
+
+@pytest.mark.parametrize("rule", RULE_CONFIGURATIONS)
+def test_removed_rule_has_counterexample(rule, tmp_path):
+    configuration = f"{CONFIGURATIONS[RULE_CONFIGURATIONS[rule]]} REMOVED_RULE={rule}"
+    assert PROPERTY_VIOLATION.search(run_search(configuration, tmp_path))
+
+
+@pytest.mark.parametrize("assumption", ASSUMPTION_CONFIGURATIONS)
+def test_removed_assumption_has_counterexample(assumption, tmp_path):
+    configuration = CONFIGURATIONS[ASSUMPTION_CONFIGURATIONS[assumption]].replace(assumption, "")
+    assert PROPERTY_VIOLATION.search(run_search(configuration, tmp_path))
+
+
+def test_every_rule_has_a_configuration():
+    source = "".join(path.read_text() for path in MODEL_DIRECTORY.glob("*.pml"))
+    assert set(re.findall(r"(?:RULE|IS_REMOVED)\(([A-Z_]+)", source)) == set(RULE_CONFIGURATIONS)
