@@ -54,3 +54,17 @@ created. The third voter came back with an old disk and waited for an answer fro
 joint configuration, which therefore had no quorum.
 
 The manager now proposes a membership only after each of its voters has been reported.
+
+## Found by the model, and reproduced by a unit test
+
+### A rolled-back member's vote floor missed an acknowledged write
+
+Member R acknowledged an entry, then restarted with an old disk. Member B answered R's probe before
+it had the entry. The primary, whose own device hung, committed the entry with B's acknowledgement
+and R's obsolete one, lost power, and answered R without it. R and the primary then formed a quorum
+that lacked the write. `RestartTest.RolledBackStoreProtectsACommitThatCountedItsEarlierAcknowledgement`
+showed the loss on the real code.
+
+A member that the manager's record does not vouch for now probes in two rounds. That costs it one
+more round trip at a restart. It does not cover a primary outside the best membership among the
+answers, which neither round reaches.

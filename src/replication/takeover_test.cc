@@ -12,9 +12,14 @@ TEST_F(TakeoverTest, NewPrimaryAnswersOnlyAfterAnEntryOfItsTermCommits) {
   get_member(1).lose_power();
 
   // Members 2 and 3 both hold the write, and member 3 acknowledges it, but not the barrier.
-  is_dropped = [](NodeId, NodeId, const Message& message) {
+  is_dropped = [this](NodeId source, NodeId destination, const Message& message) {
     const auto* append = std::get_if<AppendRequest>(&message);
-    return append != nullptr && append->entry;
+    if (append != nullptr) {
+      AppendRequest probe = *append;
+      probe.entry.reset();
+      get_member(destination).deliver_message(source, probe);
+    }
+    return append != nullptr;
   };
   const uint64_t request_id = send_operation(2, write, get_status(2).term);
   EXPECT_FALSE(wait_for_reply(request_id));
