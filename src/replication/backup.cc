@@ -54,6 +54,15 @@ void Backup::handle_install(ChannelId channel, InstallRequest&& request) {
   ReplicaLog& log = context_.log;
   select_stream({channel, request.header.sender.id, request.term, request.stream_id});
   const LogPosition position = request.state.head.position;
+  const LogPosition committed = log.get_position(log.get_commit_index());
+  // The group has dropped an entry that this member committed before it was reported as lost. A
+  // fill cannot undo that entry, so the member lags until the manager replaces it.
+  if (committed.index > 0 &&
+      request.state.find_term(committed.index).value_or(committed.term) != committed.term) {
+    count_rare_path<"replication.diverged_member">();
+    send_reply(Status::kRefused, 0);
+    return;
+  }
   if (log.contains_position(position)) {
     log.commit_through(position.index);
   } else if (position.index > log.get_commit_index() && !context_.node.is_store_backlogged()) {

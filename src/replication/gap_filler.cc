@@ -51,6 +51,9 @@ void GapFiller::handle_probe_reply(const ProbeReply& reply) {
   const IntervalSet& gaps = context_.get_metadata().gaps;
   IntervalSet indexes = gaps.get_intersection({{1, reply.commit_position.index + 1}});
   indexes.erase_all(reply.gaps);
+  if (context_.log.contradicts_commit(reply.commit_position)) {
+    indexes = {};  // The member has diverged, and awaits its replacement.
+  }
   const bool is_complete = reply.gaps.empty() && indexes == gaps;
   sources_.push_back(
       {reply.header.sender, std::move(indexes), is_complete,

@@ -49,6 +49,11 @@ bool ReplicaLog::contains_position(LogPosition position) const {
   return get_applied_state().find_term(position.index).value_or(position.term) == position.term;
 }
 
+bool ReplicaLog::contradicts_commit(LogPosition position) const {
+  return position.index <= commit_index_ ? position.index > 0 && !contains_position(position)
+                                         : position.term < get_position(commit_index_).term;
+}
+
 const Membership& ReplicaLog::get_committed_membership() const {
   if (is_membership_committed()) {
     return head_.membership;

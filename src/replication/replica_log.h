@@ -35,6 +35,8 @@ class ReplicaLog {
   LogPosition get_position(LogIndex index) const;
   // An applied entry that is older than the term history counts as contained.
   bool contains_position(LogPosition position) const;
+  // True if a log that is committed through `position` cannot agree with this committed log.
+  bool contradicts_commit(LogPosition position) const;
 
   bool is_membership_committed() const { return membership_index_ <= commit_index_; }
   const Membership& get_committed_membership() const;

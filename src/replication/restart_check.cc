@@ -13,6 +13,8 @@ constexpr Duration kSilentVoterTimeout = 200ms;
 constexpr Duration kManagerTimeout = 5s;
 constexpr Duration kMinProbeInterval = 20ms;
 constexpr Duration kMaxProbeInterval = 500ms;
+// A removed disk can return. The manager repeats a loss report several times within this period.
+constexpr Duration kLossReportLifetime = 1s;
 constexpr size_t kMaxContactCount = 32;
 
 }  // namespace
@@ -56,7 +58,7 @@ void RestartCheck::add_contact(const Member& member) {
 }
 
 void RestartCheck::record_lost_member(MemberId member_id) {
-  lost_member_ids_.insert(member_id);
+  loss_report_times_[member_id] = context_.node.get_time();
   update_vote_floor();
 }
 
@@ -73,6 +75,7 @@ void RestartCheck::handle_probe_reply(const ProbeReply& reply) {
       add_contact(voter);
     }
   }
+  loss_report_times_.erase(reply.header.sender.id);
   answers_[reply.header.sender.id] = reply;
   update_vote_floor();
 }
@@ -107,7 +110,9 @@ void RestartCheck::start_second_round() {
 // A torn tail is the ordinary result of a power loss, and no lost voter can supply it. Any other
 // damage together with a lost voter is two faults, and the member keeps waiting.
 bool RestartCheck::is_ignored(MemberId member_id) const {
-  return lost_member_ids_.contains(member_id) && is_vouched_for() &&
+  const auto report = loss_report_times_.find(member_id);
+  return report != loss_report_times_.end() &&
+         context_.node.get_time() - report->second < kLossReportLifetime && is_vouched_for() &&
          get_record().damaged_position != kUnknownPosition;
 }
 

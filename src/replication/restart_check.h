@@ -2,7 +2,6 @@
 
 #include <map>
 #include <optional>
-#include <set>
 
 #include "replication/member_context.h"
 
@@ -19,7 +18,7 @@ class RestartCheck {
   void compare_with_record(StoreMark recorded_mark);
   // A member with an outdated membership learns of the current voters when they contact it.
   void add_contact(const Member& member);
-  // The manager knows that `member_id` has lost its data.
+  // The manager reports that the disk of `member_id` is gone. It repeats that while it is true.
   void record_lost_member(MemberId member_id);
   void handle_probe_reply(const ProbeReply& reply);
 
@@ -45,7 +44,7 @@ class RestartCheck {
   bool is_second_round_ = false;
   std::map<MemberId, Member> contacts_;
   std::map<MemberId, ProbeReply> answers_;
-  std::set<MemberId> lost_member_ids_;
+  std::map<MemberId, Instant> loss_report_times_;
   Membership best_membership_;  // Of the best log among this member's and the answers.
   LogPosition best_position_;
   LogPosition best_commit_position_;

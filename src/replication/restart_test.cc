@@ -104,6 +104,32 @@ TEST_F(RestartTest, RolledBackStoreProtectsACommitThatCountedItsEarlierAcknowled
   EXPECT_TRUE(has_data(3, 0, 1));
 }
 
+TEST_F(RestartTest, LostMemberThatReturnsWithADroppedEntryStaysUnusable) {
+  // Member 1 applies the write. Member 2 never learns of the commit, and its copy rots.
+  is_dropped = [](NodeId, NodeId destination, const Message& message) {
+    const auto* append = std::get_if<AppendRequest>(&message);
+    return destination == 3 || (append != nullptr && !append->entry);
+  };
+  ASSERT_TRUE(write_block(1, 0, 1));
+  world.run_for(1s);
+  get_member(1).lose_power();
+  get_member(2).lose_power();
+  corrupt_write(2, 1);
+  deliver_all_messages();
+  get_member(2).restart();
+  get_member(2).report_loss(1);
+  world.run_for(1s);
+  watermark = {};
+  --last_sequence;
+  ASSERT_TRUE(elect_primary(2));
+  ASSERT_TRUE(write_block(2, 1, 2));
+
+  get_member(1).restart();
+  world.run_for(10s);
+  EXPECT_EQ(get_reason(read_block(1, 0)), Reason::kUnavailable);
+  EXPECT_EQ(get_status(2).lagging_member_ids, std::vector<MemberId>{1});
+}
+
 TEST_F(RestartTest, IntactStoreVotesWhileAVoterIsSilent) {
   ASSERT_TRUE(write_block(1, 0, 1));
   world.run_for(1s);

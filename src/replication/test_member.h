@@ -26,6 +26,7 @@ class TestMember final : public Transport {
   }
 
   SimulatedDisk& get_disk() { return disk_; }
+  BlockStore& get_store() { return *store_; }
   StoredReplica& get_stored() { return *store_->list_replicas().front(); }
   const ReplicaStatus& get_status() const { return replica_->get_status(); }
   SpaceLevel get_space_level() const { return store_->get_space_level(); }
@@ -48,6 +49,7 @@ class TestMember final : public Transport {
     replica_.emplace(*context_, get_stored(), get_mark());
     replica_->compare_with_record(recorded_mark_);
   }
+  void report_loss(MemberId member_id) { replica_->record_lost_member(member_id); }
 
   void deliver_message(ChannelId channel, Message message) {
     process_.post_completion(50us, [this, channel, message = std::move(message)]() mutable {

@@ -48,6 +48,9 @@ void DamageInjector::inject_damage() {
       return schedule_event(random_.draw_duration(100ms, 5s), [this] { restart_victim(); });
     case Damage::kEmptyDisk:
       return replace_image({});
+    case Damage::kRemovedDisk:
+      victim_.crash(CrashKind::kPowerLoss);
+      return replace_image(std::exchange(old_image_, disk_.get_image()));
     case Damage::kOldDisk:
       return replace_image(old_image_);
     case Damage::kRecentDisk:

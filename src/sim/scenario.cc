@@ -29,8 +29,9 @@ constexpr std::array<std::string_view, static_cast<size_t>(Fault::kCount)> kFaul
     "gateway_isolation"};
 
 constexpr std::array<std::string_view, static_cast<size_t>(Damage::kCount)> kDamageNames = {
-    "none",        "data_rot",       "bit_rot",    "lost_writes", "misdirected_writes",
-    "read_errors", "device_failure", "empty_disk", "old_disk",    "recent_disk"};
+    "none",        "data_rot",       "bit_rot",    "lost_writes",  "misdirected_writes",
+    "read_errors", "device_failure", "empty_disk", "removed_disk", "old_disk",
+    "recent_disk"};
 
 Round draw_round(Random& random) {
   Round round;

@@ -41,8 +41,9 @@ enum class Damage : uint8_t {
   kReadErrors,
   kDeviceFailure,
   kEmptyDisk,
-  kOldDisk,     // An image that is older than the manager's record.
-  kRecentDisk,  // An image that the record may vouch for. No other fault runs in that round.
+  kRemovedDisk,  // Swaps the disk with a spare, which starts empty.
+  kOldDisk,      // An image that is older than the manager's record.
+  kRecentDisk,   // An image that the record may vouch for. No other fault runs in that round.
   kCount,
 };
 

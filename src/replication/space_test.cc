@@ -1,0 +1,51 @@
+#include "replication/group_fixture.h"
+
+namespace steadydisk {
+namespace {
+
+// Member 2 has only its reserve free, and the primary has not been told.
+class SpaceTest : public GroupFixture {
+ protected:
+  void SetUp() override {
+    GroupFixture::SetUp();
+    BlockStore& store = get_member(2).get_store();
+    StoredReplica& filler = *store.create_replica(2, 100, {}).value();
+    for (BlockNumber index = 0; store.get_space_level() < SpaceLevel::kCritical; ++index) {
+      ASSERT_TRUE(filler.append_entry(
+          {{1, index + 1}, make_write({index * kMaxTransferBlocks, kMaxTransferBlocks}, 0)}));
+      world.run_for(10ms);
+      filler.apply_next_entry();
+    }
+  }
+
+  Mutation make_large_write() {
+    const auto first_block = static_cast<BlockNumber>(last_sequence * kMaxTransferBlocks);
+    return make_next_write({first_block, kMaxTransferBlocks}, last_sequence);
+  }
+  uint64_t get_used_bytes(NodeId id) {
+    return get_member(id).get_store().get_statistics().used_bytes;
+  }
+};
+
+TEST_F(SpaceTest, BackupKeepsItsReserveWhileOthersCommit) {
+  const uint64_t used_bytes = get_used_bytes(2);
+  for (int count = 0; count < 50; ++count) {
+    ASSERT_TRUE(commit_operation(1, make_large_write()));
+    world.run_for(50ms);
+  }
+  EXPECT_EQ(get_used_bytes(2), used_bytes);
+}
+
+TEST_F(SpaceTest, WritesThatWaitForAFullBackupFitItsReserve) {
+  const uint64_t used_bytes = get_used_bytes(2);
+  isolated_ids = {3};
+  for (int count = 0; count < 50; ++count) {
+    send_operation(1, make_large_write());
+    world.run_for(100us);
+  }
+  EXPECT_TRUE(commit_operation(1, SnapshotUpdate{}));
+  EXPECT_GT(get_used_bytes(2), used_bytes);
+}
+
+}  // namespace
+}  // namespace steadydisk
