@@ -13,11 +13,11 @@ each configuration, so that it can run with the other tests.
 | --- | --- |
 | Processes with message channels | Not built. Channel contents would multiply the states. |
 | One model with every feature | Not feasible: a replacement and a fence alone, with 2 terms and 3 entries, passed 8 million states without finishing. |
-| Two models, features as switches, messages as history | Chosen. The largest configuration has 7.3 million states and needs 800 MB. |
+| Two models, features as switches, messages as history | Chosen. Every configuration needs less than 1 GiB. |
 
 A member's log is one byte, its last position, because each term has one log and every member holds
-a prefix of one. That is sound only while a term has one primary, which the model asserts. Dropping
-ordinary writes from the configurations with a fence reduced that 8 million to 1.4 million.
+a prefix of one. That is sound only while a term has one primary, which the model asserts. The two
+largest combinations of features omit ordinary writes: their other entries replicate the same way.
 
 ## Small bounds hid errors twice
 
@@ -41,4 +41,5 @@ Both need an acknowledgement that was sent before a disk's rollback and counted 
    member can lead without being one of them, and keeps R's old acknowledgement. A second round
    does not help. Awaiting all four members does, within 2 terms and 2 entries.
 
-[The model's page](../docs/model.md#limits-of-the-restart-check) lists both as limits.
+The restart check now probes twice. The second flaw remains a
+[limit](../docs/model.md#limit-of-the-restart-check).

@@ -2,9 +2,9 @@
  * The replicated log: commits, takeovers, a membership change, fences and an old disk.
  * docs/model.md describes the abstractions.
  *
- * Parameters: MAX_TERM and MAX_INDEX (each at most 4), PROBE_ROUND_COUNT.
- * Features: REPLACED_MEMBER=0..2, WITH_FENCE (a fence instead of writes), WITH_OLD_DISK.
- * Assumptions: WITHOUT_RESTART_DURING_PROBES, WITH_NONVOTERS_PROBED.
+ * Parameters: MAX_TERM and MAX_INDEX (each at most 4).
+ * Features: REPLACED_MEMBER=0..2, WITH_FENCE, WITH_OLD_DISK, WITHOUT_WRITES.
+ * Assumption: WITH_NONVOTERS_PROBED.
  */
 
 #include "quorum.pml"
@@ -28,10 +28,7 @@
 #define VOTE_RESPECTS_FLOOR 17
 #define CANDIDATE_RESPECTS_FLOOR 18
 #define CONFIRM_AWAITS_FLOOR 19
-
-#ifndef PROBE_ROUND_COUNT
-#define PROBE_ROUND_COUNT 1
-#endif
+#define RESTART_PROBES_TWICE 20
 
 /* A position is one integer, ordered by (term, index). Position 0 is an empty replacement. */
 #define ROW_SIZE (MAX_INDEX + 1)
@@ -232,16 +229,10 @@ inline become_primary() {
   }
 }
 
-#ifdef WITHOUT_RESTART_DURING_PROBES
-#define MAY_RESTART (probing_mask == 0)
-#else
-#define MAY_RESTART true
-#endif
-
 /* Drops the primary's unsynced entries. A backup's crash has no effect on the model's state. */
 inline restart_primary() {
   d_step {
-    IS_PRIMARY(_pid) && MAY_RESTART ->
+    IS_PRIMARY(_pid) ->
     printf("member=%d restarts\n", _pid);
     if
     :: IS_REMOVED(RESTART_ENDS_LEADERSHIP) && TERM(durable_position[_pid]) == TERM(HEAD) ->
@@ -289,7 +280,7 @@ inline probe_voter(voter) {
     if
     :: RULE(RESTART_AWAITS_ALL_VOTERS, (AWAITED_MEMBERS & ~answer_mask) == 0) ->
        probe_round++;
-       probing_mask = (probe_round < PROBE_ROUND_COUNT -> probing_mask : 0);
+       probing_mask = (!RULE(RESTART_PROBES_TWICE, probe_round == 2) -> probing_mask : 0);
        answer_mask = probing_mask
     :: else
     fi;
@@ -326,7 +317,8 @@ end:
 #endif
 #ifdef WITH_FENCE
   :: append_fence()
-#else
+#endif
+#ifndef WITHOUT_WRITES
   :: append_write()
 #endif
 #ifdef WITH_OLD_DISK

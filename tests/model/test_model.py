@@ -14,15 +14,12 @@ CONFIGURATIONS = {
     "four_terms": "log.pml MAX_TERM=4 MAX_INDEX=2",
     "replace_backup": "log.pml MAX_TERM=2 MAX_INDEX=3 REPLACED_MEMBER=2",
     "replace_primary": "log.pml MAX_TERM=3 MAX_INDEX=2 REPLACED_MEMBER=0",
-    "fence": "log.pml MAX_TERM=2 MAX_INDEX=3 REPLACED_MEMBER=2 WITH_FENCE",
-    "old_disk": "log.pml MAX_TERM=3 MAX_INDEX=2 WITH_OLD_DISK WITHOUT_RESTART_DURING_PROBES",
-    "old_disk_fence": (
-        "log.pml MAX_TERM=2 MAX_INDEX=2 WITH_OLD_DISK WITH_FENCE WITHOUT_RESTART_DURING_PROBES"
-    ),
-    "old_disk_two_rounds": "log.pml MAX_TERM=3 MAX_INDEX=2 WITH_OLD_DISK PROBE_ROUND_COUNT=2",
+    "fence": "log.pml MAX_TERM=2 MAX_INDEX=3 REPLACED_MEMBER=2 WITH_FENCE WITHOUT_WRITES",
+    "old_disk": "log.pml MAX_TERM=3 MAX_INDEX=2 WITH_OLD_DISK",
+    "old_disk_fence": "log.pml MAX_TERM=2 MAX_INDEX=2 WITH_OLD_DISK WITH_FENCE",
     "old_disk_replacement": (
-        "log.pml MAX_TERM=2 MAX_INDEX=2 WITH_OLD_DISK REPLACED_MEMBER=2 "
-        "WITHOUT_RESTART_DURING_PROBES WITH_NONVOTERS_PROBED"
+        "log.pml MAX_TERM=2 MAX_INDEX=2 WITH_OLD_DISK REPLACED_MEMBER=2 WITHOUT_WRITES "
+        "WITH_NONVOTERS_PROBED"
     ),
     "gaps": "blocks.pml MAX_INDEX=4 BLOCK_COUNT=2 MAX_SKIP_COUNT=2",
     "deletion": "blocks.pml MAX_INDEX=3 BLOCK_COUNT=1 MAX_SKIP_COUNT=2 REPLACED_MEMBER=2",
@@ -45,6 +42,7 @@ RULE_CONFIGURATIONS = {
     "CONFIRM_CHECKS_MEMBERSHIP": "fence",
     "READ_USES_COMMITTED_MEMBERSHIP": "fence",
     "RESTART_AWAITS_ALL_VOTERS": "old_disk",
+    "RESTART_PROBES_TWICE": "old_disk",
     "RESTART_ADOPTS_TERM": "old_disk",
     "VOTE_RESPECTS_FLOOR": "old_disk",
     "CANDIDATE_RESPECTS_FLOOR": "old_disk",
@@ -58,12 +56,6 @@ RULE_CONFIGURATIONS = {
     "FILL_KEEPS_NEWER_VERSION": "gaps",
     "DELETE_AWAITS_COMPLETE_VOTERS": "deletion",
     "DELETE_AWAITS_FINAL_APPLY": "deletion",
-}
-
-# The limits in docs/model.md: a configuration that has a counterexample without its assumption.
-ASSUMPTION_CONFIGURATIONS = {
-    "WITHOUT_RESTART_DURING_PROBES": "old_disk",
-    "WITH_NONVOTERS_PROBED": "old_disk_replacement",
 }
 
 PROPERTY_VIOLATION = re.compile(
@@ -104,9 +96,9 @@ def test_removed_rule_has_counterexample(rule, tmp_path):
     assert PROPERTY_VIOLATION.search(run_search(configuration, tmp_path))
 
 
-@pytest.mark.parametrize("assumption", ASSUMPTION_CONFIGURATIONS)
-def test_removed_assumption_has_counterexample(assumption, tmp_path):
-    configuration = CONFIGURATIONS[ASSUMPTION_CONFIGURATIONS[assumption]].replace(assumption, "")
+def test_unprobed_nonvoter_has_counterexample(tmp_path):
+    """Reproduces the limit of the restart check that docs/model.md describes."""
+    configuration = CONFIGURATIONS["old_disk_replacement"].replace("WITH_NONVOTERS_PROBED", "")
     assert PROPERTY_VIOLATION.search(run_search(configuration, tmp_path))
 
 
