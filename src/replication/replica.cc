@@ -155,6 +155,9 @@ void Replica::handle_message(ChannelId /*channel*/, const AppendReply& reply) {
 
 void Replica::handle_message(ChannelId channel, const ProbeRequest& request) {
   ReplicaLog& log = context_.log;
+  if (request.minimum_term > context_.get_promised_term()) {
+    promise_term(request.minimum_term, {});
+  }
   if (request.purpose == Purpose::kRestart && primary_) {
     primary_->handle_backup_restart(request.header.sender.id);
   } else if (request.purpose == Purpose::kFill) {

@@ -84,9 +84,11 @@ void RestartCheck::send_probes() {
   for (const auto& [member_id, member] : contacts_) {
     const auto answer = answers_.find(member_id);
     if (answer == answers_.end() || !answer->second.can_vote || answer->second.is_rolled_back) {
-      context_.node.transport.send_to_peer(
-          member.node_id,
-          ProbeRequest{context_.make_header(member_id), ProbeRequest::Purpose::kRestart, nonce_});
+      context_.node.transport.send_to_peer(member.node_id,
+                                           ProbeRequest{.header = context_.make_header(member_id),
+                                                        .purpose = ProbeRequest::Purpose::kRestart,
+                                                        .nonce = nonce_,
+                                                        .minimum_term = minimum_term_});
     }
   }
   const Duration age = context_.node.get_time() - start_time_;
@@ -100,7 +102,12 @@ void RestartCheck::send_probes() {
 
 // Until a probe reaches it, a primary can count an acknowledgement from before the restart, and so
 // commit an entry that the earlier answers lack. Answers given after that include every such entry.
+// A primary that no probe has reached, because no answer names it, is stopped by a higher term.
 void RestartCheck::start_second_round() {
+  const bool has_primary_answered = std::ranges::any_of(answers_, [&](const auto& answer) {
+    return answer.second.is_primary && answer.second.promised_term == highest_term_;
+  });
+  minimum_term_ = has_primary_answered ? 0 : highest_term_ + 1;
   is_second_round_ = true;
   ++nonce_;
   answers_.clear();
@@ -161,7 +168,9 @@ std::optional<LogPosition> RestartCheck::compute_vote_floor() const {
 }
 
 void RestartCheck::update_vote_floor() {
-  if (!is_second_round_ && !is_vouched_for() && have_all_voters_answered()) {
+  const bool may_have_lost_entries =
+      !is_vouched_for() || get_record().damaged_position != LogPosition{};
+  if (!is_second_round_ && may_have_lost_entries && have_all_voters_answered()) {
     start_second_round();
   }
   if (const std::optional<LogPosition> floor = compute_vote_floor()) {

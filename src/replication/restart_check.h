@@ -42,6 +42,7 @@ class RestartCheck {
   const Instant start_time_;
   bool has_manager_record_ = false;
   bool is_second_round_ = false;
+  Term minimum_term_ = 0;  // What the second round makes the voters promise.
   std::map<MemberId, Member> contacts_;
   std::map<MemberId, ProbeReply> answers_;
   std::map<MemberId, Instant> loss_report_times_;

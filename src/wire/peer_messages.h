@@ -64,7 +64,7 @@ struct AppendReply {
   STEADYDISK_FIELDS(header, term, stream_id, status, index, commit_index)
 };
 
-// Asks for a member's state, and changes nothing durable.
+// Asks for a member's state.
 struct ProbeRequest {
   enum class Purpose : uint8_t { kPreVote, kRestart, kFill };
 
@@ -75,8 +75,10 @@ struct ProbeRequest {
   // primary learns which of its entries are committed.
   LogIndex applied_index = 0;
   std::vector<LogPosition> term_starts;
+  // kRestart only: the receiver promises at least this term before it answers.
+  Term minimum_term = 0;
 
-  STEADYDISK_FIELDS(header, purpose, nonce, applied_index, term_starts)
+  STEADYDISK_FIELDS(header, purpose, nonce, applied_index, term_starts, minimum_term)
 };
 
 struct ProbeReply {
