@@ -23,6 +23,9 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
     "skip_flush": [
         Edit("store/store_device.cc", "Durability::kDurable", "Durability::kVolatile"),
     ],
+    "skip_recovery_flush": [
+        Edit("store/recovery.cc", "core_->device.flush_writes(", "core_->device.defer_callback("),
+    ],
     "acknowledge_before_durable": [
         Edit("replication/backup.cc",
              "acknowledged_index_ = std::min(match_index_, context_.log.get_durable_index());",
@@ -46,6 +49,11 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
     "no_read_fence": [
         disable_condition("replication/read_server.cc",
                           "head.fence.attachment > request.attachment"),
+    ],
+    "read_without_confirmation": [
+        Edit("gateway/group_read.cc",
+             "(!is_snapshot() && std::ranges::count(sources_, true, &Source::has_confirmed) < 2)",
+             "false"),
     ],
     "no_epoch_stamp": [
         Edit("gateway/group_client.cc", "mutation.snapshot_epoch = snapshot_clock_;", ""),

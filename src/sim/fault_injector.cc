@@ -142,6 +142,13 @@ void FaultInjector::inject_fault(Fault fault, Host& host) {
       return lose_state_file();
     case Fault::kGatewayIsolation:
       return cut_off_gateway();
+    case Fault::kReadDelay:
+      return delay_reads();
+    case Fault::kNodeOutage:
+      for (const auto& node : cluster_.get_nodes()) {
+        crash_host(*node, CrashKind::kKill);
+      }
+      return;
     case Fault::kCount:
       return;
   }
@@ -180,12 +187,28 @@ void FaultInjector::isolate_host(const Host& host, bool is_outgoing_blocked,
   }
 }
 
+void FaultInjector::isolate_pair(const Host& first, const Host& second, Duration duration) {
+  for (const Host* other_host : cluster_.get_hosts()) {
+    if (other_host == &first || other_host == &second) {
+      continue;
+    }
+    for (const Host* host : {&first, &second}) {
+      block_link(host->get_name(), other_host->get_name(), duration);
+      block_link(other_host->get_name(), host->get_name(), duration);
+    }
+  }
+}
+
 // A gateway that reaches the nodes but no manager keeps using an attachment that has ended.
 void FaultInjector::cut_off_gateway() {
   const size_t index = random_.draw_below(cluster_.get_gateways().size());
   const Duration duration = round_.duration / 2;
+  const Host& gateway = *cluster_.get_gateways()[index];
   for (const auto& manager : cluster_.get_managers()) {
-    block_link(manager->get_name(), cluster_.get_gateways()[index]->get_name(), duration);
+    block_link(manager->get_name(), gateway.get_name(), duration);
+  }
+  if (random_.draw_chance(0.3)) {
+    isolate_pair(gateway, *draw_element(random_, cluster_.get_nodes()), duration);
   }
   // Otherwise its first write would reveal the fence, and no read would test it.
   if (random_.draw_chance(0.3)) {
@@ -223,6 +246,14 @@ void FaultInjector::hang_disk() {
     spdlog::info("resume the disk of {}", node.get_name());
     node.get_disk().set_hanging(false);
   });
+}
+
+void FaultInjector::delay_reads() {
+  NodeHost& node = *draw_element(random_, cluster_.get_nodes());
+  Duration& delay = node.get_disk().get_options().extra_read_delay;
+  delay = random_.draw_duration(10ms, 3s);
+  spdlog::info("delay the reads of {} by {} ms", node.get_name(), delay / 1ms);
+  schedule_undo(draw_fault_duration(), [&delay] { delay = 0ns; });
 }
 
 void FaultInjector::inject_etcd_errors() {

@@ -23,10 +23,12 @@ class FaultInjector {
   void crash_host(Host& host, CrashKind kind);
   void block_link(const std::string& source, const std::string& destination, Duration duration);
   void isolate_host(const Host& host, bool is_outgoing_blocked, bool is_incoming_blocked);
+  void isolate_pair(const Host& first, const Host& second, Duration duration);
   void cut_off_gateway();
   void delay_network();
   void duplicate_messages();
   void hang_disk();
+  void delay_reads();
   void inject_etcd_errors();
   void lose_state_file();
   Host& draw_host();

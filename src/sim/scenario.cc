@@ -26,7 +26,9 @@ constexpr std::array<std::string_view, static_cast<size_t>(Fault::kCount)> kFaul
     "etcd_outage",
     "etcd_errors",
     "state_file_loss",
-    "gateway_isolation"};
+    "gateway_isolation",
+    "read_delay",
+    "node_outage"};
 
 constexpr std::array<std::string_view, static_cast<size_t>(Damage::kCount)> kDamageNames = {
     "none",        "data_rot",       "bit_rot",    "lost_writes",  "misdirected_writes",
@@ -84,6 +86,10 @@ Scenario draw_scenario(Random& random) {
   scenario.disk_latency = {20us, draw_one_of(random, {100us, 500us, 3000us}),
                            draw_one_of(random, {0.0, 0.0, 0.02}), 30ms};
   draw_workload(random, scenario);
+  // The slot allocator wraps around, and so reuses slots, sooner on the smallest device.
+  if (scenario.max_region_blocks <= 16 && random.draw_chance(0.5)) {
+    scenario.device_size = 8 << 20;
+  }
   scenario.rounds.resize(draw_one_of(random, {1, 1, 2}));
   std::ranges::generate(scenario.rounds, [&] { return draw_round(random); });
   const bool has_damage = std::ranges::any_of(

@@ -28,6 +28,8 @@ enum class Fault : uint8_t {
   kEtcdErrors,
   kStateFileLoss,
   kGatewayIsolation,
+  kReadDelay,
+  kNodeOutage,
   kCount,
 };
 

@@ -135,7 +135,9 @@ void SimulatedDisk::submit_operation(Operation operation) {
 }
 
 void SimulatedDisk::schedule_operation(uint64_t id) {
-  world_.schedule_event(options_.latency.draw_latency(world_.get_random()),
+  const bool is_read = operations_.at(id).kind == Operation::Kind::kRead;
+  world_.schedule_event(options_.latency.draw_latency(world_.get_random()) +
+                            (is_read ? options_.extra_read_delay : 0ns),
                         lifetime_.bind([this, id] { complete_operation(id); }));
 }
 

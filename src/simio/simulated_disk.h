@@ -23,6 +23,7 @@ class SimulatedDisk {
   // Each probability applies to one operation. Changes take effect at once.
   struct Options {
     LatencyModel latency{20us, 200us};
+    Duration extra_read_delay{};  // Later writes overtake such a read.
     double read_error_probability = 0;
     double write_error_probability = 0;  // The write may still have reached any of its sectors.
     double flush_error_probability = 0;  // Also fails a durable write, which stays volatile.
