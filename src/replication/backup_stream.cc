@@ -92,7 +92,10 @@ void BackupStream::handle_reply(const AppendReply& reply) {
   send_entries();
 }
 
-void BackupStream::reset_after_restart() {
+void BackupStream::reset_after_restart(uint64_t nonce) {
+  if (std::exchange(restart_nonce_, nonce) == nonce) {
+    return;
+  }
   match_index_ = 0;
   rewind_to(context_->log.get_last_index());
   is_paused_ = true;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "replication/member_context.h"
 
 namespace steadydisk {
@@ -22,8 +24,9 @@ class BackupStream {
   void send_entries();
   void announce_commit();
   void handle_reply(const AppendReply& reply);
-  // Forgets the backup's acknowledgements, which it may have lost in a restart.
-  void reset_after_restart();
+  // Forgets the backup's acknowledgements, which it may have lost in a restart. Does nothing if the
+  // restart probe's `nonce` is a repetition.
+  void reset_after_restart(uint64_t nonce);
 
   // Retries and announces. Returns false once the backup knows everything.
   bool handle_tick();
@@ -39,6 +42,7 @@ class BackupStream {
   Term term_;
   Member backup_;
   uint32_t stream_id_ = 0;
+  std::optional<uint64_t> restart_nonce_;
   LogIndex next_index_;
   LogIndex match_index_ = 0;
   LogIndex window_start_index_;

@@ -22,16 +22,17 @@ bool is_granted(const std::map<MemberId, bool>& answers, MemberId member_id) {
 Candidate::Candidate(MemberContext& context)
     : context_(context), timeout_timer_(context.node.runtime.loop) {}
 
-void Candidate::start_attempt(Term replaced_term, LogPosition minimum_position) {
+void Candidate::start_attempt(Term replaced_term, LogPosition watermark, LogPosition vote_floor) {
   start_time_ = context_.node.get_time();
   replaced_primary_ = context_.primary_hint;
   best_hint_ = {};
   // Keeping the nonce lets a voter that is slower than the client's retries still count.
   if (nonce_ == 0 || replaced_term != replaced_term_) {
     nonce_ = context_.node.runtime.random.draw_bits() | 1;
+    probed_watermark_ = watermark;
   }
   replaced_term_ = replaced_term;
-  minimum_position_ = minimum_position;
+  minimum_position_ = std::max(watermark, vote_floor);
   best_position_ = context_.log.get_last_position();
   pre_votes_.clear();
   for (const Member& voter : context_.list_other_voters()) {
@@ -61,6 +62,9 @@ std::optional<Term> Candidate::handle_probe_reply(const ProbeReply& reply) {
     return std::nullopt;
   }
 
+  if (reply.membership.get_version() > context_.log.get_head().membership.get_version()) {
+    probed_watermark_ = {};  // Voters that this member does not know may hold it.
+  }
   const LogPosition last_position = context_.log.get_last_position();
   if (reply.last_position > best_position_) {
     best_position_ = reply.last_position;
@@ -144,12 +148,11 @@ void Candidate::end_attempt(Member hint, Term term) {
 }
 
 void Candidate::reject_held_requests(Member hint, Term term) {
+  const bool is_watermark_lost =
+      have_all_answered(pre_votes_) && probed_watermark_ > best_position_;
   for (const HeldRequest& held : take_held_requests()) {
-    const RequestHeader& header = held.request.header;
-    const bool is_watermark_lost =
-        have_all_answered(pre_votes_) && header.watermark > best_position_;
     Rejection rejection = context_.make_rejection(
-        header.request_id,
+        held.request.header.request_id,
         is_watermark_lost ? Rejection::Reason::kWatermarkMissing : Rejection::Reason::kNotPrimary);
     rejection.term = std::max(rejection.term, term);
     rejection.primary_hint = hint;

@@ -24,8 +24,8 @@ class Candidate {
   Term get_term() const { return term_; }
   Instant get_start_time() const { return start_time_; }
 
-  // Starts a pre-vote. The member leads only if its log ends at or above `minimum_position`.
-  void start_attempt(Term replaced_term, LogPosition minimum_position);
+  // Starts a pre-vote. The member leads only if its log reaches both positions.
+  void start_attempt(Term replaced_term, LogPosition watermark, LogPosition vote_floor);
   void hold_request(ChannelId channel, CommitRequest&& request);
 
   // Returns a term if the pre-vote has just succeeded. The caller then promises that term and calls
@@ -57,6 +57,8 @@ class Candidate {
   uint64_t nonce_ = 0;
   Term replaced_term_ = 0;
   LogPosition minimum_position_;
+  // Committed before the first probe, so an answer must reach it. A later one can be ahead of all.
+  LogPosition probed_watermark_;
   LogPosition best_position_;
   std::map<MemberId, bool> pre_votes_;
 

@@ -196,9 +196,9 @@ void Primary::handle_reply(const AppendReply& reply) {
   }
 }
 
-void Primary::handle_backup_restart(MemberId member_id) {
+void Primary::handle_backup_restart(MemberId member_id, uint64_t nonce) {
   if (BackupStream* stream = find_stream(member_id)) {
-    stream->reset_after_restart();
+    stream->reset_after_restart(nonce);
     schedule_tick();
   }
 }

@@ -19,7 +19,7 @@ class Primary {
   // The request has passed validation and the attachment check.
   void handle_request(ChannelId channel, CommitRequest&& request);
   void handle_reply(const AppendReply& reply);
-  void handle_backup_restart(MemberId member_id);
+  void handle_backup_restart(MemberId member_id, uint64_t nonce);
   // Call when the local durable index has advanced.
   void advance_commit_index();
 

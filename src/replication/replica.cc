@@ -97,8 +97,7 @@ void Replica::dispatch_request(ChannelId channel, CommitRequest&& request) {
     if (!candidate_) {
       candidate_ = std::make_unique<Candidate>(context_);
     }
-    candidate_->start_attempt(request.replaced_term,
-                              std::max(request.header.watermark, get_vote_floor()));
+    candidate_->start_attempt(request.replaced_term, request.header.watermark, get_vote_floor());
   }
   candidate_->hold_request(channel, std::move(request));
 }
@@ -159,7 +158,7 @@ void Replica::handle_message(ChannelId channel, const ProbeRequest& request) {
     promise_term(request.minimum_term, {});
   }
   if (request.purpose == Purpose::kRestart && primary_) {
-    primary_->handle_backup_restart(request.header.sender.id);
+    primary_->handle_backup_restart(request.header.sender.id, request.nonce);
   } else if (request.purpose == Purpose::kFill) {
     log.learn_history(request.term_starts, request.applied_index);
   }

@@ -82,19 +82,17 @@ void RestartCheck::handle_probe_reply(const ProbeReply& reply) {
 
 void RestartCheck::send_probes() {
   for (const auto& [member_id, member] : contacts_) {
-    const auto answer = answers_.find(member_id);
-    if (answer == answers_.end() || !answer->second.can_vote || answer->second.is_rolled_back) {
-      context_.node.transport.send_to_peer(member.node_id,
-                                           ProbeRequest{.header = context_.make_header(member_id),
-                                                        .purpose = ProbeRequest::Purpose::kRestart,
-                                                        .nonce = nonce_,
-                                                        .minimum_term = minimum_term_});
-    }
+    context_.node.transport.send_to_peer(member.node_id,
+                                         ProbeRequest{.header = context_.make_header(member_id),
+                                                      .purpose = ProbeRequest::Purpose::kRestart,
+                                                      .nonce = nonce_,
+                                                      .minimum_term = minimum_term_});
   }
   const Duration age = context_.node.get_time() - start_time_;
   probe_timer_.start(std::clamp(age / 4, kMinProbeInterval, kMaxProbeInterval), [this] {
     update_vote_floor();
-    // Further answers can still lower the floor, if the voter whose log meets it is lost.
+    // Further answers can still lower the floor, if the only log that meets it is lost or
+    // shortened.
     send_probes();
     context_.on_change();
   });

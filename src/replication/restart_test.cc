@@ -141,6 +141,28 @@ TEST_F(RestartTest, IntactStoreVotesWhileAVoterIsSilent) {
   EXPECT_TRUE(has_data(2, 0, 1));
 }
 
+TEST_F(RestartTest, FloorFallsWhenTheOnlyCopyOfATornEntryIsRolledBack) {
+  const SimulatedDisk::Image old_image = get_member(1).get_disk().get_image();
+  isolated_ids = {3};
+  ASSERT_TRUE(write_block(1, 0, 1));
+  drop_messages<AppendReply>();
+  ASSERT_FALSE(write_block(1, 0, 2));
+  get_member(2).lose_power();
+  corrupt_write(2, 2);
+  isolated_ids = {};
+  drop_messages<AppendRequest>();
+  get_member(2).restart();
+  world.run_for(1s);
+
+  get_member(1).lose_power();
+  get_member(1).get_disk().restore_image(old_image);
+  deliver_all_messages();
+  get_member(1).restart();
+  world.run_for(2s);
+  ASSERT_TRUE(elect_primary(2));
+  EXPECT_TRUE(has_data(2, 0, 1));
+}
+
 TEST_F(RestartTest, BestReadableLogWinsWhenEveryTailIsTorn) {
   ASSERT_TRUE(write_block(1, 0, 1));
   drop_messages<AppendReply>();
