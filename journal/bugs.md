@@ -39,12 +39,27 @@ In 2 of about 300 seeds that fill the stores, a primary had appended 2 MiB that 
 for. The fence and the deletion that would have freed space waited behind those entries. The "full"
 notice had come too late, because nothing bounded the writes in flight by the size of the reserve.
 
-A primary now holds at most 1/128 of its store's capacity as uncommitted data in each group, and a
-backup above 98% skips committed writes in place of spending its reserve on them.
+The first fix limited each group to 1/128 of the store as uncommitted data, and made a backup above
+98% skip committed writes. 1 of 2,000 filling seeds still stalled, with one voter lost and the other
+backup out of slots. Three things were wrong:
 
-This narrows the window and does not close it: 1 of 2,000 filling seeds still stalled, with one
-voter lost and the other backup out of slots. The 2% reserve of an 8 MiB device holds one entry.
-Space credits from each backup would close it.
+- The 2% reserve of an 8 MiB device holds one entry. It now has a minimum.
+- The limit was for each group, and a node has many. It is now for each pair of nodes. One limit for
+  the whole node was rejected: groups without a quorum would hold it and block the healthy ones.
+- An entry looks uncommitted when it is sent, even if the other backup commits it at once, so a full
+  backup spent its reserve on entries that never needed it. It now refuses each entry first.
+
+Dropping the blocked entries instead was rejected, because a new primary cannot know whether an
+inherited entry was acknowledged.
+
+1,500 filling seeds then passed. The better evidence is `store.no_free_slot`, which fell from 10 in
+12,000 seeds to 0 in 40,000. Each test in `space_test.cc` fails without its rule. One limit remains:
+a backup that is disconnected while it is full can be sent a new credit of writes before each outage
+of the other backup, and enough of those would use up its reserve.
+
+Reading the code showed the same stall for trims, which a primary admitted until its own metadata
+area was 100% used, whatever the state of its backups. Primaries now stop when any voter is at 88%.
+No seed gets that far.
 
 ### A joint configuration named a member that was never created
 
@@ -54,6 +69,39 @@ created. The third voter came back with an old disk and waited for an answer fro
 joint configuration, which therefore had no quorum.
 
 The manager now proposes a membership only after each of its voters has been reported.
+
+### A vote floor outlived the entry that it protected
+
+1 of 40,000 seeds. B restarted with a torn entry, and A answered its probe with that entry, so it
+became B's floor. A then came back with an old disk. B never asked again, and its floor stayed above
+every log. B had the best log but could not lead, and it refused its vote to the others.
+
+A member now repeats its probes to all voters until its check ends. A primary resets its stream only
+for a new nonce, so the repetition does not interrupt a catch-up.
+
+### `gateway.watermark_missing` was a false alarm
+
+The rare path ran in 1 of 12,000 passing seeds. A temporary log line showed three cases in 40,000
+seeds, all from a candidate: its voters had answered the pre-vote, the group went on committing, and
+a request that arrived later carried a watermark above all those answers. No data was lost.
+
+A candidate now compares the answers only with the watermark that it had before its first probe, and
+not at all if a voter knows a newer membership.
+
+## Found by review
+
+### A lost member could return and diverge
+
+The fix for torn tails assumed that a lost member never returns, but the catalog takes a removed disk
+back. If an acknowledged entry had rotted on B while A's disk was out, B and C went on without it. A
+then returned with the entry applied, installed the new primary's state on top, and served blocks
+that differed from the other copies. `RestartTest.LostMemberThatReturnsWithADroppedEntryStaysUnusable`
+fails on the old logic.
+
+Making the loss permanent was rejected: starting two nodes on blank disks by mistake would then
+destroy every group that they share. Instead a member refuses a state whose term history contradicts
+its committed log, and loss reports expire. The simulator now also removes a disk and puts it back.
+It damages one node at a time, so only the unit test reaches the divergence.
 
 ## Found by the model, and reproduced by a unit test
 

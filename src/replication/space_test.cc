@@ -47,5 +47,18 @@ TEST_F(SpaceTest, WritesThatWaitForAFullBackupFitItsReserve) {
   EXPECT_GT(get_used_bytes(2), used_bytes);
 }
 
+TEST_F(SpaceTest, TrimsAreRefusedOnlyWhenABackupIsExhausted) {
+  Mutation trim = make_trim({0, 1});
+  trim.sequence = 1;
+  get_member(1).set_peer_space_level(SpaceLevel::kCritical);
+  EXPECT_TRUE(commit_operation(1, trim));
+
+  trim.sequence = 2;
+  get_member(1).set_peer_space_level(SpaceLevel::kExhausted);
+  EXPECT_EQ(get_reason(wait_for_reply(send_operation(1, trim))), Reason::kNoSpace);
+  EXPECT_TRUE(commit_operation(1, Mutation{.sequence = 2}));
+  EXPECT_TRUE(commit_operation(1, SnapshotUpdate{}));
+}
+
 }  // namespace
 }  // namespace steadydisk
