@@ -37,6 +37,13 @@ placement showed three faults, which were fixed together and not measured apart:
 
 The same run then left every node between 84% and 87% full.
 
+With that fixed, writes in the storm got `ENOSPC` in four runs of five. Eleven survivors are 93% full
+on average, and a store refuses writes at 95%. A rebuild could fill a node to exactly that limit,
+sampled only four nodes, and used the slow node last. It now stops at 94%, and when every node is
+nearly full it compares them all and ignores slowness. At this scale one 4 MiB group is also 3.6% of
+a node, more than the whole margin, so the benchmark's unloaded volumes are now at most 1/128 of a
+node. At full scale their size is unchanged.
+
 ## Repair rules
 
 - One voter changes in each generation. A new member is chosen only while the other two vote.

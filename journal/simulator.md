@@ -43,3 +43,5 @@ The last two rows showed weaknesses. The check had accepted a fenced read whose 
 current, and now rejects any. Bursts had often ended before a snapshot reached the groups, and are
 now longer and start up to 5 ms after the request. Both bugs are still rare: a fenced gateway
 usually learns of its fence from its first write.
+
+[seeded-bugs.md](seeded-bugs.md) has the later, repeatable measurement.

@@ -5,7 +5,8 @@ namespace steadydisk::bench {
 
 void run_neighbor(Report& report, const BenchOptions& options) {
   ClusterRun run(report, options, scale_shape(make_storm_shape(), options));
-  const DiskRange neighbors = run.add_volumes(2, {.has_dedicated_thread = true});
+  const DiskRange neighbors =
+      run.add_volumes(2, run.get_shape().disk_bytes, {.has_dedicated_thread = true});
   run.start_traffic(run.get_shape().get_default_traffic(), run.get_disks());
   run_idle_phase(run, options);
   run.start_traffic(

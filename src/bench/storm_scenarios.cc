@@ -29,8 +29,8 @@ std::pair<StormEvents, RebuildSummary> measure_storm(Report& report, const Bench
 }
 
 // Adds volumes without foreground load, so that the cluster is 85% full when the storm begins.
-// That includes what the first snapshot has retained by then.
-DiskRange add_filler_volumes(ClusterRun& run, const BenchOptions& options) {
+// That includes what the first snapshot has retained by then. Returns all disks and their bytes.
+std::pair<DiskRange, uint64_t> add_filler_volumes(ClusterRun& run, const BenchOptions& options) {
   constexpr double kFullness = 0.85;
   const ClusterShape& shape = run.get_shape();
   const double retained_bytes =
@@ -38,8 +38,14 @@ DiskRange add_filler_volumes(ClusterRun& run, const BenchOptions& options) {
                                  scale_duration(kWarmUpDuration + kPhaseDuration, options));
   const double volume_bytes =
       kFullness * run.get_latest_sample().capacity_bytes / 3 - retained_bytes;
-  const auto filler_count = std::llround(volume_bytes / shape.disk_bytes) - shape.disk_count;
-  return {0, shape.disk_count + (filler_count > 0 ? run.add_volumes(filler_count, {}).count : 0)};
+  // The survivors of the storm are 93% full, and refuse writes at 95%. Groups cannot be split, so
+  // those of a scaled-down cluster must be smaller than that margin.
+  const uint64_t filler_bytes = std::min(shape.disk_bytes, shape.capacity_bytes / 128);
+  const uint64_t loaded_bytes = shape.disk_count * shape.disk_bytes;
+  const auto missing_count = std::llround((volume_bytes - loaded_bytes) / filler_bytes);
+  const uint32_t filler_count =
+      missing_count > 0 ? run.add_volumes(missing_count, filler_bytes, {}).count : 0;
+  return {{0, shape.disk_count + filler_count}, loaded_bytes + filler_count * filler_bytes};
 }
 
 }  // namespace
@@ -93,10 +99,10 @@ void run_aged(Report& report, const BenchOptions& options) {
   ClusterShape shape = make_storm_shape();
   shape.node_settings["scrub_interval"] = "5m";
   ClusterRun run(report, options, scale_shape(shape, options));
-  const DiskRange all_disks = add_filler_volumes(run, options);
+  const auto [all_disks, total_bytes] = add_filler_volumes(run, options);
   // Each client byte is stored three times, so this overwrites the capacity three times.
-  const double pass_count = static_cast<double>(run.get_latest_sample().capacity_bytes) /
-                            (all_disks.count * run.get_shape().disk_bytes);
+  const double pass_count =
+      static_cast<double>(run.get_latest_sample().capacity_bytes) / total_bytes;
   run.begin_step("overwriting the capacity three times");
   run.start_traffic(ClosedLoopTraffic{.queue_depth = 8,
                                       .write_fraction = 1,

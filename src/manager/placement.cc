@@ -11,7 +11,8 @@ namespace {
 constexpr size_t kNewGroupSampleSize = 8;
 constexpr size_t kRebuildSampleSize = 4;
 constexpr double kNearlyFullFraction = 0.85;
-constexpr double kMaxRebuildFraction = 0.95;
+// Below the 95% at which a store refuses writes, so that a rebuild alone does not cause ENOSPC.
+constexpr double kMaxRebuildFraction = 0.94;
 // A node that is fuller by 10% of its capacity ranks like one with 40% more members.
 constexpr double kUsedFractionWeight = 4;
 // Avoiding a slow node forgoes its capacity, so only a node with more to spare is preferred to it.
@@ -22,6 +23,10 @@ double get_projected_fraction(const NodeState& node) {
   return std::max(
       node.get_used_fraction(node.incoming_bytes),
       static_cast<double>(node.expected_bytes) / static_cast<double>(node.record.capacity_bytes()));
+}
+
+bool is_nearly_full(const NodeState& node, const PlacementRequest& request) {
+  return node.get_used_fraction(node.incoming_bytes + request.copy_bytes) > kNearlyFullFraction;
 }
 
 }  // namespace
@@ -43,13 +48,11 @@ int Placement::get_penalty(const NodeState& node, const PlacementRequest& reques
       !node.record.rack().empty() && std::ranges::any_of(request.peer_node_ids, [&](NodeId id) {
         return get_node(id).record.rack() == node.record.rack();
       });
-  const bool is_nearly_full =
-      node.get_used_fraction(node.incoming_bytes + request.copy_bytes) > kNearlyFullFraction;
-  // A rebuild writes at once, so for it a slow device always matters.
+  // A rebuild writes at once, so for it a slow device matters until the nodes are nearly full.
   const bool is_space_scarce =
       request.copy_bytes == 0 && get_projected_fraction(node) > kAmpleSpaceFraction;
-  return (node.is_late ? 8 : 0) + (shares_rack ? 4 : 0) + (is_nearly_full ? 2 : 0) +
-         (node.is_slow || is_space_scarce ? 1 : 0);
+  return (node.is_late ? 8 : 0) + (shares_rack ? 4 : 0) +
+         (is_nearly_full(node, request) ? 2 : int{node.is_slow || is_space_scarce});
 }
 
 std::vector<const NodeState*> Placement::sample_candidates(const PlacementRequest& request) {
@@ -71,7 +74,9 @@ std::vector<const NodeState*> Placement::sample_candidates(const PlacementReques
       lowest_penalty = penalty;
       candidates.clear();
     }
-    if (penalty == lowest_penalty && candidates.size() < sample_size) {
+    // When every choice is nearly full, a sample could miss the only nodes with headroom.
+    if (penalty == lowest_penalty &&
+        (candidates.size() < sample_size || is_nearly_full(node, request))) {
       candidates.push_back(&node);
     }
     if (lowest_penalty == 0 && candidates.size() == sample_size) {

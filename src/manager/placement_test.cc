@@ -97,6 +97,24 @@ TEST_F(PlacementTest, FillsNodesEvenlyDespiteSlownessAndUnequalUsage) {
   }
 }
 
+TEST_F(PlacementTest, RebuildIntoNearlyFullNodesIsEvenAndUsesTheSlowNode) {
+  constexpr uint64_t kCopyBytes = kCapacity / 100;
+  add_nodes(11, 11);
+  nodes_[0].is_slow = true;
+  for (NodeState& node : nodes_) {
+    node.voter_count = 85;
+    node.statistics.set_used_bytes(85 * kCopyBytes);
+  }
+  for (int index = 0; index < 85; ++index) {
+    NodeState& node = nodes_.at(placement_.choose_node({.copy_bytes = kCopyBytes}) - 1);
+    ++node.voter_count;
+    node.incoming_bytes += kCopyBytes;
+  }
+  for (const NodeState& node : nodes_) {
+    EXPECT_THAT(node.voter_count, testing::AnyOf(92, 93));
+  }
+}
+
 TEST_F(PlacementTest, OvercommittedClusterPrefersFewerUsedBytes) {
   add_nodes(4, 4);
   for (NodeState& node : nodes_) {

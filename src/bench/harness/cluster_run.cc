@@ -39,7 +39,7 @@ ClusterRun::ClusterRun(Report& report, const BenchOptions& options, ClusterShape
   if (!is_aborted()) {
     start_cluster();
   }
-  add_volumes(shape_.disk_count, {.unit_bytes = shape_.unit_bytes});
+  add_volumes(shape_.disk_count, shape_.disk_bytes, {.unit_bytes = shape_.unit_bytes});
   wait_for_redundancy(0);
 }
 
@@ -192,10 +192,10 @@ std::vector<std::string> ClusterRun::attach_exports(
   return uris;
 }
 
-DiskRange ClusterRun::add_volumes(uint32_t count, const DiskOptions& options) {
-  begin_step(fmt::format("creating {} volumes of {}", count, format_size(shape_.disk_bytes)));
+DiskRange ClusterRun::add_volumes(uint32_t count, uint64_t size_bytes, const DiskOptions& options) {
+  begin_step(fmt::format("creating {} volumes of {}", count, format_size(size_bytes)));
   proto::AdminRequest request;
-  request.mutable_create_volumes()->set_size_bytes(shape_.disk_bytes);
+  request.mutable_create_volumes()->set_size_bytes(size_bytes);
   std::vector<std::pair<uint32_t, std::string>> exports;
   for (; exports.size() < count; ++volume_count_) {
     exports.emplace_back(volume_count_, format_volume_name(volume_count_));

@@ -33,7 +33,7 @@ class ClusterRun : public LoadRun {
   double sum_cpu_seconds(const std::string& role) const;
 
   // Creates and fills more volumes. No traffic may be running, and no snapshot may be open.
-  DiskRange add_volumes(uint32_t count, const DiskOptions& options);
+  DiskRange add_volumes(uint32_t count, uint64_t size_bytes, const DiskOptions& options);
   // Both return the seconds that the request took. finish_run() verifies a sample of each name.
   double snapshot_all_volumes(const std::string& name);
   double snapshot_volume(uint32_t disk_index, const std::string& name, bool is_verified);
