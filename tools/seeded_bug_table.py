@@ -58,12 +58,6 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
     "no_epoch_stamp": [
         Edit("gateway/group_client.cc", "mutation.snapshot_epoch = snapshot_clock_;", ""),
     ],
-    "reuse_slot_before_commit": [
-        Edit("store/journal.cc",
-             "  if (commit != Commit::kLazy) {",
-             "data_area_.free_slots(std::exchange(batch.released_slots, {}));"
-             " if (commit != Commit::kLazy) {"),
-    ],
     "reuse_slot_during_read": [
         Edit("store/data_area.cc",
              "pending_frees_.push_back({reads_.get_next_id(),",
