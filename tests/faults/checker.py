@@ -11,8 +11,8 @@ from collections import Counter, defaultdict
 from pathlib import Path
 from typing import Iterator, NamedTuple, Sequence
 
-from faults.history import (CORRUPT, DISCONNECTED, OK, ZERO, Event, QuorumLoss, Reattachment,
-                            Request, SnapshotRead, load_history)
+from faults.history import (CORRUPT, DISCONNECTED, OK, READ_BACK_COMPLETE, ZERO, Event, Note,
+                            QuorumLoss, Reattachment, Request, SnapshotRead, load_history)
 
 Address = tuple[int, int]  # (volume, block)
 
@@ -188,6 +188,8 @@ def report_verdict(path: Path) -> bool:
     counts = Counter(f"{event.kind} {event.outcome}" if isinstance(event, Request)
                      else type(event).__name__ for event in events)
     violations = check_history(events)
+    if not any(isinstance(event, Note) and event.text == READ_BACK_COMPLETE for event in events):
+        violations.append("Availability: the history ends before the final read of all data")
     print(dict(sorted(counts.items())), *violations[:20], sep="\n")
     passed = not violations and counts["write ok"] > 0 and counts["read ok"] > 0
     print(f"{'PASS' if passed else 'FAIL'}: violation_count={len(violations)}", flush=True)

@@ -16,6 +16,8 @@ CORRUPT = -1
 # Outcomes other than these two are the errno name of an NBD error reply.
 OK = "ok"
 DISCONNECTED = "disconnected"
+# The text of a Note. Without the final read, a lost write can go unnoticed.
+READ_BACK_COMPLETE = "all data was read back"
 
 
 class Request(NamedTuple):

@@ -19,8 +19,8 @@ from typing import Any, Iterator, Sequence
 
 from faults.checker import report_verdict
 from faults.connection import Connection, RequestError
-from faults.history import (BLOCK_SIZE, DISCONNECTED, OK, ZERO, HistoryWriter, Note, Reattachment,
-                            Request, SnapshotRead, decode_blocks, encode_block)
+from faults.history import (BLOCK_SIZE, DISCONNECTED, OK, READ_BACK_COMPLETE, ZERO, HistoryWriter,
+                            Note, Reattachment, Request, SnapshotRead, decode_blocks, encode_block)
 from support.cluster import BINARY, TIMEOUT_SECONDS, run_program, wait_until
 
 VOLUME_COUNT = 2
@@ -236,6 +236,7 @@ class Recorder:
             for task in self.tasks:
                 task.result()
             self.read_all_data()
+            self.record_note(READ_BACK_COMPLETE)
         finally:
             self.stopping.set()
             self.is_aborted = True

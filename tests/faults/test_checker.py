@@ -5,9 +5,10 @@ import random
 
 import pytest
 
-from faults.checker import check_history
-from faults.history import (BLOCK_SIZE, CORRUPT, DISCONNECTED, OK, ZERO, QuorumLoss, Reattachment,
-                            Request, SnapshotRead, decode_blocks, encode_block)
+from faults.checker import check_history, report_verdict
+from faults.history import (BLOCK_SIZE, CORRUPT, DISCONNECTED, OK, READ_BACK_COMPLETE, ZERO,
+                            HistoryWriter, Note, QuorumLoss, Reattachment, Request, SnapshotRead,
+                            decode_blocks, encode_block)
 
 
 def make_write(value, start, end, outcome=OK, volume=0, attachment=0, gateway_pid=1):
@@ -61,6 +62,16 @@ CASES = {
 def test_checker_separates_violation_from_legal_history(promise, events, violating, legal):
     assert {text.split(":")[0] for text in check_history([*events, violating])} == {promise}
     assert check_history([*events, legal]) == []
+
+
+def test_history_passes_only_with_the_final_read(tmp_path):
+    path = tmp_path / "history.jsonl"
+    writer = HistoryWriter(path)
+    writer.append_event(FIRST)
+    writer.append_event(make_read(1, 3, 4))
+    assert not report_verdict(path)
+    writer.append_event(Note(5, READ_BACK_COMPLETE))
+    assert report_verdict(path)
 
 
 def is_legal_order(requests):
