@@ -27,11 +27,11 @@ largest combinations of features omit ordinary writes: their other entries repli
   accepted a voter's report only after the final commit, but the manager can hold an older one.
 - The second flaw below seemed to need a rollback during a membership change. With that excluded,
   the search passed with 2 entries and failed with 3: a retired member can win a term after the
-  change. The assumption now names the cause, a primary that is not probed.
+  change. The cause is any primary that is not probed.
 
 ## Flaws that it found
 
-Both need an acknowledgement that was sent before a disk's rollback and counted after it.
+Each needs an acknowledgement or a vote that was sent before a disk's rollback and counted after it.
 
 1. Backup R acknowledges entry e and restarts with an old disk. Backup B answers R's probe, then
    receives e. The primary commits e with R and B, loses power before its own copy is durable, and
@@ -39,7 +39,19 @@ Both need an acknowledgement that was sent before a disk's rollback and counted 
    the search passes: after the first round, no primary still counts the old acknowledgement.
 2. R awaits only the voters of the best membership among the answers. A replacement or a retired
    member can lead without being one of them, and keeps R's old acknowledgement. A second round
-   does not help. Awaiting all four members does, within 2 terms and 2 entries.
+   does not help. Awaiting all four members does, but R cannot name them. So the second round
+   raises the voters' term, unless the primary of the highest term answered the first.
+3. With that rule, the search still failed. R votes for the outgoing member
+   X in a joint configuration, and restarts with an old disk. The primary has appended the final
+   configuration, so R does not probe X. The primary answers, so no term is raised. R helps to
+   commit the final configuration. The primary loses its own copy and votes for X, which wins with
+   R's forgotten vote and without the committed entry.
 
-The restart check now probes twice. The second flaw remains a
-[limit](../docs/model.md#limit-of-the-restart-check).
+| Option for the third flaw | Assessment |
+| --- | --- |
+| Always raise the term | Rejected by reasoning: an unprobed candidate's term can be any amount above the answers. |
+| An incoming or outgoing member never campaigns | Rejected by reasoning: it can hold the only log that a joint quorum accepts. |
+| A joint configuration's candidate asks for its votes twice | Chosen. The search passes. Only a takeover during a membership change pays the extra round trip. |
+
+The model makes a promise durable in the same step as the answer. Comparing it with the code showed
+that a probe's answer was sent before the raised term was durable. It now waits for the sync.

@@ -4,7 +4,6 @@
  *
  * Parameters: MAX_TERM and MAX_INDEX (each at most 4).
  * Features: REPLACED_MEMBER=0..2, WITH_FENCE, WITH_OLD_DISK, WITHOUT_WRITES.
- * Assumption: WITH_NONVOTERS_PROBED.
  */
 
 #include "quorum.pml"
@@ -29,6 +28,8 @@
 #define CANDIDATE_RESPECTS_FLOOR 18
 #define CONFIRM_AWAITS_FLOOR 19
 #define RESTART_PROBES_TWICE 20
+#define RESTART_RAISES_TERM 21
+#define JOINT_ELECTION_CONFIRMS_VOTES 22
 
 /* A position is one integer, ordered by (term, index). Position 0 is an empty replacement. */
 #define ROW_SIZE (MAX_INDEX + 1)
@@ -59,8 +60,10 @@ byte durable_position[MEMBER_COUNT];
 
 /* Volatile state. */
 #define NO_MEMBER MEMBER_COUNT
-byte term_primary[MAX_TERM + 1] = NO_MEMBER; /* Set while the primary still leads. */
+/* Set while the primary still leads. A restart probe can raise a promise to MAX_TERM + 1. */
+byte term_primary[MAX_TERM + 2] = NO_MEMBER;
 byte vote_mask[MEMBER_COUNT]; /* Nonzero for a candidate. */
+byte confirmed_vote_mask[MEMBER_COUNT];
 byte commit_position[MEMBER_COUNT];
 byte match_index[MEMBER_COUNT * MEMBER_COUNT];
 
@@ -76,6 +79,11 @@ byte unverified_mask; /* Set until the member's log reaches vote_floor. */
 byte probe_round;
 byte answer_mask;
 byte vote_floor;
+byte highest_term;
+byte primary_answer_mask; /* The primary of highest_term, if it answered the first round. */
+byte minimum_term; /* What the second round makes each receiver promise. */
+/* For each candidate, the voters whose vote predates their rollback. */
+byte forgotten_vote_mask[MEMBER_COUNT];
 
 #define MAY_PARTICIPATE(member) (!HAS_BIT(probing_mask, member))
 #define VOTE_FLOOR(member) (HAS_BIT(unverified_mask, member) -> vote_floor : 0)
@@ -88,21 +96,27 @@ hidden byte ordinal, peer, member_mask, head, version;
 
 #include "log_properties.pml"
 
+inline clear_votes(member) {
+  vote_mask[member] = 0;
+  confirmed_vote_mask[member] = 0;
+  forgotten_vote_mask[member] = 0
+}
+
 inline end_role(member) {
   if
   :: IS_PRIMARY(member) -> term_primary[promised_term[member]] = NO_MEMBER
   :: else
   fi;
-  vote_mask[member] = 0;
+  clear_votes(member);
   commit_position[member] = 0;
   for (peer : 0 .. MEMBER_COUNT - 1) { MATCH_INDEX(member, peer) = 0 }
 }
 
 /* The sync that makes the promise durable also covers a primary's earlier entries. */
-inline promise_term(term) {
-  durable_position[_pid] = LAST_POSITION(_pid);
-  end_role(_pid);
-  promised_term[_pid] = term
+inline promise_term(member, term) {
+  durable_position[member] = LAST_POSITION(member);
+  end_role(member);
+  promised_term[member] = term
 }
 
 /* Acknowledgements arrive at once, since a delay only postpones a commit. */
@@ -168,7 +182,7 @@ inline store_entries(term, index) {
     printf("member=%d stores term=%d through index=%d\n", _pid, term, index);
     if
     :: term > promised_term[_pid] || (term == promised_term[_pid] && !IS_PRIMARY(_pid)) ->
-       promise_term(term)
+       promise_term(_pid, term)
     :: else
     fi;
     if
@@ -191,7 +205,7 @@ inline start_election() {
   d_step {
     promised_term[_pid] < MAX_TERM && durable_position[_pid] != 0 && MAY_PARTICIPATE(_pid) &&
     RULE(CANDIDATE_RESPECTS_FLOOR, durable_position[_pid] >= VOTE_FLOOR(_pid)) ->
-    promise_term(promised_term[_pid] + 1);
+    promise_term(_pid, promised_term[_pid] + 1);
     printf("member=%d requests votes for term=%d\n", _pid, promised_term[_pid]);
     vote_mask[_pid] = BIT(_pid)
   }
@@ -206,15 +220,38 @@ inline grant_vote(candidate) {
     RULE(VOTE_COMPARES_LOGS, durable_position[candidate] >= LAST_POSITION(_pid)) &&
     RULE(VOTE_RESPECTS_FLOOR, durable_position[candidate] >= VOTE_FLOOR(_pid)) ->
     printf("member=%d votes for candidate=%d\n", _pid, candidate);
-    promise_term(promised_term[candidate]);
-    vote_mask[candidate] = vote_mask[candidate] | BIT(_pid)
+    promise_term(_pid, promised_term[candidate]);
+    vote_mask[candidate] = vote_mask[candidate] | BIT(_pid);
+    forgotten_vote_mask[candidate] = forgotten_vote_mask[candidate] & ~BIT(_pid)
+  }
+}
+
+#define HAS_VOTES(candidate, mask) HAS_QUORUM(mask, VERSION(durable_position[candidate]))
+
+/* Without an old disk, a confirmation only delays the election, so those searches omit it. */
+#ifdef WITH_OLD_DISK
+#define NEEDS_CONFIRMATION(candidate) \
+  (!IS_REMOVED(JOINT_ELECTION_CONFIRMS_VOTES) && VERSION(durable_position[candidate]) == JOINT)
+#else
+#define NEEDS_CONFIRMATION(candidate) false
+#endif
+
+/* Once a quorum has voted, a candidate with a joint configuration asks each voter again. */
+inline confirm_vote(candidate) {
+  d_step {
+    NEEDS_CONFIRMATION(candidate) && HAS_VOTES(candidate, vote_mask[candidate]) &&
+    candidate != _pid && promised_term[candidate] == promised_term[_pid] &&
+    HAS_BIT(vote_mask[candidate] & ~forgotten_vote_mask[candidate], _pid) ->
+    printf("member=%d confirms its vote for candidate=%d\n", _pid, candidate);
+    confirmed_vote_mask[candidate] = confirmed_vote_mask[candidate] | BIT(_pid)
   }
 }
 
 /* Copies the member's log to the new term's row, and appends the barrier. */
 inline become_primary() {
   d_step {
-    HAS_QUORUM(vote_mask[_pid], VERSION(durable_position[_pid])) &&
+    HAS_VOTES(_pid, vote_mask[_pid]) &&
+    (!NEEDS_CONFIRMATION(_pid) || HAS_VOTES(_pid, confirmed_vote_mask[_pid] | BIT(_pid))) &&
     INDEX(durable_position[_pid]) < MAX_INDEX ->
     printf("member=%d leads term=%d\n", _pid, promised_term[_pid]);
     check_new_primary();
@@ -222,7 +259,7 @@ inline become_primary() {
     for (ordinal : 0 .. INDEX(head)) {
       entry_term[POSITION(promised_term[_pid], ordinal)] = entry_term[POSITION(TERM(head), ordinal)]
     }
-    vote_mask[_pid] = 0;
+    clear_votes(_pid);
     term_primary[promised_term[_pid]] = _pid;
     HEAD = POSITION(promised_term[_pid], INDEX(head));
     append_entry(entry_state[durable_position[_pid]])
@@ -251,6 +288,9 @@ inline restore_old_disk(term, index) {
     promised_term[_pid] = term;
     durable_position[_pid] = POSITION(term, index);
     printf("member=%d restores an old disk at term=%d index=%d\n", _pid, term, index);
+    for (peer : 0 .. MEMBER_COUNT - 1) {
+      forgotten_vote_mask[peer] = (NEEDS_CONFIRMATION(peer) -> vote_mask[peer] & BIT(_pid) : 0)
+    }
     has_rolled_back = true;
     probing_mask = BIT(_pid);
     unverified_mask = BIT(_pid);
@@ -259,29 +299,52 @@ inline restore_old_disk(term, index) {
   }
 }
 
-#ifdef WITH_NONVOTERS_PROBED
-#define AWAITED_MEMBERS (OLD_VOTERS | NEW_VOTERS)
-#else
-#define AWAITED_MEMBERS VOTERS(VERSION(vote_floor))
-#endif
+inline end_probe_round() {
+  if
+  :: probe_round == 0 && !IS_REMOVED(RESTART_PROBES_TWICE) ->
+     probe_round = 1;
+     minimum_term =
+       (primary_answer_mask != 0 || IS_REMOVED(RESTART_RAISES_TERM) -> 0 : highest_term + 1)
+  :: else ->
+     if
+     :: !IS_REMOVED(RESTART_ADOPTS_TERM) && highest_term > promised_term[_pid] ->
+        promised_term[_pid] = highest_term
+     :: else
+     fi;
+     probing_mask = 0;
+     highest_term = 0;
+     minimum_term = 0
+  fi;
+  primary_answer_mask = 0;
+  answer_mask = probing_mask
+}
 
+/* Any member may answer repeatedly, but a round awaits only the voters of the best log. */
 inline probe_voter(voter) {
   d_step {
-    HAS_BIT(probing_mask, _pid) && !HAS_BIT(answer_mask, voter) ->
+    HAS_BIT(probing_mask, _pid) && voter != _pid ->
     answer_mask = answer_mask | BIT(voter);
-    printf("member=%d probes voter=%d\n", _pid, voter);
+    printf("member=%d probes voter=%d minimum_term=%d\n", _pid, voter, minimum_term);
+    if
+    :: minimum_term > promised_term[voter] -> promise_term(voter, minimum_term)
+    :: else
+    fi;
     MATCH_INDEX(voter, _pid) = 0;
     vote_floor = (LAST_POSITION(voter) > vote_floor -> LAST_POSITION(voter) : vote_floor);
     if
-    :: !IS_REMOVED(RESTART_ADOPTS_TERM) && promised_term[voter] > promised_term[_pid] ->
-       promised_term[_pid] = promised_term[voter]
+    :: promised_term[voter] > highest_term ->
+       highest_term = promised_term[voter];
+       primary_answer_mask = 0
+    :: else -> primary_answer_mask = primary_answer_mask & ~BIT(voter)
+    fi;
+    if
+    :: probe_round == 0 && IS_PRIMARY(voter) && promised_term[voter] == highest_term ->
+       primary_answer_mask = BIT(voter)
     :: else
     fi;
     if
-    :: RULE(RESTART_AWAITS_ALL_VOTERS, (AWAITED_MEMBERS & ~answer_mask) == 0) ->
-       probe_round++;
-       probing_mask = (!RULE(RESTART_PROBES_TWICE, probe_round == 2) -> probing_mask : 0);
-       answer_mask = probing_mask
+    :: RULE(RESTART_AWAITS_ALL_VOTERS, (VOTERS(VERSION(vote_floor)) & ~answer_mask) == 0) ->
+       end_probe_round()
     :: else
     fi;
     update_restart_check()
@@ -325,6 +388,7 @@ end:
   :: restore_old_disk(1, 0)
   FOR_EACH_POSITION(restore_old_disk)
   FOR_EACH_MEMBER(probe_voter)
+  FOR_EACH_MEMBER(confirm_vote)
 #endif
   od
 }

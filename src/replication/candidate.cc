@@ -95,12 +95,17 @@ void Candidate::request_votes(Term term) {
   nonce_ = 0;
   term_ = term;
   votes_.clear();
+  confirmations_.clear();
+  send_vote_requests(/*is_confirmation=*/false);
+  start_timeout(kVoteTimeout);
+}
+
+void Candidate::send_vote_requests(bool is_confirmation) {
   for (const Member& voter : context_.list_other_voters()) {
     context_.node.transport.send_to_peer(
-        voter.node_id,
-        VoteRequest{context_.make_header(voter.id), term, context_.log.get_last_position()});
+        voter.node_id, VoteRequest{context_.make_header(voter.id), term_,
+                                   context_.log.get_last_position(), is_confirmation});
   }
-  start_timeout(kVoteTimeout);
 }
 
 void Candidate::handle_vote_reply(const VoteReply& reply) {
@@ -108,16 +113,24 @@ void Candidate::handle_vote_reply(const VoteReply& reply) {
   if (reply.term != term_) {
     return;
   }
+  if (reply.is_confirmation) {
+    confirmations_[voter.id] = confirmations_[voter.id] || reply.is_granted;
+    return;
+  }
   votes_[voter.id] = votes_[voter.id] || reply.is_granted;
+  if (reply.is_granted && context_.log.get_head().membership.is_joint() &&
+      has_quorum(votes_, true)) {
+    send_vote_requests(/*is_confirmation=*/true);
+  }
   if (reply.is_granted || nonce_ != 0) {
     return;
   }
   count_rare_path<"replication.vote_refused">();
   best_hint_ = reply.has_better_log ? voter : best_hint_;
-  if (!has_won(true) &&
+  if (!has_quorum(votes_, true) &&
       ((reply.has_better_log && voter != replaced_primary_) || have_all_answered(votes_))) {
     end_attempt(best_hint_);
-  } else if (!has_won(true) && voter != replaced_primary_) {
+  } else if (!has_quorum(votes_, true) && voter != replaced_primary_) {
     release_requests_soon();
   }
 }
@@ -131,9 +144,16 @@ void Candidate::release_requests_soon() {
   });
 }
 
+// A voter with an old disk may not know a candidate of a joint configuration, and so not probe it.
+// A confirmation follows the promises of a quorum, so its restart check still finds term_.
 bool Candidate::has_won(bool is_promise_durable) const {
-  return term_ != 0 && context_.log.get_head().membership.has_quorum([&](const Member& member) {
-    return member == context_.self ? is_promise_durable : is_granted(votes_, member.id);
+  const bool is_joint = context_.log.get_head().membership.is_joint();
+  return term_ != 0 && has_quorum(is_joint ? confirmations_ : votes_, is_promise_durable);
+}
+
+bool Candidate::has_quorum(const std::map<MemberId, bool>& answers, bool is_promise_durable) const {
+  return context_.log.get_head().membership.has_quorum([&](const Member& member) {
+    return member == context_.self ? is_promise_durable : is_granted(answers, member.id);
   });
 }
 

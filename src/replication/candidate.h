@@ -41,6 +41,8 @@ class Candidate {
   void end_attempt(Member hint, Term term = 0);
 
  private:
+  void send_vote_requests(bool is_confirmation);
+  bool has_quorum(const std::map<MemberId, bool>& answers, bool is_promise_durable) const;
   void start_timeout(Duration timeout);
   void release_requests_soon();
   void reject_held_requests(Member hint, Term term);
@@ -64,6 +66,7 @@ class Candidate {
 
   Term term_ = 0;
   std::map<MemberId, bool> votes_;
+  std::map<MemberId, bool> confirmations_;
 };
 
 }  // namespace steadydisk

@@ -168,20 +168,26 @@ void Replica::handle_message(ChannelId channel, const ProbeRequest& request) {
   const ReplicaMetadata& metadata = context_.get_metadata();
   const bool awaits_election = request.purpose == Purpose::kPreVote && !is_promise_durable() &&
                                context_.primary_hint.id != 0;
-  context_.node.transport.send_reply(
-      channel, ProbeReply{.header = context_.make_header(request.header.sender.id),
-                          .purpose = request.purpose,
-                          .nonce = request.nonce,
-                          .promised_term = metadata.promised_term,
-                          .is_primary = primary_ != nullptr,
-                          .can_vote = may_participate() && !awaits_election,
-                          .is_rolled_back = metadata.restart && metadata.restart->is_rolled_back,
-                          .last_position = log.get_last_position(),
-                          .commit_position = log.get_position(log.get_commit_index()),
-                          .vote_floor = get_vote_floor(),
-                          .membership = log.get_head().membership,
-                          .gaps = metadata.gaps,
-                          .device_delay_us = context_.node.get_device_delay_us()});
+  ProbeReply reply{.header = context_.make_header(request.header.sender.id),
+                   .purpose = request.purpose,
+                   .nonce = request.nonce,
+                   .promised_term = metadata.promised_term,
+                   .is_primary = primary_ != nullptr,
+                   .can_vote = may_participate() && !awaits_election,
+                   .is_rolled_back = metadata.restart && metadata.restart->is_rolled_back,
+                   .last_position = log.get_last_position(),
+                   .commit_position = log.get_position(log.get_commit_index()),
+                   .vote_floor = get_vote_floor(),
+                   .membership = log.get_head().membership,
+                   .gaps = metadata.gaps,
+                   .device_delay_us = context_.node.get_device_delay_us()};
+  if (request.minimum_term == 0) {
+    context_.node.transport.send_reply(channel, std::move(reply));
+    return;
+  }
+  // The sender relies on the promise of minimum_term, so it must survive a power loss.
+  context_.node.store.sync(lifetime_.bind(
+      [this, channel, reply] { context_.node.transport.send_reply(channel, reply); }));
 }
 
 void Replica::handle_message(ChannelId /*channel*/, const ProbeReply& reply) {
@@ -202,12 +208,18 @@ void Replica::handle_message(ChannelId /*channel*/, const ProbeReply& reply) {
 
 void Replica::handle_message(ChannelId channel, const VoteRequest& request) {
   const LogPosition last_position = context_.log.get_last_position();
-  VoteReply reply{.header = context_.make_header(request.header.sender.id), .term = request.term};
+  VoteReply reply{.header = context_.make_header(request.header.sender.id),
+                  .term = request.term,
+                  .is_confirmation = request.is_confirmation};
   if (may_participate() && request.term > context_.get_promised_term()) {
     reply.has_better_log = last_position > request.last_position;
     reply.is_granted = !reply.has_better_log && request.last_position >= get_vote_floor();
     // Promising even to a worse log stops this one from growing, so the next attempt succeeds.
     promise_term(request.term, reply.is_granted ? request.header.sender : Member{});
+  } else if (request.is_confirmation) {
+    // primary_hint is volatile, so a member that has restarted since its vote does not confirm it.
+    reply.is_granted = request.term == context_.get_promised_term() &&
+                       context_.primary_hint == request.header.sender;
   }
   if (!reply.is_granted) {
     context_.node.transport.send_reply(channel, reply);

@@ -16,6 +16,15 @@ class RestartTest : public GroupFixture {
     disk.corrupt_block(slot->first * kBlockSize);
   }
 
+  // Cuts the power of a member whose disk hangs. None of its pending writes takes effect.
+  void discard_pending_writes(NodeId id) {
+    SimulatedDisk& disk = get_member(id).get_disk();
+    const SimulatedDisk::Image image = disk.get_image();
+    get_member(id).lose_power();
+    disk.restore_image(image);
+    disk.set_hanging(false);
+  }
+
   // Member 2 has lost the write of seed 1, which only it and the stopped member 1 had stored.
   void expect_no_election_until_member_1_returns() {
     watermark = {};
@@ -102,6 +111,85 @@ TEST_F(RestartTest, RolledBackStoreProtectsACommitThatCountedItsEarlierAcknowled
   world.run_for(2s);
   ASSERT_TRUE(elect_primary(3));
   EXPECT_TRUE(has_data(3, 0, 1));
+}
+
+TEST_F(RestartTest, UnprobedPrimaryCannotCommitWithAnAcknowledgementFromBeforeARollback) {
+  const SimulatedDisk::Image old_image = get_member(3).get_disk().get_image();
+  // Only the replacement, member 4, stores the joint configuration.
+  get_member(1).get_disk().set_hanging(true);
+  isolated_ids = {2, 3};
+  send_operation(1, make_membership_replacing_member_3());
+  world.run_for(100ms);
+  discard_pending_writes(1);
+  isolated_ids = {4};
+  get_member(1).restart();
+  world.run_for(1s);
+
+  // Member 4 wins a term, and only member 3 acknowledges its barrier.
+  isolated_ids.clear();
+  is_dropped = [](NodeId source, NodeId destination, const Message& message) {
+    return source == 4 && destination != 3 &&
+           (std::holds_alternative<AppendRequest>(message) ||
+            std::holds_alternative<InstallRequest>(message));
+  };
+  const uint64_t request_id = send_operation(4, Barrier{}, get_status(4).term);
+  ASSERT_FALSE(wait_for_reply(request_id, 100ms));
+  ASSERT_TRUE(get_status(4).is_primary);
+
+  isolated_ids = {4};
+  get_member(3).lose_power();
+  get_member(3).get_disk().restore_image(old_image);
+  get_member(3).restart();
+  ASSERT_TRUE(world.run_until([&] { return get_status(3).can_vote; }, 1s));
+
+  deliver_all_messages();
+  isolated_ids = {1, 3};
+  EXPECT_FALSE(wait_for_commit(request_id));
+  EXPECT_FALSE(get_status(4).is_primary);
+}
+
+TEST_F(RestartTest, UnprobedCandidateCannotWinWithAVoteFromBeforeARollback) {
+  const SimulatedDisk::Image old_image = get_member(4).get_disk().get_image();
+  // Members 1, 3 and 4 store the joint configuration, which does not commit.
+  isolated_ids = {2};
+  is_dropped = [](NodeId source, NodeId, const Message&) { return source == 3; };
+  send_operation(1, make_membership_replacing_member_3());
+  world.run_for(100ms);
+
+  // Member 4 votes for member 3, whose request to member 1 is delayed.
+  std::optional<Message> delayed_request;
+  is_dropped = [&](NodeId, NodeId destination, const Message& message) {
+    if (destination == 1 && std::holds_alternative<VoteRequest>(message)) {
+      delayed_request = message;
+      return true;
+    }
+    return std::holds_alternative<AppendReply>(message);
+  };
+  send_operation(3, Barrier{}, get_status(3).term);
+  world.run_for(50ms);
+  ASSERT_TRUE(delayed_request);
+
+  // Member 4 returns after the final configuration, so it does not probe member 3.
+  get_member(4).lose_power();
+  get_member(4).get_disk().restore_image(old_image);
+  get_member(1).get_disk().set_hanging(true);
+  deliver_all_messages();
+  isolated_ids = {3};
+  world.run_for(1s);
+  get_member(4).restart();
+  world.run_for(2s);
+  ASSERT_TRUE(write_block(1, 0, 1));
+
+  // Member 1 loses the final configuration and the write, and then votes for member 3.
+  discard_pending_writes(1);
+  isolated_ids = {1, 3};
+  get_member(1).restart();
+  world.run_for(1s);
+  isolated_ids = {2, 4};
+  get_member(1).deliver_message(3, *delayed_request);
+  world.run_for(1s);
+  ASSERT_EQ(get_status(1).term, get_status(3).term);
+  EXPECT_FALSE(get_status(3).is_primary);
 }
 
 TEST_F(RestartTest, LostMemberThatReturnsWithADroppedEntryStaysUnusable) {

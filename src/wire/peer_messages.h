@@ -105,8 +105,9 @@ struct VoteRequest {
   PeerHeader header;
   Term term = 0;
   LogPosition last_position;
+  bool is_confirmation = false;  // Sent after a quorum has voted, in a joint configuration.
 
-  STEADYDISK_FIELDS(header, term, last_position)
+  STEADYDISK_FIELDS(header, term, last_position, is_confirmation)
 };
 
 struct VoteReply {
@@ -114,8 +115,9 @@ struct VoteReply {
   Term term = 0;  // Of the request.
   bool is_granted = false;
   bool has_better_log = false;
+  bool is_confirmation = false;  // Of the request.
 
-  STEADYDISK_FIELDS(header, term, is_granted, has_better_log)
+  STEADYDISK_FIELDS(header, term, is_granted, has_better_log, is_confirmation)
 };
 
 // One step of a fill or a repair. It travels on a connection of its own.

@@ -18,8 +18,7 @@ CONFIGURATIONS = {
     "old_disk": "log.pml MAX_TERM=3 MAX_INDEX=2 WITH_OLD_DISK",
     "old_disk_fence": "log.pml MAX_TERM=2 MAX_INDEX=2 WITH_OLD_DISK WITH_FENCE",
     "old_disk_replacement": (
-        "log.pml MAX_TERM=2 MAX_INDEX=2 WITH_OLD_DISK REPLACED_MEMBER=2 WITHOUT_WRITES "
-        "WITH_NONVOTERS_PROBED"
+        "log.pml MAX_TERM=2 MAX_INDEX=2 WITH_OLD_DISK REPLACED_MEMBER=2 WITHOUT_WRITES"
     ),
     "gaps": "blocks.pml MAX_INDEX=4 BLOCK_COUNT=2 MAX_SKIP_COUNT=2",
     "deletion": "blocks.pml MAX_INDEX=3 BLOCK_COUNT=1 MAX_SKIP_COUNT=2 REPLACED_MEMBER=2",
@@ -43,6 +42,8 @@ RULE_CONFIGURATIONS = {
     "READ_USES_COMMITTED_MEMBERSHIP": "fence",
     "RESTART_AWAITS_ALL_VOTERS": "old_disk",
     "RESTART_PROBES_TWICE": "old_disk",
+    "RESTART_RAISES_TERM": "old_disk_replacement",
+    "JOINT_ELECTION_CONFIRMS_VOTES": "old_disk_replacement",
     "RESTART_ADOPTS_TERM": "old_disk",
     "VOTE_RESPECTS_FLOOR": "old_disk",
     "CANDIDATE_RESPECTS_FLOOR": "old_disk",
@@ -93,12 +94,6 @@ def test_exhaustive_search_finds_no_violation(name, tmp_path):
 @pytest.mark.parametrize("rule", RULE_CONFIGURATIONS)
 def test_removed_rule_has_counterexample(rule, tmp_path):
     configuration = f"{CONFIGURATIONS[RULE_CONFIGURATIONS[rule]]} REMOVED_RULE={rule}"
-    assert PROPERTY_VIOLATION.search(run_search(configuration, tmp_path))
-
-
-def test_unprobed_nonvoter_has_counterexample(tmp_path):
-    """Reproduces the limit of the restart check that docs/model.md describes."""
-    configuration = CONFIGURATIONS["old_disk_replacement"].replace("WITH_NONVOTERS_PROBED", "")
     assert PROPERTY_VIOLATION.search(run_search(configuration, tmp_path))
 
 
