@@ -53,5 +53,8 @@ Each needs an acknowledgement or a vote that was sent before a disk's rollback a
 | An incoming or outgoing member never campaigns | Rejected by reasoning: it can hold the only log that a joint quorum accepts. |
 | A joint configuration's candidate asks for its votes twice | Chosen. The search passes. Only a takeover during a membership change pays the extra round trip. |
 
+An old disk with a replacement is verified for 2 terms and 2 entries. A search with 3 terms was
+stopped after 400 s and 5 GiB, incomplete and without a violation.
+
 The model makes a promise durable in the same step as the answer. Comparing it with the code showed
 that a probe's answer was sent before the raised term was durable. It now waits for the sync.
