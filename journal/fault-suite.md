@@ -1,0 +1,60 @@
+# Black-box fault suite
+
+## Problem
+
+The simulator shares its author's assumptions, and runs neither NBD, io_uring nor etcd. The fault
+suite was written from the promises and the user documentation, without reading `src/`.
+
+## Checking a history
+
+A search over orders is exponential, and a 30-minute run has two million requests. Every write has a
+unique value, so Gibbons and Korach's zone test decides each block by sorting. A unit test compares
+it with exhaustive search on 1,000 random histories. Trims all write zeros, so a read of zeros is
+checked against the writes but not against other reads.
+
+An unanswered write is usually given an infinite end time. That would accept a fenced gateway's write
+landing minutes later. Here it ends when a later attachment or gateway process first serves I/O.
+
+## Can it fail?
+
+Builds with one bug from `tools/seeded_bug_table.py`, each run once against the related tests:
+
+| Bug | Caught by |
+| --- | --- |
+| `acknowledge_one_copy` | P4, with two of three copies unreachable |
+| `read_ignores_watermark` | P2, with one node partitioned |
+| `no_epoch_stamp` | P6, in the continuous run. Three partition tests passed. |
+| `no_write_fence` | The paused gateway's test. The three partitioned gateway's tests passed. |
+| `skip_checksum` | The read with one corrupt node |
+| `skip_flush` | A power loss, below |
+
+## Separate machines
+
+Seven virtual machines of 2 cores: five nodes, one for etcd and the manager, and one for two gateways
+and the recorder. The last never lost power. A power loss kills the processes and drops unsynced
+writes. Every run ended healthy, with no violation. Together they took 5.8 core-hours.
+
+| Commit | Store I/O | Power losses: one node, all nodes, all nodes and etcd | Partitions | Destroyed nodes | Acknowledged writes | Reads |
+| --- | --- | --- | --- | --- | --- | --- |
+| 55ba230 | Direct | 9, 2, 0; and 4 of etcd alone | 24 | 0 | 171,009 | 157,236 |
+| 9dfa607 | Mostly direct | 10, 18, 0 | 0 | 0 | 146,303 | 134,761 |
+| 9dfa607 | Buffered | 4, 3, 4 | 2 | 1 | 104,878 | 96,641 |
+| 9dfa607 | Buffered | 0, 1, 0 | 1 | 1, during the power loss | 39,762 | 36,432 |
+| d5e1250 | Buffered | 6, 5, 1 | 19 | 1, during a power loss | 148,405 | 137,079 |
+
+The first two runs say little about flushes: these machines keep `O_DIRECT` writes through a power
+loss. The later runs preload a library that clears `O_DIRECT` in `open` and `fcntl`, so only a flush
+saves data. As a control, one power loss of the `skip_flush` build left all 16 groups unavailable
+until the run was stopped, about 50 seconds later. These machines never tear a 4 KiB block; only the
+simulator does.
+
+## Wrong guesses
+
+- The first preloaded library wrapped only `open`. `/proc/PID/fdinfo` showed `O_DIRECT` still set.
+- The checker passed the `skip_flush` history, which ended in a stall and so had no read after the
+  loss. A history now fails without the final read.
+- The first long run was stopped after 162 faults, because the recorder had leaked 15 GB through
+  `nbd.Buffer`. Its history had no violation.
+- Some corruptions in that run hit no block. A node that misses `node_timeout` has its copies
+  replaced, and had not got any back when it was next chosen. Disk faults now choose a node that
+  holds data.
