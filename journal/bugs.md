@@ -4,7 +4,8 @@ A seed number replays only with the code of its day, so each entry describes the
 
 ## Simulator
 
-The first 6,000 seeds had 11 failures, all stalls. None returned a wrong answer.
+The first 6,000 seeds had 11 failures, all stalls. None returned a wrong answer. With all the
+fixes below, seeds 1 to 100,000 passed at commit 2a3ca5c, in 95 CPU-minutes.
 
 ### An idle backup never learned the last commit
 
