@@ -89,6 +89,13 @@ a request that arrived later carried a watermark above all those answers. No dat
 A candidate now compares the answers only with the watermark that it had before its first probe, and
 not at all if a voter knows a newer membership.
 
+### Open: a member never finishes its restart check after another is lost
+
+Seed 141491 at commit 9598e13, 1 of 100,000. After all nodes were killed, A's store did not open and
+was wiped. B was not rolled back, and its log equalled C's, but it never became able to vote, so the
+group had no quorum. No wrong answer was reported. The likely cause, not yet confirmed, is an unknown
+damaged position on B, with which it waits even for a lost voter.
+
 ## Found by review
 
 ### A lost member could return and diverge
