@@ -5,8 +5,10 @@
 namespace steadydisk {
 namespace {
 
-// The slots between SpaceLevel::kFull and the reserve, which let a rebuild finish.
-constexpr uint64_t kRebuildSlotsPercent = 3;
+// Free slots at SpaceLevel::kFull. The manager's rebuild limit relies on this value.
+constexpr uint64_t kFullFreePercent = 5;
+// The fewest slots between SpaceLevel::kFull and the reserve, which let a rebuild finish.
+constexpr uint64_t kMinRebuildPercent = 1;
 
 void collect_version_slots(const VersionMap& versions, std::vector<Slot>& slots) {
   for (auto blocks = versions.find_step_range(0); blocks;
@@ -54,8 +56,10 @@ SpaceLevel StoreCore::get_space_level() const {
   if (free_count <= reserve_count || is_metadata_above(kMetadataCriticalPercent)) {
     return SpaceLevel::kCritical;
   }
-  return free_count <= reserve_count + geometry->slot_count * kRebuildSlotsPercent / 100 ||
-                 is_metadata_above(kMetadataFullPercent)
+  const uint64_t full_free_count =
+      std::max(geometry->slot_count * kFullFreePercent / 100,
+               reserve_count + geometry->slot_count * kMinRebuildPercent / 100);
+  return free_count <= full_free_count || is_metadata_above(kMetadataFullPercent)
              ? SpaceLevel::kFull
              : SpaceLevel::kAvailable;
 }
