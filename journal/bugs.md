@@ -89,12 +89,17 @@ a request that arrived later carried a watermark above all those answers. No dat
 A candidate now compares the answers only with the watermark that it had before its first probe, and
 not at all if a voter knows a newer membership.
 
-### Open: a member never finishes its restart check after another is lost
+### Not fixed: latent journal damage plus a lost disk stalls a group
 
-Seed 141491 at commit 9598e13, 1 of 100,000. After all nodes were killed, A's store did not open and
-was wiped. B was not rolled back, and its log equalled C's, but it never became able to vote, so the
-group had no quorum. No wrong answer was reported. The likely cause, not yet confirmed, is an unknown
-damaged position on B, with which it waits even for a lost voter.
+Seed 141491 at commit 9598e13, 1 of 100,000. No wrong answer was reported. In the first round B
+suffered misdirected writes, and the cluster healed. In the second, all nodes were killed and A's
+store had to be wiped. B's recovery then found its next journal record damaged, though its log
+equalled C's. One of the misdirected writes had evidently landed in journal space not yet in use.
+
+B cannot tell that from a destroyed record that it had acknowledged together with A, so it waits for
+A, which never answers. That is the safe result for two damaged disks, and it is a stated limit. The
+weakness is that the first damage stayed hidden: the scrub reads block versions, not the unused part
+of the journal. The simulator was not changed, so such a seed still fails.
 
 ## Found by review
 
@@ -124,3 +129,16 @@ showed the loss on the real code.
 A member that the manager's record does not vouch for now probes in two rounds. That costs it one
 more round trip at a restart. It does not cover a primary outside the best membership among the
 answers, which neither round reaches.
+
+## Found by the system tests
+
+### A rebuild alone caused `ENOSPC` on small stores
+
+`bench aged --scale 0.01` failed with `ENOSPC` in 1 of 4 runs on tmpfs. The manager fills a survivor
+to 94% because a store refuses writes at 95%. The reserve's new minimum of 4 MiB had lowered that
+limit to 93.7% on the scenario's 128 MiB stores. The limit is now 95% down to 110 MiB, and 6 of 6
+runs passed.
+
+Six concurrent runs on one saturated disk had failed 5 times before the fix. They also showed groups
+degraded with no fault injected, so overload can probably cause needless replacements, whose extra
+copies a nearly full cluster cannot afford. That was not examined further.
