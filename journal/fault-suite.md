@@ -28,6 +28,16 @@ Builds with one bug from `tools/seeded_bug_table.py`, each run once against the 
 | `skip_checksum` | The read with one corrupt node |
 | `skip_flush` | A power loss, below |
 
+## Continuous faults
+
+`faults.continuous`, on a 32-core machine that builds and simulations kept overloaded. Neither run
+had a violation, a timeout or a process that exited by itself.
+
+| Commit | Seed | Minutes | Faults | Acknowledged writes | Reads | Snapshot reads |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9dfa607 | 30 | 30 | 567 | 1,042,691 | 963,511 | 510 |
+| d5e1250 | 31 | 19 | 348 | 545,033 | 505,512 | 320 |
+
 ## Separate machines
 
 Seven virtual machines of 2 cores: five nodes, one for etcd and the manager, and one for two gateways
