@@ -101,6 +101,15 @@ A, which never answers. That is the safe result for two damaged disks, and it is
 weakness is that the first damage stayed hidden: the scrub reads block versions, not the unused part
 of the journal. The simulator was not changed, so such a seed still fails.
 
+### A lost superblock write made the journal generation repeat
+
+Seed 54050 at commit 84d9db9, 1 of 100,000. A node restarted while its device misdirected writes, so
+the superblock that began generation 2 never arrived. The next recovery began generation 2 again,
+and the one after that took the forgotten records for current ones. Here the store refused to open.
+A forgotten record at exactly the end of the journal would have been replayed.
+
+Each recovery now draws its generation at random.
+
 ## Found by review
 
 ### A lost member could return and diverge

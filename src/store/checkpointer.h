@@ -26,8 +26,8 @@ class Checkpointer {
   // Queues the payload of the record that ends at `journal_end`. The state must reflect exactly
   // the payloads added so far.
   void add_payload(std::span<const std::byte> payload, uint64_t journal_end);
-  // The checkpoint that includes the last added payload starts the next journal generation.
-  void start_next_generation() { frames_.back().generation += 1; }
+  // The checkpoint that includes the last added payload starts this journal generation.
+  void start_generation(uint64_t generation) { frames_.back().generation = generation; }
   // Payloads up to `durable_position` may be checkpointed. With `is_blocking`, foreground work
   // waits for that, so it is not paced.
   void set_journal_progress(uint64_t durable_position, bool is_blocking);

@@ -26,12 +26,13 @@ class Recovery {
       : core_(std::make_unique<StoreCore>(runtime.loop, device, scheduler)),
         options_(std::move(options)),
         on_done_(std::move(on_done)),
+        random_(runtime.random),
         step_timer_(runtime.loop) {
     core_->device.set_failure_handler(
         [this](const Error& error) { finish(tl::unexpected(error)); });
     // A killed process leaves writes that are readable but not yet durable.
-    core_->device.flush_writes([this, &random = runtime.random] {
-      load_or_format_superblock(core_->device, random, options_.format_if_blank,
+    core_->device.flush_writes([this] {
+      load_or_format_superblock(core_->device, random_, options_.format_if_blank,
                                 [this](const Result<Superblock>& superblock) {
                                   if (check_result(superblock)) {
                                     start_log_replay(*superblock);
@@ -198,7 +199,9 @@ class Recovery {
     }
     STEADYDISK_CHECK(core_->state.replay_changes(payload));
     core_->checkpointer->add_payload(payload, journal_end_);
-    core_->checkpointer->start_next_generation();
+    // Random, because a lost superblock write would make a counter repeat, and revive the records
+    // of the forgotten generation.
+    core_->checkpointer->start_generation(random_.draw_bits() | 2);
   }
 
   void claim_slots(std::map<MemberId, ReplicaState>::iterator entry, BlockNumber next_block) {
@@ -265,6 +268,7 @@ class Recovery {
   std::unique_ptr<StoreCore> core_;
   StoreOptions options_;
   Callback<Result<std::unique_ptr<BlockStore>>> on_done_;
+  Random& random_;
   Timer step_timer_;
   Superblock superblock_;
 

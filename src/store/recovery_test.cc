@@ -26,6 +26,24 @@ TEST_F(RecoveryTest, StaleRecordBeyondTornOneNeverRevives) {
   EXPECT_EQ(store->get_node_metadata(), "rewritten");
 }
 
+TEST_F(RecoveryTest, GenerationOfALostSuperblockIsNotReused) {
+  const SimulatedDisk::Image old_image = disk.get_image();
+  ASSERT_TRUE(restart_store());
+  const uint64_t position = store->get_journal_sequence();
+  store->set_node_metadata("forgotten");
+  sync_store();
+  crash_store();
+  // Only the journal record survives, without the superblock that began its generation.
+  const SimulatedDisk::Image new_image = disk.get_image();
+  disk.restore_image(old_image);
+  restore_block(new_image, geometry.journal.get_block(position));
+
+  ASSERT_TRUE(open_store());
+  ASSERT_EQ(store->get_node_metadata(), "");
+  ASSERT_TRUE(restart_store());
+  EXPECT_EQ(store->get_node_metadata(), "");
+}
+
 TEST_F(RecoveryTest, PartlyWrittenRecordIsNotReportedAsDamage) {
   const SimulatedDisk::Image old_image = disk.get_image();
   const uint64_t position = store->get_journal_sequence();

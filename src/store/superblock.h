@@ -47,7 +47,7 @@ struct Superblock {
   uint64_t store_id = 0;
   uint64_t block_count = 0;
   uint64_t write_count = 0;  // The copy with the higher count is current.
-  // Each recovery raises it. Journal sectors of other generations are never replayed.
+  // Each recovery draws a new one. Journal sectors of other generations are never replayed.
   uint64_t generation = 1;
   uint64_t journal_start = 0;  // The checkpoint log holds all changes before this position.
   uint64_t log_start = 0;      // At or before the start of the last complete pass.
