@@ -59,3 +59,33 @@ With a 2.5 ms round trip, a real takeover therefore exceeds 10 ms.
   grant would restart its sequence numbers under an accepted fence, and the primary would acknowledge
   new writes as duplicates. The id is drawn for each attachment, so the groups refuse the second
   fence and the gateway raises its restart count. This was found while designing, and has a test.
+
+## The first real storms
+
+The [baseline](baseline.md) broke P5 over the rebuild interval. Its p99 sat at 5.6 ms, the latency of
+the slow node, because groups with that node as a survivor waited for it until the dead voter was
+replaced. Three changes followed:
+
+- A group with a slow survivor replaces a voter after a third of the node timeout, 200 ms. A shorter
+  timeout for all groups would do the same, but every pause of 200 ms would then start a whole
+  rebuild.
+- A candidate that one voter refuses releases its requests after 1 ms. It used to wait 100 ms for the
+  dead primary's answer. We suspect that this caused the longest writes of 57 and 65 ms, through a
+  race between the gateway's takeover and the manager's, but did not trace it.
+- Polling stops beside CPU-bound threads ([event-loop.md](event-loop.md)).
+
+`bench storm`, alternating on one idle machine. The changes were not measured one by one, and
+`d5e1250` also has unrelated fixes.
+
+| ms | `baseline`, three runs | `d5e1250`, three runs |
+| --- | --- | --- |
+| Write p99 during the rebuild | 5.81, 5.68, 2.40 | 2.85, 2.78, 2.74 |
+| Storm write p99 | 1.80, 1.60, 1.84 | 1.80, 1.80, 1.46 |
+| Idle write p99 | 1.51, 1.58, 2.01 | 1.69, 2.09, 1.35 |
+| Longest write | 31.2, 22.7, 21.5 | 21.5, 23.2, 23.3 |
+
+The step is gone in all three runs, where the baseline was on it in four of its six. The other rows
+do not differ beyond their spread.
+
+Still unexplained: one of 20 `failover` trials with a hung device had a write of 1,442 ms, and an
+idle storm phase has up to 53 takeovers.
