@@ -108,10 +108,13 @@ def overwrite_image(directory, data):
         image.write(data)
 
 
-def test_load_accepts_overlapping_requests_and_plots_them(directory):
+def test_load_accepts_overlapping_requests_and_plots_them(directory, cluster):
+    """Uses a gateway, because qemu-nbd's concurrent page cache I/O can tear a sector."""
     plot = directory / "plot.svg"
-    with start_external_load(directory, "--size", "64KiB", "--queue-depth", "16", "--request-size",
-                             "1536", "--plot", plot) as (_, bench):
+    cluster.create_attached_volume("disk", IMAGE_BYTES)
+    with start_bench("load", "--overwrite", "--uri", cluster.get_nbd_uri("disk"), "--threads", "1",
+                     "--phase", "first=1s", "second=2s", "--size", "64KiB", "--queue-depth", "16",
+                     "--request-size", "1536", "--plot", plot) as bench:
         report = read_report(bench, expected_status=0)
     assert report["phases"]["second"]["read"]["count"] > 0
     assert "second" in ElementTree.parse(plot).getroot().itertext()
