@@ -110,6 +110,13 @@ A forgotten record at exactly the end of the journal would have been replayed.
 
 Each recovery now draws its generation at random.
 
+### A replacement that was rolled back to empty stayed empty
+
+Seed 86342 at commit 5b525e6, 1 of 100,000. A disk went back to a moment when one replacement member
+existed but had received nothing. That member knew no voter to tell of its restart, and the primary
+of the idle group believed it up to date. With three nodes there was no spare either, so the group
+stayed degraded. The manager now commits a barrier in a group that has such a voter.
+
 ## Found by review
 
 ### A lost member could return and diverge

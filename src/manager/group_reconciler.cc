@@ -114,7 +114,15 @@ void GroupReconciler::reconcile_group(GroupEntry& group) {
 
   // Only a primary notices a member that has missed entries, and brings it up to date.
   const bool is_busy = std::ranges::any_of(group.commits, &CommitProgress::is_in_flight);
-  if (!health.has_primary() && !is_busy && context_.get_time() >= group.next_barrier_time &&
+  // A replacement whose disk went back to before its first state knows no voter, so it cannot
+  // announce its restart to an idle primary.
+  const bool has_empty_voter =
+      health.membership_version == 2 * group.record.generation() &&
+      std::ranges::any_of(health.voters, [](const MemberHealth& voter) {
+        return voter.report != nullptr && voter.report->membership_version() == 0;
+      });
+  if ((!health.has_primary() || has_empty_voter) && !is_busy &&
+      context_.get_time() >= group.next_barrier_time &&
       health.count_voters(MemberCondition::kUnreported) == 0 &&
       std::ranges::count_if(health.voters, &MemberHealth::is_voting) > 1) {
     start_commit(group, GroupEntry::kBarrier, group.commits[GroupEntry::kBarrier].requested + 1,
