@@ -48,7 +48,8 @@ loops probably shared a core.
   descheduled process sees replies before timeouts.
 - Multishot receives share 128 buffers of 32 KiB, so an idle connection owns no buffer.
 - The kernel tears down a killed process's ring asynchronously, so binding a port and locking a
-  device retry for 500 ms before they report "in use".
+  device retry before they report "in use". The first limit, 500 ms, ended a fault run after 448
+  faults on a loaded machine, so it is now 5 s.
 
 ## Polling beside CPU-bound threads
 

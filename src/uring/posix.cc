@@ -35,7 +35,7 @@ tl::unexpected<Error> make_system_error(int error_number, std::string_view actio
 }
 
 bool retry_until_released(absl::FunctionRef<bool()> try_acquire) {
-  const auto deadline = std::chrono::steady_clock::now() + 500ms;
+  const auto deadline = std::chrono::steady_clock::now() + 5s;
   while (!try_acquire()) {
     if (std::chrono::steady_clock::now() >= deadline) {
       return false;
