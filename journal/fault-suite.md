@@ -68,3 +68,10 @@ simulator does.
 - Some corruptions in that run hit no block. A node that misses `node_timeout` has its copies
   replaced, and had not got any back when it was next chosen. Disk faults now choose a node that
   holds data.
+
+## Repeats after the later fixes
+
+| Commit | Duration | Faults | Acknowledged writes | Result |
+| --- | --- | --- | --- | --- |
+| 9598e13 | 24 of 30 minutes | 448 | 888,463 | Aborted: `cluster start` found a killed node's port still bound ([event-loop.md](event-loop.md)). The history has no violation, but no final read either |
+| 5b525e6 | 9 minutes | 181 | 372,359 | Pass |

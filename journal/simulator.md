@@ -45,3 +45,7 @@ now longer and start up to 5 ms after the request. Both bugs are still rare: a f
 usually learns of its fence from its first write.
 
 [seeded-bugs.md](seeded-bugs.md) has the later, repeatable measurement.
+
+## Last full run
+
+Seeds 1 to 100,000 pass at commit c5006b7, with 67 million requests.
