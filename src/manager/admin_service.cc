@@ -74,6 +74,8 @@ Result<AdminTasks> AdminService::plan_request(const proto::AdminRequest& request
     case proto::AdminRequest::kGetStatus:
       *reply.mutable_status() = make_cluster_status(context_.state, detector_.is_mass_failure());
       return make_no_tasks();
+    case proto::AdminRequest::kChangeNodes:
+    case proto::AdminRequest::kCheckNodeStop:
     case proto::AdminRequest::BODY_NOT_SET:
       break;
   }

@@ -19,6 +19,8 @@ struct ManagerOptions {
   Duration gateway_timeout = 2s;
   // A voter on a live node that stays unverified or lagging for this long is replaced.
   Duration member_timeout = 30s;
+  // Copies and primaries move to a node only after it has been up and punctual for this long.
+  Duration rebalance_delay = 30s;
   // An administrative request that makes no progress for this long fails and names the cause.
   Duration request_timeout = 20s;
 };
