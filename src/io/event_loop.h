@@ -6,6 +6,7 @@
 
 #include "base/callback.h"
 #include "base/time.h"
+#include "io/stall_detector.h"
 
 namespace steadydisk {
 
@@ -31,6 +32,12 @@ class EventLoop {
   // batches work without delaying a lone request. A callback that always defers another starves
   // I/O: continue long work from a timer.
   virtual void defer(Callback<> callback) = 0;
+
+  // The implementation reports each iteration to it.
+  StallDetector& get_stall_detector() { return stall_detector_; }
+
+ private:
+  StallDetector stall_detector_;
 };
 
 // A restartable one-shot timer, cancelled on destruction.

@@ -47,6 +47,10 @@ proto::NodeStatistics collect_statistics(const NodeContext& context) {
   statistics.set_background_limit(describe_limit_reason(context.scheduler.get_limit_reason()));
   *statistics.add_latencies() = summarize_latency("commit", replication.commit_latency);
   *statistics.add_latencies() = summarize_latency("takeover", replication.takeover_latency);
+  *statistics.add_latencies() = summarize_latency("device", replication.device_latency);
+  const StallDetector& stalls = context.runtime.loop.get_stall_detector();
+  *statistics.add_latencies() = summarize_latency("event_loop", stalls.get_iteration_latency());
+  statistics.set_event_loop_stall_count(stalls.get_stall_count());
   return statistics;
 }
 

@@ -46,6 +46,7 @@ struct ReplicationStatistics {
   uint64_t takeover_count = 0;
   LatencyHistogram commit_latency;    // From a write's append to its commit, on the primary.
   LatencyHistogram takeover_latency;  // From the request to the election.
+  LatencyHistogram device_latency;    // From an entry's append until it is locally durable.
 };
 
 // What all replicas of one node share. It outlives them.

@@ -61,6 +61,19 @@ struct CommitRequest {
   STEADYDISK_FIELDS(header, replaced_term, attachment, operation)
 };
 
+// Where a request spent its time in the group. For diagnosis only.
+struct CommitTiming {
+  uint32_t stall_us = 0;  // The primary's event loop was stalled just before it read the request.
+  uint32_t election_us = 0;  // The member held the request as a candidate.
+  uint32_t commit_us = 0;    // From the append to the commit.
+  // The node whose acknowledgement completed the quorum, and the part of commit_us for which it
+  // waited for its device.
+  NodeId last_node_id = 0;
+  uint32_t device_us = 0;
+
+  STEADYDISK_FIELDS(stall_us, election_us, commit_us, last_node_id, device_us)
+};
+
 struct CommitReply {
   GroupId group_id = 0;
   MemberId member_id = 0;
@@ -70,8 +83,11 @@ struct CommitReply {
   SnapshotEpoch snapshot_epoch = 0;
   // The committed membership at `position`. Absent for a Mutation.
   std::optional<Membership> membership;
+  uint32_t device_delay_us = 0;
+  CommitTiming timing;
 
-  STEADYDISK_FIELDS(group_id, member_id, request_id, position, snapshot_epoch, membership)
+  STEADYDISK_FIELDS(group_id, member_id, request_id, position, snapshot_epoch, membership,
+                    device_delay_us, timing)
 };
 
 // Any member can answer. A read of the volume is valid once two distinct `voters` of the committed

@@ -60,8 +60,9 @@ struct AppendReply {
   Status status = Status::kRefused;
   LogIndex index = 0;
   LogIndex commit_index = 0;
+  uint32_t device_us = 0;  // How long the last entry to become durable waited for the device.
 
-  STEADYDISK_FIELDS(header, term, stream_id, status, index, commit_index)
+  STEADYDISK_FIELDS(header, term, stream_id, status, index, commit_index, device_us)
 };
 
 // Asks for a member's state.
