@@ -20,6 +20,9 @@ std::vector<TableRow> make_summary_rows(const proto::ClusterStatus& status) {
                               status.single_copy_group_count(), status.unavailable_group_count())});
   rows.push_back({"Used:", fmt::format("{} of {}", format_size(status.used_bytes()),
                                        format_size(status.capacity_bytes()))});
+  if (status.reclaim_backlog_bytes() > 0) {
+    rows.push_back({"Reclaiming:", "up to " + format_size(status.reclaim_backlog_bytes())});
+  }
   if (status.rebuild_remaining_bytes() > 0) {
     std::string progress = format_size(status.rebuild_remaining_bytes()) + " remaining";
     if (status.rebuild_bytes_per_second() > 0) {

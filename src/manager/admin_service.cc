@@ -4,6 +4,7 @@
 
 #include "manager/attachment_tasks.h"
 #include "manager/cluster_status.h"
+#include "manager/limit_tasks.h"
 #include "manager/listing.h"
 #include "manager/names.h"
 #include "manager/snapshot_tasks.h"
@@ -67,6 +68,8 @@ Result<AdminTasks> AdminService::plan_request(const proto::AdminRequest& request
       return plan_snapshot_creation(context_, request.create_snapshots(), request.request_id());
     case proto::AdminRequest::kDeleteSnapshots:
       return plan_snapshot_deletion(context_, request.delete_snapshots(), request.request_id());
+    case proto::AdminRequest::kLimitVolumes:
+      return plan_limit_change(context_, request.limit_volumes());
     case proto::AdminRequest::kListVolumes:
       return list_volumes(context_.state, request.list_volumes(), reply).map(make_no_tasks);
     case proto::AdminRequest::kListSnapshots:

@@ -159,6 +159,8 @@ class StatusBuilder {
   void add_live_node(const NodeState& node) {
     const std::string& name = node.record.name();
     status_.set_used_bytes(status_.used_bytes() + node.statistics.used_bytes());
+    status_.set_reclaim_backlog_bytes(status_.reclaim_backlog_bytes() +
+                                      node.statistics.reclaim_backlog_bytes());
     status_.set_capacity_bytes(status_.capacity_bytes() + node.record.capacity_bytes());
     status_.set_rebuild_bytes_per_second(status_.rebuild_bytes_per_second() +
                                          node.rebuild_bytes_per_second);

@@ -72,6 +72,7 @@ proto::VolumeInfo make_volume_info(const ClusterState& state, const VolumeState&
   info.set_state(get_state_name(volume.record));
   info.set_gateway(volume.record.gateway());
   info.set_consistency_group(volume.record.consistency_group());
+  *info.mutable_limits() = volume.record.limits();
   info.set_snapshot_count(volume.snapshots.size());
   for (const GroupEntry& group : volume.groups) {
     const GroupHealth health = assess_group(state, group.record);
