@@ -1,4 +1,5 @@
+add_subdirectory(emulation)
 add_subdirectory(load)
 add_subdirectory(report)
 add_subdirectory(harness)
-add_component(bench DEPENDS steadydisk_bench_harness steadydisk_sched)
+add_component(bench DEPENDS steadydisk_bench_emulation steadydisk_bench_harness steadydisk_sched)

@@ -20,6 +20,7 @@ void run_neighbor(Report& report, const BenchOptions& options);
 void run_pacing(Report& report, const BenchOptions& options);
 void run_speed(Report& report, const BenchOptions& options);
 void run_fleet(Report& report, const BenchOptions& options);
+void run_control_plane(Report& report, const BenchOptions& options);
 
 struct Scenario {
   std::string_view name;
@@ -28,7 +29,7 @@ struct Scenario {
   bool has_storm_fault;  // Whether is_victim_slow and pauses_second_node apply.
 };
 
-inline constexpr std::array<Scenario, 10> kScenarios = {{
+inline constexpr std::array<Scenario, 11> kScenarios = {{
     {"storm", "Lose a node, snapshot every disk and delete the older snapshots", run_storm, true},
     {"storm-disk", "The storm on the real disk, with 6 nodes", run_storm_disk, true},
     {"failover", "The longest write when a node dies, pauses or hangs", run_failover, false},
@@ -39,6 +40,7 @@ inline constexpr std::array<Scenario, 10> kScenarios = {{
     {"pacing", "The rebuild rate while the load changes in steps", run_pacing, false},
     {"speed", "Latency at queue depth 1, peak IOPS and CPU cost", run_speed, false},
     {"fleet", "The storm with 400 nodes and 12,000 disks", run_fleet, true},
+    {"control-plane", "Real managers and etcd with 1,000 emulated hosts", run_control_plane, false},
 }};
 
 }  // namespace steadydisk::bench

@@ -147,22 +147,4 @@ void run_commit(Report& report, const BenchOptions& options) {
   add_p5_targets(report, "idle");
 }
 
-void run_fleet(Report& report, const BenchOptions& options) {
-  ClusterShape shape = scale_shape({.capacity_bytes = 128 * kMiB,
-                                    .device_profile = "fiora",
-                                    .gateway_count = 8,
-                                    .disk_count = 12'000,
-                                    .disk_bytes = kMiB / 2,
-                                    .iops = 20'000},
-                                   options);
-  shape.node_count = std::max(6U, scale_count(400, options));
-  ClusterRun run(report, options, shape);
-  run.start_traffic(shape.get_default_traffic(), run.get_disks());
-  const StormEvents events = measure_storm(report, options, run, SIGSTOP).first;
-
-  report.add_target("snapshot_all_seconds", events.snapshot_seconds, Bound::kAtMost, 10);
-  add_write_p99_target(report, "storm", "idle", 1.25);
-  add_p5_targets(report, "idle");
-}
-
 }  // namespace steadydisk::bench

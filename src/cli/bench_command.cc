@@ -125,6 +125,9 @@ void add_scenario_command(CLI::App& parent, CommandContext& context,
     command.add_flag("--pause-second-node", options.pauses_second_node,
                      "Pause another node for 2 s once the rebuild has begun");
   }
+  if (scenario.run == bench::run_control_plane) {
+    command.add_option("--nights", options.night_count, "Nights of snapshots (default: 30)");
+  }
   add_settings_option(command, "node", options.node_settings);
   add_settings_option(command, "gateway", options.gateway_settings);
   add_settings_option(command, "manager", options.manager_settings);

@@ -22,6 +22,8 @@ struct ClusterOptions {
   SettingOverrides node_settings;
   SettingOverrides gateway_settings;
   SettingOverrides manager_settings;
+  // Starts only etcd and the managers, for a caller that brings its own nodes. It is not saved.
+  bool is_control_plane_only = false;
 };
 
 }  // namespace steadydisk

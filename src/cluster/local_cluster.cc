@@ -207,13 +207,18 @@ Result<LocalCluster> LocalCluster::start_cluster(const std::filesystem::path& di
   if (!layout) {
     return tl::unexpected(layout.error());
   }
+  std::vector<ProcessId> ids = layout->list_process_ids();
+  if (options.is_control_plane_only) {
+    std::erase_if(ids, [](ProcessId id) { return id.role > ProcessRole::kManager; });
+  }
   std::vector<ProcessId> started_ids;
   const Result<> result =
       write_client_config(*layout)
           .and_then([&] { return start_processes(*layout, {{ProcessRole::kEtcd}}, started_ids); })
-          .and_then(
-              [&] { return start_processes(*layout, layout->list_process_ids(), started_ids); })
-          .and_then([&] { return wait_until_serving(*layout); })
+          .and_then([&] { return start_processes(*layout, ids, started_ids); })
+          .and_then([&] {
+            return options.is_control_plane_only ? Result<>{} : wait_until_serving(*layout);
+          })
           .and_then([&] { return layout->save_manifest(); });
   if (!result) {
     if (stop_processes(*layout, started_ids) && is_created) {

@@ -79,6 +79,16 @@ def test_scenario_verifies_its_data(directory, arguments, expected_phase, has_sn
     assert_cluster_removed(directory)
 
 
+def test_control_plane_scenario_completes_every_step(directory):
+    with start_bench("control-plane", "--scale", "0.01", "--nights", "8",
+                     "--directory", directory) as bench:
+        report = read_report(bench, expected_status=0)
+    assert None not in report["measurements"].values()
+    assert report["measurements"]["rack_voter_count"] > 0
+    assert len(report["details"]["nights"]) == 8
+    assert_cluster_removed(directory)
+
+
 def test_interrupt_removes_the_cluster(directory):
     with start_bench("storm-disk", "--scale", "0.01", "--directory", directory) as bench:
         wait_for_step(bench, "storm")

@@ -54,8 +54,9 @@ ClusterMonitor::ClusterMonitor(std::vector<std::string> manager_addresses, Durat
     : thread_([this, addresses = std::move(manager_addresses),
                poll_interval](const std::stop_token& stop_token) {
         while (!stop_token.stop_requested()) {
+          const Instant request_time = get_time();
           if (auto status = get_cluster_status(addresses, {.request_timeout = 5s})) {
-            record_status(std::move(*status));
+            record_status(std::move(*status), request_time);
           }
           std::this_thread::sleep_for(poll_interval);
         }
@@ -76,7 +77,7 @@ StatusHistory ClusterMonitor::get_history() const {
   return StatusHistory(samples_);
 }
 
-void ClusterMonitor::record_status(proto::ClusterStatus status) {
+void ClusterMonitor::record_status(proto::ClusterStatus status, Instant request_time) {
   using proto::NodeStatistics;
   StatusSample sample = get_latest_sample();
   sample.time = get_time();
@@ -84,10 +85,13 @@ void ClusterMonitor::record_status(proto::ClusterStatus status) {
   sample.single_copy_group_count = status.single_copy_group_count();
   sample.used_bytes = status.used_bytes();
   sample.capacity_bytes = status.capacity_bytes();
+  sample.request_microseconds = (sample.time - request_time) / 1us;
   sample.down_node_count = 0;
+  sample.down_node_replica_count = 0;
   for (const proto::NodeInfo& node : status.nodes()) {
     if (node.state() != "up") {
       ++sample.down_node_count;
+      sample.down_node_replica_count += node.replica_count();
       continue;
     }
     NodeStatistics& previous = node_statistics_[node.name()];

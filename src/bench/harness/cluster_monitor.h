@@ -17,6 +17,8 @@ struct StatusSample {
   uint64_t degraded_group_count = 0;
   uint64_t single_copy_group_count = 0;
   uint64_t down_node_count = 0;
+  uint64_t down_node_replica_count = 0;  // Voters that have no replacement yet.
+  uint64_t request_microseconds = 0;     // How long the manager took to answer.
   uint64_t used_bytes = 0;
   uint64_t capacity_bytes = 0;
   // Summed over all nodes, and cumulative across their restarts.
@@ -59,7 +61,7 @@ class ClusterMonitor {
   StatusHistory get_history() const;
 
  private:
-  void record_status(proto::ClusterStatus status);
+  void record_status(proto::ClusterStatus status, Instant request_time);
 
   mutable std::mutex mutex_;
   proto::ClusterStatus latest_status_;

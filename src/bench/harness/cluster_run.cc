@@ -31,6 +31,36 @@ std::string encode_uri_path(const std::string& path) {
 
 }  // namespace
 
+void remove_cluster(Report& report, const BenchOptions& options,
+                    const std::filesystem::path& directory) {
+  if (directory.empty()) {
+    return;
+  }
+  const auto cluster = LocalCluster::open_cluster(directory);
+  if (const Result<> stopped = cluster ? cluster->stop_cluster() : Result<>{}; !stopped) {
+    report.correctness.add_failure(stopped.error().message);
+  }
+  try {
+    if (options.log_directory && cluster) {
+      const auto output_directory = *options.log_directory / directory.filename();
+      std::filesystem::create_directories(output_directory);
+      for (const ClusterProcess& process : cluster->list_processes()) {
+        if (std::filesystem::exists(process.log_file)) {
+          std::filesystem::copy_file(process.log_file, output_directory / (process.name + ".log"));
+        }
+      }
+    }
+  } catch (const std::filesystem::filesystem_error& error) {
+    report.correctness.add_failure(error.what());
+  }
+  std::error_code error;
+  std::filesystem::remove_all(directory, error);
+  if (error) {
+    report.correctness.add_failure(
+        fmt::format("cannot delete {}: {}", directory.string(), error.message()));
+  }
+}
+
 ClusterRun::ClusterRun(Report& report, const BenchOptions& options, ClusterShape shape)
     : LoadRun(report, shape.thread_count, options.seed),
       report_(report),
@@ -98,37 +128,9 @@ void ClusterRun::start_cluster() {
 
 void ClusterRun::destroy_cluster() {
   monitor_.reset();
-  if (cluster_) {
-    if (const auto result = cluster_->stop_cluster(); !result) {
-      report_.correctness.add_failure(result.error().message);
-    }
-    cluster_.reset();
-  }
+  cluster_.reset();
+  remove_cluster(report_, options_, std::exchange(directory_, {}));
   requests_.clear();
-  if (directory_.empty()) {
-    return;
-  }
-  try {
-    const auto cluster = LocalCluster::open_cluster(directory_);
-    if (options_.log_directory && cluster) {
-      const auto output_directory = *options_.log_directory / directory_.filename();
-      std::filesystem::create_directories(output_directory);
-      for (const ClusterProcess& process : cluster->list_processes()) {
-        if (std::filesystem::exists(process.log_file)) {
-          std::filesystem::copy_file(process.log_file, output_directory / (process.name + ".log"));
-        }
-      }
-    }
-  } catch (const std::filesystem::filesystem_error& error) {
-    report_.correctness.add_failure(error.what());
-  }
-  std::error_code error;
-  std::filesystem::remove_all(directory_, error);
-  if (error) {
-    report_.correctness.add_failure(
-        fmt::format("cannot delete {}: {}", directory_.string(), error.message()));
-  }
-  directory_.clear();
 }
 
 StatusSample ClusterRun::get_latest_sample() const {
@@ -144,10 +146,21 @@ double ClusterRun::sum_cpu_seconds(const std::string& role) const {
     return kNotMeasured;
   }
   double seconds = 0;
-  for (const ClusterProcess& process : cluster_->list_processes()) {
-    seconds += process.role == role && process.pid ? read_cpu_seconds(*process.pid) : 0;
+  for (const pid_t pid : list_pids(role)) {
+    seconds += read_cpu_seconds(pid);
   }
   return seconds;
+}
+
+std::vector<pid_t> ClusterRun::list_pids(const std::string& role) const {
+  std::vector<pid_t> pids;
+  for (const ClusterProcess& process :
+       cluster_ ? cluster_->list_processes() : std::vector<ClusterProcess>()) {
+    if (process.role == role && process.pid) {
+      pids.push_back(*process.pid);
+    }
+  }
+  return pids;
 }
 
 ClusterRun::PendingRequest ClusterRun::begin_request(proto::AdminRequest request) {
@@ -201,7 +214,7 @@ DiskRange ClusterRun::add_volumes(uint32_t count, uint64_t size_bytes, const Dis
     exports.emplace_back(volume_count_, format_volume_name(volume_count_));
     request.mutable_create_volumes()->add_names(exports.back().second);
   }
-  await_request(begin_request(request));
+  creation_seconds_ = await_request(begin_request(request));
   return add_disks(attach_exports(exports), options);
 }
 

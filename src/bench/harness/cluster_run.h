@@ -13,6 +13,10 @@
 
 namespace steadydisk::bench {
 
+// Stops the cluster in `directory`, if any, keeps its logs as `options` asks, and deletes it.
+void remove_cluster(Report& report, const BenchOptions& options,
+                    const std::filesystem::path& directory);
+
 // A LoadRun against a temporary local cluster. Volume "disk-N" is the generator's disk N.
 class ClusterRun : public LoadRun {
  public:
@@ -31,6 +35,9 @@ class ClusterRun : public LoadRun {
   proto::ClusterStatus get_latest_status() const;
   // Cumulative, over the processes with `role`.
   double sum_cpu_seconds(const std::string& role) const;
+  std::vector<pid_t> list_pids(const std::string& role) const;
+  // Of the request that created the latest volumes.
+  double get_creation_seconds() const { return creation_seconds_; }
 
   // Creates and fills more volumes. No traffic may be running, and no snapshot may be open.
   DiskRange add_volumes(uint32_t count, uint64_t size_bytes, const DiskOptions& options);
@@ -81,6 +88,7 @@ class ClusterRun : public LoadRun {
   std::vector<PendingRequest> requests_;  // Joined after the cluster has stopped.
   std::set<std::string> killed_nodes_;
   uint32_t volume_count_ = 0;
+  double creation_seconds_ = kNotMeasured;
   std::vector<SnapshotRecord> unopened_snapshots_;
   StatusHistory history_;
 };

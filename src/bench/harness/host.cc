@@ -3,6 +3,7 @@
 #include <linux/magic.h>
 #include <sys/resource.h>
 #include <sys/vfs.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <csignal>
@@ -86,6 +87,19 @@ double read_cpu_seconds(pid_t pid) {
     return 0;
   }
   return time.tv_sec + time.tv_nsec * 1e-9;
+}
+
+double read_resident_mebibytes(pid_t pid) {
+  uint64_t mapped_page_count = 0;
+  uint64_t resident_page_count = 0;
+  std::ifstream(fmt::format("/proc/{}/statm", pid)) >> mapped_page_count >> resident_page_count;
+  return static_cast<double>(resident_page_count * getpagesize()) / (1 << 20);
+}
+
+uint64_t count_descriptors(pid_t pid) {
+  std::error_code ignored_error;
+  return std::distance(
+      std::filesystem::directory_iterator(fmt::format("/proc/{}/fd", pid), ignored_error), {});
 }
 
 }  // namespace steadydisk::bench

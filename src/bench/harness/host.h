@@ -23,5 +23,8 @@ Result<std::filesystem::path> create_temporary_directory(const std::filesystem::
 
 // User and system time of all threads. Zero if the process does not exist.
 double read_cpu_seconds(pid_t pid);
+// Both are zero if the process does not exist.
+double read_resident_mebibytes(pid_t pid);
+uint64_t count_descriptors(pid_t pid);
 
 }  // namespace steadydisk::bench

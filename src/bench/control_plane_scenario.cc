@@ -1,0 +1,275 @@
+#include <cmath>
+#include <csignal>
+
+#include "bench/emulation/emulated_fleet.h"
+#include "bench/harness/cluster_run.h"
+#include "bench/harness/host.h"
+#include "bench/scenarios.h"
+#include "cluster/blocking_admin.h"
+
+namespace steadydisk::bench {
+namespace {
+
+constexpr uint32_t kHostCount = 1000;
+constexpr uint32_t kMinHostCount = 25;
+constexpr uint32_t kRackCount = 25;
+constexpr uint32_t kDisksPerHost = 50;
+constexpr uint64_t kDiskBytes = 24 * kGiB;  // 8 groups.
+constexpr uint32_t kManagerCount = 3;
+constexpr uint32_t kNightCount = 30;
+constexpr uint32_t kRetainedNightCount = 7;
+constexpr Duration kIdleDuration = 10s;
+constexpr Duration kBootSpread = 20s;  // Between the first and the last host of a cold start.
+constexpr Duration kStatusInterval = 100ms;
+constexpr Duration kStepTimeout = 3min;
+constexpr AdminTimeouts kAdminTimeouts{.leader_timeout = 30s};
+
+std::string format_volume_name(uint32_t index) { return fmt::format("disk-{}", index); }
+
+// Real managers and etcd, with an emulated fleet. After an abort every step returns at once.
+class ControlPlaneRun : private LoadRun {
+ public:
+  ControlPlaneRun(Report& report, const BenchOptions& options)
+      : LoadRun(report, 1, options.seed),
+        report_(report),
+        options_(options),
+        host_count_(std::max(kMinHostCount, scale_count(kHostCount, options))) {}
+
+  void run_steps() {
+    for (const auto step : {&ControlPlaneRun::start_cluster, &ControlPlaneRun::create_volumes,
+                            &ControlPlaneRun::attach_volumes, &ControlPlaneRun::run_nights,
+                            &ControlPlaneRun::measure_idle_cost, &ControlPlaneRun::fail_managers,
+                            &ControlPlaneRun::restart_cluster, &ControlPlaneRun::fail_hosts}) {
+      if (!is_aborted()) {
+        (this->*step)();
+      }
+    }
+    remove_cluster(report_, options_, directory_);
+  }
+
+ private:
+  void start_cluster() {
+    const auto directory = create_temporary_directory(options_.directory.value_or("/var/tmp"));
+    if (!check_result(directory)) {
+      return;
+    }
+    directory_ = *directory;
+    report_.setup = {{"scale", options_.scale},
+                     {"host_count", host_count_},
+                     {"disk_count", host_count_ * kDisksPerHost}};
+    begin_step(fmt::format("starting {} emulated hosts", host_count_));
+    const auto started =
+        LocalCluster::start_cluster(directory_, {.manager_count = kManagerCount,
+                                                 .capacity_bytes = 0,
+                                                 .manager_settings = options_.manager_settings,
+                                                 .is_control_plane_only = true})
+            .and_then([&](LocalCluster cluster) {
+              cluster_ = std::move(cluster);
+              return EmulatedFleet::create_fleet(cluster_->get_manager_addresses(), host_count_,
+                                                 kRackCount);
+            })
+            .map([&](std::unique_ptr<EmulatedFleet> fleet) { fleet_ = std::move(fleet); });
+    if (check_result(started)) {
+      report_.add_measurement("first_start_seconds", start_hosts(0s));
+    }
+  }
+
+  void create_volumes() {
+    begin_step("creating volumes");
+    proto::AdminRequest request;
+    request.mutable_create_volumes()->set_size_bytes(kDiskBytes);
+    for (uint32_t index = 0; index < host_count_ * kDisksPerHost; ++index) {
+      request.mutable_create_volumes()->add_names(format_volume_name(index));
+    }
+    report_.add_measurement("create_volumes_seconds", run_request(request));
+  }
+
+  void attach_volumes() {
+    begin_step("attaching volumes");
+    double seconds = 0;
+    for (uint32_t host_index = 0; host_index < host_count_; ++host_index) {
+      proto::AdminRequest request;
+      request.mutable_attach_volumes()->set_gateway(EmulatedFleet::format_host_name(host_index));
+      for (uint32_t index = 0; index < kDisksPerHost; ++index) {
+        request.mutable_attach_volumes()->add_names(
+            format_volume_name(host_index * kDisksPerHost + index));
+      }
+      seconds += run_request(request);
+    }
+    report_.add_measurement("attach_volumes_seconds", seconds);
+  }
+
+  void run_nights() {
+    const uint32_t night_count =
+        options_.night_count.value_or(std::ceil(kNightCount * std::sqrt(options_.scale)));
+    report_.setup["night_count"] = night_count;
+    double longest_creation_seconds = 0;
+    double longest_deletion_seconds = 0;
+    for (uint32_t night = 0; night < night_count && !is_aborted(); ++night) {
+      begin_step(fmt::format("night {} of {}", night + 1, night_count));
+      proto::AdminRequest request;
+      request.mutable_create_snapshots()->set_snapshot(fmt::format("night-{}", night));
+      const double creation_seconds = run_request(request);
+      longest_creation_seconds = std::max(longest_creation_seconds, creation_seconds);
+      if (night >= kRetainedNightCount) {
+        request.mutable_delete_snapshots()->set_snapshot(
+            fmt::format("night-{}", night - kRetainedNightCount));
+        longest_deletion_seconds = std::max(longest_deletion_seconds, run_request(request));
+      }
+      report_.details["nights"].push_back(
+          {{"snapshot_all_seconds", creation_seconds}, {"etcd_megabytes", get_etcd_megabytes()}});
+    }
+    report_.add_measurement("longest_snapshot_all_seconds", longest_creation_seconds);
+    report_.add_measurement("longest_snapshot_deletion_seconds", longest_deletion_seconds);
+    // etcd refuses writes at its default quota of 2 GiB. The file never shrinks.
+    report_.add_target("etcd_megabytes", get_etcd_megabytes(), Bound::kAtMost, 1000);
+  }
+
+  void measure_idle_cost() {
+    begin_step("idle");
+    const Duration duration = scale_duration(kIdleDuration, options_);
+    sleep_until(get_time() + duration);
+    const pid_t pid = find_leader().pid.value_or(0);
+    const double initial_cpu_seconds = read_cpu_seconds(pid);
+    sleep_until(get_time() + duration);
+    report_.add_measurement("idle_manager_cores",
+                            (read_cpu_seconds(pid) - initial_cpu_seconds) / to_seconds(duration));
+    report_.add_measurement("manager_memory_mib", read_resident_mebibytes(pid));
+    proto::AdminRequest request;
+    request.mutable_list_volumes();
+    report_.add_measurement("list_volumes_seconds", run_request(request));
+    request.mutable_get_status();
+    report_.add_target("status_seconds", run_request(request), Bound::kBelow, 1);
+  }
+
+  void fail_managers() {
+    for (const auto& [name, signal_number] : {std::pair{"killed", SIGKILL}, {"paused", SIGSTOP}}) {
+      const std::string leader_name = find_leader().name;
+      const Instant start_time = mark_event(fmt::format("{} {}", leader_name, name));
+      check_result(cluster_->signal_process(leader_name, signal_number));
+      report_.add_target(fmt::format("{}_manager_failover_seconds", name),
+                         wait_for_health(start_time, 0), Bound::kAtMost, 5);
+      if (signal_number == SIGSTOP) {
+        check_result(cluster_->signal_process(leader_name, SIGKILL));
+      }
+      check_result(cluster_->start_process(leader_name));
+    }
+  }
+
+  void restart_cluster() {
+    begin_step("cold start");
+    check_result(cluster_->stop_cluster());
+    for (uint32_t index = 0; index < host_count_; ++index) {
+      fleet_->kill_host(index);
+    }
+    const Instant start_time = get_time();
+    check_result(LocalCluster::start_cluster(directory_, {.is_control_plane_only = true}));
+    const Duration boot_spread = scale_duration(kBootSpread, options_);
+    start_hosts(boot_spread);
+    report_.setup["boot_spread_seconds"] = to_seconds(boot_spread);
+    report_.add_measurement("cold_start_seconds", to_seconds(get_time() - start_time));
+    // No host has failed so far.
+    report_.add_target("needless_replacement_count", fleet_->get_statistics().replacement_count,
+                       Bound::kAtMost, 0);
+  }
+
+  void fail_hosts() {
+    const Instant host_time = mark_event("one host stopped");
+    fleet_->pause_host(1);
+    report_.add_target("host_replacement_seconds", wait_for_replacements(host_time), Bound::kAtMost,
+                       2);
+    wait_for_health(host_time, 1);
+
+    const Instant rack_time = mark_event("one rack stopped");
+    uint32_t down_count = 1;
+    for (uint32_t index = 0; index < host_count_; index += kRackCount, ++down_count) {
+      fleet_->pause_host(index);
+    }
+    report_.add_measurement("rack_voter_count", fleet_->get_statistics().stopped_voter_count);
+    report_.add_measurement("rack_replacement_seconds", wait_for_replacements(rack_time));
+    report_.add_measurement("rack_settled_seconds", wait_for_health(rack_time, down_count));
+    report_.add_measurement("replacement_host_count",
+                            fleet_->get_statistics().replacement_host_count);
+  }
+
+  // These four return seconds.
+  double start_hosts(Duration spread) {
+    const Instant start_time = get_time();
+    for (uint32_t index = 0; index < host_count_; ++index) {
+      sleep_until(start_time + spread * index / host_count_);
+      fleet_->start_host(index);
+    }
+    return wait_for_health(start_time, 0);
+  }
+
+  double run_request(const proto::AdminRequest& request) {
+    const Instant start_time = get_time();
+    return wait_until([] { return true; }) &&
+                   check_result(send_admin_request(cluster_->get_manager_addresses(), request,
+                                                   kAdminTimeouts))
+               ? to_seconds(get_time() - start_time)
+               : kNotMeasured;
+  }
+
+  double wait_for_replacements(Instant start_time) {
+    return poll_until(start_time, "the stopped hosts' voters were not replaced",
+                      [&] { return fleet_->get_statistics().stopped_voter_count == 0; });
+  }
+
+  double wait_for_health(Instant start_time, uint32_t down_count) {
+    const auto is_up = [](const auto& process) { return process.state() == "up"; };
+    return poll_until(start_time, "the cluster did not become healthy", [&] {
+      const auto status = get_cluster_status(cluster_->get_manager_addresses(), kAdminTimeouts);
+      return status && status->health() == "ok" &&
+             std::ranges::count_if(status->nodes(), is_up) == host_count_ - down_count &&
+             std::ranges::count_if(status->gateways(), is_up) == host_count_;
+    });
+  }
+
+  double poll_until(Instant start_time, std::string_view failure,
+                    const std::function<bool()>& condition) {
+    while (!is_aborted() && !condition()) {
+      sleep_until(get_time() + kStatusInterval);
+      if (get_time() - start_time > kStepTimeout) {
+        abort_run(fmt::format("{} in {} s", failure, to_seconds(kStepTimeout)));
+      }
+    }
+    return is_aborted() ? kNotMeasured : to_seconds(get_time() - start_time);
+  }
+
+  ClusterProcess find_leader() {
+    const std::vector<std::string> addresses = cluster_->get_manager_addresses();
+    std::vector<ClusterProcess> managers = cluster_->list_processes();
+    std::erase_if(managers,
+                  [](const ClusterProcess& process) { return process.role != "manager"; });
+    for (size_t index = 0; index < addresses.size(); ++index) {
+      if (get_cluster_status({addresses[index]}, {.leader_timeout = 1s})) {
+        return managers[index];
+      }
+    }
+    abort_run("no manager leads");
+    return {};
+  }
+
+  double get_etcd_megabytes() const {
+    std::error_code error;
+    const uint64_t size_bytes = std::filesystem::file_size(
+        *cluster_->list_processes().front().data_directory / "member/snap/db", error);
+    return error ? kNotMeasured : size_bytes / 1e6;
+  }
+
+  Report& report_;
+  const BenchOptions& options_;
+  uint32_t host_count_;
+  std::filesystem::path directory_;
+  std::optional<LocalCluster> cluster_;
+  std::unique_ptr<EmulatedFleet> fleet_;
+};
+
+}  // namespace
+
+void run_control_plane(Report& report, const BenchOptions& options) {
+  ControlPlaneRun(report, options).run_steps();
+}
+
+}  // namespace steadydisk::bench

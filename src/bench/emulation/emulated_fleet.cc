@@ -1,0 +1,93 @@
+#include "bench/emulation/emulated_fleet.h"
+
+#include "uring/process_runtime.h"
+
+namespace steadydisk::bench {
+namespace {
+
+constexpr uint64_t kCapacityBytes = 4'000'000'000'000;
+
+}  // namespace
+
+Result<std::unique_ptr<EmulatedFleet>> EmulatedFleet::create_fleet(
+    std::vector<std::string> manager_addresses, uint32_t host_count, uint32_t rack_count) {
+  std::unique_ptr<EmulatedFleet> fleet(new EmulatedFleet(std::move(manager_addresses)));
+  std::promise<Result<>> started;
+  std::future<Result<>> result = started.get_future();
+  fleet->thread_ = std::jthread(&EmulatedFleet::run_thread, fleet.get(), host_count, rack_count,
+                                std::move(started));
+  return result.get().map([&] { return std::move(fleet); });
+}
+
+EmulatedFleet::~EmulatedFleet() {
+  if (loop_ != nullptr) {
+    loop_->post([this] { loop_->stop(); });
+  }
+}
+
+void EmulatedFleet::run_thread(uint32_t host_count, uint32_t rack_count,
+                               std::promise<Result<>> started) {
+  // One iteration does the work of every host, so a long one is not worth a warning.
+  const auto loop = UringEventLoop::create({.max_poll_duration = 0s, .stall_threshold = 1s});
+  if (!loop) {
+    started.set_value(tl::unexpected(loop.error()));
+    return;
+  }
+  ProcessRuntime process(**loop);
+  Result<> result;
+  for (uint32_t index = 0; index < host_count && result; ++index) {
+    proto::RegisterNode registration;
+    registration.set_name(format_host_name(index));
+    registration.set_host(registration.name());
+    registration.set_rack(fmt::format("rack-{}", index % rack_count));
+    registration.set_store_id(index + 1);
+    registration.set_capacity_bytes(kCapacityBytes);
+    result =
+        hosts_.emplace_back(process.get_runtime(), shared_, registration).node.start_listening();
+  }
+  loop_ = result ? loop->get() : nullptr;
+  started.set_value(result);
+  if (result) {
+    (*loop)->run();
+  }
+  hosts_.clear();
+}
+
+void EmulatedFleet::run_on_thread(std::function<void()> function) {
+  std::packaged_task<void()> task(std::move(function));
+  const std::future<void> completion = task.get_future();
+  loop_->post(std::move(task));
+  completion.wait();
+}
+
+void EmulatedFleet::start_host(uint32_t index) {
+  run_on_thread([&] {
+    hosts_[index].node.start_process(manager_addresses_);
+    hosts_[index].gateway.start_process(manager_addresses_);
+  });
+}
+
+void EmulatedFleet::kill_host(uint32_t index) {
+  run_on_thread([&] {
+    hosts_[index].node.kill_process();
+    hosts_[index].gateway.kill_process();
+  });
+}
+
+void EmulatedFleet::pause_host(uint32_t index) {
+  run_on_thread([&] { hosts_[index].node.pause_process(); });
+}
+
+EmulatedFleet::Statistics EmulatedFleet::get_statistics() {
+  Statistics statistics;
+  run_on_thread([&] {
+    statistics.replacement_count = shared_.replacement_count;
+    for (const Host& host : hosts_) {
+      statistics.replacement_host_count += host.node.get_replacement_count() > 0 ? 1 : 0;
+      statistics.stopped_voter_count += host.node.is_running() ? 0 : host.node.count_voters();
+    }
+  });
+  return statistics;
+}
+
+}  // namespace steadydisk::bench

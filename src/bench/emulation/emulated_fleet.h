@@ -1,0 +1,58 @@
+#pragma once
+
+#include <deque>
+#include <future>
+#include <thread>
+
+#include "bench/emulation/emulated_gateway.h"
+#include "bench/emulation/emulated_node.h"
+#include "uring/uring_event_loop.h"
+
+namespace steadydisk::bench {
+
+// Hosts that each have an emulated node and an emulated gateway, both named by format_host_name().
+// They run on one thread of their own, and talk to real managers over loopback. Every method
+// blocks until that thread has executed it.
+class EmulatedFleet {
+ public:
+  struct Statistics {
+    uint64_t replacement_count = 0;
+    uint32_t replacement_host_count = 0;  // That have received a replacement member.
+    uint64_t stopped_voter_count = 0;     // Committed voters on hosts that are not running.
+  };
+
+  // The hosts are not yet running. Host N is in rack N modulo `rack_count`.
+  static Result<std::unique_ptr<EmulatedFleet>> create_fleet(
+      std::vector<std::string> manager_addresses, uint32_t host_count, uint32_t rack_count);
+  ~EmulatedFleet();
+
+  static std::string format_host_name(uint32_t index) { return fmt::format("host-{}", index); }
+
+  void start_host(uint32_t index);
+  void kill_host(uint32_t index);
+  void pause_host(uint32_t index);
+  Statistics get_statistics();
+
+ private:
+  struct Host {
+    Host(Runtime runtime, EmulatedGroups& shared, const proto::RegisterNode& registration)
+        : node(runtime, shared, registration), gateway(runtime, registration.name()) {}
+
+    EmulatedNode node;
+    EmulatedGateway gateway;
+  };
+
+  explicit EmulatedFleet(std::vector<std::string> manager_addresses)
+      : manager_addresses_(std::move(manager_addresses)) {}
+
+  void run_thread(uint32_t host_count, uint32_t rack_count, std::promise<Result<>> started);
+  void run_on_thread(std::function<void()> function);
+
+  std::vector<std::string> manager_addresses_;
+  UringEventLoop* loop_ = nullptr;  // Null if the thread has failed to start.
+  EmulatedGroups shared_;
+  std::deque<Host> hosts_;
+  std::jthread thread_;
+};
+
+}  // namespace steadydisk::bench

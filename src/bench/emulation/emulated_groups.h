@@ -1,0 +1,28 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <vector>
+
+#include "group/membership.h"
+
+namespace steadydisk::bench {
+
+class EmulatedNode;
+
+// The committed state of one group, which its emulated members share instead of replicating it.
+struct EmulatedGroup {
+  Membership membership;
+  LogPosition position{.term = 1};
+  SnapshotEpoch snapshot_epoch = 0;
+  MemberId primary_id = 0;
+};
+
+// What the nodes of one emulated fleet share.
+struct EmulatedGroups {
+  absl::flat_hash_map<GroupId, EmulatedGroup> groups;
+  std::vector<EmulatedNode*> nodes;  // By NodeId. Null until the node has registered.
+  uint64_t replacement_count = 0;    // Of members that were created for existing groups.
+};
+
+}  // namespace steadydisk::bench

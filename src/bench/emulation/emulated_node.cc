@@ -1,0 +1,226 @@
+#include "bench/emulation/emulated_node.h"
+
+#include "control/heartbeat_timing.h"
+
+namespace steadydisk::bench {
+namespace {
+
+constexpr uint64_t kReplicaBytes = uint64_t{1} << 30;
+constexpr int kLatencyStageCount = 6;
+
+}  // namespace
+
+EmulatedNode::EmulatedNode(Runtime runtime, EmulatedGroups& shared,
+                           proto::RegisterNode registration)
+    : runtime_(runtime),
+      shared_(shared),
+      registration_(std::move(registration)),
+      heartbeat_timer_(runtime.loop),
+      report_timer_(runtime.loop) {}
+
+Result<> EmulatedNode::start_listening() {
+  return runtime_.network
+      .listen("127.0.0.1:0", [this](auto connection) { accept_connection(std::move(connection)); })
+      .map([this](std::unique_ptr<Listener> listener) {
+        listener_ = std::move(listener);
+        registration_.set_address(listener_->get_address());
+      });
+}
+
+void EmulatedNode::start_process(const std::vector<std::string>& manager_addresses) {
+  is_paused_ = false;
+  registration_.set_session_id(runtime_.random.draw_bits() | 1);
+  link_.emplace(runtime_, manager_addresses,
+                ManagerLink::Handlers{[this] { send_registration(); },
+                                      [this](const auto& message) { handle_command(message); }});
+}
+
+void EmulatedNode::kill_process() {
+  pause_process();
+  link_.reset();
+  channels_.clear();
+  for (const auto& [member_id, group_id] : replicas_) {
+    if (EmulatedGroup& group = shared_.groups[group_id]; group.primary_id == member_id) {
+      group.primary_id = 0;
+    }
+  }
+}
+
+void EmulatedNode::pause_process() {
+  is_paused_ = true;
+  heartbeat_timer_.cancel();
+  report_timer_.cancel();
+}
+
+uint64_t EmulatedNode::count_voters() const {
+  return std::ranges::count_if(replicas_, [&](const auto& replica) {
+    return contains_member(shared_.groups.at(replica.second).membership.voters, replica.first);
+  });
+}
+
+void EmulatedNode::send_registration() {
+  heartbeat_timer_.cancel();
+  report_timer_.cancel();
+  if (!is_paused_) {
+    proto::ToManager message;
+    *message.mutable_register_node() = registration_;
+    link_->send(message);
+  }
+}
+
+void EmulatedNode::handle_command(const proto::FromManager& message) {
+  if (is_paused_) {
+    return;
+  }
+  if (message.has_node_registered()) {
+    const proto::NodeRegistered& registered = message.node_registered();
+    registration_.set_start_count(registered.start_count());
+    shared_.nodes.resize(std::max<size_t>(shared_.nodes.size(), registered.node_id() + 1));
+    shared_.nodes[registered.node_id()] = this;
+    send_heartbeat(/*is_full_report=*/true);
+    heartbeat_timer_.start(kHeartbeatInterval, [this] { send_periodic_heartbeat(); });
+  }
+  for (const proto::CreateReplica& creation : message.node_commands().creations()) {
+    if (creation.start_count() == registration_.start_count()) {
+      create_replica(creation);
+    }
+  }
+  for (const proto::DeleteReplica& deletion : message.node_commands().deletions()) {
+    replicas_.erase(deletion.member_id());
+    report_replica(deletion.member_id());
+  }
+}
+
+void EmulatedNode::create_replica(const proto::CreateReplica& creation) {
+  report_replica(creation.member_id());
+  if (!replicas_.emplace(creation.member_id(), creation.group_id()).second) {
+    return;
+  }
+  Membership& membership = shared_.groups[creation.group_id()].membership;
+  if (creation.initial_voters().empty()) {
+    ++replacement_count_;
+    ++shared_.replacement_count;
+  } else if (membership.generation == 0) {
+    membership.generation = 1;
+    for (const proto::Member& voter : creation.initial_voters()) {
+      membership.voters.push_back({voter.id(), voter.node_id()});
+    }
+  }
+}
+
+void EmulatedNode::report_replica(MemberId member_id) {
+  changed_member_ids_.push_back(member_id);
+  if (heartbeat_timer_.is_pending() && !report_timer_.is_pending()) {
+    report_timer_.start(kReportDelay, [this] { send_heartbeat(/*is_full_report=*/false); });
+  }
+}
+
+// Every member's size changes all the time, as under load after a snapshot.
+void EmulatedNode::send_periodic_heartbeat() {
+  ++heartbeat_count_;
+  auto next = replicas_.lower_bound(next_refreshed_member_id_);
+  for (size_t count = 0; count < kMaxSizeRefreshesPerHeartbeat && next != replicas_.end();
+       ++count) {
+    changed_member_ids_.push_back(next++->first);
+  }
+  next_refreshed_member_id_ = next == replicas_.end() ? 0 : next->first;
+  send_heartbeat(/*is_full_report=*/false);
+  heartbeat_timer_.start(kHeartbeatInterval, [this] { send_periodic_heartbeat(); });
+}
+
+void EmulatedNode::send_heartbeat(bool is_full_report) {
+  proto::ToManager message;
+  proto::NodeHeartbeat& heartbeat = *message.mutable_node_heartbeat();
+  heartbeat.mutable_mark()->set_start_count(registration_.start_count());
+  heartbeat.mutable_mark()->set_journal_sequence(heartbeat_count_);
+  proto::NodeStatistics& statistics = *heartbeat.mutable_statistics();
+  statistics.set_capacity_bytes(registration_.capacity_bytes());
+  statistics.set_used_bytes(replicas_.size() * kReplicaBytes);
+  statistics.set_background_limit("foreground latency");
+  for (int index = 0; index < kLatencyStageCount; ++index) {
+    proto::LatencySummary& latency = *statistics.add_latencies();
+    latency.set_stage("commit");
+    latency.set_count(heartbeat_count_);
+  }
+  heartbeat.set_is_full_report(is_full_report);
+  if (is_full_report) {
+    changed_member_ids_.clear();
+    for (const auto& [member_id, group_id] : replicas_) {
+      changed_member_ids_.push_back(member_id);
+    }
+  }
+  for (const MemberId member_id : std::exchange(changed_member_ids_, {})) {
+    fill_report(member_id, *heartbeat.add_replicas());
+  }
+  link_->send(message);
+}
+
+void EmulatedNode::fill_report(MemberId member_id, proto::ReplicaReport& report) const {
+  report.set_member_id(member_id);
+  const auto replica = replicas_.find(member_id);
+  if (replica == replicas_.end()) {
+    report.set_is_deleted(true);
+    return;
+  }
+  const EmulatedGroup& group = shared_.groups.at(replica->second);
+  const bool is_voter = contains_member(group.membership.voters, member_id);
+  report.set_group_id(replica->second);
+  report.set_is_verified(true);
+  report.set_is_complete(is_voter);
+  report.set_is_primary(is_voter && group.primary_id == member_id);
+  report.set_term(group.position.term);
+  report.set_membership_version(is_voter ? group.membership.get_version() : 0);
+  report.set_used_bytes(is_voter ? kReplicaBytes + heartbeat_count_ : 0);
+}
+
+void EmulatedNode::accept_connection(std::unique_ptr<Connection> connection) {
+  if (!link_) {
+    return;
+  }
+  const auto channel = channels_.emplace(channels_.end());
+  const auto handle_message = [this, channel](Message&& message) {
+    if (is_paused_) {
+      return;
+    }
+    if (const auto* ping = std::get_if<Ping>(&message)) {
+      (*channel)->send(Pong{ping->token});
+    } else if (const auto* request = std::get_if<CommitRequest>(&message)) {
+      (*channel)->send(commit_request(*request));
+    }
+  };
+  *channel = std::make_unique<Channel>(
+      std::move(connection), Channel::Handlers{handle_message, [this, channel](const Error&) {
+                                                 channels_.erase(channel);
+                                               }});
+}
+
+Message EmulatedNode::commit_request(const CommitRequest& request) {
+  const RequestHeader& header = request.header;
+  EmulatedGroup& group = shared_.groups.at(header.group_id);
+  const auto is_reachable = [&](Member member) {
+    return shared_.nodes[member.node_id]->is_running();
+  };
+  if (!group.membership.has_quorum(is_reachable)) {
+    return Rejection{header.group_id, header.member_id, header.request_id,
+                     Rejection::Reason::kBusy};
+  }
+  bool is_changed = std::exchange(group.primary_id, header.member_id) != header.member_id;
+  group.position.term += is_changed ? 1 : 0;
+  ++group.position.index;
+  if (const auto* update = std::get_if<SnapshotUpdate>(&request.operation)) {
+    group.snapshot_epoch = std::max(group.snapshot_epoch, update->epoch);
+  } else if (const auto* membership = std::get_if<Membership>(&request.operation);
+             membership != nullptr && membership->generation > group.membership.generation) {
+    group.membership = *membership;
+    is_changed = true;
+  }
+  if (is_changed) {
+    for (const Member voter : group.membership.voters) {
+      shared_.nodes[voter.node_id]->report_replica(voter.id);
+    }
+  }
+  return CommitReply{header.group_id, header.member_id,     header.request_id,
+                     group.position,  group.snapshot_epoch, group.membership};
+}
+
+}  // namespace steadydisk::bench

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <list>
+#include <optional>
+
+#include "bench/emulation/emulated_groups.h"
+#include "control/manager_link.h"
+
+namespace steadydisk::bench {
+
+// A node as the manager sees it: it registers, sends heartbeats and reports, and commits commands.
+// It stores no blocks, so a commit and a rebuild take no time.
+class EmulatedNode {
+ public:
+  EmulatedNode(Runtime runtime, EmulatedGroups& shared, proto::RegisterNode registration);
+
+  Result<> start_listening();
+  // Starts as a new process, whose members lead no group.
+  void start_process(const std::vector<std::string>& manager_addresses);
+  // Closes every connection.
+  void kill_process();
+  // Stops sending and answering, and leaves the connections open.
+  void pause_process();
+
+  bool is_running() const { return link_ && !is_paused_; }
+  uint64_t count_voters() const;
+  uint64_t get_replacement_count() const { return replacement_count_; }
+
+ private:
+  void send_registration();
+  void handle_command(const proto::FromManager& message);
+  void create_replica(const proto::CreateReplica& creation);
+  void report_replica(MemberId member_id);
+  void send_periodic_heartbeat();
+  void send_heartbeat(bool is_full_report);
+  void fill_report(MemberId member_id, proto::ReplicaReport& report) const;
+  void accept_connection(std::unique_ptr<Connection> connection);
+  Message commit_request(const CommitRequest& request);
+
+  Runtime runtime_;
+  EmulatedGroups& shared_;
+  proto::RegisterNode registration_;
+  absl::btree_map<MemberId, GroupId> replicas_;
+  std::vector<MemberId> changed_member_ids_;
+  MemberId next_refreshed_member_id_ = 0;
+  uint64_t heartbeat_count_ = 0;
+  uint64_t replacement_count_ = 0;
+  bool is_paused_ = false;
+  std::unique_ptr<Listener> listener_;
+  std::list<std::unique_ptr<Channel>> channels_;
+  Timer heartbeat_timer_;
+  Timer report_timer_;
+  std::optional<ManagerLink> link_;
+};
+
+}  // namespace steadydisk::bench
