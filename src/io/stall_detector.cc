@@ -33,7 +33,7 @@ void StallDetector::record_iteration(Instant due_time, Instant end_time) {
 }
 
 Duration StallDetector::get_stall_duration_since(Instant start_time) const {
-  return std::max(Duration::zero(), stall_end_time_ - std::max(start_time, stall_start_time_));
+  return stall_end_time_ > start_time ? stall_end_time_ - stall_start_time_ : Duration::zero();
 }
 
 }  // namespace steadydisk

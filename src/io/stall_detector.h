@@ -17,7 +17,7 @@ class StallDetector {
 
   uint64_t get_stall_count() const { return stall_count_; }
   const LatencyHistogram& get_iteration_latency() const { return iteration_latency_; }
-  // The part of the most recent stall that lies after `start_time`.
+  // The whole duration of the most recent stall, or zero if it ended before `start_time`.
   Duration get_stall_duration_since(Instant start_time) const;
 
  private:

@@ -126,6 +126,10 @@ void ManagerSession::handle_commands(const proto::NodeCommands& commands) {
         creation.group_id(), creation.member_id(), make_group_state(creation));
     if (result) {
       report_replica(creation.member_id());
+      Replica* replica = parts_.replicas.find_replica(creation.member_id());
+      if (replica != nullptr && creation.fill_delay_ms() > 0) {
+        replica->defer_fill(std::chrono::milliseconds(creation.fill_delay_ms()));
+      }
     } else {
       spdlog::warn("cannot create a replica (group_id={}): {}", creation.group_id(),
                    result.error().message);

@@ -106,8 +106,9 @@ void Backup::send_acknowledgement() {
 
 void Backup::send_reply(Status status, LogIndex index) const {
   context_.node.transport.send_reply(
-      stream_.channel, AppendReply{context_.make_header(stream_.primary_id), stream_.term,
-                                   stream_.id, status, index, context_.log.get_commit_index()});
+      stream_.channel,
+      AppendReply{context_.make_header(stream_.primary_id), stream_.term, stream_.id, status, index,
+                  context_.log.get_commit_index(), context_.log.get_device_us()});
 }
 
 }  // namespace steadydisk

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/rare_path.h"
+#include "wire/microseconds.h"
 
 namespace steadydisk {
 namespace {
@@ -21,10 +22,11 @@ size_t get_data_size(const LogEntry& entry) {
 
 }  // namespace
 
-Primary::Primary(MemberContext& context, Term term)
+Primary::Primary(MemberContext& context, Term term, Duration election_duration)
     : context_(context),
       term_(term),
       first_index_(context.log.get_last_index() + 1),
+      election_us_(count_microseconds(election_duration)),
       space_credit_(context.node),
       tick_timer_(context.node.runtime.loop) {
   for (LogIndex index = context.log.get_commit_index() + 1; index < first_index_; ++index) {
@@ -64,7 +66,8 @@ void Primary::handle_request(ChannelId channel, CommitRequest&& request) {
                 context_.node.get_time(),
                 log.get_last_index() > previous_index
                     ? get_data_size(log.get_entry(log.get_last_index()))
-                    : 0};
+                    : 0,
+                log.get_commit_index() < first_index_ ? election_us_ : 0};
   space_credit_.charge_bytes(waiter.appended_bytes);
   if (generation != 0) {
     waiter.threshold = generation;
@@ -191,9 +194,17 @@ void Primary::handle_reply(const AppendReply& reply) {
   BackupStream* stream = find_stream(reply.header.sender.id);
   if (reply.term == term_ && stream != nullptr) {
     stream->handle_reply(reply);
+    last_node_id_ = reply.header.sender.node_id;
+    last_device_us_ = reply.device_us;
     advance_commit_index();
     schedule_tick();
   }
+}
+
+void Primary::handle_local_sync() {
+  last_node_id_ = context_.self.node_id;
+  last_device_us_ = context_.log.get_device_us();
+  advance_commit_index();
 }
 
 void Primary::handle_backup_restart(MemberId member_id, uint64_t nonce) {
@@ -263,11 +274,20 @@ void Primary::answer_waiters() {
 
 void Primary::send_commit_reply(const Waiter& waiter) {
   const ReplicaLog& log = context_.log;
+  const NodeContext& node = context_.node;
+  const Duration stall =
+      node.runtime.loop.get_stall_detector().get_stall_duration_since(waiter.start_time);
   CommitReply reply{.group_id = context_.group_id,
                     .member_id = context_.self.id,
                     .request_id = waiter.request_id,
                     .position = log.get_position(log.get_commit_index()),
-                    .snapshot_epoch = log.get_head().snapshot_epoch};
+                    .snapshot_epoch = log.get_head().snapshot_epoch,
+                    .device_delay_us = node.get_device_delay_us(),
+                    .timing = {.stall_us = count_microseconds(stall),
+                               .election_us = waiter.election_us,
+                               .commit_us = count_microseconds(node.get_time() - waiter.start_time),
+                               .last_node_id = last_node_id_,
+                               .device_us = last_device_us_}};
   if (!waiter.is_mutation) {
     reply.membership = log.get_committed_membership();
   }

@@ -14,14 +14,14 @@ namespace steadydisk {
 class Primary {
  public:
   // Appends the term's first entry. No request is answered before that commits.
-  Primary(MemberContext& context, Term term);
+  Primary(MemberContext& context, Term term, Duration election_duration);
 
   // The request has passed validation and the attachment check.
   void handle_request(ChannelId channel, CommitRequest&& request);
   void handle_reply(const AppendReply& reply);
   void handle_backup_restart(MemberId member_id, uint64_t nonce);
   // Call when the local durable index has advanced.
-  void advance_commit_index();
+  void handle_local_sync();
 
   // True once a configuration without this member has committed.
   bool is_removed() const;
@@ -37,6 +37,7 @@ class Primary {
     bool is_mutation;
     Instant start_time;
     size_t appended_bytes;  // The data that this request added to the log.
+    uint32_t election_us;   // Zero unless it arrived before the term's first commit.
   };
 
   // Returns why the operation is refused. Otherwise it is in the log.
@@ -49,6 +50,7 @@ class Primary {
   void update_streams();
   BackupStream* find_stream(MemberId member_id);
   bool is_replicated(LogIndex index);
+  void advance_commit_index();
   void answer_waiters();
   void send_commit_reply(const Waiter& waiter);
   void advance_membership();
@@ -58,6 +60,10 @@ class Primary {
   MemberContext& context_;
   const Term term_;
   const LogIndex first_index_;
+  const uint32_t election_us_;
+  // The latest acknowledgement, local or remote. It completed the quorum of the next reply.
+  NodeId last_node_id_ = 0;
+  uint32_t last_device_us_ = 0;
   SpaceCredit space_credit_;
   size_t inherited_bytes_ = 0;  // Uncommitted data of earlier terms.
   LogIndex last_control_index_ = 0;

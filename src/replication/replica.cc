@@ -13,7 +13,7 @@ Replica::Replica(NodeContext& node, StoredReplica& stored, std::optional<StoreMa
     : context_(node, stored,
                [this] {
                  if (primary_) {
-                   primary_->advance_commit_index();
+                   primary_->handle_local_sync();
                  } else {
                    backup_.acknowledge_durable_entries();
                  }
@@ -45,6 +45,11 @@ void Replica::record_lost_member(MemberId member_id) {
     restart_check_->record_lost_member(member_id);
     update_roles();
   }
+}
+
+void Replica::defer_fill(Duration delay) {
+  count_rare_path<"replication.fill_deferred">();
+  fill_delay_timer_.start(delay, [this] { update_roles(); });
 }
 
 void Replica::handle_message(ChannelId channel, CommitRequest&& request) {
@@ -281,9 +286,10 @@ void Replica::update_roles() {
     const std::unique_ptr<Candidate> candidate = std::move(candidate_);
     ReplicationStatistics& statistics = context_.node.statistics;
     ++statistics.takeover_count;
-    statistics.takeover_latency.record(context_.node.get_time() - candidate->get_start_time());
+    const Duration duration = context_.node.get_time() - candidate->get_start_time();
+    statistics.takeover_latency.record(duration);
     context_.primary_hint = context_.self;
-    primary_ = std::make_unique<Primary>(context_, candidate->get_term());
+    primary_ = std::make_unique<Primary>(context_, candidate->get_term(), duration);
     for (Candidate::HeldRequest& held : candidate->take_held_requests()) {
       dispatch_request(held.channel, std::move(held.request));
     }
@@ -312,7 +318,7 @@ void Replica::update_restart_check() {
 }
 
 void Replica::update_gap_filler() {
-  if (!gap_filler_ && !context_.get_metadata().gaps.empty()) {
+  if (!gap_filler_ && !context_.get_metadata().gaps.empty() && !fill_delay_timer_.is_pending()) {
     gap_filler_ = std::make_unique<GapFiller>(context_);
   }
   if (gap_filler_) {

@@ -43,6 +43,9 @@ class Replica {
   // Call once after a restart, with the manager's record of the store.
   void compare_with_record(StoreMark recorded_mark);
   void record_lost_member(MemberId member_id);
+  // Starts no fill for `delay`, because the member that this one replaces may return. It replaces
+  // an earlier delay. A fill that has started continues.
+  void defer_fill(Duration delay);
 
   // `channel` is the connection that carried the message.
   template <typename MessageType>
@@ -91,6 +94,7 @@ class Replica {
   std::unique_ptr<Candidate> candidate_;
   std::unique_ptr<RestartCheck> restart_check_;
   std::unique_ptr<GapFiller> gap_filler_;
+  Timer fill_delay_timer_{context_.node.runtime.loop};
   Term durable_term_;
   ReplicaStatus status_;
   Lifetime lifetime_;

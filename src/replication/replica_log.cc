@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/rare_path.h"
+#include "wire/microseconds.h"
 
 namespace steadydisk {
 namespace {
@@ -145,11 +146,15 @@ void ReplicaLog::rebuild_head() {
 }
 
 void ReplicaLog::request_sync() {
-  node_.store.sync(sync_lifetime_.bind([this, index = get_last_index()] {
-    durable_index_ = index;
-    apply_entries();
-    on_durable_();
-  }));
+  node_.store.sync(
+      sync_lifetime_.bind([this, index = get_last_index(), start_time = node_.get_time()] {
+        const Duration latency = node_.get_time() - start_time;
+        node_.statistics.device_latency.record(latency);
+        device_us_ = count_microseconds(latency);
+        durable_index_ = index;
+        apply_entries();
+        on_durable_();
+      }));
 }
 
 void ReplicaLog::apply_entries() {

@@ -26,6 +26,8 @@ class ReplicaLog {
   LogIndex get_applied_index() const { return get_applied_state().head.position.index; }
   LogIndex get_commit_index() const { return commit_index_; }
   LogIndex get_durable_index() const { return durable_index_; }
+  // How long the entry at the durable index waited for the device.
+  uint32_t get_device_us() const { return device_us_; }
   // The entries above it are in memory.
   LogIndex get_base_index() const { return get_applied_index() - cache_.size(); }
 
@@ -69,6 +71,7 @@ class ReplicaLog {
   LogIndex commit_index_;
   LogIndex durable_index_;
   LogIndex release_index_ = 0;
+  uint32_t device_us_ = 0;
   std::deque<LogEntry> cache_;
   Term base_term_ = 0;  // Valid while the cache is not empty.
   // Reset when entries are removed, since an earlier sync says nothing about their replacements.
