@@ -39,9 +39,10 @@ struct NodeState {
   proto::NodeRecord record;
   Presence presence;
   Liveness liveness = Liveness::kUnknown;
-  Instant deadline;  // It is down if it stays silent until then.
-  Instant last_irregularity_time;
-  bool is_late = false;  // Silent for a third of the timeout.
+  Instant deadline;                // It is down if it stays silent until then.
+  Instant last_absence_time;       // When it was last late, or changed its liveness.
+  Instant last_irregularity_time;  // The same, or slow.
+  bool is_late = false;            // Silent for a third of the timeout.
   bool is_slow = false;
   bool is_mark_dirty = false;
   bool has_full_report = false;  // On the current connection.
@@ -64,6 +65,9 @@ struct NodeState {
 
   bool is_up() const { return liveness == Liveness::kUp; }
   bool is_down() const { return liveness == Liveness::kDown || liveness == Liveness::kFailed; }
+  bool is_in_maintenance() const { return record.maintenance_end_unix_seconds() != 0; }
+  // The operator is about to stop it, so it should gain no member and lead no group.
+  bool is_leaving() const { return record.is_draining() || is_in_maintenance(); }
   double get_used_fraction(uint64_t additional_bytes = 0) const {
     return static_cast<double>(statistics.used_bytes() + additional_bytes) /
            static_cast<double>(record.capacity_bytes());

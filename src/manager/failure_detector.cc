@@ -30,7 +30,7 @@ void set_liveness(const LeaderContext& context, NodeState& node, NodeState::Live
   }
   const bool was_down = node.is_down();
   node.liveness = liveness;
-  node.last_irregularity_time = context.get_time();
+  node.last_irregularity_time = node.last_absence_time = context.get_time();
   if (node.is_down()) {
     spdlog::warn("node '{}' is {}", node.record.name(),
                  liveness == NodeState::Liveness::kDown ? "down" : "failed: " + node.failure);
@@ -71,6 +71,7 @@ void FailureDetector::run_tick() {
   detect_mass_failure();
   if (++tick_count_ % kTicksPerSample == 0) {
     sample_statistics();
+    end_expired_maintenance();
   }
   if (tick_count_ % kTicksPerMarkSave == 0) {
     save_marks();
@@ -93,7 +94,7 @@ void FailureDetector::detect_silence() {
       context_.state.mark_node_dirty(node);
     }
     if (node.is_late) {
-      node.last_irregularity_time = now;
+      node.last_irregularity_time = node.last_absence_time = now;
     }
     if (now >= node.deadline) {
       set_liveness(context_, node, NodeState::Liveness::kDown);
@@ -154,6 +155,17 @@ void FailureDetector::sample_statistics() {
     node.is_slow = node.is_up() && node.mean_device_delay_us > limit_us;
     if (node.is_slow) {
       node.last_irregularity_time = now;
+    }
+  }
+}
+
+void FailureDetector::end_expired_maintenance() {
+  for (NodeState& node : context_.state.get_nodes()) {
+    if (node.is_in_maintenance() &&
+        context_.get_unix_seconds() >= node.record.maintenance_end_unix_seconds()) {
+      spdlog::warn("the maintenance of node '{}' has expired", node.record.name());
+      node.record.clear_maintenance_end_unix_seconds();
+      context_.state.get_writer().put_record(node.record);
     }
   }
 }

@@ -25,6 +25,7 @@ class FailureDetector {
   void detect_silence();
   void detect_mass_failure();
   void sample_statistics();
+  void end_expired_maintenance();
   void save_marks();
 
   const LeaderContext& context_;

@@ -83,6 +83,26 @@ GroupHealth assess_group(const ClusterState& state, const proto::GroupRecord& gr
   return health;
 }
 
+bool is_moving(const ClusterState& state, const proto::GroupRecord& group,
+               const GroupHealth& health) {
+  if (group.retired_size() != 1) {
+    return false;
+  }
+  const proto::MemberRecord& original = group.retired(0);
+  const auto successor =
+      std::ranges::find(group.voters(), original.id(), &proto::MemberRecord::moved_member_id);
+  if (successor == group.voters().end()) {
+    return false;
+  }
+  const MemberHealth& target = health.voters[successor - group.voters().begin()];
+  const bool is_target_served =
+      target.has_all_data() || (target.condition >= MemberCondition::kUncreated &&
+                                assess_member(state, group, original).has_all_data());
+  return is_target_served && std::ranges::all_of(health.voters, [&](const MemberHealth& voter) {
+           return &voter == &target || voter.has_all_data();
+         });
+}
+
 std::string describe_stalled_volume(const ClusterState& state, const VolumeState& volume) {
   for (const GroupEntry& group : volume.groups) {
     const GroupHealth health = assess_group(state, group.record);

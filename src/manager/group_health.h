@@ -25,6 +25,8 @@ struct MemberHealth {
 
   bool is_gone() const { return condition <= MemberCondition::kDown; }
   bool is_voting() const { return condition >= MemberCondition::kIncomplete; }
+  // Unlike kComplete, this holds while it has only a membership change to apply.
+  bool has_all_data() const { return is_voting() && report->is_complete(); }
 };
 
 struct GroupHealth {
@@ -46,6 +48,10 @@ struct GroupHealth {
 MemberHealth assess_member(const ClusterState& state, const proto::GroupRecord& group,
                            const proto::MemberRecord& member);
 GroupHealth assess_group(const ClusterState& state, const proto::GroupRecord& group);
+
+// True if the group is incomplete only because of a planned move, whose original copy is intact.
+bool is_moving(const ClusterState& state, const proto::GroupRecord& group,
+               const GroupHealth& health);
 
 // Names a group of the volume that has no quorum, and its unusable nodes, for an error message.
 std::string describe_stalled_volume(const ClusterState& state, const VolumeState& volume);

@@ -15,6 +15,8 @@ class GroupReconciler {
                   const FailureDetector& detector);
 
   void schedule_step();
+  // Records the next generation, which later steps commit in the group.
+  void change_voters(GroupEntry& group, proto::GroupRecord record);
 
  private:
   void run_step();
@@ -23,7 +25,6 @@ class GroupReconciler {
   void reconcile_group(GroupEntry& group);
   // Returns a voter that has been unusable on a live node for the member timeout, or zero.
   MemberId track_impairment(GroupEntry& group, const GroupHealth& health);
-  void change_voters(GroupEntry& group, proto::GroupRecord record);
   void create_members(GroupEntry& group, const GroupHealth& health);
   void commit_membership(GroupEntry& group, const GroupHealth& health);
   void commit_volume_operations(GroupEntry& group);

@@ -22,7 +22,8 @@ Leader::Leader(Runtime runtime, const ManagerOptions& options, ControlServer& se
       planner_(state_, runtime.random),
       detector_(context_),
       reconciler_(context_, nodes_, planner_, detector_),
-      balancer_(context_),
+      copy_balancer_(context_, planner_, reconciler_, detector_),
+      primary_balancer_(context_),
       admin_({context_, nodes_, planner_}, detector_),
       registration_timer_(runtime.loop) {}
 

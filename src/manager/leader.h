@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "manager/admin_service.h"
+#include "manager/copy_balancer.h"
 #include "manager/gateway_registry.h"
 #include "manager/group_reconciler.h"
 #include "manager/primary_balancer.h"
@@ -41,7 +42,8 @@ class Leader final : public ControlServer::Observer {
   MembershipPlanner planner_;
   FailureDetector detector_;
   GroupReconciler reconciler_;
-  PrimaryBalancer balancer_;
+  CopyBalancer copy_balancer_;
+  PrimaryBalancer primary_balancer_;
   AdminService admin_;
   std::map<ConnectionId, Registration> undecided_registrations_;
   Timer registration_timer_;

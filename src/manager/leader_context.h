@@ -18,6 +18,9 @@ struct LeaderContext {
   NodePool& pool;
 
   Instant get_time() const { return runtime.loop.get_time(); }
+  int64_t get_unix_seconds() const {
+    return std::chrono::system_clock::to_time_t(runtime.loop.get_wall_time());
+  }
 
   // Sends `message` once every catalog change so far is durable.
   void send_when_durable(ConnectionId id, proto::FromManager message) const {

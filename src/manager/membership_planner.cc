@@ -99,7 +99,8 @@ std::optional<proto::GroupRecord> MembershipPlanner::plan_repair(const proto::Gr
         (is_mass_failure && voter.condition != MemberCondition::kLost)) {
       continue;
     }
-    if (const NodeId node_id = choose_replacement_node(group, health, index); node_id != 0) {
+    if (const NodeId node_id = placement_.choose_node(make_placement_request(group, health, index));
+        node_id != 0) {
       return swap_voter(group, index, make_new_member(node_id), returnable_id);
     }
   }
@@ -119,6 +120,13 @@ std::optional<proto::GroupRecord> MembershipPlanner::plan_repair(const proto::Gr
   return std::nullopt;
 }
 
+proto::GroupRecord MembershipPlanner::plan_move(const proto::GroupRecord& group, int voter_index,
+                                                NodeId target_id) {
+  proto::MemberRecord successor = make_new_member(target_id);
+  successor.set_moved_member_id(group.voters(voter_index).id());
+  return swap_voter(group, voter_index, std::move(successor), /*replaced_member_id=*/0);
+}
+
 bool MembershipPlanner::can_reinstate(const proto::GroupRecord& group, int voter_index,
                                       const proto::MemberRecord& retired) const {
   const NodeState& node = state_.get_node(retired.node_id());
@@ -131,8 +139,9 @@ bool MembershipPlanner::can_reinstate(const proto::GroupRecord& group, int voter
   return assess_member(state_, group, retired).is_voting() && !node.is_late;
 }
 
-NodeId MembershipPlanner::choose_replacement_node(const proto::GroupRecord& group,
-                                                  const GroupHealth& health, int voter_index) {
+PlacementRequest MembershipPlanner::make_placement_request(const proto::GroupRecord& group,
+                                                           const GroupHealth& health,
+                                                           int voter_index) const {
   PlacementRequest request{.copy_bytes = health.used_bytes};
   for (int index = 0; index < group.voters_size(); ++index) {
     if (index != voter_index) {
@@ -147,7 +156,7 @@ NodeId MembershipPlanner::choose_replacement_node(const proto::GroupRecord& grou
       request.excluded_node_ids.push_back(retired.node_id());
     }
   }
-  return placement_.choose_node(request);
+  return request;
 }
 
 }  // namespace steadydisk

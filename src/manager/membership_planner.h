@@ -22,14 +22,18 @@ class MembershipPlanner {
   std::optional<proto::GroupRecord> plan_repair(const proto::GroupRecord& group,
                                                 const GroupHealth& health,
                                                 MemberId expired_member_id, bool is_mass_failure);
+  // Returns the next generation, in which a new member on `target_id` takes over a healthy voter.
+  proto::GroupRecord plan_move(const proto::GroupRecord& group, int voter_index, NodeId target_id);
+  // The constraints on a successor of the voter.
+  PlacementRequest make_placement_request(const proto::GroupRecord& group,
+                                          const GroupHealth& health, int voter_index) const;
+  const Placement& get_placement() const { return placement_; }
 
  private:
   proto::MemberRecord make_new_member(NodeId node_id);
   // True if the retired member can vote, and shares a host with no voter but `voter_index`.
   bool can_reinstate(const proto::GroupRecord& group, int voter_index,
                      const proto::MemberRecord& retired) const;
-  NodeId choose_replacement_node(const proto::GroupRecord& group, const GroupHealth& health,
-                                 int voter_index);
 
   ClusterState& state_;
   Placement placement_;

@@ -111,6 +111,12 @@ Result<Admission> NodeRegistry::register_node(ConnectionId id, const proto::Regi
   NodeState* predecessor = nullptr;
   for (NodeState& candidate : context_.state.get_nodes()) {
     if (candidate.record.store_id() == request.store_id()) {
+      if (candidate.record.is_removed()) {
+        return make_error(
+            ErrorCode::kFailedPrecondition,
+            "node '{}' was removed from the cluster; erase its store to join it again",
+            candidate.record.name());
+      }
       node = &candidate;
     } else if (candidate.record.name() == request.name() && !candidate.record.is_replaced()) {
       predecessor = &candidate;
@@ -133,14 +139,23 @@ Result<Admission> NodeRegistry::register_node(ConnectionId id, const proto::Regi
     count_rare_path<"manager.store_replaced">();
     spdlog::warn("node '{}' has a different store; the members of node_id={} are lost",
                  request.name(), predecessor->record.id());
-    disconnect_node(*predecessor);
-    predecessor->record.set_is_replaced(true);
-    context_.state.get_writer().put_record(predecessor->record);
-    set_liveness(context_, *predecessor, NodeState::Liveness::kDown);
-    context_.state.mark_node_dirty(*predecessor);
+    retire_node(*predecessor);
   }
   admit_node(*node, id, request);
   return Admission::kAdmitted;
+}
+
+void NodeRegistry::remove_node(NodeState& node) {
+  node.record.set_is_removed(true);
+  retire_node(node);
+}
+
+void NodeRegistry::retire_node(NodeState& node) {
+  disconnect_node(node);
+  node.record.set_is_replaced(true);
+  context_.state.get_writer().put_record(node.record);
+  set_liveness(context_, node, NodeState::Liveness::kDown);
+  context_.state.mark_node_dirty(node);
 }
 
 void NodeRegistry::disconnect_node(NodeState& node) {

@@ -19,6 +19,8 @@ class NodeRegistry {
                                   Instant arrival_time);
   void handle_heartbeat(ConnectionId id, const proto::NodeHeartbeat& heartbeat);
   void handle_close(ConnectionId id);
+  // Refuses the store of `node` from now on. No group may have a member there.
+  void remove_node(NodeState& node);
 
   // Sends CreateReplica, once for each connection.
   void create_replica(const GroupEntry& group, const proto::MemberRecord& member);
@@ -32,6 +34,7 @@ class NodeRegistry {
   NodeState* find_node(ConnectionId id);
   Result<> validate_registration(const proto::RegisterNode& request) const;
   Result<> validate_host_change(const NodeState& node, const std::string& host) const;
+  void retire_node(NodeState& node);
   void disconnect_node(NodeState& node);
   void admit_node(NodeState& node, ConnectionId id, const proto::RegisterNode& request);
   void send_directory(const NodeState& node, bool is_address_changed);

@@ -42,16 +42,19 @@ bool Placement::is_eligible(const NodeState& node, const PlacementRequest& reque
          });
 }
 
+bool Placement::shares_rack(const NodeState& node, const PlacementRequest& request) const {
+  return !node.record.rack().empty() && std::ranges::any_of(request.peer_node_ids, [&](NodeId id) {
+    return get_node(id).record.rack() == node.record.rack();
+  });
+}
+
 // Only the nodes with the lowest penalty are candidates. Each cause outweighs all those after it.
 int Placement::get_penalty(const NodeState& node, const PlacementRequest& request) const {
-  const bool shares_rack =
-      !node.record.rack().empty() && std::ranges::any_of(request.peer_node_ids, [&](NodeId id) {
-        return get_node(id).record.rack() == node.record.rack();
-      });
   // A rebuild writes at once, so for it a slow device matters until the nodes are nearly full.
   const bool is_space_scarce =
       request.copy_bytes == 0 && get_projected_fraction(node) > kAmpleSpaceFraction;
-  return (node.is_late ? 8 : 0) + (shares_rack ? 4 : 0) +
+  return (node.is_late ? 16 : 0) + (node.is_leaving() ? 8 : 0) +
+         (shares_rack(node, request) ? 4 : 0) +
          (is_nearly_full(node, request) ? 2 : int{node.is_slow || is_space_scarce});
 }
 
@@ -136,7 +139,8 @@ Result<std::vector<NodeId>> Placement::choose_group_nodes() {
   }
   std::iter_swap(node_ids.begin(), std::ranges::min_element(node_ids, {}, [&](NodeId id) {
                    const NodeState& node = get_node(id);
-                   return std::pair(node.is_slow || node.is_late, node.preferred_primary_count);
+                   return std::pair(node.is_slow || node.is_late || node.is_leaving(),
+                                    node.preferred_primary_count);
                  }));
   return node_ids;
 }

@@ -25,10 +25,12 @@ class Placement {
   // Returns the nodes of a new group, the preferred primary first. It fails only if fewer than
   // kReplicaCount hosts are eligible, whatever the random choices.
   Result<std::vector<NodeId>> choose_group_nodes();
+  // True if `node` is up, has space, and shares no host with a peer.
+  bool is_eligible(const NodeState& node, const PlacementRequest& request) const;
+  bool shares_rack(const NodeState& node, const PlacementRequest& request) const;
 
  private:
   const NodeState& get_node(NodeId id) const { return nodes_[id - 1]; }
-  bool is_eligible(const NodeState& node, const PlacementRequest& request) const;
   int get_penalty(const NodeState& node, const PlacementRequest& request) const;
   std::vector<const NodeState*> sample_candidates(const PlacementRequest& request);
 

@@ -1,22 +1,33 @@
 #pragma once
 
+#include <map>
+#include <vector>
+
 #include "manager/leader_context.h"
 
 namespace steadydisk {
 
-// Moves one primary at a time to a node that leads less than half of its share of its groups.
+// Moves primaries off nodes that are leaving, and between stable nodes until each leads about the
+// same fraction of its groups. See journal/placement.md.
 class PrimaryBalancer {
  public:
   explicit PrimaryBalancer(const LeaderContext& context);
 
  private:
   void run_tick();
-  const NodeState* choose_target() const;
-  void start_transfer(const NodeState& target);
+  bool is_stable(const NodeState& node) const;
+  // The fraction of its groups that `node` leads after this tick's transfers and `change` more.
+  double get_primary_fraction(const NodeState& node, int change = 0) const;
+  void start_transfers(const NodeState& source, size_t max_count);
+  // Returns null if no voter should take over from `source`.
+  const proto::MemberRecord* choose_successor(const proto::GroupRecord& group,
+                                              const NodeState& source) const;
+  void start_transfer(GroupId group_id, const NodeState& source, Member successor);
   void record_preference(GroupId group_id, MemberId member_id);
 
   const LeaderContext& context_;
-  std::unique_ptr<GroupCommand> transfer_;
+  std::map<GroupId, std::unique_ptr<GroupCommand>> transfers_;
+  std::vector<int> primary_count_changes_;  // In this tick, by node id - 1.
   Timer timer_;
 };
 
