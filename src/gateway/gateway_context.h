@@ -28,6 +28,7 @@ struct GatewayContext {
   BulkLimiter bulk_limiter{pool};
   HedgeDelay small_read_hedge;
   HedgeDelay large_read_hedge;
+  HedgeDelay background_read_hedge{1s, 10s};
   Buffer zeroes;
 };
 

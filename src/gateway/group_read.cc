@@ -49,12 +49,13 @@ void GroupRead::Source::handle_suspicion(bool is_connection_lost) {
 }
 
 GroupRead::GroupRead(GroupClient& group, Kind kind, BlockRange blocks, SnapshotEpoch snapshot_epoch,
-                     Callback<Result<ReadReply>> on_done)
+                     Callback<Result<ReadReply>> on_done, Options options)
     : group_(group),
       pool_(group.get_context().pool),
       kind_(kind),
       blocks_(blocks),
       snapshot_epoch_(snapshot_epoch),
+      options_(options),
       on_done_(std::move(on_done)),
       watermark_(group.get_stream().get_watermark()),
       start_time_(pool_.get_time()),
@@ -64,6 +65,9 @@ GroupRead::GroupRead(GroupClient& group, Kind kind, BlockRange blocks, SnapshotE
 }
 
 HedgeDelay& GroupRead::get_hedge_delay() const {
+  if (options_.is_background) {
+    return group_.get_context().background_read_hedge;
+  }
   const bool is_large = kind_ == Kind::kData && blocks_.count * kBlockSize > kMaxSmallRequestBytes;
   return is_large ? group_.get_context().large_read_hedge : group_.get_context().small_read_hedge;
 }
@@ -144,7 +148,9 @@ void GroupRead::send_request(Source& source, Kind kind) {
           .blocks = blocks_,
           .snapshot_epoch = snapshot_epoch_,
           .attachment = stream.get_attachment(),
-          .membership_version = membership_version_})) {
+          .membership_version = membership_version_,
+          .is_background = options_.is_background,
+          .base_epoch = options_.base_epoch})) {
     source.data = source.confirm = Progress::kEnded;
     source.exchange.close();
   }
@@ -229,9 +235,10 @@ void GroupRead::handle_rejection(Source& source, const Rejection& rejection) {
                         rejection.attachment.restart_count));
     return;
   }
-  if (rejection.reason == Reason::kNoSnapshot && is_snapshot()) {
-    on_done_(make_error(ErrorCode::kNotFound, "snapshot_epoch={} of group_id={} has been deleted",
-                        snapshot_epoch_, stream.get_group_id()));
+  if (rejection.reason == Reason::kNoSnapshot && (is_snapshot() || options_.base_epoch != 0)) {
+    on_done_(make_error(ErrorCode::kNotFound,
+                        "a snapshot has been deleted (group_id={} snapshot_epoch={} base_epoch={})",
+                        stream.get_group_id(), snapshot_epoch_, options_.base_epoch));
     return;
   }
   if (stream.get_locator().get_membership().get_version() != membership_version_) {
@@ -270,6 +277,9 @@ void GroupRead::handle_rejection(Source& source, const Rejection& rejection) {
 bool GroupRead::is_reply_valid(const ReadReply& reply) const {
   if (kind_ == Kind::kAllocation) {
     return reply.kind == kind_ && reply.allocated_blocks.is_valid();
+  }
+  if (kind_ != Kind::kData) {
+    return reply.kind == kind_ && reply.changes && reply.changes->is_valid(blocks_);
   }
   return reply.kind == kind_ &&
          (reply.data.empty() || reply.data.size() == size_t{blocks_.count} * kBlockSize) &&

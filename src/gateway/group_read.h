@@ -7,15 +7,22 @@
 
 namespace steadydisk {
 
-// Reads the data or the allocation of blocks in one extent, with hedging and unlimited retries.
-// It proceeds in rounds. A round names one committed membership, and only its own replies count.
+// Reads the data, the allocation or the changes of a group's blocks, with hedging and unlimited
+// retries. It proceeds in rounds. A round names one committed membership, and only its own replies
+// count.
 class GroupRead {
  public:
+  struct Options {
+    bool is_background;        // It may wait in a node's scheduler, so it is hedged much later.
+    SnapshotEpoch base_epoch;  // For ReadRequest::Kind::kChanges.
+  };
+
   // `snapshot_epoch` is zero for the volume itself. A successful kData reply has verified data for
   // every block. Errors are kFenced, kNotFound and kCorruption. `on_done` never runs inside the
   // constructor, and must destroy the read.
   GroupRead(GroupClient& group, ReadRequest::Kind kind, BlockRange blocks,
-            SnapshotEpoch snapshot_epoch, Callback<Result<ReadReply>> on_done);
+            SnapshotEpoch snapshot_epoch, Callback<Result<ReadReply>> on_done,
+            Options options = {});
 
  private:
   enum class Progress : uint8_t { kUnsent, kPending, kEnded };
@@ -57,6 +64,7 @@ class GroupRead {
   ReadRequest::Kind kind_;
   BlockRange blocks_;
   SnapshotEpoch snapshot_epoch_;
+  Options options_;
   Callback<Result<ReadReply>> on_done_;
   // Fixed at the start, so that a member that trails a stream of writes can still answer.
   LogPosition watermark_;

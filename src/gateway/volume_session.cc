@@ -32,6 +32,7 @@ class VolumeSession::Handle final : public Volume {
   ~Handle() override {
     --session_->handle_count_;
     session_->requests_.cancel_requests(lifetime_);
+    session_->change_queries_.cancel_requests(lifetime_);
   }
 
   uint64_t get_size() const override { return session_->size_; }
@@ -54,13 +55,33 @@ class VolumeSession::Handle final : public Volume {
     submit_request(offset, std::min(size, kMaxAllocationQueryBytes - offset % kExtentSize), {},
                    std::move(on_done));
   }
+  void set_background() override { is_background_ = true; }
+  std::vector<std::string> list_base_names() const override {
+    return session_->change_queries_.list_base_names();
+  }
+  void query_changes(const std::string& base_name, uint64_t offset, uint64_t size,
+                     ChangeQueue::ChangesCallback on_done) override {
+    check_range(offset, size);
+    session_->change_queries_.submit(lifetime_, ReadRequest::Kind::kChanges, base_name,
+                                     {offset, offset + size}, std::move(on_done));
+  }
+  void query_exclusive_versions(uint64_t offset, uint64_t size,
+                                ChangeQueue::ChangesCallback on_done) override {
+    STEADYDISK_CHECK(session_->is_snapshot_);
+    check_range(offset, size);
+    session_->change_queries_.submit(lifetime_, ReadRequest::Kind::kExclusiveVersions, "",
+                                     {offset, offset + size}, std::move(on_done));
+  }
 
  private:
+  void check_range(uint64_t offset, uint64_t size) const {
+    STEADYDISK_CHECK(size > 0 && offset < get_size() && size <= get_size() - offset,
+                     "offset={} size={} volume_size={}", offset, size, get_size());
+  }
   template <typename Value>
   void submit_request(uint64_t offset, uint64_t size, Buffer data,
                       Callback<Result<Value>> on_done) {
-    STEADYDISK_CHECK(size > 0 && offset < get_size() && size <= get_size() - offset,
-                     "offset={} size={} volume_size={}", offset, size, get_size());
+    check_range(offset, size);
     session_->requests_.submit(
         {.client = &lifetime_,
          .offset = offset,
@@ -71,6 +92,7 @@ class VolumeSession::Handle final : public Volume {
   }
 
   std::shared_ptr<VolumeSession> session_;
+  bool is_background_ = false;
   Lifetime lifetime_;
 };
 
@@ -98,7 +120,9 @@ VolumeSession::VolumeSession(GatewayContext& context, const proto::VolumeAssignm
       snapshot_clock_(std::move(snapshot_clock)),
       on_change_(std::move(on_change)),
       requests_(context, groups_, name_, snapshot_epoch,
-                [this](const Error& error) { end_session(error); }) {
+                [this](const Error& error) { end_session(error); }),
+      change_queries_(context.pool.get_runtime().loop, groups_, snapshot_epoch) {
+  change_queries_.update_bases(assignment);
   for (const proto::GroupPlacement& placement : assignment.groups()) {
     groups_.push_back(std::make_unique<GroupClient>(context, static_cast<Owner&>(*this),
                                                     *snapshot_clock_, placement.group_id(),
@@ -111,6 +135,7 @@ std::unique_ptr<Volume> VolumeSession::open_handle(std::shared_ptr<VolumeSession
 }
 
 void VolumeSession::update_placement(const proto::VolumeAssignment& assignment) {
+  change_queries_.update_bases(assignment);
   for (int index = 0; index < std::min<int>(assignment.groups_size(), groups_.size()); ++index) {
     groups_[index]->set_placement(list_members(assignment.groups(index)));
   }
@@ -126,6 +151,7 @@ void VolumeSession::start_fence(uint64_t restart_count) {
 void VolumeSession::start_serving() {
   if (!requests_.is_serving()) {
     requests_.start_serving();
+    change_queries_.start_serving();
   }
 }
 
@@ -159,6 +185,7 @@ void VolumeSession::end_session(const Error& error) {
   required_restart_count_ = 0;
   cancel_group_operations();
   requests_.fail_requests(failure);
+  change_queries_.fail_requests(failure);
   on_change_();
 }
 

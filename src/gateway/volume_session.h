@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "control/control.pb.h"
+#include "gateway/change_queue.h"
 #include "gateway/group_client.h"
 #include "gateway/request_queue.h"
 #include "volume/volume.h"
@@ -68,6 +69,7 @@ class VolumeSession final : private GroupClient::Owner {
   size_t handle_count_ = 0;
   std::vector<std::unique_ptr<GroupClient>> groups_;
   RequestQueue requests_;
+  ChangeQueue change_queries_;
 };
 
 }  // namespace steadydisk

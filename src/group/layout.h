@@ -9,6 +9,7 @@ namespace steadydisk {
 
 // Each 64 GiB stripe of a volume is distributed, extent by extent, over kGroupsPerStripe groups.
 inline constexpr uint64_t kExtentsPerStripe = uint64_t{kGroupsPerStripe} * kExtentsPerGroup;
+inline constexpr uint64_t kStripeSize = kExtentsPerStripe * kExtentSize;
 
 struct BlockLocation {
   uint32_t group_index = 0;  // Into the volume's list of groups.
@@ -24,6 +25,14 @@ constexpr BlockLocation locate_block(uint64_t volume_block) {
                                    volume_block % kBlocksPerExtent)};
 }
 
+// The inverse of locate_block().
+constexpr uint64_t get_volume_block(BlockLocation location) {
+  const uint64_t extent = location.group_index / kGroupsPerStripe * kExtentsPerStripe +
+                          uint64_t{location.block / kBlocksPerExtent} * kGroupsPerStripe +
+                          location.group_index % kGroupsPerStripe;
+  return extent * kBlocksPerExtent + location.block % kBlocksPerExtent;
+}
+
 // The number of groups that hold at least one extent of a volume of `size_bytes`.
 constexpr uint32_t get_group_count(uint64_t size_bytes) {
   const uint64_t extent_count = (size_bytes + kExtentSize - 1) / kExtentSize;
@@ -34,7 +43,6 @@ constexpr uint32_t get_group_count(uint64_t size_bytes) {
 
 // The bytes of a volume of `size_bytes` that its group `group_index` holds.
 constexpr uint64_t get_group_size(uint64_t size_bytes, uint32_t group_index) {
-  constexpr uint64_t kStripeSize = kExtentsPerStripe * kExtentSize;
   constexpr uint64_t kRowSize = kGroupsPerStripe * kExtentSize;
   const uint64_t stripe_bytes =
       std::min(kStripeSize, size_bytes - group_index / kGroupsPerStripe * kStripeSize);

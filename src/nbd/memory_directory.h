@@ -20,6 +20,8 @@ class MemoryDirectory final : public VolumeDirectory {
   struct State {
     std::vector<std::byte> bytes;
     IntervalSet data_bytes;
+    IntervalSet changed_bytes;  // Since the base "snapshot".
+    bool is_background = false;
     Duration latency{0};  // A request takes effect when it completes.
     std::optional<Error> injected_error;
     size_t handle_count = 0;
@@ -81,6 +83,20 @@ class MemoryDirectory final : public VolumeDirectory {
       start_request(offset, size, std::move(on_done), [this, offset](std::span<std::byte> bytes) {
         return Result<Allocation>(Allocation{offset + bytes.size(), state_.data_bytes});
       });
+    }
+    void set_background() override { state_.is_background = true; }
+    std::vector<std::string> list_base_names() const override {
+      return is_read_only_ ? std::vector<std::string>() : std::vector<std::string>{"snapshot"};
+    }
+    void query_changes(const std::string& /*base_name*/, uint64_t offset, uint64_t size,
+                       Callback<Result<Changes>> on_done) override {
+      start_request(offset, size, std::move(on_done), [this, offset](std::span<std::byte> bytes) {
+        return Result<Changes>(Changes{offset + bytes.size(), state_.changed_bytes});
+      });
+    }
+    void query_exclusive_versions(uint64_t offset, uint64_t size,
+                                  Callback<Result<Changes>> on_done) override {
+      query_changes("", offset, size, std::move(on_done));
     }
 
    private:

@@ -1,6 +1,7 @@
 #include "replication/read_server.h"
 
 #include "base/rare_path.h"
+#include "replication/change_query.h"
 
 namespace steadydisk {
 namespace {
@@ -10,6 +11,8 @@ using Reason = Rejection::Reason;
 
 // Bounds the memory of reads that wait for a hung device.
 constexpr size_t kMaxPendingReadCount = 512;
+constexpr size_t kMaxBackgroundReadCount = 128;
+constexpr size_t kChangeScanCost = 32 << 10;
 
 bool is_valid_request(const ReadRequest& request) {
   switch (request.kind) {
@@ -19,6 +22,9 @@ bool is_valid_request(const ReadRequest& request) {
       return request.blocks.is_valid(kBlocksPerExtent);
     case Kind::kConfirm:
       return request.snapshot_epoch == 0;
+    case Kind::kChanges:
+    case Kind::kExclusiveVersions:
+      return is_valid_change_request(request);
   }
   return false;
 }
@@ -71,10 +77,10 @@ void ReadServer::read_volume(ChannelId channel, const ReadRequest& request) {
   read_as_of(channel, request, log.get_applied_index());
 }
 
-void ReadServer::read_snapshot(ChannelId channel, const ReadRequest& request) {
+void ReadServer::read_snapshot(ChannelId channel, const ReadRequest& request, Permit permit) {
   const GroupState& state = context_.log.get_applied_state();
   if (const std::optional<LogIndex> index = state.find_snapshot(request.snapshot_epoch)) {
-    read_as_of(channel, request, *index);
+    read_as_of(channel, request, *index, std::move(permit));
     return;
   }
   context_.reject_request(
@@ -103,7 +109,16 @@ void ReadServer::resume_waiting_reads() {
   });
 }
 
-void ReadServer::read_as_of(ChannelId channel, const ReadRequest& request, LogIndex as_of_index) {
+void ReadServer::read_as_of(ChannelId channel, const ReadRequest& request, LogIndex as_of_index,
+                            Permit permit) {
+  if (request.is_background && !permit) {
+    queue_background_read(channel, request);
+    return;
+  }
+  if (request.is_change_query()) {
+    send_changes(channel, request, as_of_index);
+    return;
+  }
   StoredReplica& stored = context_.stored;
   const IntervalSet& gaps = context_.get_metadata().gaps;
   if (!gaps.empty() &&
@@ -120,9 +135,11 @@ void ReadServer::read_as_of(ChannelId channel, const ReadRequest& request, LogIn
     return;
   }
   ++device_read_count_;
-  stored.read_blocks(
+  const auto read_blocks =
+      permit ? &StoredReplica::read_blocks_in_background : &StoredReplica::read_blocks;
+  (stored.*read_blocks)(
       request.blocks, as_of_index,
-      lifetime_.bind([this, channel, reply = std::move(reply)](BlockData blocks) mutable {
+      lifetime_.bind([this, channel, permit, reply = std::move(reply)](BlockData blocks) mutable {
         --device_read_count_;
         if (!blocks.corrupt_versions.empty()) {
           repairer_.repair_versions(blocks.corrupt_versions);
@@ -134,6 +151,39 @@ void ReadServer::read_as_of(ChannelId channel, const ReadRequest& request, LogIn
         reply.data = std::move(blocks.data);
         context_.node.transport.send_reply(channel, std::move(reply));
       }));
+}
+
+void ReadServer::queue_background_read(ChannelId channel, const ReadRequest& request) {
+  if (background_read_count_ >= kMaxBackgroundReadCount) {
+    context_.reject_request(channel, request.header.request_id, Reason::kBusy);
+    return;
+  }
+  ++background_read_count_;
+  const size_t cost_bytes =
+      request.kind == Kind::kData
+          ? size_t{request.blocks.count} * kBlockSize + BackgroundScheduler::kOperationCostBytes
+          : kChangeScanCost;
+  context_.node.scheduler.submit_step(
+      WorkClass::kMaintenance, cost_bytes, lifetime_.bind([this, channel, request](Permit permit) {
+        --background_read_count_;
+        if (request.snapshot_epoch != 0) {
+          read_snapshot(channel, request, std::move(permit));
+        } else {
+          read_as_of(channel, request, context_.log.get_applied_index(), std::move(permit));
+        }
+      }));
+}
+
+void ReadServer::send_changes(ChannelId channel, const ReadRequest& request, LogIndex as_of_index) {
+  const auto query = make_change_query(request, as_of_index, context_.log.get_applied_state(),
+                                       context_.get_metadata().gaps);
+  if (!query) {
+    context_.reject_request(channel, request.header.request_id, query.error());
+    return;
+  }
+  ReadReply reply = make_reply(request);
+  reply.changes = context_.stored.list_changes(*query);
+  context_.node.transport.send_reply(channel, std::move(reply));
 }
 
 ReadReply ReadServer::make_reply(const ReadRequest& request) const {

@@ -26,17 +26,24 @@ class ReadServer {
     ReadRequest request;
   };
 
+  using Permit = std::shared_ptr<BackgroundScheduler::Permit>;
+
   void read_volume(ChannelId channel, const ReadRequest& request);
-  void read_snapshot(ChannelId channel, const ReadRequest& request);
+  void read_snapshot(ChannelId channel, const ReadRequest& request, Permit permit = nullptr);
   // The last unapplied entry through the watermark that changes the requested blocks, or zero.
   LogIndex find_required_index(const ReadRequest& request) const;
-  void read_as_of(ChannelId channel, const ReadRequest& request, LogIndex as_of_index);
+  // A background request without `permit` is queued, and resolves its index again when it runs.
+  void read_as_of(ChannelId channel, const ReadRequest& request, LogIndex as_of_index,
+                  Permit permit = nullptr);
+  void queue_background_read(ChannelId channel, const ReadRequest& request);
+  void send_changes(ChannelId channel, const ReadRequest& request, LogIndex as_of_index);
   ReadReply make_reply(const ReadRequest& request) const;
 
   MemberContext& context_;
   BlockRepairer& repairer_;
   std::vector<WaitingRead> waiting_reads_;
   size_t device_read_count_ = 0;
+  size_t background_read_count_ = 0;
   Lifetime lifetime_;
 };
 

@@ -63,11 +63,21 @@ struct SnapshotRecord {
   std::vector<ReadRecord> reads;
 };
 
+// The answer to a change query between two snapshots, which are indexes into History::snapshots.
+struct ChangeRecord {
+  size_t base_index = 0;
+  size_t target_index = 0;
+  Interval sectors;  // That the answer covers.
+  IntervalSet changed_sectors;
+  IntervalSet data_sectors;
+};
+
 struct History {
   // The first record stands for the zeros that a new volume contains.
   std::vector<WriteRecord> writes{{{0, std::numeric_limits<uint64_t>::max()}, 0, 0, true}};
   std::vector<ReadRecord> reads;  // Of volumes, not of snapshots.
   std::vector<SnapshotRecord> snapshots;
+  std::vector<ChangeRecord> changes;
 };
 
 // Finds the writes that cover a sector which some read has returned. `history` must outlive it.

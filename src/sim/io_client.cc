@@ -72,7 +72,10 @@ void IoClient::send_request() {
   VolumeModel& volume = handle_->get_model();
   if (is_read_only_ || handle_->is_snapshot() ||
       !random_.draw_chance(scenario_.write_probability)) {
-    if (random_.draw_chance(0.1)) {
+    if (const auto bases = handle_->list_base_names(); !bases.empty() && random_.draw_chance(0.3)) {
+      handle_->set_background();
+      handle_->query_changes(draw_element(random_, bases), random_.draw_chance(0.7) ? volume.sectors : draw_sectors(), on_done);
+    } else if (random_.draw_chance(0.1)) {
       handle_->query_allocation(draw_sectors(), on_done);
     } else {
       handle_->read(draw_sectors(), on_done);

@@ -110,6 +110,40 @@ void RecordedHandle::query_allocation(Interval sectors, Completion on_done) {
       });
 }
 
+std::vector<std::string> RecordedHandle::list_base_names() const {
+  std::vector<std::string> names = volume_->list_base_names();
+  std::erase_if(names, [&](const std::string& name) {
+    return !is_snapshot() || !model_.snapshot_indexes.contains(name);
+  });
+  return names;
+}
+
+void RecordedHandle::query_changes(const std::string& base_name, Interval sectors, Completion on_done) {
+  const auto convert_to_sectors = [first = model_.sectors.begin](const IntervalSet& bytes) {
+    IntervalSet converted;
+    for (const Interval& range : bytes.get_intervals()) {
+      converted.insert({first + range.begin / kSectorSize, first + range.end / kSectorSize});
+    }
+    return converted;
+  };
+  ++pending_read_count_;
+  volume_->query_changes(
+      base_name, get_offset(sectors.begin), get_byte_count(sectors),
+      [this, sectors, convert_to_sectors, base_index = model_.snapshot_indexes.at(base_name),
+       on_done = std::move(on_done)](const Result<Volume::Changes>& changes) mutable {
+        --pending_read_count_;
+        if (changes) {
+          count_rare_path<"sim.changes_recorded">();
+          recorder_.record_changes({base_index, *snapshot_index_,
+               {sectors.begin, model_.sectors.begin + changes->end_offset / kSectorSize},
+               convert_to_sectors(changes->changed_bytes), convert_to_sectors(changes->data_bytes)});
+        } else {
+          check_error(changes.error(), sectors, /*may_lack_space=*/false);
+        }
+        on_done(changes.map([](const Volume::Changes&) {}));
+      });
+}
+
 uint64_t RecordedHandle::get_offset(SectorAddress sector) const {
   return (sector - model_.sectors.begin) * kSectorSize;
 }

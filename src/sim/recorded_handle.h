@@ -31,6 +31,10 @@ class RecordedHandle {
   void read(Interval sectors, Completion on_done);
   // A hole counts as a read of zeros.
   void query_allocation(Interval sectors, Completion on_done);
+  // The acknowledged snapshots that are older than this one. Empty for a volume.
+  std::vector<std::string> list_base_names() const;
+  void query_changes(const std::string& base_name, Interval sectors, Completion on_done);
+  void set_background() { volume_->set_background(); }
 
  private:
   uint64_t get_offset(SectorAddress sector) const;

@@ -48,6 +48,7 @@ class Recorder {
   void acknowledge_write(WriteId id);
   void abandon_write(WriteId id);
   void record_read(ReadRecord read, std::optional<size_t> snapshot_index);
+  void record_changes(ChangeRecord record) { history_.changes.push_back(std::move(record)); }
 
   // Each of these fences the unacknowledged writes concerned.
   void record_detach(VolumeModel& volume);

@@ -1,6 +1,7 @@
 #include "sim/simulation.h"
 
 #include "sim/atomicity_checker.h"
+#include "sim/change_checker.h"
 #include "sim/fault_injector.h"
 #include "sim/fencing_checker.h"
 #include "sim/integrity_checker.h"
@@ -29,6 +30,7 @@ Violation check_history(const History& history) {
   log.report(check_linearizability(history, index));
   log.report(check_atomicity(history, index));
   log.report(check_snapshots(history, index));
+  log.report(check_changes(history));
   return log.get_first();
 }
 

@@ -146,6 +146,9 @@ Violation Workload::check_export_usable(const VolumeModel& volume, const std::st
   for (const Interval region : volume.regions) {
     handle->read(region, on_done);
   }
+  for (const std::string& base_name : handle->list_base_names()) {
+    handle->query_changes(base_name, volume.sectors, on_done);
+  }
   wait_for_requests();
   if (!handle->is_snapshot() && !log.get_first()) {
     for (const Interval region : volume.regions) {

@@ -121,8 +121,8 @@ IntervalSet DeviceReplica::list_allocated_blocks(BlockRange blocks, LogIndex as_
   return allocated;
 }
 
-void DeviceReplica::read_blocks(BlockRange blocks, LogIndex as_of_index,
-                                Callback<BlockData> on_done) {
+void DeviceReplica::start_read(BlockRange blocks, LogIndex as_of_index, IoClass io_class,
+                               Callback<BlockData> on_done) {
   STEADYDISK_CHECK(blocks.count <= kMaxTransferBlocks, "block_count={}", blocks.count);
   DataArea::VersionList versions;
   for (BlockNumber block = blocks.first; block < blocks.get_end(); ++block) {
@@ -134,7 +134,7 @@ void DeviceReplica::read_blocks(BlockRange blocks, LogIndex as_of_index,
     return;
   }
   core_.data_area->read_slots(
-      versions, IoClass::kForeground,
+      versions, io_class,
       lifetime_.bind([blocks, versions, on_done = std::move(on_done)](SlotData data) mutable {
         on_done(make_block_data(blocks.first, versions, std::move(data)));
       }));

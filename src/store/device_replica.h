@@ -1,5 +1,6 @@
 #pragma once
 
+#include "store/change_scan.h"
 #include "store/store_core.h"
 
 namespace steadydisk {
@@ -24,11 +25,22 @@ class DeviceReplica final : public StoredReplica {
 
   LogIndex get_oldest_version_index(BlockRange blocks, LogIndex as_of_index) const override;
   IntervalSet list_allocated_blocks(BlockRange blocks, LogIndex as_of_index) const override;
-  void read_blocks(BlockRange blocks, LogIndex as_of_index, Callback<BlockData> on_done) override;
+  void read_blocks(BlockRange blocks, LogIndex as_of_index, Callback<BlockData> on_done) override {
+    start_read(blocks, as_of_index, IoClass::kForeground, std::move(on_done));
+  }
+  void read_blocks_in_background(BlockRange blocks, LogIndex as_of_index,
+                                 Callback<BlockData> on_done) override {
+    start_read(blocks, as_of_index, IoClass::kBackground, std::move(on_done));
+  }
+  BlockChanges list_changes(const ChangeQuery& query) const override {
+    return scan_changes(state_.get_versions(), query);
+  }
   size_t read_versions(const VersionQuery& query, Callback<VersionData> on_done) override;
   void merge_versions(VersionBatch batch, bool is_repair, Callback<Result<>> on_done) override;
 
  private:
+  void start_read(BlockRange blocks, LogIndex as_of_index, IoClass io_class,
+                  Callback<BlockData> on_done);
   Result<> check_merge(const VersionBatch& batch, bool is_repair) const;
   bool is_data_needed(const BlockVersion& version, bool is_repair) const;
   void commit_merge(const std::vector<change::MergedVersion>& versions, bool is_repair);

@@ -7,6 +7,7 @@
 
 #include "base/callback.h"
 #include "base/result.h"
+#include "group/block_changes.h"
 #include "group/block_version.h"
 #include "group/group_state.h"
 #include "group/replica_metadata.h"
@@ -72,7 +73,13 @@ class StoredReplica {
   virtual void read_blocks(BlockRange blocks, LogIndex as_of_index,
                            Callback<BlockData> on_done) = 0;
 
-  // The next two methods are background steps: the caller holds a scheduler permit.
+  // The remaining methods are background steps: the caller holds a scheduler permit.
+
+  // Like read_blocks(), but the scheduler does not count it as foreground load.
+  virtual void read_blocks_in_background(BlockRange blocks, LogIndex as_of_index,
+                                         Callback<BlockData> on_done) = 0;
+  // Answers from memory, for a prefix of the blocks that bounds its CPU time.
+  virtual BlockChanges list_changes(const ChangeQuery& query) const = 0;
 
   // Resolves one step of a scan during the call, then reads and verifies the data. It skips
   // extents by their highest index, and bounds its CPU time, so a batch may be empty. Returns the

@@ -44,6 +44,24 @@ class Volume {
   };
   virtual void query_allocation(uint64_t offset, uint64_t size,
                                 Callback<Result<Allocation>> on_done) = 0;
+
+  // Makes this handle's later reads background work, which yields to every other request.
+  virtual void set_background() = 0;
+
+  // The snapshots that query_changes() accepts: the exported ones that are older than this one.
+  virtual std::vector<std::string> list_base_names() const = 0;
+  struct Changes {
+    uint64_t end_offset = 0;    // As in Allocation.
+    IntervalSet changed_bytes;  // Written or trimmed since the base, whatever their contents.
+    IntervalSet data_bytes;     // The changed bytes that are not holes.
+  };
+  // Background work. An empty `base_name` stands for the empty volume. Fails with kNotFound if the
+  // base is not in list_base_names().
+  virtual void query_changes(const std::string& base_name, uint64_t offset, uint64_t size,
+                             Callback<Result<Changes>> on_done) = 0;
+  // For a snapshot: the versions that neither another snapshot nor the volume shares.
+  virtual void query_exclusive_versions(uint64_t offset, uint64_t size,
+                                        Callback<Result<Changes>> on_done) = 0;
 };
 
 class VolumeDirectory {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "group/block_changes.h"
 #include "group/log_entry.h"
 
 // Messages between a node and its clients, the gateways and the manager. A node answers on the
@@ -98,6 +99,9 @@ struct ReadRequest {
     kData,        // Up to kMaxTransferBlocks of one extent.
     kAllocation,  // Up to one extent.
     kConfirm,     // Checks only the attachment and the membership, from memory.
+    // The next two take any blocks of the group, and must be background work.
+    kChanges,            // The blocks written or trimmed since the snapshot `base_epoch`.
+    kExclusiveVersions,  // The blocks whose version only the snapshot `snapshot_epoch` holds.
   };
 
   RequestHeader header;
@@ -107,8 +111,15 @@ struct ReadRequest {
   SnapshotEpoch snapshot_epoch = 0;
   AttachmentEpoch attachment;
   uint64_t membership_version = 0;
+  bool is_background = false;    // The node's scheduler paces it.
+  SnapshotEpoch base_epoch = 0;  // kChanges only. Zero stands for the empty group.
 
-  STEADYDISK_FIELDS(header, kind, blocks, snapshot_epoch, attachment, membership_version)
+  STEADYDISK_FIELDS(header, kind, blocks, snapshot_epoch, attachment, membership_version,
+                    is_background, base_epoch)
+
+  bool is_change_query() const {
+    return kind == Kind::kChanges || kind == Kind::kExclusiveVersions;
+  }
 };
 
 struct ReadReply {
@@ -120,13 +131,14 @@ struct ReadReply {
   LogPosition position;
   SnapshotEpoch snapshot_epoch = 0;
   uint32_t device_delay_us = 0;
-  IntervalSet allocated_blocks;  // kAllocation only.
+  IntervalSet allocated_blocks;         // kAllocation only.
+  std::optional<BlockChanges> changes;  // For a change query.
   // kData only. Both are empty if every block reads as zero.
   ChecksumList checksums;
   Buffer data;
 
   STEADYDISK_FIELDS(group_id, member_id, request_id, kind, position, snapshot_epoch,
-                    device_delay_us, allocated_blocks, checksums, data)
+                    device_delay_us, allocated_blocks, changes, checksums, data)
 };
 
 // The negative answer to a CommitRequest or ReadRequest. A rejected operation can still commit,

@@ -1,0 +1,80 @@
+#include "gateway/change_queue.h"
+
+#include "group/layout.h"
+
+namespace steadydisk {
+
+void ChangeQueue::update_bases(const proto::VolumeAssignment& assignment) {
+  bases_.clear();
+  for (const proto::SnapshotExport& snapshot : assignment.snapshots()) {
+    if (snapshot_epoch_ == 0 || snapshot.epoch() < snapshot_epoch_) {
+      bases_[snapshot.name()] = snapshot;
+    }
+  }
+}
+
+std::vector<std::string> ChangeQueue::list_base_names() const {
+  std::vector<std::string> names;
+  names.reserve(bases_.size());
+  for (const auto& [name, snapshot] : bases_) {
+    names.push_back(name);
+  }
+  return names;
+}
+
+void ChangeQueue::submit(const Lifetime& client, ReadRequest::Kind kind,
+                         const std::string& base_name, Interval bytes, ChangesCallback on_done) {
+  const auto entry = entries_.emplace(entries_.end());
+  entry->client = &client;
+  entry->query = {.bytes = bytes, .kind = kind, .snapshot_epoch = snapshot_epoch_};
+  entry->on_done = std::move(on_done);
+  if (failure_) {
+    complete_request(entry, tl::unexpected(*failure_));
+    return;
+  }
+  if (const auto base = bases_.find(base_name); base != bases_.end()) {
+    entry->query.base_epoch = base->second.epoch();
+    entry->query.base_group_count = get_group_count(base->second.size_bytes());
+  } else if (!base_name.empty()) {
+    complete_request(entry, make_error(ErrorCode::kNotFound,
+                                       "base={} is not an exported, older snapshot", base_name));
+    return;
+  }
+  if (is_serving_) {
+    start_request(entry);
+  }
+}
+
+void ChangeQueue::start_serving() {
+  if (!std::exchange(is_serving_, true)) {
+    for (auto entry = entries_.begin(); entry != entries_.end(); ++entry) {
+      start_request(entry);
+    }
+  }
+}
+
+void ChangeQueue::cancel_requests(const Lifetime& client) {
+  entries_.remove_if([&](const Entry& entry) { return entry.client == &client; });
+}
+
+void ChangeQueue::fail_requests(const Error& error) {
+  failure_ = error;
+  while (!entries_.empty()) {
+    complete_request(entries_.begin(), tl::unexpected(error));
+  }
+}
+
+void ChangeQueue::start_request(EntryIterator entry) {
+  entry->request.emplace(groups_, entry->query, [this, entry](Result<Volume::Changes> result) {
+    complete_request(entry, std::move(result));
+  });
+}
+
+void ChangeQueue::complete_request(EntryIterator entry, Result<Volume::Changes> result) {
+  loop_.defer(
+      entry->client->bind([on_done = std::move(entry->on_done),
+                           result = std::move(result)]() mutable { on_done(std::move(result)); }));
+  entries_.erase(entry);
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "control/control.pb.h"
+#include "gateway/change_request.h"
+
+namespace steadydisk {
+
+// Executes one export's change queries, and knows the snapshots that can be their base.
+class ChangeQueue {
+ public:
+  using ChangesCallback = Callback<Result<Volume::Changes>>;
+
+  // `snapshot_epoch` is zero for the volume itself.
+  ChangeQueue(EventLoop& loop, const std::vector<std::unique_ptr<GroupClient>>& groups,
+              SnapshotEpoch snapshot_epoch)
+      : loop_(loop), groups_(groups), snapshot_epoch_(snapshot_epoch) {}
+
+  void update_bases(const proto::VolumeAssignment& assignment);
+  std::vector<std::string> list_base_names() const;
+
+  // These behave like the methods of RequestQueue.
+  void submit(const Lifetime& client, ReadRequest::Kind kind, const std::string& base_name,
+              Interval bytes, ChangesCallback on_done);
+  void start_serving();
+  void cancel_requests(const Lifetime& client);
+  void fail_requests(const Error& error);
+
+ private:
+  struct Entry {
+    const Lifetime* client = nullptr;
+    ChangeRequest::Query query;
+    ChangesCallback on_done;
+    std::optional<ChangeRequest> request;
+  };
+  using EntryIterator = std::list<Entry>::iterator;
+
+  void start_request(EntryIterator entry);
+  void complete_request(EntryIterator entry, Result<Volume::Changes> result);
+
+  EventLoop& loop_;
+  const std::vector<std::unique_ptr<GroupClient>>& groups_;
+  SnapshotEpoch snapshot_epoch_;
+  std::map<std::string, proto::SnapshotExport> bases_;
+  bool is_serving_ = false;
+  std::optional<Error> failure_;
+  std::list<Entry> entries_;
+};
+
+}  // namespace steadydisk
