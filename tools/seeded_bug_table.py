@@ -37,6 +37,10 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
              "if (!log.contains_position(watermark)) {"
              " return read_as_of(channel, request, log.get_applied_index());"),
     ],
+    "changes_ignore_gaps": [
+        Edit("replication/change_query.cc",
+             "if (gaps.intersects(", "if (false && gaps.intersects("),
+    ],
     "read_before_apply": [
         disable_condition("replication/read_server.cc", "required_index != 0"),
     ],

@@ -8,6 +8,9 @@
 namespace steadydisk {
 namespace {
 
+// One step of a node's scheduler under load.
+constexpr uint64_t kBackgroundPieceBytes = 64 << 10;
+
 template <typename Kind>
 bool has_kind(const VolumeRequest& request) {
   return std::holds_alternative<Kind>(request.on_done);
@@ -21,6 +24,9 @@ uint64_t find_piece_end(const VolumeRequest& request, uint64_t offset) {
   const uint64_t block_offset = round_down(offset, kBlockSize);
   if (has_kind<VolumeRequest::AllocationCallback>(request)) {
     return end;
+  }
+  if (has_kind<VolumeRequest::ReadCallback>(request) && request.is_background) {
+    return std::min(end, block_offset + kBackgroundPieceBytes);
   }
   if (has_kind<VolumeRequest::ReadCallback>(request) || !request.data.empty()) {
     return std::min(end, block_offset + uint64_t{kMaxTransferBlocks} * kBlockSize);
@@ -108,7 +114,8 @@ void RequestQueue::start_piece(std::list<Request>::iterator request) {
   piece->operation.emplace<GroupRead>(
       group, is_data ? ReadRequest::Kind::kData : ReadRequest::Kind::kAllocation,
       piece->range.blocks, snapshot_epoch_,
-      [this, piece](Result<ReadReply> reply) { handle_read(piece, std::move(reply)); });
+      [this, piece](Result<ReadReply> reply) { handle_read(piece, std::move(reply)); },
+      GroupRead::Options{.is_background = request->is_background});
 }
 
 void RequestQueue::handle_read(std::list<Piece>::iterator piece, Result<ReadReply> reply) {
@@ -232,7 +239,7 @@ void RequestQueue::complete_request(Request& request) {
   if (auto* on_write = std::get_if<VolumeRequest::WriteCallback>(&request.on_done)) {
     defer_callback(*on_write, Result<>());
   } else if (auto* on_read = std::get_if<VolumeRequest::ReadCallback>(&request.on_done)) {
-    if (!request.error) {
+    if (!request.error && !request.is_background) {
       context_.metrics.record_read(context_.pool.get_time() - request.start_time);
     }
     defer_callback(*on_read, Result<std::vector<Buffer>>(std::move(request.buffers)));

@@ -24,6 +24,7 @@ struct VolumeRequest {
   uint64_t end_offset = 0;
   Buffer data;  // Empty in a write of zeroes.
   std::variant<ReadCallback, WriteCallback, AllocationCallback> on_done;
+  bool is_background = false;  // For a read.
 };
 
 // Executes one export's requests. It splits each into pieces of one message, only as fast as a

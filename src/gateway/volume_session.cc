@@ -88,7 +88,8 @@ class VolumeSession::Handle final : public Volume {
          .end_offset = offset + size,
          .data = std::move(data),
          .on_done = decltype(VolumeRequest::on_done)(std::in_place_type<Callback<Result<Value>>>,
-                                                     std::move(on_done))});
+                                                     std::move(on_done)),
+         .is_background = is_background_});
   }
 
   std::shared_ptr<VolumeSession> session_;
