@@ -111,11 +111,7 @@ void run_pacing(Report& report, const BenchOptions& options) {
   const uint64_t initial_bytes = run.get_latest_sample().rebuild_received_bytes;
   const Instant fault_time = run.mark_event("node-2 stopped");
   run.signal_node("node-2", SIGSTOP);
-  if (!run.wait_until(
-          [&] { return run.get_latest_sample().rebuild_received_bytes > initial_bytes; },
-          fault_time + 30s)) {
-    run.abort_run("no rebuild started within 30 s of stopping node-2");
-  }
+  wait_for_rebuild_start(run, initial_bytes);
   for (const LoadStep& step : kLoadSteps) {
     if (!step.load_fraction) {
       run.start_traffic(ClosedLoopTraffic{.queue_depth = 4}, run.get_disks());

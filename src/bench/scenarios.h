@@ -18,6 +18,7 @@ void run_aged(Report& report, const BenchOptions& options);
 void run_commit(Report& report, const BenchOptions& options);
 void run_neighbor(Report& report, const BenchOptions& options);
 void run_pacing(Report& report, const BenchOptions& options);
+void run_rebuild(Report& report, const BenchOptions& options);
 void run_speed(Report& report, const BenchOptions& options);
 void run_fleet(Report& report, const BenchOptions& options);
 void run_control_plane(Report& report, const BenchOptions& options);
@@ -29,7 +30,7 @@ struct Scenario {
   bool has_storm_fault;  // Whether is_victim_slow and pauses_second_node apply.
 };
 
-inline constexpr std::array<Scenario, 11> kScenarios = {{
+inline constexpr std::array<Scenario, 12> kScenarios = {{
     {"storm", "Lose a node, snapshot every disk and delete the older snapshots", run_storm, true},
     {"storm-disk", "The storm on the real disk, with 6 nodes", run_storm_disk, true},
     {"failover", "The longest write when a node dies, pauses or hangs", run_failover, false},
@@ -38,6 +39,7 @@ inline constexpr std::array<Scenario, 11> kScenarios = {{
     {"commit", "The storm with database log writes and checkpoints", run_commit, true},
     {"neighbor", "Latency beside two disks that write at full speed", run_neighbor, false},
     {"pacing", "The rebuild rate while the load changes in steps", run_pacing, false},
+    {"rebuild", "What pacing trades: rebuild time against latency", run_rebuild, false},
     {"speed", "Latency at queue depth 1, peak IOPS and CPU cost", run_speed, false},
     {"fleet", "The storm with 400 nodes and 12,000 disks", run_fleet, true},
     {"control-plane", "Real managers and etcd with 1,000 emulated hosts", run_control_plane, false},

@@ -11,12 +11,7 @@ constexpr const char* kHealthyVictim = "node-2";
 constexpr const char* kSecondVictim = "node-3";
 constexpr Duration kSecondPauseDuration = 2s;
 
-void pause_second_node(ClusterRun& run, uint64_t initial_rebuild_bytes, Instant deadline) {
-  if (!run.wait_until(
-          [&] { return run.get_latest_sample().rebuild_received_bytes > initial_rebuild_bytes; },
-          deadline)) {
-    run.abort_run("--pause-second-node: no rebuild started during the storm");
-  }
+void pause_second_node(ClusterRun& run) {
   run.signal_node(kSecondVictim, SIGSTOP);
   run.sleep_until(run.mark_event(fmt::format("{} paused", kSecondVictim)) + kSecondPauseDuration);
   run.signal_node(kSecondVictim, SIGCONT);
@@ -79,7 +74,8 @@ StormEvents run_storm_phase(ClusterRun& run, const BenchOptions& options,
   run.mark_event("snapshots acknowledged");
   if (fault_signal) {
     if (options.pauses_second_node) {
-      pause_second_node(run, initial_rebuild_bytes, start_time + duration);
+      wait_for_rebuild_start(run, initial_rebuild_bytes);
+      pause_second_node(run);
     }
     run.wait_for_redundancy(1);
     run.add_phase("rebuild", {start_time, run.mark_event("redundancy restored")}, run.get_disks());
@@ -88,6 +84,14 @@ StormEvents run_storm_phase(ClusterRun& run, const BenchOptions& options,
   run.sleep_until(start_time + duration);
   run.wait_for_redundancy(fault_signal ? 1 : 0);
   return events;
+}
+
+void wait_for_rebuild_start(ClusterRun& run, uint64_t initial_bytes) {
+  if (!run.wait_until(
+          [&] { return run.get_latest_sample().rebuild_received_bytes > initial_bytes; },
+          get_time() + 30s)) {
+    run.abort_run("no rebuild started within 30 s of the node's failure");
+  }
 }
 
 RebuildSummary report_rebuild(Report& report, const ClusterRun& run, Instant fault_time) {

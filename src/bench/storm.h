@@ -36,6 +36,9 @@ void run_idle_phase(ClusterRun& run, const BenchOptions& options, const std::str
 StormEvents run_storm_phase(ClusterRun& run, const BenchOptions& options,
                             std::optional<int> fault_signal);
 
+// Waits until the cluster's count of rebuilt bytes exceeds `initial_bytes`, or aborts the run.
+void wait_for_rebuild_start(ClusterRun& run, uint64_t initial_bytes);
+
 // Call both after finish_run(). They add measurements to `report`.
 RebuildSummary report_rebuild(Report& report, const ClusterRun& run, Instant fault_time);
 RebuildSummary report_storm(Report& report, const ClusterRun& run, const StormEvents& events);

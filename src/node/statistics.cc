@@ -1,5 +1,7 @@
 #include "node/statistics.h"
 
+#include <algorithm>
+
 #include "control/latency_summary.h"
 
 namespace steadydisk {
@@ -23,6 +25,16 @@ const char* describe_limit_reason(LimitReason reason) {
   return "configuration";
 }
 
+const char* describe_background_limit(const NodeContext& context) {
+  const LimitReason reason = context.scheduler.get_limit_reason();
+  const bool is_network_bound =
+      (reason == LimitReason::kNoForegroundLoad || reason == LimitReason::kDemand) &&
+      std::ranges::any_of(context.fetch_windows, [&](const auto& entry) {
+        return entry.second.is_limiting(context.get_time());
+      });
+  return is_network_bound ? "network delay" : describe_limit_reason(reason);
+}
+
 }  // namespace
 
 proto::NodeStatistics collect_statistics(const NodeContext& context) {
@@ -44,7 +56,7 @@ proto::NodeStatistics collect_statistics(const NodeContext& context) {
   statistics.set_repaired_block_count(replication.repaired_block_count);
   statistics.set_takeover_count(replication.takeover_count);
   statistics.set_background_rate_bytes_per_second(context.scheduler.get_rate_limit());
-  statistics.set_background_limit(describe_limit_reason(context.scheduler.get_limit_reason()));
+  statistics.set_background_limit(describe_background_limit(context));
   *statistics.add_latencies() = summarize_latency("commit", replication.commit_latency);
   *statistics.add_latencies() = summarize_latency("takeover", replication.takeover_latency);
   *statistics.add_latencies() = summarize_latency("device", replication.device_latency);

@@ -15,8 +15,11 @@ class FillQueue {
  public:
   // `on_admitted` runs, possibly inside this call, once the member may start.
   void enqueue(MemberId member_id, bool is_critical, Callback<> on_admitted);
+  // Changes the priority of a member that is waiting or admitted.
+  void set_critical(MemberId member_id, bool is_critical);
   // Withdraws the member, whether it is waiting, admitted or neither.
   void remove(MemberId member_id);
+  size_t count_active_fills(bool is_critical) const;
 
  private:
   static constexpr size_t kMaxActiveCount = 16;

@@ -12,6 +12,7 @@ constexpr Duration kMinRetryDelay = 10ms;
 constexpr Duration kMaxRetryDelay = 500ms;
 // Covers the wait in the source's scheduler at its floor rate.
 constexpr Duration kFetchTimeout = 3s;
+constexpr Duration kPriorityInterval = 500ms;
 constexpr size_t kStepsPerSave = 64;
 constexpr uint32_t kSlowDeviceMarginUs = 2000;
 
@@ -22,7 +23,8 @@ GapFiller::GapFiller(MemberContext& context)
       transfer_(context),
       progress_(context.get_metadata().fill),
       retry_delay_(kMinRetryDelay),
-      timer_(context.node.runtime.loop) {
+      timer_(context.node.runtime.loop),
+      priority_timer_(context.node.runtime.loop) {
   if (progress_.cursor.block < kBlocksPerGroup) {
     probe_sources();
   }
@@ -30,7 +32,7 @@ GapFiller::GapFiller(MemberContext& context)
 
 GapFiller::~GapFiller() { context_.node.fill_queue.remove(context_.self.id); }
 
-void GapFiller::probe_sources() {
+void GapFiller::send_probes() {
   const GroupState& state = context_.log.get_applied_state();
   nonce_ = context_.node.runtime.random.draw_bits() | 1;
   sources_.clear();
@@ -41,6 +43,10 @@ void GapFiller::probe_sources() {
                                      nonce_, state.head.position.index, state.term_starts});
     expected_reply_count_ += is_sent ? 1 : 0;
   }
+}
+
+void GapFiller::probe_sources() {
+  send_probes();
   timer_.start(2 * retry_delay_, [this] { choose_source(); });
 }
 
@@ -58,7 +64,7 @@ void GapFiller::handle_probe_reply(const ProbeReply& reply) {
   sources_.push_back(
       {reply.header.sender, std::move(indexes), is_complete,
        reply.device_delay_us > context_.node.get_device_delay_us() + kSlowDeviceMarginUs});
-  if (sources_.size() >= expected_reply_count_) {
+  if (!priority_timer_.is_pending() && sources_.size() >= expected_reply_count_) {
     choose_source();
   }
 }
@@ -90,14 +96,36 @@ void GapFiller::choose_source() {
     progress_ = {.indexes = source.indexes};
   }
   source_ = source.member;
-  is_critical_ = std::ranges::count(sources_, true, &Source::is_complete) <= 1;
+  is_critical_ = has_single_copy();
+  priority_timer_.start(kPriorityInterval, [this] { review_priority(); });
   context_.node.fill_queue.enqueue(context_.self.id, is_critical_,
                                    [this] { timer_.start(0s, [this] { fetch_next_step(); }); });
 }
 
+bool GapFiller::has_single_copy() const {
+  return std::ranges::count(sources_, true, &Source::is_complete) <= 1;
+}
+
+// A fill can wait and run for minutes, during which its group may lose or regain a copy.
+void GapFiller::review_priority() {
+  if (has_single_copy() != is_critical_) {
+    count_rare_path<"replication.fill_priority_changed">();
+    is_critical_ = !is_critical_;
+    context_.node.fill_queue.set_critical(context_.self.id, is_critical_);
+  }
+  send_probes();
+  priority_timer_.start(kPriorityInterval, [this] { review_priority(); });
+}
+
+void GapFiller::leave_queue() {
+  nonce_ = 0;
+  priority_timer_.cancel();
+  context_.node.fill_queue.remove(context_.self.id);
+}
+
 void GapFiller::fetch_next_step() {
   if (progress_.cursor.block >= kBlocksPerGroup) {
-    context_.node.fill_queue.remove(context_.self.id);
+    leave_queue();
     save_progress();
     context_.on_change();
     return;
@@ -158,7 +186,7 @@ void GapFiller::save_progress() {
 }
 
 void GapFiller::retry_later() {
-  context_.node.fill_queue.remove(context_.self.id);
+  leave_queue();
   timer_.start(retry_delay_, [this] { probe_sources(); });
   retry_delay_ = std::min(retry_delay_ * 2, kMaxRetryDelay);
 }

@@ -26,9 +26,13 @@ class GapFiller {
     bool is_slow;
   };
 
+  void send_probes();
   void probe_sources();
   void choose_source();
+  bool has_single_copy() const;
+  void review_priority();
   void fetch_next_step();
+  void leave_queue();
   void record_step(const VersionTransfer::Outcome& outcome);
   void save_progress();
   void retry_later();
@@ -44,6 +48,7 @@ class GapFiller {
   bool is_critical_ = false;
   Duration retry_delay_;
   Timer timer_;
+  Timer priority_timer_;  // Pending while the member is in the FillQueue.
 };
 
 }  // namespace steadydisk

@@ -37,6 +37,35 @@ TEST_F(GapTest, SnapshotIsServedOnlyOnceItIsAppliedAndFilled) {
   EXPECT_TRUE(has_data(3, 0, 2));
 }
 
+TEST_F(GapTest, RunningFillIsCriticalWhileItsSourceIsTheOnlyCopy) {
+  ASSERT_TRUE(write_block(1, 0, 1));
+  isolated_ids = {3};
+  ASSERT_TRUE(write_block(1, 0, 2));
+  NodeId source_id = 0;
+  bool is_critical = false;
+  is_dropped = [&](NodeId, NodeId destination, const Message& message) {
+    const auto* fetch = std::get_if<FetchRequest>(&message);
+    if (fetch != nullptr) {
+      source_id = destination;
+      is_critical = fetch->is_critical;
+    }
+    return std::holds_alternative<FetchReply>(message);
+  };
+  isolated_ids.clear();
+  ASSERT_TRUE(world.run_until([&] { return source_id != 0; }));
+  EXPECT_FALSE(is_critical);
+
+  // The first fetch times out only after 3 s, so no new choice of a source explains the changes.
+  const FillQueue& queue = get_member(3).get_context().fill_queue;
+  isolated_ids = {3 - source_id};
+  world.run_for(1200ms);
+  EXPECT_EQ(queue.count_active_fills(/*is_critical=*/true), 1);
+  isolated_ids.clear();
+  world.run_for(1200ms);
+  EXPECT_EQ(queue.count_active_fills(/*is_critical=*/true), 0);
+  EXPECT_EQ(queue.count_active_fills(/*is_critical=*/false), 1);
+}
+
 TEST_F(GapTest, UnknownBlockIsNeitherAHoleNorAnOldVersion) {
   ASSERT_TRUE(write_block(1, 0, 1));
   world.run_for(100ms);

@@ -6,6 +6,7 @@
 
 #include "base/histogram.h"
 #include "io/runtime.h"
+#include "replication/fetch_window.h"
 #include "replication/fill_queue.h"
 #include "sched/background_scheduler.h"
 #include "store/block_store.h"
@@ -67,6 +68,7 @@ struct NodeContext {
   size_t queued_fetch_count = 0;
   std::map<NodeId, size_t> uncommitted_bytes_by_peer;  // Maintained by SpaceCredit.
   FillQueue fill_queue;
+  std::map<NodeId, FetchWindow> fetch_windows;  // By source.
   ReplicationStatistics statistics;
 
   Instant get_time() const { return runtime.loop.get_time(); }

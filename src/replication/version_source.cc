@@ -32,7 +32,7 @@ void VersionSource::handle_fetch(ChannelId channel, FetchRequest&& request) {
   node.scheduler.submit_step(
       request.is_critical ? WorkClass::kCriticalRebuild : WorkClass::kRebuild,
       node.scheduler.get_step_bytes(),
-      lifetime_.bind([this, channel, reply = std::move(reply),
+      lifetime_.bind([this, channel, arrival_time = node.get_time(), reply = std::move(reply),
                       query = std::move(request.query)](std::unique_ptr<Permit> permit) mutable {
         --queued_fetch_count_;
         --context_.node.queued_fetch_count;
@@ -41,13 +41,16 @@ void VersionSource::handle_fetch(ChannelId channel, FetchRequest&& request) {
           context_.node.transport.send_reply(channel, reply);
           return;
         }
-        read_step(std::move(query), std::move(permit),
-                  [this, channel, reply = std::move(reply)](VersionData versions) mutable {
-                    if (versions.corrupt_versions.empty()) {
-                      reply.batch = std::move(versions.batch);
-                    }
-                    context_.node.transport.send_reply(channel, std::move(reply));
-                  });
+        read_step(
+            std::move(query), std::move(permit),
+            [this, channel, arrival_time, reply = std::move(reply)](VersionData versions) mutable {
+              if (versions.corrupt_versions.empty()) {
+                reply.batch = std::move(versions.batch);
+              }
+              reply.service_time_us =
+                  static_cast<uint32_t>((context_.node.get_time() - arrival_time) / 1us);
+              context_.node.transport.send_reply(channel, std::move(reply));
+            });
       }));
 }
 

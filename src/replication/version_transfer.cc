@@ -10,12 +10,29 @@ void VersionTransfer::start_step(Step step, Callback<std::optional<Outcome>> on_
   lifetime_.reset();
   step_ = std::move(step);
   on_done_ = std::move(on_done);
+  nonce_ = 0;
+  window_slot_.emplace(context_.node.fetch_windows[step_.source.node_id],
+                       step_.work_class == WorkClass::kCriticalRebuild,
+                       [this] { timer_.start(0s, [this] { send_fetch(); }); });
+  if (window_slot_->is_granted()) {
+    send_fetch();
+  } else {
+    start_timeout(step_.timeout);
+  }
+}
+
+void VersionTransfer::send_fetch() {
   nonce_ = context_.node.runtime.random.draw_bits() | 1;
+  send_time_ = context_.node.get_time();
   const bool is_sent = context_.node.transport.send_fetch(
       step_.source.node_id,
       FetchRequest{context_.make_header(step_.source.id), nonce_,
                    step_.work_class == WorkClass::kCriticalRebuild, step_.query});
-  timeout_timer_.start(is_sent ? step_.timeout : 0s, [this] {
+  start_timeout(is_sent ? step_.timeout : 0s);
+}
+
+void VersionTransfer::start_timeout(Duration timeout) {
+  timer_.start(timeout, [this] {
     count_rare_path<"replication.fetch_timed_out">();
     finish_step(std::nullopt);
   });
@@ -26,7 +43,14 @@ void VersionTransfer::handle_reply(FetchReply& reply) {
     return;
   }
   nonce_ = 0;
-  timeout_timer_.cancel();
+  timer_.cancel();
+  if (reply.batch) {
+    const Instant now = context_.node.get_time();
+    context_.node.fetch_windows[step_.source.node_id].record_reply(
+        std::max<Duration>(0s, now - send_time_ - std::chrono::microseconds(reply.service_time_us)),
+        now);
+  }
+  window_slot_.reset();
   context_.log.learn_commit(reply.applied_position);
   if (!reply.batch || !is_expected_batch(*reply.batch)) {
     count_rare_path<"replication.fetch_refused">();
@@ -65,6 +89,7 @@ void VersionTransfer::merge_batch(VersionBatch batch, Outcome outcome) {
 
 void VersionTransfer::finish_step(std::optional<Outcome> outcome) {
   nonce_ = 0;
+  window_slot_.reset();
   std::exchange(on_done_, nullptr)(outcome);
 }
 

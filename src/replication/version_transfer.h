@@ -15,7 +15,7 @@ class VersionTransfer {
     VersionQuery query;
     WorkClass work_class = WorkClass::kRebuild;
     bool is_repair = false;
-    Duration timeout{};
+    Duration timeout{};  // For the wait in the source's FetchWindow, and again for the reply.
   };
   struct Outcome {
     VersionCursor next;
@@ -24,7 +24,7 @@ class VersionTransfer {
   };
 
   explicit VersionTransfer(MemberContext& context)
-      : context_(context), timeout_timer_(context.node.runtime.loop) {}
+      : context_(context), timer_(context.node.runtime.loop) {}
 
   // `on_done` receives nothing if the source refused or was silent, or the store is full. It never
   // runs inside this call.
@@ -33,6 +33,8 @@ class VersionTransfer {
   void handle_reply(FetchReply& reply);
 
  private:
+  void start_timeout(Duration timeout);
+  void send_fetch();
   bool is_expected_batch(const VersionBatch& batch) const;
   void merge_batch(VersionBatch batch, Outcome outcome);
   void finish_step(std::optional<Outcome> outcome);
@@ -41,7 +43,9 @@ class VersionTransfer {
   Step step_;
   uint64_t nonce_ = 0;  // Zero unless a reply is expected.
   Callback<std::optional<Outcome>> on_done_;
-  Timer timeout_timer_;
+  Instant send_time_;
+  Timer timer_;
+  std::optional<FetchWindow::Slot> window_slot_;
   Lifetime lifetime_;
 };
 

@@ -14,6 +14,7 @@ enum class WorkClass : uint8_t {
   kCriticalRebuild,  // The group has at most one complete copy, or a checkpoint is overdue.
   kRebuild,
   kMaintenance,  // Checkpoints, snapshot deletion and replica deletion.
+  kBackup,       // Reads of a snapshot for a backup.
   kScrub,
 };
 

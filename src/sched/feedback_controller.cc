@@ -101,7 +101,7 @@ void FeedbackController::finish_window(Instant now) {
     reason_ = rate_ > min_rate_ ? LimitReason::kForegroundLatency : LimitReason::kFloor;
   } else if (used_rate < kMinUsedFraction * rate_) {
     // An unused limit has not been tested, so it returns to its initial value.
-    rate_ = std::max(std::min(rate_, initial_rate_), rate_ * kDecayFactor);
+    rate_ = std::clamp(initial_rate_, rate_ * kDecayFactor, rate_ / kDecayFactor);
     reason_ = LimitReason::kDemand;
   } else if (excess <= kRaiseBelowFraction) {
     rate_ = std::min(max_rate_, rate_ * kRaiseFactor);

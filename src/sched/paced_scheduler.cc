@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sched/duty_cycle_controller.h"
 #include "sched/feedback_controller.h"
 
 namespace steadydisk {
@@ -33,6 +34,9 @@ std::unique_ptr<RateController> make_controller(const PacedSchedulerOptions& opt
   if (options.mode == PacingMode::kFeedback) {
     return std::make_unique<FeedbackController>(kMinRate, kInitialRate, kMaxRate);
   }
+  if (options.mode == PacingMode::kDutyCycle) {
+    return std::make_unique<DutyCycleController>(kMinRate, kInitialRate);
+  }
   return std::make_unique<FixedRateController>(options.fixed_rate);
 }
 
@@ -45,8 +49,9 @@ class PacedScheduler::StepPermit final : public Permit {
 
   ~StepPermit() override {
     if (PacedScheduler* scheduler = get_scheduler()) {
-      set_in_flight_bytes(*scheduler, 0);
       const Instant now = scheduler->loop_.get_time();
+      scheduler->controller_->record_step(cost_bytes_, now - start_time_);
+      set_in_flight_bytes(*scheduler, 0);
       scheduler->mean_step_duration_ += (now - start_time_ - scheduler->mean_step_duration_) / 16;
       scheduler->schedule_dispatch();
     }
@@ -151,14 +156,14 @@ uint64_t PacedScheduler::get_rate_limit() const {
 }
 
 LimitReason PacedScheduler::get_limit_reason() const {
-  return options_.mode == PacingMode::kFeedback && !has_foreground_load(loop_.get_time())
+  return options_.mode != PacingMode::kUnpaced && !is_rate_limited(loop_.get_time())
              ? LimitReason::kNoForegroundLoad
              : controller_->get_limit_reason();
 }
 
 bool PacedScheduler::is_rate_limited(Instant now) const {
   return options_.mode == PacingMode::kFixedRate ||
-         (options_.mode == PacingMode::kFeedback && has_foreground_load(now));
+         (options_.mode != PacingMode::kUnpaced && has_foreground_load(now));
 }
 
 // When the class's floor admits its next step. Instant::max() means that a step must end first.

@@ -11,10 +11,12 @@
 
 namespace steadydisk {
 
-inline constexpr size_t kWorkClassCount = 4;
+inline constexpr size_t kWorkClassCount = 5;
 
 enum class PacingMode : uint8_t {
   kFeedback,
+  // DutyCycleController. Off by default while it is compared in journal/pacing.md.
+  kDutyCycle,
   // `fixed_rate` whatever the load. It makes the rebuild time predictable, but is off by default
   // because no one rate suits both an idle and a busy node. See journal/pacing.md.
   kFixedRate,
@@ -29,7 +31,7 @@ struct PacedSchedulerOptions {
   uint64_t fixed_rate = 100'000'000;
   // What each WorkClass gets under any load, even if their sum exceeds the rate limit.
   std::array<uint64_t, kWorkClassCount> floor_rates = {100'000'000, 40'000'000, 10'000'000,
-                                                       500'000};
+                                                       10'000'000, 500'000};
 };
 
 // A token bucket for the rate, and a limit on the bytes in flight. Without foreground load only the

@@ -156,8 +156,8 @@ TEST(PacedSchedulerTest, CutsRateOnLoadStepAndKeepsFloors) {
   node.set_foreground_rate(45'000);
   node.measure_interval(1s);
   EXPECT_LT(node.measure_interval(1s).megabytes_per_second[kRebuildIndex], initial_rate / 2);
-  for (const auto work_class :
-       {WorkClass::kCriticalRebuild, WorkClass::kMaintenance, WorkClass::kScrub}) {
+  for (const auto work_class : {WorkClass::kCriticalRebuild, WorkClass::kMaintenance,
+                                WorkClass::kBackup, WorkClass::kScrub}) {
     node.start_background_work(work_class);
   }
   node.set_foreground_rate(35'000);

@@ -151,6 +151,7 @@ void Journal::write_batch(Batch& batch) {
     ++batch.pending_write_count;
     return [this, &batch] { finish_write(batch); };
   };
+  const IoClass io_class = batch.data_writes.empty() ? IoClass::kMetadata : IoClass::kForeground;
   if (!batch.data_writes.empty()) {
     data_area_.write_slots(std::move(batch.data_writes), IoClass::kForeground, start_write());
   }
@@ -161,8 +162,8 @@ void Journal::write_batch(Batch& batch) {
         std::min(batch.end_position - position, ring_.count_blocks_before_wrap(position));
     device_.write_blocks(
         ring_.get_block(position),
-        {record.get_slice((position - batch.position) * kBlockSize, count * kBlockSize)},
-        IoClass::kForeground, start_write());
+        {record.get_slice((position - batch.position) * kBlockSize, count * kBlockSize)}, io_class,
+        start_write());
     position += count;
   }
 }

@@ -31,9 +31,9 @@ void StoreDevice::read_blocks(uint64_t first_block, Buffer destination, IoClass 
   }
   read_bytes_ += destination.size();
   device_.read(first_block * Device::kDeviceBlockSize, std::move(destination),
-               bind_callback([this, id = start_operation(io_class),
+               bind_callback([this, io_class, id = start_operation(io_class),
                               on_done = std::move(on_done)](Result<> result) mutable {
-                 finish_operation(id, DeviceOperation::kRead);
+                 finish_operation(id, io_class, DeviceOperation::kRead);
                  on_done(std::move(result));
                }));
 }
@@ -48,9 +48,9 @@ void StoreDevice::write_blocks(uint64_t first_block, BufferList buffers, IoClass
   }
   device_.write(first_block * Device::kDeviceBlockSize, std::move(buffers),
                 Device::Durability::kDurable,
-                bind_callback([this, id = start_operation(io_class),
+                bind_callback([this, io_class, id = start_operation(io_class),
                                on_done = std::move(on_done)](const Result<>& result) mutable {
-                  finish_operation(id, DeviceOperation::kWrite);
+                  finish_operation(id, io_class, DeviceOperation::kWrite);
                   result ? on_done() : report_failure(result.error());
                 }));
 }
@@ -77,13 +77,16 @@ std::optional<uint64_t> StoreDevice::start_operation(IoClass io_class) {
   return foreground_operations_.start_operation(loop_.get_time());
 }
 
-void StoreDevice::finish_operation(std::optional<uint64_t> id, DeviceOperation operation) {
+void StoreDevice::finish_operation(std::optional<uint64_t> id, IoClass io_class,
+                                   DeviceOperation operation) {
   if (!id) {
     return;
   }
   last_completion_time_ = loop_.get_time();
   const Duration latency = last_completion_time_ - foreground_operations_.finish_operation(*id);
-  scheduler_.record_foreground_latency(operation, latency);
+  if (io_class == IoClass::kForeground) {
+    scheduler_.record_foreground_latency(operation, latency);
+  }
   recent_latencies_[latency_count_++ % recent_latencies_.size()] = latency;
   auto latencies = recent_latencies_;
   std::ranges::sort(latencies);

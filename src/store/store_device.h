@@ -10,7 +10,13 @@
 
 namespace steadydisk {
 
-enum class IoClass : uint8_t { kForeground, kBackground };
+enum class IoClass : uint8_t {
+  kForeground,
+  // A journal record without client data. It counts towards the device's delay, but is no load for
+  // the scheduler: background work writes such records itself.
+  kMetadata,
+  kBackground,
+};
 
 // The store's only access to its device. It measures foreground latency, and enforces that no
 // operation starts and no callback runs after a failure or after its destruction.
@@ -52,7 +58,7 @@ class StoreDevice {
 
  private:
   std::optional<uint64_t> start_operation(IoClass io_class);
-  void finish_operation(std::optional<uint64_t> id, DeviceOperation operation);
+  void finish_operation(std::optional<uint64_t> id, IoClass io_class, DeviceOperation operation);
 
   EventLoop& loop_;
   Device& device_;

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <list>
+
+#include "base/callback.h"
+#include "base/time.h"
+
+namespace steadydisk {
+
+// Limits the fetches in flight to one source, so that their replies build no queue in the network.
+// The schedulers at both ends see only their devices, and TCP would fill every buffer on the path.
+// In each round of two round trips the limit rises by one, or falls if even the fastest reply has
+// been queued. See journal/pacing.md.
+class FetchWindow {
+ public:
+  // The right to have one fetch in flight, or a position in the queue. Released on destruction.
+  class Slot {
+   public:
+    // `on_grant` runs only if the slot is not granted at once, and must only schedule work.
+    Slot(FetchWindow& window, bool is_critical, Callback<> on_grant);
+    Slot(const Slot&) = delete;
+    Slot& operator=(const Slot&) = delete;
+    ~Slot();
+
+    bool is_granted() const { return is_granted_; }
+
+   private:
+    friend class FetchWindow;
+
+    FetchWindow& window_;
+    std::list<Slot*>& queue_;
+    Callback<> on_grant_;
+    bool is_granted_ = false;
+    std::list<Slot*>::iterator queue_position_;
+  };
+
+  // `transit_time` is a fetch's round trip, less the time for which the source held it.
+  void record_reply(Duration transit_time, Instant now);
+  // Whether network delay has recently kept a fetch waiting.
+  bool is_limiting(Instant now) const { return now < limiting_end_time_; }
+  size_t get_limit() const { return limit_; }
+
+ private:
+  bool has_waiting_slots() const { return !queues_[0].empty() || !queues_[1].empty(); }
+  void grant_slots();
+
+  size_t limit_ = 1;
+  size_t granted_count_ = 0;
+  std::array<std::list<Slot*>, 2> queues_;  // Critical, then ordinary.
+  Duration base_transit_time_ = Duration::max();
+  Duration round_transit_time_ = Duration::max();  // The lowest of this round.
+  size_t round_reply_count_ = 0;
+  Instant last_reply_time_;
+  Instant limiting_end_time_;
+};
+
+}  // namespace steadydisk
