@@ -20,6 +20,7 @@ enum class ErrorCode : uint8_t {
   kCorruption,
   kFenced,
   kUnsupportedVersion,
+  kPermissionDenied,
 };
 
 struct Error {

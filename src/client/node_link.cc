@@ -26,7 +26,8 @@ NodeLink::NodeLink(NodePool& pool, NodeId node_id)
       node_id_(node_id),
       dialer_(pool.runtime_, Hello{.cluster_id = pool.cluster_id_},
               {.on_message = [this](Message&& message) { handle_message(std::move(message)); },
-               .on_close = [this](const Error&) { handle_close(); }}),
+               .on_close = [this](const Error&) { handle_close(); }},
+              &pool.tickets_),
       silence_deadline_(pool.deadlines_, [this] { check_silence(); }),
       round_trip_(kUnmeasuredRoundTrip) {}
 

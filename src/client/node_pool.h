@@ -51,6 +51,8 @@ class NodePool {
 
   const Runtime& get_runtime() const { return runtime_; }
   Instant get_time() const { return runtime_.loop.get_time(); }
+  // A gateway's requests carry these.
+  TicketTable& get_tickets() { return tickets_; }
   DeadlineQueue& get_deadlines() { return deadlines_; }
 
  private:
@@ -69,6 +71,7 @@ class NodePool {
   ClusterId cluster_id_;
   NodePoolOptions options_;
   DeadlineQueue deadlines_;
+  TicketTable tickets_;
   absl::flat_hash_map<NodeId, std::string> addresses_;
   absl::flat_hash_map<NodeId, NodeLink*> links_by_node_id_;
   std::vector<std::unique_ptr<NodeLink>> links_;

@@ -37,7 +37,7 @@ void ManagerLink::send(const proto::ToManager& message) {
 
 void ManagerLink::open_channel() {
   channel_ = std::make_unique<Channel>(
-      runtime_.network.connect(addresses_[address_index_]),
+      runtime_.network.connect_to_manager(addresses_[address_index_]),
       Channel::Handlers{
           .on_message = [this](Message&& message) { handle_message(message); },
           .on_close = [this](const Error& error) { advance_address(error.message); },

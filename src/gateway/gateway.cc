@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 
+#include "access/tickets.h"
 #include "base/rare_path.h"
 #include "control/manager_link.h"
 #include "gateway/export_table.h"
@@ -62,7 +63,7 @@ class Gateway::Implementation {
       update_directory(state->nodes());
       proto::AssignmentUpdate update;
       *update.mutable_volumes() = state->volumes();
-      exports_->apply_update(update);
+      apply_update(update);
     }
     manager_link_.emplace(
         runtime_, options_.manager_addresses,
@@ -122,12 +123,17 @@ class Gateway::Implementation {
     } else if (message.has_directory_update()) {
       update_directory(message.directory_update().nodes());
     } else if (message.has_assignment_update()) {
-      exports_->apply_update(message.assignment_update());
+      apply_update(message.assignment_update());
       received_revision_ = message.assignment_update().revision();
       mark_state_changed();
     } else if (message.has_release_request()) {
       answer_release_request(message.release_request());
     }
+  }
+
+  void apply_update(const proto::AssignmentUpdate& update) {
+    update_tickets(update, context_->pool.get_tickets());
+    exports_->apply_update(update);
   }
 
   void handle_registration(ClusterId cluster_id) {

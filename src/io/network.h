@@ -8,6 +8,7 @@
 #include "base/buffer.h"
 #include "base/callback.h"
 #include "base/result.h"
+#include "io/peer_identity.h"
 
 namespace steadydisk {
 
@@ -42,6 +43,10 @@ class Connection {
   // Whether the peer has closed both directions, even if bytes before its close are still unread.
   // On a Unix socket this is true as soon as the peer's close() or shutdown() has returned.
   virtual bool is_closed_by_peer() const = 0;
+
+  // The authenticated peer of an accepted connection, for as long as the connection exists. Null
+  // without TLS: such a connection is local to the machine, and has every permission.
+  virtual const PeerIdentity* get_peer_identity() const { return nullptr; }
 };
 
 // Accepts connections until it is destroyed.
@@ -52,13 +57,18 @@ class Listener {
   virtual std::string get_address() const = 0;
 };
 
-// An address is "HOST:PORT" or "unix:PATH". TLS belongs in an implementation of this interface.
+// An address is "HOST:PORT" or "unix:PATH". TlsNetwork adds TLS to any implementation.
 class Network {
  public:
   virtual ~Network() = default;
 
   // Never fails directly: an error, including a malformed address, arrives through on_close.
+  // With TLS, the server must be a node.
   virtual std::unique_ptr<Connection> connect(const std::string& address) = 0;
+  // With TLS, the server must be a manager.
+  virtual std::unique_ptr<Connection> connect_to_manager(const std::string& address) {
+    return connect(address);
+  }
   virtual Result<std::unique_ptr<Listener>> listen(
       const std::string& address, Callback<std::unique_ptr<Connection>> on_accept) = 0;
 };

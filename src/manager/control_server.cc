@@ -3,7 +3,10 @@
 #include <utility>
 #include <vector>
 
+#include "access/manager_policy.h"
+#include "base/rare_path.h"
 #include "control/control_frame.h"
+#include "manager/leader_context.h"
 
 namespace steadydisk {
 namespace {
@@ -23,12 +26,16 @@ Result<> ControlServer::listen_on(const std::string& address) {
 
 void ControlServer::set_observer(Observer* observer) {
   observer_ = observer;
+  auditor_.discard_requests();
   for (const auto& [id, peer] : peers_) {
     reject_connection(id);
   }
 }
 
 void ControlServer::send_message(ConnectionId id, const proto::FromManager& message) {
+  if (message.has_admin_reply()) {
+    auditor_.record_reply(message.admin_reply());
+  }
   const auto peer = peers_.find(id);
   if (peer != peers_.end() && !peer->second.rejection_time) {
     peer->second.channel->send(make_control_frame(message));
@@ -37,6 +44,7 @@ void ControlServer::send_message(ConnectionId id, const proto::FromManager& mess
 
 void ControlServer::accept_connection(std::unique_ptr<Connection> connection) {
   const ConnectionId id = next_id_++;
+  peers_[id].identity = connection->get_peer_identity();
   peers_[id].channel = std::make_unique<Channel>(
       std::move(connection),
       Channel::Handlers{
@@ -51,14 +59,57 @@ void ControlServer::accept_connection(std::unique_ptr<Connection> connection) {
 }
 
 void ControlServer::handle_message(ConnectionId id, const Message& message) {
-  if (peers_.at(id).rejection_time) {
+  Peer& peer = peers_.at(id);
+  if (peer.rejection_time) {
     return;
   }
-  if (const auto request = parse_control_frame<proto::ToManager>(message)) {
-    observer_->handle_message(id, *request);
-  } else {
+  const auto request = parse_control_frame<proto::ToManager>(message);
+  if (!request) {
     drop_connection(id);
+    return;
   }
+  const Result<> permission =
+      peer.identity != nullptr ? authorize_control_message(*peer.identity, *request) : Result<>();
+  if (!permission) {
+    count_rare_path<"manager.permission_denied">();
+    auditor_.record_denial(*peer.identity, *request, permission.error());
+    send_failure(id, *request, permission.error());
+    peer.rejection_time = runtime_.loop.get_time();
+    observer_->handle_close(id);
+  } else if (auditor_.needs_record(*request)) {
+    auditor_.record_request(peer.identity, *request,
+                            lifetime_.bind([this, id, request = *request](const Result<>& result) {
+                              handle_audit_result(id, request, result);
+                            }));
+  } else {
+    observer_->handle_message(id, *request);
+  }
+}
+
+void ControlServer::handle_audit_result(ConnectionId id, const proto::ToManager& request,
+                                        const Result<>& result) {
+  if (const auto peer = peers_.find(id); peer == peers_.end() || peer->second.rejection_time) {
+    auditor_.discard_request(request.admin_request().request_id());
+  } else if (result) {
+    observer_->handle_message(id, request);
+  } else {
+    send_failure(
+        id, request,
+        {result.error().code, "the request was not run, because the manager cannot audit it: " +
+                                  result.error().message});
+  }
+}
+
+void ControlServer::send_failure(ConnectionId id, const proto::ToManager& request,
+                                 const Error& error) {
+  proto::FromManager message;
+  if (request.has_admin_request()) {
+    message.mutable_admin_reply()->set_request_id(request.admin_request().request_id());
+    *message.mutable_admin_reply()->mutable_failure() = make_failure(error);
+  } else {
+    *message.mutable_registration_failure() = make_failure(error);
+  }
+  send_message(id, message);
 }
 
 void ControlServer::drop_connection(ConnectionId id) {

@@ -5,11 +5,13 @@
 #include <string>
 
 #include "manager/cluster_model.h"
+#include "manager/request_auditor.h"
 #include "wire/channel.h"
 
 namespace steadydisk {
 
-// The manager's listener and its connections. Without an observer it answers NotLeader.
+// The manager's listener and its connections. Without an observer it answers NotLeader. The
+// observer gets only messages that their sender is permitted to send.
 class ControlServer {
  public:
   class Observer {
@@ -22,7 +24,9 @@ class ControlServer {
     ~Observer() = default;
   };
 
-  explicit ControlServer(Runtime runtime) : runtime_(runtime), timer_(runtime.loop) {}
+  // `audit_log` may be null.
+  ControlServer(Runtime runtime, AuditLog* audit_log)
+      : runtime_(runtime), auditor_(audit_log), timer_(runtime.loop) {}
 
   Result<> listen_on(const std::string& address);
   // Every existing connection gets NotLeader, so an observer sees whole connections only.
@@ -36,20 +40,26 @@ class ControlServer {
   struct Peer {
     std::unique_ptr<Channel> channel;
     std::optional<Instant> rejection_time;
+    const PeerIdentity* identity = nullptr;  // The channel owns it. Null without TLS.
   };
 
   void accept_connection(std::unique_ptr<Connection> connection);
   void handle_message(ConnectionId id, const Message& message);
+  void handle_audit_result(ConnectionId id, const proto::ToManager& request,
+                           const Result<>& result);
+  void send_failure(ConnectionId id, const proto::ToManager& request, const Error& error);
   void drop_connection(ConnectionId id);
   void reject_connection(ConnectionId id);
   void send_keep_alives();
 
   Runtime runtime_;
+  RequestAuditor auditor_;
   Observer* observer_ = nullptr;
   std::unique_ptr<Listener> listener_;
   std::map<ConnectionId, Peer> peers_;
   ConnectionId next_id_ = 1;
   Timer timer_;
+  Lifetime lifetime_;
 };
 
 }  // namespace steadydisk

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "access/tickets.h"
 #include "manager/names.h"
 #include "manager/node_registry.h"
 
@@ -128,7 +129,10 @@ void GatewayRegistry::send_update(GatewayState& gateway, bool is_full) {
   update.set_is_full(is_full);
   for (const VolumeId id : is_full ? gateway.volume_ids : dirty_ids) {
     if (gateway.volume_ids.contains(id)) {
-      fill_assignment(*context_.state.find_volume(id), gateway.name, *update.add_volumes());
+      proto::VolumeAssignment& assignment = *update.add_volumes();
+      fill_assignment(*context_.state.find_volume(id), gateway.name, assignment);
+      add_tickets(context_.options.ticket_keys, context_.state.get_cluster_id(), gateway.name,
+                  assignment);
     } else {
       update.add_removed_volume_ids(id);
     }

@@ -14,7 +14,7 @@ Manager::Manager(Runtime runtime, KeyValueStore& store, ManagerOptions options,
       store_(store),
       options_(std::move(options)),
       on_fatal_error_(std::move(on_fatal_error)),
-      server_(std::make_unique<ControlServer>(runtime)),
+      server_(std::make_unique<ControlServer>(runtime, options_.audit_log)),
       election_(std::make_unique<LeaderElection>(runtime, store, options_.name,
                                                  options_.leader_timeout)) {
   if (Result<> listening = server_->listen_on(options_.listen_address); !listening) {

@@ -1,16 +1,21 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "base/time.h"
 
 namespace steadydisk {
+
+class AuditLog;
 
 struct ManagerOptions {
   // Unique among the cluster's managers. A manager that finds its own name in the leader key at
   // startup takes over at once.
   std::string name;
   std::string listen_address;
+  std::vector<std::string> ticket_keys;  // The first signs the gateways' access tickets.
+  AuditLog* audit_log = nullptr;         // Optional. It outlives the manager.
   // A standby takes over when the leader key has not changed for this long.
   Duration leader_timeout = 2s;
   // A node that is silent for this long is down, and its voters are replaced.

@@ -1,1 +1,1 @@
-add_component(node DEPENDS steadydisk_control steadydisk_replication TEST_DEPENDS steadydisk_simio)
+add_component(node DEPENDS steadydisk_access steadydisk_replication TEST_DEPENDS steadydisk_simio)

@@ -18,9 +18,12 @@ bool expects_reply(const Message& message) {
 
 }  // namespace
 
-NodeTransport::NodeTransport(Runtime runtime, const NodeIdentity& identity,
+NodeTransport::NodeTransport(Runtime runtime, const NodeIdentity& identity, TicketKeys ticket_keys,
                              Callback<ChannelId, Message&&> on_message)
-    : runtime_(runtime), identity_(identity), on_message_(std::move(on_message)) {
+    : runtime_(runtime),
+      identity_(identity),
+      ticket_keys_(std::move(ticket_keys)),
+      on_message_(std::move(on_message)) {
   for (const PeerAddress& peer : identity.peers) {
     set_peer_address(peer.node_id, peer.address);
   }
@@ -143,6 +146,9 @@ void NodeTransport::create_dialer(Link& link, const std::string& address) {
 void NodeTransport::accept_connection(std::unique_ptr<Connection> connection) {
   const ChannelId channel = ++last_channel_id_;
   AcceptedChannel& accepted = channels_[channel];
+  if (const PeerIdentity* peer = connection->get_peer_identity()) {
+    accepted.policy = std::make_unique<NodePolicy>(*peer, ticket_keys_);
+  }
   accepted.channel = std::make_unique<Channel>(
       std::move(connection),
       Channel::Handlers{[this, channel](Message&& message) {
@@ -155,6 +161,13 @@ void NodeTransport::accept_connection(std::unique_ptr<Connection> connection) {
 
 void NodeTransport::handle_accepted_message(ChannelId channel, Message&& message) {
   AcceptedChannel& accepted = channels_.at(channel);
+  if (accepted.policy) {
+    if (const Result<> result = accepted.policy->authorize_message(identity_.cluster_id, message);
+        !result) {
+      refuse_message(channel, message, result.error());
+      return;
+    }
+  }
   if (!accepted.hello_timer) {
     on_message_(channel, std::move(message));
     return;
@@ -169,6 +182,18 @@ void NodeTransport::handle_accepted_message(ChannelId channel, Message&& message
   if (hello->sender_node_id != 0) {
     peer_channels_.insert(channel);
     accepted.channel->send(SpaceNotice{space_level_});
+  }
+}
+
+// A refused request or ticket leaves the connection open for the gateway's other volumes.
+void NodeTransport::refuse_message(ChannelId channel, const Message& message, const Error& error) {
+  count_rare_path<"node.permission_denied">();
+  denial_warning_.log_warning(runtime_.loop.get_time(), error.message);
+  if (const RequestHeader* header = find_request_header(message)) {
+    send_reply(channel, Rejection{header->group_id, header->member_id, header->request_id,
+                                  Rejection::Reason::kUnavailable});
+  } else if (!std::holds_alternative<AccessTicket>(message)) {
+    close_channel(channel);
   }
 }
 

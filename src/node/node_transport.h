@@ -6,6 +6,8 @@
 #include <set>
 #include <string>
 
+#include "access/node_policy.h"
+#include "io/throttled_warning.h"
 #include "node/node_identity.h"
 #include "replication/node_context.h"
 #include "wire/dialer.h"
@@ -17,7 +19,7 @@ namespace steadydisk {
 class NodeTransport final : public Transport {
  public:
   // `on_message` receives channel 0 for a reply. `identity` must outlive the transport.
-  NodeTransport(Runtime runtime, const NodeIdentity& identity,
+  NodeTransport(Runtime runtime, const NodeIdentity& identity, TicketKeys ticket_keys,
                 Callback<ChannelId, Message&&> on_message);
 
   // Returns the bound address.
@@ -47,6 +49,7 @@ class NodeTransport final : public Transport {
   struct AcceptedChannel {
     std::unique_ptr<Channel> channel;
     std::unique_ptr<Timer> hello_timer;  // Null once the Hello has arrived.
+    std::unique_ptr<NodePolicy> policy;  // Null without TLS.
   };
 
   Peer* find_peer(NodeId node_id) const;
@@ -55,10 +58,13 @@ class NodeTransport final : public Transport {
   void create_dialer(Link& link, const std::string& address);
   void accept_connection(std::unique_ptr<Connection> connection);
   void handle_accepted_message(ChannelId channel, Message&& message);
+  void refuse_message(ChannelId channel, const Message& message, const Error& error);
   void close_channel(ChannelId channel);
 
   Runtime runtime_;
   const NodeIdentity& identity_;
+  TicketKeys ticket_keys_;
+  ThrottledWarning denial_warning_;
   Callback<ChannelId, Message&&> on_message_;
   std::map<NodeId, std::unique_ptr<Peer>> peers_;
   std::map<ChannelId, AcceptedChannel> channels_;

@@ -13,7 +13,7 @@ namespace steadydisk::sim {
 bool is_group_message(MessageType type) {
   return type != get_message_type<Hello>() && type != get_message_type<Ping>() &&
          type != get_message_type<Pong>() && type != get_message_type<SpaceNotice>() &&
-         type != get_message_type<ControlFrame>();
+         type != get_message_type<ControlFrame>() && type != get_message_type<AccessTicket>();
 }
 
 class FrameTap::TappedConnection final : public Connection {
@@ -41,6 +41,9 @@ class FrameTap::TappedConnection final : public Connection {
   void send(Buffer buffer) override { connection_->send(std::move(buffer)); }
   size_t get_queued_bytes() const override { return connection_->get_queued_bytes(); }
   bool is_closed_by_peer() const override { return connection_->is_closed_by_peer(); }
+  const PeerIdentity* get_peer_identity() const override {
+    return connection_->get_peer_identity();
+  }
   void set_receiving_paused(bool is_paused) override {
     is_paused_ = is_paused;
     connection_->set_receiving_paused(is_paused);

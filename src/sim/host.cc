@@ -9,6 +9,7 @@ namespace steadydisk::sim {
 namespace {
 
 constexpr Duration kOperatorDelay = 200ms;
+constexpr const char* kTicketKey = "the simulated cluster's ticket key";
 
 }  // namespace
 
@@ -57,6 +58,7 @@ NodeHost::NodeHost(Environment& environment, std::string name)
 
 void NodeHost::create_daemon() {
   const Environment& environment = get_environment();
+  get_process().set_identity({PeerRole::kNode, get_name()});
   device_ = disk_.open_device(get_process());
   scheduler_ = std::make_unique<PacedScheduler>(get_process());
   node_ =
@@ -65,6 +67,7 @@ void NodeHost::create_daemon() {
                                          .host = get_name(),
                                          .listen_address = get_name() + ":7100",
                                          .manager_addresses = environment.manager_addresses,
+                                         .ticket_keys = {kTicketKey},
                                          .scrub_interval = environment.scenario.scrub_interval,
                                          .log_cache_bytes = environment.scenario.log_cache_bytes},
                              make_fatal_error_handler());
@@ -89,6 +92,7 @@ bool NodeHost::repair_host(const Error& error) {
 }
 
 void GatewayHost::create_daemon() {
+  get_process().set_identity({PeerRole::kGateway, get_name()});
   gateway_ = std::make_unique<Gateway>(
       get_runtime(), state_file_, GatewayOptions{get_name(), get_environment().manager_addresses},
       make_fatal_error_handler());
@@ -108,9 +112,10 @@ bool GatewayHost::repair_host(const Error&) {
 }
 
 void ManagerHost::create_daemon() {
+  get_process().set_identity({PeerRole::kManager, get_name()});
   etcd_client_ = etcd_.create_client(get_process());
   manager_ = std::make_unique<Manager>(get_runtime(), *etcd_client_,
-                                       ManagerOptions{get_name(), get_address()},
+                                       ManagerOptions{get_name(), get_address(), {kTicketKey}},
                                        make_fatal_error_handler());
 }
 

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -30,6 +31,9 @@ class SimulatedProcess final : public EventLoop, public Network {
   Runtime& get_runtime() { return runtime_; }
   SimulatedWorld& get_world() { return world_; }
   const std::string& get_name() const { return name_; }
+  // What its peers see as the identity of its later connections, as if it had a certificate.
+  void set_identity(PeerIdentity identity) { identity_ = std::move(identity); }
+  const std::optional<PeerIdentity>& get_identity() const { return identity_; }
   // Whether the event now running is an iteration of this loop.
   bool is_executing() const { return is_executing_; }
 
@@ -75,6 +79,7 @@ class SimulatedProcess final : public EventLoop, public Network {
 
   SimulatedWorld& world_;
   std::string name_;
+  std::optional<PeerIdentity> identity_;
   Random random_;
   Runtime runtime_{*this, *this, random_};
   Duration clock_offset_;

@@ -40,6 +40,9 @@ class SimulatedSocket::Handle final : public Connection {
     const auto peer = socket_->peer_.lock();
     return socket_->error_ || (peer != nullptr && peer->is_closed());
   }
+  const PeerIdentity* get_peer_identity() const override {
+    return socket_->peer_identity_ ? &*socket_->peer_identity_ : nullptr;
+  }
 
  private:
   std::shared_ptr<SimulatedSocket> socket_;
@@ -57,6 +60,7 @@ void SimulatedSocket::join_sockets(const std::shared_ptr<SimulatedSocket>& clien
   client->peer_host_ = server->host_;
   server->peer_ = client;
   server->peer_host_ = client->host_;
+  server->peer_identity_ = client->process_->get_identity();
   client->schedule_transmission();
 }
 

@@ -12,8 +12,8 @@ constexpr Duration kStableConnectionAge = 1s;
 
 }  // namespace
 
-Dialer::Dialer(Runtime runtime, Hello hello, Channel::Handlers handlers)
-    : runtime_(runtime), hello_(hello), handlers_(std::move(handlers)) {}
+Dialer::Dialer(Runtime runtime, Hello hello, Channel::Handlers handlers, const TicketTable* tickets)
+    : runtime_(runtime), hello_(hello), handlers_(std::move(handlers)), tickets_(tickets) {}
 
 Dialer::~Dialer() = default;
 
@@ -31,8 +31,20 @@ bool Dialer::send(const Message& message) {
     }
     open_channel();
   }
+  present_tickets(message);
   channel_->send(message);
   return true;
+}
+
+void Dialer::present_tickets(const Message& message) {
+  const RequestHeader* header = tickets_ != nullptr ? find_request_header(message) : nullptr;
+  const auto* group = header != nullptr ? tickets_->find_tickets(header->group_id) : nullptr;
+  if (group != nullptr &&
+      std::exchange(presented_revisions_[header->group_id], group->revision) != group->revision) {
+    for (const auto& [volume_id, ticket] : group->tickets) {
+      channel_->send(ticket);
+    }
+  }
 }
 
 size_t Dialer::get_queued_bytes() const { return channel_ ? channel_->get_queued_bytes() : 0; }
@@ -45,6 +57,7 @@ void Dialer::reset_connection() {
 
 void Dialer::open_channel() {
   connect_time_ = runtime_.loop.get_time();
+  presented_revisions_.clear();
   channel_ =
       std::make_unique<Channel>(runtime_.network.connect(address_),
                                 Channel::Handlers{

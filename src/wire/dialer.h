@@ -13,7 +13,10 @@ namespace steadydisk {
 class Dialer {
  public:
   // `on_close` is called for every lost connection and failed attempt.
-  Dialer(Runtime runtime, Hello hello, Channel::Handlers handlers);
+  // A request is preceded by those of its group's `tickets` that the connection has not carried.
+  // `tickets` may be null, and otherwise outlives the dialer.
+  Dialer(Runtime runtime, Hello hello, Channel::Handlers handlers,
+         const TicketTable* tickets = nullptr);
   ~Dialer();
 
   // A different address closes the connection and clears the delay.
@@ -29,11 +32,14 @@ class Dialer {
 
  private:
   void open_channel();
+  void present_tickets(const Message& message);
   void handle_close(const Error& error);
 
   Runtime runtime_;
   Hello hello_;
   Channel::Handlers handlers_;
+  const TicketTable* tickets_;
+  absl::flat_hash_map<GroupId, uint64_t> presented_revisions_;  // On this connection.
   std::string address_;
   Duration retry_delay_{};
   Instant connect_time_;

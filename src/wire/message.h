@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <variant>
 
+#include "wire/access_ticket.h"
 #include "wire/client_messages.h"
 #include "wire/peer_messages.h"
 
@@ -17,10 +18,23 @@ struct ControlFrame {
   STEADYDISK_FIELDS(bytes)
 };
 
-// The order is part of the wire format: add new alternatives at the end.
+// The order is part of the wire format: add new alternatives at the end. access/node_policy.cc
+// decides who may send each.
 using Message =
     std::variant<Hello, Ping, Pong, CommitRequest, CommitReply, ReadRequest, ReadReply, Rejection,
                  AppendRequest, InstallRequest, AppendReply, ProbeRequest, ProbeReply, VoteRequest,
-                 VoteReply, FetchRequest, FetchReply, SpaceNotice, ControlFrame>;
+                 VoteReply, FetchRequest, FetchReply, SpaceNotice, ControlFrame, AccessTicket>;
+
+// Null unless `message` is a client's request to one member of a group.
+inline const RequestHeader* find_request_header(const Message& message) {
+  return std::visit(
+      []<typename T>(const T& body) -> const RequestHeader* {
+        if constexpr (requires { requires std::same_as<decltype(T::header), RequestHeader>; }) {
+          return &body.header;
+        }
+        return nullptr;
+      },
+      message);
+}
 
 }  // namespace steadydisk

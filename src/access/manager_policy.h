@@ -1,0 +1,19 @@
+#pragma once
+
+#include "base/result.h"
+#include "control/control.pb.h"
+#include "io/peer_identity.h"
+
+namespace steadydisk {
+
+// True if `request` changes nothing and returns no volume data. Any other request needs the admin
+// role, and goes to the audit log.
+bool is_read_only_request(const proto::AdminRequest& request);
+
+// The name of the field of the body that `message` has, such as "create_volumes".
+std::string get_request_name(const proto::ToManager& message);
+
+// Decides what `peer` may send to a manager. Whatever no rule permits is denied.
+Result<> authorize_control_message(const PeerIdentity& peer, const proto::ToManager& message);
+
+}  // namespace steadydisk
