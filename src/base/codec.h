@@ -40,47 +40,61 @@ class Encoder {
   // Appends to `output`, which must outlive the encoder.
   explicit Encoder(std::vector<std::byte>& output) : output_(output) {}
 
-  template <Scalar T>
-  void encode(T value) {
-    const size_t offset = output_.size();
-    output_.resize(offset + sizeof(value));
-    std::memcpy(&output_[offset], &value, sizeof(value));
-  }
-  template <Record T>
-  void encode(const T& value) {
-    std::apply([&](const auto&... field) { (this->encode(field), ...); }, value.get_fields());
-  }
-  template <Sequence T>
-  void encode(const T& values) {
-    encode(static_cast<uint32_t>(values.size()));
-    for (const auto& value : values) {
-      encode(value);
-    }
-  }
-  // The same layout as any sequence, in one copy. A block map is gigabytes of these.
-  void encode(const std::vector<uint64_t>& words) {
-    encode(static_cast<uint32_t>(words.size()));
-    const auto bytes = std::as_bytes(std::span(words));
-    output_.insert(output_.end(), bytes.begin(), bytes.end());
-  }
+  // Measures first, because growing the vector for each field costs more than a second traversal.
   template <typename T>
-  void encode(const std::optional<T>& value) {
-    encode(value.has_value());
-    if (value) {
-      encode(*value);
-    }
+  void encode(const T& value) {
+    size_t size = 0;
+    visit_bytes(value, [&](const void*, size_t count) { size += count; });
+    output_.resize(output_.size() + size);
+    std::byte* position = output_.data() + output_.size() - size;
+    visit_bytes(value, [&](const void* bytes, size_t count) {
+      std::memcpy(position, bytes, count);
+      position += count;
+    });
   }
-  template <typename... Ts>
-  void encode(const std::variant<Ts...>& value) {
-    encode(static_cast<uint8_t>(value.index()));
-    std::visit([&](const auto& alternative) { this->encode(alternative); }, value);
-  }
-  void encode(const Buffer& payload) { payload_ = &payload; }
 
   // The Buffer field of the encoded value, or null. A value has at most one.
   const Buffer* get_payload() const { return payload_; }
 
  private:
+  // Each overload calls `sink` with the address and size of each piece of the encoding, in order.
+  template <Scalar T>
+  void visit_bytes(T value, const auto& sink) {
+    sink(&value, sizeof(value));
+  }
+  template <Record T>
+  void visit_bytes(const T& value, const auto& sink) {
+    std::apply([&](const auto&... field) { (this->visit_bytes(field, sink), ...); },
+               value.get_fields());
+  }
+  template <Sequence T>
+  void visit_bytes(const T& values, const auto& sink) {
+    visit_bytes(static_cast<uint32_t>(values.size()), sink);
+    for (const auto& value : values) {
+      visit_bytes(value, sink);
+    }
+  }
+  // The same layout as any sequence, in one copy. A block map is gigabytes of these.
+  void visit_bytes(const std::vector<uint64_t>& words, const auto& sink) {
+    visit_bytes(static_cast<uint32_t>(words.size()), sink);
+    if (!words.empty()) {
+      sink(words.data(), words.size() * sizeof(uint64_t));
+    }
+  }
+  template <typename T>
+  void visit_bytes(const std::optional<T>& value, const auto& sink) {
+    visit_bytes(value.has_value(), sink);
+    if (value) {
+      visit_bytes(*value, sink);
+    }
+  }
+  template <typename... Ts>
+  void visit_bytes(const std::variant<Ts...>& value, const auto& sink) {
+    visit_bytes(static_cast<uint8_t>(value.index()), sink);
+    std::visit([&](const auto& alternative) { this->visit_bytes(alternative, sink); }, value);
+  }
+  void visit_bytes(const Buffer& payload, const auto& /*sink*/) { payload_ = &payload; }
+
   std::vector<std::byte>& output_;
   const Buffer* payload_ = nullptr;
 };

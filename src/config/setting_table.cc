@@ -109,6 +109,10 @@ Setting SettingTable::bind_variable(Duration& variable) {
   return bind_parser(SettingType::kDuration, variable, parse_duration);
 }
 
+Setting SettingTable::bind_variable(std::optional<Duration>& variable) {
+  return bind_parser(SettingType::kDuration, variable, parse_optional_duration);
+}
+
 Setting SettingTable::bind_variable(bool& variable) {
   return bind_parser(SettingType::kBoolean, variable, parse_boolean);
 }

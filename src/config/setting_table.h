@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -24,7 +25,8 @@ struct Setting {
 };
 
 // Binds keys to variables, so that a flag and a TOML key share one parser. The type of a variable
-// selects the syntax: a uint64_t is a size. The variables must outlive the table.
+// selects the syntax: a uint64_t is a size, and an optional duration is cleared by "0s". The
+// variables must outlive the table.
 class SettingTable {
  public:
   template <typename Value>
@@ -51,6 +53,7 @@ class SettingTable {
   static Setting bind_variable(std::vector<std::string>& variable);
   static Setting bind_variable(uint64_t& variable);
   static Setting bind_variable(Duration& variable);
+  static Setting bind_variable(std::optional<Duration>& variable);
   static Setting bind_variable(bool& variable);
 
   Result<const Setting*> find_setting(const std::string& key) const;

@@ -109,4 +109,12 @@ Result<Duration> parse_duration(std::string_view text) {
   return absl::ToChronoNanoseconds(duration);
 }
 
+Result<std::optional<Duration>> parse_optional_duration(std::string_view text) {
+  absl::Duration duration;
+  if (absl::ParseDuration(normalize_text(text), &duration) && duration == absl::ZeroDuration()) {
+    return std::nullopt;
+  }
+  return parse_duration(text);
+}
+
 }  // namespace steadydisk

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -18,5 +19,7 @@ std::string format_size(uint64_t size_bytes);
 
 // Parses a positive duration with a unit: "600ms", "2s", "1h30m" or "7d".
 Result<Duration> parse_duration(std::string_view text);
+// Also accepts a zero, such as "0s", which yields no duration.
+Result<std::optional<Duration>> parse_optional_duration(std::string_view text);
 
 }  // namespace steadydisk

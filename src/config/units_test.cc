@@ -34,6 +34,12 @@ TEST(FormatSizeTest, UsesTheLargestUnit) {
   EXPECT_EQ(format_size(UINT64_MAX), "16 EiB");
 }
 
+TEST(ParseDurationTest, OptionalDurationAcceptsZero) {
+  EXPECT_EQ(parse_optional_duration("0s").value(), std::nullopt);
+  EXPECT_EQ(parse_optional_duration("50us").value(), 50us);
+  EXPECT_FALSE(parse_optional_duration("-1s"));
+}
+
 TEST(ParseDurationTest, RequiresAPositiveValueWithAUnit) {
   EXPECT_EQ(parse_duration("600ms").value_or(0s), 600ms);
   EXPECT_EQ(parse_duration("1h 30m").value_or(0s), 90min);

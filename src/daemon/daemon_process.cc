@@ -28,7 +28,7 @@ void raise_descriptor_limit() {
 void DaemonConfig::add_settings(SettingTable& table) {
   table.add_setting("log_level", log_level, "debug, info (default), warning or error");
   table.add_setting("max_poll_duration", max_poll_duration,
-                    "How long the event loop may poll before it sleeps");
+                    "How long the event loop may poll before it sleeps; 0s disables polling");
 }
 
 Result<std::unique_ptr<DaemonProcess>> DaemonProcess::create(const DaemonConfig& config) {
@@ -42,7 +42,8 @@ Result<std::unique_ptr<DaemonProcess>> DaemonProcess::create(const DaemonConfig&
   std::signal(SIGPIPE, SIG_IGN);
   raise_descriptor_limit();
   start_asynchronous_logging(log_level);
-  return UringEventLoop::create({.max_poll_duration = config.max_poll_duration})
+  return UringEventLoop::create({.max_poll_duration = config.max_poll_duration.value_or(0s),
+                                 .receive_buffer_count = config.receive_buffer_count})
       .map([](std::unique_ptr<UringEventLoop> loop) {
         return std::unique_ptr<DaemonProcess>(new DaemonProcess(std::move(loop)));
       });

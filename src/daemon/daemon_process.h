@@ -13,7 +13,8 @@ namespace steadydisk {
 // The settings that every daemon has.
 struct DaemonConfig {
   std::string log_level = "info";
-  Duration max_poll_duration = EventLoopOptions().max_poll_duration;
+  std::optional<Duration> max_poll_duration = EventLoopOptions().max_poll_duration;
+  uint16_t receive_buffer_count = EventLoopOptions().receive_buffer_count;  // Not a setting.
 
   void add_settings(SettingTable& table);
 };

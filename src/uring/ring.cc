@@ -12,8 +12,7 @@ namespace {
 
 constexpr unsigned kSubmissionQueueSize = 256;
 constexpr unsigned kCompletionQueueSize = 2048;
-// Their product bounds the bytes that one iteration receives. Untouched pages cost no memory.
-constexpr uint16_t kReceiveBufferCount = 128;
+// Untouched pages cost no memory.
 constexpr size_t kReceiveBufferSize = 32 << 10;
 
 uint16_t get_buffer_id(const io_uring_cqe& completion) {
@@ -22,8 +21,8 @@ uint16_t get_buffer_id(const io_uring_cqe& completion) {
 
 }  // namespace
 
-Result<std::unique_ptr<Ring>> Ring::create() {
-  std::unique_ptr<Ring> ring(new Ring);
+Result<std::unique_ptr<Ring>> Ring::create(uint16_t receive_buffer_count) {
+  std::unique_ptr<Ring> ring(new Ring(receive_buffer_count));
   io_uring_params parameters{};
   parameters.flags = IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN |
                      IORING_SETUP_TASKRUN_FLAG | IORING_SETUP_SUBMIT_ALL | IORING_SETUP_CQSIZE;
@@ -58,17 +57,16 @@ Ring::~Ring() {
 }
 
 Result<> Ring::register_receive_buffers() {
-  buffer_ring_ = Buffer::allocate_zeroed(Buffer::kAlignment);
-  static_assert(kReceiveBufferCount * sizeof(io_uring_buf) <= Buffer::kAlignment);
-  receive_memory_ = Buffer::allocate(kReceiveBufferCount * kReceiveBufferSize);
+  buffer_ring_ = Buffer::allocate_zeroed(receive_buffer_count_ * sizeof(io_uring_buf));
+  receive_memory_ = Buffer::allocate(receive_buffer_count_ * kReceiveBufferSize);
   io_uring_buf_reg registration{.ring_addr = reinterpret_cast<uintptr_t>(buffer_ring_.data()),
-                                .ring_entries = kReceiveBufferCount,
+                                .ring_entries = receive_buffer_count_,
                                 .bgid = kReceiveBufferGroup};
   if (const int result = io_uring_register_buf_ring(&ring_, &registration, 0); result < 0) {
     return make_error(ErrorCode::kUnavailable, "cannot register io_uring receive buffers: {}",
                       std::strerror(-result));
   }
-  for (uint16_t buffer_id = 0; buffer_id < kReceiveBufferCount; ++buffer_id) {
+  for (uint16_t buffer_id = 0; buffer_id < receive_buffer_count_; ++buffer_id) {
     provide_receive_buffer(buffer_id);
   }
   return {};
@@ -78,7 +76,7 @@ void Ring::provide_receive_buffer(uint16_t buffer_id) {
   // Not io_uring_buf_ring_add(): in C++, the header's flexible array `bufs` has the wrong offset.
   auto* buffer_ring = reinterpret_cast<io_uring_buf_ring*>(buffer_ring_.data());
   auto* entries = reinterpret_cast<io_uring_buf*>(buffer_ring_.data());
-  io_uring_buf& entry = entries[buffer_ring->tail % kReceiveBufferCount];
+  io_uring_buf& entry = entries[buffer_ring->tail & (receive_buffer_count_ - 1)];
   entry.addr = reinterpret_cast<uintptr_t>(receive_memory_.data() + buffer_id * kReceiveBufferSize);
   entry.len = kReceiveBufferSize;
   entry.bid = buffer_id;
@@ -121,7 +119,7 @@ void Ring::move_overflow_entries() {
 
 // liburing's wrappers can enter the kernel twice, or not at all, for one wait.
 void Ring::submit_and_wait(Duration timeout) {
-  const bool should_wait = timeout > 0s && overflow_entries_.empty();
+  const bool should_wait = timeout > 0s && overflow_entries_.empty() && buffer_waiters_.empty();
   const __kernel_timespec timespec{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
   const io_uring_getevents_arg argument{.ts = should_wait ? reinterpret_cast<uintptr_t>(&timespec)
                                                           : 0};
@@ -137,7 +135,7 @@ void Ring::submit_and_wait(Duration timeout) {
 }
 
 bool Ring::has_pending_events() const {
-  return has_completions() ||
+  return has_completions() || !buffer_waiters_.empty() ||
          (IO_URING_READ_ONCE(*ring_.sq.kflags) & (IORING_SQ_TASKRUN | IORING_SQ_CQ_OVERFLOW)) != 0;
 }
 
@@ -158,6 +156,18 @@ void Ring::deliver_completions() {
       free_indexes_.push_back(index);
     }
     io_uring_cq_advance(&ring_, 1);
+  }
+  resume_buffer_waiters();
+}
+
+// New receives take their buffers before armed ones, which keep the other half.
+void Ring::resume_buffer_waiters() {
+  for (int count = receive_buffer_count_ / 2; count > 0 && !buffer_waiters_.empty(); --count) {
+    Callback<> on_available = std::move(buffer_waiters_.front());
+    buffer_waiters_.pop_front();
+    if (!is_closing_) {
+      on_available();
+    }
   }
 }
 

@@ -22,7 +22,7 @@ class Ring {
   using Handler = Callback<const io_uring_cqe&>;
   static constexpr uint16_t kReceiveBufferGroup = 0;
 
-  static Result<std::unique_ptr<Ring>> create();
+  static Result<std::unique_ptr<Ring>> create(uint16_t receive_buffer_count);
   // Cancels all operations and waits for them, without calling their handlers.
   ~Ring();
 
@@ -30,6 +30,12 @@ class Ring {
   io_uring_sqe* add_operation(Handler handler);
   // `user_data` is that of an added entry. Does nothing if the operation has ended.
   void cancel_operation(uint64_t user_data);
+
+  // For a receive that failed with ENOBUFS. Callbacks run in FIFO order, and only as many for each
+  // deliver_completions() as the buffers can serve, so that no socket starves.
+  void wait_for_receive_buffer(Callback<> on_available) {
+    buffer_waiters_.push_back(std::move(on_available));
+  }
 
   // Submits the queued entries, and waits up to `timeout` for a completion, in one system call.
   void submit_and_wait(Duration timeout);
@@ -48,11 +54,12 @@ class Ring {
     uint32_t generation = 0;
   };
 
-  Ring() = default;
+  explicit Ring(uint16_t receive_buffer_count) : receive_buffer_count_(receive_buffer_count) {}
 
   Result<> register_receive_buffers();
   void provide_receive_buffer(uint16_t buffer_id);
   void move_overflow_entries();
+  void resume_buffer_waiters();
 
   io_uring ring_{};
   bool is_initialized_ = false;
@@ -60,6 +67,8 @@ class Ring {
   std::deque<io_uring_sqe> overflow_entries_;  // Entries that the submission queue had no room for.
   std::deque<Operation> operations_;           // A running handler keeps its address.
   std::vector<uint32_t> free_indexes_;
+  uint16_t receive_buffer_count_;
+  std::deque<Callback<>> buffer_waiters_;
   Buffer buffer_ring_;
   Buffer receive_memory_;
 };

@@ -169,7 +169,7 @@ void Socket::handle_send(int result) {
 
 void Socket::submit_receive() {
   if (state_ != State::kConnected || !handlers_.on_data || is_paused_ || receive_operation_ ||
-      receive_error_ || !backlog_.empty()) {
+      is_waiting_for_buffer_ || receive_error_ || !backlog_.empty()) {
     return;
   }
   io_uring_sqe* entry =
@@ -196,7 +196,13 @@ void Socket::handle_receive(const io_uring_cqe& completion) {
     } else {
       handlers_.on_data(bytes);
     }
-  } else if (completion.res != -ENOBUFS && completion.res != -ECANCELED) {
+  } else if (completion.res == -ENOBUFS) {
+    is_waiting_for_buffer_ = true;
+    loop_.get_ring().wait_for_receive_buffer([self = shared_from_this()] {
+      self->is_waiting_for_buffer_ = false;
+      self->submit_receive();
+    });
+  } else if (completion.res != -ECANCELED) {
     receive_error_ = make_socket_error(-completion.res);
   }
   deliver_backlog();

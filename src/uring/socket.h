@@ -64,6 +64,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   msghdr send_header_{};
 
   std::optional<uint64_t> receive_operation_;
+  bool is_waiting_for_buffer_ = false;
   bool is_paused_ = false;
   // What the kernel had received before a pause took effect.
   std::deque<Buffer> backlog_;

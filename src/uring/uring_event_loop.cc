@@ -1,7 +1,6 @@
 #include "uring/uring_event_loop.h"
 
 #include <sched.h>
-#include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
 
 #include <algorithm>
@@ -15,7 +14,6 @@ namespace steadydisk {
 namespace {
 
 constexpr Duration kMaxSleep = 1h;
-constexpr Duration kStallWarningInterval = 10s;
 // A timer this late means that the thread was descheduled, and that replies may be waiting. The
 // kernel hands over a limited number for each system call, so timers wait for several iterations.
 constexpr Duration kLateTimerThreshold = 1ms;
@@ -36,7 +34,7 @@ void handle_termination_signal(int /*signal_number*/) {
 }  // namespace
 
 Result<std::unique_ptr<UringEventLoop>> UringEventLoop::create(EventLoopOptions options) {
-  auto ring = Ring::create();
+  auto ring = Ring::create(options.receive_buffer_count);
   if (!ring) {
     return tl::unexpected(std::move(ring.error()));
   }
@@ -106,13 +104,14 @@ void UringEventLoop::run() {
   do {
     wait_for_events();
     const Instant start_time = get_time();
+    const Instant due_time = std::min(start_time, timers_.get_next_deadline());
     ring_->deliver_completions();
     run_callbacks(completions_);
     run_expired_timers(start_time);
     while (!deferred_.empty() || !submissions_.empty()) {
       run_callbacks(deferred_.empty() ? submissions_ : deferred_);
     }
-    record_iteration(start_time);
+    get_stall_detector().record_iteration(due_time, get_time());
   } while (!is_stop_requested_);
   is_stop_requested_ = false;
   ring_->submit_and_wait(0s);  // The last iteration's sends.
@@ -164,21 +163,6 @@ void UringEventLoop::run_callbacks(std::vector<Callback<>>& queue) {
     std::exchange(callback, nullptr)();
   }
   running_batch_.clear();
-}
-
-void UringEventLoop::record_iteration(Instant start_time) {
-  const Instant now = get_time();
-  const Duration duration = now - start_time;
-  statistics_.iteration_durations.record(duration);
-  if (duration < options_.stall_threshold) {
-    return;
-  }
-  ++statistics_.stall_count;
-  if (now >= next_stall_warning_time_) {
-    next_stall_warning_time_ = now + kStallWarningInterval;
-    spdlog::warn("event loop stalled: one iteration took {} ms (stall_count={})", duration / 1ms,
-                 statistics_.stall_count);
-  }
 }
 
 }  // namespace steadydisk

@@ -4,7 +4,6 @@
 #include <mutex>
 #include <vector>
 
-#include "base/histogram.h"
 #include "base/result.h"
 #include "io/event_loop.h"
 #include "uring/timer_queue.h"
@@ -17,13 +16,8 @@ struct EventLoopOptions {
   // The longest time for which the loop polls for completions before it sleeps. Zero never polls.
   // It polls only while recent waits were shorter than this. See journal/event-loop.md.
   Duration max_poll_duration = 50us;
-  // An iteration whose callbacks take longer is logged and counted as a stall.
-  Duration stall_threshold = 20ms;
-};
-
-struct EventLoopStatistics {
-  uint64_t stall_count = 0;
-  LatencyHistogram iteration_durations;  // Without the time spent waiting.
+  // A power of two. All sockets share the buffers, and one iteration fills each at most once.
+  uint16_t receive_buffer_count = 128;
 };
 
 // The production EventLoop. Create, use and destroy it on one thread; only post() may be called
@@ -52,8 +46,6 @@ class UringEventLoop final : public EventLoop {
   void cancel_timer(TimerId id) override { timers_.cancel_timer(id); }
   void defer(Callback<> callback) override { deferred_.push_back(std::move(callback)); }
 
-  const EventLoopStatistics& get_statistics() const { return statistics_; }
-
   // For the I/O classes of this directory.
   Ring& get_ring() { return *ring_; }
   // Runs `callback` after the deferred callbacks, so that it submits everything they queued.
@@ -69,7 +61,6 @@ class UringEventLoop final : public EventLoop {
   void run_expired_timers(Instant now);
   void run_callbacks(std::vector<Callback<>>& queue);
   void read_wake_descriptor();
-  void record_iteration(Instant start_time);
 
   EventLoopOptions options_;
   std::unique_ptr<Ring> ring_;
@@ -88,9 +79,6 @@ class UringEventLoop final : public EventLoop {
   uint64_t wake_count_ = 0;
   std::mutex posted_mutex_;
   std::vector<Callback<>> posted_;
-
-  EventLoopStatistics statistics_;
-  Instant next_stall_warning_time_;
 };
 
 }  // namespace steadydisk

@@ -104,12 +104,38 @@ TEST_P(UringTest, StopsFromAnotherThreadAndOnSignalAndCountsStalls) {
     });
   });
   loop_->run();
-  EXPECT_GE(loop_->get_statistics().stall_count, 1);
+  EXPECT_GE(loop_->get_stall_detector().get_stall_count(), 1);
   loop_->stop_on_termination_signals();
   raise(SIGTERM);
   loop_->run();
   std::signal(SIGTERM, SIG_DFL);
   std::signal(SIGINT, SIG_DFL);
+}
+
+TEST_P(UringTest, ServesEverySocketWhenReceiveBuffersAreScarce) {
+  constexpr size_t kClientCount = 32;
+  const auto loop = UringEventLoop::create({.receive_buffer_count = 2}).value();
+  UringNetwork network(*loop);
+  std::vector<std::unique_ptr<Connection>> connections;
+  size_t served_count = 0;
+  const auto accept_connection = [&](std::unique_ptr<Connection> connection) {
+    connection->start({.on_data = [&, is_served = false](auto) mutable {
+      if (!std::exchange(is_served, true) && ++served_count == kClientCount) {
+        loop->stop();
+      }
+    }});
+    connections.push_back(std::move(connection));
+  };
+  const auto listener = network.listen("unix:" + get_path(), accept_connection).value();
+  const Buffer data = make_pattern(1 << 20);
+  for (size_t index = 0; index < kClientCount; ++index) {
+    Connection& client = *connections.emplace_back(network.connect(listener->get_address()));
+    client.start({.on_data = [](auto) {}, .on_drain = [&client, &data] { client.send(data); }});
+    client.send(data);
+  }
+  loop->start_timer(loop->get_time() + 30s, [&] { loop->stop(); });
+  loop->run();
+  EXPECT_EQ(served_count, kClientCount);
 }
 
 TEST_P(UringTest, DeliversStreamInOrderAcrossPauses) {
