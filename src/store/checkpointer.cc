@@ -19,7 +19,8 @@ constexpr size_t kUnpacedStepBytes = size_t{128} << 10;
 }  // namespace
 
 Checkpointer::Checkpointer(StoreDevice& device, BackgroundScheduler& scheduler,
-                           const StoreState& state, const Superblock& superblock)
+                           const StoreState& state, const Superblock& superblock,
+                           ReplayStarts replay_starts)
     : device_(device),
       scheduler_(scheduler),
       state_(state),
@@ -27,6 +28,7 @@ Checkpointer::Checkpointer(StoreDevice& device, BackgroundScheduler& scheduler,
       geometry_(superblock.block_count),
       max_checkpoint_bytes_(
           std::min(geometry_.checkpoint_log.block_count * kBlockSize / 32, kMaxCheckpointBytes)),
+      replay_starts_(std::move(replay_starts)),
       pass_cursor_(superblock.pass_cursor),
       image_debt_bytes_(kPaddingDebtBytes),
       durable_position_(superblock.journal_start) {}
@@ -41,12 +43,10 @@ void Checkpointer::add_payload(std::span<const std::byte> payload, uint64_t jour
   image_debt_bytes_ += kImageBytesPerChangeByte * std::ssize(frame.bytes);
   Encoder encoder(frame.bytes);
   while (image_debt_bytes_ > 0) {
-    frame.starts_pass |= !pass_cursor_.is_active;
     image_debt_bytes_ += std::ssize(frame.bytes);
     state_.encode_next_image(pass_cursor_, encoder);
     image_debt_bytes_ -= std::ssize(frame.bytes);
     if (!pass_cursor_.is_active) {
-      frame.ends_pass = true;
       // The pause keeps a small state from being rewritten with every record.
       image_debt_bytes_ = -kImageBytesPerChangeByte * static_cast<int64_t>(max_checkpoint_bytes_);
     }
@@ -122,7 +122,13 @@ void Checkpointer::run_step(std::unique_ptr<BackgroundScheduler::Permit> permit)
     take_frame();
   }
   const size_t size = std::min(bytes.size(), max_size);
-  const Buffer pages = encode_pages(std::span(bytes).first(size), next.last_page_hash);
+  std::optional<PassMark> start_mark;
+  if (next.log_end == superblock_.log_end) {
+    start_mark = PassMark::make_from_cursor(superblock_.pass_cursor);
+    replay_starts_.add_checkpoint(next.log_end, *start_mark);
+  }
+  next.log_start = replay_starts_.advance_start(next.pass_cursor).value_or(next.log_start);
+  const Buffer pages = encode_pages(std::span(bytes).first(size), start_mark, next.last_page_hash);
   bytes.erase(bytes.begin(), bytes.begin() + static_cast<ptrdiff_t>(size));
   const uint64_t block = geometry_.checkpoint_log.get_block(next.log_end);
   next.log_end += pages.size() / kBlockSize;
@@ -179,12 +185,6 @@ bool Checkpointer::start_checkpoint() {
 void Checkpointer::take_frame() {
   const Frame& frame = frames_.front();
   Superblock& next = checkpoint_->superblock;
-  if (frame.starts_pass) {
-    next.pass_start = superblock_.log_end;  // Replay can start only where a checkpoint does.
-  }
-  if (frame.ends_pass) {
-    next.log_start = next.pass_start;
-  }
   next.pass_cursor = frame.pass_cursor;
   next.journal_start = frame.journal_end;
   next.generation = frame.generation;

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "store/replay_starts.h"
 #include "store/superblock.h"
 
 namespace steadydisk {
@@ -12,13 +13,13 @@ namespace steadydisk {
 // Copies journal payloads densely into the checkpoint log, which releases their journal blocks.
 //
 // Between the payloads it inserts pieces of a pass over the whole state, at a fixed ratio to their
-// size. A completed pass releases the log before its start. Because the ratio holds in log order,
-// not in time, the log always has room for the next frame however late the writes are.
+// size. A replica's new image releases the log up to its previous one. Because the ratio holds in
+// log order, not in time, the log always has room for the next frame however late the writes are.
 class Checkpointer {
  public:
   // `superblock` is durable in both copies, and `state` reflects its checkpoint log.
   Checkpointer(StoreDevice& device, BackgroundScheduler& scheduler, const StoreState& state,
-               const Superblock& superblock);
+               const Superblock& superblock, ReplayStarts replay_starts);
 
   // Runs after each checkpoint. The next one waits for a call of set_journal_progress().
   void set_checkpoint_handler(Callback<> handler) { on_checkpoint_ = std::move(handler); }
@@ -42,8 +43,6 @@ class Checkpointer {
     std::vector<std::byte> bytes;
     uint64_t journal_end = 0;
     uint64_t generation = 0;
-    bool starts_pass = false;
-    bool ends_pass = false;
     PassCursor pass_cursor;
   };
 
@@ -68,6 +67,7 @@ class Checkpointer {
   const Geometry geometry_;
   const size_t max_checkpoint_bytes_;
   Callback<> on_checkpoint_;
+  ReplayStarts replay_starts_;
 
   std::deque<Frame> frames_;
   size_t queued_bytes_ = 0;

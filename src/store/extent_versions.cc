@@ -1,31 +1,13 @@
 #include "store/extent_versions.h"
 
 #include <algorithm>
-#include <bit>
 
 namespace steadydisk {
 namespace {
 
-constexpr uint32_t kBlocksPerMaskBit = kBlocksPerExtent / 64;
 constexpr size_t kRetainedVersionsPerStep = 1024;
 constexpr size_t kImageHeaderBytes = 32;
 constexpr size_t kImageVersionBytes = 16;
-
-// An `offset` of kBlocksPerExtent would overflow.
-uint64_t make_key(uint32_t offset, LogIndex index) {
-  return uint64_t{offset} << kLogIndexBits | std::min(index, kMaxLogIndex);
-}
-uint32_t get_key_offset(uint64_t key) { return key >> kLogIndexBits; }
-LogIndex get_key_index(uint64_t key) { return key & kMaxLogIndex; }
-
-void append_words(std::vector<uint64_t>& words, uint32_t offset, const StoredVersion& version) {
-  words.push_back(make_key(offset, version.index));
-  words.push_back(uint64_t{version.slot} << 32 | version.checksum);
-}
-
-StoredVersion parse_words(uint64_t key, uint64_t location) {
-  return {get_key_index(key), static_cast<Slot>(location >> 32), static_cast<Checksum>(location)};
-}
 
 void release_slot(Slot slot, RetentionContext context) {
   if (slot != kNoSlot) {
@@ -36,7 +18,7 @@ void release_slot(Slot slot, RetentionContext context) {
 }  // namespace
 
 StoredVersion ExtentVersions::resolve_block(uint32_t offset, LogIndex as_of_index) const {
-  const StoredVersion newest = get_newest(offset);
+  const StoredVersion newest = newest_.get_version(offset);
   if (newest.index != 0 && newest.index <= as_of_index) {
     return newest;
   }
@@ -45,12 +27,10 @@ StoredVersion ExtentVersions::resolve_block(uint32_t offset, LogIndex as_of_inde
       trim != whole_trims_.begin()) {
     version.index = *--trim;
   }
-  if (auto entry = retained_.upper_bound(make_key(offset, as_of_index));
-      entry != retained_.begin()) {
-    const auto& [key, location] = *--entry;
-    if (get_key_offset(key) == offset && get_key_index(key) > version.index) {
-      version = {get_key_index(key), location.slot, location.checksum};
-    }
+  if (auto entry = retained_.find_upper_bound(KeyedVersion::make_key(offset, as_of_index));
+      entry != retained_.begin() && (--entry)->get_offset() == offset &&
+      entry->get_index() > version.index) {
+    version = entry->get_version();
   }
   return version;
 }
@@ -61,18 +41,12 @@ bool ExtentVersions::contains_version(uint32_t offset, LogIndex index) const {
 
 bool ExtentVersions::is_version_needed(uint32_t offset, LogIndex index,
                                        const GroupState& state) const {
-  LogIndex successor_index = std::max(get_newest(offset).index, get_last_whole_trim());
-  if (index >= successor_index) {
+  const LogIndex newest_index = newest_.get_version(offset).index;
+  if (index >= std::max(newest_index, get_last_whole_trim())) {
     return true;
   }
-  if (const auto trim = std::ranges::upper_bound(whole_trims_, index); trim != whole_trims_.end()) {
-    successor_index = *trim;
-  }
-  if (const auto entry = retained_.upper_bound(make_key(offset, index));
-      entry != retained_.end() && get_key_offset(entry->first) == offset) {
-    successor_index = std::min(successor_index, get_key_index(entry->first));
-  }
-  return state.is_version_retained(index, successor_index);
+  const auto successor = retained_.find_upper_bound(KeyedVersion::make_key(offset, index));
+  return is_needed_before(index, get_index_or_newest(successor, offset), state);
 }
 
 bool ExtentVersions::is_whole_trim_needed(LogIndex index, const GroupState& state) const {
@@ -82,20 +56,18 @@ bool ExtentVersions::is_whole_trim_needed(LogIndex index, const GroupState& stat
 
 bool ExtentVersions::visit_versions(uint32_t first, LogIndex first_index, uint32_t end,
                                     Visitor visitor) const {
-  auto entry = retained_.lower_bound(make_key(first, first_index));
-  for (uint32_t offset = find_populated_offset(first);;
-       offset = find_populated_offset(offset + 1)) {
-    for (; entry != retained_.end() && get_key_offset(entry->first) < std::min(offset + 1, end);
-         ++entry) {
-      const auto& [key, location] = *entry;
-      if (!visitor(get_key_offset(key), {get_key_index(key), location.slot, location.checksum})) {
+  auto entry = retained_.find_lower_bound(KeyedVersion::make_key(first, first_index));
+  for (uint32_t offset = newest_.find_populated_offset(first);;
+       offset = newest_.find_populated_offset(offset + 1)) {
+    for (; entry != retained_.end() && entry->get_offset() < std::min(offset + 1, end); ++entry) {
+      if (!visitor(entry->get_offset(), entry->get_version())) {
         return false;
       }
     }
     if (offset >= end) {
       return true;
     }
-    const StoredVersion& version = (*newest_)[offset];
+    const StoredVersion version = newest_.get_version(offset);
     if ((offset > first || version.index >= first_index) && !visitor(offset, version)) {
       return false;
     }
@@ -104,9 +76,9 @@ bool ExtentVersions::visit_versions(uint32_t first, LogIndex first_index, uint32
 
 bool ExtentVersions::has_unneeded_version(uint32_t first, uint32_t end,
                                           const GroupState& state) const {
-  for (auto entry = retained_.lower_bound(make_key(first, 0));
-       entry != retained_.end() && get_key_offset(entry->first) < end; ++entry) {
-    if (!is_version_needed(get_key_offset(entry->first), get_key_index(entry->first), state)) {
+  const auto last = retained_.find_offset(end);
+  for (auto entry = retained_.find_offset(first); entry != last; ++entry) {
+    if (!is_retained_needed(entry, state)) {
       return true;
     }
   }
@@ -116,29 +88,24 @@ bool ExtentVersions::has_unneeded_version(uint32_t first, uint32_t end,
 }
 
 size_t ExtentVersions::collect_slots(uint32_t first, uint32_t end, std::vector<Slot>& slots) const {
-  size_t version_count = 0;
-  const auto add_slot = [&](Slot slot) {
-    ++version_count;
-    if (slot != kNoSlot) {
-      slots.push_back(slot);
+  size_t version_count = newest_.collect_slots(first, end, slots);
+  retained_.visit_spans(first, end, [&](std::span<const KeyedVersion> entries) {
+    version_count += entries.size();
+    for (const KeyedVersion& entry : entries) {
+      if (entry.slot != kNoSlot) {
+        slots.push_back(entry.slot);
+      }
     }
-  };
-  for (uint32_t offset = first; newest_ && offset < end; ++offset) {
-    add_slot((*newest_)[offset].slot);
-  }
-  for (auto entry = retained_.lower_bound(make_key(first, 0));
-       entry != retained_.end() && get_key_offset(entry->first) < end; ++entry) {
-    add_slot(entry->second.slot);
-  }
+  });
   return version_count;
 }
 
 VersionUsage ExtentVersions::get_usage() const {
   // The extra byte of a retained version pays for the header of each further range.
-  return {.slot_count = newest_slot_count_ + retained_slot_count_,
+  return {.slot_count = newest_.get_slot_count() + retained_slot_count_,
           .retained_slot_count = retained_slot_count_,
           .image_bytes = kImageHeaderBytes + whole_trims_.size() * sizeof(LogIndex) +
-                         newest_run_count_ * kImageVersionBytes +
+                         newest_.get_run_count() * kImageVersionBytes +
                          retained_.size() * (kImageVersionBytes + 1)};
 }
 
@@ -146,16 +113,14 @@ uint32_t ExtentVersions::find_step_end(uint32_t first) const {
   if (retained_.size() <= kRetainedVersionsPerStep) {
     return kBlocksPerExtent;
   }
-  auto entry = retained_.lower_bound(make_key(first, 0));
-  for (size_t count = 0; count < kRetainedVersionsPerStep && entry != retained_.end(); ++count) {
-    ++entry;
-  }
-  return entry == retained_.end() ? kBlocksPerExtent : get_key_offset(entry->first) + 1;
+  const auto entry =
+      retained_.skip_versions(retained_.find_offset(first), kRetainedVersionsPerStep);
+  return entry == retained_.end() ? kBlocksPerExtent : entry->get_offset() + 1;
 }
 
 void ExtentVersions::insert_version(uint32_t offset, StoredVersion version, bool is_repair,
                                     RetentionContext context) {
-  const StoredVersion newest = get_newest(offset);
+  const StoredVersion newest = newest_.get_version(offset);
   if (version.index > std::max(newest.index, get_last_whole_trim())) {
     replace_newest(offset, version, version.index, context);
     return;
@@ -170,7 +135,7 @@ void ExtentVersions::insert_version(uint32_t offset, StoredVersion version, bool
     if (newest.index == version.index) {
       set_newest(offset, version);
     } else {
-      retained_[make_key(offset, version.index)] = {version.slot, version.checksum};
+      retained_.insert_version(KeyedVersion::make_from_version(offset, version));
     }
     return;
   }
@@ -179,8 +144,8 @@ void ExtentVersions::insert_version(uint32_t offset, StoredVersion version, bool
     return;
   }
   add_retained(offset, version);
-  if (auto entry = retained_.find(make_key(offset, version.index));
-      entry != retained_.begin() && get_key_offset((--entry)->first) == offset) {
+  if (auto entry = retained_.find_lower_bound(KeyedVersion::make_key(offset, version.index));
+      entry != retained_.begin() && (--entry)->get_offset() == offset) {
     reclaim_retained(entry, context);
   }
 }
@@ -193,9 +158,9 @@ void ExtentVersions::insert_whole_trim(LogIndex index, RetentionContext context)
   whole_trims_.insert(successor, index);
   highest_index_ = std::max(highest_index_, index);
   reclaim_whole_trims(context.state);
-  for (uint32_t offset = find_populated_offset(0); offset < kBlocksPerExtent;
-       offset = find_populated_offset(offset + 1)) {
-    if ((*newest_)[offset].index <= index) {
+  for (uint32_t offset = newest_.find_populated_offset(0); offset < kBlocksPerExtent;
+       offset = newest_.find_populated_offset(offset + 1)) {
+    if (newest_.get_version(offset).index <= index) {
       replace_newest(offset, {}, index, context);
     }
   }
@@ -205,8 +170,8 @@ void ExtentVersions::reclaim_versions(uint32_t first, uint32_t end, RetentionCon
   if (first == 0) {
     reclaim_whole_trims(context.state);
   }
-  auto entry = retained_.lower_bound(make_key(first, 0));
-  while (entry != retained_.end() && get_key_offset(entry->first) < end) {
+  auto entry = retained_.find_offset(first);
+  while (entry != retained_.end() && entry->get_offset() < end) {
     entry = reclaim_retained(entry, context);
   }
 }
@@ -216,143 +181,78 @@ ExtentImage ExtentVersions::make_image(uint32_t first, uint32_t end) const {
   if (first == 0) {
     image.whole_trims = whole_trims_;
   }
-  image.newest.reserve(size_t{2} * newest_run_count_);
-  for (uint32_t offset = find_populated_offset(first); offset < end;
-       offset = find_populated_offset(offset + 1)) {
-    const StoredVersion& version = (*newest_)[offset];
-    if (offset == first || is_run_start(offset)) {
-      append_words(image.newest, offset, version);
+  newest_.encode_image(first, end, image);
+  image.retained.reserve(2 * std::min(retained_.size(), 2 * kRetainedVersionsPerStep));
+  retained_.visit_spans(first, end, [&](std::span<const KeyedVersion> entries) {
+    for (const KeyedVersion& entry : entries) {
+      entry.append_words(image.retained);
     }
-    if (!version.has_data()) {
-      ++image.newest.back();
-    }
-  }
-  for (auto entry = retained_.lower_bound(make_key(first, 0));
-       entry != retained_.end() && get_key_offset(entry->first) < end; ++entry) {
-    const auto& [key, location] = *entry;
-    append_words(image.retained, get_key_offset(key),
-                 {get_key_index(key), location.slot, location.checksum});
-  }
+  });
   return image;
 }
 
 bool ExtentVersions::load_image(uint32_t first, uint32_t end, const ExtentImage& image) {
-  if (image.newest.size() % 2 != 0 || image.retained.size() % 2 != 0 ||
-      !std::ranges::is_sorted(image.whole_trims) || !load_newest(first, end, image.newest)) {
+  if (image.retained.size() % 2 != 0 || !std::ranges::is_sorted(image.whole_trims) ||
+      !newest_.load_image(first, end, image, highest_index_)) {
     return false;
   }
   if (first == 0) {
     whole_trims_ = image.whole_trims;
     highest_index_ = std::max(highest_index_, get_last_whole_trim());
   }
-  auto entry = retained_.lower_bound(make_key(first, 0));
-  while (entry != retained_.end() && get_key_offset(entry->first) < end) {
+  auto entry = retained_.find_offset(first);
+  while (entry != retained_.end() && entry->get_offset() < end) {
     entry = erase_retained(entry);
   }
 
-  for (size_t word = 0; word < image.retained.size(); word += 2) {
-    const uint32_t offset = get_key_offset(image.retained[word]);
-    const StoredVersion version = parse_words(image.retained[word], image.retained[word + 1]);
-    if (version.index == 0 || offset < first || offset >= end ||
-        (word > 0 && image.retained[word] <= image.retained[word - 2])) {
+  std::vector<KeyedVersion> versions(image.retained.size() / 2);
+  uint64_t previous_key = KeyedVersion::make_key(first, 0);
+  size_t slot_count = 0;
+  for (size_t number = 0; number < versions.size(); ++number) {
+    const KeyedVersion version = KeyedVersion::parse_words(&image.retained[2 * number]);
+    if (version.key <= previous_key || version.get_index() == 0 || version.get_offset() >= end) {
       return false;
     }
-    add_retained(offset, version);
+    previous_key = version.key;
+    slot_count += version.slot != kNoSlot ? 1 : 0;
+    versions[number] = version;
   }
+  retained_.insert_versions(versions);
+  retained_slot_count_ += slot_count;
   return true;
 }
 
-// Fills the array and then counts once, which is faster than set_newest() for each block.
-bool ExtentVersions::load_newest(uint32_t first, uint32_t end, const std::vector<uint64_t>& words) {
-  if (newest_) {
-    std::fill(newest_->begin() + first, newest_->begin() + end, StoredVersion{});
-  } else if (words.empty()) {
-    return true;
-  } else {
-    newest_ = std::make_unique<std::array<StoredVersion, kBlocksPerExtent>>();
+bool ExtentVersions::is_needed_before(LogIndex index, LogIndex successor_index,
+                                      const GroupState& state) const {
+  if (const auto trim = std::ranges::upper_bound(whole_trims_, index);
+      trim != whole_trims_.end() && (successor_index == 0 || *trim < successor_index)) {
+    successor_index = *trim;
   }
-  StoredVersion* const newest = newest_->data();
-  uint64_t mask = populated_mask_;
-  for (size_t word = 0; word < words.size(); word += 2) {
-    const uint32_t offset = get_key_offset(words[word]);
-    StoredVersion version = parse_words(words[word], words[word + 1]);
-    const uint32_t count = version.has_data() ? 1 : std::exchange(version.checksum, 0);
-    if (version.index == 0 || offset < first || uint64_t{offset} + count > end) {
-      return false;
-    }
-    for (uint32_t block = offset; block < offset + count; ++block) {
-      newest[block] = version;
-      mask |= uint64_t{1} << (block / kBlocksPerMaskBit);
-    }
-  }
-  populated_mask_ = mask;
-
-  uint32_t run_count = 0;
-  uint32_t slot_count = 0;
-  LogIndex highest_index = highest_index_;
-  for (; mask != 0; mask &= mask - 1) {
-    const uint32_t begin = std::countr_zero(mask) * kBlocksPerMaskBit;
-    for (uint32_t offset = begin; offset < begin + kBlocksPerMaskBit; ++offset) {
-      const bool has_data = newest[offset].has_data();
-      slot_count += has_data ? 1 : 0;
-      run_count += has_data || is_run_start(offset) ? 1 : 0;
-      highest_index = std::max(highest_index, newest[offset].index);
-    }
-  }
-  newest_run_count_ = run_count;
-  newest_slot_count_ = slot_count;
-  highest_index_ = highest_index;
-  free_array_if_empty();
-  return true;
+  return successor_index == 0 || state.is_version_retained(index, successor_index);
 }
 
-uint32_t ExtentVersions::find_populated_offset(uint32_t first) const {
-  for (uint32_t offset = first; offset < kBlocksPerExtent;) {
-    const uint64_t mask = populated_mask_ >> (offset / kBlocksPerMaskBit);
-    if ((mask & 1) == 0) {
-      offset = (offset / kBlocksPerMaskBit + std::countr_zero(mask)) * kBlocksPerMaskBit;
-    } else if ((*newest_)[offset].index != 0) {
-      return offset;
-    } else {
-      ++offset;
-    }
-  }
-  return kBlocksPerExtent;
+bool ExtentVersions::is_retained_needed(RetainedVersions::Iterator entry,
+                                        const GroupState& state) const {
+  const KeyedVersion& version = *entry;
+  return is_needed_before(version.get_index(), get_index_or_newest(++entry, version.get_offset()),
+                          state);
 }
 
-bool ExtentVersions::is_run_start(uint32_t offset) const {
-  if (offset == kBlocksPerExtent || (*newest_)[offset].index == 0) {
-    return false;
-  }
-  const StoredVersion& version = (*newest_)[offset];
-  return version.has_data() || offset == 0 || (*newest_)[offset - 1].has_data() ||
-         (*newest_)[offset - 1].index != version.index;
+LogIndex ExtentVersions::get_index_or_newest(RetainedVersions::Iterator entry,
+                                             uint32_t offset) const {
+  return entry != retained_.end() && entry->get_offset() == offset
+             ? entry->get_index()
+             : newest_.get_version(offset).index;
 }
 
 void ExtentVersions::set_newest(uint32_t offset, StoredVersion version) {
-  if (!newest_) {
-    newest_ = std::make_unique<std::array<StoredVersion, kBlocksPerExtent>>();
-  }
-  StoredVersion& entry = (*newest_)[offset];
-  newest_run_count_ -= is_run_start(offset) + is_run_start(offset + 1);
-  newest_slot_count_ += version.has_data() - entry.has_data();
-  entry = version;
-  newest_run_count_ += is_run_start(offset) + is_run_start(offset + 1);
-  populated_mask_ |= uint64_t{1} << (offset / kBlocksPerMaskBit);
+  newest_.set_version(offset, version);
   highest_index_ = std::max(highest_index_, version.index);
-  free_array_if_empty();
-}
-
-void ExtentVersions::free_array_if_empty() {
-  if (newest_run_count_ == 0) {
-    newest_.reset();
-    populated_mask_ = 0;
-  }
 }
 
 void ExtentVersions::replace_newest(uint32_t offset, StoredVersion version,
                                     LogIndex successor_index, RetentionContext context) {
-  const StoredVersion replaced = get_newest(offset);
+  const StoredVersion replaced = newest_.get_version(offset);
   if (replaced.index != 0 && context.state.is_version_retained(replaced.index, successor_index)) {
     add_retained(offset, replaced);
   } else {
@@ -362,22 +262,21 @@ void ExtentVersions::replace_newest(uint32_t offset, StoredVersion version,
 }
 
 void ExtentVersions::add_retained(uint32_t offset, StoredVersion version) {
-  const bool is_new =
-      retained_.insert({make_key(offset, version.index), {version.slot, version.checksum}}).second;
+  const bool is_new = retained_.insert_version(KeyedVersion::make_from_version(offset, version));
   retained_slot_count_ += is_new && version.has_data() ? 1 : 0;
 }
 
-ExtentVersions::RetainedMap::iterator ExtentVersions::erase_retained(RetainedMap::iterator entry) {
-  retained_slot_count_ -= entry->second.slot != kNoSlot ? 1 : 0;
-  return retained_.erase(entry);
+RetainedVersions::Iterator ExtentVersions::erase_retained(RetainedVersions::Iterator entry) {
+  retained_slot_count_ -= entry->slot != kNoSlot ? 1 : 0;
+  return retained_.erase_version(entry);
 }
 
-ExtentVersions::RetainedMap::iterator ExtentVersions::reclaim_retained(RetainedMap::iterator entry,
-                                                                       RetentionContext context) {
-  if (is_version_needed(get_key_offset(entry->first), get_key_index(entry->first), context.state)) {
+RetainedVersions::Iterator ExtentVersions::reclaim_retained(RetainedVersions::Iterator entry,
+                                                            RetentionContext context) {
+  if (is_retained_needed(entry, context.state)) {
     return ++entry;
   }
-  release_slot(entry->second.slot, context);
+  release_slot(entry->slot, context);
   return erase_retained(entry);
 }
 

@@ -1,36 +1,14 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-#include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
-#include <array>
-#include <memory>
 #include <vector>
 
-#include "base/checksum.h"
 #include "group/group_state.h"
+#include "store/newest_versions.h"
+#include "store/retained_versions.h"
 
 namespace steadydisk {
-
-// The number of a device block that holds data. Block 0 holds a superblock, so it means none.
-using Slot = uint32_t;
-using SlotList = absl::InlinedVector<Slot, 4>;
-inline constexpr Slot kNoSlot = 0;
-
-inline constexpr int kLogIndexBits = 54;
-inline constexpr LogIndex kMaxLogIndex = (LogIndex{1} << kLogIndexBits) - 1;
-
-// One version of one block. Without a slot it is a tombstone, or no version if `index` is 0.
-struct StoredVersion {
-  LogIndex index = 0;
-  Slot slot = kNoSlot;
-  Checksum checksum = 0;
-
-  STEADYDISK_FIELDS(index, slot, checksum)
-  bool has_data() const { return slot != kNoSlot; }
-};
-static_assert(sizeof(StoredVersion) == 16);
 
 // Counters that add up over extents and replicas.
 struct VersionUsage {
@@ -44,17 +22,6 @@ struct VersionUsage {
     image_bytes += new_part.image_bytes - old_part.image_bytes;
   }
   bool operator==(const VersionUsage&) const = default;
-};
-
-// All versions of a range of one extent, as a checkpoint stores them. A version is two words:
-// offset << kLogIndexBits | index, then slot << 32 | checksum. In `newest`, a tombstone stands for
-// a run of blocks, whose length replaces the checksum.
-struct ExtentImage {
-  std::vector<LogIndex> whole_trims;  // Only in the range that starts the extent.
-  std::vector<uint64_t> newest;
-  std::vector<uint64_t> retained;
-
-  STEADYDISK_FIELDS(whole_trims, newest, retained)
 };
 
 // What a change of versions needs: the live snapshots, and a list for the slots that it releases.
@@ -107,36 +74,25 @@ class ExtentVersions {
   [[nodiscard]] bool load_image(uint32_t first, uint32_t end, const ExtentImage& image);
 
  private:
-  struct Location {
-    Slot slot;
-    Checksum checksum;
-  };
-  using RetainedMap = absl::btree_map<uint64_t, Location>;  // By offset, then by index.
-
-  StoredVersion get_newest(uint32_t offset) const {
-    return newest_ ? (*newest_)[offset] : StoredVersion{};
-  }
   LogIndex get_last_whole_trim() const { return whole_trims_.empty() ? 0 : whole_trims_.back(); }
-  uint32_t find_populated_offset(uint32_t first) const;
-  bool is_run_start(uint32_t offset) const;
+  // `successor_index` is that of the block's next version, not counting whole trims, or 0.
+  bool is_needed_before(LogIndex index, LogIndex successor_index, const GroupState& state) const;
+  bool is_retained_needed(RetainedVersions::Iterator entry, const GroupState& state) const;
+  // The index of the version at `entry` if it is one of `offset`, and else that of the newest.
+  LogIndex get_index_or_newest(RetainedVersions::Iterator entry, uint32_t offset) const;
   void set_newest(uint32_t offset, StoredVersion version);
-  void free_array_if_empty();
-  bool load_newest(uint32_t first, uint32_t end, const std::vector<uint64_t>& words);
   void replace_newest(uint32_t offset, StoredVersion version, LogIndex successor_index,
                       RetentionContext context);
   void add_retained(uint32_t offset, StoredVersion version);
-  RetainedMap::iterator erase_retained(RetainedMap::iterator entry);
-  RetainedMap::iterator reclaim_retained(RetainedMap::iterator entry, RetentionContext context);
+  RetainedVersions::Iterator erase_retained(RetainedVersions::Iterator entry);
+  RetainedVersions::Iterator reclaim_retained(RetainedVersions::Iterator entry,
+                                              RetentionContext context);
   void reclaim_whole_trims(const GroupState& state);
 
-  std::unique_ptr<std::array<StoredVersion, kBlocksPerExtent>> newest_;
-  // One bit for each 1/64 of the array that may hold a version, so that thin extents scan fast.
-  uint64_t populated_mask_ = 0;
+  NewestVersions newest_;
   std::vector<LogIndex> whole_trims_;  // Ascending.
-  RetainedMap retained_;
+  RetainedVersions retained_;
   LogIndex highest_index_ = 0;
-  uint32_t newest_run_count_ = 0;  // Data versions and runs of equal tombstones.
-  uint32_t newest_slot_count_ = 0;
   uint64_t retained_slot_count_ = 0;
 };
 

@@ -81,7 +81,8 @@ class Recovery {
       log_read_position_ += count;
     }
     if (log_reads_.empty() && check_result(log_reader_->check_end(superblock_.last_page_hash))) {
-      core_->checkpointer.emplace(core_->device, core_->scheduler, core_->state, superblock_);
+      core_->checkpointer.emplace(core_->device, core_->scheduler, core_->state, superblock_,
+                                  log_reader_->get_replay_starts());
       read_journal(Buffer::allocate(core_->geometry->journal.block_count * kBlockSize), 0);
     }
   }

@@ -61,7 +61,7 @@ bool StoreState::replay_changes(std::span<const std::byte> bytes) {
 void StoreState::encode_next_image(PassCursor& cursor, Encoder& encoder) const {
   if (!cursor.is_active) {
     encoder.encode(Change(change::SetNodeMetadata{node_metadata_}));
-    cursor = {.is_active = true};
+    cursor = {.pass_number = cursor.pass_number + 1, .is_active = true};
     return;
   }
   if (const auto current = replicas_.find(cursor.member_id); current != replicas_.end()) {
@@ -77,11 +77,11 @@ void StoreState::encode_next_image(PassCursor& cursor, Encoder& encoder) const {
   }
   const auto next = replicas_.upper_bound(cursor.member_id);
   if (next == replicas_.end()) {
-    cursor = {};
+    cursor = {.pass_number = cursor.pass_number};
     return;
   }
   encoder.encode(Change(next->second.make_image()));
-  cursor = {.is_active = true, .member_id = next->first};
+  cursor = {.pass_number = cursor.pass_number, .is_active = true, .member_id = next->first};
 }
 
 }  // namespace steadydisk

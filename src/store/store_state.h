@@ -12,11 +12,12 @@ namespace steadydisk {
 
 // How far a pass has come. A pass encodes the whole state, one piece at a time.
 struct PassCursor {
+  uint64_t pass_number = 0;  // Of the current pass, or of the last one if none is active.
   bool is_active = false;
   MemberId member_id = 0;  // The last replica whose DefineReplica the pass holds.
   BlockNumber next_block = 0;
 
-  STEADYDISK_FIELDS(is_active, member_id, next_block)
+  STEADYDISK_FIELDS(pass_number, is_active, member_id, next_block)
 };
 
 // What remains of a deleted replica.

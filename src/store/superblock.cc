@@ -62,7 +62,7 @@ Result<Superblock> decode_superblock(std::span<const std::byte> block) {
   Superblock superblock;
   if (!decoder.decode(superblock) || superblock.block_count < Geometry::kMinBlockCount ||
       superblock.block_count > Geometry::kMaxBlockCount ||
-      superblock.log_start > superblock.pass_start || superblock.pass_start > superblock.log_end ||
+      superblock.log_start > superblock.log_end ||
       superblock.log_end - superblock.log_start >
           Geometry(superblock.block_count).checkpoint_log.block_count) {
     return make_error(ErrorCode::kCorruption,

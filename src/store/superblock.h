@@ -50,14 +50,13 @@ struct Superblock {
   // Each recovery draws a new one. Journal sectors of other generations are never replayed.
   uint64_t generation = 1;
   uint64_t journal_start = 0;  // The checkpoint log holds all changes before this position.
-  uint64_t log_start = 0;      // At or before the start of the last complete pass.
+  uint64_t log_start = 0;      // Every replica has a complete image after this position.
   uint64_t log_end = 0;
   uint64_t last_page_hash = 0;
-  uint64_t pass_start = 0;  // At or before the start of the newest pass.
   PassCursor pass_cursor;
 
   STEADYDISK_FIELDS(store_id, block_count, write_count, generation, journal_start, log_start,
-                    log_end, last_page_hash, pass_start, pass_cursor)
+                    log_end, last_page_hash, pass_cursor)
 };
 
 Buffer encode_superblock(const Superblock& superblock);
