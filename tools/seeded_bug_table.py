@@ -9,6 +9,11 @@ class Edit(NamedTuple):
     replacement: str
 
 
+class UnitTest(NamedTuple):
+    program: str
+    name: str
+
+
 def disable_condition(path: str, condition: str) -> Edit:
     """Keeps the text of `condition`, so that no variable becomes unused."""
     return Edit(path, condition, f"(false && ({condition}))")
@@ -114,4 +119,16 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
     "leak_deleted_slots": [
         Edit("store/reclaimer.cc", "journal_.release_slots(std::move(slots));", ""),
     ],
+    "free_slot_before_record_is_durable": [
+        Edit("store/journal.cc",
+             "const Buffer record =",
+             "data_area_.free_slots(std::exchange(batch.released_slots, {}));"
+             " const Buffer record ="),
+    ],
+}
+
+# Bugs whose interleaving the simulator rarely reaches, with the unit test that must fail instead.
+UNIT_TESTS: dict[str, UnitTest] = {
+    "free_slot_before_record_is_durable": UnitTest(
+        "store_test", "RecoveryTest.ReplacedVersionSurvivesLossOfTheRecordThatReleasesIt"),
 }

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Inserts one bug at a time into a copy of the sources, and checks that the simulator fails."""
+"""Inserts one bug at a time into a copy of the sources, and checks that a test fails."""
 
 import argparse
 import contextlib
@@ -13,7 +13,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
 
-from seeded_bug_table import SEEDED_BUGS, Edit
+from seeded_bug_table import SEEDED_BUGS, UNIT_TESTS, Edit, UnitTest
 
 REPOSITORY = Path(__file__).resolve().parents[1]
 BUILD_INPUTS = ["CMakeLists.txt", "CMakePresets.json", "cmake", "src"]
@@ -52,10 +52,19 @@ def run_command(*command: str | Path, directory: Path) -> None:
                  f"{result.stdout}{result.stderr}")
 
 
-def build_simulator(tree: Path, job_count: int) -> Path:
-    run_command("cmake", "--build", "--preset", "release", "--target", SIMULATOR_TARGET,
+def build_program(tree: Path, target: str, job_count: int) -> Path:
+    run_command("cmake", "--build", "--preset", "release", "--target", target,
                 "--parallel", str(job_count), directory=tree)
-    return tree / "build/release" / SIMULATOR_TARGET
+    return tree / "build/release" / target
+
+
+def is_caught_by_unit_test(tree: Path, edits: list[Edit], test: UnitTest, job_count: int) -> bool:
+    """Exits if `test` also fails without the bug."""
+    test_filter = f"--gtest_filter={test.name}"
+    run_command(build_program(tree, test.program, job_count), test_filter, directory=tree)
+    with insert_bug(tree, edits):
+        program = build_program(tree, test.program, job_count)
+        return subprocess.run([program, test_filter], capture_output=True).returncode != 0
 
 
 def run_seeds(simulator: Path, seeds: range, job_count: int) -> list[Failure]:
@@ -112,10 +121,15 @@ def main() -> int:
         run_command("cp", "--recursive", *BUILD_INPUTS, tree, directory=REPOSITORY)
         run_command("cmake", "--preset", "release", directory=tree)
         original_simulator = tree / "original_simulator"
-        shutil.copy(build_simulator(tree, arguments.jobs), original_simulator)
+        shutil.copy(build_program(tree, SIMULATOR_TARGET, arguments.jobs), original_simulator)
         for name in names:
+            if test := UNIT_TESTS.get(name):
+                is_caught = is_caught_by_unit_test(tree, SEEDED_BUGS[name], test, arguments.jobs)
+                caught_count += is_caught
+                print(f"{name}: {'' if is_caught else 'SURVIVED '}test={test.name}", flush=True)
+                continue
             with insert_bug(tree, SEEDED_BUGS[name]):
-                failure = find_first_failure(build_simulator(tree, arguments.jobs),
+                failure = find_first_failure(build_program(tree, SIMULATOR_TARGET, arguments.jobs),
                                              original_simulator, arguments.max_seed, arguments.jobs)
             if failure is None:
                 print(f"{name}: SURVIVED max_seed={arguments.max_seed}", flush=True)

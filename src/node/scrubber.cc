@@ -24,6 +24,7 @@ Scrubber::Scrubber(NodeContext& context, ReplicaSet& replicas, Duration interval
 void Scrubber::start_pass() {
   pass_start_time_ = context_.get_time();
   member_id_ = 0;
+  context_.store.scrub_metadata();
   timer_.start(0s, [this] { run_step(); });
 }
 

@@ -5,7 +5,7 @@
 namespace steadydisk {
 
 // Reads and verifies every stored version, current and retained, spread evenly over `interval`.
-// The replica repairs what fails.
+// The replica repairs what fails. Each pass also starts a scrub of the store's metadata.
 class Scrubber {
  public:
   Scrubber(NodeContext& context, ReplicaSet& replicas, Duration interval);

@@ -16,14 +16,16 @@
 namespace steadydisk {
 
 struct StoreStatistics {
-  uint64_t capacity_bytes = 0;  // All data slots.
-  uint64_t reserve_bytes = 0;   // The part of capacity_bytes that is free at SpaceLevel::kCritical.
+  uint64_t capacity_bytes = 0;     // All data slots.
+  uint64_t write_limit_bytes = 0;  // The used_bytes at which SpaceLevel::kFull begins.
+  uint64_t reserve_bytes = 0;  // The part of capacity_bytes that is free at SpaceLevel::kCritical.
   uint64_t used_bytes = 0;
   uint64_t retained_bytes = 0;         // The part of used_bytes that is not a newest version.
   uint64_t reclaim_backlog_bytes = 0;  // An upper estimate of what deletions have yet to examine.
   uint64_t device_read_bytes = 0;
   uint64_t device_written_bytes = 0;
   uint64_t checkpoint_count = 0;
+  uint64_t damaged_metadata_block_count = 0;  // Found by scrub_metadata().
 };
 
 // All replicas on one device. Call it on the device's event loop. Destroying it is a crash.
@@ -54,6 +56,10 @@ class BlockStore {
   // not wait for apply_next_entry() calls that no other change has followed. Callbacks run in call
   // order, never inside this call, and never after a failure.
   virtual void sync(Callback<> on_durable) = 0;
+
+  // Verifies the superblocks, the journal and the checkpoint log in background steps, and rewrites
+  // what is damaged. Does nothing while that is in progress.
+  virtual void scrub_metadata() = 0;
 
   // The bytes of changes that are not yet durable, which callers use for backpressure.
   virtual size_t get_pending_bytes() const = 0;

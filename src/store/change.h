@@ -103,6 +103,11 @@ struct DefineVersions {
   STEADYDISK_FIELDS(member_id, blocks, image)
 };
 
+// Changes nothing. It makes the journal and the checkpoint log advance.
+struct Padding {
+  STEADYDISK_FIELDS()
+};
+
 }  // namespace steadydisk::change
 
 namespace steadydisk {
@@ -110,6 +115,6 @@ namespace steadydisk {
 using Change = std::variant<change::SetNodeMetadata, change::DefineReplica, change::DeleteReplica,
                             change::SetMetadata, change::AppendEntry, change::TruncateLog,
                             change::ApplyEntry, change::InstallState, change::MergeVersions,
-                            change::ReclaimVersions, change::DefineVersions>;
+                            change::ReclaimVersions, change::DefineVersions, change::Padding>;
 
 }  // namespace steadydisk

@@ -63,6 +63,13 @@ void Checkpointer::set_journal_progress(uint64_t durable_position, bool is_block
   schedule_step();
 }
 
+void Checkpointer::request_images() {
+  if (queued_bytes_ < max_checkpoint_bytes_) {
+    const size_t size = std::min(scheduler_.get_step_bytes(), max_checkpoint_bytes_ / 2);
+    image_debt_bytes_ = std::max(image_debt_bytes_, static_cast<int64_t>(size));
+  }
+}
+
 Checkpointer::Urgency Checkpointer::get_urgency() const {
   if (!checkpoint_ && (frames_.empty() || frames_.front().journal_end > durable_position_)) {
     return Urgency::kNone;
@@ -75,7 +82,8 @@ Checkpointer::Urgency Checkpointer::get_urgency() const {
   if (used_quarters == 2 || queued_bytes_ >= 4 * max_checkpoint_bytes_) {
     return Urgency::kOverdue;
   }
-  return checkpoint_ || used_quarters == 1 || queued_bytes_ >= max_checkpoint_bytes_
+  return checkpoint_ || is_checkpoint_requested_ || used_quarters == 1 ||
+                 queued_bytes_ >= max_checkpoint_bytes_
              ? Urgency::kDue
              : Urgency::kNone;
 }
@@ -177,6 +185,7 @@ bool Checkpointer::start_checkpoint() {
     return false;
   }
   checkpoint_ = {superblock_, frame_count};
+  is_checkpoint_requested_ = false;
   checkpoint_->superblock.write_count += 1;
   image_debt_bytes_ += kPaddingDebtBytes;
   return true;

@@ -32,6 +32,11 @@ class Checkpointer {
   // Payloads up to `durable_position` may be checkpointed. With `is_blocking`, foreground work
   // waits for that, so it is not paced.
   void set_journal_progress(uint64_t durable_position, bool is_blocking);
+  // The next payload continues the pass even if the ratio does not require that, unless enough
+  // frames are queued.
+  void request_images();
+  // The next checkpoint is due as soon as a payload is durable.
+  void request_checkpoint() { is_checkpoint_requested_ = true; }
 
   const Superblock& get_superblock() const { return superblock_; }
   uint64_t get_checkpoint_count() const { return checkpoint_count_; }
@@ -76,6 +81,7 @@ class Checkpointer {
 
   uint64_t durable_position_;
   bool is_blocking_ = false;
+  bool is_checkpoint_requested_ = false;
   std::optional<Checkpoint> checkpoint_;
   bool is_writing_ = false;
   bool is_due_step_queued_ = false;

@@ -9,6 +9,8 @@ DeviceBlockStore::DeviceBlockStore(std::unique_ptr<StoreCore> core,
   core_->journal.emplace(core_->loop, core_->device, *core_->data_area, core_->state,
                          *core_->checkpointer);
   core_->reclaimer.emplace(core_->device, core_->scheduler, core_->state, *core_->journal);
+  core_->metadata_scrubber.emplace(core_->device, core_->scheduler, *core_->journal,
+                                   *core_->checkpointer);
   core_->state.reclaim_requests.clear();
   for (const auto& [member_id, state] : core_->state.get_replicas()) {
     replicas_.try_emplace(member_id, *core_, state);
@@ -55,13 +57,15 @@ void DeviceBlockStore::delete_replica(MemberId member_id) {
 StoreStatistics DeviceBlockStore::get_statistics() const {
   const SlotAllocator& allocator = core_->data_area->get_allocator();
   return {.capacity_bytes = allocator.get_slot_count() * kBlockSize,
+          .write_limit_bytes = core_->geometry->get_write_limit_slot_count() * kBlockSize,
           .reserve_bytes = core_->geometry->get_reserve_slot_count() * kBlockSize,
           .used_bytes = (allocator.get_slot_count() - allocator.get_free_count()) * kBlockSize,
           .retained_bytes = core_->state.get_usage().retained_slot_count * kBlockSize,
           .reclaim_backlog_bytes = core_->reclaimer->count_backlog_slots() * kBlockSize,
           .device_read_bytes = core_->device.get_read_bytes(),
           .device_written_bytes = core_->device.get_written_bytes(),
-          .checkpoint_count = core_->checkpointer->get_checkpoint_count()};
+          .checkpoint_count = core_->checkpointer->get_checkpoint_count(),
+          .damaged_metadata_block_count = core_->metadata_scrubber->get_damaged_block_count()};
 }
 
 }  // namespace steadydisk

@@ -23,6 +23,8 @@ class DeviceBlockStore final : public BlockStore {
   void delete_replica(MemberId member_id) override;
   void sync(Callback<> on_durable) override { core_->journal->sync(std::move(on_durable)); }
 
+  void scrub_metadata() override { core_->metadata_scrubber->start_scrub(); }
+
   size_t get_pending_bytes() const override { return core_->journal->get_pending_bytes(); }
   Duration get_device_delay() const override { return core_->device.get_delay(); }
   SpaceLevel get_space_level() const override { return core_->get_space_level(); }

@@ -32,6 +32,8 @@ class Journal {
   void sync(Callback<> on_durable);
 
   uint64_t get_durable_position() const { return durable_position_; }
+  // No record has been written at or above it.
+  uint64_t get_end_position() const { return open_batch_.position; }
   size_t get_pending_bytes() const { return pending_bytes_; }
   void collect_pending_slots(std::vector<Slot>& slots) const;
 

@@ -31,6 +31,29 @@ uint64_t hash_sector(std::span<const std::byte> sector, uint64_t store_id) {
   return compute_hash(sector.subspan(sizeof(SectorHeader::hash)), store_id);
 }
 
+enum class SectorKind : uint8_t {
+  kCurrent,  // Written in this generation and this cycle of the ring.
+  kOld,      // Intact, so no write of this cycle has reached it.
+  kDamaged,
+};
+
+// `number` counts sectors since formatting.
+SectorKind classify_sector(std::span<const std::byte> sector, JournalIdentity identity,
+                           uint64_t ring_sector_count, uint64_t number) {
+  SectorHeader header{};
+  std::memcpy(&header, sector.data(), sizeof(header));
+  if (header.hash != hash_sector(sector, identity.store_id)) {
+    return SectorKind::kDamaged;
+  }
+  const uint64_t written_number = header.record_position * kSectorsPerBlock + header.number;
+  if (header.generation == identity.generation && written_number == number) {
+    return SectorKind::kCurrent;
+  }
+  const bool is_misdirected =
+      header.generation != 0 && written_number % ring_sector_count != number % ring_sector_count;
+  return is_misdirected ? SectorKind::kDamaged : SectorKind::kOld;
+}
+
 }  // namespace
 
 uint64_t count_journal_blocks(size_t payload_size) {
@@ -54,14 +77,21 @@ Buffer encode_journal_record(JournalIdentity identity, uint64_t position, uint64
   return record;
 }
 
-struct JournalReader::Sector {
-  enum class Kind : uint8_t {
-    kCurrent,  // Written in this generation and this cycle of the ring.
-    kOld,      // Intact, so no write of this cycle has reached it.
-    kDamaged,
-  };
+bool is_journal_block_intact(std::span<const std::byte> block, JournalIdentity identity,
+                             uint64_t ring_block_count, uint64_t position, bool is_live) {
+  for (size_t sector = 0; sector < kSectorsPerBlock; ++sector) {
+    const SectorKind kind =
+        classify_sector(block.subspan(sector * kSectorSize, kSectorSize), identity,
+                        ring_block_count * kSectorsPerBlock, position * kSectorsPerBlock + sector);
+    if (kind == SectorKind::kDamaged || (is_live && kind == SectorKind::kOld)) {
+      return false;
+    }
+  }
+  return true;
+}
 
-  Kind kind;
+struct JournalReader::Sector {
+  SectorKind kind;
   SectorHeader header;
   const std::byte* piece;
 };
@@ -83,7 +113,7 @@ std::optional<std::vector<std::byte>> JournalReader::read_record() {
   for (size_t piece = 0; piece < piece_count; ++piece) {
     size_t number = piece;
     Sector sector = read_sector(number);
-    while (sector.kind != Sector::Kind::kCurrent) {
+    while (sector.kind != SectorKind::kCurrent) {
       number += piece_count;
       if (number >= block_count * kSectorsPerBlock) {
         count_rare_path<"store.incomplete_record">();
@@ -106,13 +136,13 @@ Result<JournalReader::End> JournalReader::classify_end() const {
   bool is_unacknowledged = sector_count == 0;
   for (uint64_t number = 0; number < sector_count; ++number) {
     const Sector sector = read_sector(number);
-    if (sector.kind == Sector::Kind::kCurrent && sector.header.durable_position > position_) {
+    if (sector.kind == SectorKind::kCurrent && sector.header.durable_position > position_) {
       return make_error(ErrorCode::kCorruption,
                         "the journal record at position={} is unreadable, and the record at "
                         "position={} proves that it was durable",
                         position_, sector.header.record_position);
     }
-    is_unacknowledged |= number < record_sector_count && sector.kind == Sector::Kind::kOld;
+    is_unacknowledged |= number < record_sector_count && sector.kind == SectorKind::kOld;
   }
   return is_unacknowledged ? End::kClean : End::kDamaged;
 }
@@ -121,25 +151,17 @@ JournalReader::Sector JournalReader::read_sector(uint64_t number) const {
   const uint64_t absolute_number = position_ * kSectorsPerBlock + number;
   const auto bytes = journal_.get_bytes().subspan(
       absolute_number % (journal_.size() / kSectorSize) * kSectorSize, kSectorSize);
-  Sector sector{.kind = Sector::Kind::kDamaged, .piece = &bytes[sizeof(SectorHeader)]};
-  SectorHeader& header = sector.header;
-  std::memcpy(&header, bytes.data(), sizeof(header));
-  if (header.hash == hash_sector(bytes, identity_.store_id)) {
-    const uint64_t written_number = header.record_position * kSectorsPerBlock + header.number;
-    if (header.generation == identity_.generation && written_number == absolute_number) {
-      sector.kind = Sector::Kind::kCurrent;
-    } else if (header.generation == 0 || written_number % (journal_.size() / kSectorSize) ==
-                                             absolute_number % (journal_.size() / kSectorSize)) {
-      sector.kind = Sector::Kind::kOld;  // Anything else is a misdirected write.
-    }
-  }
+  Sector sector{
+      .kind = classify_sector(bytes, identity_, journal_.size() / kSectorSize, absolute_number),
+      .piece = &bytes[sizeof(SectorHeader)]};
+  std::memcpy(&sector.header, bytes.data(), sizeof(sector.header));
   return sector;
 }
 
 std::optional<uint32_t> JournalReader::find_payload_size() const {
   for (uint64_t number = 0; number < kSectorsPerBlock; ++number) {
     const Sector sector = read_sector(number);
-    if (sector.kind == Sector::Kind::kCurrent &&
+    if (sector.kind == SectorKind::kCurrent &&
         count_journal_blocks(sector.header.payload_size) <= end_position_ - position_) {
       return sector.header.payload_size;
     }

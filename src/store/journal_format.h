@@ -23,6 +23,11 @@ uint64_t count_journal_blocks(size_t payload_size);
 Buffer encode_journal_record(JournalIdentity identity, uint64_t position, uint64_t durable_position,
                              std::span<const std::byte> payload);
 
+// Checks the block that `position` maps to in a ring of `ring_block_count`. With `is_live` it must
+// belong to a record at that position, and otherwise it may be of any earlier cycle.
+bool is_journal_block_intact(std::span<const std::byte> block, JournalIdentity identity,
+                             uint64_t ring_block_count, uint64_t position, bool is_live);
+
 // Reads the records from an in-memory copy of the whole journal.
 class JournalReader {
  public:

@@ -36,7 +36,7 @@ void recover_input(std::span<const std::byte> input) {
 
   SimulatedDisk::Image image;
   store_blocks(image, geometry.checkpoint_log.first_block,
-               encode_pages(frame, superblock.last_page_hash));
+               encode_pages(frame, PassMark{}, superblock.last_page_hash));
   store_blocks(image, geometry.journal.first_block,
                encode_journal_record({superblock.store_id, superblock.generation}, 0, 0,
                                      input.subspan(changes.size())));

@@ -109,6 +109,58 @@ TEST_F(RecoveryTest, ReplayedEntryWithReusedSlotsIsNotJudgedTorn) {
   EXPECT_TRUE(has_data({0, 32}, 10));
 }
 
+TEST_F(RecoveryTest, ReplacedVersionSurvivesLossOfTheRecordThatReleasesIt) {
+  commit_operation(make_write({0, 1}, 1));
+  for (BlockNumber block = 1; count_used_slots() + 1 < geometry.slot_count; ++block) {
+    commit_operation(make_write({block, 1}, 1));
+  }
+  const LogIndex index = get_applied_index();
+  commit_operation(make_write({0, 1}, 2));
+  // The record of that apply is in flight until the power loss. A write that takes the replaced
+  // version's slot would reach the device before it.
+  const LatencyModel latency = std::exchange(disk.get_options().latency, {1h, 1h});
+  store->set_node_metadata("submits the record");
+  world.run_for(1ms);
+  disk.get_options().latency = latency;
+  std::ignore = append_operation(make_write({1, 1}, 3));
+  world.run_for(100ms);
+
+  ASSERT_TRUE(restart_store());
+  ASSERT_EQ(get_applied_index(), index);
+  EXPECT_TRUE(has_data({0, 1}, 1));
+}
+
+TEST_F(RecoveryTest, LogHoldsOnePassAndOneReplica) {
+  constexpr MemberId kReplicaCount = 20;
+  std::vector<StoredReplica*> replicas{&get_replica()};
+  while (replicas.size() < kReplicaCount) {
+    replicas.push_back(*store->create_replica(1, replicas.size() + 1, {}));
+  }
+  // Each replica has 500 tombstones, so a pass has 170 KiB, and 43 KiB of changes.
+  uint64_t max_page_count = 0;
+  for (LogIndex index = 1; index <= 2000; ++index) {
+    for (StoredReplica* replica : replicas) {
+      const auto block = static_cast<BlockNumber>(index % 500);
+      ASSERT_TRUE(replica->append_entry({{1, index}, make_trim({block, 1})}));
+    }
+    sync_store();
+    std::ranges::for_each(replicas, &StoredReplica::apply_next_entry);
+    const Superblock superblock = *decode_superblock(disk.get_image().at(0).get_bytes());
+    max_page_count = std::max(max_page_count, superblock.log_end - superblock.log_start);
+    if (index % 97 == 0) {
+      store->set_node_metadata("makes the applied entries durable");
+      sync_store();
+      ASSERT_TRUE(restart_store());
+      replicas = store->list_replicas();
+      for (const StoredReplica* replica : replicas) {
+        ASSERT_EQ(replica->get_oldest_version_index({0, 500}, index),
+                  index < 500 ? 0 : index - 499);
+      }
+    }
+  }
+  EXPECT_LT(max_page_count * kBlockSize, 340 << 10);
+}
+
 TEST_F(RecoveryTest, EitherSuperblockCopyRecoversEverything) {
   uint64_t seed = 0;
   for (const uint64_t block : {uint64_t{0}, kBlocksPerSuperblockCopy, uint64_t{0}}) {

@@ -5,11 +5,6 @@
 namespace steadydisk {
 namespace {
 
-// Free slots at SpaceLevel::kFull. The manager's rebuild limit relies on this value.
-constexpr uint64_t kFullFreePercent = 5;
-// The fewest slots between SpaceLevel::kFull and the reserve, which let a rebuild finish.
-constexpr uint64_t kMinRebuildPercent = 1;
-
 void collect_version_slots(const VersionMap& versions, std::vector<Slot>& slots) {
   for (auto blocks = versions.find_step_range(0); blocks;
        blocks = versions.find_step_range(blocks->get_end())) {
@@ -52,14 +47,12 @@ SpaceLevel StoreCore::get_space_level() const {
     return SpaceLevel::kExhausted;
   }
   const uint64_t free_count = data_area->get_allocator().get_free_count();
-  const uint64_t reserve_count = geometry->get_reserve_slot_count();
-  if (free_count <= reserve_count || is_metadata_above(kMetadataCriticalPercent)) {
+  if (free_count <= geometry->get_reserve_slot_count() ||
+      is_metadata_above(kMetadataCriticalPercent)) {
     return SpaceLevel::kCritical;
   }
-  const uint64_t full_free_count =
-      std::max(geometry->slot_count * kFullFreePercent / 100,
-               reserve_count + geometry->slot_count * kMinRebuildPercent / 100);
-  return free_count <= full_free_count || is_metadata_above(kMetadataFullPercent)
+  return geometry->slot_count - free_count >= geometry->get_write_limit_slot_count() ||
+                 is_metadata_above(kMetadataFullPercent)
              ? SpaceLevel::kFull
              : SpaceLevel::kAvailable;
 }

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "store/block_store.h"
+#include "store/metadata_scrubber.h"
 #include "store/reclaimer.h"
 
 namespace steadydisk {
@@ -40,6 +41,7 @@ struct StoreCore {
   std::optional<Checkpointer> checkpointer;
   std::optional<Journal> journal;
   std::optional<Reclaimer> reclaimer;
+  std::optional<MetadataScrubber> metadata_scrubber;
   // The slots of merges whose data is being written, by the first slot of each merge.
   std::map<Slot, SlotList> merging_slots;
 };

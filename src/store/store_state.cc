@@ -38,6 +38,7 @@ bool StoreState::apply_change(Change& change, std::vector<Slot>& released_slots)
                                  node_metadata_ = std::move(update.metadata);
                                  return true;
                                },
+                               [](change::Padding& /*padding*/) { return true; },
                                [&](auto& replica_change) {
                                  return apply_replica_change(replica_change, released_slots);
                                }},

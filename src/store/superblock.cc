@@ -14,6 +14,9 @@ constexpr uint64_t kMaxJournalBlocks = 32768;
 constexpr uint64_t kSmallLogBlocks = 4096;
 // Likewise for the reserve, which must hold several of the largest writes from each peer.
 constexpr uint64_t kSmallReserveSlots = 1024;
+constexpr uint64_t kFullFreePercent = 5;
+// The fewest slots between the write limit and the reserve, which let a rebuild finish.
+constexpr uint64_t kMinRebuildPercent = 1;
 
 }  // namespace
 
@@ -27,6 +30,11 @@ Geometry::Geometry(uint64_t block_count)
 
 uint64_t Geometry::get_reserve_slot_count() const {
   return std::max(slot_count / 50, std::min(slot_count / 4, kSmallReserveSlots));
+}
+
+uint64_t Geometry::get_write_limit_slot_count() const {
+  return slot_count - std::max(slot_count * kFullFreePercent / 100,
+                               get_reserve_slot_count() + slot_count * kMinRebuildPercent / 100);
 }
 
 Buffer encode_superblock(const Superblock& superblock) {

@@ -35,6 +35,8 @@ struct Geometry {
   // The largest state of which the checkpoint log can hold two passes, with their changes.
   uint64_t get_max_image_bytes() const { return checkpoint_log.block_count * kBlockSize / 3; }
   uint64_t get_reserve_slot_count() const;
+  // The used slots at which a store is full.
+  uint64_t get_write_limit_slot_count() const;
 
   Ring journal;
   Ring checkpoint_log;
