@@ -4,6 +4,7 @@
 
 #include "bench/harness/host.h"
 #include "bench/harness/load_run.h"
+#include "bench/report/second_histograms.h"
 
 namespace steadydisk::bench {
 namespace {
@@ -52,13 +53,17 @@ void run_external_load(Report& report, const ExternalLoadOptions& options) {
   if (options.warm_up_duration > 0s) {
     run.warm_up(options.warm_up_duration);
   }
+  const Instant start_time = get_time();
   for (const auto& phase : options.phases) {
     run.measure_phase(phase.name, phase.duration, disks);
   }
+  const Interval measured_interval{start_time, get_time()};
   run.stop_traffic();
   run.drain_traffic();
   run.verify_disks(disks, "verifying disks");
   run.finish_run(disks);
+  report.details["seconds"] =
+      encode_second_histograms(report, run.get_samples(), measured_interval, disks);
 }
 
 }  // namespace steadydisk::bench

@@ -14,6 +14,7 @@ import pytest
 
 BINARY = os.environ.get(
     "STEADYDISK_BINARY", str(Path(__file__).parents[2] / "build/release/steadydisk"))
+MERGE_TOOL = Path(__file__).parents[2] / "tools/merge_load_reports.py"
 IMAGE_BYTES = 8 << 20
 TIMEOUT_SECONDS = 600
 
@@ -144,6 +145,23 @@ def test_load_detects_damaged_data(directory, expected_failure, damage_image):
         report = read_report(bench, expected_status=1)
     assert report["correctness"]["wrong_read_count"] > 0
     assert any(expected_failure in failure for failure in report["correctness"]["failures"])
+
+
+def test_load_reports_of_several_hosts_are_merged(directory):
+    with start_external_load(directory, "--iops", "500") as (_, bench):
+        report = read_report(bench, expected_status=0)
+    path = directory / "report.json"
+    path.write_text(json.dumps(report))
+    second = report["details"]["seconds"][0]
+
+    def merge_reports(phase):
+        return subprocess.run([MERGE_TOOL, "--phase", phase, path, path], capture_output=True)
+
+    merged = json.loads(merge_reports(f"first={second['unix_seconds']}+1").stdout)
+    write_count = sum(count for _, count in second["write"])
+    assert merged["phases"]["first"]["write"]["count"] == 2 * write_count > 0
+    assert merged["phases"]["first"]["write"]["max_ms"] == second["write"][-1][0] / 1000
+    assert merge_reports(f"uncovered={second['unix_seconds']}+60").returncode == 1
 
 
 def test_load_reports_io_errors(directory):
