@@ -8,7 +8,8 @@
 namespace steadydisk {
 namespace {
 
-constexpr size_t kPageSize = 2000;
+constexpr size_t kPageSize = 4000;
+constexpr size_t kMaxPendingReads = 8;
 constexpr Duration kRetryDelay = 100ms;
 
 template <typename Record>
@@ -24,34 +25,59 @@ Result<> decode_record(const KeyValueStore::Item& item, Record& record) {
 
 CatalogLoader::CatalogLoader(EventLoop& loop, KeyValueStore& store,
                              Callback<Result<CatalogContents>> on_done)
-    : store_(store), on_done_(std::move(on_done)), next_key_(kRecordKeyBegin), retry_timer_(loop) {
-  read_page();
+    : store_(store), on_done_(std::move(on_done)), retry_timer_(loop) {
+  unread_ranges_.push_back({kRecordKeyBegin, kRecordKeyEnd});
+  read_pages();
 }
 
-void CatalogLoader::read_page() {
-  store_.read_range(next_key_, kRecordKeyEnd, kPageSize,
-                    lifetime_.bind([this](const Result<KeyValueStore::Page>& page) {
-                      if (page) {
-                        handle_page(*page);
-                      } else {
-                        retry_timer_.start(kRetryDelay, [this] { read_page(); });
-                      }
-                    }));
+void CatalogLoader::read_pages() {
+  for (; pending_read_count_ < kMaxPendingReads && !unread_ranges_.empty(); ++pending_read_count_) {
+    const KeyRange range = std::move(unread_ranges_.front());
+    unread_ranges_.pop_front();
+    store_.read_range(range.begin_key, range.end_key, kPageSize,
+                      lifetime_.bind([this, range](const Result<KeyValueStore::Page>& page) {
+                        --pending_read_count_;
+                        if (page) {
+                          handle_page(range, *page);
+                        } else {
+                          unread_ranges_.push_back(range);
+                          retry_timer_.start(kRetryDelay, [this] { read_pages(); });
+                        }
+                      }));
+  }
 }
 
-void CatalogLoader::handle_page(const KeyValueStore::Page& page) {
+void CatalogLoader::handle_page(KeyRange range, const KeyValueStore::Page& page) {
   for (const KeyValueStore::Item& item : page.items) {
     if (Result<> decoded = decode_item(item); !decoded) {
+      lifetime_.reset();
+      retry_timer_.cancel();
       std::exchange(on_done_, nullptr)(tl::unexpected(decoded.error()));
       return;
     }
   }
   if (page.has_more) {
-    next_key_ = page.items.back().key + '\0';
-    read_page();
-  } else {
+    range.begin_key = page.items.back().key + '\0';
+    split_range(std::move(range));
+  }
+  read_pages();
+  if (pending_read_count_ == 0) {
     std::exchange(on_done_, nullptr)(std::move(contents_));
   }
+}
+
+// For each page, etcd counts every key of the range, so paging through one long range takes
+// quadratic time. The numerous kinds of keys continue with a decimal volume id.
+void CatalogLoader::split_range(KeyRange range) {
+  for (const std::string_view kind : {"snapshot", "stripe", "volume"}) {
+    for (int digits = 10; digits < 100; ++digits) {
+      std::string key = fmt::format("{}{}/{}", kRecordKeyBegin, kind, digits);
+      if (range.begin_key < key && key < range.end_key) {
+        unread_ranges_.push_back({std::exchange(range.begin_key, key), key});
+      }
+    }
+  }
+  unread_ranges_.push_back(std::move(range));
 }
 
 Result<> CatalogLoader::decode_item(const KeyValueStore::Item& item) {

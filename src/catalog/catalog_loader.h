@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <string>
 #include <vector>
@@ -20,21 +21,29 @@ struct CatalogContents {
   std::vector<proto::DeletionRecord> deletions;
 };
 
-// Reads the catalog in pages, and retries while the store is unavailable. The contents are
-// consistent if the caller leads from the first page to the last.
+// Reads the catalog in pages, a large one several at a time, and retries while the store is
+// unavailable. The contents are consistent if no other manager commits from the first page to the
+// last. The records of one kind are in no particular order.
 class CatalogLoader {
  public:
   // `on_done` fails with kCorruption or kUnsupportedVersion, and may destroy the loader.
   CatalogLoader(EventLoop& loop, KeyValueStore& store, Callback<Result<CatalogContents>> on_done);
 
  private:
-  void read_page();
-  void handle_page(const KeyValueStore::Page& page);
+  struct KeyRange {
+    std::string begin_key;
+    std::string end_key;
+  };
+
+  void read_pages();
+  void handle_page(KeyRange range, const KeyValueStore::Page& page);
+  void split_range(KeyRange range);
   Result<> decode_item(const KeyValueStore::Item& item);
 
   KeyValueStore& store_;
   Callback<Result<CatalogContents>> on_done_;
-  std::string next_key_;
+  std::deque<KeyRange> unread_ranges_;
+  size_t pending_read_count_ = 0;
   CatalogContents contents_;
   Timer retry_timer_;
   Lifetime lifetime_;

@@ -16,16 +16,19 @@ struct Candidate {
       : process(world, host),
         store(etcd.create_client(process)),
         election(process.get_runtime(), *store, name, timeout) {
-    election.start_campaign([this, timeout](Leadership leadership) {
-      writer = std::make_unique<CatalogWriter>(process, *store, std::move(leadership), timeout,
-                                               [this] { writer.reset(); });
-    });
+    election.start_campaign(
+        [this, timeout](Leadership leadership) {
+          writer = std::make_unique<CatalogWriter>(process, *store, std::move(leadership), timeout,
+                                                   [this] { writer.reset(); });
+        },
+        [this](bool is_silent) { is_leader_silent = is_silent; });
   }
 
   SimulatedProcess process;
   std::unique_ptr<KeyValueStore> store;
   LeaderElection election;
   std::unique_ptr<CatalogWriter> writer;
+  bool is_leader_silent = false;
 };
 
 proto::ClusterRecord make_cluster(uint32_t format_version = kCatalogFormatVersion) {
@@ -73,6 +76,22 @@ TEST_F(CatalogTest, StandbyTakesOverOnlyWhenTheLeaderStopsRenewing) {
   EXPECT_TRUE(wait_until_elected(second, 3s));
 }
 
+TEST_F(CatalogTest, SilenceIsWithdrawnWhenTheLeaderCommitsAgain) {
+  Candidate first(world_, etcd_, "a", "a");
+  ASSERT_TRUE(wait_until_elected(first));
+  const Candidate second(world_, etcd_, "b", "b");
+  EXPECT_FALSE(world_.run_until([&] { return second.is_leader_silent; }, 10s));
+
+  first.process.set_paused(true);
+  ASSERT_TRUE(world_.run_until([&] { return second.is_leader_silent; }, 1s));
+  first.process.set_paused(false);
+  EXPECT_TRUE(world_.run_until([&] { return !second.is_leader_silent; }, 500ms));
+
+  first.process.set_paused(true);
+  ASSERT_TRUE(wait_until_elected(second));
+  EXPECT_TRUE(second.is_leader_silent);
+}
+
 TEST_F(CatalogTest, DeposedLeaderCommitsNothing) {
   Candidate first(world_, etcd_, "a", "manager");
   ASSERT_TRUE(wait_until_elected(first));
@@ -95,13 +114,13 @@ TEST_F(CatalogTest, LostAndLateTransactionsApplyOnceAndInOrder) {
   etcd_.get_options().lost_reply_probability = 0.2;
   etcd_.get_options().late_request_probability = 0.2;
   leader.writer->put_record(make_cluster());
-  for (uint64_t id = 1; id <= 6000; ++id) {
+  for (uint64_t id = 1; id <= 12000; ++id) {
     leader.writer->put_record(make_volume(id));
   }
   for (uint64_t id = 1; id <= 1000; ++id) {
     leader.writer->erase_record(make_volume(id));
   }
-  EXPECT_EQ(flush_and_load(leader).value().volumes.size(), 5000);
+  EXPECT_EQ(flush_and_load(leader).value().volumes.size(), 11000);
 }
 
 TEST_F(CatalogTest, ReservedChangesShareOneTransaction) {

@@ -66,6 +66,7 @@ class CatalogWriter {
   Callback<> on_deposed_;
   std::deque<Transaction> transactions_;
   size_t reserved_change_count_ = 0;
+  size_t uncompacted_change_count_ = 0;
   Instant compaction_time_;
   KeyValueStore::Revision compaction_revision_;
   Timer send_timer_;

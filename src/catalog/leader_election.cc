@@ -21,19 +21,19 @@ LeaderElection::LeaderElection(Runtime runtime, KeyValueStore& store, std::strin
   record_.set_name(std::move(name));
 }
 
-void LeaderElection::start_campaign(Callback<Leadership> on_elected) {
+void LeaderElection::start_campaign(Callback<Leadership> on_elected, Callback<bool> on_silence) {
   on_elected_ = std::move(on_elected);
+  on_silence_ = std::move(on_silence);
+  is_silent_ = false;
   observed_revision_ = 0;
   poll_leader_key();
 }
 
 void LeaderElection::poll_leader_key() {
   read_leader_key(store_, lifetime_.bind([this](const Result<KeyValueStore::Item>& item) {
-    if (!item) {
-      // The leader cannot renew during an outage either, so the timeout starts again.
-      observed_revision_ = 0;
-      schedule_poll();
-    } else if (is_vacant(*item)) {
+    // The leader cannot renew during an outage either, so the timeout then starts again.
+    observe_revision(item ? item->revision : 0);
+    if (item && is_vacant(*item)) {
       claim_leader_key(item->revision);
     } else {
       schedule_poll();
@@ -42,7 +42,19 @@ void LeaderElection::poll_leader_key() {
 }
 
 void LeaderElection::schedule_poll() {
-  timer_.start(leader_timeout_ / 10, [this] { poll_leader_key(); });
+  timer_.start(leader_timeout_ / 20, [this] { poll_leader_key(); });
+}
+
+void LeaderElection::observe_revision(KeyValueStore::Revision revision) {
+  const Instant now = runtime_.loop.get_time();
+  if (std::exchange(observed_revision_, revision) != revision) {
+    observed_time_ = now;
+  }
+  // The leader renews five times in each timeout.
+  const bool is_silent = revision != 0 && now - observed_time_ > leader_timeout_ * 3 / 10;
+  if (std::exchange(is_silent_, is_silent) != is_silent) {
+    on_silence_(is_silent);
+  }
 }
 
 bool LeaderElection::is_vacant(const KeyValueStore::Item& item) {
@@ -55,10 +67,6 @@ bool LeaderElection::is_vacant(const KeyValueStore::Item& item) {
   if (holder.ParseFromString(item.value) && holder.name() == record_.name() &&
       (!has_led_ || holder.session_id() == record_.session_id())) {
     return true;
-  }
-  if (item.revision != observed_revision_) {
-    observed_revision_ = item.revision;
-    observed_time_ = runtime_.loop.get_time();
   }
   return runtime_.loop.get_time() - observed_time_ >= leader_timeout_;
 }

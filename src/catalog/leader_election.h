@@ -25,11 +25,14 @@ class LeaderElection {
   LeaderElection(Runtime runtime, KeyValueStore& store, std::string name, Duration leader_timeout);
 
   // Polls until it has won. Call it again after losing leadership.
-  void start_campaign(Callback<Leadership> on_elected);
+  // `on_silence` is called with true when the leader has missed a renewal. Unless it is called with
+  // false before `on_elected`, nothing was committed in between, so the catalog can be read early.
+  void start_campaign(Callback<Leadership> on_elected, Callback<bool> on_silence);
 
  private:
   void poll_leader_key();
   void schedule_poll();
+  void observe_revision(KeyValueStore::Revision revision);
   bool is_vacant(const KeyValueStore::Item& item);
   void claim_leader_key(KeyValueStore::Revision expected_revision);
 
@@ -38,6 +41,8 @@ class LeaderElection {
   Duration leader_timeout_;
   proto::LeaderRecord record_;  // Of the latest claim.
   Callback<Leadership> on_elected_;
+  Callback<bool> on_silence_;
+  bool is_silent_ = false;
   bool has_led_ = false;
   KeyValueStore::Revision observed_revision_ = 0;
   Instant observed_time_;

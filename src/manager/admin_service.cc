@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "manager/attachment_tasks.h"
-#include "manager/cluster_status.h"
 #include "manager/limit_tasks.h"
 #include "manager/listing.h"
 #include "manager/names.h"
@@ -23,9 +22,13 @@ constexpr Duration kMaxPollInterval = 50ms;
 }  // namespace
 
 AdminService::AdminService(const AdminContext& context, const FailureDetector& detector)
-    : context_(context), detector_(detector), timer_(context.runtime.loop) {}
+    : context_(context), status_(context_, detector), timer_(context.runtime.loop) {}
 
 void AdminService::handle_request(ConnectionId id, const proto::AdminRequest& request) {
+  if (request.has_get_status()) {
+    status_.handle_request(id, request.request_id());
+    return;
+  }
   for (Operation& operation : operations_) {
     if (request.request_id() != 0 && operation.reply.request_id() == request.request_id()) {
       operation.connection_id = id;
@@ -75,8 +78,6 @@ Result<AdminTasks> AdminService::plan_request(const proto::AdminRequest& request
     case proto::AdminRequest::kListSnapshots:
       return list_snapshots(context_.state, request.list_snapshots(), reply).map(make_no_tasks);
     case proto::AdminRequest::kGetStatus:
-      *reply.mutable_status() = make_cluster_status(context_.state, detector_.is_mass_failure());
-      return make_no_tasks();
     case proto::AdminRequest::kChangeNodes:
     case proto::AdminRequest::kCheckNodeStop:
     case proto::AdminRequest::BODY_NOT_SET:

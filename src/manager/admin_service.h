@@ -3,7 +3,7 @@
 #include <list>
 
 #include "manager/admin_task.h"
-#include "manager/failure_detector.h"
+#include "manager/cluster_status.h"
 
 namespace steadydisk {
 
@@ -38,7 +38,7 @@ class AdminService {
   void send_reply(Operation& operation);
 
   AdminContext context_;
-  const FailureDetector& detector_;
+  StatusService status_;
   std::list<Operation> operations_;
   Instant last_progress_time_;
   Timer timer_;

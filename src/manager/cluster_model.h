@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
 #include <array>
@@ -52,7 +53,8 @@ struct NodeState {
   uint64_t sampled_rebuild_bytes = 0;
   uint64_t rebuild_bytes_per_second = 0;
 
-  absl::btree_map<MemberId, proto::ReplicaReport> replicas;
+  // For lookups only: the order of iteration is not deterministic.
+  absl::flat_hash_map<MemberId, proto::ReplicaReport> replicas;
   absl::btree_set<MemberId> unknown_member_ids;    // Reported, but never issued by the catalog.
   absl::btree_set<MemberId> requested_member_ids;  // CreateReplica is sent but unanswered.
   uint32_t primary_count = 0;

@@ -9,6 +9,15 @@
 namespace steadydisk {
 namespace {
 
+constexpr int kMaxRecordsPerLoadStep = 2000;
+
+template <typename Record>
+Record take_last_record(std::vector<Record>& records) {
+  Record record = std::move(records.back());
+  records.pop_back();
+  return record;
+}
+
 uint32_t get_group_index(const GroupEntry& group) {
   return static_cast<uint32_t>(&group - group.volume->groups.data());
 }
@@ -35,8 +44,29 @@ auto make_load_error(const Record& record) {
 ClusterState::ClusterState(CatalogWriter& writer, Handlers handlers)
     : writer_(writer), handlers_(std::move(handlers)) {}
 
-Result<> ClusterState::load_catalog(CatalogContents contents) {
-  cluster_ = std::move(*contents.cluster);
+Result<bool> ClusterState::load_next_records(CatalogContents& contents) {
+  Result<> result = contents.cluster ? load_processes(contents) : Result<>{};
+  for (int count = 0; result && count < kMaxRecordsPerLoadStep; ++count) {
+    if (!contents.volumes.empty()) {
+      insert_volume(take_last_record(contents.volumes));
+    } else if (!contents.stripes.empty()) {
+      result = load_stripe(take_last_record(contents.stripes));
+    } else if (!contents.snapshots.empty()) {
+      result = load_snapshot(take_last_record(contents.snapshots));
+    } else if (const auto next = volumes_.upper_bound(last_loaded_volume_id_);
+               next != volumes_.end()) {
+      last_loaded_volume_id_ = next->first;
+      result = finish_loading_volume(next->second);
+    } else {
+      return true;
+    }
+  }
+  return result.map([] { return false; });
+}
+
+Result<> ClusterState::load_processes(CatalogContents& contents) {
+  cluster_ = *std::exchange(contents.cluster, std::nullopt);
+  groups_.reserve(contents.stripes.size() * kGroupsPerStripe);
   std::ranges::sort(contents.nodes, {}, &proto::NodeRecord::id);
   for (proto::NodeRecord& record : contents.nodes) {
     if (record.id() != nodes_.size() + 1) {
@@ -47,34 +77,23 @@ Result<> ClusterState::load_catalog(CatalogContents contents) {
   for (const proto::GatewayRecord& record : contents.gateways) {
     gateways_[record.name()].name = record.name();
   }
-  for (proto::VolumeRecord& record : contents.volumes) {
-    insert_volume(std::move(record));
-  }
-  for (proto::StripeRecord& stripe : contents.stripes) {
-    if (Result<> loaded = load_stripe(stripe); !loaded) {
-      return loaded;
-    }
-  }
-  std::ranges::sort(contents.snapshots, {}, &proto::SnapshotRecord::epoch);
-  for (const proto::SnapshotRecord& snapshot : contents.snapshots) {
-    VolumeState* volume = find_volume(snapshot.volume_id());
-    if (volume == nullptr) {
-      return make_load_error(snapshot);
-    }
-    volume->live_epochs.insert({snapshot.epoch(), snapshot.epoch() + 1});
-    volume->snapshots[snapshot.name()] = snapshot;
-  }
-  for (auto& [id, volume] : volumes_) {
-    if (Result<> loaded = finish_loading_volume(volume); !loaded) {
-      return loaded;
-    }
-  }
   std::ranges::sort(contents.deletions, {}, &proto::DeletionRecord::sequence);
   deletions_.assign(contents.deletions.begin(), contents.deletions.end());
   return {};
 }
 
-Result<> ClusterState::load_stripe(proto::StripeRecord& stripe) {
+Result<> ClusterState::load_snapshot(proto::SnapshotRecord snapshot) {
+  VolumeState* volume = find_volume(snapshot.volume_id());
+  if (volume == nullptr) {
+    return make_load_error(snapshot);
+  }
+  volume->live_epochs.insert({snapshot.epoch(), snapshot.epoch() + 1});
+  proto::SnapshotRecord& stored = volume->snapshots[snapshot.name()];
+  stored = std::move(snapshot);
+  return {};
+}
+
+Result<> ClusterState::load_stripe(proto::StripeRecord stripe) {
   VolumeState* volume = find_volume(stripe.volume_id());
   if (volume == nullptr) {
     count_rare_path<"manager.orphan_stripe">();
@@ -225,6 +244,7 @@ VolumeState& ClusterState::add_volume(proto::VolumeRecord record,
   for (GroupEntry& group : volume.groups) {
     group.record = place_group();
     index_group(group);
+    mark_group_dirty(group, kRoutine);
   }
   for (uint32_t index = 0; index < get_stripe_count(volume); ++index) {
     save_stripe(volume, index);
@@ -291,6 +311,18 @@ const GroupEntry* ClusterState::find_group(GroupId id) const {
   return found == groups_.end() ? nullptr : found->second;
 }
 
+void ClusterState::prefetch_groups(std::span<const GroupId> ids) const {
+  for (const GroupId id : ids) {
+    groups_.prefetch(id);
+  }
+  for (const GroupId id : ids) {
+    if (const GroupEntry* group = find_group(id)) {
+      __builtin_prefetch(&group->record);
+      __builtin_prefetch(&group->is_queued);
+    }
+  }
+}
+
 void ClusterState::update_group(GroupEntry& group, proto::GroupRecord record) {
   unindex_group(group);
   if (record.id() != group.record.id()) {
@@ -300,6 +332,7 @@ void ClusterState::update_group(GroupEntry& group, proto::GroupRecord record) {
       make_members(record.voters()) != make_members(group.record.voters());
   group.record = std::move(record);
   index_group(group);
+  mark_group_dirty(group, group.volume->record.is_ready() ? kUrgent : kRoutine);
   save_stripe(*group.volume, get_group_index(group) / kGroupsPerStripe);
   if (are_voters_changed) {
     publish_volume(*group.volume);
@@ -331,7 +364,7 @@ void ClusterState::index_group(GroupEntry& group) {
     get_node(member.node_id()).group_ids.insert(group.record.id());
   }
   ++get_node(group.record.voters(0).node_id()).preferred_primary_count;
-  mark_group_dirty(group, group.volume->record.is_ready() ? kUrgent : kRoutine);
+  unsettled_group_ids_.insert(group.record.id());
 }
 
 void ClusterState::unindex_group(GroupEntry& group) {
@@ -360,12 +393,14 @@ void ClusterState::save_stripe(const VolumeState& volume, uint32_t stripe_index)
   writer_.put_record(stripe);
 }
 
+// A queued group is always unsettled.
 void ClusterState::mark_group_dirty(GroupEntry& group, Urgency urgency) {
-  unsettled_group_ids_.insert(group.record.id());
-  if (!std::exchange(group.is_queued[urgency], true)) {
-    dirty_group_ids_[urgency].push_back(group.record.id());
-    handlers_.on_dirty_group();
+  if (group.is_queued[kUrgent] || std::exchange(group.is_queued[urgency], true)) {
+    return;
   }
+  unsettled_group_ids_.insert(group.record.id());
+  dirty_group_ids_[urgency].push_back(group.record.id());
+  handlers_.on_dirty_group();
 }
 
 void ClusterState::mark_volume_dirty(VolumeState& volume) {
@@ -375,7 +410,9 @@ void ClusterState::mark_volume_dirty(VolumeState& volume) {
 }
 
 void ClusterState::mark_node_dirty(const NodeState& node) {
-  for (const GroupId id : node.group_ids) {
+  const std::vector<GroupId> ids(node.group_ids.begin(), node.group_ids.end());
+  prefetch_groups(ids);
+  for (const GroupId id : ids) {
     mark_group_dirty(*find_group(id), kUrgent);
   }
 }
@@ -399,7 +436,9 @@ bool ClusterState::has_dirty_groups() const {
 }
 
 void ClusterState::mark_group_settled(const GroupEntry& group) {
-  unsettled_group_ids_.erase(group.record.id());
+  if (!group.is_queued[kUrgent] && !group.is_queued[kRoutine]) {
+    unsettled_group_ids_.erase(group.record.id());
+  }
 }
 
 const proto::DeletionRecord* ClusterState::find_deletion(uint64_t request_id) const {

@@ -5,6 +5,7 @@
 
 #include <deque>
 #include <optional>
+#include <span>
 
 #include "catalog/catalog_loader.h"
 #include "catalog/catalog_writer.h"
@@ -27,8 +28,10 @@ class ClusterState {
 
   ClusterState(CatalogWriter& writer, Handlers handlers);
 
-  // Also abandons pending snapshots, and erases the stripes that have no volume.
-  Result<> load_catalog(CatalogContents contents);
+  // Moves a bounded part of `contents` into memory, and returns true once all is loaded. It also
+  // abandons pending snapshots, and erases the stripes that have no volume. The groups start
+  // unsettled, and become dirty when their nodes report or time out.
+  Result<bool> load_next_records(CatalogContents& contents);
 
   CatalogWriter& get_writer() { return writer_; }
   ClusterId get_cluster_id() const { return cluster_.cluster_id(); }
@@ -72,6 +75,8 @@ class ClusterState {
 
   GroupEntry* find_group(GroupId id);
   const GroupEntry* find_group(GroupId id) const;
+  // Starts to fetch the groups into the CPU cache, so that their cache misses overlap.
+  void prefetch_groups(std::span<const GroupId> ids) const;
   size_t get_group_count() const { return groups_.size(); }
   // `record` may have a new id if the volume is not ready.
   void update_group(GroupEntry& group, proto::GroupRecord record);
@@ -92,7 +97,9 @@ class ClusterState {
 
  private:
   VolumeState& insert_volume(proto::VolumeRecord record);
-  Result<> load_stripe(proto::StripeRecord& stripe);
+  Result<> load_processes(CatalogContents& contents);
+  Result<> load_snapshot(proto::SnapshotRecord snapshot);
+  Result<> load_stripe(proto::StripeRecord stripe);
   Result<> finish_loading_volume(VolumeState& volume);
   void index_group(GroupEntry& group);
   void unindex_group(GroupEntry& group);
@@ -105,6 +112,7 @@ class ClusterState {
   std::map<std::string, GatewayState> gateways_;
   absl::btree_set<std::string> dirty_gateway_names_;
   std::map<VolumeId, VolumeState> volumes_;
+  VolumeId last_loaded_volume_id_ = 0;
   std::map<std::string, VolumeState*> volumes_by_name_;
   std::map<std::string, std::vector<VolumeState*>> consistency_groups_;
   absl::flat_hash_map<GroupId, GroupEntry*> groups_;

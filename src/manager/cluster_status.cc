@@ -10,15 +10,22 @@
 namespace steadydisk {
 namespace {
 
-class StatusBuilder {
+constexpr int kMaxGroupsPerStep = 2048;
+constexpr Duration kStepInterval = 1ms;
+
+}  // namespace
+
+class StatusService::StatusBuilder {
  public:
   explicit StatusBuilder(const ClusterState& state) : state_(state) {}
 
-  void add_groups() {
-    uint64_t rebuilding_count = 0;
-    uint64_t unreplaced_count = 0;
-    for (const GroupId id : state_.get_unsettled_group_ids()) {
-      const GroupEntry& group = *state_.find_group(id);
+  // Returns false while groups remain.
+  bool add_next_groups() {
+    const absl::btree_set<GroupId>& ids = state_.get_unsettled_group_ids();
+    auto next = ids.upper_bound(last_group_id_);
+    for (int count = 0; count < kMaxGroupsPerStep && next != ids.end(); ++count) {
+      last_group_id_ = *next++;
+      const GroupEntry& group = *state_.find_group(last_group_id_);
       const GroupHealth health = assess_group(state_, group.record);
       // Without a primary, nothing shows whether a member has missed entries.
       if (!group.volume->record.is_ready() || (health.is_complete() && health.has_primary())) {
@@ -26,26 +33,30 @@ class StatusBuilder {
       }
       add_degraded_group(health);
       if (health.may_have_quorum()) {
-        ++(std::ranges::any_of(health.voters, &MemberHealth::is_gone) ? unreplaced_count
-                                                                      : rebuilding_count);
+        ++(std::ranges::any_of(health.voters, &MemberHealth::is_gone) ? unreplaced_count_
+                                                                      : rebuilding_count_);
       } else {
         status_.set_unavailable_group_count(status_.unavailable_group_count() + 1);
         unavailable_volume_names_.insert(group.volume->record.name());
       }
     }
+    return next == ids.end();
+  }
+
+  void add_group_causes() {
     if (status_.unavailable_group_count() > 0) {
       add_cause(
           "{} groups have fewer than two reachable copies, so I/O stalls on volumes {}",
           status_.unavailable_group_count(),
           format_name_list({unavailable_volume_names_.begin(), unavailable_volume_names_.end()}));
     }
-    if (unreplaced_count > 0) {
+    if (unreplaced_count_ > 0) {
       add_cause("{} groups have lost a copy, and wait for its node or for a spare host with space",
-                unreplaced_count);
+                unreplaced_count_);
     }
-    if (rebuilding_count > 0) {
+    if (rebuilding_count_ > 0) {
       add_cause("{} groups have a copy that is being rebuilt, caught up or verified",
-                rebuilding_count);
+                rebuilding_count_);
     }
   }
 
@@ -185,19 +196,47 @@ class StatusBuilder {
 
   const ClusterState& state_;
   proto::ClusterStatus status_;
+  GroupId last_group_id_ = 0;
+  uint64_t rebuilding_count_ = 0;
+  uint64_t unreplaced_count_ = 0;
   bool is_degraded_ = false;  // For a reason other than a degraded group.
   uint64_t largest_incoming_bytes_ = 0;
   std::set<std::string> unavailable_volume_names_;
 };
 
-}  // namespace
+StatusService::StatusService(const LeaderContext& context, const FailureDetector& detector)
+    : context_(context), detector_(detector), timer_(context.runtime.loop) {}
 
-proto::ClusterStatus make_cluster_status(const ClusterState& state, bool is_mass_failure) {
-  StatusBuilder builder(state);
-  builder.add_groups();
-  builder.add_nodes();
-  builder.add_gateways();
-  return builder.finish_status(is_mass_failure);
+StatusService::~StatusService() = default;
+
+void StatusService::handle_request(ConnectionId id, uint64_t request_id) {
+  waiting_requests_.emplace(id, request_id);
+  if (!timer_.is_pending()) {
+    run_step();
+  }
+}
+
+void StatusService::run_step() {
+  if (!builder_) {
+    builder_ = std::make_unique<StatusBuilder>(context_.state);
+    served_requests_ = std::exchange(waiting_requests_, {});
+  }
+  if (builder_->add_next_groups()) {
+    builder_->add_group_causes();
+    builder_->add_nodes();
+    builder_->add_gateways();
+    proto::FromManager message;
+    *message.mutable_admin_reply()->mutable_status() =
+        builder_->finish_status(detector_.is_mass_failure());
+    builder_.reset();
+    for (const auto& [id, request_id] : served_requests_) {
+      message.mutable_admin_reply()->set_request_id(request_id);
+      context_.send_when_durable(id, message);
+    }
+  }
+  if (builder_ || !waiting_requests_.empty()) {
+    timer_.start(kStepInterval, [this] { run_step(); });
+  }
 }
 
 }  // namespace steadydisk

@@ -1,10 +1,34 @@
 #pragma once
 
-#include "manager/cluster_state.h"
+#include <memory>
+#include <set>
+#include <utility>
+
+#include "manager/failure_detector.h"
 
 namespace steadydisk {
 
-// Assesses only the unsettled groups: every event that can harm a group marks it first.
-proto::ClusterStatus make_cluster_status(const ClusterState& state, bool is_mass_failure);
+// Answers GetStatus. It assesses the unsettled groups in steps, because after a failover or a power
+// loss all groups are unsettled. Requests that arrive during one assessment share the next.
+class StatusService {
+ public:
+  StatusService(const LeaderContext& context, const FailureDetector& detector);
+  ~StatusService();
+
+  void handle_request(ConnectionId id, uint64_t request_id);
+
+ private:
+  class StatusBuilder;
+  using Requests = std::set<std::pair<ConnectionId, uint64_t>>;
+
+  void run_step();
+
+  const LeaderContext& context_;
+  const FailureDetector& detector_;
+  std::unique_ptr<StatusBuilder> builder_;
+  Requests served_requests_;  // By `builder_`.
+  Requests waiting_requests_;
+  Timer timer_;
+};
 
 }  // namespace steadydisk

@@ -18,6 +18,9 @@ constexpr uint64_t kTicksPerSample = 40;
 constexpr uint64_t kTicksPerMarkSave = 120;
 // A node spends a second on each silent manager before it finds the leader.
 constexpr Duration kMaxGracePeriod = 3s;
+// After a power loss the hosts boot at different times. Replacing the last third of them would
+// only compete with their return.
+constexpr Duration kMassFailureHoldTime = 30s;
 // A slow node's mean device delay exceeds both this floor and a multiple of the median.
 constexpr double kMinSlowDelayUs = 3000;
 constexpr double kSlowDelayRatio = 5;
@@ -85,6 +88,15 @@ void FailureDetector::extend_deadlines(Duration grace_period) {
   }
 }
 
+void FailureDetector::wait_for_registrations() {
+  for (NodeState& node : context_.state.get_nodes()) {
+    if (node.liveness == NodeState::Liveness::kUnknown) {
+      node.deadline =
+          std::max(node.deadline, context_.get_time() + 2 * context_.options.node_timeout);
+    }
+  }
+}
+
 void FailureDetector::detect_silence() {
   const Instant now = context_.get_time();
   for (NodeState& node : context_.state.get_nodes()) {
@@ -116,8 +128,14 @@ void FailureDetector::detect_mass_failure() {
       silent_hosts.insert(node.record.host());
     }
   }
+  if (silent_hosts.size() < std::exchange(silent_host_count_, silent_hosts.size())) {
+    last_return_time_ = context_.get_time();
+  }
   if (silent_hosts.size() <= 2) {
     is_mass_failure_ = false;
+    return;
+  }
+  if (is_mass_failure_ && context_.get_time() - last_return_time_ < kMassFailureHoldTime) {
     return;
   }
   absl::flat_hash_set<std::string_view> hosts;

@@ -16,7 +16,11 @@ class FailureDetector {
   // Call once the catalog is loaded. Every node then has a grace period.
   void start_detection();
 
-  // True while so many hosts are silent that a partition or a power loss is the likely cause.
+  // Call while registrations are queued. Any node that has not reported may be among them.
+  void wait_for_registrations();
+
+  // True while so many hosts are silent that a partition or a power loss is the likely cause, and
+  // afterwards while they keep returning.
   bool is_mass_failure() const { return is_mass_failure_; }
 
  private:
@@ -32,6 +36,8 @@ class FailureDetector {
   Instant last_tick_time_;
   Instant last_sample_time_;
   uint64_t tick_count_ = 0;
+  size_t silent_host_count_ = 0;
+  Instant last_return_time_;
   bool is_mass_failure_ = false;
   Timer timer_;
 };

@@ -8,9 +8,11 @@
 namespace steadydisk {
 namespace {
 
-// 16,000 actions a second. Replacing a voter takes two, so 750 groups take about 100 ms.
+// 16,000 actions a second, or 50 for each node if that is more. Replacing a voter takes two, so 750
+// groups take about 100 ms.
 constexpr Duration kStepInterval = 2ms;
-constexpr int kMaxActionsPerStep = 32;
+constexpr int kMinActionLimit = 32;
+constexpr int kNodesPerAction = 10;
 constexpr int kMaxGroupsPerStep = 1024;
 // The sweep revisits groups that wait for time to pass, for a spare host or for space.
 constexpr Duration kSweepInterval = 250ms;
@@ -40,7 +42,9 @@ void GroupReconciler::schedule_step() {
 void GroupReconciler::run_step() {
   next_step_time_ = context_.get_time() + kStepInterval;
   action_count_ = 0;
-  for (int count = 0; count < kMaxGroupsPerStep && action_count_ < kMaxActionsPerStep; ++count) {
+  const int action_limit =
+      std::max(kMinActionLimit, static_cast<int>(state_.get_nodes().size()) / kNodesPerAction);
+  for (int count = 0; count < kMaxGroupsPerStep && action_count_ < action_limit; ++count) {
     GroupEntry* group = state_.take_dirty_group();
     if (group == nullptr) {
       break;

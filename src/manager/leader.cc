@@ -7,7 +7,11 @@
 namespace steadydisk {
 namespace {
 
-constexpr Duration kRegistrationRetryInterval = 20ms;
+// Each admission brings a full report or update. After a failover all processes register at once,
+// and handling them in one iteration would stall the event loop for seconds.
+constexpr Duration kAdmissionInterval = 10ms;
+constexpr int kMaxAdmissionsPerInterval = 32;
+constexpr Duration kLoadStepInterval = 1us;
 
 }  // namespace
 
@@ -25,10 +29,19 @@ Leader::Leader(Runtime runtime, const ManagerOptions& options, ControlServer& se
       copy_balancer_(context_, planner_, reconciler_, detector_),
       primary_balancer_(context_),
       admin_({context_, nodes_, planner_}, detector_),
+      load_timer_(runtime.loop),
       registration_timer_(runtime.loop) {}
 
-Result<> Leader::load_catalog(CatalogContents contents) {
-  return state_.load_catalog(std::move(contents)).map([&] { detector_.start_detection(); });
+void Leader::load_catalog(CatalogContents contents, Callback<Result<>> on_done) {
+  const Result<bool> is_loaded = state_.load_next_records(contents);
+  if (is_loaded && !*is_loaded) {
+    load_timer_.start(kLoadStepInterval, [this, contents = std::move(contents),
+                                          on_done = std::move(on_done)]() mutable {
+      load_catalog(std::move(contents), std::move(on_done));
+    });
+    return;
+  }
+  on_done(is_loaded.map([&](bool) { detector_.start_detection(); }));
 }
 
 void Leader::handle_message(ConnectionId id, const proto::ToManager& message) {
@@ -79,10 +92,23 @@ bool Leader::decide_registration(ConnectionId id, const Registration& registrati
 }
 
 void Leader::decide_registrations() {
-  std::erase_if(undecided_registrations_,
-                [&](const auto& entry) { return decide_registration(entry.first, entry.second); });
-  if (!undecided_registrations_.empty()) {
-    registration_timer_.start(kRegistrationRetryInterval, [this] { decide_registrations(); });
+  auto next = undecided_registrations_.begin();
+  while (next != undecided_registrations_.end() && admission_count_ < kMaxAdmissionsPerInterval) {
+    if (decide_registration(next->first, next->second)) {
+      next = undecided_registrations_.erase(next);
+      ++admission_count_;
+    } else {
+      ++next;
+    }
+  }
+  if (!registration_timer_.is_pending() &&
+      (admission_count_ > 0 || !undecided_registrations_.empty())) {
+    registration_timer_.start(kAdmissionInterval, [this] {
+      if (std::exchange(admission_count_, 0) == kMaxAdmissionsPerInterval) {
+        detector_.wait_for_registrations();
+      }
+      decide_registrations();
+    });
   }
 }
 

@@ -18,8 +18,9 @@ class Leader final : public ControlServer::Observer {
   Leader(Runtime runtime, const ManagerOptions& options, ControlServer& server,
          CatalogWriter& writer, ClusterId cluster_id);
 
-  // Call once, before any message. After a failure the leader must be destroyed.
-  Result<> load_catalog(CatalogContents contents);
+  // Call once, and pass no message before `on_done`, which may run inside this call. After a
+  // failure it must destroy the leader.
+  void load_catalog(CatalogContents contents, Callback<Result<>> on_done);
 
   void handle_message(ConnectionId id, const proto::ToManager& message) override;
   void handle_close(ConnectionId id) override;
@@ -46,6 +47,8 @@ class Leader final : public ControlServer::Observer {
   PrimaryBalancer primary_balancer_;
   AdminService admin_;
   std::map<ConnectionId, Registration> undecided_registrations_;
+  int admission_count_ = 0;  // In the current interval.
+  Timer load_timer_;
   Timer registration_timer_;
 };
 

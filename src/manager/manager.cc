@@ -27,44 +27,73 @@ Manager::Manager(Runtime runtime, KeyValueStore& store, ManagerOptions options,
 Manager::~Manager() = default;
 
 void Manager::start_campaign() {
-  election_->start_campaign([this](Leadership leadership) {
-    writer_ = std::make_unique<CatalogWriter>(
-        runtime_.loop, store_, std::move(leadership), options_.leader_timeout, [this] {
-          spdlog::warn("manager '{}' has lost leadership", options_.name);
-          stop_leading();
-          start_campaign();
-        });
-    load_catalog();
-  });
+  election_->start_campaign(
+      [this](Leadership leadership) {
+        writer_ = std::make_unique<CatalogWriter>(
+            runtime_.loop, store_, std::move(leadership), options_.leader_timeout, [this] {
+              spdlog::warn("manager '{}' has lost leadership", options_.name);
+              stop_leading();
+              start_campaign();
+            });
+        if (!loader_) {
+          read_catalog();
+        } else if (contents_) {
+          start_leading();
+        }
+      },
+      [this](bool is_leader_silent) {
+        loader_.reset();
+        contents_.reset();
+        if (is_leader_silent) {
+          read_catalog();
+        }
+      });
 }
 
-void Manager::load_catalog() {
+void Manager::read_catalog() {
   loader_ = std::make_unique<CatalogLoader>(
       runtime_.loop, store_, [this](Result<CatalogContents> contents) {
-        loader_.reset();
-        const Result<> loaded = contents.and_then([&](CatalogContents& catalog) {
-          if (!catalog.cluster) {
-            catalog.cluster.emplace().set_format_version(kCatalogFormatVersion);
-            catalog.cluster->set_cluster_id(runtime_.random.draw_bits() | 1);
-            catalog.cluster->set_next_id(1);
-            writer_->put_record(*catalog.cluster);
-          }
-          leader_ = std::make_unique<Leader>(runtime_, options_, *server_, *writer_,
-                                             catalog.cluster->cluster_id());
-          return leader_->load_catalog(std::move(catalog));
-        });
-        if (!loaded) {
-          stop_leading();
-          report_fatal_error(loaded.error());
-          return;
+        contents_ = std::make_unique<Result<CatalogContents>>(std::move(contents));
+        if (writer_) {
+          start_leading();
         }
-        spdlog::info("manager '{}' is the leader", options_.name);
-        server_->set_observer(leader_.get());
       });
+}
+
+void Manager::start_leading() {
+  Result<CatalogContents> catalog = std::move(*std::exchange(contents_, nullptr));
+  if (!catalog) {
+    finish_loading(tl::unexpected(catalog.error()));
+    return;
+  }
+  if (!catalog->cluster) {
+    catalog->cluster.emplace().set_format_version(kCatalogFormatVersion);
+    catalog->cluster->set_cluster_id(runtime_.random.draw_bits() | 1);
+    catalog->cluster->set_next_id(1);
+    writer_->put_record(*catalog->cluster);
+  }
+  spdlog::info("manager '{}' has read the catalog (volume_count={} snapshot_count={})",
+               options_.name, catalog->volumes.size(), catalog->snapshots.size());
+  leader_ = std::make_unique<Leader>(runtime_, options_, *server_, *writer_,
+                                     catalog->cluster->cluster_id());
+  leader_->load_catalog(std::move(*catalog),
+                        [this](const Result<>& result) { finish_loading(result); });
+}
+
+void Manager::finish_loading(const Result<>& result) {
+  if (!result) {
+    stop_leading();
+    report_fatal_error(result.error());
+    return;
+  }
+  spdlog::info("manager '{}' is the leader", options_.name);
+  is_leader_ = true;
+  server_->set_observer(leader_.get());
 }
 
 void Manager::stop_leading() {
   server_->set_observer(nullptr);
+  is_leader_ = false;
   leader_.reset();
   loader_.reset();
   writer_.reset();

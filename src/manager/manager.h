@@ -8,6 +8,7 @@
 
 namespace steadydisk {
 
+struct CatalogContents;
 class CatalogLoader;
 class CatalogWriter;
 class ControlServer;
@@ -26,11 +27,13 @@ class Manager {
   ~Manager();
 
   // True once this manager has won the election and loaded the catalog.
-  bool is_leader() const { return leader_ != nullptr; }
+  bool is_leader() const { return is_leader_; }
 
  private:
   void start_campaign();
-  void load_catalog();
+  void read_catalog();
+  void start_leading();
+  void finish_loading(const Result<>& result);
   void stop_leading();
   void report_fatal_error(const Error& error);
 
@@ -42,7 +45,10 @@ class Manager {
   std::unique_ptr<LeaderElection> election_;
   std::unique_ptr<CatalogWriter> writer_;
   std::unique_ptr<CatalogLoader> loader_;
+  // Of `loader_`, if it has finished before the election.
+  std::unique_ptr<Result<CatalogContents>> contents_;
   std::unique_ptr<Leader> leader_;
+  bool is_leader_ = false;
   Lifetime lifetime_;
 };
 

@@ -152,6 +152,33 @@ TEST_F(ManagerTest, MassFailureAndManagerPauseStartNoRebuild) {
   EXPECT_EQ(get_status().health(), "unavailable");
 }
 
+TEST_F(ManagerTest, HostsThatBootOneByOneAreNotReplaced) {
+  start_cluster(30);
+  create_volumes(10);
+  for (int index = 0; index < 30; ++index) {
+    kill_node(index);
+  }
+  restart_manager();
+  for (int index = 0; index < 28; ++index) {
+    world_.run_for(index < 24 ? 1s : 5s);
+    EXPECT_EQ(groups_.created_member_ids.size(), 240);
+    start_node(index);
+  }
+  world_.run_for(5s);
+  EXPECT_GT(groups_.created_member_ids.size(), 240);
+}
+
+TEST_F(ManagerTest, StatusCountsMoreGroupsThanOneStepAssesses) {
+  start_cluster(3);
+  create_volumes(700);
+  kill_node(0);
+  world_.run_for(2s);
+  EXPECT_EQ(get_status().degraded_group_count(), 5600);
+  start_node(0);
+  restart_manager();
+  EXPECT_TRUE(wait_for_health("ok"));
+}
+
 TEST_F(ManagerTest, SecondLiveProcessIsRefusedAndRestartedNodeIsAdmitted) {
   start_cluster(3);
   SimulatedProcess process(world_, "duplicate");

@@ -13,6 +13,8 @@ namespace {
 
 constexpr size_t kMaxLabelLength = 255;
 constexpr int kMaxRecentStarts = 4;
+// Nodes that join together then cost each process a few updates, not one for each node.
+constexpr Duration kMinDirectoryInterval = 200ms;
 constexpr double kDeviceDelayGain = 0.05;
 
 // A session keeps its count even if a delayed registration of its predecessor has intervened.
@@ -57,7 +59,9 @@ bool has_member(const proto::GroupRecord& group, MemberId id) {
 }  // namespace
 
 NodeRegistry::NodeRegistry(const LeaderContext& context)
-    : context_(context), flush_timer_(context.runtime.loop) {}
+    : context_(context),
+      flush_timer_(context.runtime.loop),
+      directory_timer_(context.runtime.loop) {}
 
 NodeState* NodeRegistry::find_node(ConnectionId id) {
   const auto found = node_ids_.find(id);
@@ -195,27 +199,33 @@ void NodeRegistry::admit_node(NodeState& node, ConnectionId id,
   reply.set_start_count(record.start_count());
   *reply.mutable_recorded_mark() = record.mark();
   context_.send_when_durable(id, std::move(message));
-  send_directory(node, is_address_changed);
+  context_.send_when_durable(id, make_directory(context_.state));
+  if (is_address_changed) {
+    add_address(node, directory_update_);
+    if (!directory_timer_.is_pending()) {
+      broadcast_directory_update();
+    }
+  }
 }
 
-void NodeRegistry::send_directory(const NodeState& node, bool is_address_changed) {
-  context_.send_when_durable(node.presence.connection_id, make_directory(context_.state));
-  if (!is_address_changed) {
+void NodeRegistry::broadcast_directory_update() {
+  if (!directory_update_.has_directory_update()) {
     return;
   }
-  proto::FromManager update;
-  add_address(node, update);
-  const auto send_update = [&](const Presence& presence) {
-    if (presence.connection_id != 0 && &presence != &node.presence) {
-      context_.send_when_durable(presence.connection_id, update);
-    }
-  };
+  directory_timer_.start(kMinDirectoryInterval, [this] { broadcast_directory_update(); });
+  std::vector<ConnectionId> ids;
   for (const NodeState& peer : context_.state.get_nodes()) {
-    send_update(peer.presence);
+    ids.push_back(peer.presence.connection_id);
   }
   for (const auto& [name, gateway] : context_.state.get_gateways()) {
-    send_update(gateway.presence);
+    ids.push_back(gateway.presence.connection_id);
   }
+  context_.state.get_writer().run_when_durable([&server = context_.server, ids = std::move(ids),
+                                                update = std::exchange(directory_update_, {})] {
+    for (const ConnectionId id : ids) {
+      server.send_message(id, update);
+    }
+  });
 }
 
 proto::FromManager make_directory(const ClusterState& state) {
@@ -245,6 +255,7 @@ void NodeRegistry::handle_heartbeat(ConnectionId id, const proto::NodeHeartbeat&
   if (heartbeat.is_full_report()) {
     node->has_full_report = true;
     node->replicas.clear();
+    node->replicas.reserve(heartbeat.replicas_size());
     node->unknown_member_ids.clear();
     node->requested_member_ids.clear();
     node->primary_count = 0;
@@ -263,7 +274,13 @@ void NodeRegistry::handle_heartbeat(ConnectionId id, const proto::NodeHeartbeat&
 void NodeRegistry::record_report(NodeState& node, const proto::ReplicaReport& report) {
   ClusterState& state = context_.state;
   const Member member{report.member_id(), node.record.id()};
-  proto::ReplicaReport& stored = node.replicas[member.id];
+  const auto [entry, is_new] = node.replicas.try_emplace(member.id);
+  proto::ReplicaReport& stored = entry->second;
+  // A size alone settles nothing, and the reconciler's sweep revisits the groups that rebuild.
+  stored.set_used_bytes(report.used_bytes());
+  if (!is_new && stored.SerializeAsString() == report.SerializeAsString()) {
+    return;
+  }
   node.primary_count += (report.is_primary() ? 1 : 0) - (stored.is_primary() ? 1 : 0);
   stored = report;
   GroupEntry* group = state.find_group(report.group_id());
@@ -336,6 +353,7 @@ proto::NodeCommands& NodeRegistry::get_commands(const NodeState& node) {
 }
 
 void NodeRegistry::flush_commands() {
+  broadcast_directory_update();  // A new member needs the addresses of its peers.
   for (auto& [id, message] : std::exchange(commands_, {})) {
     context_.send_when_durable(id, std::move(message));
   }

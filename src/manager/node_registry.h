@@ -37,7 +37,7 @@ class NodeRegistry {
   void retire_node(NodeState& node);
   void disconnect_node(NodeState& node);
   void admit_node(NodeState& node, ConnectionId id, const proto::RegisterNode& request);
-  void send_directory(const NodeState& node, bool is_address_changed);
+  void broadcast_directory_update();
   void record_report(NodeState& node, const proto::ReplicaReport& report);
   proto::NodeCommands& get_commands(const NodeState& node);
   void flush_commands();
@@ -46,6 +46,8 @@ class NodeRegistry {
   absl::flat_hash_map<ConnectionId, NodeId> node_ids_;
   std::map<ConnectionId, proto::FromManager> commands_;
   Timer flush_timer_;
+  proto::FromManager directory_update_;  // The changes since the last broadcast.
+  Timer directory_timer_;
 };
 
 }  // namespace steadydisk

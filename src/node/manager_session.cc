@@ -2,14 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
+#include "control/heartbeat_timing.h"
 #include "node/statistics.h"
 
 namespace steadydisk {
 namespace {
 
-constexpr Duration kHeartbeatInterval = 100ms;
-constexpr Duration kReportDelay = 2ms;  // Gathers the changes that one event causes.
 constexpr size_t kHeartbeatsPerRefresh = 20;
+constexpr uint64_t kLargeChangeDivisor = 16;
 
 void fill_report(const Replica& replica, proto::ReplicaReport& report) {
   const ReplicaStatus& status = replica.get_status();
@@ -164,14 +164,25 @@ void ManagerSession::handle_heartbeat_timer() {
   refresh_used_bytes();
 }
 
+// Under load nearly every size changes all the time, and reporting them all would occupy the
+// manager. So a member reports a small change only in one of every `period` passes.
 void ManagerSession::refresh_used_bytes() {
-  for (size_t count = parts_.replicas.get_replicas().size() / kHeartbeatsPerRefresh + 1; count > 0;
-       --count) {
+  const size_t visit_count = parts_.replicas.get_replicas().size() / kHeartbeatsPerRefresh + 1;
+  const size_t period = (visit_count - 1) / kMaxSizeRefreshesPerHeartbeat + 1;
+  for (size_t index = 0; index < visit_count; ++index) {
     const Replica* replica = parts_.replicas.find_next_replica(next_refreshed_member_id_);
-    next_refreshed_member_id_ = replica != nullptr ? replica->get_member_id() + 1 : 0;
-    if (replica != nullptr &&
-        reported_used_bytes_[replica->get_member_id()] != replica->get_used_bytes()) {
-      report_replica(replica->get_member_id());
+    if (replica == nullptr) {
+      next_refreshed_member_id_ = 0;
+      ++refresh_pass_count_;
+      continue;
+    }
+    const MemberId member_id = replica->get_member_id();
+    next_refreshed_member_id_ = member_id + 1;
+    const auto [smaller, larger] =
+        std::minmax({reported_used_bytes_[member_id], replica->get_used_bytes()});
+    if (larger - smaller > larger / kLargeChangeDivisor ||
+        (larger != smaller && (member_id + refresh_pass_count_) % period == 0)) {
+      report_replica(member_id);
     }
   }
 }

@@ -50,6 +50,7 @@ class ManagerSession {
   std::set<MemberId> changed_member_ids_;
   std::map<MemberId, uint64_t> reported_used_bytes_;
   MemberId next_refreshed_member_id_ = 0;
+  uint64_t refresh_pass_count_ = 0;
   Timer heartbeat_timer_;  // Pending once the full report has been sent on this connection.
   Timer report_timer_;
   Lifetime connection_lifetime_;
