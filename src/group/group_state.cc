@@ -44,11 +44,18 @@ void GroupHead::apply_entry(const LogEntry& entry) {
                         [&](const Mutation& mutation) {
                           last_sequence = mutation.sequence;
                           snapshot_epoch = std::max(snapshot_epoch, mutation.snapshot_epoch);
+                          if (fence.revert_epoch) {
+                            revert_cursor = mutation.kind == Mutation::Kind::kEmpty
+                                                ? kBlocksPerGroup
+                                                : mutation.blocks.get_end();
+                          }
                         },
                         [&](const Fence& new_fence) {
                           fence = new_fence;
                           last_sequence = 0;
+                          revert_cursor = 0;
                         },
+                        [&](const BaseCopyEnd&) { base_state = BaseState::kCopied; },
                         [&](const SnapshotUpdate& update) {
                           snapshot_epoch = std::max(snapshot_epoch, update.epoch);
                         },
@@ -56,12 +63,14 @@ void GroupHead::apply_entry(const LogEntry& entry) {
              entry.operation);
 }
 
-GroupState GroupState::make_initial(Membership membership, SnapshotEpoch snapshot_epoch) {
+GroupState GroupState::make_initial(Membership membership, SnapshotEpoch snapshot_epoch,
+                                    BaseState base_state) {
   // Starting above a replacement's position makes every replacement begin with a state transfer.
-  constexpr LogPosition kInitialPosition{1, 1};
+  constexpr LogPosition kInitialPosition{1, kBaseIndex};
   return {.head = {.position = kInitialPosition,
                    .snapshot_epoch = snapshot_epoch,
-                   .membership = std::move(membership)},
+                   .membership = std::move(membership),
+                   .base_state = base_state},
           .term_starts = {kInitialPosition}};
 }
 

@@ -8,6 +8,16 @@
 
 namespace steadydisk {
 
+// The index of a group's initial state, which no entry has. A clone's copies of its origin's blocks
+// are the versions with this index, so they sort below every write, trim and snapshot.
+inline constexpr LogIndex kBaseIndex = 1;
+
+enum class BaseState : uint8_t {
+  kNone,     // The group is no clone.
+  kCopying,  // Each member copies the base versions from the origin.
+  kCopied,   // A member that lacks them has a gap at kBaseIndex.
+};
+
 // The part of a group's state that decides whether a request is admitted.
 struct GroupHead {
   LogPosition position;  // Of the last entry reflected here.
@@ -15,8 +25,14 @@ struct GroupHead {
   uint64_t last_sequence = 0;
   SnapshotEpoch snapshot_epoch = 0;
   Membership membership;
+  BaseState base_state = BaseState::kNone;
+  // The fence's revert has restored the blocks below this one. An empty mutation ends it.
+  BlockNumber revert_cursor = 0;
 
-  STEADYDISK_FIELDS(position, fence, last_sequence, snapshot_epoch, membership)
+  STEADYDISK_FIELDS(position, fence, last_sequence, snapshot_epoch, membership, base_state,
+                    revert_cursor)
+
+  bool is_reverting() const { return fence.revert_epoch && revert_cursor < kBlocksPerGroup; }
 
   // `entry` must directly follow `position`.
   void apply_entry(const LogEntry& entry);
@@ -48,7 +64,8 @@ struct GroupState {
   STEADYDISK_FIELDS(head, snapshots, term_starts)
 
   // The state in which the first members of a new group are created.
-  static GroupState make_initial(Membership membership, SnapshotEpoch snapshot_epoch);
+  static GroupState make_initial(Membership membership, SnapshotEpoch snapshot_epoch,
+                                 BaseState base_state = BaseState::kNone);
 
   // `entry` must directly follow `head.position`. A snapshot that it takes excludes its mutation.
   void apply_entry(const LogEntry& entry);

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
+#include <optional>
 #include <variant>
 
 #include "base/buffer.h"
@@ -49,8 +50,16 @@ struct Fence {
   // Random for each gateway session, so that two sessions can never share one attachment.
   // Zero in the manager's own fences.
   uint64_t session_id = 0;
+  // If set, the primary restores this snapshot with ordinary mutations. Zero restores an empty
+  // group, for one that is newer than the snapshot.
+  std::optional<SnapshotEpoch> revert_epoch;
 
-  STEADYDISK_FIELDS(attachment, session_id)
+  STEADYDISK_FIELDS(attachment, session_id, revert_epoch)
+};
+
+// Three members of a clone's group have copied the origin, which may be deleted from here on.
+struct BaseCopyEnd {
+  STEADYDISK_FIELDS()
 };
 
 // Takes the snapshots up to `epoch` that the group has not yet taken, then deletes those up to
@@ -64,7 +73,7 @@ struct SnapshotUpdate {
 };
 
 // A Membership takes effect when it is appended, and the other operations when they are applied.
-using Operation = std::variant<Barrier, Mutation, Fence, SnapshotUpdate, Membership>;
+using Operation = std::variant<Barrier, Mutation, Fence, SnapshotUpdate, Membership, BaseCopyEnd>;
 
 // Checks an operation received from the network, including its data against its checksums.
 bool is_valid_operation(const Operation& operation);

@@ -51,8 +51,10 @@ struct ReplicaMetadata {
   IntervalSet gaps;
   FillProgress fill;
   std::optional<RestartRecord> restart;
+  // In a clone, how far the member has copied its origin.
+  VersionCursor base_cursor;
 
-  STEADYDISK_FIELDS(promised_term, gaps, fill, restart)
+  STEADYDISK_FIELDS(promised_term, gaps, fill, restart, base_cursor)
 };
 
 }  // namespace steadydisk

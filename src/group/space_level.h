@@ -14,6 +14,10 @@ enum class SpaceLevel : uint8_t {
   kExhausted,  // So little metadata space is free that primaries admit no new trim either.
 };
 
+// A clone's copy pauses while this much of a store is in use, so that it never causes the refusal
+// of a snapshot or a write.
+inline constexpr double kMaxUsedFractionForCopy = 0.85;
+
 // Whether a primary may append `mutation` while a voter's store is at `level`.
 inline bool is_mutation_admissible(const Mutation& mutation, SpaceLevel level) {
   return mutation.kind == Mutation::Kind::kEmpty ||

@@ -8,7 +8,7 @@ namespace steadydisk {
 namespace {
 
 // Upper bounds on the fixed parts of encoded records.
-constexpr size_t kReplicaImageBytes = 192;
+constexpr size_t kReplicaImageBytes = 224;
 constexpr size_t kEntryImageBytes = 72;
 
 size_t get_image_bytes(const Membership& membership) {
