@@ -1,3 +1,4 @@
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
 
 #include <memory>
@@ -16,6 +17,8 @@ struct VolumeArguments {
   std::string consistency_group;
   std::string gateway;
   bool is_forced = false;
+  std::optional<std::string> iops;
+  std::optional<std::string> bandwidth;
 };
 
 // Sends a request that changes the volumes `names`, and reports `action` as done.
@@ -58,6 +61,38 @@ Result<> run_delete(const CommandContext& context, const VolumeArguments& argume
   request.mutable_delete_volumes()->mutable_names()->Add(arguments.names.begin(),
                                                          arguments.names.end());
   return change_volumes(context, std::move(request), arguments.names, "deleted");
+}
+
+Result<> run_limit(const CommandContext& context, const VolumeArguments& arguments) {
+  if (!arguments.iops && !arguments.bandwidth) {
+    return make_error(ErrorCode::kInvalidArgument, "--iops or --bandwidth is required");
+  }
+  proto::AdminRequest request;
+  proto::LimitVolumes& body = *request.mutable_limit_volumes();
+  body.mutable_names()->Add(arguments.names.begin(), arguments.names.end());
+  if (arguments.iops) {
+    uint64_t iops = 0;
+    if (!absl::SimpleAtoi(*arguments.iops, &iops)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "invalid --iops \"{}\": expected a whole number, or 0 for no limit",
+                        *arguments.iops);
+    }
+    body.set_iops(iops);
+  }
+  if (arguments.bandwidth) {
+    const Result<uint64_t> bytes_per_second = parse_size(*arguments.bandwidth);
+    if (!bytes_per_second) {
+      return tl::unexpected(bytes_per_second.error());
+    }
+    body.set_bytes_per_second(*bytes_per_second);
+  }
+  return change_volumes(context, std::move(request), arguments.names, "limited");
+}
+
+std::vector<TableRow> make_limit_rows(const proto::VolumeLimits& limits) {
+  return {{"IOPS limit:", limits.iops() > 0 ? fmt::to_string(limits.iops()) : "none"},
+          {"Bandwidth limit:",
+           limits.bytes_per_second() > 0 ? format_size(limits.bytes_per_second()) + "/s" : "none"}};
 }
 
 std::vector<TableRow> make_volume_rows(const proto::AdminReply& reply) {
@@ -104,7 +139,8 @@ Result<> run_show(const CommandContext& context, const VolumeArguments& argument
       rows.push_back({fmt::to_string(group.group_id()), absl::StrJoin(group.nodes(), ","),
                       group.primary(), fmt::to_string(group.complete_copy_count())});
     }
-    fmt::print("{}\n{}", format_table(make_volume_rows(*reply)), format_table(rows));
+    fmt::print("{}\n{}\n{}", format_table(make_volume_rows(*reply)),
+               format_table(make_limit_rows(volume.limits())), format_table(rows));
   }
   return {};
 }
@@ -123,11 +159,12 @@ void add_volume_commands(CLI::App& app, CommandContext& context) {
   CLI::App& create = add_command("create", "Create thin volumes", run_create);
   CLI::App& attach = add_command("attach", "Export volumes or snapshots on a gateway", run_attach);
   CLI::App& detach = add_command("detach", "End the attachments", run_detach);
+  CLI::App& limit = add_command("limit", "Set IOPS and bandwidth limits", run_limit);
   add_command("list", "List the volumes", run_list);
   CLI::App& show = add_command("show", "Show a volume and its replica groups", run_show);
   CLI::App& remove = add_command("delete", "Delete volumes and their data", run_delete);
 
-  for (CLI::App* command : {&create, &attach, &detach, &remove}) {
+  for (CLI::App* command : {&create, &attach, &detach, &limit, &remove}) {
     command->add_option("NAME", arguments->names)->required()->check(name_validator);
   }
   show.add_option("NAME", arguments->name)->required()->check(name_validator);
@@ -141,6 +178,12 @@ void add_volume_commands(CLI::App& app, CommandContext& context) {
   attach.add_option("--gateway", arguments->gateway, "The gateway's name")
       ->required()
       ->check(name_validator);
+  limit.add_option("--iops", arguments->iops, "Requests per second, or 0 for no limit")
+      ->type_name("COUNT");
+  limit
+      .add_option("--bandwidth", arguments->bandwidth,
+                  "Bytes read and written per second, such as 200MiB, or 0 for no limit")
+      ->type_name("SIZE");
   detach.add_flag("--force", arguments->is_forced, "Fence a gateway that is busy or silent");
 }
 

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "client/contention_signal.h"
 #include "client/deadline_queue.h"
 #include "io/runtime.h"
 #include "wire/message.h"
@@ -54,6 +55,7 @@ class NodePool {
   // A gateway's requests carry these.
   TicketTable& get_tickets() { return tickets_; }
   DeadlineQueue& get_deadlines() { return deadlines_; }
+  ContentionSignal& get_contention() { return contention_; }
 
  private:
   friend class Exchange;
@@ -71,6 +73,7 @@ class NodePool {
   ClusterId cluster_id_;
   NodePoolOptions options_;
   DeadlineQueue deadlines_;
+  ContentionSignal contention_;
   TicketTable tickets_;
   absl::flat_hash_map<NodeId, std::string> addresses_;
   absl::flat_hash_map<NodeId, NodeLink*> links_by_node_id_;

@@ -5,9 +5,9 @@
 namespace steadydisk {
 namespace {
 
-constexpr size_t kContendedLimitBytes = size_t{128} << 10;
+// Under contention, one piece of this size is in flight to each primary.
+constexpr size_t kContendedPieceBytes = size_t{32} << 10;
 constexpr size_t kUncontendedLimitBytes = size_t{1} << 20;
-constexpr Duration kContentionPeriod = 100ms;
 // Writes to a group without a quorum must not hold up the node's other groups.
 constexpr Duration kPermitLifetime = 25ms;
 
@@ -24,6 +24,7 @@ BulkLimiter::Permit::Permit(BulkLimiter& limiter, NodeId node_id, size_t size, C
   if (budget_.queue.empty() && limiter.try_grant(*this)) {
     return;
   }
+  count_rare_path<"gateway.bulk_permit_queued">();
   queue_position_ = budget_.queue.insert(budget_.queue.end(), this);
   if (!budget_.deadline.is_pending()) {
     budget_.deadline.start(kPermitLifetime);
@@ -41,8 +42,8 @@ BulkLimiter::Permit::~Permit() {
   }
 }
 
-void BulkLimiter::record_small_write() {
-  contention_end_time_ = pool_.get_time() + kContentionPeriod;
+size_t BulkLimiter::get_piece_bytes() const {
+  return is_contended() ? kContendedPieceBytes : kMaxPieceBytes;
 }
 
 bool BulkLimiter::try_grant(Permit& permit) {
@@ -53,8 +54,7 @@ bool BulkLimiter::try_grant(Permit& permit) {
     ++budget.generation;
     budget.used_bytes = 0;
   }
-  if (budget.used_bytes >=
-      (now < contention_end_time_ ? kContendedLimitBytes : kUncontendedLimitBytes)) {
+  if (budget.used_bytes >= (is_contended() ? kContendedPieceBytes : kUncontendedLimitBytes)) {
     return false;
   }
   budget.used_bytes += permit.size_;

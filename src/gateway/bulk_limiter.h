@@ -9,9 +9,11 @@
 
 namespace steadydisk {
 
-// Limits the bytes of large writes in flight to each primary, because a small write cannot
-// overtake them on the connection or in the device. The limit is low only while the gateway has
-// small writes.
+inline constexpr size_t kMaxPieceBytes = size_t{kMaxTransferBlocks} * kBlockSize;
+
+// Limits the bytes of large requests in flight to each primary, because a small request cannot
+// overtake them on the connection or in the device. The limit is low only while this or another
+// gateway has latency-sensitive requests. See journal/fairness.md.
 class BulkLimiter {
   struct NodeBudget;
 
@@ -39,7 +41,10 @@ class BulkLimiter {
 
   explicit BulkLimiter(NodePool& pool) : pool_(pool) {}
 
-  void record_small_write();
+  void record_small_write() {}
+  bool is_contended() const { return pool_.get_contention().is_contended(pool_.get_time()); }
+  // The most data that one piece of a large request should have now.
+  size_t get_piece_bytes() const;
 
  private:
   struct NodeBudget {
@@ -57,7 +62,6 @@ class BulkLimiter {
 
   NodePool& pool_;
   std::map<NodeId, NodeBudget> budgets_;
-  Instant contention_end_time_;
 };
 
 }  // namespace steadydisk

@@ -11,15 +11,22 @@ namespace {
 // One step of a node's scheduler under load.
 constexpr uint64_t kBackgroundPieceBytes = 64 << 10;
 
+constexpr Duration kDeepQueuePeriod = 100ms;
+
 template <typename Kind>
 bool has_kind(const VolumeRequest& request) {
   return std::holds_alternative<Kind>(request.on_done);
 }
 
+// Zeroing and allocation queries transfer no data.
+bool transfers_data(const VolumeRequest& request) {
+  return has_kind<VolumeRequest::ReadCallback>(request) || !request.data.empty();
+}
+
 uint64_t round_down(uint64_t value, uint64_t unit) { return value - value % unit; }
 
 // The end of the piece of `request` that starts at `offset`.
-uint64_t find_piece_end(const VolumeRequest& request, uint64_t offset) {
+uint64_t find_piece_end(const VolumeRequest& request, uint64_t offset, size_t max_data_bytes) {
   const uint64_t end = std::min(request.end_offset, round_down(offset, kExtentSize) + kExtentSize);
   const uint64_t block_offset = round_down(offset, kBlockSize);
   if (has_kind<VolumeRequest::AllocationCallback>(request)) {
@@ -28,8 +35,8 @@ uint64_t find_piece_end(const VolumeRequest& request, uint64_t offset) {
   if (has_kind<VolumeRequest::ReadCallback>(request) && request.is_background) {
     return std::min(end, block_offset + kBackgroundPieceBytes);
   }
-  if (has_kind<VolumeRequest::ReadCallback>(request) || !request.data.empty()) {
-    return std::min(end, block_offset + uint64_t{kMaxTransferBlocks} * kBlockSize);
+  if (transfers_data(request)) {
+    return std::min(end, block_offset + max_data_bytes);
   }
   const bool is_partial_block = offset != block_offset || end - offset < kBlockSize;
   return is_partial_block ? std::min(end, block_offset + kBlockSize) : round_down(end, kBlockSize);
@@ -45,7 +52,8 @@ RequestQueue::RequestQueue(GatewayContext& context,
       groups_(groups),
       name_(std::move(name)),
       snapshot_epoch_(snapshot_epoch),
-      on_fenced_(std::move(on_fenced)) {}
+      on_fenced_(std::move(on_fenced)),
+      throttle_deadline_(context.pool.get_deadlines(), [this] { admit_throttled_requests(); }) {}
 
 RequestQueue::~RequestQueue() { abandon_writes(nullptr); }
 
@@ -57,12 +65,55 @@ void RequestQueue::submit(VolumeRequest volume_request) {
     requests_.pop_back();
     return;
   }
-  request.start_time = context_.pool.get_time();
   request.next_offset = request.offset;
-  request.window =
-      request.end_offset - request.offset > kMaxSmallRequestBytes ? &bulk_window_ : &small_window_;
-  request.window->requests.push_back(std::prev(requests_.end()));
-  fill_window(*request.window);
+  if (request.is_background || (!iops_limiter_.is_limited() && !bandwidth_limiter_.is_limited())) {
+    admit_request(std::prev(requests_.end()));
+    return;
+  }
+  request.window = &throttled_window_;
+  throttled_window_.requests.push_back(std::prev(requests_.end()));
+  admit_throttled_requests();
+}
+
+void RequestQueue::set_limits(uint64_t iops, uint64_t bytes_per_second) {
+  const Instant now = context_.pool.get_time();
+  iops_limiter_.set_rate(iops, now);
+  bandwidth_limiter_.set_rate(bytes_per_second, now);
+  admit_throttled_requests();
+}
+
+void RequestQueue::admit_throttled_requests() {
+  const Instant now = context_.pool.get_time();
+  while (!throttled_window_.requests.empty()) {
+    const Duration delay =
+        std::max(iops_limiter_.get_delay(now), bandwidth_limiter_.get_delay(now));
+    if (delay > Duration::zero()) {
+      count_rare_path<"gateway.request_throttled">();
+      throttle_deadline_.start(delay);
+      return;
+    }
+    const auto request = throttled_window_.requests.front();
+    throttled_window_.requests.pop_front();
+    iops_limiter_.charge_tokens(1, now);
+    if (transfers_data(*request)) {
+      bandwidth_limiter_.charge_tokens(request->end_offset - request->offset, now);
+    }
+    admit_request(request);
+  }
+}
+
+void RequestQueue::admit_request(std::list<Request>::iterator request) {
+  const Instant now = request->start_time = context_.pool.get_time();
+  const bool is_bulk = request->end_offset - request->offset > kMaxSmallRequestBytes;
+  Window& window = is_bulk ? bulk_window_ : small_window_;
+  if (!is_bulk && window.piece_count >= window.contended_capacity) {
+    deep_queue_end_time_ = now + kDeepQueuePeriod;
+  } else if (!is_bulk && !request->is_background && now >= deep_queue_end_time_) {
+    context_.pool.get_contention().record_sensitive_request(now);
+  }
+  request->window = &window;
+  window.requests.push_back(request);
+  fill_window(window);
 }
 
 void RequestQueue::start_serving() {
@@ -73,7 +124,11 @@ void RequestQueue::start_serving() {
 
 // Requests take turns, so that zeroing a whole volume does not hold up the requests behind it.
 void RequestQueue::fill_window(Window& window) {
-  while (is_serving_ && !window.requests.empty() && window.piece_count < window.capacity) {
+  const auto has_capacity = [&] {
+    return window.piece_count < window.contended_capacity ||
+           (window.piece_count < window.capacity && !context_.bulk_limiter.is_contended());
+  };
+  while (is_serving_ && !window.requests.empty() && has_capacity()) {
     const auto request = window.requests.front();
     window.requests.pop_front();
     start_piece(request);
@@ -85,7 +140,9 @@ void RequestQueue::fill_window(Window& window) {
 
 void RequestQueue::start_piece(std::list<Request>::iterator request) {
   const uint64_t offset = request->next_offset;
-  const uint64_t end = request->next_offset = find_piece_end(*request, offset);
+  const bool is_bulk = request->window == &bulk_window_;
+  const uint64_t end = request->next_offset = find_piece_end(
+      *request, offset, is_bulk ? context_.bulk_limiter.get_piece_bytes() : kMaxPieceBytes);
   const BlockLocation location = locate_block(offset / kBlockSize);
   GroupClient& group = *groups_[location.group_index];
   ++request->window->piece_count;
@@ -102,20 +159,32 @@ void RequestQueue::start_piece(std::list<Request>::iterator request) {
         group, piece->range,
         request->data.empty() ? Buffer()
                               : request->data.get_slice(offset - request->offset, end - offset),
-        request->window == &bulk_window_,
-        [this, piece](Result<> result) { handle_write(piece, std::move(result)); });
+        is_bulk, [this, piece](Result<> result) { handle_write(piece, std::move(result)); });
     return;
   }
-  const bool is_data = has_kind<VolumeRequest::ReadCallback>(*request);
-  if (is_data) {
+  if (has_kind<VolumeRequest::ReadCallback>(*request)) {
     piece->buffer_index = request->buffers.size();
     request->buffers.emplace_back();
+    if (is_bulk && !request->is_background) {
+      // The member that will answer is not yet known, so the primary stands for the group.
+      piece->read_permit.emplace(context_.bulk_limiter,
+                                 group.get_stream().get_locator().get_likely_primary().node_id,
+                                 piece->range.size, [this, piece] { start_read(piece); });
+    }
   }
+  if (!piece->read_permit || piece->read_permit->is_granted()) {
+    start_read(piece);
+  }
+}
+
+void RequestQueue::start_read(std::list<Piece>::iterator piece) {
+  const bool is_data = has_kind<VolumeRequest::ReadCallback>(*piece->request);
   piece->operation.emplace<GroupRead>(
-      group, is_data ? ReadRequest::Kind::kData : ReadRequest::Kind::kAllocation,
-      piece->range.blocks, snapshot_epoch_,
+      *groups_[locate_block(piece->offset / kBlockSize).group_index],
+      is_data ? ReadRequest::Kind::kData : ReadRequest::Kind::kAllocation, piece->range.blocks,
+      snapshot_epoch_,
       [this, piece](Result<ReadReply> reply) { handle_read(piece, std::move(reply)); },
-      GroupRead::Options{.is_background = request->is_background});
+      GroupRead::Options{.is_background = piece->request->is_background});
 }
 
 void RequestQueue::handle_read(std::list<Piece>::iterator piece, Result<ReadReply> reply) {
@@ -217,6 +286,7 @@ void RequestQueue::fail_requests(const Error& error) {
     request.error = error;
     complete_request(request);
   }
+  throttled_window_.requests.clear();
   small_window_.requests.clear();
   bulk_window_.requests.clear();
   requests_.clear();

@@ -10,6 +10,7 @@
 
 #include "gateway/group_read.h"
 #include "gateway/group_write.h"
+#include "gateway/rate_limiter.h"
 #include "volume/volume.h"
 
 namespace steadydisk {
@@ -29,6 +30,7 @@ struct VolumeRequest {
 
 // Executes one export's requests. It splits each into pieces of one message, only as fast as a
 // bounded window allows. Bulk requests have their own window, so they never delay small ones.
+// Before that, requests wait in FIFO order for the volume's IOPS and bandwidth limits.
 class RequestQueue {
  public:
   // `snapshot_epoch` is zero for the volume itself. `on_fenced` must call fail_requests().
@@ -41,6 +43,8 @@ class RequestQueue {
   // Requests wait until this call.
   void start_serving();
   bool is_serving() const { return is_serving_; }
+  // Zero is unlimited. The limits also apply to the requests that are waiting.
+  void set_limits(uint64_t iops, uint64_t bytes_per_second);
   // Drops the client's requests, except for the writes that have a sequence number.
   void cancel_requests(const Lifetime& client);
   // Fails all present and future requests. The groups' operations must have been cancelled.
@@ -54,10 +58,12 @@ class RequestQueue {
     uint64_t offset = 0;
     ByteRange range;
     size_t buffer_index = 0;
+    std::optional<BulkLimiter::Permit> read_permit;
     std::variant<std::monostate, GroupRead, GroupWrite> operation;
   };
   struct Window {
     size_t capacity;
+    size_t contended_capacity;
     size_t piece_count = 0;
     std::deque<std::list<Request>::iterator> requests;  // Not yet split to their end.
   };
@@ -71,8 +77,11 @@ class RequestQueue {
     std::optional<Error> error;
   };
 
+  void admit_throttled_requests();
+  void admit_request(std::list<Request>::iterator request);
   void fill_window(Window& window);
   void start_piece(std::list<Request>::iterator request);
+  void start_read(std::list<Piece>::iterator piece);
   void handle_read(std::list<Piece>::iterator piece, Result<ReadReply> reply);
   void handle_write(std::list<Piece>::iterator piece, Result<> result);
   void finish_piece(std::list<Piece>::iterator piece, Result<> result);
@@ -87,8 +96,14 @@ class RequestQueue {
   Callback<const Error&> on_fenced_;
   bool is_serving_ = false;
   std::optional<Error> failure_;
-  Window small_window_{.capacity = 256};
-  Window bulk_window_{.capacity = 32};
+  RateLimiter iops_limiter_;
+  RateLimiter bandwidth_limiter_;
+  Deadline throttle_deadline_;
+  Window throttled_window_{.capacity = 0, .contended_capacity = 0};
+  Window small_window_{.capacity = 256, .contended_capacity = 64};
+  Window bulk_window_{.capacity = 32, .contended_capacity = 32};
+  // Until then the volume's queue counts as deep: it wants throughput, not latency.
+  Instant deep_queue_end_time_;
   std::list<Request> requests_;
 };
 

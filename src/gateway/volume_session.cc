@@ -100,7 +100,9 @@ class VolumeSession::Handle final : public Volume {
 VolumeSession::VolumeSession(GatewayContext& context, const proto::VolumeAssignment& assignment,
                              std::shared_ptr<SnapshotEpoch> snapshot_clock, Callback<> on_change)
     : VolumeSession(context, assignment, assignment.name(), assignment.size_bytes(), 0,
-                    std::move(snapshot_clock), std::move(on_change)) {}
+                    std::move(snapshot_clock), std::move(on_change)) {
+  set_limits(assignment.limits());
+}
 
 VolumeSession::VolumeSession(GatewayContext& context, const proto::VolumeAssignment& assignment,
                              const proto::SnapshotExport& snapshot)
@@ -137,8 +139,15 @@ std::unique_ptr<Volume> VolumeSession::open_handle(std::shared_ptr<VolumeSession
 
 void VolumeSession::update_placement(const proto::VolumeAssignment& assignment) {
   change_queries_.update_bases(assignment);
+  set_limits(assignment.limits());
   for (int index = 0; index < std::min<int>(assignment.groups_size(), groups_.size()); ++index) {
     groups_[index]->set_placement(list_members(assignment.groups(index)));
+  }
+}
+
+void VolumeSession::set_limits(const proto::VolumeLimits& limits) {
+  if (!is_snapshot_) {
+    requests_.set_limits(limits.iops(), limits.bytes_per_second());
   }
 }
 

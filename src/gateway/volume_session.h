@@ -53,6 +53,7 @@ class VolumeSession final : private GroupClient::Owner {
 
   void handle_fence_commit() override;
   void handle_newer_attachment(AttachmentEpoch attachment) override;
+  void set_limits(const proto::VolumeLimits& limits);
   void cancel_group_operations();
 
   std::string name_;

@@ -22,6 +22,7 @@ void fill_assignment(const VolumeState& volume, const std::string& gateway_name,
   assignment.set_grant(is_attached ? record.grant() : 0);
   assignment.set_consistency_group_id(record.consistency_group_id());
   assignment.set_snapshot_epoch(record.snapshot_epoch());
+  *assignment.mutable_limits() = record.limits();
   for (const GroupEntry& group : volume.groups) {
     proto::GroupPlacement& placement = *assignment.add_groups();
     placement.set_group_id(group.record.id());

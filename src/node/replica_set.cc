@@ -74,9 +74,7 @@ void ReplicaSet::dispatch_message(ChannelId channel, Message&& message) {
                                                : Rejection::Reason::kUnknownMember});
           }
         } else if constexpr (std::same_as<T, Ping>) {
-          context_.transport.send_reply(
-              channel, Pong{body.token, is_stopped_ ? std::numeric_limits<uint32_t>::max()
-                                                    : context_.get_device_delay_us()});
+          context_.transport.send_reply(channel, answer_ping(body));
         }
       },
       message);
@@ -86,6 +84,17 @@ void ReplicaSet::start_replica(StoredReplica& stored, std::optional<StoreMark> r
   const MemberId member_id = stored.get_member_id();
   index_[member_id] =
       &replicas_.try_emplace(member_id, context_, stored, restart_mark).first->second;
+}
+
+Pong ReplicaSet::answer_ping(const Ping& ping) {
+  const Instant now = context_.get_time();
+  if (ping.has_sensitive_requests) {
+    contention_end_time_ = now + kContentionPeriod;
+  }
+  return {.token = ping.token,
+          .device_delay_us =
+              is_stopped_ ? std::numeric_limits<uint32_t>::max() : context_.get_device_delay_us(),
+          .is_contended = now < contention_end_time_};
 }
 
 Replica* ReplicaSet::find_receiver(GroupId group_id, MemberId member_id) {

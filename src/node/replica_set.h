@@ -32,6 +32,7 @@ class ReplicaSet {
 
  private:
   void start_replica(StoredReplica& stored, std::optional<StoreMark> restart_mark);
+  Pong answer_ping(const Ping& ping);
   Replica* find_receiver(GroupId group_id, MemberId member_id);
 
   NodeContext& context_;
@@ -39,6 +40,7 @@ class ReplicaSet {
   absl::flat_hash_map<MemberId, Replica*> index_;
   absl::flat_hash_set<MemberId> deleted_member_ids_;
   bool is_stopped_ = false;
+  Instant contention_end_time_;
 };
 
 }  // namespace steadydisk

@@ -50,8 +50,8 @@ void VolumeSetDriver::force_move(size_t gateway_index) {
 
 bool VolumeSetDriver::is_settled() const {
   return state_ == (mode_ == Mode::kDelete ? State::kDeleted : State::kAttached) &&
-         !is_volume_request_pending_ && !is_snapshot_request_pending_ &&
-         obsolete_snapshots_.empty();
+         !is_volume_request_pending_ && !is_limit_request_pending_ &&
+         !is_snapshot_request_pending_ && obsolete_snapshots_.empty();
 }
 
 std::string VolumeSetDriver::describe_state() const {
@@ -98,7 +98,18 @@ void VolumeSetDriver::choose_change() {
   if (is_deletion_planned_ ||
       (is_churning && scenario_.moves_attachments && random_.draw_chance(0.04))) {
     state_ = State::kDetaching;
+  } else if (is_churning && !is_limit_request_pending_ && random_.draw_chance(0.02)) {
+    change_limits();
   }
+}
+
+void VolumeSetDriver::change_limits() {
+  proto::AdminRequest request;
+  proto::LimitVolumes& limits = *request.mutable_limit_volumes();
+  add_volume_names(*limits.mutable_names());
+  limits.set_iops(draw_one_of<uint64_t>(random_, {0, 0, 0, 500}));
+  limits.set_bytes_per_second(draw_one_of<uint64_t>(random_, {0, 0, 0, 8 << 20}));
+  send_request(request, is_limit_request_pending_, [](const Result<proto::AdminReply>&) {});
 }
 
 void VolumeSetDriver::define_volumes() {

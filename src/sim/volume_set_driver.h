@@ -11,7 +11,8 @@ namespace steadydisk::sim {
 
 // Administers one volume, or the volumes of one consistency group: creates and attaches them,
 // moves them between gateways, takes and deletes snapshots, and deletes them. It has at most one
-// request in flight for the volumes and one for their snapshots, and repeats those that fail.
+// request in flight each for the volumes, their limits and their snapshots, and repeats those that
+// fail.
 class VolumeSetDriver {
  public:
   enum class Mode : uint8_t {
@@ -41,6 +42,7 @@ class VolumeSetDriver {
   void schedule_step();
   void advance_volumes();
   void choose_change();
+  void change_limits();
   void define_volumes();
   void create_volumes();
   void attach_volumes();
@@ -63,6 +65,7 @@ class VolumeSetDriver {
   State state_ = State::kCreating;
   bool is_deletion_planned_ = false;
   bool is_volume_request_pending_ = false;
+  bool is_limit_request_pending_ = false;
   bool is_snapshot_request_pending_ = false;
   std::string last_error_;
 

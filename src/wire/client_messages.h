@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "base/time.h"
 #include "group/block_changes.h"
 #include "group/log_entry.h"
 
@@ -21,15 +22,21 @@ struct Hello {
 // Answered at once from the event loop, without any device operation.
 struct Ping {
   uint64_t token = 0;
+  bool has_sensitive_requests = false;  // See ContentionSignal.
 
-  STEADYDISK_FIELDS(token)
+  STEADYDISK_FIELDS(token, has_sensitive_requests)
 };
+
+// Covers two of the intervals at which a client with requests pings a node.
+inline constexpr Duration kContentionPeriod = 250ms;
 
 struct Pong {
   uint64_t token = 0;
   uint32_t device_delay_us = 0;  // BlockStore::get_device_delay().
+  bool is_contended =
+      false;  // A Ping with has_sensitive_requests arrived within kContentionPeriod.
 
-  STEADYDISK_FIELDS(token, device_delay_us)
+  STEADYDISK_FIELDS(token, device_delay_us, is_contended)
 };
 
 struct RequestHeader {
