@@ -13,7 +13,10 @@ CLI::App& CommandContext::add_command(CLI::App& parent, const std::string& name,
                                       const std::string& description,
                                       std::function<Result<>()> action) {
   return *parent.add_subcommand(name, description)->callback([this, action = std::move(action)] {
-    selected_action = action;
+    // A subcommand's callback runs first, and takes precedence over its parent's action.
+    if (!selected_action) {
+      selected_action = action;
+    }
   });
 }
 

@@ -36,6 +36,8 @@ CLI::Validator make_name_validator();
 void add_bench_commands(CLI::App& app, CommandContext& context);
 void add_cluster_commands(CLI::App& app, CommandContext& context);
 void add_daemon_commands(CLI::App& app, CommandContext& context);
+// Extends the daemon's command, which must exist.
+void add_node_commands(CLI::App& app, CommandContext& context);
 void add_snapshot_commands(CLI::App& app, CommandContext& context);
 void add_status_command(CLI::App& app, CommandContext& context);
 void add_volume_commands(CLI::App& app, CommandContext& context);

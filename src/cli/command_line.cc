@@ -49,6 +49,7 @@ int run_command_line(int argc, const char* const* argv) {
   add_status_command(app, context);
   add_bench_commands(app, context);
   add_daemon_commands(app, context);
+  add_node_commands(app, context);
 
   try {
     app.parse(argc, argv);

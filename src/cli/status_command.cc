@@ -1,7 +1,5 @@
-#include <algorithm>
-#include <cstring>
-
 #include "cli/command.h"
+#include "cli/node_table.h"
 #include "cli/output.h"
 #include "config/units.h"
 
@@ -23,6 +21,9 @@ std::vector<TableRow> make_summary_rows(const proto::ClusterStatus& status) {
   if (status.reclaim_backlog_bytes() > 0) {
     rows.push_back({"Reclaiming:", "up to " + format_size(status.reclaim_backlog_bytes())});
   }
+  if (status.moving_group_count() > 0) {
+    rows.push_back({"Moving:", fmt::format("{} copies", status.moving_group_count())});
+  }
   if (status.rebuild_remaining_bytes() > 0) {
     std::string progress = format_size(status.rebuild_remaining_bytes()) + " remaining";
     if (status.rebuild_bytes_per_second() > 0) {
@@ -37,22 +38,6 @@ std::vector<TableRow> make_summary_rows(const proto::ClusterStatus& status) {
   return rows;
 }
 
-std::vector<TableRow> make_node_rows(const proto::ClusterStatus& status) {
-  std::vector<TableRow> rows = {
-      {"NODE", "HOST", "ADDRESS", "STATE", "USED", "CAPACITY", "REPLICAS", "PRIMARIES", "NOTE"}};
-  for (const proto::NodeInfo& node : status.nodes()) {
-    std::vector<std::string> notes = {node.failure(), node.is_slow() ? "slow" : "",
-                                      node.statistics().is_full() ? "full" : ""};
-    std::erase(notes, "");
-    rows.push_back({node.name(), node.host(), node.address(), node.state(),
-                    format_size(node.statistics().used_bytes()),
-                    format_size(node.statistics().capacity_bytes()),
-                    fmt::to_string(node.replica_count()), fmt::to_string(node.primary_count()),
-                    fmt::to_string(fmt::join(notes, "; "))});
-  }
-  return rows;
-}
-
 std::vector<TableRow> make_gateway_rows(const proto::ClusterStatus& status) {
   std::vector<TableRow> rows = {{"GATEWAY", "STATE", "VOLUMES", "ALARMS"}};
   for (const proto::GatewayInfo& gateway : status.gateways()) {
@@ -60,14 +45,6 @@ std::vector<TableRow> make_gateway_rows(const proto::ClusterStatus& status) {
                     fmt::to_string(fmt::join(gateway.alarms(), "; "))});
   }
   return rows;
-}
-
-// Puts node-2 before node-10.
-template <typename Info>
-void sort_by_name(google::protobuf::RepeatedPtrField<Info>& entries) {
-  std::sort(entries.begin(), entries.end(), [](const Info& left, const Info& right) {
-    return strverscmp(left.name().c_str(), right.name().c_str()) < 0;
-  });
 }
 
 Result<> run_status(const CommandContext& context) {

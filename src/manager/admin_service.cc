@@ -6,6 +6,7 @@
 #include "manager/limit_tasks.h"
 #include "manager/listing.h"
 #include "manager/names.h"
+#include "manager/node_tasks.h"
 #include "manager/snapshot_tasks.h"
 #include "manager/volume_tasks.h"
 
@@ -73,13 +74,15 @@ Result<AdminTasks> AdminService::plan_request(const proto::AdminRequest& request
       return plan_snapshot_deletion(context_, request.delete_snapshots(), request.request_id());
     case proto::AdminRequest::kLimitVolumes:
       return plan_limit_change(context_, request.limit_volumes());
+    case proto::AdminRequest::kChangeNodes:
+      return plan_node_change(context_, request.change_nodes());
+    case proto::AdminRequest::kCheckNodeStop:
+      return check_node_stop(context_.state, request.check_node_stop()).map(make_no_tasks);
     case proto::AdminRequest::kListVolumes:
       return list_volumes(context_.state, request.list_volumes(), reply).map(make_no_tasks);
     case proto::AdminRequest::kListSnapshots:
       return list_snapshots(context_.state, request.list_snapshots(), reply).map(make_no_tasks);
     case proto::AdminRequest::kGetStatus:
-    case proto::AdminRequest::kChangeNodes:
-    case proto::AdminRequest::kCheckNodeStop:
     case proto::AdminRequest::BODY_NOT_SET:
       break;
   }

@@ -6,6 +6,7 @@
 
 #include "manager/group_health.h"
 #include "manager/names.h"
+#include "manager/node_tasks.h"
 
 namespace steadydisk {
 namespace {
@@ -13,11 +14,15 @@ namespace {
 constexpr int kMaxGroupsPerStep = 2048;
 constexpr Duration kStepInterval = 1ms;
 
+std::string format_name_set(const std::set<std::string>& names) {
+  return format_name_list({names.begin(), names.end()});
+}
+
 }  // namespace
 
 class StatusService::StatusBuilder {
  public:
-  explicit StatusBuilder(const ClusterState& state) : state_(state) {}
+  explicit StatusBuilder(const LeaderContext& context) : context_(context), state_(context.state) {}
 
   // Returns false while groups remain.
   bool add_next_groups() {
@@ -31,7 +36,11 @@ class StatusService::StatusBuilder {
       if (!group.volume->record.is_ready() || (health.is_complete() && health.has_primary())) {
         continue;
       }
-      add_degraded_group(health);
+      if (is_moving(state_, group.record, health)) {
+        status_.set_moving_group_count(status_.moving_group_count() + 1);
+        continue;
+      }
+      add_degraded_group(health, group.volume->record.name());
       if (health.may_have_quorum()) {
         ++(std::ranges::any_of(health.voters, &MemberHealth::is_gone) ? unreplaced_count_
                                                                       : rebuilding_count_);
@@ -45,10 +54,12 @@ class StatusService::StatusBuilder {
 
   void add_group_causes() {
     if (status_.unavailable_group_count() > 0) {
-      add_cause(
-          "{} groups have fewer than two reachable copies, so I/O stalls on volumes {}",
-          status_.unavailable_group_count(),
-          format_name_list({unavailable_volume_names_.begin(), unavailable_volume_names_.end()}));
+      add_cause("{} groups have fewer than two reachable copies, so I/O stalls on volumes {}",
+                status_.unavailable_group_count(), format_name_set(unavailable_volume_names_));
+    }
+    if (status_.single_copy_group_count() > 0) {
+      add_cause("{} groups have at most one complete copy, in volumes {}",
+                status_.single_copy_group_count(), format_name_set(single_copy_volume_names_));
     }
     if (unreplaced_count_ > 0) {
       add_cause("{} groups have lost a copy, and wait for its node or for a spare host with space",
@@ -57,6 +68,9 @@ class StatusService::StatusBuilder {
     if (rebuilding_count_ > 0) {
       add_cause("{} groups have a copy that is being rebuilt, caught up or verified",
                 rebuilding_count_);
+    }
+    if (!degraded_volume_names_.empty()) {
+      add_cause("volumes are degraded: {}", format_name_set(degraded_volume_names_));
     }
   }
 
@@ -132,13 +146,11 @@ class StatusService::StatusBuilder {
     status_.add_causes(fmt::format(format, std::forward<Arguments>(arguments)...));
   }
 
-  void add_degraded_group(const GroupHealth& health) {
+  void add_degraded_group(const GroupHealth& health, const std::string& volume_name) {
     status_.set_degraded_group_count(status_.degraded_group_count() + 1);
-    // A copy that has only a membership change to apply still holds all the data.
-    const auto copy_count = std::ranges::count_if(health.voters, [](const MemberHealth& voter) {
-      return voter.is_voting() && voter.report->is_complete();
-    });
-    if (copy_count <= 1) {
+    degraded_volume_names_.insert(volume_name);
+    if (std::ranges::count_if(health.voters, &MemberHealth::has_all_data) <= 1) {
+      single_copy_volume_names_.insert(volume_name);
       status_.set_single_copy_group_count(status_.single_copy_group_count() + 1);
     }
     for (int index = 0; index < std::ssize(health.voters); ++index) {
@@ -148,7 +160,7 @@ class StatusService::StatusBuilder {
     }
   }
 
-  static proto::NodeInfo make_node_info(const NodeState& node) {
+  proto::NodeInfo make_node_info(const NodeState& node) const {
     proto::NodeInfo info;
     info.set_name(node.record.name());
     info.set_host(node.record.host());
@@ -160,6 +172,9 @@ class StatusService::StatusBuilder {
       info.set_state(node.is_up() ? "up" : "down");
     }
     info.set_failure(node.failure);
+    info.set_mode(std::string(get_node_mode(node)));
+    info.set_maintenance_remaining_seconds(std::max<int64_t>(
+        0, node.record.maintenance_end_unix_seconds() - context_.get_unix_seconds()));
     info.set_replica_count(node.voter_count);
     info.set_primary_count(node.is_up() ? node.primary_count : 0);
     info.set_is_slow(node.is_slow);
@@ -194,6 +209,7 @@ class StatusService::StatusBuilder {
     }
   }
 
+  const LeaderContext& context_;
   const ClusterState& state_;
   proto::ClusterStatus status_;
   GroupId last_group_id_ = 0;
@@ -201,6 +217,8 @@ class StatusService::StatusBuilder {
   uint64_t unreplaced_count_ = 0;
   bool is_degraded_ = false;  // For a reason other than a degraded group.
   uint64_t largest_incoming_bytes_ = 0;
+  std::set<std::string> degraded_volume_names_;
+  std::set<std::string> single_copy_volume_names_;
   std::set<std::string> unavailable_volume_names_;
 };
 
@@ -218,7 +236,7 @@ void StatusService::handle_request(ConnectionId id, uint64_t request_id) {
 
 void StatusService::run_step() {
   if (!builder_) {
-    builder_ = std::make_unique<StatusBuilder>(context_.state);
+    builder_ = std::make_unique<StatusBuilder>(context_);
     served_requests_ = std::exchange(waiting_requests_, {});
   }
   if (builder_->add_next_groups()) {

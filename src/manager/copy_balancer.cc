@@ -13,6 +13,8 @@ constexpr Duration kTickInterval = 250ms;
 constexpr int kMaxChecksPerTick = 20'000;
 constexpr int kChecksPerGroup = 8;
 constexpr int kChecksPerSource = 500;
+// Keeps a full node without a possible target from using up every tick.
+constexpr Duration kRetryDelay = 10s;
 constexpr size_t kGroupSampleSize = 128;
 // Half of a node's concurrent fills, so that a rebuild can always start.
 constexpr size_t kMaxMovesPerNode = 8;
@@ -33,6 +35,11 @@ bool has_voter_in_maintenance(const ClusterState& state, const proto::GroupRecor
 }
 
 }  // namespace
+
+bool CopyBalancer::NodeLoad::is_busy() const {
+  const bool is_rebuilding = node->incoming_bytes > incoming_move_bytes;
+  return is_rebuilding || move_count >= kMaxMovesPerNode;
+}
 
 CopyBalancer::CopyBalancer(const LeaderContext& context, MembershipPlanner& planner,
                            GroupReconciler& reconciler, const FailureDetector& detector)
@@ -65,10 +72,12 @@ void CopyBalancer::run_tick() {
       is_stable(*load.node) && !load.node->record.rack().empty()) {
     start_moves(load, Reason::kSharedRack);
   }
-  // A random order keeps sources without a possible target from using up every tick.
-  std::ranges::shuffle(full_sources, context_.runtime.random.get_engine());
+  std::ranges::stable_sort(full_sources, std::greater(), &NodeLoad::used_fraction);
   for (NodeLoad* source : full_sources) {
-    start_moves(*source, Reason::kImbalance);
+    Instant& retry_time = retry_times_[source->node->record.id()];
+    if (context_.get_time() >= retry_time && !start_moves(*source, Reason::kImbalance)) {
+      retry_time = context_.get_time() + kRetryDelay;
+    }
   }
 }
 
@@ -90,12 +99,7 @@ void CopyBalancer::compute_loads() {
                          load.get_fraction(node.statistics.reclaim_backlog_bytes());
   }
   for (const Move& move : moves_) {
-    NodeLoad& source = loads_[move.original.node_id - 1];
-    source.used_fraction -= source.get_fraction(move.size_bytes);
-    ++source.move_count;
-    NodeLoad& target = loads_[move.target_id - 1];
-    target.incoming_move_bytes += move.size_bytes;
-    ++target.move_count;
+    account_move(move);
   }
   double total_fraction = 0;
   for (NodeLoad& load : loads_) {
@@ -109,20 +113,27 @@ void CopyBalancer::compute_loads() {
   tolerance_ = std::max(kMinTolerance, kToleranceOfMean * mean_fraction);
 }
 
+void CopyBalancer::account_move(const Move& move) {
+  NodeLoad& source = loads_[move.original.node_id - 1];
+  source.used_fraction -= source.get_fraction(move.size_bytes);
+  ++source.move_count;
+  NodeLoad& target = loads_[move.target_id - 1];
+  target.incoming_move_bytes += move.size_bytes;
+  ++target.move_count;
+}
+
 bool CopyBalancer::is_stable(const NodeState& node) const {
   return node.is_up() && !node.is_leaving() &&
          context_.get_time() - node.last_absence_time >= context_.options.rebalance_delay;
 }
 
-void CopyBalancer::start_moves(NodeLoad& source, Reason reason) {
+bool CopyBalancer::start_moves(NodeLoad& source, Reason reason) {
   const size_t max_move_count =
       reason == Reason::kDrain ? kMaxMovesPerDrainingNode : kMaxMovesPerNode;
-  const auto can_start_move = [&] {
-    return source.move_count < max_move_count && remaining_check_count_ > 0;
-  };
-  if (!can_start_move()) {
-    return;
+  if (source.move_count >= max_move_count || remaining_check_count_ <= 0) {
+    return true;
   }
+  bool has_target = false;
   remaining_check_count_ -= kChecksPerSource;
   for (const GroupId id : sample_groups(*source.node, kGroupSampleSize, context_.runtime.random)) {
     remaining_check_count_ -= kChecksPerGroup;
@@ -139,21 +150,21 @@ void CopyBalancer::start_moves(NodeLoad& source, Reason reason) {
     }
     NodeLoad* target = choose_target(
         source, planner_.make_placement_request(group.record, health, voter_index), reason);
-    if (target != nullptr) {
+    has_target |= target != nullptr;
+    if (target != nullptr && !target->is_busy()) {
       count_rare_path<"manager.copy_moved">();
       const NodeId target_id = target->node->record.id();
       moves_.push_back(
           {id, make_member(group.record.voters(voter_index)), target_id, health.used_bytes});
-      source.used_fraction -= source.get_fraction(health.used_bytes);
-      ++source.move_count;
+      account_move(moves_.back());
       target->used_fraction += target->get_fraction(health.used_bytes);
-      ++target->move_count;
       reconciler_.change_voters(group, planner_.plan_move(group.record, voter_index, target_id));
     }
-    if (!can_start_move()) {
-      return;
+    if (source.move_count >= max_move_count || remaining_check_count_ <= 0) {
+      break;
     }
   }
+  return has_target;
 }
 
 CopyBalancer::NodeLoad* CopyBalancer::choose_target(const NodeLoad& source,
@@ -167,11 +178,15 @@ CopyBalancer::NodeLoad* CopyBalancer::choose_target(const NodeLoad& source,
   }
   const bool may_share_rack = is_rack_shared && reason != Reason::kSharedRack;
   const bool may_be_slow = source.used_fraction > kMinSourceFractionForSlowTarget;
+  NodeLoad* busy_target = nullptr;
   NodeLoad* last_resort = nullptr;  // Of a drain, which must finish.
-  bool has_busy_candidate = false;
   for (NodeLoad* target : targets_) {
     --remaining_check_count_;
     const NodeState& node = *target->node;
+    // A copy that goes to a much fuller node would later move again.
+    if (busy_target != nullptr && target->used_fraction > busy_target->used_fraction + tolerance_) {
+      break;
+    }
     // A move that would reverse the order of the two nodes could be undone by the next.
     const double min_difference =
         std::max(tolerance_, source.get_fraction(request.copy_bytes) +
@@ -181,19 +196,15 @@ CopyBalancer::NodeLoad* CopyBalancer::choose_target(const NodeLoad& source,
         !placement.is_eligible(node, request)) {
       continue;
     }
-    const bool is_rebuilding = node.incoming_bytes > target->incoming_move_bytes;
-    const bool is_busy = is_rebuilding || target->move_count >= kMaxMovesPerNode;
-    if ((may_share_rack || !placement.shares_rack(node, request)) &&
-        (may_be_slow || !node.is_slow)) {
-      if (!is_busy) {
-        return target;
-      }
-      has_busy_candidate = true;
-    } else if (!is_busy && last_resort == nullptr) {
-      last_resort = target;
+    const bool is_suitable =
+        (may_share_rack || !placement.shares_rack(node, request)) && (may_be_slow || !node.is_slow);
+    if (is_suitable && !target->is_busy()) {
+      return target;
     }
+    NodeLoad*& candidate = is_suitable ? busy_target : last_resort;
+    candidate = candidate == nullptr ? target : candidate;
   }
-  return reason == Reason::kDrain && !has_busy_candidate ? last_resort : nullptr;
+  return busy_target == nullptr && reason == Reason::kDrain ? last_resort : busy_target;
 }
 
 }  // namespace steadydisk

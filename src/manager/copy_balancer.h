@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "manager/group_reconciler.h"
@@ -28,6 +29,7 @@ class CopyBalancer {
     size_t move_count = 0;
     uint64_t incoming_move_bytes = 0;
 
+    bool is_busy() const;
     double get_fraction(uint64_t size_bytes) const {
       return static_cast<double>(size_bytes) / static_cast<double>(node->record.capacity_bytes());
     }
@@ -38,7 +40,10 @@ class CopyBalancer {
   void forget_finished_moves();
   void compute_loads();
   bool is_stable(const NodeState& node) const;
-  void start_moves(NodeLoad& source, Reason reason);
+  void account_move(const Move& move);
+  // Returns false if no group that it examined had a target, not even a busy one.
+  bool start_moves(NodeLoad& source, Reason reason);
+  // Returns a busy node if the move should wait for it.
   NodeLoad* choose_target(const NodeLoad& source, const PlacementRequest& request, Reason reason);
 
   const LeaderContext& context_;
@@ -46,6 +51,7 @@ class CopyBalancer {
   GroupReconciler& reconciler_;
   const FailureDetector& detector_;
   std::vector<Move> moves_;  // Started by this leader, until the original is deleted.
+  std::map<NodeId, Instant> retry_times_;
   size_t rack_cursor_ = 0;
   Timer timer_;
 

@@ -18,6 +18,7 @@ namespace steadydisk {
 struct FakeGroups {
   std::map<GroupId, GroupState> states;
   std::map<GroupId, MemberId> primaries;
+  std::map<GroupId, uint64_t> used_bytes;  // Of a complete copy.
   std::set<MemberId> created_member_ids;
   bool is_rebuild_paused = false;
   bool is_commit_paused = false;
@@ -25,6 +26,8 @@ struct FakeGroups {
 
 struct FakeStore {
   uint64_t id = 0;
+  uint64_t capacity_bytes = uint64_t{1} << 40;
+  std::string rack;
   std::map<MemberId, proto::ReplicaReport> replicas;
 };
 
@@ -46,7 +49,8 @@ class FakeNode {
     registration_.set_host(name);
     registration_.set_address(listener_->get_address());
     registration_.set_store_id(store.id);
-    registration_.set_capacity_bytes(uint64_t{1} << 40);
+    registration_.set_rack(store.rack);
+    registration_.set_capacity_bytes(store.capacity_bytes);
     registration_.set_session_id(process.get_runtime().random.draw_bits());
   }
 
@@ -98,7 +102,7 @@ class FakeNode {
     const Membership& membership = groups_.states[report.group_id()].head.membership;
     const auto get_fields = [&] {
       return std::tuple(report.is_verified(), report.is_primary(), report.is_complete(),
-                        report.membership_version());
+                        report.membership_version(), report.used_bytes());
     };
     const auto previous_fields = get_fields();
     const bool is_voter = contains_member(membership.voters, report.member_id());
@@ -108,17 +112,21 @@ class FakeNode {
       report.set_membership_version(membership.get_version());
       report.set_is_complete(report.is_complete() || !groups_.is_rebuild_paused);
     }
+    report.set_used_bytes(report.is_complete() ? groups_.used_bytes[report.group_id()] : 0);
     return report.is_deleted() || get_fields() != previous_fields;
   }
 
   void send_heartbeat(bool is_full) {
     proto::ToManager message;
     message.mutable_node_heartbeat()->set_is_full_report(is_full);
+    uint64_t used_bytes = 0;
     for (auto& [id, report] : store_.replicas) {
       if (refresh_report(report) || is_full) {
         *message.mutable_node_heartbeat()->add_replicas() = report;
       }
+      used_bytes += report.is_deleted() ? 0 : report.used_bytes();
     }
+    message.mutable_node_heartbeat()->mutable_statistics()->set_used_bytes(used_bytes);
     std::erase_if(store_.replicas, [](const auto& entry) { return entry.second.is_deleted(); });
     link_.send(message);
     timer_.start(100ms, [this] { send_heartbeat(/*is_full=*/false); });

@@ -149,6 +149,8 @@ void FaultInjector::inject_fault(Fault fault, Host& host) {
         crash_host(*node, CrashKind::kKill);
       }
       return;
+    case Fault::kNodeLeave:
+      return start_node_leave();
     case Fault::kCount:
       return;
   }
@@ -273,6 +275,24 @@ void FaultInjector::lose_state_file() {
   if (random_.draw_chance(0.1)) {
     file.corrupt_contents();
   }
+}
+
+// Either request may be refused or lost. The cluster must heal in whatever mode the node is left.
+void FaultInjector::start_node_leave() {
+  const auto change_node = [&cluster = cluster_,
+                            name = draw_element(random_, cluster_.get_nodes())->get_name()](
+                               proto::ChangeNodes::Action action) {
+    spdlog::info("{} {}", proto::ChangeNodes::Action_Name(action), name);
+    proto::AdminRequest request;
+    request.mutable_change_nodes()->add_names(name);
+    request.mutable_change_nodes()->set_action(action);
+    request.mutable_change_nodes()->set_maintenance_seconds(10);
+    cluster.send_admin_request(request, [](const Result<proto::AdminReply>&) {});
+  };
+  change_node(random_.draw_chance(0.7) ? proto::ChangeNodes::DRAIN
+                                       : proto::ChangeNodes::START_MAINTENANCE);
+  schedule_undo(random_.draw_duration(300ms, 4s),
+                [change_node] { change_node(proto::ChangeNodes::RESUME); });
 }
 
 Host& FaultInjector::draw_host() {

@@ -31,6 +31,7 @@ class FaultInjector {
   void delay_reads();
   void inject_etcd_errors();
   void lose_state_file();
+  void start_node_leave();
   Host& draw_host();
   Duration draw_fault_duration();
   void schedule_event(Duration delay, Callback<> callback);

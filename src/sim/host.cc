@@ -114,9 +114,10 @@ bool GatewayHost::repair_host(const Error&) {
 void ManagerHost::create_daemon() {
   get_process().set_identity({PeerRole::kManager, get_name()});
   etcd_client_ = etcd_.create_client(get_process());
-  manager_ = std::make_unique<Manager>(get_runtime(), *etcd_client_,
-                                       ManagerOptions{get_name(), get_address(), {kTicketKey}},
-                                       make_fatal_error_handler());
+  ManagerOptions options{get_name(), get_address(), {kTicketKey}};
+  options.rebalance_delay = 500ms;  // Lets copies and primaries move within a round of faults.
+  manager_ =
+      std::make_unique<Manager>(get_runtime(), *etcd_client_, options, make_fatal_error_handler());
 }
 
 void ManagerHost::destroy_daemon(CrashKind) {

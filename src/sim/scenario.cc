@@ -28,7 +28,8 @@ constexpr std::array<std::string_view, static_cast<size_t>(Fault::kCount)> kFaul
     "state_file_loss",
     "gateway_isolation",
     "read_delay",
-    "node_outage"};
+    "node_outage",
+    "node_leave"};
 
 constexpr std::array<std::string_view, static_cast<size_t>(Damage::kCount)> kDamageNames = {
     "none",        "data_rot",       "bit_rot",    "lost_writes",  "misdirected_writes",

@@ -30,6 +30,7 @@ enum class Fault : uint8_t {
   kGatewayIsolation,
   kReadDelay,
   kNodeOutage,
+  kNodeLeave,  // A drain or maintenance, which is cancelled later.
   kCount,
 };
 

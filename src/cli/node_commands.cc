@@ -1,0 +1,155 @@
+#include <memory>
+#include <thread>
+
+#include "cli/command.h"
+#include "cli/node_table.h"
+#include "config/units.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr Duration kPollInterval = 200ms;
+constexpr int kPollsPerProgressLine = 10;
+
+struct NodeArguments {
+  std::vector<std::string> names;
+  std::string duration = "1h";
+  bool is_wait_skipped = false;
+};
+
+Result<proto::ClusterStatus> fetch_status(const CommandContext& context) {
+  proto::AdminRequest request;
+  request.mutable_get_status();
+  return context.send_request(std::move(request)).map([](proto::AdminReply reply) {
+    return std::move(*reply.mutable_status());
+  });
+}
+
+Result<> change_nodes(const CommandContext& context, const std::vector<std::string>& names,
+                      proto::ChangeNodes::Action action, Duration maintenance_duration = {}) {
+  proto::AdminRequest request;
+  proto::ChangeNodes& body = *request.mutable_change_nodes();
+  body.mutable_names()->Add(names.begin(), names.end());
+  body.set_action(action);
+  body.set_maintenance_seconds(
+      std::chrono::ceil<std::chrono::seconds>(maintenance_duration).count());
+  return context.send_request(std::move(request)).map([](const proto::AdminReply& /*reply*/) {});
+}
+
+Result<> wait_until_drained(const CommandContext& context, const std::vector<std::string>& names) {
+  for (int poll_count = 1;; ++poll_count) {
+    const Result<proto::ClusterStatus> status = fetch_status(context);
+    if (!status) {
+      return tl::unexpected(status.error());
+    }
+    std::vector<std::string> progress;
+    for (const proto::NodeInfo& node : status->nodes()) {
+      if (std::ranges::count(names, node.name()) == 0 || node.mode() == "drained") {
+        continue;
+      }
+      if (node.mode() != "draining") {
+        return make_error(ErrorCode::kFailedPrecondition,
+                          "the drain of node '{}' was ended by another request", node.name());
+      }
+      progress.push_back(
+          fmt::format("{} holds {}", node.name(), format_size(node.statistics().used_bytes())));
+    }
+    if (progress.empty()) {
+      return {};
+    }
+    if (poll_count % kPollsPerProgressLine == 0) {
+      fmt::print(stderr, "{}; {} copies are moving, health is {}\n", fmt::join(progress, ", "),
+                 status->moving_group_count(), status->health());
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+Result<> run_list(const CommandContext& context, const NodeArguments& /*arguments*/) {
+  return fetch_status(context).map([&](proto::ClusterStatus status) {
+    sort_by_name(*status.mutable_nodes());
+    if (context.is_json) {
+      print_json(convert_to_json(status.nodes()));
+    } else {
+      print_table(make_node_rows(status));
+    }
+  });
+}
+
+Result<> run_drain(const CommandContext& context, const NodeArguments& arguments) {
+  return change_nodes(context, arguments.names, proto::ChangeNodes::DRAIN)
+      .and_then([&] {
+        return arguments.is_wait_skipped ? Result<>{}
+                                         : wait_until_drained(context, arguments.names);
+      })
+      .map([&] {
+        print_changed_names(context.is_json, arguments.is_wait_skipped ? "draining" : "drained",
+                            arguments.names, "node");
+      });
+}
+
+Result<> run_maintenance(const CommandContext& context, const NodeArguments& arguments) {
+  return parse_duration(arguments.duration)
+      .and_then([&](Duration duration) {
+        return change_nodes(context, arguments.names, proto::ChangeNodes::START_MAINTENANCE,
+                            duration);
+      })
+      .map([&] { print_changed_names(context.is_json, "prepared", arguments.names, "node"); });
+}
+
+Result<> run_resume(const CommandContext& context, const NodeArguments& arguments) {
+  return change_nodes(context, arguments.names, proto::ChangeNodes::RESUME).map([&] {
+    print_changed_names(context.is_json, "resumed", arguments.names, "node");
+  });
+}
+
+Result<> run_remove(const CommandContext& context, const NodeArguments& arguments) {
+  return change_nodes(context, arguments.names, proto::ChangeNodes::REMOVE).map([&] {
+    print_changed_names(context.is_json, "removed", arguments.names, "node");
+  });
+}
+
+Result<> run_ok_to_stop(const CommandContext& context, const NodeArguments& arguments) {
+  proto::AdminRequest request;
+  request.mutable_check_node_stop()->mutable_names()->Add(arguments.names.begin(),
+                                                          arguments.names.end());
+  return context.send_request(std::move(request)).map([&](const proto::AdminReply& /*reply*/) {
+    if (context.is_json) {
+      print_json({{"ok_to_stop", arguments.names}});
+    } else {
+      fmt::print("ok to stop {}\n", fmt::join(arguments.names, ", "));
+    }
+  });
+}
+
+}  // namespace
+
+void add_node_commands(CLI::App& app, CommandContext& context) {
+  CLI::App& group = *app.get_subcommand("node");
+  const auto arguments = std::make_shared<NodeArguments>();
+  const auto add_command = [&](const char* name, const char* description, auto run) -> CLI::App& {
+    CLI::App& command = context.add_command(
+        group, name, description, [&context, arguments, run] { return run(context, *arguments); });
+    return *command.footer("");
+  };
+
+  add_command("list", "List the nodes", run_list);
+  CLI::App& drain = add_command("drain", "Move every copy off nodes", run_drain);
+  CLI::App& maintenance = add_command(
+      "maintenance", "Prepare nodes for a short stop that starts no rebuild", run_maintenance);
+  CLI::App& resume = add_command("resume", "End a drain or maintenance", run_resume);
+  CLI::App& remove = add_command("remove", "Remove nodes that hold no copy", run_remove);
+  CLI::App& ok_to_stop = add_command(
+      "ok-to-stop", "Fail unless every group keeps two copies without these nodes", run_ok_to_stop);
+
+  for (CLI::App* command : {&drain, &maintenance, &resume, &remove, &ok_to_stop}) {
+    command->add_option("NAME", arguments->names)->required()->check(make_name_validator());
+  }
+  drain.add_flag("--no-wait", arguments->is_wait_skipped, "Return once the drain has started");
+  maintenance
+      .add_option("--duration", arguments->duration,
+                  "Time after which an absent node is rebuilt (default: 1h)")
+      ->type_name("DURATION");
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,34 @@
+#include "cli/node_table.h"
+
+#include "config/units.h"
+
+namespace steadydisk {
+namespace {
+
+std::string describe_mode(const proto::NodeInfo& node) {
+  if (node.mode() == "maintenance") {
+    return fmt::format("maintenance for {} s", node.maintenance_remaining_seconds());
+  }
+  return node.mode() == "active" ? "" : node.mode();
+}
+
+}  // namespace
+
+std::vector<TableRow> make_node_rows(const proto::ClusterStatus& status) {
+  std::vector<TableRow> rows = {{"NODE", "HOST", "RACK", "ADDRESS", "STATE", "USED", "CAPACITY",
+                                 "REPLICAS", "PRIMARIES", "NOTE"}};
+  for (const proto::NodeInfo& node : status.nodes()) {
+    std::vector<std::string> notes = {describe_mode(node), node.failure(),
+                                      node.is_slow() ? "slow" : "",
+                                      node.statistics().is_full() ? "full" : ""};
+    std::erase(notes, "");
+    rows.push_back({node.name(), node.host(), node.rack(), node.address(), node.state(),
+                    format_size(node.statistics().used_bytes()),
+                    format_size(node.statistics().capacity_bytes()),
+                    fmt::to_string(node.replica_count()), fmt::to_string(node.primary_count()),
+                    fmt::to_string(fmt::join(notes, "; "))});
+  }
+  return rows;
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,204 @@
+#include <gmock/gmock.h>
+
+#include <cmath>
+
+#include "manager/manager_fixture.h"
+
+namespace steadydisk {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr uint64_t kTebibyte = uint64_t{1} << 40;
+
+// The largest relative distance of a node from the even share.
+struct Imbalance {
+  double bytes = 0;
+  double primaries = 0;
+};
+
+class BalancerTest : public ManagerTest {
+ protected:
+  void add_node(uint64_t capacity_bytes, const std::string& rack = "") {
+    const int index = static_cast<int>(hosts_.size());
+    hosts_.emplace_back(world_, fmt::format("node-{}", index)).store = {
+        .id = hosts_.size(), .capacity_bytes = capacity_bytes, .rack = rack};
+    start_node(index);
+  }
+
+  // 30 nodes of 1, 2 and 4 TiB in 5 racks.
+  void start_unequal_cluster() {
+    restart_manager();
+    for (int index = 0; index < 30; ++index) {
+      add_node(kTebibyte << (index % 3), fmt::format("rack-{}", index % 5));
+    }
+    ASSERT_TRUE(wait_for_health("ok"));
+    world_.run_for(1s);
+  }
+
+  // Volumes grow after they were placed, to sizes with a Zipf distribution.
+  void fill_cluster(double used_fraction) {
+    std::vector<double> weights;
+    for (size_t index = 0; index < groups_.states.size(); ++index) {
+      const size_t volume_index = index / 8;
+      weights.push_back(std::pow(static_cast<double>(volume_index + 1), -0.9));
+    }
+    const double bytes_per_weight = used_fraction *
+                                    static_cast<double>(get_status().capacity_bytes()) /
+                                    (kReplicaCount * std::reduce(weights.begin(), weights.end()));
+    auto weight = weights.begin();
+    for (const auto& [id, state] : groups_.states) {
+      groups_.used_bytes[id] = static_cast<uint64_t>(*weight++ * bytes_per_weight);
+    }
+    world_.run_for(200ms);
+  }
+
+  Imbalance measure_imbalance() {
+    const proto::ClusterStatus status = get_status();
+    const auto divide = [](uint64_t numerator, uint64_t denominator) {
+      return static_cast<double>(numerator) / static_cast<double>(std::max(1UL, denominator));
+    };
+    Imbalance imbalance;
+    for (int index = 0; index < status.nodes_size(); ++index) {
+      const proto::NodeInfo& node = status.nodes(index);
+      const auto host = std::ranges::find(hosts_, node.name(),
+                                          [](const Host& each) { return each.process.get_name(); });
+      const double bytes = divide(node.statistics().used_bytes(), host->store.capacity_bytes) /
+                           divide(status.used_bytes(), status.capacity_bytes());
+      const double primaries = kReplicaCount * divide(node.primary_count(), node.replica_count());
+      imbalance = {std::max(imbalance.bytes, std::abs(bytes - 1)),
+                   std::max(imbalance.primaries, std::abs(primaries - 1))};
+    }
+    return imbalance;
+  }
+
+  // Returns the number of copies that moved.
+  size_t run_until_no_copy_moves() {
+    const size_t initial_count = groups_.created_member_ids.size();
+    world_.run_for(30s);
+    for (size_t count = 0; count != groups_.created_member_ids.size(); world_.run_for(20s)) {
+      count = groups_.created_member_ids.size();
+    }
+    return groups_.created_member_ids.size() - initial_count;
+  }
+
+  size_t count_groups_sharing_a_rack() const {
+    std::map<GroupId, std::set<std::string>> racks;
+    for (const Host& host : hosts_) {
+      for (const auto& [id, report] : host.store.replicas) {
+        racks[report.group_id()].insert(host.store.rack);
+      }
+    }
+    return std::ranges::count_if(
+        racks, [](const auto& entry) { return entry.second.size() < kReplicaCount; });
+  }
+
+  std::string change_node(const std::string& name, const std::string& action) {
+    return get_failure(fmt::format(
+        "change_nodes {{ names: '{}' action: {} maintenance_seconds: 60 }}", name, action));
+  }
+};
+
+TEST_F(BalancerTest, EvensUnequalNodesInRacksAndFillsANewNode) {
+  start_unequal_cluster();
+  create_volumes(250);
+  fill_cluster(0.6);
+  const Imbalance initial = measure_imbalance();
+  EXPECT_GT(initial.bytes, 0.1);
+  EXPECT_LT(run_until_no_copy_moves(), count_replicas() / 50);
+  const Imbalance balanced = measure_imbalance();
+  EXPECT_LT(balanced.bytes, 0.1);
+  EXPECT_LT(balanced.primaries, 0.1);
+
+  add_node(4 * kTebibyte, "rack-0");
+  const size_t fill_count = run_until_no_copy_moves();
+  const Imbalance extended = measure_imbalance();
+  EXPECT_LT(extended.bytes, 0.1);
+  EXPECT_LT(extended.primaries, 0.1);
+  EXPECT_LT(fill_count, hosts_.back().store.replicas.size() * 6 / 5);
+  EXPECT_EQ(count_groups_sharing_a_rack(), 0);
+}
+
+TEST_F(BalancerTest, RestoresRackDiversityAfterARackReturns) {
+  restart_manager();
+  for (int index = 0; index < 6; ++index) {
+    add_node(kTebibyte, fmt::format("rack-{}", index % 3));
+  }
+  ASSERT_TRUE(wait_for_health("ok"));
+  create_volumes(10);
+  kill_node(0);
+  kill_node(3);
+  ASSERT_TRUE(wait_for_health("degraded"));
+  ASSERT_TRUE(wait_for_health("ok"));
+  start_node(0);
+  start_node(3);
+  world_.run_for(5s);
+  EXPECT_EQ(count_groups_sharing_a_rack(), 80);
+  run_until_no_copy_moves();
+  EXPECT_EQ(count_groups_sharing_a_rack(), 0);
+}
+
+TEST_F(BalancerTest, DrainSurvivesAManagerRestartAndNeverDegradesAGroup) {
+  start_cluster(5);
+  create_volumes(10);
+  fill_cluster(0.3);
+  EXPECT_THAT(change_node("node-0", "REMOVE"), HasSubstr("drain it first"));
+  groups_.is_rebuild_paused = true;
+  ASSERT_EQ(change_node("node-0", "DRAIN"), "");
+  world_.run_for(35s);
+  EXPECT_GT(get_status().moving_group_count(), 0);
+  EXPECT_EQ(get_status().degraded_group_count(), 0);
+  restart_manager();
+  groups_.is_rebuild_paused = false;
+  ASSERT_TRUE(world_.run_until([&] { return hosts_[0].store.replicas.empty(); }, 2min));
+  ASSERT_EQ(change_node("node-0", "REMOVE"), "");
+  EXPECT_EQ(change_node("node-0", "REMOVE"), "");
+  EXPECT_EQ(get_status().nodes_size(), 4);
+  EXPECT_TRUE(world_.run_until([&] { return hosts_[0].node->is_refused(); }));
+  EXPECT_TRUE(world_.run_until([&] { return count_replicas() == 240; }));
+}
+
+TEST_F(BalancerTest, DrainThatCannotFinishIsRefused) {
+  start_cluster(4);
+  create_volumes(10);
+  fill_cluster(0.7);
+  EXPECT_THAT(change_node("node-0", "DRAIN"), HasSubstr("would fill the remaining nodes to 93%"));
+  EXPECT_THAT(get_failure("change_nodes { names: 'node-0' names: 'node-1' action: DRAIN }"),
+              HasSubstr("would leave 2 hosts"));
+  EXPECT_THAT(change_node("node-9", "DRAIN"), HasSubstr("node 'node-9' does not exist"));
+  EXPECT_EQ(get_status().nodes(0).mode(), "active");
+}
+
+TEST_F(BalancerTest, MaintenanceMovesPrimariesButNoCopyAndExpires) {
+  start_cluster(4);
+  create_volumes(10);
+  const proto::NodeInfo before = get_status().nodes(0);
+  ASSERT_GT(before.primary_count(), 0);
+  ASSERT_EQ(change_node(before.name(), "START_MAINTENANCE"), "");
+  EXPECT_EQ(get_status().nodes(0).primary_count(), 0);
+  EXPECT_EQ(get_status().nodes(0).replica_count(), before.replica_count());
+  world_.run_for(90s);
+  EXPECT_EQ(get_status().nodes(0).mode(), "active");
+  EXPECT_NEAR(get_status().nodes(0).primary_count(), before.replica_count() / 3.0, 2);
+}
+
+TEST_F(BalancerTest, StopIsRefusedUntilRedundancyIsBack) {
+  start_cluster(4);
+  create_volumes(10);
+  const std::string check = "check_node_stop { names: 'node-1' }";
+  EXPECT_EQ(get_failure(check), "");
+  EXPECT_THAT(get_failure("check_node_stop { names: 'node-0' names: 'node-1' }"),
+              HasSubstr("fewer than two complete"));
+  groups_.is_rebuild_paused = true;
+  kill_node(0);
+  for (int step = 0; step < 50; ++step) {
+    world_.run_for(100ms);
+    ASSERT_THAT(get_failure(check), HasSubstr("fewer than two complete"));
+  }
+  groups_.is_rebuild_paused = false;
+  ASSERT_TRUE(wait_for_health("ok"));
+  EXPECT_EQ(get_failure(check), "");
+}
+
+}  // namespace
+}  // namespace steadydisk
