@@ -83,6 +83,19 @@ TEST(IntervalSetTest, MatchesBitset) {
   }
 }
 
+TEST(LatencyHistogramTest, CoarseBucketsHoldEveryValueWithinAQuarterOfTheirBound) {
+  LatencyHistogram histogram;
+  for (const Duration latency : {1us, 5us, 700us, 701us, 20'000us}) {
+    histogram.record(latency);
+  }
+  const auto buckets = histogram.list_coarse_buckets();
+  ASSERT_EQ(buckets.size(), 3);
+  EXPECT_EQ(buckets[0].count, 2);
+  EXPECT_EQ(buckets[1].count, 2);
+  EXPECT_GE(buckets[2].upper_bound, 20ms);
+  EXPECT_LE(buckets[2].upper_bound, 25ms);
+}
+
 TEST(LatencyHistogramTest, BoundsQuantilesAfterMerge) {
   std::array<LatencyHistogram, 2> histograms;
   EXPECT_EQ(histograms[0].get_quantile(0.5), 0ns);

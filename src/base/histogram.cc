@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <utility>
 
 namespace steadydisk {
 
@@ -35,12 +36,28 @@ Duration LatencyHistogram::get_quantile(double quantile) const {
   for (size_t index = 0; index < buckets_.size(); ++index) {
     cumulative_count += buckets_[index];
     if (cumulative_count >= rank) {
-      const size_t shift = std::max<size_t>(1, index >> kMantissaBits) - 1;
-      const uint64_t upper_bound = ((index - (shift << kMantissaBits) + 1) << shift) - 1;
-      return std::min(maximum_, Duration(upper_bound));
+      return std::min(maximum_, get_upper_bound(index));
     }
   }
   return maximum_;
+}
+
+std::vector<LatencyHistogram::Bucket> LatencyHistogram::list_coarse_buckets() const {
+  constexpr size_t kMergedCount = (size_t{1} << kMantissaBits) / 4;
+  std::vector<Bucket> buckets;
+  uint64_t count = 0;
+  for (size_t index = 0; index < buckets_.size(); ++index) {
+    count += buckets_[index];
+    if (count > 0 && (index + 1) % kMergedCount == 0 && get_upper_bound(index) >= 16us) {
+      buckets.push_back({get_upper_bound(index), std::exchange(count, 0)});
+    }
+  }
+  return buckets;
+}
+
+Duration LatencyHistogram::get_upper_bound(size_t index) {
+  const size_t shift = std::max<size_t>(1, index >> kMantissaBits) - 1;
+  return Duration(((index - (shift << kMantissaBits) + 1) << shift) - 1);
 }
 
 }  // namespace steadydisk

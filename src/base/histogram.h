@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <vector>
 
 #include "base/time.h"
 
@@ -11,6 +12,11 @@ namespace steadydisk {
 // Recording takes constant time and never allocates.
 class LatencyHistogram {
  public:
+  struct Bucket {
+    Duration upper_bound;
+    uint64_t count;
+  };
+
   void record(Duration latency);
   void merge(const LatencyHistogram& other);
 
@@ -19,8 +25,13 @@ class LatencyHistogram {
   Duration get_mean() const;
   // An upper bound of the given quantile, which is in [0, 1]. Zero if the histogram is empty.
   Duration get_quantile(double quantile) const;
+  // The nonempty buckets at a resolution of four for each power of two, in ascending order. The
+  // first one includes everything below 16 us.
+  std::vector<Bucket> list_coarse_buckets() const;
 
  private:
+  static Duration get_upper_bound(size_t index);
+
   static constexpr int kMantissaBits = 6;
   static constexpr int kValueBits = 40;
 

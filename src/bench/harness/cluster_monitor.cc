@@ -77,6 +77,11 @@ StatusHistory ClusterMonitor::get_history() const {
   return StatusHistory(samples_);
 }
 
+GatewayHistory ClusterMonitor::get_gateway_history() const {
+  const std::lock_guard lock(mutex_);
+  return gateway_history_;
+}
+
 void ClusterMonitor::record_status(proto::ClusterStatus status, Instant request_time) {
   using proto::NodeStatistics;
   StatusSample sample = get_latest_sample();
@@ -110,6 +115,7 @@ void ClusterMonitor::record_status(proto::ClusterStatus status, Instant request_
   }
   const std::lock_guard lock(mutex_);
   samples_.push_back(sample);
+  gateway_history_.record_status(sample.time, status);
   latest_status_ = std::move(status);
 }
 

@@ -7,6 +7,7 @@
 #include <thread>
 #include <vector>
 
+#include "bench/harness/gateway_history.h"
 #include "bench/load/recording.h"
 #include "control/admin.pb.h"
 
@@ -59,6 +60,7 @@ class ClusterMonitor {
   proto::ClusterStatus get_latest_status() const;
   StatusSample get_latest_sample() const;
   StatusHistory get_history() const;
+  GatewayHistory get_gateway_history() const;
 
  private:
   void record_status(proto::ClusterStatus status, Instant request_time);
@@ -67,6 +69,7 @@ class ClusterMonitor {
   proto::ClusterStatus latest_status_;
   std::map<std::string, proto::NodeStatistics> node_statistics_;  // The last seen, by node name.
   std::vector<StatusSample> samples_;
+  GatewayHistory gateway_history_;
   std::jthread thread_;
 };
 

@@ -332,6 +332,7 @@ void ClusterRun::finish_run() {
   if (cluster_) {
     check_processes();
     history_ = monitor_->get_history();
+    gateway_history_ = monitor_->get_gateway_history();
     get_progress().begin_step("stopping the cluster");
   }
   const size_t first_phase_index = report_.phases.size();
@@ -346,6 +347,7 @@ void ClusterRun::report_history(size_t first_phase_index) {
     phase.device_bytes_per_client_byte =
         history_.get_increase(&StatusSample::device_written_bytes, phase.interval) /
         sum_written_bytes(get_samples(), phase.interval);
+    gateway_history_.describe_phase(phase);
   }
   auto& samples = report_.details["status"] = nlohmann::ordered_json::array();
   for (const StatusSample& sample : history_.get_samples()) {

@@ -91,6 +91,7 @@ class ClusterRun : public LoadRun {
   double creation_seconds_ = kNotMeasured;
   std::vector<SnapshotRecord> unopened_snapshots_;
   StatusHistory history_;
+  GatewayHistory gateway_history_;
 };
 
 }  // namespace steadydisk::bench

@@ -59,6 +59,29 @@ std::string format_phases(const std::vector<PhaseSummary>& phases) {
   return text;
 }
 
+std::string format_late_writes(const std::vector<PhaseSummary>& phases) {
+  std::string text;
+  for (const PhaseSummary& phase : phases) {
+    std::string causes;
+    for (const auto& [cause, count] : phase.late_write_counts) {
+      causes += fmt::format("{}{} {}", causes.empty() ? "" : ", ", cause, count);
+    }
+    text += causes.empty() ? "" : fmt::format("  {:<24}{}\n", phase.name, causes);
+  }
+  return text.empty() ? "" : "\nWrites above 10 ms inside the gateways, by cause\n" + text;
+}
+
+Json encode_stages(const std::vector<StageSummary>& stages) {
+  Json json = Json::object();
+  for (const StageSummary& stage : stages) {
+    json[stage.stage] = {{"count", stage.count},
+                         {"p50_ms", stage.p50},
+                         {"p99_ms", stage.p99},
+                         {"p999_ms", stage.p999}};
+  }
+  return json;
+}
+
 Json encode_distribution(const Distribution& latencies) {
   return {{"count", latencies.count}, {"mean_ms", latencies.mean}, {"p50_ms", latencies.p50},
           {"p99_ms", latencies.p99},  {"p999_ms", latencies.p999}, {"max_ms", latencies.maximum}};
@@ -77,7 +100,9 @@ Json encode_phase(const Report& report, const PhaseSummary& phase) {
           {"worst_disk_index", phase.worst_disk_index},
           {"worst_disk_write", encode_distribution(phase.worst_disk_writes)},
           {"late_disk_seconds_percent", phase.late_disk_seconds_percent},
-          {"device_bytes_per_client_byte", phase.device_bytes_per_client_byte}};
+          {"device_bytes_per_client_byte", phase.device_bytes_per_client_byte},
+          {"gateway_stages", encode_stages(phase.stages)},
+          {"late_write_counts", phase.late_write_counts}};
 }
 
 }  // namespace
@@ -108,6 +133,7 @@ std::string format_table(const Report& report) {
                         value.is_string() ? value.get<std::string>() : value.dump());
   }
   text += report.phases.empty() ? "" : format_phases(report.phases);
+  text += format_late_writes(report.phases);
   text += report.measurements.empty() ? "" : "\nMeasurements\n";
   for (const Measurement& measurement : report.measurements) {
     text += fmt::format("  {:<52}{:>10}\n", measurement.name, format_number(measurement.value));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <limits>
+#include <map>
 #include <span>
 #include <string>
 #include <vector>
@@ -22,6 +23,15 @@ struct Distribution {
   double maximum = kNotMeasured;
 };
 
+// One of the gateways' histograms. The quantiles are in milliseconds, and up to 25% too high.
+struct StageSummary {
+  std::string stage;
+  uint64_t count = 0;
+  double p50 = kNotMeasured;
+  double p99 = kNotMeasured;
+  double p999 = kNotMeasured;
+};
+
 // Describes the requests whose intended time lies in an interval, whenever they completed.
 struct PhaseSummary {
   std::string name;
@@ -39,6 +49,9 @@ struct PhaseSummary {
   // The share of all (disk, second) pairs that hold a write slower than 10 ms.
   double late_disk_seconds_percent = kNotMeasured;
   double device_bytes_per_client_byte = kNotMeasured;  // Both written.
+  // As the gateways report them.
+  std::vector<StageSummary> stages;
+  std::map<std::string, uint64_t> late_write_counts;  // By cause.
 };
 
 struct TimelinePoint {
