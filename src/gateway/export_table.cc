@@ -55,15 +55,22 @@ void ExportTable::assign_volume(const proto::VolumeAssignment& assignment) {
     return;  // From a former leader.
   }
   entry.assignment = assignment;
+  proto::GatewayState state;
+  *state.add_volumes() = assignment;
+  entry.encoded_assignment = state.SerializeAsString();
   entry.is_released = false;
   update_sessions(entry);
   if (assignment.grant() == 0) {
     return;
   }
+  starting_volume_ids_.insert(assignment.volume_id());
   if (!entry.session) {
     entry.session = std::make_shared<VolumeSession>(
         context_, assignment, get_snapshot_clock(assignment.consistency_group_id()),
-        [this] { on_change_(); });
+        [this, volume_id = assignment.volume_id()] {
+          starting_volume_ids_.insert(volume_id);
+          on_change_();
+        });
   }
   SnapshotEpoch& snapshot_clock = *entry.session->get_snapshot_clock();
   snapshot_clock = std::max(snapshot_clock, assignment.snapshot_epoch());
@@ -109,9 +116,10 @@ std::shared_ptr<SnapshotEpoch> ExportTable::get_snapshot_clock(
   return std::make_shared<SnapshotEpoch>();
 }
 
-void ExportTable::copy_assignments(proto::GatewayState& state) const {
+// Concatenated protobuf messages parse as their merger.
+void ExportTable::append_assignments(std::string& state) const {
   for (const auto& [volume_id, entry] : entries_) {
-    *state.add_volumes() = entry.assignment;
+    state += entry.encoded_assignment;
   }
 }
 
@@ -120,10 +128,18 @@ uint64_t ExportTable::advance_attachments(uint64_t durable_restart_count) {
   // A volume whose fence was refused also blocks its consistency group, because its epochs are
   // unknown. The update that removes it brings the highest epoch.
   absl::flat_hash_set<uint64_t> blocked_consistency_group_ids;
-  for (auto& [volume_id, entry] : entries_) {
-    if (!entry.session || entry.session->is_fence_committed()) {
+  std::vector<Entry*> fenced_entries;
+  for (const uint64_t volume_id : std::exchange(starting_volume_ids_, {})) {
+    const auto element = entries_.find(volume_id);
+    if (element == entries_.end() || !element->second.session) {
       continue;
     }
+    Entry& entry = element->second;
+    if (entry.session->is_fence_committed()) {
+      fenced_entries.push_back(&entry);
+      continue;
+    }
+    starting_volume_ids_.insert(volume_id);
     blocked_consistency_group_ids.insert(entry.assignment.consistency_group_id());
     const uint64_t required_count = entry.session->get_required_restart_count();
     if (required_count != 0 && required_count <= durable_restart_count) {
@@ -131,10 +147,11 @@ uint64_t ExportTable::advance_attachments(uint64_t durable_restart_count) {
     }
     highest_required_count = std::max(highest_required_count, required_count);
   }
-  for (auto& [volume_id, entry] : entries_) {
-    if (entry.session &&
-        !blocked_consistency_group_ids.contains(entry.assignment.consistency_group_id())) {
-      entry.session->start_serving();
+  for (const Entry* entry : fenced_entries) {
+    if (blocked_consistency_group_ids.contains(entry->assignment.consistency_group_id())) {
+      starting_volume_ids_.insert(entry->assignment.volume_id());
+    } else {
+      entry->session->start_serving();
     }
   }
   return highest_required_count;
@@ -192,8 +209,10 @@ Result<std::unique_ptr<Volume>> ExportTable::open_volume(const std::string& name
 
 std::vector<uint64_t> ExportTable::list_fencing_volume_ids() const {
   std::vector<uint64_t> volume_ids;
-  for (const auto& [volume_id, entry] : entries_) {
-    if (entry.session && !entry.session->is_fence_committed()) {
+  for (const uint64_t volume_id : starting_volume_ids_) {
+    const auto entry = entries_.find(volume_id);
+    if (entry != entries_.end() && entry->second.session &&
+        !entry->second.session->is_fence_committed()) {
       volume_ids.push_back(volume_id);
     }
   }

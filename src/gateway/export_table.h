@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -18,7 +19,9 @@ class ExportTable {
       : context_(context), on_change_(std::move(on_change)) {}
 
   void apply_update(const proto::AssignmentUpdate& update);
-  void copy_assignments(proto::GatewayState& state) const;
+  // Appends the field `volumes` to a serialized GatewayState.
+  void append_assignments(std::string& state) const;
+  size_t get_volume_count() const { return entries_.size(); }
 
   // Starts the fences that `durable_restart_count` allows, and serves each consistency group whose
   // fences have all committed. Returns the restart count that the remaining fences need.
@@ -36,6 +39,7 @@ class ExportTable {
     bool is_openable() const { return session && !session->has_ended() && !is_released; }
 
     proto::VolumeAssignment assignment;
+    std::string encoded_assignment;          // A GatewayState that holds nothing else.
     std::shared_ptr<VolumeSession> session;  // Null without a grant.
     bool is_released = false;
     std::map<SnapshotEpoch, std::weak_ptr<VolumeSession>> snapshot_sessions;
@@ -49,6 +53,9 @@ class ExportTable {
   GatewayContext& context_;
   Callback<> on_change_;
   std::map<uint64_t, Entry> entries_;  // By volume_id.
+  // Includes every volume whose session is not fenced or not serving, so that the work of an
+  // update does not depend on the number of volumes.
+  std::set<uint64_t> starting_volume_ids_;
 };
 
 }  // namespace steadydisk

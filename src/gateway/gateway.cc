@@ -16,6 +16,8 @@ namespace {
 constexpr uint32_t kStateVersion = 1;
 constexpr Duration kHeartbeatInterval = 500ms;
 constexpr Duration kSaveRetryDelay = 200ms;
+// A save copies every assignment, so the pause after it grows with their number.
+constexpr Duration kSavePausePerVolume = 50us;
 
 // A corrupt file counts as a lost one: the manager and the groups know everything in it.
 Result<proto::GatewayState> load_state(StateFile& state_file, const std::string& name) {
@@ -185,8 +187,12 @@ class Gateway::Implementation {
       restart_count_ = required_restart_count;
       is_state_changed_ = true;
     }
-    if (is_state_changed_ && !is_saving_ && !save_retry_timer_.is_pending()) {
+    if (is_state_changed_ && !is_saving_ && !save_timer_.is_pending()) {
       save_state();
+    }
+    // Finding a new alarm takes a scan of all groups, which waits for the periodic heartbeat.
+    if (!alarms_.empty() || save_error_) {
+      alarms_ = list_alarms();
     }
     send_heartbeat();
   }
@@ -202,12 +208,13 @@ class Gateway::Implementation {
       node.set_node_id(node_id);
       node.set_address(address);
     }
-    exports_->copy_assignments(state);
+    std::string contents = state.SerializeAsString();
+    exports_->append_assignments(contents);
 
     is_state_changed_ = false;
     is_saving_ = true;
     saving_revision_ = received_revision_;
-    state_file_.save(state.SerializeAsString(),
+    state_file_.save(std::move(contents),
                      lifetime_.bind([this, restart_count = restart_count_](const Result<>& result) {
                        handle_save(result, restart_count);
                      }));
@@ -220,12 +227,14 @@ class Gateway::Implementation {
       save_error_.reset();
       durable_restart_count_ = saved_restart_count;
       applied_revision_ = saving_revision_;
+      save_timer_.start(kSavePausePerVolume * exports_->get_volume_count(),
+                        [this] { schedule_advance(); });
     } else {
       count_rare_path<"gateway.save_failed">();
       if (!std::exchange(save_error_, result.error())) {
         spdlog::error("cannot save the state file: {}", result.error().message);
       }
-      save_retry_timer_.start(kSaveRetryDelay, [this] { mark_state_changed(); });
+      save_timer_.start(kSaveRetryDelay, [this] { mark_state_changed(); });
     }
     schedule_advance();
   }
@@ -235,6 +244,7 @@ class Gateway::Implementation {
     if (context_) {
       context_->pool.ping_suspects();
     }
+    alarms_ = list_alarms();
     send_heartbeat();
   }
 
@@ -248,9 +258,7 @@ class Gateway::Implementation {
     for (const uint64_t volume_id : exports_->list_fencing_volume_ids()) {
       heartbeat.add_fencing_volume_ids(volume_id);
     }
-    for (std::string& alarm : list_alarms()) {
-      heartbeat.add_alarms(std::move(alarm));
-    }
+    heartbeat.mutable_alarms()->Add(alarms_.begin(), alarms_.end());
     *heartbeat.mutable_statistics() = metrics_.get_statistics();
     manager_link_->send(message);
   }
@@ -273,10 +281,11 @@ class Gateway::Implementation {
   bool is_state_changed_ = false;
   bool is_saving_ = false;
   std::optional<Error> save_error_;
-  Timer save_retry_timer_{runtime_.loop};
+  Timer save_timer_{runtime_.loop};
 
   std::optional<ManagerLink> manager_link_;
   bool is_registered_ = false;
+  std::vector<std::string> alarms_;
   // Of the current connection.
   uint64_t received_revision_ = 0;
   uint64_t saving_revision_ = 0;
