@@ -56,12 +56,65 @@ node. At full scale their size is unchanged.
 - The mass-failure test counts nodes that are halfway to their timeout. The nodes of one partition
   time out over a whole heartbeat interval, and the first two would otherwise start their rebuilds.
 
+## Moving copies
+
+Placement alone does not keep nodes even. Volumes are thin, and a node that is away for a second
+comes back empty. The test case is the real manager with 30 fake nodes of 1, 2 and 4 TiB in 5 racks,
+and 250 volumes that grow to Zipf 0.9 sizes after their placement, until the cluster is 60% full.
+
+A move is an ordinary replacement whose retired member happens to be alive. It needs no new
+protocol, and reinstatement already covers a failure during the move.
+
+| | Worst node's bytes | Worst node's primaries | Copies moved |
+| --- | --- | --- | --- |
+| Placement alone | 16.5% from even | 130% from a third of its groups | 0 |
+| First balancer: every full node sends to the emptiest node that is not busy | 4.9% | 4.7% | 84 |
+| Then a new 4 TiB node, which ends with about 350 copies | 4.4% | 5.6% | 575 |
+| Chosen: fullest source first, and wait for a busy target | 5.2% | 5.2% | 48 |
+| Then the new node | 4.5% | 4.9% | 346 |
+
+The first balancer moved 60% more than the new node received. Every source gave copies at the same
+rate, so the small nodes emptied first, and were refilled from the large ones while the new node was
+busy. The two corrections were not measured apart.
+
+A wrong guess: with sizes that varied only twelvefold, placement alone stayed within 2.9%. Imbalance
+comes from a few huge groups and from nodes that join, not from ordinary growth.
+
+The rule compares pairs of nodes, not a node with the mean. With three unequal racks the mean cannot
+be reached, and a new node could fill only until its rack fell below it. A move may not reverse the
+order of its two nodes, so moves end.
+
 ## Primaries
 
 Gateways move primaries away from a node that stalls, and a prompt balancer would move them back.
-So it moves one a second, only to a node that leads under half of its share and has been neither late
-nor slow for 30 s.
+So a target must have been neither late nor slow for `rebalance_delay`. The first balancer moved one
+primary a second in the whole cluster, and only to a node under half of its share. That cannot reach
+10%, and would take seven minutes for one returning host of 1,000. Each node now gives up to four a
+second, or 128 when it is about to stop.
 
-## Not done
+New groups prefer the member with the fewest primaries, whatever its size, which explains the 130%
+above. The balancer corrects it, so the initial choice stays simple.
 
-Members do not move off a node that fills, or onto a node that joins.
+## Rebuild width
+
+A host's width is the number of hosts with which it shares a group. Copysets limit it, so that fewer
+triples of hosts hold a group. `tools/copyset_model.py` places 100,000 groups on 400 hosts of 4 TB,
+with sources that send 80 MB/s and one host failure a week:
+
+| Width | Rebuild with even sources, minutes | By the busiest source | Loss if 3 hosts fail at once | Groups lost then | Losses a year, independent failures |
+| --- | --- | --- | --- | --- | --- |
+| 8 | 106 | 120 | 0.005% | 188 | 1e-7 |
+| 19 | 43 | 57 | 0.013% | 75 | 6e-8 |
+| 47 | 18 | 33 | 0.031% | 30 | 2e-8 |
+| 89 | 9.4 | 23 | 0.063% | 15 | 1e-8 |
+| 157 | 5.3 | 15 | 0.126% | 8 | 9e-9 |
+| **390, unrestricted** | **2.1** | **6.0** | **0.94%** | **1** | **1e-8** |
+
+The real rebuild lies between the two time columns: the second ignores that a group can be read from
+either survivor.
+
+Unrestricted placement stays. The chance of a loss times its size is 0.0094 groups in every row, and
+each lost group damages one disk, so a narrow placement only trades frequency for size. Only the
+widest meets the goal of five minutes. The price is real: three simultaneous, permanent failures in
+three racks lose some data 7 times as often as at width 157, and that risk far exceeds the one from
+independent failures. Rack labels remove the correlated failures within one or two racks.
