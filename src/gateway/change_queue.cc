@@ -22,8 +22,14 @@ std::vector<std::string> ChangeQueue::list_base_names() const {
   return names;
 }
 
+SnapshotEpoch ChangeQueue::find_base_epoch(const std::string& base_name) const {
+  const auto base = bases_.find(base_name);
+  return base != bases_.end() ? base->second.epoch() : 0;
+}
+
 void ChangeQueue::submit(const Lifetime& client, ReadRequest::Kind kind,
-                         const std::string& base_name, Interval bytes, ChangesCallback on_done) {
+                         const std::string& base_name, SnapshotEpoch base_epoch, Interval bytes,
+                         ChangesCallback on_done) {
   const auto entry = entries_.emplace(entries_.end());
   entry->client = &client;
   entry->query = {.bytes = bytes, .kind = kind, .snapshot_epoch = snapshot_epoch_};
@@ -32,12 +38,14 @@ void ChangeQueue::submit(const Lifetime& client, ReadRequest::Kind kind,
     complete_request(entry, tl::unexpected(*failure_));
     return;
   }
-  if (const auto base = bases_.find(base_name); base != bases_.end()) {
-    entry->query.base_epoch = base->second.epoch();
+  if (const auto base = bases_.find(base_name);
+      base != bases_.end() && base->second.epoch() == base_epoch) {
+    entry->query.base_epoch = base_epoch;
     entry->query.base_group_count = get_group_count(base->second.size_bytes());
   } else if (!base_name.empty()) {
-    complete_request(entry, make_error(ErrorCode::kNotFound,
-                                       "base={} is not an exported, older snapshot", base_name));
+    complete_request(
+        entry, make_error(ErrorCode::kNotFound,
+                          "base={} was deleted, or is not an exported, older snapshot", base_name));
     return;
   }
   if (is_serving_) {

@@ -23,9 +23,12 @@ class ChangeQueue {
   void update_bases(const proto::VolumeAssignment& assignment);
   std::vector<std::string> list_base_names() const;
 
-  // These behave like the methods of RequestQueue.
+  // Zero if there is no such base.
+  SnapshotEpoch find_base_epoch(const std::string& base_name) const;
+
+  // These behave like the methods of RequestQueue. `base_epoch` is what `base_name` must mean.
   void submit(const Lifetime& client, ReadRequest::Kind kind, const std::string& base_name,
-              Interval bytes, ChangesCallback on_done);
+              SnapshotEpoch base_epoch, Interval bytes, ChangesCallback on_done);
   void start_serving();
   void cancel_requests(const Lifetime& client);
   void fail_requests(const Error& error);

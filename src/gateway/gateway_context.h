@@ -4,6 +4,7 @@
 #include "gateway/bulk_limiter.h"
 #include "gateway/gateway_metrics.h"
 #include "gateway/hedge_delay.h"
+#include "gateway/open_snapshots.h"
 
 namespace steadydisk {
 
@@ -30,6 +31,7 @@ struct GatewayContext {
   HedgeDelay large_read_hedge;
   HedgeDelay background_read_hedge{1s, 10s};
   Buffer zeroes;
+  OpenSnapshots open_snapshots;
 };
 
 }  // namespace steadydisk

@@ -28,6 +28,10 @@ class VolumeSession::Handle final : public Volume {
  public:
   explicit Handle(std::shared_ptr<VolumeSession> session) : session_(std::move(session)) {
     ++session_->handle_count_;
+    if (session_->is_snapshot_) {
+      snapshot_hold_.emplace(session_->open_snapshots_, session_->volume_id_,
+                             session_->snapshot_epoch_);
+    }
   }
   ~Handle() override {
     --session_->handle_count_;
@@ -59,17 +63,25 @@ class VolumeSession::Handle final : public Volume {
   std::vector<std::string> list_base_names() const override {
     return session_->change_queries_.list_base_names();
   }
+  void hold_base(const std::string& base_name) override {
+    base_holds_.try_emplace(base_name, session_->open_snapshots_, session_->volume_id_,
+                            session_->change_queries_.find_base_epoch(base_name));
+  }
   void query_changes(const std::string& base_name, uint64_t offset, uint64_t size,
                      ChangeQueue::ChangesCallback on_done) override {
     check_range(offset, size);
-    session_->change_queries_.submit(lifetime_, ReadRequest::Kind::kChanges, base_name,
+    const auto hold = base_holds_.find(base_name);
+    const SnapshotEpoch base_epoch = hold != base_holds_.end()
+                                         ? hold->second.get_epoch()
+                                         : session_->change_queries_.find_base_epoch(base_name);
+    session_->change_queries_.submit(lifetime_, ReadRequest::Kind::kChanges, base_name, base_epoch,
                                      {offset, offset + size}, std::move(on_done));
   }
   void query_exclusive_versions(uint64_t offset, uint64_t size,
                                 ChangeQueue::ChangesCallback on_done) override {
     STEADYDISK_CHECK(session_->is_snapshot_);
     check_range(offset, size);
-    session_->change_queries_.submit(lifetime_, ReadRequest::Kind::kExclusiveVersions, "",
+    session_->change_queries_.submit(lifetime_, ReadRequest::Kind::kExclusiveVersions, "", 0,
                                      {offset, offset + size}, std::move(on_done));
   }
 
@@ -94,6 +106,8 @@ class VolumeSession::Handle final : public Volume {
 
   std::shared_ptr<VolumeSession> session_;
   bool is_background_ = false;
+  std::optional<OpenSnapshots::Hold> snapshot_hold_;
+  std::map<std::string, OpenSnapshots::Hold> base_holds_;
   Lifetime lifetime_;
 };
 
@@ -115,7 +129,10 @@ VolumeSession::VolumeSession(GatewayContext& context, const proto::VolumeAssignm
 VolumeSession::VolumeSession(GatewayContext& context, const proto::VolumeAssignment& assignment,
                              std::string name, uint64_t size, SnapshotEpoch snapshot_epoch,
                              std::shared_ptr<SnapshotEpoch> snapshot_clock, Callback<> on_change)
-    : name_(std::move(name)),
+    : open_snapshots_(context.open_snapshots),
+      volume_id_(assignment.volume_id()),
+      snapshot_epoch_(snapshot_epoch),
+      name_(std::move(name)),
       size_(size),
       is_snapshot_(snapshot_epoch != 0),
       grant_(assignment.grant()),

@@ -56,6 +56,9 @@ class VolumeSession final : private GroupClient::Owner {
   void set_limits(const proto::VolumeLimits& limits);
   void cancel_group_operations();
 
+  OpenSnapshots& open_snapshots_;
+  uint64_t volume_id_;
+  SnapshotEpoch snapshot_epoch_;
   std::string name_;
   uint64_t size_;
   bool is_snapshot_;

@@ -3,6 +3,7 @@
 #include <array>
 #include <utility>
 
+#include "nbd/block_status.h"
 #include "nbd/reply.h"
 
 namespace steadydisk::nbd {
@@ -68,7 +69,7 @@ Result<Handshake::Progress> Handshake::reject_oversized_option(Option option, ui
     return error;
   }
   if (option == Option::kSetMetaContext) {
-    allocation_export_name_.reset();
+    selected_contexts_.clear();
   }
   send_error(option, OptionReply::kTooBig, error.value().message);
   return Progress::kNegotiating;
@@ -129,14 +130,13 @@ Handshake::Progress Handshake::handle_info(Option option, PacketReader reader) {
 void Handshake::handle_meta_context(Option option, PacketReader reader) {
   const bool is_selection = option == Option::kSetMetaContext;
   if (is_selection) {
-    allocation_export_name_.reset();  // Even a failed selection replaces the previous one.
+    selected_contexts_.clear();  // Even a failed selection replaces the previous one.
   }
   const std::string_view name = reader.read_string();
   const auto query_count = reader.read_field<uint32_t>();
-  bool is_match = !is_selection && query_count == 0;
+  std::vector<std::string_view> queries;
   for (uint32_t index = 0; index < query_count && !reader.is_truncated(); ++index) {
-    const std::string_view query = reader.read_string();
-    is_match |= query == kAllocationContext || (!is_selection && query == "base:");
+    queries.push_back(reader.read_string());
   }
   if (!reader.is_complete()) {
     send_error(option, OptionReply::kInvalid,
@@ -147,15 +147,18 @@ void Handshake::handle_meta_context(Option option, PacketReader reader) {
     send_error(option, OptionReply::kInvalid, "metadata contexts require structured replies");
     return;
   }
-  if (!open_export(option, name)) {
+  const auto volume = open_export(option, name);
+  if (!volume) {
     return;
   }
-  if (is_match) {
+  std::vector<std::string> contexts = match_contexts(*volume, queries, is_selection);
+  for (uint32_t index = 0; index < contexts.size(); ++index) {
     send_reply(option, OptionReply::kMetaContext,
-               Packet(is_selection ? kAllocationContextId : 0, kAllocationContext));
-    if (is_selection) {
-      allocation_export_name_ = name;
-    }
+               Packet(is_selection ? index + 1 : 0, contexts[index]));
+  }
+  if (is_selection) {
+    context_export_name_ = name;
+    selected_contexts_ = std::move(contexts);
   }
   send_reply(option, OptionReply::kAck);
 }
@@ -172,7 +175,9 @@ std::unique_ptr<Volume> Handshake::open_export(Option option, std::string_view n
 void Handshake::select_export(std::string_view name, std::unique_ptr<Volume> volume) {
   export_.name = name;
   export_.volume = std::move(volume);
-  export_.has_allocation_context = allocation_export_name_ == name;
+  if (context_export_name_ == name) {
+    select_contexts(export_, std::move(selected_contexts_));
+  }
 }
 
 uint16_t Handshake::get_export_flags(const Volume& volume) const {

@@ -2,7 +2,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -51,8 +50,9 @@ class Handshake {
   Connection& connection_;
   VolumeDirectory& directory_;
   bool omits_padding_ = false;
-  // The export for which the client selected base:allocation.
-  std::optional<std::string> allocation_export_name_;
+  // The selection holds only for the export that it named.
+  std::string context_export_name_;
+  std::vector<std::string> selected_contexts_;
   Export export_;
 };
 

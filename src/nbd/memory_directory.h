@@ -88,6 +88,7 @@ class MemoryDirectory final : public VolumeDirectory {
     std::vector<std::string> list_base_names() const override {
       return is_read_only_ ? std::vector<std::string>() : std::vector<std::string>{"snapshot"};
     }
+    void hold_base(const std::string& /*base_name*/) override {}
     void query_changes(const std::string& /*base_name*/, uint64_t offset, uint64_t size,
                        Callback<Result<Changes>> on_done) override {
       start_request(offset, size, std::move(on_done), [this, offset](std::span<std::byte> bytes) {

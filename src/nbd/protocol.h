@@ -87,9 +87,12 @@ enum class Status : uint32_t {
 };
 
 inline constexpr std::string_view kAllocationContext = "base:allocation";
-inline constexpr uint32_t kAllocationContextId = 1;
 inline constexpr uint32_t kExtentData = 0;
 inline constexpr uint32_t kExtentZeroHole = 3;
+// QEMU's convention, which nbdinfo and backup tools understand. A base's name follows the prefix.
+inline constexpr std::string_view kDirtyBitmapPrefix = "qemu:dirty-bitmap:";
+inline constexpr uint32_t kExtentClean = 0;
+inline constexpr uint32_t kExtentDirty = 1;
 
 template <typename T>
 concept Field = std::unsigned_integral<T> || std::is_enum_v<T>;

@@ -18,10 +18,9 @@ std::string sanitize_message(std::string_view message) {
   return text;
 }
 
-// Every structured reply of this server is a single chunk.
 Packet encode_chunk(const Request& request, ChunkType type, const Packet& payload,
-                    uint32_t trailing_size = 0) {
-  return Packet(kStructuredReplyMagic, kChunkDone, type, request.cookie,
+                    uint32_t trailing_size = 0, uint16_t flags = kChunkDone) {
+  return Packet(kStructuredReplyMagic, flags, type, request.cookie,
                 payload.get_size() + trailing_size, payload);
 }
 
@@ -54,11 +53,12 @@ Packet encode_read_header(const Request& request, bool is_structured) {
              : encode_success(request);
 }
 
-Packet encode_block_status(const Request& request, const Volume::Allocation& allocation) {
-  const uint64_t end_offset = std::min(allocation.end_offset, request.offset + request.size);
+Packet encode_block_status(const Request& request, uint32_t context_id, const ExtentMap& extents,
+                           bool is_last_chunk) {
+  const uint64_t end_offset = std::min(extents.end_offset, request.offset + request.size);
   size_t remaining_count = (request.flags & kCommandRequestOne) != 0 ? 1 : kMaxExtentCount;
   uint64_t offset = request.offset;
-  Packet payload(kAllocationContextId);
+  Packet payload(context_id);
   const auto append_extent = [&](uint64_t extent_end, uint32_t state) {
     extent_end = std::min(extent_end, end_offset);
     if (extent_end > offset && remaining_count > 0) {
@@ -67,12 +67,12 @@ Packet encode_block_status(const Request& request, const Volume::Allocation& all
       --remaining_count;
     }
   };
-  for (const Interval& interval : allocation.data_bytes.get_intervals()) {
-    append_extent(interval.begin, kExtentZeroHole);
-    append_extent(interval.end, kExtentData);
+  for (const Interval& interval : extents.marked_bytes.get_intervals()) {
+    append_extent(interval.begin, extents.other_flags);
+    append_extent(interval.end, extents.marked_flags);
   }
-  append_extent(end_offset, kExtentZeroHole);
-  return encode_chunk(request, ChunkType::kBlockStatus, payload);
+  append_extent(end_offset, extents.other_flags);
+  return encode_chunk(request, ChunkType::kBlockStatus, payload, 0, is_last_chunk ? kChunkDone : 0);
 }
 
 }  // namespace steadydisk::nbd

@@ -23,7 +23,16 @@ Packet encode_success(const Request& request);
 Packet encode_failure(const Request& request, const Failure& failure, bool is_structured);
 // The request's data follows this header.
 Packet encode_read_header(const Request& request, bool is_structured);
+
+// One metadata context's flags for the bytes below `end_offset`.
+struct ExtentMap {
+  uint64_t end_offset = 0;
+  IntervalSet marked_bytes;
+  uint32_t marked_flags = 0;
+  uint32_t other_flags = 0;
+};
 // Covers a nonempty prefix of the request, in at most kMaxExtentCount extents.
-Packet encode_block_status(const Request& request, const Volume::Allocation& allocation);
+Packet encode_block_status(const Request& request, uint32_t context_id, const ExtentMap& extents,
+                           bool is_last_chunk);
 
 }  // namespace steadydisk::nbd

@@ -81,7 +81,7 @@ std::optional<Failure> validate_request(const Request& request, const Export& ta
   if (traits->is_mutation && target.volume->is_read_only()) {
     return make_failure(Status::kNotPermitted, "the export is read-only");
   }
-  if (request.command == Command::kBlockStatus && !target.has_allocation_context) {
+  if (request.command == Command::kBlockStatus && target.contexts.empty()) {
     return make_failure(Status::kInvalid, "no metadata context was negotiated");
   }
   if (traits->has_data && request.size > kMaxRequestBytes) {

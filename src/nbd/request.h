@@ -6,6 +6,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 #include "nbd/protocol.h"
@@ -18,7 +19,7 @@ struct Export {
   std::string name;
   std::unique_ptr<Volume> volume;
   bool has_structured_replies = false;
-  bool has_allocation_context = false;
+  std::vector<std::string> contexts;  // The selected metadata contexts. Their ids count from 1.
 };
 
 struct Request {

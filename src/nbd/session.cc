@@ -7,19 +7,20 @@
 #include <utility>
 
 #include "base/rare_path.h"
+#include "nbd/block_status.h"
 #include "nbd/reply.h"
 
 namespace steadydisk::nbd {
 namespace {
 
 // The memory that a valid request holds, apart from a constant.
-size_t get_charged_bytes(const Request& request) {
+size_t get_charged_bytes(const Request& request, const Export& target) {
   switch (request.command) {
     case Command::kRead:
     case Command::kWrite:
       return std::max<size_t>(request.size, Buffer::kAlignment);
     case Command::kBlockStatus:
-      return kMaxExtentCount * kExtentDescriptorSize;
+      return target.contexts.size() * kMaxExtentCount * kExtentDescriptorSize;
     default:
       return 0;
   }
@@ -200,7 +201,7 @@ void Session::process_request_header() {
 }
 
 void Session::admit_request() {
-  if (!account_.try_charge_request(request_failure_ ? 0 : get_charged_bytes(request_))) {
+  if (!account_.try_charge_request(request_failure_ ? 0 : get_charged_bytes(request_, export_))) {
     is_blocked_ = true;
     return;
   }
@@ -233,9 +234,8 @@ void Session::execute_request() {
                             *data)
          : fail_request(request, data.error());
   };
-  const auto on_queried = [this, request = request_](Result<Volume::Allocation> allocation) {
-    allocation ? complete_request(request, encode_block_status(request, *allocation))
-               : fail_request(request, allocation.error());
+  const auto on_queried = [this, request = request_](Result<Packet> reply) {
+    reply ? complete_request(request, *reply) : fail_request(request, reply.error());
   };
   Volume& volume = *export_.volume;
   switch (request_.command) {
@@ -244,7 +244,7 @@ void Session::execute_request() {
     case Command::kWrite:
       return volume.write(request_.offset, std::move(payload_), on_mutated);
     case Command::kBlockStatus:
-      return volume.query_allocation(request_.offset, request_.size, on_queried);
+      return query_block_status(export_, request_, on_queried);
     default:  // kTrim or kWriteZeroes.
       return volume.write_zeroes(request_.offset, request_.size, on_mutated);
   }
@@ -260,7 +260,7 @@ void Session::fail_connection(std::string_view cause) {
 void Session::complete_request(const Request& request, const Packet& reply,
                                std::span<Buffer> data) {
   --executing_count_;
-  queue_reply(reply, get_charged_bytes(request));
+  queue_reply(reply, get_charged_bytes(request, export_));
   for (Buffer& buffer : data) {
     connection_->send(std::move(buffer));
   }

@@ -164,7 +164,7 @@ void ReadServer::queue_background_read(ChannelId channel, const ReadRequest& req
           ? size_t{request.blocks.count} * kBlockSize + BackgroundScheduler::kOperationCostBytes
           : kChangeScanCost;
   context_.node.scheduler.submit_step(
-      WorkClass::kMaintenance, cost_bytes, lifetime_.bind([this, channel, request](Permit permit) {
+      WorkClass::kBackup, cost_bytes, lifetime_.bind([this, channel, request](Permit permit) {
         --background_read_count_;
         if (request.snapshot_epoch != 0) {
           read_snapshot(channel, request, std::move(permit));

@@ -50,6 +50,9 @@ class Volume {
 
   // The snapshots that query_changes() accepts: the exported ones that are older than this one.
   virtual std::vector<std::string> list_base_names() const = 0;
+  // Protects a base from deletion while the handle exists. If it is deleted by force, its name does
+  // not come to mean a later snapshot.
+  virtual void hold_base(const std::string& base_name) = 0;
   struct Changes {
     uint64_t end_offset = 0;    // As in Allocation.
     IntervalSet changed_bytes;  // Written or trimmed since the base, whatever their contents.
