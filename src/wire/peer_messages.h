@@ -121,14 +121,23 @@ struct VoteReply {
   STEADYDISK_FIELDS(header, term, is_granted, has_better_log, is_confirmation)
 };
 
-// One step of a fill or a repair. It travels on a connection of its own.
+// Makes a fetch return the versions of a snapshot, as base versions, to a member of its clone.
+struct OriginFetch {
+  GroupId clone_group_id = 0;
+  SnapshotEpoch snapshot_epoch = 0;
+
+  STEADYDISK_FIELDS(clone_group_id, snapshot_epoch)
+};
+
+// One step of a fill, a repair or a clone's copy. It travels on a connection of its own.
 struct FetchRequest {
   PeerHeader header;
   uint64_t nonce = 0;
   bool is_critical = false;
   VersionQuery query;
+  std::optional<OriginFetch> origin;
 
-  STEADYDISK_FIELDS(header, nonce, is_critical, query)
+  STEADYDISK_FIELDS(header, nonce, is_critical, query, origin)
 };
 
 struct FetchReply {
