@@ -65,6 +65,9 @@ bool NodePolicy::is_gateway_request_permitted(GroupId group_id, const Message& m
       Overloaded{
           [&](const CommitRequest& request) { return is_commit_covered(ticket, request); },
           [&](const ReadRequest& request) {
+            if (request.is_salvage()) {
+              return false;
+            }
             return request.snapshot_epoch != 0
                        ? ticket.snapshot_epochs.contains(request.snapshot_epoch)
                        : is_grant_covered(ticket, request.attachment);

@@ -78,11 +78,17 @@ Result<AdminTasks> AdminService::plan_request(const proto::AdminRequest& request
       return plan_node_change(context_, request.change_nodes());
     case proto::AdminRequest::kCheckNodeStop:
       return check_node_stop(context_.state, request.check_node_stop()).map(make_no_tasks);
+    case proto::AdminRequest::kLocateVolume:
+      return locate_volume(context_.state, request.locate_volume(), reply).map(make_no_tasks);
     case proto::AdminRequest::kListVolumes:
       return list_volumes(context_.state, request.list_volumes(), reply).map(make_no_tasks);
     case proto::AdminRequest::kListSnapshots:
       return list_snapshots(context_.state, request.list_snapshots(), reply).map(make_no_tasks);
     case proto::AdminRequest::kGetStatus:
+    case proto::AdminRequest::kAccessSnapshots:
+    case proto::AdminRequest::kProtectSnapshots:
+    case proto::AdminRequest::kChangeImport:
+    case proto::AdminRequest::kChangeSchedules:
     case proto::AdminRequest::BODY_NOT_SET:
       break;
   }

@@ -113,6 +113,30 @@ Result<> list_volumes(ClusterState& state, const proto::ListVolumes& request,
   });
 }
 
+Result<> locate_volume(ClusterState& state, const proto::LocateVolume& request,
+                       proto::AdminReply& reply) {
+  return find_ready_volume(state, request.name()).map([&](const VolumeState* volume) {
+    proto::VolumeLocation& location = *reply.mutable_location();
+    location.set_cluster_id(state.get_cluster_id());
+    location.set_size_bytes(volume->record.size_bytes());
+    for (const GroupEntry& group : volume->groups) {
+      proto::VolumeLocation::Group& entry = *location.add_groups();
+      entry.set_id(group.record.id());
+      for (const auto* records : {&group.record.voters(), &group.record.retired()}) {
+        for (const proto::MemberRecord& record : *records) {
+          const NodeState& node = state.get_node(record.node_id());
+          proto::VolumeLocation::Member& member = *entry.add_members();
+          member.set_id(record.id());
+          member.set_node_id(record.node_id());
+          member.set_node_name(node.record.name());
+          member.set_address(node.record.address());
+          member.set_is_down(node.is_down());
+        }
+      }
+    }
+  });
+}
+
 Result<> list_snapshots(ClusterState& state, const proto::ListSnapshots& request,
                         proto::AdminReply& reply) {
   const auto volumes = select_volumes(state, request.volume());

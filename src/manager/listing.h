@@ -20,6 +20,8 @@ proto::SnapshotInfo make_snapshot_info(const VolumeState& volume,
 
 Result<> list_volumes(ClusterState& state, const proto::ListVolumes& request,
                       proto::AdminReply& reply);
+Result<> locate_volume(ClusterState& state, const proto::LocateVolume& request,
+                       proto::AdminReply& reply);
 Result<> list_snapshots(ClusterState& state, const proto::ListSnapshots& request,
                         proto::AdminReply& reply);
 

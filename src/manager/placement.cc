@@ -10,6 +10,9 @@ namespace {
 // A rebuild samples fewer nodes, so that an empty node does not become the target of all of it.
 constexpr size_t kNewGroupSampleSize = 8;
 constexpr size_t kRebuildSampleSize = 4;
+// How many nodes are examined for one with more space. Lower penalties than the next concern space.
+constexpr size_t kMaxSearchLength = 64;
+constexpr int kSharedRackPenalty = 4;
 constexpr double kNearlyFullFraction = 0.85;
 // Below the 95% at which a store refuses writes, so that a rebuild alone does not cause ENOSPC.
 constexpr double kMaxRebuildFraction = 0.94;
@@ -54,7 +57,7 @@ int Placement::get_penalty(const NodeState& node, const PlacementRequest& reques
   const bool is_space_scarce =
       request.copy_bytes == 0 && get_projected_fraction(node) > kAmpleSpaceFraction;
   return (node.is_late ? 16 : 0) + (node.is_leaving() ? 8 : 0) +
-         (shares_rack(node, request) ? 4 : 0) +
+         (shares_rack(node, request) ? kSharedRackPenalty : 0) +
          (is_nearly_full(node, request) ? 2 : int{node.is_slow || is_space_scarce});
 }
 
@@ -82,7 +85,9 @@ std::vector<const NodeState*> Placement::sample_candidates(const PlacementReques
         (candidates.size() < sample_size || is_nearly_full(node, request))) {
       candidates.push_back(&node);
     }
-    if (lowest_penalty == 0 && candidates.size() == sample_size) {
+    const bool is_good_enough =
+        lowest_penalty == 0 || (lowest_penalty < kSharedRackPenalty && index >= kMaxSearchLength);
+    if (is_good_enough && candidates.size() >= sample_size) {
       break;
     }
   }

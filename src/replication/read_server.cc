@@ -17,8 +17,11 @@ constexpr size_t kChangeScanCost = 32 << 10;
 bool is_valid_request(const ReadRequest& request) {
   switch (request.kind) {
     case Kind::kData:
+    case Kind::kSalvageData:
       return request.blocks.is_valid(kMaxTransferBlocks);
     case Kind::kAllocation:
+    case Kind::kSalvageAllocation:
+    case Kind::kSalvageGaps:
       return request.blocks.is_valid(kBlocksPerExtent);
     case Kind::kConfirm:
       return request.snapshot_epoch == 0;
@@ -41,6 +44,8 @@ void ReadServer::handle_request(ChannelId channel, const ReadRequest& request, b
   } else if (request.kind != Kind::kConfirm &&
              waiting_reads_.size() + device_read_count_ >= kMaxPendingReadCount) {
     reject(Reason::kBusy);
+  } else if (request.is_salvage()) {
+    salvage_server_.handle_request(channel, request);
   } else if (request.snapshot_epoch != 0) {
     read_snapshot(channel, request);
   } else if (head.fence.attachment > request.attachment) {

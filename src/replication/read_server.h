@@ -4,6 +4,7 @@
 
 #include "replication/block_repairer.h"
 #include "replication/member_context.h"
+#include "replication/salvage_server.h"
 
 namespace steadydisk {
 
@@ -41,6 +42,7 @@ class ReadServer {
 
   MemberContext& context_;
   BlockRepairer& repairer_;
+  SalvageServer salvage_server_{context_};
   std::vector<WaitingRead> waiting_reads_;
   size_t device_read_count_ = 0;
   size_t background_read_count_ = 0;

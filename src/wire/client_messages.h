@@ -109,6 +109,10 @@ struct ReadRequest {
     // The next two take any blocks of the group, and must be background work.
     kChanges,            // The blocks written or trimmed since the snapshot `base_epoch`.
     kExclusiveVersions,  // The blocks whose version only the snapshot `snapshot_epoch` holds.
+    // The rest are for an administrator, and describe the member's whole log, committed or not.
+    kSalvageData,
+    kSalvageAllocation,
+    kSalvageGaps,  // Like kAllocation, but lists the blocks that may have a version in a gap.
   };
 
   RequestHeader header;
@@ -124,6 +128,7 @@ struct ReadRequest {
   STEADYDISK_FIELDS(header, kind, blocks, snapshot_epoch, attachment, membership_version,
                     is_background, base_epoch)
 
+  bool is_salvage() const { return kind >= Kind::kSalvageData; }
   bool is_change_query() const {
     return kind == Kind::kChanges || kind == Kind::kExclusiveVersions;
   }

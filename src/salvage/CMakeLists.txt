@@ -1,0 +1,1 @@
+add_component(salvage DEPENDS steadydisk_client steadydisk_control steadydisk_uring)

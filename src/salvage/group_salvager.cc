@@ -1,0 +1,113 @@
+#include "salvage/group_salvager.h"
+
+#include <algorithm>
+
+namespace steadydisk {
+namespace {
+
+using Kind = ReadRequest::Kind;
+
+std::vector<BlockRange> split_blocks(const IntervalSet& blocks, uint32_t max_count) {
+  std::vector<BlockRange> ranges;
+  for (const auto [begin, end] : blocks.get_intervals()) {
+    for (uint64_t first = begin; first < end; first += max_count) {
+      ranges.push_back({static_cast<BlockNumber>(first),
+                        static_cast<uint32_t>(std::min<uint64_t>(max_count, end - first))});
+    }
+  }
+  return ranges;
+}
+
+IntervalSet subtract_blocks(IntervalSet blocks, const IntervalSet& other) {
+  blocks.erase_all(other);
+  return blocks;
+}
+
+}  // namespace
+
+bool GroupSalvager::probe_member(Member member) {
+  const auto replies = reader_.read_ranges(group_id_, member, Kind::kSalvageAllocation,
+                                           std::array{BlockRange{0, 1}});
+  if (!replies) {
+    return false;
+  }
+  if (const LogPosition position = replies->front().value_or(ReadReply{}).position;
+      position.index > 0) {
+    sources_.push_back({member, position});
+    std::ranges::stable_sort(sources_, std::greater(), &Source::last_position);
+  }
+  return true;
+}
+
+Result<IntervalSet> GroupSalvager::salvage_extent(BlockRange extent, Sink sink) {
+  IntervalSet missing{{extent.first, extent.get_end()}};  // No source has had a sure version.
+  IntervalSet filled;                                     // Of those, given an unsure version.
+  IntervalSet uncertain = missing;
+  for (const auto& [member, last_position] : sources_) {
+    if (missing.empty()) {
+      break;
+    }
+    const Result<IntervalSet> gaps = query_blocks(member, Kind::kSalvageGaps, extent);
+    const Result<IntervalSet> allocated = query_blocks(member, Kind::kSalvageAllocation, extent);
+    if (!gaps || !allocated) {
+      return gaps ? allocated : gaps;
+    }
+    const IntervalSet selected = subtract_blocks(missing, filled.get_intersection(*gaps));
+    const IntervalSet data_blocks = selected.get_intersection(*allocated);
+    const Result<IntervalSet> corrupt = copy_blocks(member, data_blocks, kMaxTransferBlocks, sink)
+                                            .and_then([&](const IntervalSet& blocks) {
+                                              return copy_blocks(member, blocks, 1, sink);
+                                            });
+    if (!corrupt) {
+      return corrupt;
+    }
+    const IntervalSet zeroed = subtract_blocks(selected.get_intersection(filled), *allocated);
+    for (const BlockRange range : split_blocks(zeroed, kBlocksPerExtent)) {
+      if (Result<> written = sink(range, {}); !written) {
+        return tl::unexpected(written.error());
+      }
+    }
+    const IntervalSet copied = subtract_blocks(data_blocks, *corrupt);
+    for (const Interval interval : copied.get_intervals()) {
+      filled.insert(interval);
+    }
+    missing.erase_all(subtract_blocks(subtract_blocks(selected, *gaps), *corrupt));
+    if (last_position == sources_.front().last_position) {
+      uncertain = missing;
+    }
+  }
+  return uncertain;
+}
+
+Result<IntervalSet> GroupSalvager::query_blocks(Member member, Kind kind, BlockRange extent) {
+  return reader_.read_ranges(group_id_, member, kind, std::array{extent})
+      .map([](const auto& replies) {
+        return replies.front().value_or(ReadReply{}).allocated_blocks;
+      });
+}
+
+Result<IntervalSet> GroupSalvager::copy_blocks(Member member, const IntervalSet& blocks,
+                                               uint32_t max_count, Sink sink) {
+  constexpr size_t kBatchSize = 32;
+  const std::vector<BlockRange> ranges = split_blocks(blocks, max_count);
+  IntervalSet corrupt;
+  for (size_t first = 0; first < ranges.size(); first += kBatchSize) {
+    const auto batch =
+        std::span(ranges).subspan(first, std::min(kBatchSize, ranges.size() - first));
+    const auto replies = reader_.read_ranges(group_id_, member, Kind::kSalvageData, batch);
+    if (!replies) {
+      return tl::unexpected(replies.error());
+    }
+    for (size_t index = 0; index < batch.size(); ++index) {
+      const std::optional<ReadReply>& reply = (*replies)[index];
+      if (!reply) {
+        corrupt.insert({batch[index].first, batch[index].get_end()});
+      } else if (Result<> written = sink(batch[index], reply->data); !written) {
+        return tl::unexpected(written.error());
+      }
+    }
+  }
+  return corrupt;
+}
+
+}  // namespace steadydisk

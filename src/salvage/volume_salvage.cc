@@ -1,0 +1,128 @@
+#include "salvage/volume_salvage.h"
+
+#include <fcntl.h>
+
+#include <cerrno>
+#include <cstdio>
+#include <map>
+
+#include "group/layout.h"
+#include "salvage/group_salvager.h"
+#include "uring/posix.h"
+
+namespace steadydisk {
+namespace {
+
+class VolumeSalvager {
+ public:
+  VolumeSalvager(UringEventLoop& loop, Runtime runtime, const proto::VolumeLocation& location,
+                 const FileDescriptor& file, std::string path)
+      : location_(location),
+        file_(file),
+        path_(std::move(path)),
+        pool_(runtime, location.cluster_id()),
+        reader_(loop, pool_) {}
+
+  Result<> salvage_group(uint32_t group_index, Callback<uint64_t>& on_progress) {
+    const proto::VolumeLocation::Group& group = location_.groups(static_cast<int>(group_index));
+    GroupSalvager salvager(reader_, group.id());
+    const uint64_t size_bytes = get_group_size(location_.size_bytes(), group_index);
+    probe_members(group, salvager, get_offset({group_index, 0}), size_bytes);
+    const auto block_count = static_cast<BlockNumber>((size_bytes + kBlockSize - 1) / kBlockSize);
+    for (BlockNumber first = 0; first < block_count; first += kBlocksPerExtent) {
+      const BlockRange extent{first, std::min(kBlocksPerExtent, block_count - first)};
+      const Result<IntervalSet> uncertain =
+          salvager.salvage_extent(extent, [&](BlockRange blocks, const Buffer& data) {
+            return write_data(
+                get_offset({group_index, blocks.first}),
+                data.empty() ? Buffer::allocate_zeroed(size_t{blocks.count} * kBlockSize) : data);
+          });
+      if (!uncertain) {
+        return tl::unexpected(uncertain.error());
+      }
+      for (const auto [begin, end] : uncertain->get_intervals()) {
+        const uint64_t offset = get_offset({group_index, static_cast<BlockNumber>(begin)});
+        report_.damaged_bytes.insert(
+            {offset, std::min(location_.size_bytes(), offset + (end - begin) * kBlockSize)});
+      }
+      on_progress(scanned_bytes_ += uint64_t{extent.count} * kBlockSize);
+    }
+    return {};
+  }
+
+  SalvageReport take_report() { return std::move(report_); }
+
+ private:
+  static uint64_t get_offset(BlockLocation location) {
+    return get_volume_block(location) * kBlockSize;
+  }
+
+  void probe_members(const proto::VolumeLocation::Group& group, GroupSalvager& salvager,
+                     uint64_t first_offset, uint64_t size_bytes) {
+    SalvageReport::DoubtfulGroup doubt{group.id(), first_offset, size_bytes};
+    std::map<MemberId, std::string> node_names;
+    for (const proto::VolumeLocation::Member& member : group.members()) {
+      node_names[member.id()] = member.node_name();
+      pool_.set_node_address(member.node_id(), member.address());
+      if (member.is_down() || !salvager.probe_member({member.id(), member.node_id()})) {
+        doubt.silent_nodes.push_back(member.node_name());
+      }
+    }
+    // Any two members may have been a quorum.
+    if (doubt.silent_nodes.size() >= 2) {
+      if (!salvager.get_sources().empty()) {
+        doubt.source_node = node_names[salvager.get_sources().front().member.id];
+      }
+      report_.doubtful_groups.push_back(std::move(doubt));
+    }
+  }
+
+  Result<> write_data(uint64_t offset, const Buffer& data) const {
+    if (lseek(file_.get(), static_cast<off_t>(offset), SEEK_SET) < 0) {
+      return make_system_error(errno, "seek in", path_);
+    }
+    return write_bytes(
+        file_, path_,
+        data.get_bytes().first(std::min(data.size(), location_.size_bytes() - offset)));
+  }
+
+  const proto::VolumeLocation& location_;
+  const FileDescriptor& file_;
+  std::string path_;
+  NodePool pool_;
+  MemberReader reader_;
+  SalvageReport report_;
+  uint64_t scanned_bytes_ = 0;
+};
+
+}  // namespace
+
+Result<SalvageReport> salvage_volume(UringEventLoop& loop, Runtime runtime,
+                                     const proto::VolumeLocation& location, const std::string& path,
+                                     Callback<uint64_t> on_progress) {
+  if (access(path.c_str(), F_OK) == 0) {
+    return make_system_error(EEXIST, "create", path);
+  }
+  const std::string partial_path = path + ".partial";
+  const FileDescriptor file(
+      open(partial_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  if (!file.is_valid()) {
+    return make_system_error(errno, "create", partial_path);
+  }
+  VolumeSalvager salvager(loop, runtime, location, file, partial_path);
+  Result<> result;
+  if (ftruncate(file.get(), static_cast<off_t>(location.size_bytes())) != 0) {
+    result = make_system_error(errno, "resize", partial_path);
+  }
+  for (int index = 0; result && index < location.groups_size(); ++index) {
+    result = salvager.salvage_group(index, on_progress);
+  }
+  result =
+      result.and_then([&] { return rename_durably(file, partial_path, path, RENAME_NOREPLACE); });
+  if (!result) {
+    unlink(partial_path.c_str());
+  }
+  return result.map([&] { return salvager.take_report(); });
+}
+
+}  // namespace steadydisk

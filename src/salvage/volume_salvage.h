@@ -1,0 +1,33 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/interval_set.h"
+#include "control/admin.pb.h"
+#include "io/runtime.h"
+#include "uring/uring_event_loop.h"
+
+namespace steadydisk {
+
+struct SalvageReport {
+  // A group of which too few members answered to show that one holds every acknowledged write.
+  struct DoubtfulGroup {
+    uint64_t group_id = 0;
+    uint64_t first_offset = 0;  // It holds every eighth extent of a stripe from here.
+    uint64_t size_bytes = 0;
+    std::string source_node;  // Empty if no member answered.
+    std::vector<std::string> silent_nodes;
+  };
+
+  std::vector<DoubtfulGroup> doubtful_groups;
+  IntervalSet damaged_bytes;  // These have an old version, or zeros.
+};
+
+// Copies a volume into the new, sparse file `path` from whichever members answer. It needs no
+// quorum, and changes nothing in the cluster. After a failure `path` does not exist. Blocks.
+Result<SalvageReport> salvage_volume(UringEventLoop& loop, Runtime runtime,
+                                     const proto::VolumeLocation& location, const std::string& path,
+                                     Callback<uint64_t> on_progress);
+
+}  // namespace steadydisk
