@@ -69,6 +69,9 @@ struct NodeContext {
   std::map<NodeId, size_t> uncommitted_bytes_by_peer;  // Maintained by SpaceCredit.
   FillQueue fill_queue;
   std::map<NodeId, FetchWindow> fetch_windows;  // By source.
+  // Clones have their own queue and windows, so that a rebuild never waits behind them.
+  FillQueue copy_queue;
+  std::map<NodeId, FetchWindow> copy_windows;
   ReplicationStatistics statistics;
 
   Instant get_time() const { return runtime.loop.get_time(); }

@@ -1,7 +1,10 @@
 #include "replication/version_source.h"
 
 #include <algorithm>
+#include <cstring>
 #include <limits>
+
+#include "replication/base_copier.h"
 
 namespace steadydisk {
 namespace {
@@ -23,34 +26,45 @@ void VersionSource::handle_fetch(ChannelId channel, FetchRequest&& request) {
   NodeContext& node = context_.node;
   FetchReply reply{.header = context_.make_header(request.header.sender.id),
                    .nonce = request.nonce};
-  if (!is_valid_query(request.query) || node.queued_fetch_count >= kMaxQueuedFetchCount) {
+  WorkClass work_class = request.is_critical ? WorkClass::kCriticalRebuild : WorkClass::kRebuild;
+  size_t max_queued_count = kMaxQueuedFetchCount;
+  if (request.origin) {
+    reply.header.group_id = request.origin->clone_group_id;
+    work_class = WorkClass::kBackup;
+    max_queued_count /= 2;  // The rest is for rebuilds.
+  }
+  if (!is_valid_query(request.query) || node.queued_fetch_count >= max_queued_count) {
     node.transport.send_reply(channel, reply);
     return;
   }
   ++queued_fetch_count_;
   ++node.queued_fetch_count;
   node.scheduler.submit_step(
-      request.is_critical ? WorkClass::kCriticalRebuild : WorkClass::kRebuild,
-      node.scheduler.get_step_bytes(),
+      work_class, node.scheduler.get_step_bytes(),
       lifetime_.bind([this, channel, arrival_time = node.get_time(), reply = std::move(reply),
+                      origin = request.origin,
                       query = std::move(request.query)](std::unique_ptr<Permit> permit) mutable {
         --queued_fetch_count_;
         --context_.node.queued_fetch_count;
-        reply.applied_position = context_.log.get_applied_state().head.position;
-        if (!holds_indexes(query.indexes)) {
+        if (!origin) {
+          reply.applied_position = context_.log.get_applied_state().head.position;
+        }
+        if (!resolve_query(query, origin)) {
           context_.node.transport.send_reply(channel, reply);
           return;
         }
-        read_step(
-            std::move(query), std::move(permit),
-            [this, channel, arrival_time, reply = std::move(reply)](VersionData versions) mutable {
-              if (versions.corrupt_versions.empty()) {
-                reply.batch = std::move(versions.batch);
-              }
-              reply.service_time_us =
-                  static_cast<uint32_t>((context_.node.get_time() - arrival_time) / 1us);
-              context_.node.transport.send_reply(channel, std::move(reply));
-            });
+        read_step(std::move(query), std::move(permit),
+                  [this, channel, arrival_time, origin,
+                   reply = std::move(reply)](VersionData versions) mutable {
+                    if (versions.corrupt_versions.empty()) {
+                      reply.batch = origin ? make_base_batch(std::move(versions.batch),
+                                                             origin->snapshot_epoch)
+                                           : std::move(versions.batch);
+                    }
+                    reply.service_time_us =
+                        static_cast<uint32_t>((context_.node.get_time() - arrival_time) / 1us);
+                    context_.node.transport.send_reply(channel, std::move(reply));
+                  });
       }));
 }
 
@@ -66,6 +80,43 @@ void VersionSource::scrub_versions(VersionCursor start, Callback<VersionCursor, 
                         on_done(versions.batch.next, versions.batch.data.size());
                       });
           }));
+}
+
+bool VersionSource::resolve_query(VersionQuery& query,
+                                  const std::optional<OriginFetch>& origin) const {
+  if (origin) {
+    const std::optional<LogIndex> index =
+        context_.log.get_applied_state().find_snapshot(origin->snapshot_epoch);
+    if (!index) {
+      return false;
+    }
+    query.indexes = {{kBaseIndex, *index + 1}};
+  }
+  return holds_indexes(query.indexes) &&
+         (!query.indexes.contains(kBaseIndex) || query.end_block <= get_base_end(context_));
+}
+
+std::optional<VersionBatch> VersionSource::make_base_batch(VersionBatch batch,
+                                                           SnapshotEpoch epoch) const {
+  const std::optional<LogIndex> index = context_.log.get_applied_state().find_snapshot(epoch);
+  if (!index) {
+    return std::nullopt;
+  }
+  VersionBatch base{.next = batch.next};
+  size_t offset = 0;
+  for (const BlockVersion& version : batch.versions) {
+    if (version.is_tombstone) {
+      continue;
+    }
+    if (context_.stored.get_oldest_version_index(version.blocks, *index) == version.index) {
+      std::memmove(batch.data.data() + base.versions.size() * kBlockSize,
+                   batch.data.data() + offset, kBlockSize);
+      base.versions.push_back({version.blocks, kBaseIndex, false, version.checksum});
+    }
+    offset += kBlockSize;
+  }
+  base.data = batch.data.get_slice(0, base.versions.size() * kBlockSize);
+  return base;
 }
 
 bool VersionSource::holds_indexes(const IntervalSet& indexes) const {

@@ -20,7 +20,12 @@ class VersionSource {
   void scrub_versions(VersionCursor start, Callback<VersionCursor, size_t> on_done);
 
  private:
+  // Turns a clone's query into one for the versions of the snapshot `origin`. Returns false if the
+  // member lacks a version that the query could match.
+  bool resolve_query(VersionQuery& query, const std::optional<OriginFetch>& origin) const;
   bool holds_indexes(const IntervalSet& indexes) const;
+  // Keeps the versions that the snapshot resolves to, as base versions. None if it was deleted.
+  std::optional<VersionBatch> make_base_batch(VersionBatch batch, SnapshotEpoch epoch) const;
   // Starts the repair of the corrupt versions that it finds.
   void read_step(VersionQuery query, std::unique_ptr<BackgroundScheduler::Permit> permit,
                  Callback<VersionData> on_done);

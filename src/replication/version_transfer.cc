@@ -11,8 +11,7 @@ void VersionTransfer::start_step(Step step, Callback<std::optional<Outcome>> on_
   step_ = std::move(step);
   on_done_ = std::move(on_done);
   nonce_ = 0;
-  window_slot_.emplace(context_.node.fetch_windows[step_.source.node_id],
-                       step_.work_class == WorkClass::kCriticalRebuild,
+  window_slot_.emplace(get_window(), step_.work_class == WorkClass::kCriticalRebuild,
                        [this] { timer_.start(0s, [this] { send_fetch(); }); });
   if (window_slot_->is_granted()) {
     send_fetch();
@@ -21,13 +20,22 @@ void VersionTransfer::start_step(Step step, Callback<std::optional<Outcome>> on_
   }
 }
 
+FetchWindow& VersionTransfer::get_window() const {
+  NodeContext& node = context_.node;
+  return (step_.origin_group_id != 0 ? node.copy_windows
+                                     : node.fetch_windows)[step_.source.node_id];
+}
+
 void VersionTransfer::send_fetch() {
   nonce_ = context_.node.runtime.random.draw_bits() | 1;
   send_time_ = context_.node.get_time();
-  const bool is_sent = context_.node.transport.send_fetch(
-      step_.source.node_id,
-      FetchRequest{context_.make_header(step_.source.id), nonce_,
-                   step_.work_class == WorkClass::kCriticalRebuild, step_.query});
+  FetchRequest request{context_.make_header(step_.source.id), nonce_,
+                       step_.work_class == WorkClass::kCriticalRebuild, step_.query};
+  if (step_.origin_group_id != 0) {
+    request.header.group_id = step_.origin_group_id;
+    request.origin = {context_.group_id, step_.origin_epoch};
+  }
+  const bool is_sent = context_.node.transport.send_fetch(step_.source.node_id, std::move(request));
   start_timeout(is_sent ? step_.timeout : 0s);
 }
 
@@ -46,7 +54,7 @@ void VersionTransfer::handle_reply(FetchReply& reply) {
   timer_.cancel();
   if (reply.batch) {
     const Instant now = context_.node.get_time();
-    context_.node.fetch_windows[step_.source.node_id].record_reply(
+    get_window().record_reply(
         std::max<Duration>(0s, now - send_time_ - std::chrono::microseconds(reply.service_time_us)),
         now);
   }

@@ -16,6 +16,9 @@ class VersionTransfer {
     WorkClass work_class = WorkClass::kRebuild;
     bool is_repair = false;
     Duration timeout{};  // For the wait in the source's FetchWindow, and again for the reply.
+    // If set, `source` is a member of this group, of whose snapshot the member is a clone.
+    GroupId origin_group_id = 0;
+    SnapshotEpoch origin_epoch = 0;
   };
   struct Outcome {
     VersionCursor next;
@@ -35,6 +38,7 @@ class VersionTransfer {
  private:
   void start_timeout(Duration timeout);
   void send_fetch();
+  FetchWindow& get_window() const;
   bool is_expected_batch(const VersionBatch& batch) const;
   void merge_batch(VersionBatch batch, Outcome outcome);
   void finish_step(std::optional<Outcome> outcome);
