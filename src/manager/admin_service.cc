@@ -15,6 +15,11 @@ namespace {
 
 constexpr size_t kMaxOperations = 4096;
 constexpr size_t kMaxRunningTasks = 256;  // Of one operation.
+// Each task costs its nodes and its gateway some work, so a large request starts them evenly:
+// 2,500 a second, or 6 for each node if that is more.
+constexpr int64_t kMinTasksPerSecond = 2500;
+constexpr int64_t kTasksPerSecondPerNode = 6;
+constexpr Duration kMaxStartBurst = 10ms;
 constexpr size_t kMaxCatalogBacklog = 3;
 // Polling slows down while nothing ends.
 constexpr Duration kMinPollInterval = 1ms;
@@ -120,9 +125,14 @@ void AdminService::advance_operation(Operation& operation) {
     return advance_task(operation, *running.task,
                         now - running.start_time >= context_.options.request_timeout);
   });
-  while (operation.started_count < operation.tasks.size() &&
+  const Duration start_interval =
+      Duration(1s) /
+      std::max(kMinTasksPerSecond, kTasksPerSecondPerNode * std::ssize(context_.state.get_nodes()));
+  operation.next_start_time = std::max(operation.next_start_time, now - kMaxStartBurst);
+  while (operation.started_count < operation.tasks.size() && operation.next_start_time <= now &&
          operation.running.size() < kMaxRunningTasks &&
          context_.state.get_writer().get_backlog() < kMaxCatalogBacklog) {
+    operation.next_start_time += start_interval;
     std::unique_ptr<AdminTask> task = std::move(operation.tasks[operation.started_count++]);
     if (!advance_task(operation, *task, /*is_expired=*/false)) {
       operation.running.push_back({std::move(task), now});

@@ -25,6 +25,7 @@ class AdminService {
     proto::AdminReply reply;
     AdminTasks tasks;
     size_t started_count = 0;
+    Instant next_start_time = Instant::min();
     std::list<RunningTask> running;
     std::vector<std::string> failed_subjects;
     std::optional<Error> first_error;

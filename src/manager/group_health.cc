@@ -52,6 +52,10 @@ MemberHealth assess_member(const ClusterState& state, const proto::GroupRecord& 
 GroupHealth assess_group(const ClusterState& state, const proto::GroupRecord& group) {
   GroupHealth health;
   Term newest_term = 0;
+  // In a large cluster each lookup misses the CPU cache. This overlaps the misses.
+  for (const proto::MemberRecord& voter : group.voters()) {
+    state.get_node(voter.node_id()).replicas.prefetch(voter.id());
+  }
   for (int index = 0; index < group.voters_size(); ++index) {
     health.voters[index] = assess_member(state, group, group.voters(index));
     if (const proto::ReplicaReport* report = health.voters[index].report) {
