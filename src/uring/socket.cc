@@ -136,7 +136,32 @@ void Socket::send_buffer(Buffer buffer) {
 void Socket::schedule_send() {
   if (state_ == State::kConnected && !is_sending_ && send_queue_.get_size() > 0) {
     is_sending_ = true;
-    loop_.defer_submission([self = shared_from_this()] { self->submit_send(); });
+    loop_.defer_submission([self = shared_from_this()] { self->flush_send_queue(); });
+  }
+}
+
+const msghdr* Socket::prepare_send_header() {
+  send_queue_.gather_vectors(send_vectors_);
+  send_header_.msg_iov = send_vectors_.data();
+  send_header_.msg_iovlen = send_vectors_.size();
+  return &send_header_;
+}
+
+// A direct call goes out before the iteration's device operations, and needs no completion.
+// The ring takes what remains and reports errors, so a socket sends directly once per iteration.
+void Socket::flush_send_queue() {
+  if (state_ == State::kClosed) {
+    return;
+  }
+  const ssize_t size =
+      sendmsg(descriptor_.get(), prepare_send_header(), MSG_NOSIGNAL | MSG_DONTWAIT);
+  send_queue_.remove_prefix(std::max<ssize_t>(size, 0));
+  if (send_queue_.get_size() == 0 && handlers_.on_drain) {
+    handlers_.on_drain();
+  }
+  is_sending_ = send_queue_.get_size() > 0;
+  if (is_sending_) {
+    submit_send();
   }
 }
 
@@ -144,14 +169,11 @@ void Socket::submit_send() {
   if (state_ == State::kClosed) {
     return;
   }
-  send_queue_.gather_vectors(send_vectors_);
-  send_header_.msg_iov = send_vectors_.data();
-  send_header_.msg_iovlen = send_vectors_.size();
   io_uring_sqe* entry =
       loop_.get_ring().add_operation([self = shared_from_this()](const io_uring_cqe& completion) {
         self->handle_send(completion.res);
       });
-  io_uring_prep_sendmsg(entry, descriptor_.get(), &send_header_, MSG_NOSIGNAL);
+  io_uring_prep_sendmsg(entry, descriptor_.get(), prepare_send_header(), MSG_NOSIGNAL);
 }
 
 void Socket::handle_send(int result) {

@@ -43,6 +43,8 @@ class Socket : public std::enable_shared_from_this<Socket> {
   void connect_to_candidate(size_t index);
   void handle_connect(size_t index, int error_number);
   void schedule_send();
+  const msghdr* prepare_send_header();
+  void flush_send_queue();
   void submit_send();
   void handle_send(int result);
   void submit_receive();

@@ -18,8 +18,6 @@ constexpr Duration kMaxSleep = 1h;
 // kernel hands over a limited number for each system call, so timers wait for several iterations.
 constexpr Duration kLateTimerThreshold = 1ms;
 constexpr int kMaxTimerPostponements = 8;
-constexpr Duration kMaxPollOverrun = 500us;
-constexpr Duration kPollSuspension = 1s;
 
 std::atomic<int> signal_wake_descriptor = -1;
 std::atomic<bool> has_termination_signal = false;
@@ -48,7 +46,9 @@ Result<std::unique_ptr<UringEventLoop>> UringEventLoop::create(EventLoopOptions 
 
 UringEventLoop::UringEventLoop(EventLoopOptions options, std::unique_ptr<Ring> ring,
                                int wake_descriptor)
-    : options_(options), ring_(std::move(ring)), wake_descriptor_(wake_descriptor) {
+    : poll_policy_(options.max_poll_duration),
+      ring_(std::move(ring)),
+      wake_descriptor_(wake_descriptor) {
   read_wake_descriptor();
 }
 
@@ -125,26 +125,25 @@ void UringEventLoop::wait_for_events() {
     ring_->submit_and_wait(0s);
     return;
   }
-  if (mean_wait_ < options_.max_poll_duration && now >= poll_resume_time_) {
-    poll_for_events(std::min(deadline, now + options_.max_poll_duration));
+  if (poll_policy_.should_poll(now, now)) {
+    poll_for_events(now, deadline);
   }
   if (!ring_->has_completions()) {
     ring_->submit_and_wait(deadline - get_time());
   }
-  // The cap lets a few short waits outweigh one idle period.
-  mean_wait_ += (std::min(get_time() - now, 2 * options_.max_poll_duration) - mean_wait_) / 8;
+  poll_policy_.record_wait(get_time() - now);
 }
 
-void UringEventLoop::poll_for_events(Instant deadline) {
+void UringEventLoop::poll_for_events(Instant start_time, Instant deadline) {
   if (ring_->has_queued_entries()) {
     ring_->submit_and_wait(0s);
   }
-  while (!ring_->has_pending_events() && get_time() < deadline) {
+  Instant now = get_time();
+  while (!ring_->has_pending_events() && now < deadline &&
+         poll_policy_.should_poll(start_time, now)) {
     sched_yield();  // The thread that would produce the event may need this core.
-  }
-  // A yield to a CPU-bound thread costs its whole time slice, whereas a sleeping loop preempts it.
-  if (const Instant now = get_time(); now > deadline + kMaxPollOverrun) {
-    poll_resume_time_ = now + kPollSuspension;
+    const Instant yield_time = std::exchange(now, get_time());
+    poll_policy_.record_yield(yield_time, now);
   }
 }
 

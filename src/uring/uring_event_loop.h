@@ -6,6 +6,7 @@
 
 #include "base/result.h"
 #include "io/event_loop.h"
+#include "uring/poll_policy.h"
 #include "uring/timer_queue.h"
 
 namespace steadydisk {
@@ -15,7 +16,7 @@ class Ring;
 struct EventLoopOptions {
   // The longest time for which the loop polls for completions before it sleeps. Zero never polls.
   // It polls only while recent waits were shorter than this. See journal/event-loop.md.
-  Duration max_poll_duration = 50us;
+  Duration max_poll_duration = 500us;
   // A power of two. All sockets share the buffers, and one iteration fills each at most once.
   uint16_t receive_buffer_count = 128;
 };
@@ -57,12 +58,12 @@ class UringEventLoop final : public EventLoop {
   UringEventLoop(EventLoopOptions options, std::unique_ptr<Ring> ring, int wake_descriptor);
 
   void wait_for_events();
-  void poll_for_events(Instant deadline);
+  void poll_for_events(Instant start_time, Instant deadline);
   void run_expired_timers(Instant now);
   void run_callbacks(std::vector<Callback<>>& queue);
   void read_wake_descriptor();
 
-  EventLoopOptions options_;
+  PollPolicy poll_policy_;
   std::unique_ptr<Ring> ring_;
   TimerQueue timers_;
   std::vector<Callback<>> completions_;
@@ -72,8 +73,6 @@ class UringEventLoop final : public EventLoop {
   bool is_stop_requested_ = false;
   bool handles_signals_ = false;
   int timer_postponement_count_ = 0;
-  Duration mean_wait_{};  // A moving average of the time until the next event.
-  Instant poll_resume_time_;
 
   int wake_descriptor_;  // An eventfd.
   uint64_t wake_count_ = 0;
