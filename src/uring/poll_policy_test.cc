@@ -9,7 +9,7 @@ constexpr Duration kMaxPollDuration = 500us;
 constexpr Instant kStartTime{1h};
 
 void record_waits(PollPolicy& policy, Duration duration) {
-  for (int count = 0; count < 8; ++count) {
+  for (int count = 0; count < 16; ++count) {
     policy.record_wait(duration);
   }
 }
