@@ -12,6 +12,7 @@ add_compile_options(
   "$<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized;-Wno-restrict;-Wno-free-nonheap-object>")
 
 option(BUILD_TESTING "Build the tests" ON)
+option(USE_TCMALLOC "Link steadydisk with tcmalloc. Sanitizers need their own allocator" ON)
 option(BUILD_FUZZERS "Link the fuzz targets with libFuzzer" OFF)
 
 find_package(absl REQUIRED)
@@ -27,3 +28,8 @@ endif()
 
 include(cmake/component.cmake)
 add_subdirectory(src)
+
+# glibc's allocator is slower, and maps each large buffer afresh. See journal/data-path.md.
+if(USE_TCMALLOC)
+  target_link_libraries(steadydisk PRIVATE tcmalloc_minimal)
+endif()
