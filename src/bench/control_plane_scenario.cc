@@ -65,8 +65,8 @@ class ControlPlaneRun : private LoadRun {
                                                  .is_control_plane_only = true})
             .and_then([&](LocalCluster cluster) {
               cluster_ = std::move(cluster);
-              return EmulatedFleet::create_fleet(cluster_->get_manager_addresses(), host_count_,
-                                                 kRackCount);
+              return EmulatedFleet::create_fleet(cluster_->get_client_config().manager_addresses,
+                                                 host_count_, kRackCount);
             })
             .map([&](std::unique_ptr<EmulatedFleet> fleet) { fleet_ = std::move(fleet); });
     if (check_result(started)) {
@@ -205,8 +205,8 @@ class ControlPlaneRun : private LoadRun {
   double run_request(const proto::AdminRequest& request) {
     const Instant start_time = get_time();
     return wait_until([] { return true; }) &&
-                   check_result(send_admin_request(cluster_->get_manager_addresses(), request,
-                                                   kAdminTimeouts))
+                   check_result(
+                       send_admin_request(cluster_->get_client_config(), request, kAdminTimeouts))
                ? to_seconds(get_time() - start_time)
                : kNotMeasured;
   }
@@ -219,7 +219,7 @@ class ControlPlaneRun : private LoadRun {
   double wait_for_health(Instant start_time, uint32_t down_count) {
     const auto is_up = [](const auto& process) { return process.state() == "up"; };
     return poll_until(start_time, "the cluster did not become healthy", [&] {
-      const auto status = get_cluster_status(cluster_->get_manager_addresses(), kAdminTimeouts);
+      const auto status = get_cluster_status(cluster_->get_client_config(), kAdminTimeouts);
       return status && status->health() == "ok" &&
              std::ranges::count_if(status->nodes(), is_up) == host_count_ - down_count &&
              std::ranges::count_if(status->gateways(), is_up) == host_count_;
@@ -238,12 +238,12 @@ class ControlPlaneRun : private LoadRun {
   }
 
   ClusterProcess find_leader() {
-    const std::vector<std::string> addresses = cluster_->get_manager_addresses();
+    const std::vector<std::string> addresses = cluster_->get_client_config().manager_addresses;
     std::vector<ClusterProcess> managers = cluster_->list_processes();
     std::erase_if(managers,
                   [](const ClusterProcess& process) { return process.role != "manager"; });
     for (size_t index = 0; index < addresses.size(); ++index) {
-      if (get_cluster_status({addresses[index]}, {.leader_timeout = 1s})) {
+      if (get_cluster_status({{addresses[index]}}, {.leader_timeout = 1s})) {
         return managers[index];
       }
     }

@@ -109,6 +109,7 @@ void add_scenario_command(CLI::App& parent, CommandContext& context,
       .add_option("--directory", options.directory,
                   "Where to create the cluster (default: /dev/shm, or /var/tmp for a real disk)")
       ->type_name("DIR");
+  command.add_flag("--tls", options.has_tls, "Use mutual TLS between the daemons");
   command.add_option("--log-directory", options.log_directory, "Keep the daemons' logs here")
       ->type_name("DIR");
   command.add_option("--seed", options.seed, "Seed of arrivals and offsets")->capture_default_str();

@@ -28,9 +28,8 @@ Result<proto::AdminReply> CommandContext::send_request(proto::AdminRequest reque
                       "no cluster is selected: pass --config FILE or set STEADYDISK_CONFIG "
                       "(`steadydisk cluster up DIR` writes DIR/client.toml)");
   }
-  return load_client_config(path).and_then([&](const ClientConfig& config) {
-    return send_admin_request(config.manager_addresses, std::move(request));
-  });
+  return load_client_config(path).and_then(
+      [&](const ClientConfig& config) { return send_admin_request(config, std::move(request)); });
 }
 
 CLI::App& add_command_group(CLI::App& parent, const std::string& name,

@@ -40,6 +40,7 @@ void add_daemon_commands(CLI::App& app, CommandContext& context);
 void add_node_commands(CLI::App& app, CommandContext& context);
 void add_snapshot_commands(CLI::App& app, CommandContext& context);
 void add_status_command(CLI::App& app, CommandContext& context);
+void add_tls_commands(CLI::App& app, CommandContext& context);
 void add_volume_commands(CLI::App& app, CommandContext& context);
 
 }  // namespace steadydisk

@@ -1,19 +1,17 @@
 #pragma once
 
-#include <string>
-#include <vector>
-
 #include "admin/admin_client.h"
+#include "config/client_config.h"
 
 namespace steadydisk {
 
 // Runs one AdminClient request on an event loop of its own and waits for the result. Any thread
 // may call it, also concurrently, but not from inside an event loop's callback.
-Result<proto::AdminReply> send_admin_request(const std::vector<std::string>& manager_addresses,
+Result<proto::AdminReply> send_admin_request(const ClientConfig& config,
                                              proto::AdminRequest request,
                                              AdminTimeouts timeouts = {});
 
-Result<proto::ClusterStatus> get_cluster_status(const std::vector<std::string>& manager_addresses,
+Result<proto::ClusterStatus> get_cluster_status(const ClientConfig& config,
                                                 AdminTimeouts timeouts = {});
 
 }  // namespace steadydisk

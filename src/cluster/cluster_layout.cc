@@ -18,7 +18,7 @@ namespace steadydisk {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterManifest, version, host, first_port, node_count,
                                    gateway_count, manager_count, capacity_bytes, device_profile,
-                                   node_settings, gateway_settings, manager_settings)
+                                   has_tls, node_settings, gateway_settings, manager_settings)
 
 namespace {
 
@@ -38,6 +38,7 @@ void visit_shape(const ClusterOptions& options, ClusterManifest& manifest, Visit
   visit("--managers", options.manager_count, manifest.manager_count);
   visit("--capacity", options.capacity_bytes, manifest.capacity_bytes);
   visit("--device-profile", options.device_profile, manifest.device_profile);
+  visit("--tls", options.has_tls, manifest.has_tls);
 }
 
 void merge_settings(const ClusterOptions& options, ClusterManifest& manifest) {
@@ -191,13 +192,17 @@ std::string ClusterLayout::get_address(ProcessId id) const {
 
 std::string ClusterLayout::get_etcd_peer_address() const { return format_address(1); }
 
-std::vector<std::string> ClusterLayout::get_manager_addresses() const {
+ClientConfig ClusterLayout::get_client_config() const {
   std::vector<std::string> addresses;
   addresses.reserve(manifest_.manager_count);
   for (uint32_t index = 0; index < manifest_.manager_count; ++index) {
     addresses.push_back(get_address({ProcessRole::kManager, index}));
   }
-  return addresses;
+  return {addresses, get_tls_directory("admin")};
+}
+
+std::filesystem::path ClusterLayout::get_tls_directory(const std::string& name) const {
+  return manifest_.has_tls ? directory_ / "tls" / name : std::filesystem::path();
 }
 
 std::filesystem::path ClusterLayout::get_data_directory(ProcessId id) const {

@@ -7,6 +7,7 @@
 
 #include "base/result.h"
 #include "cluster/cluster_options.h"
+#include "config/client_config.h"
 
 namespace steadydisk {
 
@@ -33,6 +34,7 @@ struct ClusterManifest {
   uint32_t manager_count = 1;
   uint64_t capacity_bytes = uint64_t{2} << 30;
   std::string device_profile = "none";
+  bool has_tls = false;
   SettingOverrides node_settings;
   SettingOverrides gateway_settings;
   SettingOverrides manager_settings;
@@ -56,11 +58,13 @@ class ClusterLayout {
   // As in class Network. A gateway's address is its NBD socket.
   std::string get_address(ProcessId id) const;
   std::string get_etcd_peer_address() const;
-  std::vector<std::string> get_manager_addresses() const;
+  ClientConfig get_client_config() const;
 
   const std::filesystem::path& get_directory() const { return directory_; }
   std::filesystem::path get_manifest_path() const { return directory_ / "cluster.json"; }
   std::filesystem::path get_client_config_path() const { return directory_ / "client.toml"; }
+  // `name` is a process's, "admin" or "ca". Empty without TLS.
+  std::filesystem::path get_tls_directory(const std::string& name) const;
   std::filesystem::path get_data_directory(ProcessId id) const;
   std::filesystem::path get_config_path(ProcessId id) const;
   std::filesystem::path get_log_path(ProcessId id) const;

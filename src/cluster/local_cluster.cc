@@ -9,6 +9,7 @@
 
 #include "cluster/cluster_layout.h"
 #include "cluster/detached_process.h"
+#include "cluster/local_credentials.h"
 #include "cluster/process_command.h"
 #include "cluster/readiness.h"
 #include "cluster/socket_probe.h"
@@ -214,6 +215,7 @@ Result<LocalCluster> LocalCluster::start_cluster(const std::filesystem::path& di
   std::vector<ProcessId> started_ids;
   const Result<> result =
       write_client_config(*layout)
+          .and_then([&] { return prepare_credentials(*layout); })
           .and_then([&] { return start_processes(*layout, {{ProcessRole::kEtcd}}, started_ids); })
           .and_then([&] { return start_processes(*layout, ids, started_ids); })
           .and_then([&] {
@@ -237,9 +239,7 @@ Result<LocalCluster> LocalCluster::open_cluster(const std::filesystem::path& dir
       });
 }
 
-std::vector<std::string> LocalCluster::get_manager_addresses() const {
-  return layout_->get_manager_addresses();
-}
+ClientConfig LocalCluster::get_client_config() const { return layout_->get_client_config(); }
 
 std::filesystem::path LocalCluster::get_client_config_path() const {
   return layout_->get_client_config_path();

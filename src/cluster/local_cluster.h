@@ -10,6 +10,7 @@
 
 #include "base/result.h"
 #include "cluster/cluster_options.h"
+#include "config/client_config.h"
 
 namespace steadydisk {
 
@@ -36,7 +37,7 @@ class LocalCluster {
   // Starts nothing. Fails with kNotFound if `directory` holds no cluster.
   static Result<LocalCluster> open_cluster(const std::filesystem::path& directory);
 
-  std::vector<std::string> get_manager_addresses() const;
+  ClientConfig get_client_config() const;
   std::filesystem::path get_client_config_path() const;
 
   // Ordered by role (etcd, managers, nodes, gateways), then by index.

@@ -109,7 +109,7 @@ Result<> check_exports(const ClusterLayout& layout, const proto::AdminReply& lis
 }
 
 Result<> check_serving(const ClusterLayout& layout) {
-  const std::vector<std::string> managers = layout.get_manager_addresses();
+  const ClientConfig managers = layout.get_client_config();
   proto::AdminRequest list_request;
   list_request.mutable_list_volumes();
   return get_cluster_status(managers, kProbeTimeouts)

@@ -9,6 +9,7 @@ Result<ClientConfig> load_client_config(const std::filesystem::path& path) {
   ClientConfig config;
   SettingTable table;
   table.add_setting("managers", config.manager_addresses, "Addresses of the managers");
+  table.add_setting("tls_directory", config.tls_directory, "An admin or read-only credential");
   if (Result<> result = table.load_file(path); !result) {
     return tl::unexpected(result.error());
   }

@@ -11,7 +11,6 @@
 #include <csignal>
 
 #include "base/logging.h"
-#include "config/address.h"
 
 namespace steadydisk {
 namespace {
@@ -26,12 +25,16 @@ void raise_descriptor_limit() {
 }  // namespace
 
 void DaemonConfig::add_settings(SettingTable& table) {
+  table.add_setting(
+      "tls_directory", tls_directory,
+      "The credential from `steadydisk tls issue`; required unless all addresses are loopback");
   table.add_setting("log_level", log_level, "debug, info (default), warning or error");
   table.add_setting("max_poll_duration", max_poll_duration,
                     "How long the event loop may poll before it sleeps; 0s disables polling");
 }
 
-Result<std::unique_ptr<DaemonProcess>> DaemonProcess::create(const DaemonConfig& config) {
+Result<std::unique_ptr<DaemonProcess>> DaemonProcess::create(const DaemonConfig& config,
+                                                             const DaemonSecurity& security) {
   const spdlog::level::level_enum log_level = spdlog::level::from_str(config.log_level);
   if (log_level == spdlog::level::off) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -44,8 +47,8 @@ Result<std::unique_ptr<DaemonProcess>> DaemonProcess::create(const DaemonConfig&
   start_asynchronous_logging(log_level);
   return UringEventLoop::create({.max_poll_duration = config.max_poll_duration.value_or(0s),
                                  .receive_buffer_count = config.receive_buffer_count})
-      .map([](std::unique_ptr<UringEventLoop> loop) {
-        return std::unique_ptr<DaemonProcess>(new DaemonProcess(std::move(loop)));
+      .map([&](std::unique_ptr<UringEventLoop> loop) {
+        return std::unique_ptr<DaemonProcess>(new DaemonProcess(std::move(loop), security));
       });
 }
 
@@ -64,11 +67,8 @@ Result<> DaemonProcess::run_loop() {
 }
 
 Result<FileDescriptor> lock_data_directory(const std::filesystem::path& directory) {
-  std::error_code error;
-  std::filesystem::create_directories(directory, error);
-  if (error) {
-    return make_error(ErrorCode::kIoError, "cannot create data directory {}: {}",
-                      directory.string(), error.message());
+  if (Result<> created = tls::create_private_directory(directory); !created) {
+    return tl::unexpected(created.error());
   }
   FileDescriptor lock(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (lock.is_valid() && flock(lock.get(), LOCK_EX | LOCK_NB) == 0) {
@@ -79,25 +79,6 @@ Result<FileDescriptor> lock_data_directory(const std::filesystem::path& director
                       "data directory {} is in use by another process", directory.string());
   }
   return make_system_error(errno, "lock data directory", directory.string());
-}
-
-void ListenerConfig::add_settings(SettingTable& table) {
-  table.add_setting("listen", address, "HOST:PORT to listen on", Presence::kRequired);
-  table.add_setting("insecure_no_tls", is_insecure_allowed,
-                    "Allow a non-loopback address, without authentication or encryption");
-}
-
-Result<> ListenerConfig::check_address() const {
-  return check_addresses({address}).and_then([&]() -> Result<> {
-    if (!is_insecure_allowed && !is_loopback_address(address)) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "refusing to listen on {}, which is not a loopback address: connections "
-                        "are neither authenticated nor encrypted; pass --insecure-no-tls to allow "
-                        "it on a trusted network",
-                        address);
-    }
-    return {};
-  });
 }
 
 std::string get_hostname() {

@@ -5,14 +5,15 @@
 #include <string>
 
 #include "config/setting_table.h"
+#include "daemon/daemon_security.h"
 #include "uring/posix.h"
-#include "uring/process_runtime.h"
 
 namespace steadydisk {
 
 // The settings that every daemon has.
 struct DaemonConfig {
   std::string log_level = "info";
+  std::filesystem::path tls_directory;
   std::optional<Duration> max_poll_duration = EventLoopOptions().max_poll_duration;
   uint16_t receive_buffer_count = EventLoopOptions().receive_buffer_count;  // Not a setting.
 
@@ -23,10 +24,13 @@ struct DaemonConfig {
 class DaemonProcess {
  public:
   // Until run_loop(), SIGTERM exits at once: start-up can block for long, and is safe to abandon.
-  static Result<std::unique_ptr<DaemonProcess>> create(const DaemonConfig& config);
+  static Result<std::unique_ptr<DaemonProcess>> create(const DaemonConfig& config,
+                                                       const DaemonSecurity& security);
 
   UringEventLoop& get_loop() { return *loop_; }
   Runtime get_runtime() { return runtime_.get_runtime(); }
+  // The network below TLS.
+  Network& get_transport() { return runtime_.get_transport(); }
 
   // Returns a callback that makes run_loop() fail with its argument.
   Callback<const Error&> make_fatal_error_handler();
@@ -34,26 +38,17 @@ class DaemonProcess {
   Result<> run_loop();
 
  private:
-  explicit DaemonProcess(std::unique_ptr<UringEventLoop> loop)
-      : loop_(std::move(loop)), runtime_(*loop_) {}
+  DaemonProcess(std::unique_ptr<UringEventLoop> loop, const DaemonSecurity& security)
+      : loop_(std::move(loop)), runtime_(*loop_, security.credential, security.client_roles) {}
 
   std::unique_ptr<UringEventLoop> loop_;
-  ProcessRuntime runtime_;
+  SecureRuntime runtime_;
   Result<> result_;
 };
 
-// Creates `directory` if it is missing, and excludes other processes while the result is open.
+// Creates `directory` with mode 0700 if it is missing, and excludes other processes while the
+// result is open.
 Result<FileDescriptor> lock_data_directory(const std::filesystem::path& directory);
-
-// The settings of a daemon that accepts connections from other daemons.
-struct ListenerConfig {
-  std::string address;
-  bool is_insecure_allowed = false;
-
-  void add_settings(SettingTable& table);
-  // Refuses an address that other hosts can reach, unless that is explicitly allowed.
-  Result<> check_address() const;
-};
 
 std::string get_hostname();
 

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "config/address.h"
 #include "nbd/server.h"
 #include "uring/atomic_state_file.h"
 
@@ -20,13 +19,14 @@ void GatewayDaemon::add_settings(SettingTable& table) {
 }
 
 Result<> GatewayDaemon::run_daemon() {
-  const auto lock = check_addresses(gateway.manager_addresses).and_then([&] {
-    return lock_data_directory(data_directory);
-  });
+  const auto security = load_daemon_security(daemon.tls_directory, PeerRole::kGateway, gateway.name,
+                                             gateway.manager_addresses);
+  const auto lock =
+      security.and_then([&](const DaemonSecurity&) { return lock_data_directory(data_directory); });
   if (!lock) {
     return tl::unexpected(lock.error());
   }
-  const auto process = DaemonProcess::create(daemon);
+  const auto process = DaemonProcess::create(daemon, *security);
   if (!process) {
     return tl::unexpected(process.error());
   }

@@ -2,14 +2,18 @@
 
 #include <spdlog/spdlog.h>
 
+#include "daemon/file_audit_log.h"
 #include "manager/manager.h"
 
 namespace steadydisk {
 
 void ManagerDaemon::add_settings(SettingTable& table) {
   table.add_setting("name", manager.name, "Unique among the managers; default: the hostname");
-  listener.add_settings(table);
+  table.add_setting("listen", manager.listen_address, "HOST:PORT to listen on",
+                    Presence::kRequired);
   table.add_setting("etcd", etcd.endpoints, "HOST:PORT of each etcd member", Presence::kRequired);
+  table.add_setting("audit_log", audit_log_path,
+                    "File that records administrative changes; default: standard error");
   table.add_setting("leader_timeout", manager.leader_timeout,
                     "Silence after which a standby manager takes over");
   table.add_setting("node_timeout", manager.node_timeout,
@@ -26,17 +30,27 @@ void ManagerDaemon::add_settings(SettingTable& table) {
 }
 
 Result<> ManagerDaemon::run_daemon() {
+  const auto security = load_daemon_security(daemon.tls_directory, PeerRole::kManager, manager.name,
+                                             {manager.listen_address});
   const auto process =
-      listener.check_address().and_then([&] { return DaemonProcess::create(daemon); });
+      security.and_then([&](const auto&) { return DaemonProcess::create(daemon, *security); });
   if (!process) {
     return tl::unexpected(process.error());
+  }
+  if (security->credential) {
+    etcd.tls_directory = daemon.tls_directory / tls::kEtcdDirectory;
   }
   const auto store = open_etcd_store((*process)->get_loop(), etcd);
   if (!store) {
     return tl::unexpected(store.error());
   }
-  manager.listen_address = listener.address;
-  spdlog::info("starting manager {} on {}", manager.name, listener.address);
+  const auto audit_log = FileAuditLog::open_log((*process)->get_loop(), audit_log_path);
+  if (!audit_log) {
+    return tl::unexpected(audit_log.error());
+  }
+  manager.audit_log = audit_log->get();
+  manager.ticket_keys = security->ticket_keys;
+  spdlog::info("starting manager {} on {}", manager.name, manager.listen_address);
   Manager service((*process)->get_runtime(), **store, manager,
                   (*process)->make_fatal_error_handler());
   return (*process)->run_loop();

@@ -7,8 +7,8 @@
 namespace steadydisk {
 
 struct ManagerDaemon {
-  DaemonConfig daemon;
-  ListenerConfig listener;
+  DaemonConfig daemon{.receive_buffer_count = 2048};  // Every node and gateway has a connection.
+  std::filesystem::path audit_log_path;
   EtcdOptions etcd;
   ManagerOptions manager{.name = get_hostname()};
 

@@ -5,7 +5,6 @@
 #include <map>
 #include <optional>
 
-#include "config/address.h"
 #include "config/units.h"
 #include "daemon/hang_signal_listener.h"
 #include "node/node.h"
@@ -33,12 +32,30 @@ Result<PacedSchedulerOptions> make_scheduler_options(const NodeDaemon& config) {
   return options;
 }
 
-Result<> check_node_addresses(const NodeDaemon& config) {
-  std::vector<std::string> addresses = config.node.manager_addresses;
-  if (!config.node.advertised_address.empty()) {
-    addresses.push_back(config.node.advertised_address);
+// Also fills in the options that depend on TLS.
+Result<DaemonSecurity> load_node_security(const DaemonConfig& config, NodeOptions& node) {
+  std::vector<std::string> addresses = node.manager_addresses;
+  addresses.push_back(node.listen_address);
+  const std::string served_address =
+      node.advertised_address.empty() ? node.listen_address : node.advertised_address;
+  addresses.push_back(served_address);
+  auto security = load_daemon_security(config.tls_directory, PeerRole::kNode, node.name, addresses);
+  if (!security || !security->credential) {
+    return security;
   }
-  return check_addresses(addresses).and_then([&] { return config.listener.check_address(); });
+  if (!security->credential->has_address(served_address)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "others connect to {}, but the certificate in {} is only for {}: set "
+                      "advertise, or issue it with that --address",
+                      served_address, config.tls_directory.string(),
+                      fmt::join(security->credential->get_info().addresses, ", "));
+  }
+  // The certificate may have the host name, and not the address that it resolves to.
+  if (!served_address.ends_with(":0")) {
+    node.advertised_address = served_address;
+  }
+  node.ticket_keys = security->ticket_keys;
+  return security;
 }
 
 // Creates the data file if it is missing.
@@ -93,7 +110,7 @@ void NodeDaemon::add_settings(SettingTable& table) {
   table.add_setting("name", node.name, "Unique among the nodes; default: the hostname");
   table.add_setting("host", node.host, "Failure domain label; default: the hostname");
   table.add_setting("rack", node.rack, "Rack label");
-  listener.add_settings(table);
+  table.add_setting("listen", node.listen_address, "HOST:PORT to listen on", Presence::kRequired);
   table.add_setting("advertise", node.advertised_address,
                     "HOST:PORT that others connect to; default: the bound address");
   table.add_setting("managers", node.manager_addresses, "HOST:PORT of each manager",
@@ -125,19 +142,21 @@ Result<> NodeDaemon::run_daemon() {
   if (!scheduler_options) {
     return tl::unexpected(scheduler_options.error());
   }
+  const Result<DaemonSecurity> security = load_node_security(daemon, node);
   const auto lock =
-      check_node_addresses(*this).and_then([&] { return lock_data_directory(data_directory); });
+      security.and_then([&](const auto&) { return lock_data_directory(data_directory); });
   if (!lock) {
     return tl::unexpected(lock.error());
   }
-  node.listen_address = listener.address;
   HangSignalListener::block_signals();
-  return DaemonProcess::create(daemon).and_then([&](std::unique_ptr<DaemonProcess> process) {
-    return open_data_file(process->get_loop(), *this).and_then([&](std::unique_ptr<Device> device) {
-      return run_node(*process, std::move(device), {*profile, is_device_slow}, *scheduler_options,
-                      node);
-    });
-  });
+  return DaemonProcess::create(daemon, *security)
+      .and_then([&](std::unique_ptr<DaemonProcess> process) {
+        return open_data_file(process->get_loop(), *this)
+            .and_then([&](std::unique_ptr<Device> device) {
+              return run_node(*process, std::move(device), {*profile, is_device_slow},
+                              *scheduler_options, node);
+            });
+      });
 }
 
 }  // namespace steadydisk

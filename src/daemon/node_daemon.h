@@ -8,7 +8,6 @@ namespace steadydisk {
 
 struct NodeDaemon {
   DaemonConfig daemon;
-  ListenerConfig listener;
   std::filesystem::path data_directory;
   uint64_t capacity_bytes = 0;
   std::string device_profile = "none";

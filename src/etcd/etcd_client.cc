@@ -8,10 +8,28 @@
 #include <optional>
 #include <utility>
 
+#include "tls/credential_files.h"
+
 namespace steadydisk::etcd {
 namespace {
 
-std::shared_ptr<grpc::Channel> create_channel(const std::string& address) {
+std::shared_ptr<grpc::ChannelCredentials> create_credentials(
+    const std::filesystem::path& directory) {
+  if (directory.empty()) {
+    return grpc::InsecureChannelCredentials();
+  }
+  constexpr unsigned kReloadIntervalSeconds = 1;
+  grpc::experimental::TlsChannelCredentialsOptions options;
+  options.set_certificate_provider(
+      std::make_shared<grpc::experimental::FileWatcherCertificateProvider>(
+          directory / tls::kKeyFile, directory / tls::kCertificateFile,
+          directory / tls::kAuthorityFile, kReloadIntervalSeconds));
+  options.watch_root_certs();
+  options.watch_identity_key_cert_pairs();
+  return grpc::experimental::TlsCredentials(options);
+}
+
+std::shared_ptr<grpc::Channel> create_channel(const EtcdAddress& address) {
   grpc::ChannelArguments arguments;
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
   arguments.SetInt(GRPC_ARG_SERVICE_CONFIG_DISABLE_RESOLUTION, 1);
@@ -25,8 +43,8 @@ std::shared_ptr<grpc::Channel> create_channel(const std::string& address) {
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, 10000);
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, 5000);
   arguments.SetMaxReceiveMessageSize(-1);  // The caller's page limit bounds a response.
-  return grpc::CreateCustomChannel("dns:///" + address, grpc::InsecureChannelCredentials(),
-                                   arguments);
+  return grpc::CreateCustomChannel("dns:///" + address.host_and_port,
+                                   create_credentials(address.tls_directory), arguments);
 }
 
 // Every other status leaves the outcome unknown. Even "database space exceeded" can follow a
@@ -50,11 +68,11 @@ struct EtcdClient::Call {
   grpc::Status status;
 };
 
-EtcdClient::EtcdClient(UringEventLoop& loop, const std::vector<std::string>& addresses,
+EtcdClient::EtcdClient(UringEventLoop& loop, const std::vector<EtcdAddress>& addresses,
                        Duration timeout)
     : loop_(loop), timeout_(timeout), completion_thread_([this] { forward_completions(); }) {
-  for (const std::string& address : addresses) {
-    endpoints_.push_back({address, create_channel(address)});
+  for (const EtcdAddress& address : addresses) {
+    endpoints_.push_back({address.host_and_port, create_channel(address)});
   }
 }
 

@@ -5,6 +5,7 @@
 #include <grpcpp/completion_queue.h>
 
 #include <cstddef>
+#include <filesystem>
 #include <map>
 #include <memory>
 #include <string>
@@ -19,6 +20,11 @@
 
 namespace steadydisk::etcd {
 
+struct EtcdAddress {
+  std::string host_and_port;
+  std::filesystem::path tls_directory;  // Empty for no TLS.
+};
+
 // Calls the KV service on one endpoint at a time, and moves to the next when it is unavailable.
 // Use and destroy it on the loop's thread. Destruction cancels the calls and their callbacks.
 class EtcdClient {
@@ -30,8 +36,8 @@ class EtcdClient {
     bool is_idempotent = false;  // If so, a call tries each endpoint once before it fails.
   };
 
-  // `addresses` is a nonempty list of "HOST:PORT". `timeout` applies to each attempt.
-  EtcdClient(UringEventLoop& loop, const std::vector<std::string>& addresses, Duration timeout);
+  // `addresses` is not empty. `timeout` applies to each attempt.
+  EtcdClient(UringEventLoop& loop, const std::vector<EtcdAddress>& addresses, Duration timeout);
   ~EtcdClient();
 
   // Fails with kInvalidArgument if etcd refused the request, and otherwise with kUnavailable.

@@ -10,6 +10,8 @@
 
 #include "etcd/etcd_api.pb.h"
 #include "etcd/etcd_client.h"
+#include "tls/credential.h"
+#include "uring/uring_network.h"
 
 namespace steadydisk {
 namespace etcd {
@@ -20,17 +22,32 @@ constexpr EtcdClient::Method kCompact{"/etcdserverpb.KV/Compact", /*is_idempoten
 // A repeated transaction could report a failed condition although its first attempt committed.
 constexpr EtcdClient::Method kTransaction{"/etcdserverpb.KV/Txn", /*is_idempotent=*/false};
 
-Result<std::string> parse_endpoint(const std::string& endpoint) {
-  const std::string address(absl::StripSuffix(absl::StripPrefix(endpoint, "http://"), "/"));
+Result<EtcdAddress> parse_endpoint(const std::string& endpoint,
+                                   const std::filesystem::path& tls_directory) {
+  absl::string_view text = absl::StripSuffix(endpoint, "/");
+  const bool needs_tls = absl::ConsumePrefix(&text, "https://");
+  const bool has_tls = !absl::ConsumePrefix(&text, "http://") && !tls_directory.empty();
+  const std::string address(text);
   const size_t colon_index = address.rfind(':');
   uint32_t port = 0;
   if (colon_index == std::string::npos || colon_index == 0 ||
       address.find_first_of("/, ") != std::string::npos ||
       !absl::SimpleAtoi(address.substr(colon_index + 1), &port) || port == 0 || port > 65535) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "etcd endpoint='{}' is not HOST:PORT or http://HOST:PORT", endpoint);
+                      "etcd endpoint='{}' is not [http://|https://]HOST:PORT", endpoint);
   }
-  return address;
+  if (has_tls) {
+    // gRPC would only log the cause, and retry.
+    return tls::Credential::load_directory(tls_directory).map([&](const auto&) {
+      return EtcdAddress{address, tls_directory};
+    });
+  }
+  if (needs_tls || !is_loopback_address(address)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "etcd endpoint='{}' requires TLS: set tls_directory, and do not use http://",
+                      endpoint);
+  }
+  return EtcdAddress{address};
 }
 
 KeyValueStore::Page convert_page(RangeResponse&& response) {
@@ -53,7 +70,7 @@ Result<KeyValueStore::Revision> convert_outcome(const TxnResponse& response) {
 
 class EtcdStore final : public KeyValueStore {
  public:
-  EtcdStore(UringEventLoop& loop, const std::vector<std::string>& addresses, Duration timeout)
+  EtcdStore(UringEventLoop& loop, const std::vector<EtcdAddress>& addresses, Duration timeout)
       : client_(loop, addresses, timeout) {}
 
   void read_range(std::string begin_key, std::string end_key, size_t limit,
@@ -129,9 +146,9 @@ Result<std::unique_ptr<KeyValueStore>> open_etcd_store(UringEventLoop& loop,
   if (options.endpoints.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "the list of etcd endpoints is empty");
   }
-  std::vector<std::string> addresses;
+  std::vector<etcd::EtcdAddress> addresses;
   for (const std::string& endpoint : options.endpoints) {
-    auto address = etcd::parse_endpoint(endpoint);
+    auto address = etcd::parse_endpoint(endpoint, options.tls_directory);
     if (!address) {
       return tl::unexpected(std::move(address.error()));
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <memory>
 #include <string>
 #include <vector>
@@ -13,8 +14,10 @@ namespace steadydisk {
 class UringEventLoop;
 
 struct EtcdOptions {
-  std::vector<std::string> endpoints;  // "HOST:PORT" or "http://HOST:PORT", of one etcd cluster.
+  std::vector<std::string> endpoints;  // "[http://|https://]HOST:PORT", of one etcd cluster.
   Duration request_timeout = 2s;       // For each endpoint that an operation tries.
+  // If set, each endpoint without "http://" uses TLS. An endpoint without TLS must be loopback.
+  std::filesystem::path tls_directory;
 };
 
 // Returns a KeyValueStore over etcd's gRPC API. It connects on demand, so etcd need not be running

@@ -155,11 +155,11 @@ def test_missing_config_file(tmp_path):
 
 
 @pytest.mark.parametrize("role", ["node", "manager"])
-def test_non_loopback_listener_needs_the_insecure_flag(tmp_path, role):
+def test_non_loopback_listener_needs_tls(tmp_path, role):
     # The address is reserved for documentation, so the daemon could never bind it. The other
     # settings name a socket that does not exist, so it could not connect anywhere either.
     peer = f"unix:{tmp_path}/none"
     settings = {"node": ["--managers", peer, "--data-directory", tmp_path],
                 "manager": ["--etcd", peer]}[role]
     assert_failure(run_steadydisk(role, "--listen", "192.0.2.1:7000", *settings, check=False),
-                   "192.0.2.1:7000", "--insecure-no-tls")
+                   "192.0.2.1:7000", "requires TLS", "tls_directory")

@@ -51,25 +51,36 @@ class NamespaceCluster:
         self.stack.callback(process.kill)
         self.processes.append(process)
 
+    def issue_credential(self, role: str, name: str, host: str) -> Path:
+        path = self.directory / "tls" / name
+        run_program(BINARY, "tls", "issue", self.directory / "ca", path, "--role", role,
+                    "--name", name, "--address", self.addresses[host])
+        return path
+
+    def start_daemon(self, host: str, role: str, name: str, *arguments: object) -> None:
+        self.start_process(host, name, BINARY, role, "--name", name,
+                           "--tls-directory", self.issue_credential(role, name, host), *arguments)
+
     def start_cluster(self, history_path: Path) -> Recorder:
         """Returns a recorder for the cluster, once every node and gateway has joined."""
         self.create_network()
+        run_program(BINARY, "tls", "init", self.directory / "ca")
         manager = f"{self.addresses[CONTROL]}:7001"
         self.start_process(CONTROL, "etcd", "etcd", "--data-dir", self.directory / "etcd")
-        self.start_process(CONTROL, "manager", BINARY, "manager", "--etcd", "127.0.0.1:2379",
-                           "--listen", manager, "--insecure-no-tls")
+        self.start_daemon(CONTROL, "manager", "manager", "--etcd", "http://127.0.0.1:2379",
+                          "--listen", manager)
         sockets = {name: str(self.directory / f"{name}.sock") for name in GATEWAYS}
         for name in GATEWAYS:
-            self.start_process(name, name, BINARY, "gateway", "--name", name, "--managers", manager,
-                               "--data-directory", self.directory / name,
-                               "--nbd-socket", sockets[name])
+            self.start_daemon(name, "gateway", name, "--managers", manager,
+                              "--data-directory", self.directory / name,
+                              "--nbd-socket", sockets[name])
         for name in self.nodes:
-            self.start_process(name, name, BINARY, "node", "--name", name, "--managers", manager,
-                               "--data-directory", self.directory / name, "--capacity", "384MiB",
-                               "--host", name, "--listen", f"{self.addresses[name]}:7101",
-                               "--insecure-no-tls")
+            self.start_daemon(name, "node", name, "--managers", manager,
+                              "--data-directory", self.directory / name, "--capacity", "384MiB",
+                              "--host", name, "--listen", f"{self.addresses[name]}:7101")
         config_path = self.directory / "client.toml"
-        config_path.write_text(f'managers = ["{manager}"]\n')
+        credential = self.issue_credential("admin", "admin", CONTROL)
+        config_path.write_text(f'managers = ["{manager}"]\ntls_directory = "{credential}"\n')
         recorder = Recorder(
             self.wrap_command(CONTROL, BINARY, "--config", config_path), sockets, history_path)
 

@@ -18,6 +18,7 @@ struct BenchOptions {
   uint64_t seed = 1;
   std::optional<uint32_t> thread_count;  // Of the load generator.
   std::optional<uint32_t> night_count;   // Of snapshots, in the control-plane scenario.
+  bool has_tls = false;
   bool is_victim_slow = false;
   bool pauses_second_node = false;
   SettingOverrides node_settings;

@@ -50,12 +50,11 @@ std::optional<Interval> StatusHistory::find_degraded_interval(Instant fault_time
   return Interval{first->time, last->time};
 }
 
-ClusterMonitor::ClusterMonitor(std::vector<std::string> manager_addresses, Duration poll_interval)
-    : thread_([this, addresses = std::move(manager_addresses),
-               poll_interval](const std::stop_token& stop_token) {
+ClusterMonitor::ClusterMonitor(ClientConfig config, Duration poll_interval)
+    : thread_([this, config = std::move(config), poll_interval](const std::stop_token& stop_token) {
         while (!stop_token.stop_requested()) {
           const Instant request_time = get_time();
-          if (auto status = get_cluster_status(addresses, {.request_timeout = 5s})) {
+          if (auto status = get_cluster_status(config, {.request_timeout = 5s})) {
             record_status(std::move(*status), request_time);
           }
           std::this_thread::sleep_for(poll_interval);

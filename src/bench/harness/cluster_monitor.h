@@ -9,6 +9,7 @@
 
 #include "bench/harness/gateway_history.h"
 #include "bench/load/recording.h"
+#include "config/client_config.h"
 #include "control/admin.pb.h"
 
 namespace steadydisk::bench {
@@ -54,7 +55,7 @@ class StatusHistory {
 // Polls the cluster's status on a thread of its own.
 class ClusterMonitor {
  public:
-  ClusterMonitor(std::vector<std::string> manager_addresses, Duration poll_interval);
+  ClusterMonitor(ClientConfig config, Duration poll_interval);
 
   // Both are empty until the first poll has succeeded.
   proto::ClusterStatus get_latest_status() const;

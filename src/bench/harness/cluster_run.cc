@@ -83,6 +83,7 @@ void ClusterRun::start_cluster() {
                    {"node_count", shape_.node_count},
                    {"node_capacity", format_size(shape_.capacity_bytes)},
                    {"device_profile", shape_.device_profile},
+                   {"tls", options_.has_tls},
                    {"gateway_count", shape_.gateway_count},
                    {"disk_count", shape_.disk_count},
                    {"disk_size", format_size(shape_.disk_bytes)},
@@ -111,6 +112,7 @@ void ClusterRun::start_cluster() {
                                                .gateway_count = shape_.gateway_count,
                                                .capacity_bytes = shape_.capacity_bytes,
                                                .device_profile = shape_.device_profile,
+                                               .has_tls = options_.has_tls,
                                                .node_settings = shape_.node_settings,
                                                .gateway_settings = options_.gateway_settings,
                                                .manager_settings = options_.manager_settings});
@@ -118,7 +120,7 @@ void ClusterRun::start_cluster() {
     return;
   }
   cluster_ = std::move(*cluster);
-  monitor_.emplace(cluster_->get_manager_addresses(),
+  monitor_.emplace(cluster_->get_client_config(),
                    std::max<Duration>(100ms, 1ms * shape_.node_count));
   set_progress_suffix([this] {
     const uint64_t count = get_latest_sample().degraded_group_count;
@@ -168,10 +170,9 @@ ClusterRun::PendingRequest ClusterRun::begin_request(proto::AdminRequest request
     return {};
   }
   return requests_.emplace_back(std::async(
-      std::launch::async,
-      [addresses = cluster_->get_manager_addresses(), request = std::move(request)] {
+      std::launch::async, [config = cluster_->get_client_config(), request = std::move(request)] {
         const Instant start_time = get_time();
-        return send_admin_request(addresses, request, {.request_timeout = kAdminTimeout})
+        return send_admin_request(config, request, {.request_timeout = kAdminTimeout})
             .map([&](const proto::AdminReply&) -> Duration { return get_time() - start_time; });
       }));
 }

@@ -1,0 +1,44 @@
+#include "daemon/daemon_security.h"
+
+#include "config/address.h"
+
+namespace steadydisk {
+namespace {
+
+// The policies in src/access then decide on each message.
+std::vector<PeerRole> list_client_roles(PeerRole server_role) {
+  switch (server_role) {
+    case PeerRole::kManager:
+      return {PeerRole::kAdmin, PeerRole::kReadOnly, PeerRole::kNode, PeerRole::kGateway};
+    case PeerRole::kNode:
+      return {PeerRole::kAdmin, PeerRole::kManager, PeerRole::kNode, PeerRole::kGateway};
+    default:
+      return {};
+  }
+}
+
+}  // namespace
+
+Result<DaemonSecurity> load_daemon_security(const std::filesystem::path& tls_directory,
+                                            PeerRole role, const std::string& name,
+                                            const std::vector<std::string>& addresses) {
+  const auto credential = check_addresses(addresses).and_then(
+      [&] { return load_credential(tls_directory, addresses); });
+  if (!credential || !*credential) {
+    return credential.map([](const auto&) { return DaemonSecurity(); });
+  }
+  const PeerIdentity& identity = (*credential)->get_info().identity;
+  if (identity.role != role || identity.name != name) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "tls_directory {} holds the credential of {}, but this is {}",
+                      tls_directory.string(), identity.format_identity(),
+                      PeerIdentity{role, name}.format_identity());
+  }
+  const auto ticket_keys = role == PeerRole::kGateway ? std::vector<std::string>()
+                                                      : tls::read_ticket_keys(tls_directory);
+  return ticket_keys.map([&](const std::vector<std::string>& keys) {
+    return DaemonSecurity{*credential, list_client_roles(role), keys};
+  });
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,96 @@
+#include "tls/credential_files.h"
+
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "config/text_file.h"
+#include "uring/posix.h"
+
+namespace steadydisk::tls {
+namespace {
+
+constexpr size_t kMinTicketKeySize = 32;
+
+}  // namespace
+
+Result<CredentialFiles> read_credential_files(const std::filesystem::path& directory) {
+  const Result<std::string> certificate = read_text_file(directory / kCertificateFile);
+  const Result<std::string> key = read_secret_file(directory / kKeyFile);
+  const Result<std::string> authorities = read_text_file(directory / kAuthorityFile);
+  Result<std::string> revocations = read_text_file(directory / kRevocationFile);
+  if (!revocations && revocations.error().code == ErrorCode::kNotFound) {
+    revocations = "";
+  }
+  for (const auto* contents : {&certificate, &key, &authorities, &std::as_const(revocations)}) {
+    if (!*contents) {
+      return tl::unexpected(contents->error());
+    }
+  }
+  return CredentialFiles{directory, *authorities, *certificate, *key, *revocations};
+}
+
+Result<std::vector<std::string>> read_ticket_keys(const std::filesystem::path& directory) {
+  const std::filesystem::path path = directory / kTicketKeyFile;
+  Result<std::vector<std::string>> keys = read_secret_file(path).map(list_first_words);
+  const auto is_short = [](const std::string& key) { return key.size() < kMinTicketKeySize; };
+  if (keys && (keys->empty() || std::ranges::any_of(*keys, is_short))) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} must have one key of at least {} characters on each line", path.string(),
+                      kMinTicketKeySize);
+  }
+  return keys;
+}
+
+std::vector<std::string> list_first_words(const std::string& text) {
+  std::vector<std::string> words;
+  for (const absl::string_view line : absl::StrSplit(text, '\n', absl::SkipWhitespace())) {
+    const std::string word(
+        *absl::StrSplit(line, absl::ByAnyChar(" \t\r\f\v"), absl::SkipEmpty()).begin());
+    if (!word.starts_with('#')) {
+      words.push_back(word);
+    }
+  }
+  return words;
+}
+
+Result<std::string> read_secret_file(const std::filesystem::path& path) {
+  struct stat status {};
+  if (stat(path.c_str(), &status) == 0 && (status.st_mode & S_IRWXO) != 0) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} has mode {:04o}, so every user can access it: run chmod 600 on it",
+                      path.string(), status.st_mode & ALLPERMS);
+  }
+  return read_text_file(path);
+}
+
+Result<> write_private_file(const std::filesystem::path& path, const std::string& contents) {
+  const std::string temporary_path = path.string() + ".new";
+  unlink(temporary_path.c_str());
+  const FileDescriptor file(
+      open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  struct stat directory {};
+  // A daemon must still be able to read a credential that root has renewed.
+  if (!file.is_valid() || stat((path.parent_path() / ".").c_str(), &directory) != 0 ||
+      (geteuid() == 0 && fchown(file.get(), directory.st_uid, directory.st_gid) != 0)) {
+    return make_system_error(errno, "create", temporary_path);
+  }
+  return write_bytes(file, temporary_path, std::as_bytes(std::span(contents))).and_then([&] {
+    return rename_durably(file, temporary_path, path, 0);
+  });
+}
+
+Result<> create_private_directory(const std::filesystem::path& path) {
+  std::error_code error;
+  if (std::filesystem::create_directories(path, error)) {
+    std::filesystem::permissions(path, std::filesystem::perms::owner_all, error);
+  }
+  if (error) {
+    return make_system_error(error.value(), "create directory", path.string());
+  }
+  return {};
+}
+
+}  // namespace steadydisk::tls

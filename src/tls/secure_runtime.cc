@@ -1,0 +1,34 @@
+#include "tls/secure_runtime.h"
+
+namespace steadydisk {
+
+SecureRuntime::SecureRuntime(UringEventLoop& loop, tls::Credential::Pointer credential,
+                             std::vector<PeerRole> client_roles)
+    : process_(loop) {
+  if (credential) {
+    tls_.emplace(loop, get_transport(), std::move(credential), std::move(client_roles));
+  }
+}
+
+Runtime SecureRuntime::get_runtime() {
+  const Runtime runtime = process_.get_runtime();
+  return {runtime.loop, tls_ ? *tls_ : runtime.network, runtime.random};
+}
+
+Result<tls::Credential::Pointer> load_credential(const std::filesystem::path& tls_directory,
+                                                 const std::vector<std::string>& addresses) {
+  if (!tls_directory.empty()) {
+    return tls::Credential::load_directory(tls_directory);
+  }
+  for (const std::string& address : addresses) {
+    if (!is_loopback_address(address)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{} is not a loopback address, so it requires TLS: set tls_directory to a "
+                        "credential from `steadydisk tls issue`",
+                        address);
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace steadydisk

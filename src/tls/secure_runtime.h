@@ -1,0 +1,37 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+
+#include "tls/tls_network.h"
+#include "uring/process_runtime.h"
+
+namespace steadydisk {
+
+// The production Runtime of one event loop, with TLS if there is a credential.
+class SecureRuntime {
+ public:
+  // `credential` may be null. Listeners accept clients that have one of `client_roles`.
+  SecureRuntime(UringEventLoop& loop, tls::Credential::Pointer credential,
+                std::vector<PeerRole> client_roles = {});
+
+  Runtime get_runtime();
+  // The network below TLS.
+  Network& get_transport() { return process_.get_runtime().network; }
+  // The latest, or null without TLS.
+  tls::Credential::Pointer get_credential() const {
+    return tls_ ? tls_->get_credential() : nullptr;
+  }
+
+ private:
+  ProcessRuntime process_;
+  std::optional<TlsNetwork> tls_;
+};
+
+// Loads the credential of a process that listens on or connects to `addresses`. An empty
+// `tls_directory` gives null, and fails unless every address is local to this machine. Blocks.
+Result<tls::Credential::Pointer> load_credential(const std::filesystem::path& tls_directory,
+                                                 const std::vector<std::string>& addresses);
+
+}  // namespace steadydisk
