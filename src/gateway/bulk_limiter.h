@@ -45,6 +45,8 @@ class BulkLimiter {
   bool is_contended() const { return pool_.get_contention().is_contended(pool_.get_time()); }
   // The most data that one piece of a large request should have now.
   size_t get_piece_bytes() const;
+  // How many pieces of one group should hold or await a permit now.
+  uint32_t get_group_piece_limit() const { return is_contended() ? 2 : 16; }
 
  private:
   struct NodeBudget {

@@ -13,6 +13,12 @@ constexpr uint64_t kBackgroundPieceBytes = 64 << 10;
 
 constexpr Duration kDeepQueuePeriod = 100ms;
 
+// Large requests are occasional, and served like small ones, up to 20 MB/s in bursts of 2 MiB.
+constexpr Duration kOccasionalTimePerByte = 50ns;
+constexpr Duration kOccasionalBurst = kOccasionalTimePerByte * (2 << 20);
+// Bounds the search for a request whose group has room.
+constexpr ptrdiff_t kMaxSearchedRequests = 64;
+
 template <typename Kind>
 bool has_kind(const VolumeRequest& request) {
   return std::holds_alternative<Kind>(request.on_done);
@@ -104,16 +110,37 @@ void RequestQueue::admit_throttled_requests() {
 
 void RequestQueue::admit_request(std::list<Request>::iterator request) {
   const Instant now = request->start_time = context_.pool.get_time();
-  const bool is_bulk = request->end_offset - request->offset > kMaxSmallRequestBytes;
+  const uint64_t size = request->end_offset - request->offset;
+  const bool is_small = size <= kMaxSmallRequestBytes;
+  const bool is_bulk = !is_small && (!transfers_data(*request) || request->is_background ||
+                                     !charge_large_request(size, now));
   Window& window = is_bulk ? bulk_window_ : small_window_;
-  if (!is_bulk && window.piece_count >= window.contended_capacity) {
+  if (is_small && window.piece_count >= window.contended_capacity) {
     deep_queue_end_time_ = now + kDeepQueuePeriod;
-  } else if (!is_bulk && !request->is_background && now >= deep_queue_end_time_) {
+  } else if (is_small && !request->is_background && now >= deep_queue_end_time_) {
     context_.pool.get_contention().record_sensitive_request(now);
   }
   request->window = &window;
   window.requests.push_back(request);
   fill_window(window);
+}
+
+// Returns whether the request is occasional. Bulk ones are charged too, so a flow stays bulk.
+bool RequestQueue::charge_large_request(uint64_t size, Instant now) {
+  large_request_end_time_ = std::min(
+      std::max(large_request_end_time_, now) + kOccasionalTimePerByte * static_cast<int64_t>(size),
+      now + 4 * kOccasionalBurst);
+  return large_request_end_time_ <= now + kOccasionalBurst;
+}
+
+bool RequestQueue::is_paced(const Request& request) const {
+  return request.window == &bulk_window_ && transfers_data(request) && !request.is_background;
+}
+
+bool RequestQueue::can_start_piece(const Request& request) {
+  return !is_paced(request) ||
+         paced_piece_counts_[locate_block(request.next_offset / kBlockSize).group_index] <
+             context_.bulk_limiter.get_group_piece_limit();
 }
 
 void RequestQueue::start_serving() {
@@ -123,16 +150,26 @@ void RequestQueue::start_serving() {
 }
 
 // Requests take turns, so that zeroing a whole volume does not hold up the requests behind it.
+// Paced ones do not: they would all end together, and their successors would arrive as one burst.
 void RequestQueue::fill_window(Window& window) {
   const auto has_capacity = [&] {
     return window.piece_count < window.contended_capacity ||
            (window.piece_count < window.capacity && !context_.bulk_limiter.is_contended());
   };
   while (is_serving_ && !window.requests.empty() && has_capacity()) {
-    const auto request = window.requests.front();
-    window.requests.pop_front();
+    const auto end =
+        window.requests.begin() + std::min(std::ssize(window.requests), kMaxSearchedRequests);
+    const auto position = std::find_if(window.requests.begin(), end,
+                                       [&](auto request) { return can_start_piece(*request); });
+    if (position == end) {
+      return;
+    }
+    const auto request = *position;
     start_piece(request);
-    if (request->next_offset < request->end_offset) {
+    if (request->next_offset == request->end_offset) {
+      window.requests.erase(position);
+    } else if (!is_paced(*request)) {
+      window.requests.erase(position);
       window.requests.push_back(request);
     }
   }
@@ -150,6 +187,9 @@ void RequestQueue::start_piece(std::list<Request>::iterator request) {
   const auto piece = request->pieces.emplace(request->pieces.end());
   piece->request = request;
   piece->offset = offset;
+  if (is_paced(*request)) {
+    piece->group_piece_count = &++paced_piece_counts_[location.group_index];
+  }
   piece->range = {.blocks = {location.block, static_cast<uint32_t>((end - 1) / kBlockSize -
                                                                    offset / kBlockSize + 1)},
                   .offset = static_cast<uint32_t>(offset % kBlockSize),
@@ -165,7 +205,7 @@ void RequestQueue::start_piece(std::list<Request>::iterator request) {
   if (has_kind<VolumeRequest::ReadCallback>(*request)) {
     piece->buffer_index = request->buffers.size();
     request->buffers.emplace_back();
-    if (is_bulk && !request->is_background) {
+    if (is_paced(*request)) {
       // The member that will answer is not yet known, so the primary stands for the group.
       piece->read_permit.emplace(context_.bulk_limiter,
                                  group.get_stream().get_locator().get_likely_primary().node_id,

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <list>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -29,8 +30,9 @@ struct VolumeRequest {
 };
 
 // Executes one export's requests. It splits each into pieces of one message, only as fast as a
-// bounded window allows. Bulk requests have their own window, so they never delay small ones.
-// Before that, requests wait in FIFO order for the volume's IOPS and bandwidth limits.
+// bounded window allows. A sustained flow of large requests is bulk: it has its own window and is
+// paced, so it never delays small ones. Before that, requests wait in FIFO order for the volume's
+// IOPS and bandwidth limits.
 class RequestQueue {
  public:
   // `snapshot_epoch` is zero for the volume itself. `on_fenced` must call fail_requests().
@@ -54,10 +56,17 @@ class RequestQueue {
  private:
   struct Request;
   struct Piece {
+    ~Piece() {
+      if (group_piece_count != nullptr) {
+        --*group_piece_count;
+      }
+    }
+
     std::list<Request>::iterator request;
     uint64_t offset = 0;
     ByteRange range;
     size_t buffer_index = 0;
+    uint32_t* group_piece_count = nullptr;  // In `paced_piece_counts_`, if the piece is paced.
     std::optional<BulkLimiter::Permit> read_permit;
     std::variant<std::monostate, GroupRead, GroupWrite> operation;
   };
@@ -79,6 +88,9 @@ class RequestQueue {
 
   void admit_throttled_requests();
   void admit_request(std::list<Request>::iterator request);
+  bool charge_large_request(uint64_t size, Instant now);
+  bool is_paced(const Request& request) const;
+  bool can_start_piece(const Request& request);
   void fill_window(Window& window);
   void start_piece(std::list<Request>::iterator request);
   void start_read(std::list<Piece>::iterator piece);
@@ -104,6 +116,9 @@ class RequestQueue {
   Window bulk_window_{.capacity = 32, .contended_capacity = 32};
   // Until then the volume's queue counts as deep: it wants throughput, not latency.
   Instant deep_queue_end_time_;
+  // When the large requests so far would end at the rate that counts as occasional.
+  Instant large_request_end_time_;
+  std::map<uint32_t, uint32_t> paced_piece_counts_;  // By group index.
   std::list<Request> requests_;
 };
 

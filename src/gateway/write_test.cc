@@ -111,7 +111,29 @@ TEST_F(WriteTest, AStalledGroupDoesNotBlockAnotherVolumesBulkWrites) {
       Reason::kBusy, [](NodeId, const auto& request) { return request.header.group_id == 2000; });
   const auto stalled_volume = open_volume("v2");
   start_write(*stalled_volume, 0, 4 << 20, 'x');
-  EXPECT_TRUE(write_bytes(0, 1 << 20, 'a'));
+  EXPECT_TRUE(write_bytes(0, 3 << 20, 'a'));
+}
+
+TEST_F(WriteTest, OnlyASustainedFlowOfLargeWritesIsPacedBesideSmallOnes) {
+  const auto count_entries = [&] {
+    EXPECT_TRUE(write_bytes(0, 4096, 'a'));
+    const size_t initial_count = group.mutations.size();
+    EXPECT_TRUE(write_bytes(0, 1 << 20, 'b'));
+    return group.mutations.size() - initial_count;
+  };
+  EXPECT_EQ(count_entries(), 8);
+  EXPECT_EQ(count_entries(), 8);
+  EXPECT_GT(count_entries(), 8);
+  world.run_for(1s);
+  EXPECT_EQ(count_entries(), 8);
+}
+
+TEST_F(WriteTest, BulkWritesToOneGroupEndOneAfterAnother) {
+  const auto first_write = start_write(*volume, 0, 5 << 19, 'a');
+  const auto second_write = start_write(*volume, 5 << 19, 1 << 20, 'b');
+  EXPECT_TRUE(wait_for(first_write));
+  EXPECT_FALSE(second_write->has_value());
+  EXPECT_TRUE(wait_for(second_write));
 }
 
 }  // namespace
