@@ -17,7 +17,9 @@ bool is_commit_covered(const AccessTicket& ticket, const CommitRequest& request)
       Overloaded{
           [](const Barrier&) { return true; },
           [&](const Mutation&) { return is_grant_covered(ticket, request.attachment); },
-          [&](const Fence& fence) { return is_grant_covered(ticket, fence.attachment); },
+          [&](const Fence& fence) {
+            return !fence.revert_epoch && is_grant_covered(ticket, fence.attachment);
+          },
           [](const auto&) { return false; },
       },
       request.operation);

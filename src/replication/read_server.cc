@@ -1,6 +1,7 @@
 #include "replication/read_server.h"
 
 #include "base/rare_path.h"
+#include "replication/base_copier.h"
 #include "replication/change_query.h"
 
 namespace steadydisk {
@@ -134,6 +135,7 @@ void ReadServer::read_as_of(ChannelId channel, const ReadRequest& request, LogIn
     return;
   }
   ReadReply reply = make_reply(request);
+  reply.uncopied_blocks = list_uncopied_blocks(context_, request.blocks, as_of_index);
   if (request.kind == Kind::kAllocation) {
     reply.allocated_blocks = stored.list_allocated_blocks(request.blocks, as_of_index);
     context_.node.transport.send_reply(channel, std::move(reply));

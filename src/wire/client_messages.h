@@ -52,10 +52,11 @@ struct RequestHeader {
 // Asks the primary to commit an operation.
 //  - Mutation: the primary accepts only the sequence number after its last. It answers a lower one
 //    once the original has committed. A reply implies that all lower numbers have committed too.
-//  - Fence: refused if below the group's, or equal to it with another session_id.
+//  - Fence: refused if below the group's, or equal to it with another session_id. If `attachment`
+//    is set, also refused if the group has one between that and the fence's.
 //  - Membership: `outgoing_voters` must be empty. The reply comes once a final configuration of at
 //    least that generation has committed.
-//  - Barrier, SnapshotUpdate: always appended.
+//  - Barrier, SnapshotUpdate, BaseCopyEnd: always appended.
 struct CommitRequest {
   RequestHeader header;
   // Zero asks the member to refuse if it is not the primary. Otherwise a member that is not the
@@ -63,7 +64,7 @@ struct CommitRequest {
   // and those that follow, and serves or refuses them when the attempt ends, within 500 ms.
   // A new group is in term 1 and has no primary.
   Term replaced_term = 0;
-  AttachmentEpoch attachment;  // Mutation only.
+  AttachmentEpoch attachment;  // The client's, for a Mutation or a Fence.
   Operation operation;
 
   STEADYDISK_FIELDS(header, replaced_term, attachment, operation)
@@ -93,9 +94,10 @@ struct CommitReply {
   std::optional<Membership> membership;
   uint32_t device_delay_us = 0;
   CommitTiming timing;
+  std::optional<AttachmentEpoch> attachment;  // The newest in the log. Absent for a Mutation.
 
   STEADYDISK_FIELDS(group_id, member_id, request_id, position, snapshot_epoch, membership,
-                    device_delay_us, timing)
+                    device_delay_us, timing, attachment)
 };
 
 // Any member can answer. A read of the volume is valid once two distinct `voters` of the committed
@@ -145,12 +147,14 @@ struct ReadReply {
   uint32_t device_delay_us = 0;
   IntervalSet allocated_blocks;         // kAllocation only.
   std::optional<BlockChanges> changes;  // For a change query.
+  // In a clone, the blocks to read from the origin. The other fields show them as holes.
+  IntervalSet uncopied_blocks;
   // kData only. Both are empty if every block reads as zero.
   ChecksumList checksums;
   Buffer data;
 
   STEADYDISK_FIELDS(group_id, member_id, request_id, kind, position, snapshot_epoch,
-                    device_delay_us, allocated_blocks, changes, checksums, data)
+                    device_delay_us, allocated_blocks, changes, uncopied_blocks, checksums, data)
 };
 
 // The negative answer to a CommitRequest or ReadRequest. A rejected operation can still commit,
