@@ -5,7 +5,6 @@
 #include <cstdlib>
 
 #include "cluster/blocking_admin.h"
-#include "config/client_config.h"
 
 namespace steadydisk {
 
@@ -20,7 +19,7 @@ CLI::App& CommandContext::add_command(CLI::App& parent, const std::string& name,
   });
 }
 
-Result<proto::AdminReply> CommandContext::send_request(proto::AdminRequest request) const {
+Result<ClientConfig> CommandContext::load_config() const {
   const char* environment_path = std::getenv("STEADYDISK_CONFIG");
   const std::string path = config_path.value_or(environment_path ? environment_path : "");
   if (path.empty()) {
@@ -28,7 +27,11 @@ Result<proto::AdminReply> CommandContext::send_request(proto::AdminRequest reque
                       "no cluster is selected: pass --config FILE or set STEADYDISK_CONFIG "
                       "(`steadydisk cluster up DIR` writes DIR/client.toml)");
   }
-  return load_client_config(path).and_then(
+  return load_client_config(path);
+}
+
+Result<proto::AdminReply> CommandContext::send_request(proto::AdminRequest request) const {
+  return load_config().and_then(
       [&](const ClientConfig& config) { return send_admin_request(config, std::move(request)); });
 }
 

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "base/result.h"
+#include "config/client_config.h"
 #include "control/admin.pb.h"
 
 namespace steadydisk {
@@ -21,7 +22,8 @@ struct CommandContext {
   CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& description,
                         std::function<Result<>()> action);
 
-  // Sends `request` to the cluster that --config or STEADYDISK_CONFIG names.
+  // Both use the cluster that --config or STEADYDISK_CONFIG names.
+  Result<ClientConfig> load_config() const;
   Result<proto::AdminReply> send_request(proto::AdminRequest request) const;
 };
 
@@ -38,6 +40,8 @@ void add_cluster_commands(CLI::App& app, CommandContext& context);
 void add_daemon_commands(CLI::App& app, CommandContext& context);
 // Extends the daemon's command, which must exist.
 void add_node_commands(CLI::App& app, CommandContext& context);
+// Extends `volume`, which must exist.
+void add_salvage_command(CLI::App& app, CommandContext& context);
 void add_snapshot_commands(CLI::App& app, CommandContext& context);
 void add_status_command(CLI::App& app, CommandContext& context);
 void add_tls_commands(CLI::App& app, CommandContext& context);

@@ -45,6 +45,7 @@ int run_command_line(int argc, const char* const* argv) {
 
   add_cluster_commands(app, context);
   add_volume_commands(app, context);
+  add_salvage_command(app, context);
   add_snapshot_commands(app, context);
   add_status_command(app, context);
   add_tls_commands(app, context);

@@ -22,6 +22,8 @@ struct SalvageReport {
 
   std::vector<DoubtfulGroup> doubtful_groups;
   IntervalSet damaged_bytes;  // These have an old version, or zeros.
+
+  bool is_exact() const { return doubtful_groups.empty() && damaged_bytes.empty(); }
 };
 
 // Copies a volume into the new, sparse file `path` from whichever members answer. It needs no

@@ -1,0 +1,98 @@
+#include <memory>
+
+#include "cli/command.h"
+#include "cli/output.h"
+#include "config/units.h"
+#include "salvage/volume_salvage.h"
+#include "tls/secure_runtime.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr Duration kProgressInterval = 2s;
+
+struct SalvageArguments {
+  std::string name;
+  std::string output_path;
+};
+
+void print_report_as_json(const SalvageReport& report) {
+  Json json = {{"is_exact", report.is_exact()},
+               {"doubtful_groups", Json::array()},
+               {"damaged_ranges", Json::array()}};
+  for (const SalvageReport::DoubtfulGroup& group : report.doubtful_groups) {
+    json["doubtful_groups"].push_back(
+        {{"group_id", group.group_id},
+         {"first_offset", group.first_offset},
+         {"size_bytes", group.size_bytes},
+         {"source_node", group.source_node.empty() ? Json() : Json(group.source_node)},
+         {"silent_nodes", group.silent_nodes}});
+  }
+  for (const auto [begin, end] : report.damaged_bytes.get_intervals()) {
+    json["damaged_ranges"].push_back({{"offset", begin}, {"size_bytes", end - begin}});
+  }
+  print_json(json);
+}
+
+void print_report(const SalvageReport& report) {
+  if (report.is_exact()) {
+    fmt::print("The image has every acknowledged write.\n");
+  }
+  for (const SalvageReport::DoubtfulGroup& group : report.doubtful_groups) {
+    fmt::print("Group {} ({}, every eighth 4 MiB from offset {}): {} did not answer, so {}.\n",
+               group.group_id, format_size(group.size_bytes), group.first_offset,
+               fmt::join(group.silent_nodes, " and "),
+               group.source_node.empty()
+                   ? "its data is missing"
+                   : fmt::format("writes that {} never received are missing", group.source_node));
+  }
+  for (const auto [begin, end] : report.damaged_bytes.get_intervals()) {
+    fmt::print("Bytes {} to {} may have old data or zeros.\n", begin, end - 1);
+  }
+}
+
+Result<SalvageReport> write_image(const ClientConfig& config, const proto::VolumeLocation& location,
+                                  const std::string& path) {
+  const auto credential = load_credential(config.tls_directory, config.manager_addresses);
+  const auto loop = credential.and_then([](const auto&) { return UringEventLoop::create(); });
+  if (!loop) {
+    return tl::unexpected(loop.error());
+  }
+  SecureRuntime process(**loop, *credential);
+  Instant progress_time = (*loop)->get_time();
+  return salvage_volume(**loop, process.get_runtime(), location, path, [&](uint64_t scanned_bytes) {
+    if ((*loop)->get_time() - progress_time >= kProgressInterval) {
+      progress_time = (*loop)->get_time();
+      fmt::print(stderr, "{} of {}\n", format_size(scanned_bytes),
+                 format_size(location.size_bytes()));
+    }
+  });
+}
+
+Result<> run_salvage(const CommandContext& context, const SalvageArguments& arguments) {
+  proto::AdminRequest request;
+  request.mutable_locate_volume()->set_name(arguments.name);
+  return context.send_request(std::move(request))
+      .and_then([&](const proto::AdminReply& reply) {
+        return context.load_config().and_then([&](const ClientConfig& config) {
+          return write_image(config, reply.location(), arguments.output_path);
+        });
+      })
+      .map(context.is_json ? print_report_as_json : print_report);
+}
+
+}  // namespace
+
+void add_salvage_command(CLI::App& app, CommandContext& context) {
+  const auto arguments = std::make_shared<SalvageArguments>();
+  CLI::App& command = context.add_command(
+      *app.get_subcommand("volume"), "salvage",
+      "Copy a volume that has lost its quorum to an image, and say what may be missing",
+      [&context, arguments] { return run_salvage(context, *arguments); });
+  command.add_option("NAME", arguments->name)->required()->check(make_name_validator());
+  command.add_option("--output", arguments->output_path, "The raw image, which must not exist")
+      ->type_name("FILE")
+      ->required();
+}
+
+}  // namespace steadydisk
