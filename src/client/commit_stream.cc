@@ -8,6 +8,8 @@
 namespace steadydisk {
 namespace {
 
+using Urgency = PrimaryLocator::Urgency;
+
 // Far below the range of a tag, so that the tag of a committed operation is never ambiguous.
 constexpr size_t kMaxSentOperations = 4096;
 // Enough to leave a dead primary, learn the term and follow a hint.
@@ -15,6 +17,7 @@ constexpr uint32_t kImmediateRetryCount = 3;
 constexpr Duration kInitialRetryDelay = 250us;
 constexpr Duration kMaxRetryDelay = 100ms;
 constexpr Duration kMaxCommitTimeout = 4s;
+constexpr int kOverloadTimeoutRatio = 32;
 
 }  // namespace
 
@@ -32,6 +35,7 @@ CommitStream::CommitStream(NodePool& pool, GroupId group_id, std::vector<Member>
 void CommitStream::submit(Operation operation) {
   operations_.push_back(std::move(operation));
   if (operations_.size() == 1) {
+    leave_slow_primary(Urgency::kRoutine);
     start_attempt();
   } else if (!is_retry_scheduled_) {
     send_operations();
@@ -51,7 +55,7 @@ void CommitStream::start_attempt() {
   is_retry_scheduled_ = is_timeout_extended_ = false;
   const std::optional<Member> target = locator_.select_target();
   if (!target) {
-    schedule_retry();
+    schedule_retry(RetryCause::kNoReachableMember);
     return;
   }
   replaced_term_ = locator_.get_term();
@@ -60,7 +64,7 @@ void CommitStream::start_attempt() {
   }
   target_ = *target;
   exchange_.open(target_.node_id);
-  progress_time_ = pool_.get_time();
+  trace_.attempt_time = progress_time_ = pool_.get_time();
   deadline_.start(timeout_);
   send_operations();
 }
@@ -77,14 +81,25 @@ void CommitStream::send_operations() {
             .replaced_term = replaced_term_,
             .attachment = attachment_,
             .operation = operations_[sent_count_]})) {
-      schedule_retry();
+      schedule_retry(RetryCause::kLostConnection);
       return;
     }
     ++sent_count_;
   }
 }
 
-void CommitStream::schedule_retry() {
+bool CommitStream::leave_slow_primary(Urgency urgency) {
+  if (!locator_.leave_slow_target(urgency)) {
+    return false;
+  }
+  observer_.handle_handoff();
+  return true;
+}
+
+void CommitStream::schedule_retry(RetryCause cause) {
+  if (retry_count_ == 0) {
+    trace_.retry_cause = cause;
+  }
   is_retry_scheduled_ = true;
   Duration delay{};
   if (retry_count_ >= kImmediateRetryCount) {
@@ -117,6 +132,7 @@ void CommitStream::handle_commit(const CommitReply& reply, size_t index) {
   retry_count_ = 0;
   raise_watermark(reply.position);
   locator_.record_commit(reply);
+  trace_.timing = reply.timing;
 
   const Instant now = pool_.get_time();
   timeout_ = std::clamp(std::max(timeout_ * 7 / 8, 2 * (now - progress_time_)), minimum_timeout_,
@@ -124,6 +140,8 @@ void CommitStream::handle_commit(const CommitReply& reply, size_t index) {
   progress_time_ = now;
   if (operations_.empty()) {
     clear();
+  } else if (!is_retry_scheduled_ && leave_slow_primary(Urgency::kRoutine)) {
+    schedule_retry(RetryCause::kHandoff);
   } else if (!is_retry_scheduled_) {
     send_operations();
   }
@@ -147,12 +165,16 @@ void CommitStream::handle_rejection(const Rejection& rejection, size_t index) {
     *mutation = {.sequence = mutation->sequence, .snapshot_epoch = mutation->snapshot_epoch};
     retry_count_ = 0;
     observer_.handle_no_space(index);
-  } else if (rejection.reason != Rejection::Reason::kBusy &&
-             rejection.reason != Rejection::Reason::kNoSpace &&
+  } else if (rejection.reason == Rejection::Reason::kBusy) {
+    if (leave_slow_primary(Urgency::kBlocked)) {
+      retry_count_ = std::min(retry_count_, 1U);
+    }
+  } else if (rejection.reason != Rejection::Reason::kNoSpace &&
              (rejection.reason != Rejection::Reason::kOutOfOrder || index == 0)) {
     locator_.record_rejection(rejection, replaced_term_);
   }
-  schedule_retry();
+  schedule_retry(rejection.reason == Rejection::Reason::kBusy ? RetryCause::kBackpressure
+                                                              : RetryCause::kRedirection);
   observer_.handle_retry(&rejection);
 }
 
@@ -168,7 +190,7 @@ bool CommitStream::is_superseded(const Rejection& rejection, const Operation& op
 
 void CommitStream::handle_suspicion(bool is_connection_lost) {
   if (!is_retry_scheduled_ && (is_connection_lost || locator_.has_alternative())) {
-    schedule_retry();
+    schedule_retry(is_connection_lost ? RetryCause::kLostConnection : RetryCause::kSilentPrimary);
     observer_.handle_retry(nullptr);
   }
 }
@@ -184,7 +206,9 @@ void CommitStream::handle_deadline() {
   // The deadline is not moved for each commit. It is extended once, because a client that was
   // descheduled may only just have sent the request.
   const Instant now = pool_.get_time();
-  const Duration remaining_time = progress_time_ + timeout_ - now;
+  const Duration overload_timeout =
+      std::min(kOverloadTimeoutRatio * pool_.get_commit_latency(), kMaxCommitTimeout);
+  const Duration remaining_time = progress_time_ + std::max(timeout_, overload_timeout) - now;
   if (remaining_time > Duration::zero()) {
     is_timeout_extended_ = false;
     deadline_.start(remaining_time);
@@ -197,7 +221,7 @@ void CommitStream::handle_deadline() {
   count_rare_path<"client.commit_timeout">();
   timeout_ = std::min(2 * timeout_, kMaxCommitTimeout);
   locator_.record_failure();
-  schedule_retry();
+  schedule_retry(RetryCause::kCommitTimeout);
   observer_.handle_retry(nullptr);
 }
 

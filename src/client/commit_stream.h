@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 
+#include "client/commit_trace.h"
 #include "client/node_pool.h"
 #include "client/primary_locator.h"
 
@@ -27,6 +28,8 @@ class CommitStream : private Exchange::Observer {
     virtual void handle_no_space(size_t /*index*/) {}
     // An attempt goes to a member other than the last primary. Can run inside submit().
     virtual void handle_takeover_request() {}
+    // The stream leaves a primary whose node is slow. Can run inside submit().
+    virtual void handle_handoff() {}
 
    protected:
     ~Observer() = default;
@@ -44,6 +47,8 @@ class CommitStream : private Exchange::Observer {
 
   GroupId get_group_id() const { return group_id_; }
   PrimaryLocator& get_locator() { return locator_; }
+  // Describes the reply that Observer::handle_commit() is delivering.
+  const CommitTrace& get_trace() const { return trace_; }
   AttachmentEpoch get_attachment() const { return attachment_; }
   void set_attachment(AttachmentEpoch attachment) { attachment_ = attachment; }
   LogPosition get_watermark() const { return watermark_; }
@@ -58,7 +63,8 @@ class CommitStream : private Exchange::Observer {
   bool is_superseded(const Rejection& rejection, const Operation& operation) const;
   void start_attempt();
   void send_operations();
-  void schedule_retry();
+  void schedule_retry(RetryCause cause);
+  bool leave_slow_primary(PrimaryLocator::Urgency urgency);
 
   NodePool& pool_;
   GroupId group_id_;
@@ -82,6 +88,7 @@ class CommitStream : private Exchange::Observer {
   Duration timeout_;
   bool is_timeout_extended_ = false;
   Instant progress_time_;
+  CommitTrace trace_;
 };
 
 }  // namespace steadydisk

@@ -91,6 +91,7 @@ class FakeNodes {
       reply = Pong{ping->token, static_cast<uint32_t>(std::exchange(delay, 0s) / 1us)};
     } else if (const auto* commit = std::get_if<CommitRequest>(&message)) {
       reply = answer_request(id, message, *commit);
+      delay = std::holds_alternative<Rejection>(reply) ? 0s : delay;
     } else if (const auto* read = std::get_if<ReadRequest>(&message)) {
       reply = answer_request(id, message, *read);
       delay = read->kind == ReadRequest::Kind::kConfirm ? 0s : delay;
@@ -154,7 +155,8 @@ class FakeNodes {
                         request.header.request_id,
                         group.position,
                         group.snapshot_epoch,
-                        mutation != nullptr ? std::nullopt : std::optional(group.membership)};
+                        mutation != nullptr ? std::nullopt : std::optional(group.membership),
+                        static_cast<uint32_t>(device_delays[self.node_id] / 1us)};
     return std::nullopt;
   }
 

@@ -16,6 +16,7 @@ constexpr Duration kSlowDeviceDelay = 1ms;
 constexpr Duration kMaxProbeInterval = 100ms;
 // A node that answers within this time of becoming suspect was only delayed.
 constexpr Duration kFalseSuspicionWindow = 200ms;
+constexpr Duration kMaxOverloadTimeout = 500ms;
 constexpr Duration kConnectionTimeout = 2s;
 constexpr size_t kMaxQueuedBytes = size_t{64} << 20;
 
@@ -50,7 +51,18 @@ NodeHealth NodeLink::poll_health() {
     }
     send_ping();
   }
-  return {is_suspect_, device_delay_, round_trip_, exchange_count_};
+  return {is_suspect_, device_delay_, round_trip_, exchange_count_, delay_window_.get_minimum()};
+}
+
+std::optional<Duration> NodeLink::poll_maximum_delay() {
+  const Instant now = pool_.get_time();
+  if (!is_suspect_ && now - device_delay_time_ < DelayWindow::kPeriod) {
+    return delay_window_.get_maximum();
+  }
+  if (!last_ping_time_ || now - *last_ping_time_ > kAvoidedPingInterval) {
+    send_ping();
+  }
+  return std::nullopt;
 }
 
 void NodeLink::send_ping() {
@@ -89,6 +101,7 @@ void NodeLink::handle_message(Message&& message) {
     silence_deadline_.start(get_ping_delay());
   }
   if (const auto* commit_reply = std::get_if<CommitReply>(&message)) {
+    record_device_delay(commit_reply->device_delay_us);
     pool_.dispatch_reply(node_id_, commit_reply->request_id, std::move(message));
   } else if (const auto* read_reply = std::get_if<ReadReply>(&message)) {
     record_device_delay(read_reply->device_delay_us);
@@ -120,6 +133,7 @@ void NodeLink::handle_pong(const Pong& pong) {
   } else {
     round_trip_ += std::min(sample - round_trip_, round_trip_ + 100us) / 4;
   }
+  confirmed_round_trip_ = last_sample_time_ ? std::min(round_trip_, sample) : Duration::zero();
   last_sample_time_ = now;
 
   if (is_suspect_ && is_prompt) {
@@ -147,6 +161,7 @@ void NodeLink::handle_close() {
 void NodeLink::record_device_delay(uint32_t device_delay_us) {
   device_delay_ = std::chrono::microseconds(device_delay_us);
   device_delay_time_ = pool_.get_time();
+  delay_window_.record_delay(device_delay_time_, device_delay_ + confirmed_round_trip_);
 }
 
 void NodeLink::check_silence() {
@@ -212,7 +227,13 @@ bool NodeLink::reset_if_silent() {
 Duration NodeLink::get_ping_delay() const { return pool_.options_.ping_delay + round_trip_ / 2; }
 
 Duration NodeLink::get_pong_timeout() const {
-  return std::max(pool_.options_.ping_delay * 5 / 2, round_trip_ * 3 / 2 + 1ms) +
+  // A commit that does not queue takes two round trips and a durable write. Queueing also
+  // lengthens the round trip, so only that of a long network counts.
+  const Duration queueing_delay =
+      pool_.get_commit_latency() - 2 * std::min<Duration>(round_trip_, 2ms) - 1ms;
+  const Duration overload_timeout = std::min(8 * queueing_delay, kMaxOverloadTimeout);
+  return std::max(
+             {pool_.options_.ping_delay * 5 / 2, round_trip_ * 3 / 2 + 1ms, overload_timeout}) +
          pool_.get_timeout_penalty();
 }
 

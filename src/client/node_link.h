@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 
+#include "client/delay_window.h"
 #include "client/node_pool.h"
 #include "wire/dialer.h"
 
@@ -23,6 +24,7 @@ class NodeLink {
   void set_address(const std::string& address) { dialer_.set_address(address); }
   void set_down(bool is_down);
   NodeHealth poll_health();
+  std::optional<Duration> poll_maximum_delay();
   void send_ping();
 
   void add_exchange() { ++exchange_count_; }
@@ -61,6 +63,9 @@ class NodeLink {
   Duration round_trip_;
   Duration device_delay_{};
   Instant device_delay_time_;
+  // The part of the round trip that both the estimate and the latest sample show.
+  Duration confirmed_round_trip_{};
+  DelayWindow delay_window_;
 };
 
 }  // namespace steadydisk

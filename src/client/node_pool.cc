@@ -27,6 +27,10 @@ void NodePool::set_node_down(NodeId node_id, bool is_down) { get_link(node_id).s
 
 NodeHealth NodePool::poll_health(NodeId node_id) { return get_link(node_id).poll_health(); }
 
+std::optional<Duration> NodePool::poll_maximum_delay(NodeId node_id) {
+  return get_link(node_id).poll_maximum_delay();
+}
+
 void NodePool::ping_suspects() {
   for (const auto& link : links_) {
     if (link->is_suspect()) {

@@ -4,11 +4,13 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "client/contention_signal.h"
 #include "client/deadline_queue.h"
+#include "client/typical_latency.h"
 #include "io/runtime.h"
 #include "wire/message.h"
 
@@ -29,6 +31,8 @@ struct NodeHealth {
   Duration device_delay{};
   Duration round_trip{};
   uint32_t exchange_count = 0;
+  // The lowest sum of the device delay and the round trip over the last 100 to 200 ms.
+  Duration minimum_delay{};
 };
 
 // A client's connections to the nodes, and its failure detector. A node is suspect from the moment
@@ -47,8 +51,17 @@ class NodePool {
 
   // Also pings the node if the answer may be out of date. The first call opens the connection.
   NodeHealth poll_health(NodeId node_id);
+  // The counterpart of NodeHealth::minimum_delay. Empty if the node is suspect, or if it has not
+  // reported recently, in which case it is pinged.
+  std::optional<Duration> poll_maximum_delay(NodeId node_id);
   // Pings the suspects, so that a client without requests also learns of their recovery.
   void ping_suspects();
+
+  // Timeouts grow with the typical latency of commits, because a takeover only adds to an overload.
+  void record_commit_latency(Duration latency) {
+    commit_latency_.record_latency(get_time(), latency);
+  }
+  Duration get_commit_latency() const { return commit_latency_.get_estimate(get_time()); }
 
   const Runtime& get_runtime() const { return runtime_; }
   Instant get_time() const { return runtime_.loop.get_time(); }
@@ -82,6 +95,7 @@ class NodePool {
   uint64_t next_exchange_id_ = 1;
   size_t witness_index_ = 0;
   Instant last_message_time_;
+  TypicalLatency commit_latency_;
   Duration timeout_penalty_{};
   Instant timeout_penalty_time_;
 };

@@ -3,7 +3,18 @@
 #include <algorithm>
 #include <tuple>
 
+#include "base/rare_path.h"
+
 namespace steadydisk {
+namespace {
+
+// A slow node's delay exceeds both this floor and a multiple of its peers' delays.
+constexpr Duration kMinSlowDelay = 3ms;
+constexpr int kSlowDelayRatio = 2;
+constexpr Duration kRoutineHandoffInterval = 10s;
+constexpr Duration kBlockedHandoffInterval = 100ms;
+
+}  // namespace
 
 bool PrimaryLocator::adopt_membership(const Membership& membership) {
   if (!membership.is_valid() || membership.get_version() <= membership_.get_version()) {
@@ -46,6 +57,38 @@ bool PrimaryLocator::has_alternative() {
   return std::ranges::any_of(list_members(), [&](const Member& member) {
     return member != target_ && !pool_.poll_health(member.node_id).is_suspect;
   });
+}
+
+// The target's lowest recent delay is compared with its peers' highest, so neither a short stall
+// nor an overload that moves between nodes causes a handoff. A blocked client cannot wait for that.
+bool PrimaryLocator::leave_slow_target(Urgency urgency) {
+  if (!target_ || is_restricted_) {
+    return false;
+  }
+  const bool is_blocked = urgency == Urgency::kBlocked;
+  const NodeHealth health = pool_.poll_health(target_->node_id);
+  const Duration delay = is_blocked ? health.device_delay : health.minimum_delay;
+  const Duration interval = is_blocked ? kBlockedHandoffInterval : kRoutineHandoffInterval;
+  if (delay < kMinSlowDelay || membership_.voters.empty() ||
+      (handoff_time_ && pool_.get_time() - *handoff_time_ < interval)) {
+    return false;
+  }
+  const auto is_comparable = [&](const Member& voter) {
+    return voter != target_ &&
+           kSlowDelayRatio * pool_.poll_maximum_delay(voter.node_id).value_or(delay) >= delay;
+  };
+  // Counting polls every peer, so that all their pings leave together.
+  if (std::ranges::count_if(membership_.voters, is_comparable) > 0) {
+    return false;
+  }
+  if (is_blocked) {
+    count_rare_path<"client.blocked_primary_handoff">();
+  } else {
+    count_rare_path<"client.slow_primary_handoff">();
+  }
+  handoff_time_ = pool_.get_time();
+  record_failure();
+  return true;
 }
 
 void PrimaryLocator::record_commit(const CommitReply& reply) {

@@ -11,6 +11,11 @@ namespace steadydisk {
 // names get_term() as its replaced_term, so any target but the primary attempts a takeover.
 class PrimaryLocator {
  public:
+  enum class Urgency : uint8_t {
+    kRoutine,  // The target still commits.
+    kBlocked,  // The target refuses requests because of its backlog.
+  };
+
   PrimaryLocator(NodePool& pool, std::vector<Member> placement)
       : pool_(pool), placement_(std::move(placement)) {}
 
@@ -32,6 +37,9 @@ class PrimaryLocator {
   std::optional<Member> select_target();
   // True if a member other than the target is not suspect.
   bool has_alternative();
+  // Drops the target, so that another voter takes over, if its node is much slower than that of
+  // every other voter. A minimum interval between handoffs prevents flapping.
+  bool leave_slow_target(Urgency urgency);
 
   void record_commit(const CommitReply& reply);
   // The target has refused a request that named `replaced_term`, for a reason of its own.
@@ -49,6 +57,7 @@ class PrimaryLocator {
   bool is_restricted_ = false;
   Term term_ = 0;
   std::optional<Member> target_;
+  std::optional<Instant> handoff_time_;
   // Not tried again until the other members have failed too.
   std::vector<MemberId> failed_member_ids_;
 };

@@ -61,6 +61,22 @@ TEST_F(FailoverTest, KeepsAPrimaryWhoseDevicesStall) {
   EXPECT_EQ(nodes.takeover_count, 0);
 }
 
+// The group has had no write since the device hung, so only its peers show that it should move.
+TEST_F(FailoverTest, LeavesABackloggedPrimaryWhosePeersAreFaster) {
+  nodes.device_delays[1] = 500ms;
+  refuse_requests<CommitRequest>(Reason::kBusy, [](NodeId id, const auto&) { return id == 1; });
+  EXPECT_LT(measure_write(), 2ms);
+  EXPECT_EQ(nodes.takeover_count, 1);
+}
+
+TEST_F(FailoverTest, KeepsABackloggedPrimaryWhosePeersAreAlsoSlow) {
+  nodes.device_delays = {{1, 16ms}, {2, 10ms}, {3, 1ms}};
+  refuse_requests<CommitRequest>(Reason::kBusy, [](NodeId id, const auto&) { return id == 1; });
+  world.schedule_event(1s, [this] { nodes.find_refusal = nullptr; });
+  measure_write();
+  EXPECT_EQ(nodes.takeover_count, 0);
+}
+
 TEST_F(FailoverTest, ReplacesAPrimaryThatAnswersOnlyPings) {
   nodes.filter_reply = [](NodeId id, const Message& reply) {
     return id != 1 || std::holds_alternative<Pong>(reply);
@@ -89,7 +105,7 @@ TEST_F(FailoverTest, RequestsNoTakeoverWhenAllNodesAreSilent) {
 }
 
 TEST_F(FailoverTest, RequestsNoTakeoverAfterTheGatewayWasPaused) {
-  nodes.device_delays[1] = 3ms;
+  nodes.device_delays = {{1, 3ms}, {2, 3ms}, {3, 3ms}};
   for (Duration delay = 0s; delay < 3ms; delay += 100us) {
     world.schedule_event(delay, [this] { process.set_paused(true); });
     world.schedule_event(5s, [this] { process.set_paused(false); });

@@ -268,7 +268,7 @@ class Gateway::Implementation {
   GatewayOptions options_;
   Callback<const Error&> on_fatal_error_;
   uint64_t session_id_ = runtime_.random.draw_bits() | 1;
-  GatewayMetrics metrics_;
+  GatewayMetrics metrics_{runtime_.loop};
 
   ClusterId cluster_id_ = 0;
   std::map<NodeId, std::string> node_addresses_;

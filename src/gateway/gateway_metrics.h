@@ -1,49 +1,59 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/histogram.h"
 #include "control/admin.pb.h"
-#include "group/types.h"
+#include "gateway/write_trace.h"
+#include "io/event_loop.h"
 
 namespace steadydisk {
 
-// When one log entry of a write completed each stage.
-struct WriteTrace {
-  GroupId group_id = 0;
-  Instant admission_time;
-  Instant lock_time;
-  Instant merge_time;
-  Instant sequence_time;
-  Instant commit_time;
-  NodeId primary_node_id = 0;
-  bool has_primary_changed = false;
-};
-
 class GatewayMetrics {
  public:
+  explicit GatewayMetrics(EventLoop& loop) : loop_(loop), late_write_timer_(loop) {}
+
   void record_read(Duration latency) { read_latency_.record(latency); }
-  // `trace` describes the write's last entry. Logs the cause of a write that took over 10 ms.
+  // `trace` describes the write's last entry. Counts and logs the cause of a write above 10 ms.
   void record_write(std::string_view volume_name, uint64_t size, Instant start_time,
                     const WriteTrace& trace);
   void count_hedged_read() { ++hedged_read_count_; }
   void count_takeover_request() { ++takeover_request_count_; }
+  void count_handoff() { ++handoff_count_; }
 
   proto::GatewayStatistics get_statistics() const;
 
  private:
-  void log_slow_write(std::string_view volume_name, uint64_t size, Instant start_time,
-                      const WriteTrace& trace);
+  struct LateWrite {
+    std::string volume_name;
+    uint64_t size;
+    Instant start_time;
+    WriteTrace trace;
+  };
 
+  void report_late_write(const LateWrite& write);
+
+  EventLoop& loop_;
   LatencyHistogram read_latency_;
   LatencyHistogram write_latency_;
-  LatencyHistogram write_queue_latency_;
-  LatencyHistogram write_commit_latency_;
+  LatencyHistogram queue_latency_;
+  LatencyHistogram retry_latency_;
+  LatencyHistogram network_latency_;
+  LatencyHistogram replication_latency_;
+  LatencyHistogram device_latency_;
   uint64_t written_bytes_ = 0;
   uint64_t hedged_read_count_ = 0;
   uint64_t takeover_request_count_ = 0;
+  uint64_t handoff_count_ = 0;
 
+  // The writes of this iteration. A stall of the loop is known only once the iteration has ended.
+  std::vector<LateWrite> late_writes_;
+  Timer late_write_timer_;
+  std::map<std::string_view, uint64_t> late_write_counts_;  // By cause.
   Instant log_window_end_;
   uint32_t logged_count_ = 0;
   uint64_t unlogged_count_ = 0;

@@ -94,6 +94,8 @@ void GroupClient::handle_no_space(size_t index) { pending_operations_[index].is_
 
 void GroupClient::handle_takeover_request() { context_.metrics.count_takeover_request(); }
 
+void GroupClient::handle_handoff() { context_.metrics.count_handoff(); }
+
 absl::InlinedVector<Member, kReplicaCount> GroupClient::rank_read_members(bool is_snapshot) {
   struct Candidate {
     std::tuple<bool, Instant, Duration, MemberId> rank;

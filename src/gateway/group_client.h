@@ -68,6 +68,7 @@ class GroupClient final : private CommitStream::Observer {
   void handle_retry(const Rejection* rejection) override;
   void handle_no_space(size_t index) override;
   void handle_takeover_request() override;
+  void handle_handoff() override;
 
   GatewayContext& context_;
   Owner& owner_;

@@ -96,7 +96,6 @@ void GroupWrite::merge_if_fetched() {
 void GroupWrite::sequence_mutation() {
   is_sequenced_ = true;
   trace_.sequence_time = group_.get_context().pool.get_time();
-  term_at_sequencing_ = group_.get_stream().get_locator().get_term();
   group_.commit_mutation({.kind = data_.empty() ? Mutation::Kind::kTrim : Mutation::Kind::kWrite,
                           .blocks = range_.blocks,
                           .checksums = compute_block_checksums(data_),
@@ -108,7 +107,8 @@ void GroupWrite::handle_commit(Result<> result) {
   const PrimaryLocator& locator = group_.get_stream().get_locator();
   trace_.commit_time = group_.get_context().pool.get_time();
   trace_.primary_node_id = locator.get_likely_primary().node_id;
-  trace_.has_primary_changed = locator.get_term() != term_at_sequencing_;
+  trace_.commit = group_.get_stream().get_trace();
+  group_.get_context().pool.record_commit_latency(trace_.commit_time - trace_.sequence_time);
 
   // After kNoSpace the blocks hold either version, since an earlier copy may have committed.
   group_.get_cache().erase_blocks(range_.blocks);

@@ -55,7 +55,6 @@ class GroupWrite {
   bool is_abandoned_ = false;
   bool is_sequenced_ = false;
   WriteTrace trace_;
-  Term term_at_sequencing_ = 0;
   RangeLock lock_;
   absl::InlinedVector<PartialBlock, 2> partial_blocks_;
   std::optional<BulkLimiter::Permit> permit_;

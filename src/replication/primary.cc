@@ -96,9 +96,9 @@ std::optional<Reason> Primary::admit_mutation(AttachmentEpoch attachment, Mutati
     return Reason::kOutOfOrder;
   }
   if (context_.node.is_store_backlogged()) {
-    // If the backups are ahead of the local device, the client should move the primary.
+    // Only the client can tell a hung device from an overloaded cluster, by comparing the nodes.
     count_rare_path<"replication.primary_backlogged">();
-    return log.get_commit_index() > log.get_durable_index() ? Reason::kUnavailable : Reason::kBusy;
+    return Reason::kBusy;
   }
   if (!mutation.data.empty() && !has_space_credit(mutation.data.size())) {
     count_rare_path<"replication.uncommitted_limit_reached">();

@@ -23,7 +23,7 @@ TEST_F(PrimaryTest, CommitsWithoutItsOwnDeviceUntilItsBacklogIsFull) {
     write = make_next_write({0, 32}, last_sequence + 1);
     request_id = send_operation(1, write);
   } while (wait_for_commit(request_id) && last_sequence < 2 * kWriteCount);
-  EXPECT_EQ(get_reason(wait_for_reply(request_id)), Reason::kUnavailable);
+  EXPECT_EQ(get_reason(wait_for_reply(request_id)), Reason::kBusy);
   EXPECT_GE(last_sequence, kWriteCount / 2);
 
   EXPECT_TRUE(commit_operation(2, write, get_status(2).term));
