@@ -11,10 +11,10 @@ class FairnessTest : public ClusterFixture, public testing::WithParamInterface<b
 
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(ClusterFixture::SetUp());
-    ASSERT_TRUE(execute_request("create_volumes { names: 'bulk' size_bytes: 12582912 }"));
+    ASSERT_TRUE(execute_request("create_volumes { names: 'bulk' size_bytes: 20971520 }"));
     ASSERT_TRUE(execute_request("attach_volumes { names: 'bulk' gateway: 'gateway1' }"));
     bulk_volume_ = open_export("bulk", 1);
-    for (uint64_t index = 0; index < 3; ++index) {
+    for (uint64_t index = 0; index < 5; ++index) {
       start_bulk_request(index * kExtentSize);
     }
     world.run_for(300ms);
