@@ -38,6 +38,8 @@ bool is_read_only_request(const proto::AdminRequest& request) {
     case proto::AdminRequest::kListSnapshots:
     case proto::AdminRequest::kListVolumes:
       return true;
+    case proto::AdminRequest::kChangeSchedules:
+      return request.change_schedules().ByteSizeLong() == 0;
     default:
       return false;
   }

@@ -36,6 +36,9 @@ inline std::string make_key(const proto::StripeRecord& record) {
 inline std::string make_key(const proto::SnapshotRecord& record) {
   return fmt::format("{}snapshot/{}/{}", kRecordKeyBegin, record.volume_id(), record.name());
 }
+inline std::string make_key(const proto::Schedule& record) {
+  return fmt::format("{}schedule/{}", kRecordKeyBegin, record.name());
+}
 inline std::string make_key(const proto::DeletionRecord& record) {
   return fmt::format("{}deletion/{}", kRecordKeyBegin, record.sequence() % kDeletionRecordCount);
 }

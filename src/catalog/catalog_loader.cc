@@ -113,6 +113,9 @@ Result<> CatalogLoader::decode_item(const KeyValueStore::Item& item) {
   if (kind == "snapshot") {
     return decode_record(item, contents_.snapshots.emplace_back());
   }
+  if (kind == "schedule") {
+    return decode_record(item, contents_.schedules.emplace_back());
+  }
   if (kind == "deletion") {
     return decode_record(item, contents_.deletions.emplace_back());
   }

@@ -19,6 +19,7 @@ struct CatalogContents {
   std::vector<proto::StripeRecord> stripes;
   std::vector<proto::SnapshotRecord> snapshots;
   std::vector<proto::DeletionRecord> deletions;
+  std::vector<proto::Schedule> schedules;
 };
 
 // Reads the catalog in pages, a large one several at a time, and retries while the store is

@@ -3,10 +3,12 @@
 #include <algorithm>
 
 #include "manager/attachment_tasks.h"
+#include "manager/backup_requests.h"
 #include "manager/limit_tasks.h"
 #include "manager/listing.h"
 #include "manager/names.h"
 #include "manager/node_tasks.h"
+#include "manager/snapshot_protection.h"
 #include "manager/snapshot_tasks.h"
 #include "manager/volume_tasks.h"
 
@@ -28,7 +30,14 @@ constexpr Duration kMaxPollInterval = 50ms;
 }  // namespace
 
 AdminService::AdminService(const AdminContext& context, const FailureDetector& detector)
-    : context_(context), status_(context_, detector), timer_(context.runtime.loop) {}
+    : context_(context),
+      status_(context_, detector),
+      scheduler_(context_,
+                 [this](proto::AdminRequest request, Callback<Result<>> on_done) {
+                   request.set_request_id(context_.runtime.random.draw_bits() | 1);
+                   start_operation({.on_done = std::move(on_done)}, request);
+                 }),
+      timer_(context.runtime.loop) {}
 
 void AdminService::handle_request(ConnectionId id, const proto::AdminRequest& request) {
   if (request.has_get_status()) {
@@ -41,7 +50,10 @@ void AdminService::handle_request(ConnectionId id, const proto::AdminRequest& re
       return;
     }
   }
-  Operation operation{.connection_id = id};
+  start_operation({.connection_id = id}, request);
+}
+
+void AdminService::start_operation(Operation operation, const proto::AdminRequest& request) {
   operation.reply.set_request_id(request.request_id());
   if (Result<AdminTasks> tasks = plan_request(request, operation.reply)) {
     operation.tasks = std::move(*tasks);
@@ -85,15 +97,19 @@ Result<AdminTasks> AdminService::plan_request(const proto::AdminRequest& request
       return check_node_stop(context_.state, request.check_node_stop()).map(make_no_tasks);
     case proto::AdminRequest::kLocateVolume:
       return locate_volume(context_.state, request.locate_volume(), reply).map(make_no_tasks);
+    case proto::AdminRequest::kAccessSnapshots:
+      return access_snapshots(context_, request.access_snapshots(), reply).map(make_no_tasks);
+    case proto::AdminRequest::kProtectSnapshots:
+      return protect_snapshots(context_, request.protect_snapshots()).map(make_no_tasks);
+    case proto::AdminRequest::kChangeImport:
+      return change_import(context_, request.change_import(), reply).map(make_no_tasks);
+    case proto::AdminRequest::kChangeSchedules:
+      return scheduler_.change_schedules(request.change_schedules(), reply).map(make_no_tasks);
     case proto::AdminRequest::kListVolumes:
       return list_volumes(context_.state, request.list_volumes(), reply).map(make_no_tasks);
     case proto::AdminRequest::kListSnapshots:
       return list_snapshots(context_.state, request.list_snapshots(), reply).map(make_no_tasks);
     case proto::AdminRequest::kGetStatus:
-    case proto::AdminRequest::kAccessSnapshots:
-    case proto::AdminRequest::kProtectSnapshots:
-    case proto::AdminRequest::kChangeImport:
-    case proto::AdminRequest::kChangeSchedules:
     case proto::AdminRequest::BODY_NOT_SET:
       break;
   }
@@ -164,6 +180,10 @@ void AdminService::send_reply(Operation& operation) {
       error.message += "; the request failed for: " + format_name_list(subjects, subjects.size());
     }
     *operation.reply.mutable_failure() = make_failure(error);
+  }
+  if (operation.on_done) {
+    operation.on_done(operation.first_error ? tl::unexpected(*operation.first_error) : Result<>());
+    return;
   }
   proto::FromManager message;
   *message.mutable_admin_reply() = std::move(operation.reply);

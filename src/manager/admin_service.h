@@ -4,6 +4,7 @@
 
 #include "manager/admin_task.h"
 #include "manager/cluster_status.h"
+#include "manager/snapshot_scheduler.h"
 
 namespace steadydisk {
 
@@ -14,6 +15,9 @@ class AdminService {
   AdminService(const AdminContext& context, const FailureDetector& detector);
 
   void handle_request(ConnectionId id, const proto::AdminRequest& request);
+  void load_schedules(const std::vector<proto::Schedule>& schedules) {
+    scheduler_.load_schedules(schedules);
+  }
 
  private:
   struct RunningTask {
@@ -29,8 +33,10 @@ class AdminService {
     std::list<RunningTask> running;
     std::vector<std::string> failed_subjects;
     std::optional<Error> first_error;
+    Callback<Result<>> on_done;  // Replaces the reply, for a request of the manager itself.
   };
 
+  void start_operation(Operation operation, const proto::AdminRequest& request);
   Result<AdminTasks> plan_request(const proto::AdminRequest& request, proto::AdminReply& reply);
   void poll_operations();
   void advance_operation(Operation& operation);
@@ -40,6 +46,7 @@ class AdminService {
 
   AdminContext context_;
   StatusService status_;
+  SnapshotScheduler scheduler_;
   std::list<Operation> operations_;
   Instant last_progress_time_;
   Timer timer_;

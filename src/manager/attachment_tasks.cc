@@ -2,6 +2,7 @@
 
 #include "manager/listing.h"
 #include "manager/names.h"
+#include "manager/volume_guards.h"
 
 namespace steadydisk {
 namespace {
@@ -70,7 +71,7 @@ Result<> check_attachable(ClusterState& state, VolumeState& volume, const std::s
                         peer->record.gateway());
     }
   }
-  return {};
+  return check_volume_is_idle(volume);
 }
 
 class AttachTask final : public AdminTask {

@@ -16,10 +16,23 @@ void fill_assignment(const VolumeState& volume, const std::string& gateway_name,
                      proto::VolumeAssignment& assignment) {
   const proto::VolumeRecord& record = volume.record;
   const bool is_attached = record.gateway() == gateway_name;
+  fill_volume_layout(volume, assignment);
+  assignment.set_grant(is_attached ? record.grant() : 0);
+  for (const auto& [name, snapshot] : volume.snapshots) {
+    if (snapshot.is_ready() &&
+        (is_attached || std::ranges::count(snapshot.gateways(), gateway_name) > 0)) {
+      add_snapshot_export(volume, snapshot, assignment);
+    }
+  }
+}
+
+}  // namespace
+
+void fill_volume_layout(const VolumeState& volume, proto::VolumeAssignment& assignment) {
+  const proto::VolumeRecord& record = volume.record;
   assignment.set_volume_id(record.id());
   assignment.set_name(record.name());
   assignment.set_size_bytes(record.size_bytes());
-  assignment.set_grant(is_attached ? record.grant() : 0);
   assignment.set_consistency_group_id(record.consistency_group_id());
   assignment.set_snapshot_epoch(record.snapshot_epoch());
   *assignment.mutable_limits() = record.limits();
@@ -28,18 +41,15 @@ void fill_assignment(const VolumeState& volume, const std::string& gateway_name,
     placement.set_group_id(group.record.id());
     copy_voters(group.record, *placement.mutable_members());
   }
-  for (const auto& [name, snapshot] : volume.snapshots) {
-    if (snapshot.is_ready() &&
-        (is_attached || std::ranges::count(snapshot.gateways(), gateway_name) > 0)) {
-      proto::SnapshotExport& snapshot_export = *assignment.add_snapshots();
-      snapshot_export.set_name(name);
-      snapshot_export.set_epoch(snapshot.epoch());
-      snapshot_export.set_size_bytes(record.size_bytes());
-    }
-  }
 }
 
-}  // namespace
+void add_snapshot_export(const VolumeState& volume, const proto::SnapshotRecord& snapshot,
+                         proto::VolumeAssignment& assignment) {
+  proto::SnapshotExport& snapshot_export = *assignment.add_snapshots();
+  snapshot_export.set_name(snapshot.name());
+  snapshot_export.set_epoch(snapshot.epoch());
+  snapshot_export.set_size_bytes(volume.record.size_bytes());
+}
 
 GatewayRegistry::GatewayRegistry(const LeaderContext& context)
     : context_(context), update_timer_(context.runtime.loop) {}

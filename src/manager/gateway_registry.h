@@ -7,6 +7,11 @@
 
 namespace steadydisk {
 
+// The parts of an assignment that do not depend on its receiver.
+void fill_volume_layout(const VolumeState& volume, proto::VolumeAssignment& assignment);
+void add_snapshot_export(const VolumeState& volume, const proto::SnapshotRecord& snapshot,
+                         proto::VolumeAssignment& assignment);
+
 // Registers gateways, and sends each the changes to its volumes.
 class GatewayRegistry {
  public:

@@ -41,7 +41,10 @@ void Leader::load_catalog(CatalogContents contents, Callback<Result<>> on_done) 
     });
     return;
   }
-  on_done(is_loaded.map([&](bool) { detector_.start_detection(); }));
+  on_done(is_loaded.map([&](bool) {
+    detector_.start_detection();
+    admin_.load_schedules(contents.schedules);
+  }));
 }
 
 void Leader::handle_message(ConnectionId id, const proto::ToManager& message) {

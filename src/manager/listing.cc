@@ -30,6 +30,9 @@ const char* get_state_name(const proto::VolumeRecord& volume) {
   if (!volume.is_ready()) {
     return "creating";
   }
+  if (volume.has_import_state()) {
+    return "importing";
+  }
   if (volume.is_fence_pending()) {
     return "detaching";
   }
@@ -101,6 +104,9 @@ proto::SnapshotInfo make_snapshot_info(const VolumeState& volume,
   info.set_size_bytes(volume.record.size_bytes());
   info.set_state(snapshot.is_ready() ? "ready" : "pending");
   info.set_created_unix_seconds(snapshot.created_unix_seconds());
+  info.set_identity(snapshot.identity());
+  info.set_schedule(snapshot.schedule());
+  info.set_is_protected(snapshot.is_protected());
   return info;
 }
 

@@ -3,14 +3,19 @@
 #include <map>
 
 #include "base/rare_path.h"
+#include "manager/backup_requests.h"
 #include "manager/listing.h"
 #include "manager/names.h"
+#include "manager/snapshot_protection.h"
+#include "manager/volume_guards.h"
 
 namespace steadydisk {
 namespace {
 
 // Below the level at which writes are refused, so that snapshots are refused first.
 constexpr double kMaxUsedFraction = 0.9;
+// A gateway reports within this time that its client has closed a snapshot.
+constexpr Duration kReaderGracePeriod = 1s;
 
 struct SnapshotTarget {
   std::string volume_name;
@@ -89,22 +94,16 @@ Result<> check_space(const ClusterState& state, const VolumeState& volume) {
   return {};
 }
 
-Result<> check_deletable(const SnapshotTarget& target, const proto::SnapshotRecord& snapshot) {
-  if (!snapshot.gateways().empty()) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "snapshot '{}' is attached to gateway '{}'; detach it first",
-                      target.format_name(), snapshot.gateways(0));
-  }
-  return {};
-}
-
 // Snapshots volumes of one consistency group with one epoch. They become pending together and ready
 // together, so a failover leaves all or none.
 class CreateSnapshotsTask final : public AdminTask {
  public:
-  CreateSnapshotsTask(const AdminContext& context, SnapshotTargets targets, uint64_t request_id)
+  CreateSnapshotsTask(const AdminContext& context, SnapshotTargets targets,
+                      const proto::SnapshotSelection& request, uint64_t request_id)
       : AdminTask(context, format_name_list(list_names(targets), targets.size())),
         targets_(std::move(targets)),
+        schedule_(request.schedule()),
+        import_grant_(request.import_grant()),
         request_id_(request_id) {}
 
   Outcome advance_task(bool is_expired) override {
@@ -150,11 +149,27 @@ class CreateSnapshotsTask final : public AdminTask {
         return make_error(ErrorCode::kAlreadyExists, "snapshot '{}' already exists",
                           target.format_name());
       }
-      if (Result<> space = check_space(state_, get_volume(target)); !space) {
-        return space;
+      if (Result<> allowed = check_writer(target).and_then(
+              [&] { return check_space(state_, get_volume(target)); });
+          !allowed) {
+        return allowed;
       }
     }
     return {};
+  }
+
+  // Only the import's own client knows that the volume has its stream's contents.
+  Result<> check_writer(const SnapshotTarget& target) const {
+    return import_grant_ != 0 ? check_import_grant(get_volume(target), import_grant_)
+                              : check_volume_is_idle(get_volume(target));
+  }
+
+  std::string make_identity(const SnapshotTarget& target) const {
+    if (import_grant_ != 0) {
+      return get_volume(target).record.import_state().identity();
+    }
+    const uint64_t high_bits = context_.runtime.random.draw_bits();
+    return fmt::format("{:016x}{:016x}", high_bits, context_.runtime.random.draw_bits());
   }
 
   void record_pending_snapshots() {
@@ -182,8 +197,9 @@ class CreateSnapshotsTask final : public AdminTask {
       snapshot.set_name(target.name);
       snapshot.set_epoch(epoch);
       snapshot.set_create_request_id(request_id_);
-      snapshot.set_created_unix_seconds(
-          std::chrono::system_clock::to_time_t(context_.runtime.loop.get_wall_time()));
+      snapshot.set_created_unix_seconds(get_unix_seconds(context_));
+      snapshot.set_identity(make_identity(target));
+      snapshot.set_schedule(schedule_);
       state_.put_snapshot(get_volume(target), snapshot);
       revisions_.push_back(get_volume(target).snapshot_revision);
     }
@@ -194,6 +210,9 @@ class CreateSnapshotsTask final : public AdminTask {
       if (target.find_by_id(state_) == nullptr) {
         return make_error(ErrorCode::kFailedPrecondition,
                           "snapshot '{}' was abandoned for another request", target.format_name());
+      }
+      if (Result<> allowed = check_writer(target); !allowed) {
+        return allowed;
       }
     }
     for (size_t index = 0; index < targets_.size(); ++index) {
@@ -218,16 +237,22 @@ class CreateSnapshotsTask final : public AdminTask {
 
   void record_ready_snapshots() {
     is_ready_ = true;
-    state_.get_writer().reserve_changes(targets_.size());
+    state_.get_writer().reserve_changes(targets_.size() * (import_grant_ != 0 ? 2 : 1));
     for (const SnapshotTarget& target : targets_) {
       proto::SnapshotRecord snapshot = *target.find_by_id(state_);
       snapshot.set_is_ready(true);
       state_.put_snapshot(get_volume(target), snapshot);
       gateway_wait_.add_gateways(context_, get_volume(target).gateway_names);
+      if (import_grant_ != 0) {
+        get_volume(target).record.clear_import_state();
+        state_.save_volume(get_volume(target));
+      }
     }
   }
 
   SnapshotTargets targets_;
+  std::string schedule_;
+  uint64_t import_grant_;
   uint64_t request_id_;
   std::vector<uint64_t> revisions_;  // That the groups of each target must commit.
   bool is_ready_ = false;
@@ -254,15 +279,20 @@ class ConfirmSnapshotTask final : public AdminTask {
 
 class DeleteSnapshotTask final : public AdminTask {
  public:
-  DeleteSnapshotTask(const AdminContext& context, SnapshotTarget target)
-      : AdminTask(context, target.format_name()), target_(std::move(target)) {}
+  DeleteSnapshotTask(const AdminContext& context, SnapshotTarget target, bool is_forced)
+      : AdminTask(context, target.format_name()),
+        target_(std::move(target)),
+        is_forced_(is_forced),
+        grace_end_time_(context.get_time() + kReaderGracePeriod) {}
 
   Outcome advance_task(bool is_expired) override {
     if (const proto::SnapshotRecord* snapshot = target_.find_by_id(state_)) {
-      if (Result<> deletable = check_deletable(target_, *snapshot); !deletable) {
-        return deletable;
-      }
       VolumeState& volume = *state_.find_volume(target_.volume_id);
+      if (Result<> deletable = check_snapshot_deletable(context_, volume, *snapshot, is_forced_);
+          !deletable) {
+        return is_expired || context_.get_time() >= grace_end_time_ ? Outcome(deletable)
+                                                                    : std::nullopt;
+      }
       state_.erase_snapshot(volume, target_.name);
       gateway_wait_.add_gateways(context_, volume.gateway_names);
     }
@@ -277,6 +307,8 @@ class DeleteSnapshotTask final : public AdminTask {
 
  private:
   SnapshotTarget target_;
+  bool is_forced_;
+  Instant grace_end_time_;
   GatewayWait gateway_wait_;
 };
 
@@ -312,7 +344,8 @@ Result<AdminTasks> plan_snapshot_creation(const AdminContext& context,
     }
   }
   for (auto& [key, cut] : cuts) {
-    tasks.push_back(std::make_unique<CreateSnapshotsTask>(context, std::move(cut), request_id));
+    tasks.push_back(
+        std::make_unique<CreateSnapshotsTask>(context, std::move(cut), request, request_id));
   }
   return tasks;
 }
@@ -336,11 +369,14 @@ Result<AdminTasks> plan_snapshot_deletion(const AdminContext& context,
         (first_attempt != nullptr && snapshot->id() >= first_attempt->next_id())) {
       continue;
     }
-    if (Result<> deletable = check_deletable(target, *snapshot); !deletable) {
+    if (Result<> deletable = check_snapshot_deletable(context, *state.find_volume(target.volume_id),
+                                                      *snapshot, /*ignores_readers=*/true);
+        !deletable) {
       return tl::unexpected(deletable.error());
     }
     target.snapshot_id = snapshot->id();
-    tasks.push_back(std::make_unique<DeleteSnapshotTask>(context, std::move(target)));
+    tasks.push_back(
+        std::make_unique<DeleteSnapshotTask>(context, std::move(target), request.force()));
   }
   if (first_attempt == nullptr) {
     if (tasks.empty()) {

@@ -247,6 +247,7 @@ void VolumeSetDriver::delete_snapshot(const std::string& name) {
     request.mutable_detach_volumes()->add_names(volumes_.front()->name + "@" + name);
     request.mutable_detach_volumes()->set_force(true);
   } else {
+    request.mutable_delete_snapshots()->set_force(random_.draw_chance(0.8));
     for (const VolumeModel* volume : volumes_) {
       proto::SnapshotName& full_name = *request.mutable_delete_snapshots()->add_names();
       full_name.set_volume(volume->name);
