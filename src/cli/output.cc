@@ -43,13 +43,16 @@ Json convert_singular_field(const Message& message, const FieldDescriptor* field
 
 Json convert_repeated_field(const Message& message, const FieldDescriptor* field) {
   const google::protobuf::Reflection& reflection = *message.GetReflection();
-  const bool is_string = field->cpp_type() == FieldDescriptor::CPPTYPE_STRING;
-  STEADYDISK_CHECK(is_string || field->message_type() != nullptr, "field={}", field->full_name());
   Json array = Json::array();
   for (int index = 0; index < reflection.FieldSize(message, field); ++index) {
-    array.push_back(is_string
-                        ? Json(reflection.GetRepeatedString(message, field, index))
-                        : convert_to_json(reflection.GetRepeatedMessage(message, field, index)));
+    if (field->cpp_type() == FieldDescriptor::CPPTYPE_STRING) {
+      array.push_back(reflection.GetRepeatedString(message, field, index));
+    } else if (field->cpp_type() == FieldDescriptor::CPPTYPE_UINT64) {
+      array.push_back(reflection.GetRepeatedUInt64(message, field, index));
+    } else {
+      STEADYDISK_CHECK(field->message_type() != nullptr, "field={}", field->full_name());
+      array.push_back(convert_to_json(reflection.GetRepeatedMessage(message, field, index)));
+    }
   }
   return array;
 }
