@@ -106,7 +106,7 @@ Result<AdminTasks> AdminService::plan_request(const proto::AdminRequest& request
     case proto::AdminRequest::kChangeSchedules:
       return scheduler_.change_schedules(request.change_schedules(), reply).map(make_no_tasks);
     case proto::AdminRequest::kListVolumes:
-      return list_volumes(context_.state, request.list_volumes(), reply).map(make_no_tasks);
+      return plan_volume_listing(context_, request.list_volumes());
     case proto::AdminRequest::kListSnapshots:
       return list_snapshots(context_.state, request.list_snapshots(), reply).map(make_no_tasks);
     case proto::AdminRequest::kGetStatus:

@@ -39,6 +39,33 @@ const char* get_state_name(const proto::VolumeRecord& volume) {
   return volume.gateway().empty() ? "detached" : "attached";
 }
 
+// Describing a volume assesses all its groups, which for a whole fleet takes a second.
+constexpr size_t kGroupsPerListingTask = 128;
+
+// Ends at once, so the tasks of one request fill the reply in order.
+class ListVolumesTask final : public AdminTask {
+ public:
+  ListVolumesTask(const AdminContext& context, std::vector<VolumeId> ids, const std::string& name)
+      : AdminTask(context, name), ids_(std::move(ids)), with_groups_(!name.empty()) {}
+
+  Outcome advance_task(bool /*is_expired*/) override {
+    const bool is_deleted = with_groups_ && state_.find_volume(ids_.front()) == nullptr;
+    return is_deleted ? fail_as_deleted() : Result<>{};
+  }
+
+  void fill_reply(proto::AdminReply& reply) const override {
+    for (const VolumeId id : ids_) {
+      if (const VolumeState* volume = state_.find_volume(id)) {
+        *reply.add_volumes() = make_volume_info(state_, *volume, with_groups_);
+      }
+    }
+  }
+
+ private:
+  std::vector<VolumeId> ids_;
+  bool with_groups_;  // The request names one volume.
+};
+
 }  // namespace
 
 Result<VolumeState*> find_ready_volume(ClusterState& state, const std::string& name) {
@@ -110,12 +137,19 @@ proto::SnapshotInfo make_snapshot_info(const VolumeState& volume,
   return info;
 }
 
-Result<> list_volumes(ClusterState& state, const proto::ListVolumes& request,
-                      proto::AdminReply& reply) {
-  return select_volumes(state, request.name()).map([&](const auto& volumes) {
-    for (const VolumeState* volume : volumes) {
-      *reply.add_volumes() = make_volume_info(state, *volume, !request.name().empty());
+Result<AdminTasks> plan_volume_listing(const AdminContext& context,
+                                       const proto::ListVolumes& request) {
+  return select_volumes(context.state, request.name()).map([&](const auto& volumes) {
+    AdminTasks tasks;
+    for (size_t index = 0; index < volumes.size();) {
+      std::vector<VolumeId> ids;
+      for (size_t count = 0; count < kGroupsPerListingTask && index < volumes.size(); ++index) {
+        ids.push_back(volumes[index]->record.id());
+        count += volumes[index]->groups.size();
+      }
+      tasks.push_back(std::make_unique<ListVolumesTask>(context, std::move(ids), request.name()));
     }
+    return tasks;
   });
 }
 

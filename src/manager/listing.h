@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "manager/cluster_state.h"
+#include "manager/admin_task.h"
 
 namespace steadydisk {
 
@@ -18,8 +18,8 @@ proto::VolumeInfo make_volume_info(const ClusterState& state, const VolumeState&
 proto::SnapshotInfo make_snapshot_info(const VolumeState& volume,
                                        const proto::SnapshotRecord& snapshot);
 
-Result<> list_volumes(ClusterState& state, const proto::ListVolumes& request,
-                      proto::AdminReply& reply);
+Result<AdminTasks> plan_volume_listing(const AdminContext& context,
+                                       const proto::ListVolumes& request);
 Result<> locate_volume(ClusterState& state, const proto::LocateVolume& request,
                        proto::AdminReply& reply);
 Result<> list_snapshots(ClusterState& state, const proto::ListSnapshots& request,
