@@ -61,6 +61,10 @@ void add_tickets(const TicketKeys& keys, ClusterId cluster_id, std::string_view 
   for (const proto::GroupPlacement& group : assignment.groups()) {
     add_ticket({group.group_id(), assignment.grant(), epochs});
   }
+  const SnapshotEpoch origin_epoch = assignment.origin_snapshot_epoch();
+  for (const proto::GroupPlacement& group : assignment.origin_groups()) {
+    add_ticket({group.group_id(), 0, {{origin_epoch, origin_epoch + 1}}});
+  }
 }
 
 bool is_ticket_authentic(const TicketKeys& keys, ClusterId cluster_id,

@@ -184,8 +184,11 @@ bool CommitStream::is_superseded(const Rejection& rejection, const Operation& op
     return false;
   }
   const auto* fence = std::get_if<Fence>(&operation);
-  return fence != nullptr ? rejection.attachment >= fence->attachment
-                          : rejection.attachment > attachment_;
+  if (fence != nullptr && rejection.attachment >= fence->attachment) {
+    return true;
+  }
+  return (fence == nullptr || attachment_ != AttachmentEpoch{}) &&
+         rejection.attachment > attachment_;
 }
 
 void CommitStream::handle_suspicion(bool is_connection_lost) {

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/rare_path.h"
 #include "group/layout.h"
 
 namespace steadydisk {
@@ -55,15 +56,31 @@ void ExportTable::assign_volume(const proto::VolumeAssignment& assignment) {
     return;  // From a former leader.
   }
   entry.assignment = assignment;
-  proto::GatewayState state;
-  *state.add_volumes() = assignment;
-  entry.encoded_assignment = state.SerializeAsString();
   entry.is_released = false;
   update_sessions(entry);
-  if (assignment.grant() == 0) {
-    return;
+  if (assignment.grant() != 0) {
+    starting_volume_ids_.insert(assignment.volume_id());
+    start_session(entry);
   }
-  starting_volume_ids_.insert(assignment.volume_id());
+  encode_assignment(entry);
+}
+
+// A promotion is saved, so that a restart does not return to standby.
+void ExportTable::encode_assignment(Entry& entry) {
+  proto::GatewayState state;
+  proto::VolumeAssignment& saved = *state.add_volumes() = entry.assignment;
+  if (saved.is_standby() && entry.session && !entry.session->is_standby()) {
+    saved.set_is_standby(false);
+    promoted_volume_ids_.insert(saved.volume_id());
+  } else {
+    promoted_volume_ids_.erase(saved.volume_id());
+  }
+  entry.encoded_assignment = state.SerializeAsString();
+}
+
+// Gives the entry a session, unless it has one, and the clock of its consistency group.
+void ExportTable::start_session(Entry& entry) {
+  const proto::VolumeAssignment& assignment = entry.assignment;
   if (!entry.session) {
     entry.session = std::make_shared<VolumeSession>(
         context_, assignment, get_snapshot_clock(assignment.consistency_group_id()),
@@ -71,12 +88,17 @@ void ExportTable::assign_volume(const proto::VolumeAssignment& assignment) {
           starting_volume_ids_.insert(volume_id);
           on_change_();
         });
+  } else if (entry.snapshot_clock_id != assignment.consistency_group_id()) {
+    count_rare_path<"gateway.snapshot_clock_changed">();
+    entry.session->set_snapshot_clock(get_snapshot_clock(assignment.consistency_group_id()));
   }
+  entry.snapshot_clock_id = assignment.consistency_group_id();
   SnapshotEpoch& snapshot_clock = *entry.session->get_snapshot_clock();
   snapshot_clock = std::max(snapshot_clock, assignment.snapshot_epoch());
 }
 
 void ExportTable::remove_volume(uint64_t volume_id) {
+  promoted_volume_ids_.erase(volume_id);
   if (auto node = entries_.extract(volume_id)) {
     node.mapped().assignment.Clear();
     update_sessions(node.mapped());
@@ -86,8 +108,8 @@ void ExportTable::remove_volume(uint64_t volume_id) {
 // Ends the sessions that the assignment no longer covers, and gives the others its placement.
 void ExportTable::update_sessions(Entry& entry) {
   const proto::VolumeAssignment& assignment = entry.assignment;
-  if (entry.session && entry.session->get_grant() == assignment.grant()) {
-    entry.session->update_placement(assignment);
+  if (entry.session && entry.session->can_continue(assignment)) {
+    entry.session->update_assignment(assignment);
   } else if (entry.session) {
     std::exchange(entry.session, nullptr)
         ->end_session({ErrorCode::kFenced, "the volume was detached from this gateway"});
@@ -96,7 +118,7 @@ void ExportTable::update_sessions(Entry& entry) {
     const std::shared_ptr<VolumeSession> session = element.second.lock();
     if (session && std::ranges::count(assignment.snapshots(), element.first,
                                       &proto::SnapshotExport::epoch) > 0) {
-      session->update_placement(assignment);
+      session->update_assignment(assignment);
       return false;
     }
     if (session) {
@@ -109,7 +131,7 @@ void ExportTable::update_sessions(Entry& entry) {
 std::shared_ptr<SnapshotEpoch> ExportTable::get_snapshot_clock(
     uint64_t consistency_group_id) const {
   for (const auto& [volume_id, entry] : entries_) {
-    if (entry.session && entry.assignment.consistency_group_id() == consistency_group_id) {
+    if (entry.session && entry.snapshot_clock_id == consistency_group_id) {
       return entry.session->get_snapshot_clock();
     }
   }
@@ -123,8 +145,43 @@ void ExportTable::append_assignments(std::string& state) const {
   }
 }
 
+bool ExportTable::promote_standbys(uint64_t consistency_group_id) {
+  std::vector<Entry*> standbys;
+  for (auto& [volume_id, entry] : entries_) {
+    if (entry.session && entry.session->is_standby() &&
+        entry.snapshot_clock_id == consistency_group_id) {
+      standbys.push_back(&entry);
+    }
+  }
+  if (std::ranges::any_of(standbys, &Entry::is_released)) {
+    return false;
+  }
+  for (Entry* entry : standbys) {
+    entry->session->promote_standby();
+    encode_assignment(*entry);
+    starting_volume_ids_.insert(entry->assignment.volume_id());
+  }
+  return true;
+}
+
 uint64_t ExportTable::advance_attachments(uint64_t durable_restart_count) {
   uint64_t highest_required_count = 0;
+  for (const uint64_t volume_id : starting_volume_ids_) {
+    const auto element = entries_.find(volume_id);
+    if (element == entries_.end() || !element->second.session) {
+      continue;
+    }
+    Entry& entry = element->second;
+    if (!entry.session->can_continue(entry.assignment)) {
+      // Another writer has intervened, so the old clients must not continue under the new grant.
+      count_rare_path<"gateway.renewal_refused">();
+      entry.session.reset();
+      start_session(entry);
+    } else if (entry.session->needs_promotion() && promote_standbys(entry.snapshot_clock_id)) {
+      // This makes the gateway save its state, for which the first write need not wait.
+      highest_required_count = durable_restart_count + 1;
+    }
+  }
   // A volume whose fence was refused also blocks its consistency group, because its epochs are
   // unknown. The update that removes it brings the highest epoch.
   absl::flat_hash_set<uint64_t> blocked_consistency_group_ids;
@@ -148,7 +205,8 @@ uint64_t ExportTable::advance_attachments(uint64_t durable_restart_count) {
     highest_required_count = std::max(highest_required_count, required_count);
   }
   for (const Entry* entry : fenced_entries) {
-    if (blocked_consistency_group_ids.contains(entry->assignment.consistency_group_id())) {
+    if (!entry->session->has_served_writes() &&
+        blocked_consistency_group_ids.contains(entry->assignment.consistency_group_id())) {
       starting_volume_ids_.insert(entry->assignment.volume_id());
     } else {
       entry->session->start_serving();
@@ -159,11 +217,18 @@ uint64_t ExportTable::advance_attachments(uint64_t durable_restart_count) {
 
 bool ExportTable::try_release(uint64_t volume_id, uint64_t grant) {
   const auto element = entries_.find(volume_id);
-  if (element == entries_.end() || element->second.assignment.grant() != grant || grant == 0) {
+  if (element == entries_.end() || !element->second.session) {
     return true;
   }
   Entry& entry = element->second;
-  entry.is_released = entry.session->has_ended() || !entry.session->has_handles();
+  // The request can overtake the update that renews the grant.
+  if (entry.assignment.grant() != grant &&
+      (entry.assignment.first_grant() == 0 || entry.assignment.first_grant() > grant)) {
+    return true;
+  }
+  entry.is_released =
+      entry.session->has_ended() ||
+      (entry.assignment.is_standby() ? entry.session->is_standby() : !entry.session->has_handles());
   return entry.is_released;
 }
 
@@ -217,6 +282,14 @@ std::vector<uint64_t> ExportTable::list_fencing_volume_ids() const {
     }
   }
   return volume_ids;
+}
+
+void ExportTable::add_promotions(proto::GatewayHeartbeat& heartbeat) const {
+  for (const uint64_t volume_id : promoted_volume_ids_) {
+    proto::VolumeGrant& promotion = *heartbeat.add_promotions();
+    promotion.set_volume_id(volume_id);
+    promotion.set_grant(entries_.at(volume_id).assignment.grant());
+  }
 }
 
 std::vector<std::string> ExportTable::list_alarms() const {

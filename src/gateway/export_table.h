@@ -26,12 +26,15 @@ class ExportTable {
   // Starts the fences that `durable_restart_count` allows, and serves each consistency group whose
   // fences have all committed. Returns the restart count that the remaining fences need.
   uint64_t advance_attachments(uint64_t durable_restart_count);
-  // Refuses new clients of the grant, unless it has one.
+  // Refuses new clients of the grant, unless it has one. For a standby, it refuses the promotion,
+  // unless that has begun.
   bool try_release(uint64_t volume_id, uint64_t grant);
 
   std::vector<std::string> list_names() const;
   Result<std::unique_ptr<Volume>> open_volume(const std::string& name);
   std::vector<uint64_t> list_fencing_volume_ids() const;
+  // Lists the volumes that have been promoted, and are still assigned as standby.
+  void add_promotions(proto::GatewayHeartbeat& heartbeat) const;
   std::vector<std::string> list_alarms() const;
 
  private:
@@ -42,11 +45,17 @@ class ExportTable {
     std::string encoded_assignment;          // A GatewayState that holds nothing else.
     std::shared_ptr<VolumeSession> session;  // Null without a grant.
     bool is_released = false;
+    uint64_t snapshot_clock_id = 0;  // The consistency_group_id of the session's clock.
     std::map<SnapshotEpoch, std::weak_ptr<VolumeSession>> snapshot_sessions;
   };
 
   void assign_volume(const proto::VolumeAssignment& assignment);
   void remove_volume(uint64_t volume_id);
+  void start_session(Entry& entry);
+  void encode_assignment(Entry& entry);
+  // Promotes the standbys of a consistency group together, because they must share one writer.
+  // Returns false if the manager has released one of them.
+  bool promote_standbys(uint64_t consistency_group_id);
   static void update_sessions(Entry& entry);
   std::shared_ptr<SnapshotEpoch> get_snapshot_clock(uint64_t consistency_group_id) const;
 
@@ -56,6 +65,7 @@ class ExportTable {
   // Includes every volume whose session is not fenced or not serving, so that the work of an
   // update does not depend on the number of volumes.
   std::set<uint64_t> starting_volume_ids_;
+  std::set<uint64_t> promoted_volume_ids_;
 };
 
 }  // namespace steadydisk

@@ -21,7 +21,7 @@ GroupClient::GroupClient(GatewayContext& context, Owner& owner, SnapshotEpoch& s
                          GroupId group_id, std::vector<Member> placement)
     : context_(context),
       owner_(owner),
-      snapshot_clock_(snapshot_clock),
+      snapshot_clock_(&snapshot_clock),
       stream_(context.pool, group_id, {}, kCommitTimeout, *this) {
   set_placement(std::move(placement));
 }
@@ -34,16 +34,32 @@ void GroupClient::set_placement(std::vector<Member> placement) {
   stream_.get_locator().set_placement(std::move(placement));
 }
 
-void GroupClient::commit_fence(const Fence& fence) {
+void GroupClient::commit_fence(const Fence& fence, bool is_renewal) {
   cancel_operations();
-  pending_operations_.push_back({[this](const Result<>&) { owner_.handle_fence_commit(); }});
-  stream_.set_attachment(fence.attachment);
+  fence_attachment_ = fence.attachment;
+  pending_operations_.push_back({[this](const Result<>&) {
+    stream_.set_attachment(fence_attachment_);
+    last_sequence_ = 0;
+    owner_.handle_fence_commit();
+  }});
+  if (!is_renewal) {
+    stream_.set_attachment(fence.attachment);
+  }
   stream_.submit(fence);
+}
+
+bool GroupClient::is_superseded_by(AttachmentEpoch attachment) const {
+  return attachment > std::max(stream_.get_attachment(), fence_attachment_);
+}
+
+void GroupClient::commit_barrier(Callback<AttachmentEpoch> on_done) {
+  pending_operations_.push_back({.on_barrier = std::move(on_done)});
+  stream_.submit(Barrier{});
 }
 
 void GroupClient::commit_mutation(Mutation mutation, Callback<Result<>> on_done) {
   mutation.sequence = ++last_sequence_;
-  mutation.snapshot_epoch = snapshot_clock_;
+  mutation.snapshot_epoch = *snapshot_clock_;
   pending_operations_.push_back({std::move(on_done)});
   stream_.submit(std::move(mutation));
 }
@@ -65,7 +81,11 @@ void GroupClient::cancel_operations() {
 }
 
 void GroupClient::handle_commit(const CommitReply& reply, size_t operation_count) {
-  snapshot_clock_ = std::max(snapshot_clock_, reply.snapshot_epoch);
+  // A barrier also commits after the volume has been fenced and has left the consistency group,
+  // when its epochs no longer belong on this clock.
+  if (pending_operations_.front().on_done) {
+    *snapshot_clock_ = std::max(*snapshot_clock_, reply.snapshot_epoch);
+  }
   is_watermark_missing_ = false;
   for (size_t index = 0; index < operation_count; ++index) {
     PendingOperation operation = std::move(pending_operations_.front());
@@ -75,6 +95,8 @@ void GroupClient::handle_commit(const CommitReply& reply, size_t operation_count
           make_error(ErrorCode::kNoSpace, "a node of group_id={} is full", stream_.get_group_id()));
     } else if (operation.on_done) {
       operation.on_done({});
+    } else if (operation.on_barrier) {
+      operation.on_barrier(reply.attachment.value_or(AttachmentEpoch{}));
     }
   }
 }
@@ -136,7 +158,7 @@ void GroupClient::avoid_member(MemberId member_id, Duration duration) {
 
 void GroupClient::record_read(const ReadReply& reply) {
   stream_.raise_watermark(reply.position);
-  snapshot_clock_ = std::max(snapshot_clock_, reply.snapshot_epoch);
+  *snapshot_clock_ = std::max(*snapshot_clock_, reply.snapshot_epoch);
   is_watermark_missing_ = false;
 }
 

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <deque>
+#include <memory>
 #include <vector>
 
 #include "client/commit_stream.h"
@@ -11,6 +12,8 @@
 #include "gateway/range_lock.h"
 
 namespace steadydisk {
+
+class OriginGroup;
 
 // One export's state in one group: its watermark, sequence numbers, locks and known members.
 class GroupClient final : private CommitStream::Observer {
@@ -35,8 +38,18 @@ class GroupClient final : private CommitStream::Observer {
   PartialBlockCache& get_cache() { return cache_; }
   void set_placement(std::vector<Member> placement);
 
-  // Precedes all mutations, and replaces an unfinished fence.
-  void commit_fence(const Fence& fence);
+  void set_snapshot_clock(SnapshotEpoch& snapshot_clock) { snapshot_clock_ = &snapshot_clock; }
+  // Null unless the volume is a clone whose copy is unfinished.
+  const std::shared_ptr<OriginGroup>& get_origin() const { return origin_; }
+  void set_origin(std::shared_ptr<OriginGroup> origin) { origin_ = std::move(origin); }
+
+  // No mutation may be pending. It replaces an unfinished fence. A renewal is refused if the group
+  // has had another attachment since this client's last fence.
+  void commit_fence(const Fence& fence, bool is_renewal);
+  // True if `attachment` is newer than this client's, and than its unfinished fence.
+  bool is_superseded_by(AttachmentEpoch attachment) const;
+  // Raises the watermark to the group's commit position, and reports the group's attachment.
+  void commit_barrier(Callback<AttachmentEpoch> on_done);
   // Assigns the sequence number and the snapshot epoch. The only error is kNoSpace.
   void commit_mutation(Mutation mutation, Callback<Result<>> on_done);
   // Makes sure that the group has a primary, and learns its committed membership.
@@ -57,6 +70,7 @@ class GroupClient final : private CommitStream::Observer {
   struct PendingOperation {
     Callback<Result<>> on_done;  // Null for a barrier.
     bool is_emptied = false;
+    Callback<AttachmentEpoch> on_barrier;
   };
   struct AvoidedMember {
     MemberId member_id;
@@ -72,7 +86,9 @@ class GroupClient final : private CommitStream::Observer {
 
   GatewayContext& context_;
   Owner& owner_;
-  SnapshotEpoch& snapshot_clock_;
+  SnapshotEpoch* snapshot_clock_;
+  std::shared_ptr<OriginGroup> origin_;
+  AttachmentEpoch fence_attachment_;  // Of the last commit_fence().
   CommitStream stream_;
   std::deque<PendingOperation> pending_operations_;  // Parallel to the stream's queue.
   uint64_t last_sequence_ = 0;

@@ -4,6 +4,7 @@
 
 #include "base/rare_path.h"
 #include "client/backoff.h"
+#include "gateway/origin_read.h"
 
 namespace steadydisk {
 namespace {
@@ -21,6 +22,8 @@ constexpr Duration kBarrierDelay = 5ms;
 constexpr Duration kRepairTimeout = 3s;
 constexpr Duration kLaggingMemberAvoidance = 5ms;
 constexpr Duration kUnusableMemberAvoidance = 200ms;
+constexpr Duration kInitialOriginTimeout = 250ms;
+constexpr Duration kMaxOriginTimeout = 4 * kRepairTimeout;
 
 }  // namespace
 
@@ -63,6 +66,8 @@ GroupRead::GroupRead(GroupClient& group, Kind kind, BlockRange blocks, SnapshotE
       sources_{Source(*this), Source(*this), Source(*this)} {
   start_round();
 }
+
+GroupRead::~GroupRead() = default;
 
 HedgeDelay& GroupRead::get_hedge_delay() const {
   if (options_.is_background) {
@@ -219,7 +224,11 @@ void GroupRead::handle_read_reply(Source& source, bool is_confirm, ReadReply&& r
   } else if (!is_reply_valid(reply)) {
     count_rare_path<"gateway.invalid_read_reply">();
     source.is_corrupt = true;
+  } else if (!reply.uncopied_blocks.empty() && !group_.get_origin()) {
+    count_rare_path<"gateway.member_missed_end_of_copy">();
+    group_.avoid_member(source.member.id, kUnusableMemberAvoidance);
   } else if (!data_reply_) {
+    data_member_id_ = source.member.id;
     data_reply_ = std::move(reply);
   }
   advance_round();
@@ -229,7 +238,7 @@ void GroupRead::handle_rejection(Source& source, const Rejection& rejection) {
   CommitStream& stream = group_.get_stream();
   stream.get_locator().adopt_membership(rejection.membership);
   if (rejection.reason == Reason::kFenced && !is_snapshot() &&
-      rejection.attachment > stream.get_attachment()) {
+      group_.is_superseded_by(rejection.attachment)) {
     on_done_(make_error(ErrorCode::kFenced, "group_id={} has grant={} restart_count={}",
                         stream.get_group_id(), rejection.attachment.grant,
                         rejection.attachment.restart_count));
@@ -275,6 +284,9 @@ void GroupRead::handle_rejection(Source& source, const Rejection& rejection) {
 }
 
 bool GroupRead::is_reply_valid(const ReadReply& reply) const {
+  if (!reply.uncopied_blocks.is_valid()) {
+    return false;
+  }
   if (kind_ == Kind::kAllocation) {
     return reply.kind == kind_ && reply.allocated_blocks.is_valid();
   }
@@ -309,7 +321,35 @@ void GroupRead::advance_round() {
   if (kind_ == Kind::kData && data_reply_->data.empty()) {
     data_reply_->data = group_.get_context().get_zeroes(size_t{blocks_.count} * kBlockSize);
   }
+  if (!data_reply_->uncopied_blocks.empty()) {
+    read_origin();
+    return;
+  }
   on_done_(std::move(*data_reply_));
+}
+
+void GroupRead::read_origin() {
+  for (Source& source : sources_) {
+    source.exchange.close();
+  }
+  if (!group_.get_origin()) {
+    end_round();  // The copy has ended since the reply arrived.
+    return;
+  }
+  deadline_.cancel();
+  origin_read_ = std::make_unique<OriginRead>(
+      group_.get_origin(), blocks_, *std::exchange(data_reply_, std::nullopt), options_,
+      compute_backoff(kInitialOriginTimeout, round_count_, kMaxOriginTimeout),
+      [this](Result<ReadReply> reply) {
+        if (reply || reply.error().code == ErrorCode::kCorruption) {
+          on_done_(std::move(reply));
+          return;
+        }
+        // Destroying the read destroys this closure.
+        const std::unique_ptr<OriginRead> read = std::move(origin_read_);
+        group_.avoid_member(data_member_id_, kUnusableMemberAvoidance);
+        end_round();
+      });
 }
 
 }  // namespace steadydisk

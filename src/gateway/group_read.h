@@ -7,6 +7,8 @@
 
 namespace steadydisk {
 
+class OriginRead;
+
 // Reads the data, the allocation or the changes of a group's blocks, with hedging and unlimited
 // retries. It proceeds in rounds. A round names one committed membership, and only its own replies
 // count.
@@ -23,6 +25,7 @@ class GroupRead {
   GroupRead(GroupClient& group, ReadRequest::Kind kind, BlockRange blocks,
             SnapshotEpoch snapshot_epoch, Callback<Result<ReadReply>> on_done,
             Options options = {});
+  ~GroupRead();
 
  private:
   enum class Progress : uint8_t { kUnsent, kPending, kEnded };
@@ -58,6 +61,7 @@ class GroupRead {
   bool is_reply_valid(const ReadReply& reply) const;
   bool is_data_source_stalled(const Source& alternative) const;
   void advance_round();
+  void read_origin();
 
   GroupClient& group_;
   NodePool& pool_;
@@ -78,6 +82,8 @@ class GroupRead {
   uint64_t membership_version_ = 0;
   std::array<Source, kReplicaCount> sources_;
   std::optional<ReadReply> data_reply_;
+  MemberId data_member_id_ = 0;
+  std::unique_ptr<OriginRead> origin_read_;
   bool is_hedged_ = false;
   bool needs_barrier_ = false;
 };

@@ -149,6 +149,18 @@ void RequestQueue::start_serving() {
   fill_window(bulk_window_);
 }
 
+void RequestQueue::pause_serving(Callback<> on_idle) {
+  is_serving_ = false;
+  on_idle_ = std::move(on_idle);
+  report_if_idle();
+}
+
+void RequestQueue::report_if_idle() {
+  if (on_idle_ && small_window_.piece_count + bulk_window_.piece_count == 0) {
+    std::exchange(on_idle_, nullptr)();
+  }
+}
+
 // Requests take turns, so that zeroing a whole volume does not hold up the requests behind it.
 // Paced ones do not: they would all end together, and their successors would arrive as one burst.
 void RequestQueue::fill_window(Window& window) {
@@ -278,6 +290,7 @@ void RequestQueue::finish_piece(std::list<Piece>::iterator piece, Result<> resul
     requests_.erase(request);
   }
   fill_window(window);
+  report_if_idle();
 }
 
 void RequestQueue::stop_splitting(std::list<Request>::iterator request) {
@@ -315,6 +328,7 @@ void RequestQueue::cancel_requests(const Lifetime& client) {
     });
     request = request->pieces.empty() ? requests_.erase(request) : std::next(request);
   }
+  report_if_idle();
   fill_window(small_window_);
   fill_window(bulk_window_);
 }

@@ -45,6 +45,9 @@ class RequestQueue {
   // Requests wait until this call.
   void start_serving();
   bool is_serving() const { return is_serving_; }
+  // Starts no more pieces until start_serving(). `on_idle`, if set, runs once none is in flight,
+  // possibly inside this call, and must only schedule work.
+  void pause_serving(Callback<> on_idle);
   // Zero is unlimited. The limits also apply to the requests that are waiting.
   void set_limits(uint64_t iops, uint64_t bytes_per_second);
   // Drops the client's requests, except for the writes that have a sequence number.
@@ -100,6 +103,7 @@ class RequestQueue {
   void stop_splitting(std::list<Request>::iterator request);
   void abandon_writes(const Lifetime* client);
   void complete_request(Request& request);
+  void report_if_idle();
 
   GatewayContext& context_;
   const std::vector<std::unique_ptr<GroupClient>>& groups_;
@@ -107,6 +111,7 @@ class RequestQueue {
   SnapshotEpoch snapshot_epoch_;
   Callback<const Error&> on_fenced_;
   bool is_serving_ = false;
+  Callback<> on_idle_;
   std::optional<Error> failure_;
   RateLimiter iops_limiter_;
   RateLimiter bandwidth_limiter_;

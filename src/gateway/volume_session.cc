@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/rare_path.h"
+#include "gateway/origin_read.h"
 #include "group/layout.h"
 
 namespace steadydisk {
@@ -26,7 +27,8 @@ std::vector<Member> list_members(const proto::GroupPlacement& placement) {
 
 class VolumeSession::Handle final : public Volume {
  public:
-  explicit Handle(std::shared_ptr<VolumeSession> session) : session_(std::move(session)) {
+  explicit Handle(std::shared_ptr<VolumeSession> session)
+      : session_(std::move(session)), size_(session_->size_) {
     ++session_->handle_count_;
     if (session_->is_snapshot_) {
       snapshot_hold_.emplace(session_->open_snapshots_, session_->volume_id_,
@@ -35,11 +37,14 @@ class VolumeSession::Handle final : public Volume {
   }
   ~Handle() override {
     --session_->handle_count_;
+    if (session_->standby_gate_) {
+      session_->standby_gate_->cancel_requests(lifetime_);
+    }
     session_->requests_.cancel_requests(lifetime_);
     session_->change_queries_.cancel_requests(lifetime_);
   }
 
-  uint64_t get_size() const override { return session_->size_; }
+  uint64_t get_size() const override { return size_; }
   bool is_read_only() const override { return session_->is_snapshot_; }
 
   void read(uint64_t offset, uint32_t size, VolumeRequest::ReadCallback on_done) override {
@@ -94,17 +99,22 @@ class VolumeSession::Handle final : public Volume {
   void submit_request(uint64_t offset, uint64_t size, Buffer data,
                       Callback<Result<Value>> on_done) {
     check_range(offset, size);
-    session_->requests_.submit(
-        {.client = &lifetime_,
-         .offset = offset,
-         .end_offset = offset + size,
-         .data = std::move(data),
-         .on_done = decltype(VolumeRequest::on_done)(std::in_place_type<Callback<Result<Value>>>,
-                                                     std::move(on_done)),
-         .is_background = is_background_});
+    VolumeRequest request{.client = &lifetime_,
+                          .offset = offset,
+                          .end_offset = offset + size,
+                          .data = std::move(data),
+                          .on_done = decltype(VolumeRequest::on_done)(
+                              std::in_place_type<Callback<Result<Value>>>, std::move(on_done)),
+                          .is_background = is_background_};
+    if (session_->standby_gate_ && !session_->has_ended()) {
+      session_->standby_gate_->submit_request(std::move(request));
+    } else {
+      session_->requests_.submit(std::move(request));
+    }
   }
 
   std::shared_ptr<VolumeSession> session_;
+  uint64_t size_;  // NBD cannot announce a resize.
   bool is_background_ = false;
   std::optional<OpenSnapshots::Hold> snapshot_hold_;
   std::map<std::string, OpenSnapshots::Hold> base_holds_;
@@ -116,6 +126,12 @@ VolumeSession::VolumeSession(GatewayContext& context, const proto::VolumeAssignm
     : VolumeSession(context, assignment, assignment.name(), assignment.size_bytes(), 0,
                     std::move(snapshot_clock), std::move(on_change)) {
   set_limits(assignment.limits());
+  if (assignment.is_standby()) {
+    standby_gate_ =
+        std::make_unique<StandbyGate>(groups_, requests_, grant_, [this] { on_change_(); });
+    required_restart_count_ = 0;
+    is_fence_committed_ = true;
+  }
 }
 
 VolumeSession::VolumeSession(GatewayContext& context, const proto::VolumeAssignment& assignment,
@@ -129,36 +145,99 @@ VolumeSession::VolumeSession(GatewayContext& context, const proto::VolumeAssignm
 VolumeSession::VolumeSession(GatewayContext& context, const proto::VolumeAssignment& assignment,
                              std::string name, uint64_t size, SnapshotEpoch snapshot_epoch,
                              std::shared_ptr<SnapshotEpoch> snapshot_clock, Callback<> on_change)
-    : open_snapshots_(context.open_snapshots),
+    : context_(context),
+      open_snapshots_(context.open_snapshots),
       volume_id_(assignment.volume_id()),
       snapshot_epoch_(snapshot_epoch),
       name_(std::move(name)),
       size_(size),
       is_snapshot_(snapshot_epoch != 0),
       grant_(assignment.grant()),
+      fence_grant_{grant_, size},
+      assigned_grant_(fence_grant_),
       session_id_(context.pool.get_runtime().random.draw_bits() | 1),
       snapshot_clock_(std::move(snapshot_clock)),
       on_change_(std::move(on_change)),
+      is_assigned_as_owner_(!assignment.is_standby()),
       requests_(context, groups_, name_, snapshot_epoch,
                 [this](const Error& error) { end_session(error); }),
       change_queries_(context.pool.get_runtime().loop, groups_, snapshot_epoch) {
   change_queries_.update_bases(assignment);
-  for (const proto::GroupPlacement& placement : assignment.groups()) {
-    groups_.push_back(std::make_unique<GroupClient>(context, static_cast<Owner&>(*this),
-                                                    *snapshot_clock_, placement.group_id(),
-                                                    list_members(placement)));
-  }
+  update_groups(assignment);
 }
 
 std::unique_ptr<Volume> VolumeSession::open_handle(std::shared_ptr<VolumeSession> session) {
   return std::make_unique<Handle>(std::move(session));
 }
 
-void VolumeSession::update_placement(const proto::VolumeAssignment& assignment) {
+void VolumeSession::set_snapshot_clock(std::shared_ptr<SnapshotEpoch> snapshot_clock) {
+  *snapshot_clock = std::max(*snapshot_clock, *snapshot_clock_);
+  snapshot_clock_ = std::move(snapshot_clock);
+  for (const auto& group : groups_) {
+    group->set_snapshot_clock(*snapshot_clock_);
+  }
+}
+
+bool VolumeSession::can_continue(const proto::VolumeAssignment& assignment) const {
+  return assignment.grant() == grant_ ||
+         (assignment.grant() > grant_ && !has_ended() && !assignment.is_standby() &&
+          assignment.first_grant() != 0 && assignment.first_grant() <= grant_);
+}
+
+void VolumeSession::update_assignment(const proto::VolumeAssignment& assignment) {
   change_queries_.update_bases(assignment);
   set_limits(assignment.limits());
-  for (int index = 0; index < std::min<int>(assignment.groups_size(), groups_.size()); ++index) {
-    groups_[index]->set_placement(list_members(assignment.groups(index)));
+  update_groups(assignment);
+  if (!is_snapshot_) {
+    assigned_grant_ = {assignment.grant(), assignment.size_bytes()};
+    is_assigned_as_owner_ |= !assignment.is_standby();
+    request_renewal_if_due();
+  }
+}
+
+void VolumeSession::update_groups(const proto::VolumeAssignment& assignment) {
+  for (int index = 0; index < assignment.groups_size(); ++index) {
+    const proto::GroupPlacement& placement = assignment.groups(index);
+    if (static_cast<size_t>(index) == groups_.size()) {
+      groups_.push_back(std::make_unique<GroupClient>(context_, static_cast<Owner&>(*this),
+                                                      *snapshot_clock_, placement.group_id(),
+                                                      std::vector<Member>{}));
+    }
+    GroupClient& group = *groups_[index];
+    group.set_placement(list_members(placement));
+    if (index >= assignment.origin_groups_size()) {
+      group.set_origin(nullptr);
+      continue;
+    }
+    const proto::GroupPlacement& origin = assignment.origin_groups(index);
+    if (!group.get_origin()) {
+      group.set_origin(std::make_shared<OriginGroup>(context_, origin.group_id(),
+                                                     assignment.origin_snapshot_epoch()));
+    }
+    group.get_origin()->get_client().set_placement(list_members(origin));
+  }
+}
+
+bool VolumeSession::needs_promotion() const {
+  return standby_gate_ && !has_ended() &&
+         (is_assigned_as_owner_ || standby_gate_->needs_promotion());
+}
+
+void VolumeSession::promote_standby() {
+  count_rare_path<"gateway.standby_promoted">();
+  requests_.pause_serving(nullptr);
+  std::exchange(standby_gate_, nullptr)->release_requests();
+  is_fence_committed_ = false;
+  required_restart_count_ = has_ended() ? 0 : 1;
+}
+
+// The higher restart count makes the gateway save the assignment before the old one stops working.
+void VolumeSession::request_renewal_if_due() {
+  if (is_owner_ && is_fence_committed_ && assigned_grant_.number > grant_) {
+    count_rare_path<"gateway.attachment_renewed">();
+    fence_grant_ = assigned_grant_;
+    is_fence_committed_ = false;
+    required_restart_count_ = restart_count_ + 1;
   }
 }
 
@@ -170,26 +249,42 @@ void VolumeSession::set_limits(const proto::VolumeLimits& limits) {
 
 void VolumeSession::start_fence(uint64_t restart_count) {
   required_restart_count_ = 0;
-  for (const auto& group : groups_) {
-    group->commit_fence({{grant_, restart_count}, session_id_});
+  restart_count_ = restart_count;
+  // A fence restarts the sequence numbers, so no mutation may be in flight.
+  requests_.pause_serving([this] {
+    context_.pool.get_runtime().loop.defer(lifetime_.bind([this] { send_fences(); }));
+  });
+}
+
+void VolumeSession::send_fences() {
+  unfenced_group_count_ = has_ended() ? 0 : get_group_count(fence_grant_.size_bytes);
+  for (size_t index = 0; index < unfenced_group_count_; ++index) {
+    groups_[index]->commit_fence({{fence_grant_.number, restart_count_}, session_id_}, is_owner_);
   }
 }
 
 void VolumeSession::start_serving() {
   if (!requests_.is_serving()) {
     requests_.start_serving();
+  }
+  if (!standby_gate_ && !std::exchange(has_served_writes_, true)) {
     change_queries_.start_serving();
   }
 }
 
 void VolumeSession::handle_fence_commit() {
-  if (++fenced_group_count_ == groups_.size()) {
-    on_change_();
+  if (--unfenced_group_count_ > 0) {
+    return;
   }
+  is_owner_ = is_fence_committed_ = true;
+  grant_ = fence_grant_.number;
+  size_ = fence_grant_.size_bytes;
+  request_renewal_if_due();
+  on_change_();
 }
 
 void VolumeSession::handle_newer_attachment(AttachmentEpoch attachment) {
-  if (requests_.is_serving() || attachment.grant != grant_) {
+  if (is_owner_ || attachment.grant != grant_) {
     end_session({ErrorCode::kFenced, fmt::format("a group has grant={} restart_count={}",
                                                  attachment.grant, attachment.restart_count)});
     return;
@@ -197,7 +292,6 @@ void VolumeSession::handle_newer_attachment(AttachmentEpoch attachment) {
   // The state file was lost or is old. No request has been served under the refused attachment.
   count_rare_path<"gateway.restart_count_outdated">();
   cancel_group_operations();
-  fenced_group_count_ = 0;
   required_restart_count_ = attachment.restart_count + 1;
   on_change_();
 }
@@ -213,6 +307,9 @@ void VolumeSession::end_session(const Error& error) {
   cancel_group_operations();
   requests_.fail_requests(failure);
   change_queries_.fail_requests(failure);
+  if (standby_gate_) {
+    standby_gate_->release_requests();
+  }
   on_change_();
 }
 

@@ -8,12 +8,14 @@
 #include "gateway/change_queue.h"
 #include "gateway/group_client.h"
 #include "gateway/request_queue.h"
+#include "gateway/standby_gate.h"
 #include "volume/volume.h"
 
 namespace steadydisk {
 
-// One export: a volume under one grant, or a snapshot. Its handles share ownership, so that they
-// keep failing after it has ended.
+// One export: an attachment of a volume, or a snapshot. Its handles share ownership, so that they
+// keep failing after it has ended. A higher grant of the same attachment renews the session: it
+// fences the groups again, and its handles notice only a pause.
 class VolumeSession final : private GroupClient::Owner {
  public:
   // The volume itself. It waits for start_fence() and then start_serving(). `on_change` reports
@@ -30,14 +32,24 @@ class VolumeSession final : private GroupClient::Owner {
 
   uint64_t get_grant() const { return grant_; }
   const std::shared_ptr<SnapshotEpoch>& get_snapshot_clock() const { return snapshot_clock_; }
-  void update_placement(const proto::VolumeAssignment& assignment);
+  void set_snapshot_clock(std::shared_ptr<SnapshotEpoch> snapshot_clock);
+  // False if the volume's session must end, and another one begin, for this assignment.
+  bool can_continue(const proto::VolumeAssignment& assignment) const;
+  void update_assignment(const proto::VolumeAssignment& assignment);
+
+  // A migration's destination serves reads without a fence, until promote_standby() asks for one.
+  bool is_standby() const { return standby_gate_ != nullptr; }
+  bool needs_promotion() const;
+  void promote_standby();
 
   // The lowest restart count that start_fence() may use, or zero if no fence is waiting to start.
   uint64_t get_required_restart_count() const { return required_restart_count_; }
   // `restart_count` must be durable.
   void start_fence(uint64_t restart_count);
-  bool is_fence_committed() const { return fenced_group_count_ == groups_.size(); }
+  // Also true for a standby.
+  bool is_fence_committed() const { return is_fence_committed_; }
   void start_serving();
+  bool has_served_writes() const { return has_served_writes_; }
 
   // Fails all present and future requests.
   void end_session(const Error& error);
@@ -46,6 +58,10 @@ class VolumeSession final : private GroupClient::Owner {
 
  private:
   class Handle;
+  struct Grant {
+    uint64_t number = 0;
+    uint64_t size_bytes = 0;
+  };
 
   VolumeSession(GatewayContext& context, const proto::VolumeAssignment& assignment,
                 std::string name, uint64_t size, SnapshotEpoch snapshot_epoch,
@@ -55,25 +71,38 @@ class VolumeSession final : private GroupClient::Owner {
   void handle_newer_attachment(AttachmentEpoch attachment) override;
   void set_limits(const proto::VolumeLimits& limits);
   void cancel_group_operations();
+  void update_groups(const proto::VolumeAssignment& assignment);
+  void request_renewal_if_due();
+  void send_fences();
 
+  GatewayContext& context_;
   OpenSnapshots& open_snapshots_;
   uint64_t volume_id_;
   SnapshotEpoch snapshot_epoch_;
   std::string name_;
   uint64_t size_;
   bool is_snapshot_;
-  uint64_t grant_;
+  uint64_t grant_;        // The first, or that of the last renewal that has committed.
+  Grant fence_grant_;     // Of the last fence that was requested.
+  Grant assigned_grant_;  // The newest.
   // Random for each session, not each process: a second session under one grant would restart the
   // sequence numbers, so the groups must refuse its fence.
   uint64_t session_id_;
   std::shared_ptr<SnapshotEpoch> snapshot_clock_;
   Callback<> on_change_;
   uint64_t required_restart_count_ = 1;
-  size_t fenced_group_count_ = 0;
+  uint64_t restart_count_ = 0;
+  size_t unfenced_group_count_ = 0;
+  bool is_fence_committed_ = false;
+  bool is_owner_ = false;  // A fence has committed in all groups, so the next one is a renewal.
+  bool is_assigned_as_owner_;
+  bool has_served_writes_ = false;
   size_t handle_count_ = 0;
   std::vector<std::unique_ptr<GroupClient>> groups_;
   RequestQueue requests_;
   ChangeQueue change_queries_;
+  std::unique_ptr<StandbyGate> standby_gate_;
+  Lifetime lifetime_;
 };
 
 }  // namespace steadydisk

@@ -290,6 +290,7 @@ void Primary::send_commit_reply(const Waiter& waiter) {
                                .device_us = last_device_us_}};
   if (!waiter.is_mutation) {
     reply.membership = log.get_committed_membership();
+    reply.attachment = log.get_head().fence.attachment;
   }
   context_.node.transport.send_reply(waiter.channel, std::move(reply));
 }
