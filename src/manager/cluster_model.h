@@ -43,7 +43,8 @@ struct NodeState {
   Instant deadline;                // It is down if it stays silent until then.
   Instant last_absence_time;       // When it was last late, or changed its liveness.
   Instant last_irregularity_time;  // The same, or slow.
-  bool is_late = false;            // Silent for a third of the timeout.
+  Duration heartbeat_jitter{};     // A decaying peak of the delay of its heartbeats.
+  bool is_late = false;            // Silent for a third of the timeout, or longer after jitter.
   bool is_slow = false;
   bool is_mark_dirty = false;
   bool has_full_report = false;  // On the current connection.

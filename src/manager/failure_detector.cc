@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/rare_path.h"
+#include "control/heartbeat_timing.h"
 
 namespace steadydisk {
 namespace {
@@ -21,9 +22,20 @@ constexpr Duration kMaxGracePeriod = 3s;
 // After a power loss the hosts boot at different times. Replacing the last third of them would
 // only compete with their return.
 constexpr Duration kMassFailureHoldTime = 30s;
+// A timeout grows by this multiple of the heartbeats' jitter, which halves in about 4 s.
+constexpr int kJitterRatio = 4;
+constexpr int kJitterDecayDivisor = 256;
 // A slow node's mean device delay exceeds both this floor and a multiple of the median.
 constexpr double kMinSlowDelayUs = 3000;
 constexpr double kSlowDelayRatio = 5;
+
+// Reorders `values`, which is not empty.
+template <typename Value>
+Value find_median(std::vector<Value>& values) {
+  const auto median = values.begin() + (std::ssize(values) - 1) / 2;
+  std::ranges::nth_element(values, median);
+  return *median;
+}
 
 }  // namespace
 
@@ -42,6 +54,12 @@ void set_liveness(const LeaderContext& context, NodeState& node, NodeState::Live
   }
   context.pool.set_node_down(node.record.id(), node.is_down());
   context.state.mark_node_dirty(node);
+}
+
+void record_heartbeat_delay(const LeaderContext& context, NodeState& node) {
+  const Duration delay = context.get_time() - node.presence.last_message_time - kHeartbeatInterval;
+  node.heartbeat_jitter =
+      std::max(node.heartbeat_jitter, std::min(delay, context.options.node_timeout / 2));
 }
 
 FailureDetector::FailureDetector(const LeaderContext& context)
@@ -70,6 +88,7 @@ void FailureDetector::run_tick() {
     count_rare_path<"manager.paused">();
     extend_deadlines(std::min(kMaxGracePeriod, context_.options.node_timeout + 2 * pause));
   }
+  update_overload_allowance();
   detect_silence();
   detect_mass_failure();
   if (++tick_count_ % kTicksPerSample == 0) {
@@ -97,18 +116,34 @@ void FailureDetector::wait_for_registrations() {
   }
 }
 
+// The median, so that a few erratic nodes do not delay the detection of the others' failures.
+void FailureDetector::update_overload_allowance() {
+  std::vector<Duration> jitters;
+  for (NodeState& node : context_.state.get_nodes()) {
+    node.heartbeat_jitter -= node.heartbeat_jitter / kJitterDecayDivisor;
+    if (node.is_up()) {
+      jitters.push_back(node.heartbeat_jitter);
+    }
+  }
+  overload_allowance_ = jitters.empty() ? Duration::zero() : kJitterRatio * find_median(jitters);
+}
+
 void FailureDetector::detect_silence() {
   const Instant now = context_.get_time();
   for (NodeState& node : context_.state.get_nodes()) {
-    const bool was_late =
-        std::exchange(node.is_late, node.deadline - now < context_.options.node_timeout * 2 / 3);
+    // A node's own jitter delays only the early replacement, which then cannot flap.
+    const Duration allowance = std::max(overload_allowance_, kJitterRatio * node.heartbeat_jitter);
+    const Instant late_time = std::min(
+        get_down_time(node), node.deadline + allowance - context_.options.node_timeout * 2 / 3);
+    const bool was_late = std::exchange(node.is_late, now > late_time);
     if (node.is_late && !was_late) {
+      spdlog::info("node '{}' is late", node.record.name());
       context_.state.mark_node_dirty(node);
     }
     if (node.is_late) {
       node.last_irregularity_time = node.last_absence_time = now;
     }
-    if (now >= node.deadline) {
+    if (now >= get_down_time(node)) {
       set_liveness(context_, node, NodeState::Liveness::kDown);
     }
   }
@@ -166,9 +201,7 @@ void FailureDetector::sample_statistics() {
   if (delays_us.empty()) {
     return;
   }
-  const auto median = delays_us.begin() + (std::ssize(delays_us) - 1) / 2;
-  std::ranges::nth_element(delays_us, median);
-  const double limit_us = std::max(kMinSlowDelayUs, kSlowDelayRatio * *median);
+  const double limit_us = std::max(kMinSlowDelayUs, kSlowDelayRatio * find_median(delays_us));
   for (NodeState& node : context_.state.get_nodes()) {
     node.is_slow = node.is_up() && node.mean_device_delay_us > limit_us;
     if (node.is_slow) {

@@ -19,6 +19,8 @@ constexpr Duration kSweepInterval = 250ms;
 constexpr int kMaxGroupsPerSweep = 8192;
 // Allows the reports that follow a commit to arrive.
 constexpr Duration kBarrierInterval = 1s;
+// The sweep renews it, so a backfill starts this long after its reason or the manager has gone.
+constexpr Duration kFillDeferralLease = 2s;
 
 }  // namespace
 
@@ -110,6 +112,7 @@ void GroupReconciler::reconcile_group(GroupEntry& group) {
   state_.set_incoming_bytes(group, {health.get_missing_bytes(0), health.get_missing_bytes(1),
                                     health.get_missing_bytes(2)});
   create_members(group, health);
+  defer_backfills(group, health);
   commit_membership(group, health);
   commit_volume_operations(group);
   if (!health.has_primary()) {
@@ -176,6 +179,35 @@ void GroupReconciler::create_members(GroupEntry& group, const GroupHealth& healt
     if (health.voters[index].condition == MemberCondition::kUncreated) {
       nodes_.create_replica(group, group.record.voters(index));
     }
+  }
+}
+
+// A replacement copies no old data while the member that it replaces is likely to return, and two
+// other voters are complete.
+void GroupReconciler::defer_backfills(const GroupEntry& group, const GroupHealth& health) {
+  const proto::GroupRecord& record = group.record;
+  if (record.retired().empty() ||
+      std::ranges::count_if(health.voters, &MemberHealth::has_all_data) != kReplicaCount - 1) {
+    return;
+  }
+  const auto index =
+      std::ranges::find_if_not(health.voters, &MemberHealth::has_all_data) - health.voters.begin();
+  const proto::MemberRecord& voter = record.voters(static_cast<int>(index));
+  const auto replaced =
+      std::ranges::find(record.retired(), voter.replaced_member_id(), &proto::MemberRecord::id);
+  if (replaced == record.retired().end() ||
+      assess_member(state_, record, *replaced).condition == MemberCondition::kLost) {
+    return;
+  }
+  const NodeState& node = state_.get_node(replaced->node_id());
+  if (node.liveness == NodeState::Liveness::kFailed || (node.is_up() && !node.is_late)) {
+    return;
+  }
+  const Duration duration = node.is_in_maintenance() || detector_.is_mass_failure()
+                                ? kFillDeferralLease
+                                : detector_.get_down_time(node) - context_.get_time();
+  if (duration > Duration::zero()) {
+    nodes_.defer_fill(make_member(voter), duration);
   }
 }
 

@@ -26,6 +26,7 @@ class GroupReconciler {
   // Returns a voter that has been unusable on a live node for the member timeout, or zero.
   MemberId track_impairment(GroupEntry& group, const GroupHealth& health);
   void create_members(GroupEntry& group, const GroupHealth& health);
+  void defer_backfills(const GroupEntry& group, const GroupHealth& health);
   void commit_membership(GroupEntry& group, const GroupHealth& health);
   void commit_volume_operations(GroupEntry& group);
   void announce_lost_members(const GroupEntry& group);

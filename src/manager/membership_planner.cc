@@ -39,15 +39,15 @@ MemberId get_returnable_member_id(const proto::GroupRecord& group, int voter_ind
   return is_absent ? voter.id() : 0;
 }
 
-// While a voter is silent, every write waits for both others. If one of those is slow, the group
-// cannot afford the whole node timeout. See journal/failover.md.
+// While a voter is silent, every write waits for both others, and stops if one of them fails. So
+// the replacement does not wait for the node timeout, although its backfill does. See
+// journal/failover.md.
 bool needs_early_replacement(const ClusterState& state, const proto::GroupRecord& group,
                              int voter_index) {
-  const NodeId node_id = group.voters(voter_index).node_id();
-  return state.get_node(node_id).is_late &&
-         std::ranges::any_of(group.voters(), [&](const proto::MemberRecord& other) {
-           return other.node_id() != node_id && state.get_node(other.node_id()).is_slow;
-         });
+  const auto is_late = [&](const proto::MemberRecord& voter) {
+    return state.get_node(voter.node_id()).is_late;
+  };
+  return is_late(group.voters(voter_index)) && std::ranges::count_if(group.voters(), is_late) == 1;
 }
 
 }  // namespace

@@ -242,6 +242,9 @@ void NodeRegistry::handle_heartbeat(ConnectionId id, const proto::NodeHeartbeat&
   if (node == nullptr) {
     return;
   }
+  if (node->has_full_report) {
+    record_heartbeat_delay(context_, *node);
+  }
   node->presence.last_message_time = context_.get_time();
   node->deadline = context_.get_time() + context_.options.node_timeout;
   node->is_late = false;
@@ -342,6 +345,15 @@ void NodeRegistry::announce_loss(Member member, MemberId lost_member_id) {
     proto::MemberLoss& loss = *get_commands(node).add_losses();
     loss.set_member_id(member.id);
     loss.set_lost_member_id(lost_member_id);
+  }
+}
+
+void NodeRegistry::defer_fill(Member member, Duration duration) {
+  const NodeState& node = context_.state.get_node(member.node_id);
+  if (node.has_full_report) {
+    proto::FillDeferral& deferral = *get_commands(node).add_fill_deferrals();
+    deferral.set_member_id(member.id);
+    deferral.set_duration_ms(static_cast<uint32_t>(duration / 1ms));
   }
 }
 

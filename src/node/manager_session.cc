@@ -126,13 +126,14 @@ void ManagerSession::handle_commands(const proto::NodeCommands& commands) {
         creation.group_id(), creation.member_id(), make_group_state(creation));
     if (result) {
       report_replica(creation.member_id());
-      Replica* replica = parts_.replicas.find_replica(creation.member_id());
-      if (replica != nullptr && creation.fill_delay_ms() > 0) {
-        replica->defer_fill(std::chrono::milliseconds(creation.fill_delay_ms()));
-      }
     } else {
       spdlog::warn("cannot create a replica (group_id={}): {}", creation.group_id(),
                    result.error().message);
+    }
+  }
+  for (const proto::FillDeferral& deferral : commands.fill_deferrals()) {
+    if (Replica* replica = parts_.replicas.find_replica(deferral.member_id())) {
+      replica->defer_fill(std::chrono::milliseconds(deferral.duration_ms()));
     }
   }
   for (const proto::DeleteReplica& deletion : commands.deletions()) {
@@ -225,7 +226,6 @@ void ManagerSession::send_reports(bool is_full_report) {
 
 void ManagerSession::send_heartbeat(proto::NodeHeartbeat heartbeat) {
   const BlockStore& store = parts_.context.store;
-  parts_.transport.set_space_level(store.get_space_level());
   heartbeat.mutable_mark()->set_start_count(durable_start_count_);
   heartbeat.mutable_mark()->set_journal_sequence(store.get_journal_sequence());
   heartbeat.set_failure(failure_);

@@ -11,10 +11,9 @@ namespace steadydisk {
 struct Node::Services {
   Services(Node& node, NodeIdentity loaded_identity)
       : identity(std::move(loaded_identity)),
-        transport(node.runtime_, identity, node.options_.ticket_keys,
+        transport(node.runtime_, identity, *node.store_, node.options_.ticket_keys,
                   [this](ChannelId channel, Message&& message) {
                     replicas.dispatch_message(channel, std::move(message));
-                    transport.set_space_level(context.store.get_space_level());
                   }),
         context{.runtime = node.runtime_,
                 .store = *node.store_,

@@ -8,6 +8,7 @@ namespace {
 constexpr size_t kMaxQueuedPeerBytes = size_t{4} << 20;
 // A client that leaves this much unread has stopped, and will resend its requests.
 constexpr size_t kMaxQueuedReplyBytes = size_t{128} << 20;
+constexpr Duration kSpacePollInterval = 100ms;
 constexpr Duration kHelloTimeout = 10s;
 constexpr Duration kSilentLinkTimeout = 3s;
 
@@ -18,10 +19,11 @@ bool expects_reply(const Message& message) {
 
 }  // namespace
 
-NodeTransport::NodeTransport(Runtime runtime, const NodeIdentity& identity, TicketKeys ticket_keys,
-                             Callback<ChannelId, Message&&> on_message)
+NodeTransport::NodeTransport(Runtime runtime, const NodeIdentity& identity, const BlockStore& store,
+                             TicketKeys ticket_keys, Callback<ChannelId, Message&&> on_message)
     : runtime_(runtime),
       identity_(identity),
+      store_(store),
       ticket_keys_(std::move(ticket_keys)),
       on_message_(std::move(on_message)) {
   for (const PeerAddress& peer : identity.peers) {
@@ -45,7 +47,17 @@ void NodeTransport::set_peer_address(NodeId node_id, const std::string& address)
   peers_[node_id] = std::make_unique<Peer>(Peer{.address = address});
 }
 
-void NodeTransport::set_space_level(SpaceLevel level) {
+void NodeTransport::deliver_message(ChannelId channel, Message&& message) {
+  on_message_(channel, std::move(message));
+  announce_space_level();
+}
+
+void NodeTransport::announce_space_level() {
+  const SpaceLevel level = store_.get_space_level();
+  // Space is consumed by messages, but freed in the background.
+  if (level != SpaceLevel::kAvailable && !space_timer_.is_pending()) {
+    space_timer_.start(kSpacePollInterval, [this] { announce_space_level(); });
+  }
   if (std::exchange(space_level_, level) != level) {
     for (const ChannelId channel : peer_channels_) {
       channels_.at(channel).channel->send(SpaceNotice{level});
@@ -131,7 +143,7 @@ void NodeTransport::create_dialer(Link& link, const std::string& address) {
     if (const auto* notice = std::get_if<SpaceNotice>(&message)) {
       link.peer_space_level = notice->level;
     } else {
-      on_message_(0, std::move(message));
+      deliver_message(0, std::move(message));
     }
   };
   const auto handle_close = [&link](const Error&) {
@@ -169,7 +181,7 @@ void NodeTransport::handle_accepted_message(ChannelId channel, Message&& message
     }
   }
   if (!accepted.hello_timer) {
-    on_message_(channel, std::move(message));
+    deliver_message(channel, std::move(message));
     return;
   }
   // Identifiers are unique only within one cluster.
@@ -180,6 +192,7 @@ void NodeTransport::handle_accepted_message(ChannelId channel, Message&& message
   }
   accepted.hello_timer.reset();
   if (hello->sender_node_id != 0) {
+    announce_space_level();
     peer_channels_.insert(channel);
     accepted.channel->send(SpaceNotice{space_level_});
   }

@@ -18,15 +18,13 @@ namespace steadydisk {
 // accepted connection that carried the request.
 class NodeTransport final : public Transport {
  public:
-  // `on_message` receives channel 0 for a reply. `identity` must outlive the transport.
-  NodeTransport(Runtime runtime, const NodeIdentity& identity, TicketKeys ticket_keys,
-                Callback<ChannelId, Message&&> on_message);
+  // `on_message` receives channel 0 for a reply. `identity` and `store` must outlive the transport.
+  NodeTransport(Runtime runtime, const NodeIdentity& identity, const BlockStore& store,
+                TicketKeys ticket_keys, Callback<ChannelId, Message&&> on_message);
 
   // Returns the bound address.
   Result<std::string> start_listening(const std::string& address);
   void set_peer_address(NodeId node_id, const std::string& address);
-  // Tells the peers if the value has changed.
-  void set_space_level(SpaceLevel level);
   void close_accepted_channels();
 
   bool send_to_peer(NodeId node_id, const Message& message) override;
@@ -56,6 +54,9 @@ class NodeTransport final : public Transport {
   bool is_link_silent(const Link& link) const;
   bool send_on_link(NodeId node_id, Link Peer::*link_member, const Message& message);
   void create_dialer(Link& link, const std::string& address);
+  void deliver_message(ChannelId channel, Message&& message);
+  // Tells the peers if the store's level has changed.
+  void announce_space_level();
   void accept_connection(std::unique_ptr<Connection> connection);
   void handle_accepted_message(ChannelId channel, Message&& message);
   void refuse_message(ChannelId channel, const Message& message, const Error& error);
@@ -63,6 +64,7 @@ class NodeTransport final : public Transport {
 
   Runtime runtime_;
   const NodeIdentity& identity_;
+  const BlockStore& store_;
   TicketKeys ticket_keys_;
   ThrottledWarning denial_warning_;
   Callback<ChannelId, Message&&> on_message_;
@@ -71,6 +73,7 @@ class NodeTransport final : public Transport {
   std::set<ChannelId> peer_channels_;
   ChannelId last_channel_id_ = 0;
   SpaceLevel space_level_ = SpaceLevel::kAvailable;
+  Timer space_timer_{runtime_.loop};
   std::unique_ptr<Listener> listener_;
 };
 

@@ -50,6 +50,7 @@ void Replica::record_lost_member(MemberId member_id) {
 void Replica::defer_fill(Duration delay) {
   count_rare_path<"replication.fill_deferred">();
   fill_delay_timer_.start(delay, [this] { update_roles(); });
+  update_roles();
 }
 
 void Replica::handle_message(ChannelId channel, CommitRequest&& request) {
@@ -318,7 +319,15 @@ void Replica::update_restart_check() {
 }
 
 void Replica::update_gap_filler() {
-  if (!gap_filler_ && !context_.get_metadata().gaps.empty() && !fill_delay_timer_.is_pending()) {
+  if (context_.get_metadata().gaps.empty()) {
+    gap_filler_.reset();
+  } else if (fill_delay_timer_.is_pending() ||
+             !contains_member(context_.log.get_head().membership.voters, context_.self.id)) {
+    // A cancelled replacement would compete with the catch-up of the member that has returned.
+    if (std::exchange(gap_filler_, nullptr)) {
+      count_rare_path<"replication.fill_suspended">();
+    }
+  } else if (!gap_filler_) {
     gap_filler_ = std::make_unique<GapFiller>(context_);
   }
   if (gap_filler_) {

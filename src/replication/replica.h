@@ -43,8 +43,8 @@ class Replica {
   // Call once after a restart, with the manager's record of the store.
   void compare_with_record(StoreMark recorded_mark);
   void record_lost_member(MemberId member_id);
-  // Starts no fill for `delay`, because the member that this one replaces may return. It replaces
-  // an earlier delay. A fill that has started continues.
+  // Suspends filling for `delay`, because the member that this one replaces may return. It replaces
+  // an earlier delay.
   void defer_fill(Duration delay);
 
   // `channel` is the connection that carried the message.

@@ -144,6 +144,8 @@ void FaultInjector::inject_fault(Fault fault, Host& host) {
       return cut_off_gateway();
     case Fault::kReadDelay:
       return delay_reads();
+    case Fault::kSlowDisk:
+      return slow_down_disk();
     case Fault::kNodeOutage:
       for (const auto& node : cluster_.get_nodes()) {
         crash_host(*node, CrashKind::kKill);
@@ -248,6 +250,16 @@ void FaultInjector::hang_disk() {
     spdlog::info("resume the disk of {}", node.get_name());
     node.get_disk().set_hanging(false);
   });
+}
+
+void FaultInjector::slow_down_disk() {
+  NodeHost& node = *draw_element(random_, cluster_.get_nodes());
+  LatencyModel& latency = node.get_disk().get_options().latency;
+  const Duration delay = draw_log_uniform(random_, 3ms, 100ms);
+  spdlog::info("slow the disk of {} down to {} ms", node.get_name(), delay / 1ms);
+  latency = {delay, delay * 5 / 4};
+  schedule_undo(round_.duration / 2,
+                [this, &latency] { latency = cluster_.get_scenario().disk_latency; });
 }
 
 void FaultInjector::delay_reads() {

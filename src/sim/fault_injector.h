@@ -28,6 +28,7 @@ class FaultInjector {
   void delay_network();
   void duplicate_messages();
   void hang_disk();
+  void slow_down_disk();
   void delay_reads();
   void inject_etcd_errors();
   void lose_state_file();

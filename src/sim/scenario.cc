@@ -29,7 +29,8 @@ constexpr std::array<std::string_view, static_cast<size_t>(Fault::kCount)> kFaul
     "gateway_isolation",
     "read_delay",
     "node_outage",
-    "node_leave"};
+    "node_leave",
+    "slow_disk"};
 
 constexpr std::array<std::string_view, static_cast<size_t>(Damage::kCount)> kDamageNames = {
     "none",        "data_rot",       "bit_rot",    "lost_writes",  "misdirected_writes",

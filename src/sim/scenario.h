@@ -31,6 +31,7 @@ enum class Fault : uint8_t {
   kReadDelay,
   kNodeOutage,
   kNodeLeave,  // A drain or maintenance, which is cancelled later.
+  kSlowDisk,
   kCount,
 };
 

@@ -139,6 +139,58 @@ TEST_F(SlowHostTest, ReturningNodeReceivesOnlyChangedBlocks) {
   EXPECT_TRUE(verify_volume());
 }
 
+TEST_F(SlowHostTest, SecondFailureBeforeTheNodeTimeoutDelaysNoWrite) {
+  voters[0]->get_process().set_paused(true);
+  EXPECT_LT(write_for(300ms), 10ms);
+  voters[1]->get_process().set_paused(true);
+  EXPECT_LT(write_for(2s), 10ms);
+  EXPECT_TRUE(verify_volume());
+}
+
+TEST_F(SlowHostTest, PauseBelowTheNodeTimeoutStartsNoBackfillAndDoesNotFlap) {
+  const auto pause_node = [&] {
+    voters[0]->get_process().set_paused(true);
+    EXPECT_LT(write_for(400ms, /*chunk_count=*/1), 10ms);
+    const bool is_replaced = !is_voter(voters[0]);
+    voters[0]->get_process().set_paused(false);
+    EXPECT_LT(write_for(1s, /*chunk_count=*/1), 10ms);
+    return is_replaced;
+  };
+  EXPECT_TRUE(pause_node());
+  EXPECT_FALSE(pause_node());
+  EXPECT_EQ(wait_until_healthy(), std::nullopt);
+  EXPECT_TRUE(is_voter(voters[0]));
+  EXPECT_LE(sum_rebuilt_bytes(), 4 * kChunkBytes);
+}
+
+TEST_F(SlowHostTest, HeartbeatDelaysOfAllNodesLengthenTheNodeTimeout) {
+  LatencyModel& latency = world.get_network().get_options().latency;
+  latency.spike_probability = 0.5;
+  for (Duration spike = 20ms; spike < 700ms; spike = spike * 5 / 4) {
+    latency.max_spike = spike;
+    world.run_for(2s);
+  }
+  latency.spike_probability = 0;
+  world.run_for(2s);
+  EXPECT_EQ(sum_rebuilt_bytes(), 0);
+  EXPECT_EQ(list_voters(), voters);
+}
+
+TEST_F(SlowHostTest, NodeInMaintenanceIsReplacedWithoutABackfill) {
+  ASSERT_TRUE(execute_request(fmt::format(
+      "change_nodes {{ names: '{}' action: START_MAINTENANCE maintenance_seconds: 600 }}",
+      voters[0]->get_name())));
+  voters[0]->crash(CrashKind::kKill);
+  write_for(10s);
+  EXPECT_FALSE(is_voter(voters[0]));
+  EXPECT_EQ(sum_rebuilt_bytes(), 0);
+  // The loss of a second copy ends the deferral.
+  voters[1]->crash(CrashKind::kKill);
+  world.run_for(5s);
+  EXPECT_GT(sum_rebuilt_bytes(), kExtentSize / 2);
+  EXPECT_TRUE(verify_volume());
+}
+
 TEST_F(SlowHostTest, ReturningNodeCancelsTheBackfillOfItsReplacement) {
   Host* target = nullptr;
   cluster.set_message_observer([&](Host& receiver, MessageType type) {
