@@ -99,6 +99,7 @@ class Gateway::Implementation {
   void join_cluster(ClusterId cluster_id) {
     cluster_id_ = cluster_id;
     context_ = std::make_unique<GatewayContext>(runtime_, cluster_id, metrics_);
+    context_->open_snapshots.on_change = [this] { schedule_advance(); };
     exports_ = std::make_unique<ExportTable>(*context_, [this] { schedule_advance(); });
     mark_state_changed();
   }
@@ -259,6 +260,7 @@ class Gateway::Implementation {
       heartbeat.add_fencing_volume_ids(volume_id);
     }
     heartbeat.mutable_alarms()->Add(alarms_.begin(), alarms_.end());
+    context_->open_snapshots.copy_to(heartbeat);
     *heartbeat.mutable_statistics() = metrics_.get_statistics();
     manager_link_->send(message);
   }

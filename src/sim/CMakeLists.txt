@@ -1,5 +1,6 @@
 add_component(sim DEPENDS steadydisk_simio steadydisk_node steadydisk_gateway steadydisk_manager
-                          steadydisk_admin)
+                          steadydisk_admin
+              TEST_DEPENDS steadydisk_backup)
 
 add_executable(steadydisk_simulator main.cc)
 target_link_libraries(steadydisk_simulator PRIVATE steadydisk_sim)

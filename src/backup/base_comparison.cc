@@ -1,0 +1,87 @@
+#include "backup/base_comparison.h"
+
+#include <algorithm>
+
+#include "backup/change_walk.h"
+#include "backup/request_window.h"
+
+namespace steadydisk::backup {
+namespace {
+
+// Visits the changed ranges in which the volume or the base has data, and says whether the base
+// has.
+Result<> visit_candidates(const DirectClient& client, const VolumeAndBase& pair,
+                          RangeVisitor visitor) {
+  const uint64_t base_size = pair.base != nullptr ? pair.base->get_size() : 0;
+  return visit_changes(
+      client, pair.volume, pair.base_name, {0, pair.volume.get_size()},
+      [&](Interval changed, bool is_data) {
+        uint64_t offset = changed.begin;
+        const auto visit_base_hole = [&](uint64_t end) {
+          return is_data && offset < end ? visitor({offset, end}, false) : Result<>();
+        };
+        const auto visit_base_range = [&](Interval bytes, bool is_base_data) {
+          return !is_base_data ? Result<>() : visit_base_hole(bytes.begin).and_then([&] {
+            offset = bytes.end;
+            return visitor(bytes, true);
+          });
+        };
+        return (offset < base_size
+                    ? visit_changes(client, *pair.base, "",
+                                    {offset, std::min(changed.end, base_size)}, visit_base_range)
+                    : Result<>())
+            .and_then([&] { return visit_base_hole(changed.end); });
+      });
+}
+
+}  // namespace
+
+Result<std::optional<uint64_t>> find_difference(const DirectClient& client,
+                                                const VolumeAndBase& pair) {
+  std::optional<uint64_t> difference;
+  const RequestWindow::Consumer compare_contents = [&](Interval bytes,
+                                                       const std::vector<Buffer>& contents) {
+    client.report_progress("comparing", bytes.end, pair.volume.get_size());
+    const auto actual = contents.front().get_bytes();
+    const Buffer expected =
+        contents.size() > 1 ? contents.back() : Buffer::allocate_zeroed(actual.size());
+    const auto mismatch = std::ranges::mismatch(actual, expected.get_bytes()).in1;
+    if (mismatch == actual.end()) {
+      return Result<>();
+    }
+    difference = bytes.begin + (mismatch - actual.begin()) / kSectorSize * kSectorSize;
+    return Result<>(make_error(ErrorCode::kFailedPrecondition, "the contents differ"));
+  };
+  RequestWindow window(client);
+  const Result<> result =
+      visit_candidates(client, pair, [&](Interval bytes, bool has_base_data) {
+        return window.read_range(
+            has_base_data ? std::vector{&pair.volume, pair.base} : std::vector{&pair.volume}, bytes,
+            compare_contents);
+      }).and_then([&] { return window.finish_requests(); });
+  if (!result && !difference) {
+    return tl::unexpected(result.error());
+  }
+  return difference;
+}
+
+Result<> restore_base(const DirectClient& client, const VolumeAndBase& pair) {
+  RequestWindow reads(client);
+  RequestWindow writes(client);
+  const RequestWindow::Consumer write_back = [&](Interval bytes,
+                                                 const std::vector<Buffer>& contents) {
+    client.report_progress("undoing", bytes.end, pair.volume.get_size());
+    return writes.write_record(pair.volume,
+                               {bytes, contents.empty() ? Buffer() : contents.front()});
+  };
+  return visit_candidates(client, pair,
+                          [&](Interval bytes, bool has_base_data) {
+                            return reads.read_range(
+                                has_base_data ? std::vector{pair.base} : std::vector<Volume*>(),
+                                bytes, write_back);
+                          })
+      .and_then([&] { return reads.finish_requests(); })
+      .and_then([&] { return writes.finish_requests(); });
+}
+
+}  // namespace steadydisk::backup

@@ -1,0 +1,93 @@
+#include "backup/direct_client.h"
+
+#include "control/volume_access.pb.h"
+
+namespace steadydisk::backup {
+namespace {
+
+constexpr Duration kRenewalInterval = 2s;
+// Each grant has one session, so there is no restart to count.
+constexpr uint64_t kRestartCount = 1;
+
+}  // namespace
+
+DirectClient::DirectClient(const Environment& environment)
+    : environment_(environment),
+      admin_(environment.runtime, environment.manager_addresses),
+      metrics_(environment.runtime.loop),
+      renewal_timer_(environment.runtime.loop),
+      advance_timer_(environment.runtime.loop) {}
+
+Result<proto::AdminReply> DirectClient::send_request(proto::AdminRequest request) {
+  return wait_for_result<proto::AdminReply>(
+      [&](auto on_done) { admin_.send_request(std::move(request), on_done); });
+}
+
+Result<proto::AdminReply> DirectClient::request_access(proto::AdminRequest request) {
+  return send_request(std::move(request)).and_then([&](const proto::AdminReply& reply) {
+    return apply_access(reply).map([&] { return reply; });
+  });
+}
+
+Result<> DirectClient::apply_access(const proto::AdminReply& reply) {
+  proto::VolumeAccess access;
+  if (!access.ParseFromString(reply.volume_access()) || !access.has_assignment()) {
+    return make_error(ErrorCode::kCorruption, "the manager's reply has no valid volume_access");
+  }
+  if (!exports_) {
+    context_.emplace(environment_.runtime, access.cluster_id(), metrics_);
+    exports_.emplace(*context_, [this] {
+      advance_timer_.start(0ns, [this] { exports_->advance_attachments(kRestartCount); });
+    });
+  }
+  for (const proto::NodeAddress& node : access.directory().nodes()) {
+    context_->pool.set_node_address(node.node_id(), node.address());
+  }
+  proto::AssignmentUpdate update;
+  update.set_is_full(true);
+  *update.add_volumes() = access.assignment();
+  exports_->apply_update(update);
+  return {};
+}
+
+void DirectClient::start_renewals(std::function<proto::AdminRequest()> make_request) {
+  make_renewal_ = std::move(make_request);
+  renewal_timer_.start(kRenewalInterval, [this] { send_renewal(); });
+}
+
+void DirectClient::stop_renewals() {
+  renewal_timer_.cancel();
+  renewal_lifetime_.reset();
+}
+
+void DirectClient::send_renewal() {
+  context_->pool.ping_suspects();
+  admin_.send_request(make_renewal_(), renewal_lifetime_.bind([this](const auto& reply) {
+    const Result<> result =
+        reply.and_then([&](const proto::AdminReply& access) { return apply_access(access); });
+    // The transfer itself does not need a manager.
+    if (result || result.error().code == ErrorCode::kUnavailable) {
+      renewal_timer_.start(kRenewalInterval, [this] { send_renewal(); });
+      return;
+    }
+    renewal_error_ = result.error();
+    proto::AssignmentUpdate removal;
+    removal.set_is_full(true);
+    exports_->apply_update(removal);
+  }));
+}
+
+Result<std::unique_ptr<Volume>> DirectClient::open_export(const std::string& name) {
+  return exports_->open_volume(name).map([](std::unique_ptr<Volume> volume) {
+    volume->set_background();
+    return volume;
+  });
+}
+
+void DirectClient::wait_until(absl::FunctionRef<bool()> predicate) const {
+  while (!predicate()) {
+    environment_.run_loop();
+  }
+}
+
+}  // namespace steadydisk::backup

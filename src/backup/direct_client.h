@@ -1,0 +1,82 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "admin/admin_client.h"
+#include "gateway/export_table.h"
+
+namespace steadydisk::backup {
+
+// Where a backup command runs.
+struct Environment {
+  using ProgressHandler =
+      std::function<void(std::string_view phase, uint64_t done, uint64_t total)>;
+
+  Runtime runtime;
+  std::vector<std::string> manager_addresses;
+  std::function<void()> run_loop;  // Delivers events until `stop_loop` is called.
+  std::function<void()> stop_loop;
+  ProgressHandler on_progress;
+};
+
+// Opens one volume's exports in this process, with connections of its own to the nodes. A backup
+// therefore needs no attachment, and shares no socket or event loop with a guest's requests.
+// The methods block, and must not be called from the event loop.
+class DirectClient {
+ public:
+  explicit DirectClient(const Environment& environment);
+
+  Result<proto::AdminReply> send_request(proto::AdminRequest request);
+  // Sends `request`, and serves the VolumeAccess of its reply.
+  Result<proto::AdminReply> request_access(proto::AdminRequest request);
+  // Sends such a request every few seconds, which also keeps the placement current. If the manager
+  // refuses one, every request of the exports fails.
+  void start_renewals(std::function<proto::AdminRequest()> make_request);
+  void stop_renewals();
+
+  // The handle's reads are background work. It must not outlive the client.
+  Result<std::unique_ptr<Volume>> open_export(const std::string& name);
+
+  // Runs the event loop. Whatever can make `predicate` true must call notify_waiter().
+  void wait_until(absl::FunctionRef<bool()> predicate) const;
+  void notify_waiter() const { environment_.stop_loop(); }
+  // Calls `start` with a callback, and returns what that receives.
+  template <typename Value, typename Function>
+  Result<Value> wait_for_result(Function start) const {
+    std::optional<Result<Value>> result;
+    start([&](Result<Value> value) {
+      result = std::move(value);
+      notify_waiter();
+    });
+    wait_until([&] { return result.has_value(); });
+    return std::move(*result);
+  }
+
+  void report_progress(std::string_view phase, uint64_t offset, uint64_t size) const {
+    environment_.on_progress(phase, offset, size);
+  }
+  // Replaces the error of an export that a refused renewal has ended.
+  Error explain_error(const Error& error) const { return renewal_error_.value_or(error); }
+
+ private:
+  Result<> apply_access(const proto::AdminReply& reply);
+  void send_renewal();
+
+  const Environment& environment_;
+  AdminClient admin_;
+  GatewayMetrics metrics_;
+  std::optional<GatewayContext> context_;
+  std::optional<ExportTable> exports_;
+  std::function<proto::AdminRequest()> make_renewal_;
+  std::optional<Error> renewal_error_;
+  Timer renewal_timer_;
+  Timer advance_timer_;
+  Lifetime renewal_lifetime_;
+};
+
+}  // namespace steadydisk::backup

@@ -1,0 +1,99 @@
+#include "backup/snapshot_reader.h"
+
+#include "backup/request_window.h"
+
+namespace steadydisk::backup {
+
+Result<std::unique_ptr<SnapshotReader>> SnapshotReader::open_snapshot(
+    const Environment& environment, const std::string& volume, const std::string& snapshot,
+    const std::string& base_snapshot) {
+  proto::AdminRequest request;
+  proto::AccessSnapshots& access = *request.mutable_access_snapshots();
+  access.set_volume(volume);
+  access.add_snapshots(snapshot);
+  if (!base_snapshot.empty()) {
+    access.add_snapshots(base_snapshot);
+  }
+  access.set_holder_id(environment.runtime.random.draw_bits() | 1);
+
+  std::unique_ptr<SnapshotReader> reader(new SnapshotReader(environment));
+  const Result<proto::AdminReply> reply = reader->client_.request_access(request);
+  if (!reply) {
+    return tl::unexpected(reply.error());
+  }
+  reader->access_request_ = request;
+  reader->client_.start_renewals([request] { return request; });
+  reader->header_ = {.size_bytes = reply->snapshots(0).size_bytes(),
+                     .volume = volume,
+                     .snapshot = snapshot,
+                     .identity = reply->snapshots(0).identity(),
+                     .base_snapshot = base_snapshot,
+                     .base_identity = base_snapshot.empty() ? "" : reply->snapshots(1).identity()};
+  Result<std::unique_ptr<Volume>> handle = reader->client_.open_export(volume + "@" + snapshot);
+  if (!handle) {
+    return tl::unexpected(handle.error());
+  }
+  reader->snapshot_ = std::move(*handle);
+  if (!base_snapshot.empty() && reader->snapshot_->list_base_names().empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "the base '{0}@{1}' is not older than '{0}@{2}'",
+                      volume, base_snapshot, snapshot);
+  }
+  return reader;
+}
+
+// A hold that cannot be released expires.
+SnapshotReader::~SnapshotReader() {
+  snapshot_.reset();
+  client_.stop_renewals();
+  if (access_request_.has_access_snapshots()) {
+    access_request_.mutable_access_snapshots()->set_is_release(true);
+    client_.send_request(access_request_);
+  }
+}
+
+Result<> SnapshotReader::list_ranges(RangeVisitor visitor) {
+  Interval run;
+  bool is_data_run = false;
+  const auto finish_run = [&] { return run.end > 0 ? visitor(run, is_data_run) : Result<>(); };
+  return visit_ranges(0,
+                      [&](Interval bytes, bool is_data) {
+                        Result<> result;
+                        if (bytes.begin != run.end || is_data != is_data_run) {
+                          result = finish_run();
+                          run.begin = bytes.begin;
+                        }
+                        run.end = bytes.end;
+                        is_data_run = is_data;
+                        return result;
+                      })
+      .and_then(finish_run)
+      .map_error([&](const Error& error) { return client_.explain_error(error); });
+}
+
+Result<> SnapshotReader::write_stream(StreamWriter& writer) {
+  RequestWindow window(client_);
+  const RequestWindow::Consumer write_record = [&](Interval bytes,
+                                                   const std::vector<Buffer>& contents) {
+    client_.report_progress("exporting", bytes.end, header_.size_bytes);
+    return writer.write_record({bytes, contents.empty() ? Buffer() : contents.front()});
+  };
+  const auto read_range = [&](Interval bytes, bool is_data) {
+    return window.read_range(is_data ? std::vector{snapshot_.get()} : std::vector<Volume*>(), bytes,
+                             write_record);
+  };
+  return (writer.get_position().stream_bytes == 0 ? writer.write_header(header_) : Result<>())
+      .and_then([&] { return visit_ranges(writer.get_position().volume_offset, read_range); })
+      .and_then([&] { return window.finish_requests(); })
+      .and_then([&] { return writer.write_end(); })
+      .map_error([&](const Error& error) { return client_.explain_error(error); });
+}
+
+Result<> SnapshotReader::visit_ranges(uint64_t offset, RangeVisitor visitor) {
+  return visit_changes(client_, *snapshot_, header_.base_snapshot, {offset, header_.size_bytes},
+                       [&](Interval bytes, bool is_data) {
+                         return is_data || !header_.is_full() ? visitor(bytes, is_data)
+                                                              : Result<>();
+                       });
+}
+
+}  // namespace steadydisk::backup

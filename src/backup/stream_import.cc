@@ -1,0 +1,247 @@
+#include "backup/stream_import.h"
+
+#include "backup/base_comparison.h"
+#include "backup/request_window.h"
+
+namespace steadydisk::backup {
+namespace {
+
+using Action = proto::ChangeImport::Action;
+
+Result<> visit_records(StreamReader& reader,
+                       absl::FunctionRef<Result<>(const StreamRecord&)> visitor) {
+  while (true) {
+    const Result<std::optional<StreamRecord>> record = reader.read_record();
+    if (!record || !*record) {
+      return record.map([](const auto&) {});
+    }
+    if (Result<> result = visitor(**record); !result) {
+      return result;
+    }
+  }
+}
+
+// The client's side of one grant of an import.
+class ImportSession {
+ public:
+  ImportSession(const Environment& environment, std::string volume_name)
+      : client_(environment), volume_name_(std::move(volume_name)) {}
+
+  Result<StreamSummary> import_stream(StreamReader& reader, const StreamHeader& header) {
+    if (Result<> begun = begin_import(header); !begun) {
+      return tl::unexpected(begun.error());
+    }
+    const bool is_resumed = state_.is_started();
+    if (!is_resumed) {
+      if (Result<> unmodified = check_unmodified(); !unmodified) {
+        return report_refusal(unmodified.error(), cancel_import());
+      }
+    }
+    const uint64_t resumed_offset = state_.applied_offset();
+    const Result<> result = record_progress(resumed_offset)
+                                .and_then([&] { return apply_records(reader); })
+                                .and_then([&] { return create_snapshot(); });
+    if (result) {
+      return StreamSummary{header, reader.get_position(), resumed_offset};
+    }
+    if (is_stream_invalid_ && !is_resumed) {
+      return report_refusal(result.error(), undo_import());
+    }
+    return report_unfinished(client_.explain_error(result.error()));
+  }
+
+  // The new grant also makes the manager refuse a delayed renewal, whose offset would claim blocks
+  // that have been undone.
+  Result<> undo_import() {
+    client_.stop_renewals();
+    return take_grant(make_request(proto::ChangeImport::TAKE_OVER))
+        .and_then([&] {
+          return !state_.is_started() ? Result<>() : record_progress(0).and_then([&] {
+            return restore_base(client_, get_pair());
+          });
+        })
+        .and_then([&] { return cancel_import(); });
+  }
+
+ private:
+  proto::AdminRequest make_request(Action action) const {
+    proto::AdminRequest request;
+    proto::ChangeImport& change = *request.mutable_change_import();
+    change.set_action(action);
+    change.set_volume(volume_name_);
+    change.set_grant(state_.grant());
+    change.set_applied_offset(state_.applied_offset());
+    return request;
+  }
+
+  Result<> send_request(proto::AdminRequest request) {
+    return client_.send_request(std::move(request)).map([](const proto::AdminReply&) {});
+  }
+
+  Result<> begin_import(const StreamHeader& header) {
+    proto::AdminRequest request = make_request(proto::ChangeImport::BEGIN);
+    proto::ChangeImport& change = *request.mutable_change_import();
+    change.set_snapshot(header.snapshot);
+    change.set_identity(header.identity);
+    change.set_base_snapshot(header.base_snapshot);
+    change.set_base_identity(header.base_identity);
+    change.set_size_bytes(header.size_bytes);
+    Result<> result = take_grant(request);
+    if (result || result.error().code != ErrorCode::kNotFound || !header.is_full()) {
+      return result;
+    }
+    proto::AdminRequest creation;
+    creation.mutable_create_volumes()->add_names(volume_name_);
+    creation.mutable_create_volumes()->set_size_bytes(header.size_bytes);
+    return send_request(creation).and_then([&] {
+      is_volume_created_ = true;
+      return take_grant(request);
+    });
+  }
+
+  Result<> take_grant(const proto::AdminRequest& request) {
+    return client_.request_access(request)
+        .and_then([&](const proto::AdminReply& reply) {
+          state_ = reply.import_state();
+          client_.start_renewals([this] {
+            return make_request(is_applying_ ? proto::ChangeImport::RECORD_PROGRESS
+                                             : proto::ChangeImport::REFRESH);
+          });
+          return client_.open_export(volume_name_);
+        })
+        .and_then([&](std::unique_ptr<Volume> volume) {
+          volume_ = std::move(volume);
+          return state_.base_snapshot().empty()
+                     ? std::unique_ptr<Volume>()
+                     : client_.open_export(volume_name_ + "@" + state_.base_snapshot());
+        })
+        .map([&](std::unique_ptr<Volume> base) { base_ = std::move(base); });
+  }
+
+  VolumeAndBase get_pair() const { return {*volume_, state_.base_snapshot(), base_.get()}; }
+
+  Result<> check_unmodified() {
+    return find_difference(client_, get_pair()).and_then([&](std::optional<uint64_t> offset) {
+      if (!offset) {
+        return Result<>();
+      }
+      return Result<>(
+          base_ ? make_error(ErrorCode::kFailedPrecondition,
+                             "volume '{0}' has been modified since the base '{0}@{1}', first at "
+                             "offset={2}; revert it to the base",
+                             volume_name_, state_.base_snapshot(), *offset)
+                : make_error(ErrorCode::kFailedPrecondition,
+                             "a full stream needs a new or empty volume, but '{}' has data at "
+                             "offset={}",
+                             volume_name_, *offset));
+    });
+  }
+
+  Result<> record_progress(uint64_t applied_offset) {
+    state_.set_applied_offset(applied_offset);
+    return send_request(make_request(proto::ChangeImport::RECORD_PROGRESS));
+  }
+
+  Result<> apply_records(StreamReader& reader) {
+    is_applying_ = true;
+    RequestWindow window(client_);
+    const uint64_t resumed_offset = state_.applied_offset();
+    Result<> write_result;
+    const Result<> read_result = visit_records(reader, [&](const StreamRecord& record) {
+      if (record.bytes.end > resumed_offset) {
+        write_result = window.write_record(*volume_, record);
+        state_.set_applied_offset(std::max(resumed_offset, window.get_retired_offset()));
+      }
+      client_.report_progress("importing", record.bytes.end, volume_->get_size());
+      return write_result;
+    });
+    is_applying_ = false;
+    // No write may still be in flight when the caller looks for the blocks to undo.
+    return write_result.and_then([&] { return window.finish_requests(); }).and_then([&] {
+      is_stream_invalid_ = !read_result;
+      return read_result;
+    });
+  }
+
+  Result<> create_snapshot() {
+    client_.stop_renewals();
+    proto::AdminRequest request;
+    proto::SnapshotSelection& selection = *request.mutable_create_snapshots();
+    proto::SnapshotName& name = *selection.add_names();
+    name.set_volume(volume_name_);
+    name.set_snapshot(state_.snapshot());
+    selection.set_import_grant(state_.grant());
+    return send_request(request);
+  }
+
+  Result<> cancel_import() {
+    client_.stop_renewals();
+    return send_request(make_request(proto::ChangeImport::CANCEL)).and_then([&] {
+      proto::AdminRequest deletion;
+      deletion.mutable_delete_volumes()->add_names(volume_name_);
+      return is_volume_created_ ? send_request(deletion) : Result<>();
+    });
+  }
+
+  tl::unexpected<Error> report_refusal(const Error& cause, const Result<>& cleanup) const {
+    if (cleanup) {
+      return tl::unexpected(cause);
+    }
+    return report_unfinished({cause.code, fmt::format("{}; cleaning up failed: {}", cause.message,
+                                                      cleanup.error().message)});
+  }
+
+  tl::unexpected<Error> report_unfinished(const Error& cause) const {
+    return make_error(cause.code,
+                      "{}. The import is unfinished: run it again to resume, or run `steadydisk "
+                      "snapshot abort-import {}`",
+                      cause.message, volume_name_);
+  }
+
+  DirectClient client_;
+  std::string volume_name_;
+  proto::ImportState state_;
+  std::unique_ptr<Volume> volume_;
+  std::unique_ptr<Volume> base_;
+  bool is_volume_created_ = false;
+  bool is_applying_ = false;
+  bool is_stream_invalid_ = false;
+};
+
+}  // namespace
+
+Result<StreamSummary> verify_stream(std::FILE* file,
+                                    const Environment::ProgressHandler& on_progress) {
+  StreamReader reader(file);
+  return reader.read_header().and_then([&](const StreamHeader& header) {
+    return visit_records(reader,
+                         [&](const StreamRecord& record) {
+                           on_progress("verifying", record.bytes.end, header.size_bytes);
+                           return Result<>();
+                         })
+        .map([&] {
+          return StreamSummary{header, reader.get_position()};
+        });
+  });
+}
+
+Result<StreamSummary> import_stream(const Environment& environment, std::FILE* file,
+                                    const std::string& volume) {
+  if (const off_t start = ftello(file); start >= 0) {
+    if (const Result<StreamSummary> verified = verify_stream(file, environment.on_progress);
+        !verified) {
+      return tl::unexpected(verified.error());
+    }
+    fseeko(file, start, SEEK_SET);
+  }
+  StreamReader reader(file);
+  return reader.read_header().and_then([&](const StreamHeader& header) {
+    return ImportSession(environment, volume).import_stream(reader, header);
+  });
+}
+
+Result<> abort_import(const Environment& environment, const std::string& volume) {
+  return ImportSession(environment, volume).undo_import();
+}
+
+}  // namespace steadydisk::backup

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstdio>
+#include <string>
+
+#include "backup/direct_client.h"
+#include "backup/stream_format.h"
+
+namespace steadydisk::backup {
+
+// All of these block.
+
+// Reads `file` to its end.
+Result<StreamSummary> verify_stream(std::FILE* file,
+                                    const Environment::ProgressHandler& on_progress);
+
+// Applies the stream to the detached `volume`, which a full stream creates, and then takes the
+// stream's snapshot. A seekable `file` is verified first. If another turns out to be damaged, what
+// this call began is undone. After any other failure, calling it again resumes the import.
+Result<StreamSummary> import_stream(const Environment& environment, std::FILE* file,
+                                    const std::string& volume);
+
+// Ends an unfinished import, and gives the volume the contents that it had before.
+Result<> abort_import(const Environment& environment, const std::string& volume);
+
+}  // namespace steadydisk::backup
