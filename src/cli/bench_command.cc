@@ -77,18 +77,23 @@ void add_plot_option(CLI::App& command, BenchArguments& arguments) {
       ->type_name("FILE");
 }
 
+CLI::Option* add_assignments_option(CLI::App& command, const std::string& name,
+                                    std::map<std::string, std::string>& values,
+                                    const std::string& description) {
+  return command.add_option_function<std::vector<std::string>>(
+      name,
+      [name, &values](const std::vector<std::string>& texts) {
+        for (const std::string& text : texts) {
+          const auto [key, value] = split_assignment(name, text);
+          values[key] = value;
+        }
+      },
+      description);
+}
+
 void add_settings_option(CLI::App& command, const std::string& role, SettingOverrides& settings) {
-  const std::string name = fmt::format("--{}-setting", role);
-  command
-      .add_option_function<std::vector<std::string>>(
-          name,
-          [name, &settings](const std::vector<std::string>& texts) {
-            for (const std::string& text : texts) {
-              const auto [key, value] = split_assignment(name, text);
-              settings[key] = value;
-            }
-          },
-          fmt::format("Override a setting of every {}", role))
+  add_assignments_option(command, fmt::format("--{}-setting", role), settings,
+                         fmt::format("Override a setting of every {}", role))
       ->type_name("KEY=VALUE");
 }
 
@@ -128,6 +133,11 @@ void add_scenario_command(CLI::App& parent, CommandContext& context,
   }
   if (scenario.run == bench::run_control_plane) {
     command.add_option("--nights", options.night_count, "Nights of snapshots (default: 30)");
+  }
+  if (scenario.run == bench::run_speed) {
+    add_assignments_option(command, "--peer", options.peer_drivers,
+                           "Also measure another block store, through its driver program")
+        ->type_name("NAME=PROGRAM");
   }
   add_settings_option(command, "node", options.node_settings);
   add_settings_option(command, "gateway", options.gateway_settings);

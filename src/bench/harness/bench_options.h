@@ -2,7 +2,9 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <optional>
+#include <string>
 
 #include "cluster/cluster_options.h"
 
@@ -16,8 +18,9 @@ struct BenchOptions {
   // Receives the daemons' logs before the cluster is deleted.
   std::optional<std::filesystem::path> log_directory;
   uint64_t seed = 1;
-  std::optional<uint32_t> thread_count;  // Of the load generator.
-  std::optional<uint32_t> night_count;   // Of snapshots, in the control-plane scenario.
+  std::optional<uint32_t> thread_count;             // Of the load generator.
+  std::optional<uint32_t> night_count;              // Of snapshots, in the control-plane scenario.
+  std::map<std::string, std::string> peer_drivers;  // By peer name, in the speed scenario.
   bool has_tls = false;
   bool is_victim_slow = false;
   bool pauses_second_node = false;

@@ -76,7 +76,7 @@ ClusterRun::ClusterRun(Report& report, const BenchOptions& options, ClusterShape
 ClusterRun::~ClusterRun() { destroy_cluster(); }
 
 void ClusterRun::start_cluster() {
-  const auto parent = options_.directory.value_or(shape_.is_on_disk ? "/var/tmp" : "/dev/shm");
+  const auto parent = get_parent_directory(shape_, options_);
   report_.setup = {{"scale", options_.scale},
                    {"seed", options_.seed},
                    {"directory", parent.string()},

@@ -25,6 +25,10 @@ ClusterShape scale_shape(ClusterShape shape, const BenchOptions& options) {
   return shape;
 }
 
+std::filesystem::path get_parent_directory(const ClusterShape& shape, const BenchOptions& options) {
+  return options.directory.value_or(shape.is_on_disk ? "/var/tmp" : "/dev/shm");
+}
+
 Duration scale_duration(Duration duration, const BenchOptions& options) {
   return from_seconds(to_seconds(duration) * std::sqrt(options.scale));
 }

@@ -29,6 +29,8 @@ struct ClusterShape {
 
 // Applies the scale and the settings of `options`. The node count does not change.
 ClusterShape scale_shape(ClusterShape shape, const BenchOptions& options);
+// The directory in which the cluster gets its own.
+std::filesystem::path get_parent_directory(const ClusterShape& shape, const BenchOptions& options);
 Duration scale_duration(Duration duration, const BenchOptions& options);
 // Rounds up.
 uint32_t scale_count(uint32_t count, const BenchOptions& options);
