@@ -65,7 +65,7 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
              "false"),
     ],
     "no_epoch_stamp": [
-        Edit("gateway/group_client.cc", "mutation.snapshot_epoch = snapshot_clock_;", ""),
+        Edit("gateway/group_client.cc", "mutation.snapshot_epoch = *snapshot_clock_;", ""),
     ],
     "reuse_slot_during_read": [
         Edit("store/data_area.cc",
