@@ -11,20 +11,6 @@ namespace steadydisk::bench {
 namespace {
 
 constexpr double kZipfExponent = 0.9;
-constexpr double kHotRequestFraction = 0.8;
-constexpr uint64_t kBlocksPerHotBlock = 5;
-
-std::vector<double> compute_disk_shares(uint32_t disk_count) {
-  std::vector<double> shares(disk_count);
-  for (uint32_t rank = 0; rank < disk_count; ++rank) {
-    shares[rank] = std::pow(rank + 1, -kZipfExponent);
-  }
-  const double sum = std::reduce(shares.begin(), shares.end());
-  for (double& share : shares) {
-    share /= sum;
-  }
-  return shares;
-}
 
 Operation draw_operation(Random& random, double write_fraction) {
   return random.draw_chance(write_fraction) ? Operation::kWrite : Operation::kRead;
@@ -245,6 +231,18 @@ class ClosedLoopSource : public TrafficSource {
 };
 
 }  // namespace
+
+std::vector<double> compute_disk_shares(uint32_t disk_count) {
+  std::vector<double> shares(disk_count);
+  for (uint32_t rank = 0; rank < disk_count; ++rank) {
+    shares[rank] = std::pow(rank + 1, -kZipfExponent);
+  }
+  const double sum = std::reduce(shares.begin(), shares.end());
+  for (double& share : shares) {
+    share /= sum;
+  }
+  return shares;
+}
 
 std::unique_ptr<TrafficSource> make_traffic_source(const TrafficPattern& pattern,
                                                    std::vector<Disk*> disks, DiskRange range,

@@ -12,6 +12,11 @@ namespace steadydisk::bench {
 
 inline constexpr uint32_t kDefaultRequestBytes = 8192;
 inline constexpr uint32_t kSectorBytes = 512;
+inline constexpr double kHotRequestFraction = 0.8;
+inline constexpr uint64_t kBlocksPerHotBlock = 5;
+
+// Each disk's share of the requests, from the busiest on.
+std::vector<double> compute_disk_shares(uint32_t disk_count);
 
 // Poisson arrivals. Disks are chosen by Zipf 0.9, and 80% of a disk's requests go to a scattered
 // 20% of its blocks.

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <filesystem>
+
+#include "bench/store/store_load.h"
+#include "io/profiled_device.h"
+
+// Each scenario creates its file in `directory`, prints its figures and removes the file.
+namespace steadydisk::store_bench {
+
+struct StoreBenchmarkOptions {
+  std::filesystem::path directory = "/var/tmp";
+  uint64_t capacity_bytes = 0;
+  DeviceProfile profile = DeviceProfile::kNvme;
+  double requests_per_second = kNodeRequestsPerSecond;
+  Duration phase_duration = 10s;
+};
+
+struct AgingOptions {
+  double fullness = 0.85;      // Live data as a fraction of the device.
+  double overwrite_count = 3;  // In multiples of the capacity.
+  bool is_log_structured = false;
+};
+
+// Fills and ages a store, then measures its latency, device traffic and throughput.
+void run_traffic_scenario(const StoreBenchmarkOptions& options, const AgingOptions& aging);
+// Measures memory, restart time and latency with the metadata of a full store that has a week of
+// snapshots. The device discards the data.
+void run_metadata_scenario(const StoreBenchmarkOptions& options);
+
+}  // namespace steadydisk::store_bench
