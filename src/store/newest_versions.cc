@@ -84,6 +84,13 @@ bool NewestVersions::load_image(uint32_t first, uint32_t end, const ExtentImage&
   return is_valid;
 }
 
+void NewestVersions::allocate_entries() {
+  if (!entries_) {
+    entries_ = allocate_pooled<Entries>();
+    std::memset(entries_.get(), 0, sizeof(Entries));
+  }
+}
+
 bool NewestVersions::is_run_start(uint32_t offset) const {
   if (offset == kBlocksPerExtent) {
     return false;
@@ -97,9 +104,7 @@ bool NewestVersions::is_run_start(uint32_t offset) const {
 }
 
 void NewestVersions::store_version(uint32_t offset, StoredVersion version) {
-  if (!entries_) {
-    entries_ = std::make_unique<std::array<Entry, kBlocksPerExtent>>();
-  }
+  allocate_entries();
   if (!high_indexes_ && version.index >> 32 != 0) {
     high_indexes_ = std::make_unique<std::array<uint32_t, kBlocksPerExtent>>();
   }
@@ -127,9 +132,7 @@ bool NewestVersions::load_dense_image(uint32_t first, uint32_t end,
   if (words.size() != count_words(size)) {
     return false;
   }
-  if (!entries_) {
-    entries_ = std::make_unique<std::array<Entry, kBlocksPerExtent>>();
-  }
+  allocate_entries();
   run_count_ -= is_run_start(end);
   std::memcpy(&(*entries_)[first], words.data(), size);
   run_count_ += is_run_start(end);

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "store/memory_pool.h"
 #include "store/stored_version.h"
 
 namespace steadydisk {
@@ -44,6 +45,9 @@ class NewestVersions {
     Checksum checksum;
   };
 
+  using Entries = std::array<Entry, kBlocksPerExtent>;
+
+  void allocate_entries();
   bool is_run_start(uint32_t offset) const;
   void store_version(uint32_t offset, StoredVersion version);
   void free_arrays_if_empty();
@@ -52,7 +56,7 @@ class NewestVersions {
   bool load_sparse_image(uint32_t first, uint32_t end, const std::vector<uint64_t>& words,
                          LogIndex& highest_index);
 
-  std::unique_ptr<std::array<Entry, kBlocksPerExtent>> entries_;
+  PooledPointer<Entries> entries_;
   std::unique_ptr<std::array<uint32_t, kBlocksPerExtent>> high_indexes_;
   // One bit for each 1/64 of the array that may hold a version, so that thin extents scan fast.
   uint64_t populated_mask_ = 0;

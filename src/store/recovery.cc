@@ -221,10 +221,9 @@ class Recovery {
       ++entry;
       next_block = 0;
     }
-    for (const Slot slot : slots) {
-      if (!check_slot(core_->data_area->get_allocator().claim_slot(slot), slot)) {
-        return;
-      }
+    if (const auto slot = core_->data_area->get_allocator().claim_slots(slots)) {
+      check_slot(false, *slot);
+      return;
     }
     if (entry != end) {
       step_timer_.start(0ns, [this, entry, next_block] { claim_slots(entry, next_block); });

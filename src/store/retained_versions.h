@@ -1,36 +1,46 @@
 #pragma once
 
+#include <array>
 #include <span>
 #include <vector>
 
+#include "store/memory_pool.h"
 #include "store/stored_version.h"
 
 namespace steadydisk {
 
 // The versions of one extent that are not a block's newest, in key order. They lie in sorted chunks
-// with little spare capacity, so a version takes about 17 bytes and a change moves at most one
-// chunk. A change invalidates all iterators.
+// of 1 KiB. A full chunk first shares with its neighbors, which keeps the chunks about 90% full.
+// A change invalidates all iterators.
 class RetainedVersions {
  private:
+  static constexpr size_t kChunkVersions = 64;
+
   struct Chunk {
-    uint64_t last_key;                  // Spares a search the chunk's cache lines.
-    std::vector<KeyedVersion> entries;  // Never empty.
+    using Entries = std::array<KeyedVersion, kChunkVersions>;
+
+    size_t find_lower_bound(uint64_t key) const;
+    void set_size(size_t new_size);
+
+    PooledPointer<Entries> entries;
+    size_t size = 0;  // Never zero between two calls.
+    uint64_t last_key = 0;
   };
 
  public:
   class Iterator {
    public:
-    const KeyedVersion& operator*() const { return chunk_->entries[entry_index_]; }
+    const KeyedVersion& operator*() const { return (*chunk_->entries)[entry_index_]; }
     const KeyedVersion* operator->() const { return &**this; }
     Iterator& operator++() {
-      if (++entry_index_ == chunk_->entries.size()) {
+      if (++entry_index_ == chunk_->size) {
         *this = {chunk_ + 1, 0};
       }
       return *this;
     }
     Iterator& operator--() {
       if (entry_index_ == 0) {
-        *this = {chunk_ - 1, chunk_[-1].entries.size()};
+        *this = {chunk_ - 1, chunk_[-1].size};
       }
       --entry_index_;
       return *this;
@@ -64,7 +74,9 @@ class RetainedVersions {
   void visit_spans(uint32_t first, uint32_t end, Function function) const {
     const Iterator last = find_offset(end);
     for (Iterator entry = find_offset(first); entry != last;) {
-      const auto rest = std::span(entry.chunk_->entries).subspan(entry.entry_index_);
+      const auto rest =
+          std::span<const KeyedVersion>(entry.chunk_->entries->data(), entry.chunk_->size)
+              .subspan(entry.entry_index_);
       const bool is_last = entry.chunk_ == last.chunk_;
       function(is_last ? rest.first(last.entry_index_ - entry.entry_index_) : rest);
       entry = is_last ? last : Iterator(entry.chunk_ + 1, 0);
@@ -79,6 +91,14 @@ class RetainedVersions {
   Iterator erase_version(Iterator entry);
 
  private:
+  static size_t count_versions(std::span<const Chunk> chunks);
+  static void distribute_versions(std::span<const KeyedVersion> versions, std::span<Chunk> chunks);
+  // Up to three consecutive chunks that include `chunk`.
+  std::span<Chunk> get_neighborhood(const Chunk* chunk);
+  void insert_empty_chunks(size_t index, size_t count);
+  // Spreads the versions of `chunks` evenly over as many chunks, or one more or fewer.
+  void repack_chunks(std::span<Chunk> chunks, size_t new_count);
+
   std::vector<Chunk> chunks_;
   size_t size_ = 0;
 };

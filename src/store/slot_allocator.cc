@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "base/check.h"
+#include "store/memory_pool.h"
 
 namespace steadydisk {
 namespace {
@@ -17,7 +18,10 @@ uint64_t get_mask_from(uint64_t bit) { return ~(get_mask(bit) - 1); }
 
 // `count` set bits, followed by at least one zero word.
 std::vector<uint64_t> make_bitmap(uint64_t count) {
-  std::vector<uint64_t> words(count / kWordBits + 2, ~uint64_t{0});
+  std::vector<uint64_t> words;
+  words.reserve(count / kWordBits + 2);
+  request_huge_pages(words.data(), words.capacity() * sizeof(uint64_t));
+  words.assign(count / kWordBits + 2, ~uint64_t{0});
   words[count / kWordBits] = get_mask(count) - 1;
   words.back() = 0;
   return words;
@@ -56,14 +60,28 @@ bool SlotAllocator::claim_slot(Slot slot) {
   if (!is_free(slot)) {
     return false;
   }
-  const uint64_t bit = slot - first_slot_;
-  const uint64_t word = bit / kWordBits;
-  free_bits_[word] &= ~get_mask(bit);
-  if (free_bits_[word] == 0) {
-    nonzero_words_[word / kWordBits] &= ~get_mask(word);
-  }
+  clear_bit(slot - first_slot_);
   --free_count_;
   return true;
+}
+
+std::optional<Slot> SlotAllocator::claim_slots(std::span<const Slot> slots) {
+  constexpr size_t kPrefetchDistance = 64;
+  uint64_t* const words = free_bits_.data();
+  const uint64_t slot_count = slot_count_;
+  for (size_t index = 0; index < slots.size(); ++index) {
+    const Slot later_slot = slots[std::min(index + kPrefetchDistance, slots.size() - 1)];
+    __builtin_prefetch(words + std::min<uint64_t>(later_slot - first_slot_, slot_count) / kWordBits,
+                       1);
+    const uint64_t bit = uint64_t{slots[index]} - first_slot_;
+    if (bit >= slot_count || (words[bit / kWordBits] & get_mask(bit)) == 0) {
+      free_count_ -= index;
+      return slots[index];
+    }
+    clear_bit(bit);
+  }
+  free_count_ -= slots.size();
+  return std::nullopt;
 }
 
 void SlotAllocator::free_slot(Slot slot) {
@@ -73,6 +91,14 @@ void SlotAllocator::free_slot(Slot slot) {
   free_bits_[word] |= get_mask(bit);
   nonzero_words_[word / kWordBits] |= get_mask(word);
   ++free_count_;
+}
+
+inline void SlotAllocator::clear_bit(uint64_t bit) {
+  const uint64_t word = bit / kWordBits;
+  free_bits_[word] &= ~get_mask(bit);
+  if (free_bits_[word] == 0) {
+    nonzero_words_[word / kWordBits] &= ~get_mask(word);
+  }
 }
 
 // Wraps around. At least one slot must be free.
