@@ -2,6 +2,8 @@
 
 #include <chrono>
 #include <cstdint>
+#include <functional>
+#include <memory>
 #include <utility>
 
 #include "base/callback.h"
@@ -15,6 +17,7 @@ namespace steadydisk {
 class EventLoop {
  public:
   using TimerId = uint64_t;  // Never zero.
+  using Task = std::function<void(size_t task_index)>;
 
   virtual ~EventLoop() = default;
 
@@ -32,6 +35,13 @@ class EventLoop {
   // batches work without delaying a lone request. A callback that always defers another starves
   // I/O: continue long work from a timer.
   virtual void defer(Callback<> callback) = 0;
+
+  // Calls `task` with each index below `task_count`, then `on_done` on this thread. The calls may
+  // run concurrently on other threads, so they must be independent, and use no Buffer and no I/O.
+  // It is for the long computations of a start-up. Destroying the handle waits for the running
+  // calls and cancels the rest. By default they all run inside this call.
+  [[nodiscard]] virtual std::shared_ptr<void> start_tasks(size_t task_count, Task task,
+                                                          Callback<> on_done);
 
   // The implementation reports each iteration to it.
   StallDetector& get_stall_detector() { return stall_detector_; }

@@ -44,48 +44,26 @@ Buffer encode_pages(std::span<const std::byte> payload, std::optional<PassMark> 
   return pages;
 }
 
-bool PageChain::verify_page(std::span<const std::byte> page) {
-  const PageHeader header = read_page_header(page);
+bool CheckpointPage::is_intact() const {
+  const PageHeader header = read_page_header(bytes_);
+  return header.hash == hash_page(bytes_) && header.payload_size <= kPagePayloadSize;
+}
+
+std::span<const std::byte> CheckpointPage::get_payload() const {
+  return bytes_.subspan(sizeof(PageHeader),
+                        std::min<size_t>(read_page_header(bytes_).payload_size, kPagePayloadSize));
+}
+
+std::optional<PassMark> CheckpointPage::get_start_mark() const {
+  const PageHeader header = read_page_header(bytes_);
+  return header.starts_checkpoint != 0 ? std::optional(header.start_mark) : std::nullopt;
+}
+
+bool PageChain::append_page(const CheckpointPage& page) {
+  const PageHeader header = read_page_header(page.bytes_);
   const bool is_chained = ends_with(header.previous_hash);
   last_page_hash_ = header.hash;
-  return is_chained && header.hash == hash_page(page) && header.payload_size <= kPagePayloadSize;
-}
-
-Result<> CheckpointReader::replay_pages(std::span<const std::byte> pages) {
-  for (size_t offset = 0; offset < pages.size(); offset += kBlockSize, ++position_) {
-    const auto page = pages.subspan(offset, kBlockSize);
-    if (!chain_.verify_page(page)) {
-      return make_error(ErrorCode::kCorruption, "the checkpoint page at position={} is damaged",
-                        position_);
-    }
-    const PageHeader header = read_page_header(page);
-    if (header.starts_checkpoint != 0) {
-      replay_starts_.add_checkpoint(position_, header.start_mark);
-    }
-    const auto payload = page.subspan(sizeof(header), header.payload_size);
-    unparsed_bytes_.insert(unparsed_bytes_.end(), payload.begin(), payload.end());
-  }
-
-  std::span<const std::byte> rest = unparsed_bytes_;
-  FrameSize size = 0;
-  while (Decoder(rest).decode(size) && size <= rest.size() - sizeof(size)) {
-    if (!state_.replay_changes(rest.subspan(sizeof(size), size))) {
-      return make_error(ErrorCode::kCorruption,
-                        "the checkpoint log has a malformed change before position={}", position_);
-    }
-    rest = rest.subspan(sizeof(size) + size);
-  }
-  unparsed_bytes_.erase(unparsed_bytes_.begin(), unparsed_bytes_.end() - std::ssize(rest));
-  return {};
-}
-
-Result<> CheckpointReader::check_end(uint64_t expected_last_page_hash) const {
-  if (!unparsed_bytes_.empty() || !chain_.ends_with(expected_last_page_hash)) {
-    return make_error(ErrorCode::kCorruption,
-                      "the checkpoint log does not end at position={} as the superblock states",
-                      position_);
-  }
-  return {};
+  return is_chained;
 }
 
 }  // namespace steadydisk

@@ -10,10 +10,14 @@ namespace steadydisk {
 namespace {
 
 // A higher ratio shortens the log and the restart, and costs device writes.
-constexpr int64_t kImageBytesPerChangeByte = 4;
+constexpr int64_t kImageBytesPerChangeByte = 6;
 // A checkpoint pads its last page. That uses the log as changes do.
 constexpr int64_t kPaddingDebtBytes = kImageBytesPerChangeByte * kBlockSize;
 constexpr size_t kMaxCheckpointBytes = size_t{4} << 20;
+// Thresholds of the queued frames, in multiples of the largest checkpoint.
+constexpr size_t kOverdueQueueCheckpoints = 4;
+constexpr size_t kUnpacedQueueCheckpoints = 10;
+constexpr size_t kFullQueueCheckpoints = 16;
 constexpr size_t kUnpacedStepBytes = size_t{128} << 10;
 
 }  // namespace
@@ -63,6 +67,13 @@ void Checkpointer::set_journal_progress(uint64_t durable_position, bool is_block
   schedule_step();
 }
 
+uint64_t Checkpointer::get_journal_limit() const {
+  // A journal of full records would otherwise queue several times its size in memory.
+  const bool is_queue_full = queued_bytes_ >= kFullQueueCheckpoints * max_checkpoint_bytes_ &&
+                             durable_position_ > superblock_.journal_start;
+  return superblock_.journal_start + (is_queue_full ? 0 : geometry_.journal.block_count);
+}
+
 void Checkpointer::request_images() {
   if (queued_bytes_ < max_checkpoint_bytes_) {
     const size_t size = std::min(scheduler_.get_step_bytes(), max_checkpoint_bytes_ / 2);
@@ -76,10 +87,11 @@ Checkpointer::Urgency Checkpointer::get_urgency() const {
   }
   const uint64_t used_quarters =
       4 * (durable_position_ - superblock_.journal_start) / geometry_.journal.block_count;
-  if (is_blocking_ || used_quarters >= 3) {
+  if (is_blocking_ || used_quarters >= 3 ||
+      queued_bytes_ >= kUnpacedQueueCheckpoints * max_checkpoint_bytes_) {
     return Urgency::kBlocking;
   }
-  if (used_quarters == 2 || queued_bytes_ >= 4 * max_checkpoint_bytes_) {
+  if (used_quarters == 2 || queued_bytes_ >= kOverdueQueueCheckpoints * max_checkpoint_bytes_) {
     return Urgency::kOverdue;
   }
   return checkpoint_ || is_checkpoint_requested_ || used_quarters == 1 ||

@@ -38,6 +38,8 @@ class Checkpointer {
   // The next checkpoint is due as soon as a payload is durable.
   void request_checkpoint() { is_checkpoint_requested_ = true; }
 
+  // The journal may write the records that end at or before this position.
+  uint64_t get_journal_limit() const;
   const Superblock& get_superblock() const { return superblock_; }
   uint64_t get_checkpoint_count() const { return checkpoint_count_; }
 

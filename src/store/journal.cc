@@ -125,7 +125,7 @@ void Journal::seal_batch() {
 }
 
 void Journal::submit_batches() {
-  const uint64_t position_limit = checkpointer_.get_superblock().journal_start + ring_.block_count;
+  const uint64_t position_limit = checkpointer_.get_journal_limit();
   bool is_blocked = false;
   while (!is_blocked) {
     // While the journal is full, the open batch keeps growing, which saves journal blocks.

@@ -31,6 +31,7 @@ MemoryPool::~MemoryPool() {
 }
 
 void* MemoryPool::allocate_object() {
+  const std::lock_guard lock(mutex_);
   if (first_free_object_ != nullptr) {
     ASAN_UNPOISON_MEMORY_REGION(first_free_object_, object_bytes_);
     return std::exchange(first_free_object_, *static_cast<void**>(first_free_object_));
@@ -48,6 +49,7 @@ void* MemoryPool::allocate_object() {
 }
 
 void MemoryPool::free_object(void* object) {
+  const std::lock_guard lock(mutex_);
   *static_cast<void**>(object) = std::exchange(first_free_object_, object);
   ASAN_POISON_MEMORY_REGION(object, object_bytes_);
 }

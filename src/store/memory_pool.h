@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <memory>
+#include <mutex>
 #include <type_traits>
 #include <vector>
 
@@ -10,9 +11,9 @@ namespace steadydisk {
 // Asks for huge pages for the aligned part of a region that is not yet in use.
 void request_huge_pages(void* memory, size_t size_bytes);
 
-// Allocates the objects of one size for one thread. A block map has millions of them: malloc takes
+// Allocates the objects of one size. A block map has millions of them: malloc takes
 // milliseconds to sort that many free blocks, and its small pages make every lookup miss the TLB.
-// Freed objects are reused, and the memory is released only when the thread ends.
+// Freed objects are reused, and the memory is released only when the process ends.
 class MemoryPool {
  public:
   explicit MemoryPool(size_t object_bytes) : object_bytes_(object_bytes) {}
@@ -25,6 +26,7 @@ class MemoryPool {
 
  private:
   const size_t object_bytes_;
+  std::mutex mutex_;  // Recovery allocates on several threads.
   std::vector<std::byte*> slabs_;
   std::byte* unused_memory_ = nullptr;  // The rest of the last slab.
   size_t unused_bytes_ = 0;
@@ -34,7 +36,7 @@ class MemoryPool {
 template <typename T>
 struct PoolDeleter {
   static MemoryPool& get_pool() {
-    thread_local MemoryPool pool(sizeof(T));
+    static MemoryPool pool(sizeof(T));
     return pool;
   }
   void operator()(T* object) const { get_pool().free_object(object); }

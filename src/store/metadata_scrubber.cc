@@ -118,7 +118,8 @@ void MetadataScrubber::verify_log_pages() {
         }
         for (; !pages.empty(); pages = pages.subspan(kBlockSize)) {
           const bool is_last = ++position_ == log_superblock_.log_end;
-          if (!page_chain_.verify_page(pages.first(kBlockSize)) ||
+          const CheckpointPage page(pages.first(kBlockSize));
+          if (!page.is_intact() || !page_chain_.append_page(page) ||
               (is_last && !page_chain_.ends_with(log_superblock_.last_page_hash))) {
             min_log_start_ = position_;
             report_damage("checkpoint log", position_ - 1);

@@ -1,10 +1,11 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <atomic>
 
 #include "base/check.h"
 #include "base/rare_path.h"
-#include "store/checkpoint_format.h"
+#include "store/checkpoint_replay.h"
 #include "store/device_block_store.h"
 #include "store/superblock_loader.h"
 
@@ -12,10 +13,8 @@ namespace steadydisk {
 namespace {
 
 constexpr uint64_t kBlocksPerRead = 256;
-constexpr size_t kLogReadDepth = 8;
 constexpr size_t kTailReadDepth = 32;
 constexpr size_t kRecordsPerStep = 256;
-constexpr size_t kVersionsPerStep = size_t{1} << 16;
 
 // The steps of open_block_store(), in the order of their definition. Nothing that recovery
 // concludes takes effect before its last superblock write, so a crash repeats it.
@@ -42,10 +41,6 @@ class Recovery {
   }
 
  private:
-  struct LogRead {
-    Buffer pages;
-    bool is_complete = false;
-  };
   struct TailWrite {
     ReplicaState* replica;
     size_t tail_offset;
@@ -55,36 +50,13 @@ class Recovery {
     superblock_ = superblock;
     const Geometry& geometry = core_->geometry.emplace(superblock.block_count);
     core_->data_area.emplace(core_->device, geometry.first_slot, geometry.slot_count);
-    log_reader_.emplace(core_->state, superblock.log_start);
-    log_read_position_ = superblock.log_start;
-    continue_log_replay();
-  }
-
-  void continue_log_replay() {
-    for (; !log_reads_.empty() && log_reads_.front().is_complete; log_reads_.pop_front()) {
-      if (!check_result(log_reader_->replay_pages(log_reads_.front().pages.get_bytes()))) {
-        return;
-      }
-    }
-    const Ring& ring = core_->geometry->checkpoint_log;
-    while (log_reads_.size() < kLogReadDepth && log_read_position_ < superblock_.log_end) {
-      const uint64_t count = std::min({kBlocksPerRead, superblock_.log_end - log_read_position_,
-                                       ring.count_blocks_before_wrap(log_read_position_)});
-      LogRead& read = log_reads_.emplace_back(LogRead{Buffer::allocate(count * kBlockSize)});
-      core_->device.read_blocks(ring.get_block(log_read_position_), read.pages,
-                                IoClass::kBackground, [this, &read](const Result<>& result) {
-                                  if (check_result(result)) {
-                                    read.is_complete = true;
-                                    continue_log_replay();
-                                  }
-                                });
-      log_read_position_ += count;
-    }
-    if (log_reads_.empty() && check_result(log_reader_->check_end(superblock_.last_page_hash))) {
-      core_->checkpointer.emplace(core_->device, core_->scheduler, core_->state, superblock_,
-                                  log_reader_->get_replay_starts());
-      read_journal(Buffer::allocate(core_->geometry->journal.block_count * kBlockSize), 0);
-    }
+    checkpoint_replay_.emplace(
+        core_->loop, core_->device, superblock, core_->state, [this](ReplayStarts replay_starts) {
+          checkpoint_replay_.reset();
+          core_->checkpointer.emplace(core_->device, core_->scheduler, core_->state, superblock_,
+                                      std::move(replay_starts));
+          read_journal(Buffer::allocate(core_->geometry->journal.block_count * kBlockSize), 0);
+        });
   }
 
   void read_journal(const Buffer& journal, size_t offset) {
@@ -166,7 +138,7 @@ class Recovery {
     }
     if (tail_read_count_ == 0) {
       record_damage();
-      claim_slots(core_->state.get_replicas().begin(), 0);
+      claim_slots();
     }
   }
 
@@ -205,32 +177,27 @@ class Recovery {
     core_->checkpointer->start_generation(random_.draw_bits() | 2);
   }
 
-  void claim_slots(std::map<MemberId, ReplicaState>::iterator entry, BlockNumber next_block) {
-    const auto end = core_->state.get_replicas().end();
-    std::vector<Slot> slots;
-    for (size_t version_count = 0; entry != end && version_count < kVersionsPerStep;) {
-      const ReplicaState& replica = entry->second;
-      if (const auto blocks = replica.get_versions().find_step_range(next_block)) {
-        version_count += 1 + replica.get_versions().collect_slots(*blocks, slots);
-        next_block = blocks->get_end();
-        continue;
-      }
-      for (const SlotList& entry_slots : replica.get_tail_slots()) {
-        slots.insert(slots.end(), entry_slots.begin(), entry_slots.end());
-      }
-      ++entry;
-      next_block = 0;
+  void claim_slots() {
+    std::vector<const ReplicaState*> replicas;
+    for (const auto& [member_id, replica] : core_->state.get_replicas()) {
+      replicas.push_back(&replica);
     }
-    if (const auto slot = core_->data_area->get_allocator().claim_slots(slots)) {
-      check_slot(false, *slot);
-      return;
-    }
-    if (entry != end) {
-      step_timer_.start(0ns, [this, entry, next_block] { claim_slots(entry, next_block); });
-      return;
-    }
-    core_->checkpointer->set_checkpoint_handler([this] { write_checkpoints(); });
-    write_checkpoints();
+    SlotAllocator& allocator = core_->data_area->get_allocator();
+    const auto claim_replica_slots = [this, replicas, &allocator](size_t index) {
+      replicas[index]->visit_slots([&](std::span<const Slot> slots) {
+        if (const std::optional<Slot> slot = allocator.claim_slots_concurrently(slots)) {
+          invalid_slot_ = *slot;
+        }
+      });
+    };
+    claim_tasks_ =
+        core_->loop.start_tasks(replicas.size(), claim_replica_slots, [this, &allocator] {
+          allocator.finish_concurrent_claims();
+          if (check_slot(invalid_slot_ == kNoSlot, invalid_slot_)) {
+            core_->checkpointer->set_checkpoint_handler([this] { write_checkpoints(); });
+            write_checkpoints();
+          }
+        });
   }
 
   void write_checkpoints() {
@@ -272,9 +239,7 @@ class Recovery {
   Timer step_timer_;
   Superblock superblock_;
 
-  std::optional<CheckpointReader> log_reader_;
-  std::deque<LogRead> log_reads_;
-  uint64_t log_read_position_ = 0;
+  std::optional<CheckpointReplay> checkpoint_replay_;
 
   std::optional<JournalReader> journal_reader_;
   uint64_t journal_end_ = 0;
@@ -282,6 +247,9 @@ class Recovery {
 
   std::deque<TailWrite> unread_tail_writes_;
   size_t tail_read_count_ = 0;
+
+  std::atomic<Slot> invalid_slot_ = kNoSlot;
+  std::shared_ptr<void> claim_tasks_;
 };
 
 }  // namespace

@@ -71,6 +71,19 @@ change::DefineReplica ReplicaState::make_image() const {
   return image;
 }
 
+void ReplicaState::visit_slots(absl::FunctionRef<void(std::span<const Slot>)> visitor) const {
+  std::vector<Slot> slots;
+  for (auto blocks = versions_.find_step_range(0); blocks;
+       blocks = versions_.find_step_range(blocks->get_end())) {
+    slots.clear();
+    versions_.collect_slots(*blocks, slots);
+    visitor(slots);
+  }
+  for (const SlotList& entry_slots : tail_slots_) {
+    visitor(entry_slots);
+  }
+}
+
 bool ReplicaState::apply_change(change::DefineReplica& change, Effects& effects) {
   truncate_tail(0, effects);
   group_id_ = change.group_id;

@@ -29,6 +29,8 @@ class ReplicaState {
   // Includes the tail and the metadata.
   VersionUsage get_usage() const;
   change::DefineReplica make_image() const;
+  // Passes the slots of all versions and of the tail to `visitor`, in several parts.
+  void visit_slots(absl::FunctionRef<void(std::span<const Slot>)> visitor) const;
 
   // Each returns false if the change is malformed or does not fit the current state.
   bool apply_change(change::DefineReplica& change, Effects& effects);

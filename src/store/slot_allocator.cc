@@ -1,6 +1,7 @@
 #include "store/slot_allocator.h"
 
 #include <algorithm>
+#include <atomic>
 #include <bit>
 
 #include "base/check.h"
@@ -60,28 +61,48 @@ bool SlotAllocator::claim_slot(Slot slot) {
   if (!is_free(slot)) {
     return false;
   }
-  clear_bit(slot - first_slot_);
+  const uint64_t bit = slot - first_slot_;
+  const uint64_t word = bit / kWordBits;
+  free_bits_[word] &= ~get_mask(bit);
+  if (free_bits_[word] == 0) {
+    nonzero_words_[word / kWordBits] &= ~get_mask(word);
+  }
   --free_count_;
   return true;
 }
 
-std::optional<Slot> SlotAllocator::claim_slots(std::span<const Slot> slots) {
-  constexpr size_t kPrefetchDistance = 64;
-  uint64_t* const words = free_bits_.data();
-  const uint64_t slot_count = slot_count_;
-  for (size_t index = 0; index < slots.size(); ++index) {
-    const Slot later_slot = slots[std::min(index + kPrefetchDistance, slots.size() - 1)];
-    __builtin_prefetch(words + std::min<uint64_t>(later_slot - first_slot_, slot_count) / kWordBits,
-                       1);
-    const uint64_t bit = uint64_t{slots[index]} - first_slot_;
-    if (bit >= slot_count || (words[bit / kWordBits] & get_mask(bit)) == 0) {
-      free_count_ -= index;
-      return slots[index];
+std::optional<Slot> SlotAllocator::claim_slots_concurrently(std::span<const Slot> slots) {
+  // An atomic operation waits for its cache line, so the lines are requested ahead.
+  constexpr size_t kPrefetchCount = 64;
+  for (size_t index = 0; index < slots.size();) {
+    const size_t end = std::min(index + kPrefetchCount, slots.size());
+    for (const Slot slot : slots.subspan(index, end - index)) {
+      if (uint64_t{slot} - first_slot_ >= slot_count_) {
+        return slot;
+      }
+      __builtin_prefetch(&free_bits_[(slot - first_slot_) / kWordBits], 1);
     }
-    clear_bit(bit);
+    for (; index < end; ++index) {
+      const uint64_t bit = slots[index] - first_slot_;
+      const uint64_t mask = get_mask(bit);
+      if ((std::atomic_ref(free_bits_[bit / kWordBits])
+               .fetch_and(~mask, std::memory_order_relaxed) &
+           mask) == 0) {
+        return slots[index];
+      }
+    }
   }
-  free_count_ -= slots.size();
   return std::nullopt;
+}
+
+void SlotAllocator::finish_concurrent_claims() {
+  free_count_ = 0;
+  for (uint64_t word = 0; word < free_bits_.size(); ++word) {
+    free_count_ += std::popcount(free_bits_[word]);
+    if (free_bits_[word] == 0) {
+      nonzero_words_[word / kWordBits] &= ~get_mask(word);
+    }
+  }
 }
 
 void SlotAllocator::free_slot(Slot slot) {
@@ -91,14 +112,6 @@ void SlotAllocator::free_slot(Slot slot) {
   free_bits_[word] |= get_mask(bit);
   nonzero_words_[word / kWordBits] |= get_mask(word);
   ++free_count_;
-}
-
-inline void SlotAllocator::clear_bit(uint64_t bit) {
-  const uint64_t word = bit / kWordBits;
-  free_bits_[word] &= ~get_mask(bit);
-  if (free_bits_[word] == 0) {
-    nonzero_words_[word / kWordBits] &= ~get_mask(word);
-  }
 }
 
 // Wraps around. At least one slot must be free.

@@ -23,13 +23,14 @@ class SlotAllocator {
   SlotList allocate_slots(size_t count);
   // False if `slot` is out of range or not free.
   [[nodiscard]] bool claim_slot(Slot slot);
-  // Claims all of `slots`, or returns the first one that it could not. Faster than one by one.
-  std::optional<Slot> claim_slots(std::span<const Slot> slots);
+  // Claims all of `slots`, or returns the first one that it could not. Several threads may call it
+  // at once. No other method may run until finish_concurrent_claims() has.
+  std::optional<Slot> claim_slots_concurrently(std::span<const Slot> slots);
+  void finish_concurrent_claims();
   void free_slot(Slot slot);
 
  private:
   // These use bit numbers, which count from `first_slot_`.
-  void clear_bit(uint64_t bit);
   uint64_t find_free_bit(uint64_t first_bit) const;
   std::optional<uint64_t> find_run(size_t count) const;
 

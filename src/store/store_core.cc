@@ -82,10 +82,8 @@ Result<> StoreCore::check_space(size_t slot_count, uint64_t metadata_percent) {
 Result<> StoreCore::check_consistency() const {
   std::vector<Slot> slots;
   for (const auto& [member_id, replica] : state.get_replicas()) {
-    collect_version_slots(replica.get_versions(), slots);
-    for (const SlotList& entry_slots : replica.get_tail_slots()) {
-      slots.insert(slots.end(), entry_slots.begin(), entry_slots.end());
-    }
+    replica.visit_slots(
+        [&](std::span<const Slot> part) { slots.insert(slots.end(), part.begin(), part.end()); });
     if (!reclaimer->has_pending_scan(member_id) && has_unneeded_version(replica)) {
       return make_error(ErrorCode::kCorruption, "member_id={} holds an unneeded version",
                         member_id);

@@ -47,7 +47,8 @@ bool StoreState::apply_change(Change& change, std::vector<Slot>& released_slots)
 
 bool StoreState::replay_changes(std::span<const std::byte> bytes) {
   Decoder decoder(bytes);
-  std::vector<Slot> released_slots;  // Recovery derives the free slots from the final state.
+  // Recovery derives the free slots from the final state.
+  thread_local std::vector<Slot> released_slots;
   Change change;
   while (decoder.get_remaining_size() > 0) {
     if (!decoder.decode(change) || !apply_change(change, released_slots)) {
@@ -57,6 +58,12 @@ bool StoreState::replay_changes(std::span<const std::byte> bytes) {
   }
   deleted_versions.clear();
   return true;
+}
+
+void StoreState::merge_shard(StoreState shard) {
+  node_metadata_ += shard.node_metadata_;
+  replicas_.merge(shard.replicas_);
+  usage_.replace_part({}, shard.usage_);
 }
 
 void StoreState::encode_next_image(PassCursor& cursor, Encoder& encoder) const {

@@ -34,6 +34,8 @@ class StoreState {
   [[nodiscard]] bool apply_change(Change& change, std::vector<Slot>& released_slots);
   // Decodes and applies a sequence of changes. False if it is malformed.
   [[nodiscard]] bool replay_changes(std::span<const std::byte> bytes);
+  // Adds the replicas of `shard`, which this state lacks, and its node metadata if it has any.
+  void merge_shard(StoreState shard);
   // Encodes the piece at `cursor` and advances it. An inactive cursor starts a pass, and the cursor
   // becomes inactive at the end of the pass.
   void encode_next_image(PassCursor& cursor, Encoder& encoder) const;

@@ -46,6 +46,7 @@ class UringEventLoop final : public EventLoop {
   TimerId start_timer(Instant deadline, Callback<> callback) override;
   void cancel_timer(TimerId id) override { timers_.cancel_timer(id); }
   void defer(Callback<> callback) override { deferred_.push_back(std::move(callback)); }
+  std::shared_ptr<void> start_tasks(size_t task_count, Task task, Callback<> on_done) override;
 
   // For the I/O classes of this directory.
   Ring& get_ring() { return *ring_; }
