@@ -96,12 +96,13 @@ std::vector<TableRow> make_limit_rows(const proto::VolumeLimits& limits) {
 }
 
 std::vector<TableRow> make_volume_rows(const proto::AdminReply& reply) {
-  std::vector<TableRow> rows = {
-      {"NAME", "SIZE", "USED", "STATE", "GATEWAY", "SNAPSHOTS", "CONSISTENCY GROUP"}};
+  std::vector<TableRow> rows = {{"NAME", "SIZE", "USED", "IN SNAPSHOTS", "STATE", "GATEWAY",
+                                 "SNAPSHOTS", "CONSISTENCY GROUP"}};
   for (const proto::VolumeInfo& volume : reply.volumes()) {
     rows.push_back({volume.name(), format_size(volume.size_bytes()),
-                    format_size(volume.used_bytes()), volume.state(), volume.gateway(),
-                    fmt::to_string(volume.snapshot_count()), volume.consistency_group()});
+                    format_size(volume.used_bytes()), format_size(volume.snapshot_bytes()),
+                    volume.state(), volume.gateway(), fmt::to_string(volume.snapshot_count()),
+                    volume.consistency_group()});
   }
   return rows;
 }

@@ -80,7 +80,10 @@ GroupHealth assess_group(const ClusterState& state, const proto::GroupRecord& gr
     for (const proto::MemberRecord& member : *members) {
       const auto& replicas = state.get_node(member.node_id()).replicas;
       if (const auto found = replicas.find(member.id()); found != replicas.end()) {
-        health.used_bytes = std::max(health.used_bytes, found->second.used_bytes());
+        if (found->second.used_bytes() > health.used_bytes) {
+          health.used_bytes = found->second.used_bytes();
+          health.retained_bytes = found->second.retained_bytes();
+        }
       }
     }
   }

@@ -33,6 +33,7 @@ struct GroupHealth {
   std::array<MemberHealth, kReplicaCount> voters;
   int primary_index = -1;   // Into `voters`. Negative if no reachable voter leads the newest term.
   uint64_t used_bytes = 0;  // Of the largest copy, reachable or not.
+  uint64_t retained_bytes = 0;      // Of the same copy.
   uint64_t membership_version = 0;  // The highest that a reachable voter has applied.
 
   int count_voters(MemberCondition condition) const;

@@ -107,6 +107,7 @@ proto::VolumeInfo make_volume_info(const ClusterState& state, const VolumeState&
   for (const GroupEntry& group : volume.groups) {
     const GroupHealth health = assess_group(state, group.record);
     info.set_used_bytes(info.used_bytes() + health.used_bytes);
+    info.set_snapshot_bytes(info.snapshot_bytes() + health.retained_bytes);
     if (!with_groups) {
       continue;
     }

@@ -281,6 +281,7 @@ void NodeRegistry::record_report(NodeState& node, const proto::ReplicaReport& re
   proto::ReplicaReport& stored = entry->second;
   // A size alone settles nothing, and the reconciler's sweep revisits the groups that rebuild.
   stored.set_used_bytes(report.used_bytes());
+  stored.set_retained_bytes(report.retained_bytes());
   if (!is_new && stored.SerializeAsString() == report.SerializeAsString()) {
     return;
   }

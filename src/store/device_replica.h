@@ -13,6 +13,9 @@ class DeviceReplica final : public StoredReplica {
   GroupId get_group_id() const override { return state_.get_group_id(); }
   MemberId get_member_id() const override { return state_.get_member_id(); }
   uint64_t get_used_bytes() const override { return state_.get_usage().slot_count * kBlockSize; }
+  uint64_t get_retained_bytes() const override {
+    return state_.get_usage().retained_slot_count * kBlockSize;
+  }
   const ReplicaMetadata& get_metadata() const override { return state_.get_metadata(); }
   void set_metadata(ReplicaMetadata metadata) override;
   const GroupState& get_applied_state() const override { return state_.get_applied_state(); }

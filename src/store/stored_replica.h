@@ -39,6 +39,8 @@ class StoredReplica {
   virtual GroupId get_group_id() const = 0;
   virtual MemberId get_member_id() const = 0;
   virtual uint64_t get_used_bytes() const = 0;
+  // The part of the used bytes that is not a newest version.
+  virtual uint64_t get_retained_bytes() const = 0;
 
   virtual const ReplicaMetadata& get_metadata() const = 0;
   virtual void set_metadata(ReplicaMetadata metadata) = 0;
