@@ -104,17 +104,20 @@ Result<> run_list(const CommandContext& context, const TlsArguments& arguments) 
 }
 
 Result<> run_revoke(const CommandContext& context, const TlsArguments& arguments) {
-  const std::filesystem::path directory = arguments.authority_directory;
-  return tls::parse_role(arguments.role)
-      .and_then(
-          [&](PeerRole role) { return tls::revoke_certificates(directory, role, arguments.name); })
-      .map([&] {
-        const std::string path = directory / tls::kRevocationFile;
-        context.is_json
-            ? print_json({{"revocation_file", path}})
-            : fmt::print("To take effect, {} must be copied into every daemon's tls_directory.\n",
-                         path);
-      });
+  Result<> result = tls::parse_role(arguments.role).and_then([&](PeerRole role) {
+    return tls::revoke_certificates(arguments.authority_directory, role, arguments.name);
+  });
+  for (const std::string& directory : arguments.directories) {
+    result = result.and_then(
+        [&] { return tls::copy_revocations(arguments.authority_directory, directory); });
+  }
+  return result.map([&] {
+    const std::string path =
+        std::filesystem::path(arguments.authority_directory) / tls::kRevocationFile;
+    context.is_json
+        ? print_json({{"revocation_file", path}})
+        : fmt::print("A daemon applies this once its tls_directory has a copy of {}\n", path);
+  });
 }
 
 }  // namespace
@@ -146,6 +149,7 @@ void add_tls_commands(CLI::App& app, CommandContext& context) {
         ->allow_extra_args(command == renew);
     command->add_option("--validity", arguments->validity, "Default: 365d")->type_name("DURATION");
   }
+  revoke->add_option("DIR", arguments->directories, "Credentials that get the new revocation file");
   for (CLI::App* command : {issue, revoke}) {
     command
         ->add_option("--role", arguments->role, fmt::format("{}", fmt::join(kPeerRoleNames, ", ")))

@@ -3,9 +3,32 @@
 #include <spdlog/spdlog.h>
 
 #include "nbd/server.h"
+#include "nbd/start_tls_network.h"
 #include "uring/atomic_state_file.h"
 
 namespace steadydisk {
+namespace {
+
+// systemd passes a socket that it keeps open as descriptor 3. See sd_listen_fds(3).
+std::string get_nbd_socket_address(const std::filesystem::path& path) {
+  const char* owner_pid = std::getenv("LISTEN_PID");
+  return owner_pid != nullptr && owner_pid == std::to_string(getpid()) ? "descriptor:3"
+                                                                       : "unix:" + path.string();
+}
+
+Result<> check_tcp_listener(const std::string& address, const DaemonSecurity& security) {
+  if (!address.empty() &&
+      (!security.credential || security.credential->get_info().addresses.empty() ||
+       address.starts_with("unix:"))) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "nbd_listen={} must be HOST:PORT, and requires TLS: set tls_directory to a "
+                      "credential that was issued with --address",
+                      address);
+  }
+  return {};
+}
+
+}  // namespace
 
 void GatewayDaemon::add_settings(SettingTable& table) {
   table.add_setting("name", gateway.name, "Unique among the gateways; default: the hostname");
@@ -15,14 +38,18 @@ void GatewayDaemon::add_settings(SettingTable& table) {
                     Presence::kRequired);
   table.add_setting("nbd_socket", nbd_socket,
                     "Path of the NBD socket; default: nbd.sock in the data directory");
+  table.add_setting("nbd_listen", nbd_tcp_address, "HOST:PORT for NBD over TCP, with TLS");
   daemon.add_settings(table);
 }
 
 Result<> GatewayDaemon::run_daemon() {
   const auto security = load_daemon_security(daemon.tls_directory, PeerRole::kGateway, gateway.name,
                                              gateway.manager_addresses);
-  const auto lock =
-      security.and_then([&](const DaemonSecurity&) { return lock_data_directory(data_directory); });
+  const auto lock = security
+                        .and_then([&](const DaemonSecurity& loaded) {
+                          return check_tcp_listener(nbd_tcp_address, loaded);
+                        })
+                        .and_then([&] { return lock_data_directory(data_directory); });
   if (!lock) {
     return tl::unexpected(lock.error());
   }
@@ -33,15 +60,24 @@ Result<> GatewayDaemon::run_daemon() {
   if (nbd_socket.empty()) {
     nbd_socket = data_directory / "nbd.sock";
   }
-  spdlog::info("starting gateway {} on {}", gateway.name, nbd_socket.string());
   const Runtime runtime = (*process)->get_runtime();
   AtomicStateFile state_file((*process)->get_loop(), data_directory / "gateway.state");
   Gateway service(runtime, state_file, gateway, (*process)->make_fatal_error_handler());
-  const auto server = NbdServer::start_server(runtime.loop, runtime.network, service,
-                                              "unix:" + nbd_socket.string());
+  nbd::StartTlsNetwork start_tls_network((*process)->get_transport());
+  std::optional<TlsNetwork> tcp_network;
+  const auto server = NbdServer::start_server(runtime.loop, (*process)->get_transport(), service,
+                                              get_nbd_socket_address(nbd_socket));
   if (!server) {
     return tl::unexpected(server.error());
   }
+  if (!nbd_tcp_address.empty()) {
+    tcp_network.emplace((*process)->get_loop(), start_tls_network, security->credential,
+                        std::vector{PeerRole::kAdmin, PeerRole::kNbdClient});
+    if (Result<> listening = (*server)->add_listener(*tcp_network, nbd_tcp_address); !listening) {
+      return listening;
+    }
+  }
+  spdlog::info("starting gateway {} on {}", gateway.name, (*server)->get_address());
   return (*process)->run_loop();
 }
 

@@ -9,6 +9,7 @@ struct GatewayDaemon {
   DaemonConfig daemon;
   std::filesystem::path data_directory;
   std::filesystem::path nbd_socket;
+  std::string nbd_tcp_address;
   GatewayOptions gateway{.name = get_hostname()};
 
   void add_settings(SettingTable& table);

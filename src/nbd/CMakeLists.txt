@@ -1,2 +1,2 @@
-add_component(nbd DEPENDS steadydisk_io steadydisk_volume
+add_component(nbd DEPENDS steadydisk_access steadydisk_volume
               TEST_DEPENDS steadydisk_simio steadydisk_uring)

@@ -3,6 +3,7 @@
 #include <array>
 #include <utility>
 
+#include "access/export_policy.h"
 #include "nbd/block_status.h"
 #include "nbd/reply.h"
 
@@ -17,7 +18,9 @@ constexpr std::array<std::byte, 124> kExportNamePadding{};
 
 Handshake::Handshake(Connection& connection, VolumeDirectory& directory)
     : connection_(connection), directory_(directory) {
-  connection_.send(Packet(kGreetingMagic, kOptionMagic, kHandshakeFlags).get_bytes());
+  if (connection_.get_peer_identity() == nullptr) {
+    connection_.send(Packet(kGreetingMagic, kOptionMagic, kHandshakeFlags).get_bytes());
+  }
 }
 
 Result<> Handshake::handle_client_flags(uint32_t flags) {
@@ -46,6 +49,12 @@ Result<Handshake::Progress> Handshake::handle_option(Option option,
       return handle_info(option, PacketReader(payload));
     case Option::kList:
       handle_list();
+      break;
+    case Option::kStartTls:
+      send_error(option,
+                 connection_.get_peer_identity() != nullptr ? OptionReply::kInvalid
+                                                            : OptionReply::kUnsupported,
+                 "TLS starts once, and only on the TCP listener");
       break;
     case Option::kStructuredReply:
       export_.has_structured_replies = true;
@@ -77,7 +86,7 @@ Result<Handshake::Progress> Handshake::reject_oversized_option(Option option, ui
 
 // This option has no error reply.
 Result<Handshake::Progress> Handshake::handle_export_name(std::string_view name) {
-  auto volume = directory_.open_volume(std::string(name));
+  auto volume = open_permitted_volume(name);
   if (!volume) {
     return tl::unexpected(std::move(volume.error()));
   }
@@ -91,8 +100,10 @@ Result<Handshake::Progress> Handshake::handle_export_name(std::string_view name)
 
 void Handshake::handle_list() {
   for (const std::string& name : directory_.list_names()) {
-    send_reply(Option::kList, OptionReply::kServer,
-               Packet(static_cast<uint32_t>(name.size()), name));
+    if (is_export_permitted(connection_.get_peer_identity(), name)) {
+      send_reply(Option::kList, OptionReply::kServer,
+                 Packet(static_cast<uint32_t>(name.size()), name));
+    }
   }
   send_reply(Option::kList, OptionReply::kAck);
 }
@@ -163,8 +174,17 @@ void Handshake::handle_meta_context(Option option, PacketReader reader) {
   send_reply(option, OptionReply::kAck);
 }
 
+Result<std::unique_ptr<Volume>> Handshake::open_permitted_volume(std::string_view name) {
+  const PeerIdentity* peer = connection_.get_peer_identity();
+  if (!is_export_permitted(peer, name)) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "permission denied: {} may not open this export", peer->format_identity());
+  }
+  return directory_.open_volume(std::string(name));
+}
+
 std::unique_ptr<Volume> Handshake::open_export(Option option, std::string_view name) {
-  auto volume = directory_.open_volume(std::string(name));
+  auto volume = open_permitted_volume(name);
   if (!volume) {
     send_error(option, OptionReply::kUnknownExport, volume.error().message);
     return nullptr;
@@ -181,7 +201,10 @@ void Handshake::select_export(std::string_view name, std::unique_ptr<Volume> vol
 }
 
 uint16_t Handshake::get_export_flags(const Volume& volume) const {
-  return kExportHasFlags | kExportSendFlush | kExportSendFua | kExportCanMultiConn |
+  // Over TCP, a connection's first write closes the older connections.
+  const bool is_exclusive = connection_.get_peer_identity() != nullptr && !volume.is_read_only();
+  return kExportHasFlags | kExportSendFlush | kExportSendFua |
+         (is_exclusive ? 0 : kExportCanMultiConn) |
          (export_.has_structured_replies ? kExportSendDontFragment : 0) |
          (volume.is_read_only() ? kExportReadOnly
                                 : kExportSendTrim | kExportSendWriteZeroes | kExportSendFastZero);

@@ -23,7 +23,8 @@ class Handshake {
 
   enum class Progress : uint8_t { kNegotiating, kAborted, kComplete };
 
-  // Sends the greeting.
+  // Sends the greeting, unless the connection has TLS: StartTlsNetwork has then exchanged the
+  // greeting and the client flags.
   Handshake(Connection& connection, VolumeDirectory& directory);
 
   Result<> handle_client_flags(uint32_t flags);
@@ -40,6 +41,7 @@ class Handshake {
   Progress handle_info(Option option, PacketReader reader);
   void handle_meta_context(Option option, PacketReader reader);
 
+  Result<std::unique_ptr<Volume>> open_permitted_volume(std::string_view name);
   // Sends the error reply and returns null if the export cannot be opened.
   std::unique_ptr<Volume> open_export(Option option, std::string_view name);
   void select_export(std::string_view name, std::unique_ptr<Volume> volume);

@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 #include <utility>
+#include <vector>
 
 #include "base/rare_path.h"
 #include "nbd/memory_budget.h"
@@ -22,16 +23,18 @@ class Server final : public NbdServer {
         budget_(loop, limits_, [this] { close_stalled_sessions(); }),
         context_{.loop = loop, .directory = directory, .budget = budget_, .limits = limits_} {}
 
-  Result<> start_listening(Network& network, const std::string& address) {
+  Result<> add_listener(Network& network, const std::string& address) override {
     return network
         .listen(address,
                 [this](std::unique_ptr<Connection> connection) {
                   accept_connection(std::move(connection));
                 })
-        .map([this](std::unique_ptr<Listener> listener) { listener_ = std::move(listener); });
+        .map([this](std::unique_ptr<Listener> listener) {
+          listeners_.push_back(std::move(listener));
+        });
   }
 
-  std::string get_address() const override { return listener_->get_address(); }
+  std::string get_address() const override { return listeners_.front()->get_address(); }
   size_t get_connection_count() const override { return sessions_.size(); }
 
  private:
@@ -45,9 +48,11 @@ class Server final : public NbdServer {
       return;
     }
     const SessionId id = next_session_id_++;
-    sessions_.try_emplace(id, context_, std::move(connection),
-                          Session::Handlers{.on_export_opened = [this, id] { register_writer(id); },
-                                            .on_finished = [this, id] { close_session(id); }});
+    sessions_.try_emplace(
+        id, context_, std::move(connection),
+        Session::Handlers{.on_export_opened = [this, id] { register_writer(id); },
+                          .on_first_mutation = [this, id] { close_older_remote_writers(id); },
+                          .on_finished = [this, id] { close_session(id); }});
   }
 
   // A client that reconnects resends its unanswered writes. The originals may still be executing,
@@ -67,6 +72,20 @@ class Server final : public NbdServer {
       }
     }
     writers_.emplace(target.name, id);
+  }
+
+  // Over TCP the server may never hear that a client has closed its old connection. Waiting for the
+  // first write lets a tool inspect an export that is in use.
+  void close_older_remote_writers(SessionId id) {
+    const std::string& name = sessions_.at(id).get_export().name;
+    auto writer = writers_.lower_bound({name, 0});
+    while (writer != writers_.end() && *writer < std::pair(name, id)) {
+      const SessionId other_id = (writer++)->second;
+      if (sessions_.at(other_id).is_remote()) {
+        spdlog::info("nbd: closing a TCP connection (export={}): a newer connection writes", name);
+        close_session(other_id);
+      }
+    }
   }
 
   void close_stalled_sessions() {
@@ -92,7 +111,7 @@ class Server final : public NbdServer {
   SessionId next_session_id_ = 1;
   std::map<SessionId, Session> sessions_;
   std::set<std::pair<std::string, SessionId>> writers_;  // By export name.
-  std::unique_ptr<Listener> listener_;
+  std::vector<std::unique_ptr<Listener>> listeners_;
 };
 
 }  // namespace
@@ -103,7 +122,7 @@ Result<std::unique_ptr<NbdServer>> NbdServer::start_server(EventLoop& loop, Netw
                                                            const std::string& address,
                                                            const NbdLimits& limits) {
   auto server = std::make_unique<nbd::Server>(loop, directory, limits);
-  if (auto result = server->start_listening(network, address); !result) {
+  if (auto result = server->add_listener(network, address); !result) {
     return tl::unexpected(std::move(result.error()));
   }
   return server;

@@ -13,7 +13,7 @@
 namespace steadydisk {
 
 // Exports the volumes of a directory over the NBD protocol; docs/nbd.md describes the behavior.
-// Use it on the thread of `loop`. Destroying it closes the listener and every connection.
+// Use it on the thread of `loop`. Destroying it closes the listeners and every connection.
 class NbdServer {
  public:
   // `loop`, `network` and `directory` must outlive the server. `address` is as in Network.
@@ -23,6 +23,9 @@ class NbdServer {
                                                          const NbdLimits& limits = {});
   virtual ~NbdServer() = default;
 
+  // Serves another address, with the same limits. `network` must outlive the server.
+  virtual Result<> add_listener(Network& network, const std::string& address) = 0;
+  // Of the first listener.
   virtual std::string get_address() const = 0;
   virtual size_t get_connection_count() const = 0;
 };

@@ -43,7 +43,8 @@ Session::Session(const Context& context, std::unique_ptr<Connection> connection,
     fail_connection("the handshake timed out");
     finish_event();
   });
-  expect_input(State::kClientFlags, header_.data(), kClientFlagsSize);
+  is_remote() ? expect_input(State::kOptionHeader, header_.data(), kOptionHeaderSize)
+              : expect_input(State::kClientFlags, header_.data(), kClientFlagsSize);
 }
 
 bool Session::is_stalled() const {
@@ -224,6 +225,10 @@ void Session::execute_request() {
     return queue_reply(encode_success(request_), 0);
   }
 
+  if (handlers_.on_first_mutation && request_.command != Command::kRead &&
+      request_.command != Command::kBlockStatus) {
+    std::exchange(handlers_.on_first_mutation, nullptr)();
+  }
   ++executing_count_;
   const auto on_mutated = [this, request = request_](Result<> result) {
     result ? complete_request(request, encode_success(request))

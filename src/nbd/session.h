@@ -33,6 +33,8 @@ class Session {
   struct Handlers {
     // Called before the first request is read. Must not destroy this session.
     Callback<> on_export_opened;
+    // Called before the first request that changes data. Must not destroy this session.
+    Callback<> on_first_mutation;
     // Must destroy this session.
     Callback<> on_finished;
   };
@@ -43,6 +45,7 @@ class Session {
   const Export& get_export() const { return export_; }
   // True if the client can no longer receive replies, even if some of its requests are unread.
   bool is_abandoned() const { return is_closed_ || connection_->is_closed_by_peer(); }
+  bool is_remote() const { return connection_->get_peer_identity() != nullptr; }
   // True if the client has held shared memory for stall_timeout by not sending or not receiving.
   bool is_stalled() const;
 

@@ -241,4 +241,10 @@ Result<> revoke_certificates(const fs::path& authority_directory, PeerRole role,
   return write_private_file(path, *contents);
 }
 
+Result<> copy_revocations(const fs::path& authority_directory, const fs::path& directory) {
+  return inspect_credential(directory).and_then([&](const CertificateInfo&) {
+    return copy_file(authority_directory, kRevocationFile, directory);
+  });
+}
+
 }  // namespace steadydisk::tls

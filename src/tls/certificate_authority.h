@@ -47,5 +47,8 @@ Result<std::vector<std::string>> list_revoked_serial_numbers(
 // Adds every certificate of the role and name to the authority's revocation file.
 Result<> revoke_certificates(const std::filesystem::path& authority_directory, PeerRole role,
                              const std::string& name);
+// Copies that file into the directory of a credential.
+Result<> copy_revocations(const std::filesystem::path& authority_directory,
+                          const std::filesystem::path& directory);
 
 }  // namespace steadydisk::tls

@@ -1,5 +1,7 @@
 #include "uring/uring_network.h"
 
+#include <absl/strings/numbers.h>
+#include <fcntl.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
@@ -13,6 +15,7 @@ namespace steadydisk {
 namespace {
 
 constexpr Duration kAcceptRetryDelay = 50ms;
+constexpr std::string_view kDescriptorPrefix = "descriptor:";
 
 class UringConnection final : public Connection {
  public:
@@ -33,19 +36,23 @@ class UringConnection final : public Connection {
 class UringListener final : public Listener {
  public:
   UringListener(UringEventLoop& loop, FileDescriptor descriptor, const SocketAddress& address,
-                Callback<std::unique_ptr<Connection>> on_accept)
+                Callback<std::unique_ptr<Connection>> on_accept, bool is_inherited = false)
       : loop_(loop),
         shared_(std::make_shared<SharedState>(
             SharedState{std::move(descriptor), std::move(on_accept)})),
         address_(address),
+        is_inherited_(is_inherited),
         retry_timer_(loop) {
     wait_for_connection();
   }
 
   ~UringListener() override {
+    loop_.get_ring().cancel_operation(poll_operation_);
+    if (is_inherited_) {
+      return;
+    }
     // Frees the port at once, although the poll operation still holds the descriptor.
     shutdown(shared_->descriptor.get(), SHUT_RDWR);
-    loop_.get_ring().cancel_operation(poll_operation_);
     if (address_.is_unix()) {
       unlink(address_.get_unix_path().c_str());
     }
@@ -96,6 +103,7 @@ class UringListener final : public Listener {
   UringEventLoop& loop_;
   std::shared_ptr<SharedState> shared_;
   SocketAddress address_;
+  bool is_inherited_;
   uint64_t poll_operation_ = 0;
   bool has_logged_error_ = false;
   Timer retry_timer_;
@@ -140,6 +148,25 @@ int bind_and_listen(const FileDescriptor& descriptor, const SocketAddress& addre
   return error_number == 0 && listen(descriptor.get(), SOMAXCONN) != 0 ? errno : error_number;
 }
 
+Result<std::unique_ptr<Listener>> adopt_listener(UringEventLoop& loop, int number,
+                                                 Callback<std::unique_ptr<Connection>> on_accept) {
+  FileDescriptor descriptor(fcntl(number, F_DUPFD_CLOEXEC, 0));
+  SocketAddress address;
+  int is_listening = 0;
+  socklen_t size = sizeof(is_listening);
+  // A TCP socket would bypass TLS.
+  if (getsockname(descriptor.get(), reinterpret_cast<sockaddr*>(&address.storage), &address.size) !=
+          0 ||
+      !address.is_unix() ||
+      getsockopt(descriptor.get(), SOL_SOCKET, SO_ACCEPTCONN, &is_listening, &size) != 0 ||
+      is_listening == 0 || fcntl(descriptor.get(), F_SETFL, O_NONBLOCK) != 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "inherited descriptor={} is not a listening Unix socket", number);
+  }
+  return std::make_unique<UringListener>(loop, std::move(descriptor), address, std::move(on_accept),
+                                         /*is_inherited=*/true);
+}
+
 }  // namespace
 
 std::unique_ptr<Connection> UringNetwork::connect(const std::string& address) {
@@ -150,6 +177,10 @@ std::unique_ptr<Connection> UringNetwork::connect(const std::string& address) {
 
 Result<std::unique_ptr<Listener>> UringNetwork::listen(
     const std::string& address, Callback<std::unique_ptr<Connection>> on_accept) {
+  if (int number = 0; address.starts_with(kDescriptorPrefix) &&
+                      absl::SimpleAtoi(address.substr(kDescriptorPrefix.size()), &number)) {
+    return adopt_listener(loop_, number, std::move(on_accept));
+  }
   const auto addresses = resolve_address(address, NameLookup::kAllowed);
   if (!addresses) {
     return tl::unexpected(addresses.error());

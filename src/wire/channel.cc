@@ -1,5 +1,7 @@
 #include "wire/channel.h"
 
+#include "io/throttled_warning.h"
+
 namespace steadydisk {
 
 Channel::Channel(std::unique_ptr<Connection> connection, Handlers handlers)
@@ -7,7 +9,13 @@ Channel::Channel(std::unique_ptr<Connection> connection, Handlers handlers)
   state_->handlers = std::move(handlers);
   connection_->start({
       .on_data = [this](std::span<const std::byte> bytes) { receive_bytes(bytes); },
-      .on_close = [this](const Error& error) { close_with_error(error); },
+      .on_close = [this](const Error& error) { close_with_error(version_error_.value_or(error)); },
+      .on_drain =
+          [this] {
+            if (version_error_) {
+              close_with_error(*version_error_);
+            }
+          },
   });
 }
 
@@ -30,15 +38,26 @@ size_t Channel::get_queued_bytes() const {
 
 void Channel::receive_bytes(std::span<const std::byte> bytes) {
   const std::shared_ptr<SharedState> state = state_;
-  while (state->is_open && !bytes.empty()) {
+  while (state->is_open && !version_error_ && !bytes.empty()) {
     Message message;
     Result<bool> is_complete = parser_.parse_message(bytes, message);
     if (!is_complete) {
-      close_with_error(std::move(is_complete.error()));
+      refuse_peer(std::move(is_complete.error()));
     } else if (*is_complete) {
       state->handlers.on_message(std::move(message));
     }
   }
+}
+
+void Channel::refuse_peer(Error error) {
+  thread_local ThrottledWarning warning;
+  warning.log_warning(std::chrono::steady_clock::now(), "closing a connection: " + error.message);
+  if (error.code != ErrorCode::kUnsupportedVersion) {
+    close_with_error(std::move(error));
+    return;
+  }
+  send(Pong{});  // Its header names this side's version, so the peer can report the cause too.
+  version_error_ = std::move(error);
 }
 
 // `error` is a copy because the connection may own the original.

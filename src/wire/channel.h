@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "io/network.h"
 #include "wire/frame.h"
@@ -33,10 +34,12 @@ class Channel {
   };
 
   void receive_bytes(std::span<const std::byte> bytes);
+  void refuse_peer(Error error);
   void close_with_error(Error error);
 
   std::shared_ptr<SharedState> state_;
   FrameParser parser_;
+  std::optional<Error> version_error_;  // The channel closes once the peer has been told.
   std::vector<std::byte> encoded_prefix_;
   std::unique_ptr<Connection> connection_;  // Null after a close.
 };

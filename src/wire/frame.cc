@@ -6,6 +6,10 @@
 namespace steadydisk {
 namespace {
 
+// The first two bytes of those TLS records.
+constexpr uint16_t kTlsAlertPrefix = 0x0315;
+constexpr uint16_t kTlsHandshakePrefix = 0x0316;
+
 Checksum compute_prefix_checksum(std::span<const std::byte> prefix) {
   return compute_checksum(prefix.subspan(offsetof(FrameHeader, body_size)));
 }
@@ -85,13 +89,18 @@ bool FrameParser::buffer_prefix(std::span<const std::byte>& input, size_t size) 
 
 Result<> FrameParser::parse_header(std::span<const std::byte> bytes) {
   std::memcpy(static_cast<void*>(&header_), bytes.data(), sizeof(header_));
+  if (header_.magic == kTlsAlertPrefix || header_.magic == kTlsHandshakePrefix) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "the peer uses TLS, but this process has no tls_directory");
+  }
   if (header_.magic != kFrameMagic) {
     return make_error(ErrorCode::kInvalidArgument,
                       "frame has magic={:#06x}, expected {:#06x}: the peer uses another protocol",
                       header_.magic, kFrameMagic);
   }
   if (header_.version != kWireVersion) {
-    return make_error(ErrorCode::kUnsupportedVersion, "frame has wire version={}, expected {}",
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "the peer runs an incompatible release: wire version={}, expected {}",
                       header_.version, kWireVersion);
   }
   if (header_.body_size > kMaxFrameBodyBytes) {
