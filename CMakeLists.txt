@@ -28,6 +28,7 @@ endif()
 
 include(cmake/component.cmake)
 add_subdirectory(src)
+add_subdirectory(packaging)
 
 # glibc's allocator is slower, and maps each large buffer afresh. See journal/data-path.md.
 if(USE_TCMALLOC)

@@ -44,6 +44,8 @@ void add_node_commands(CLI::App& app, CommandContext& context);
 void add_salvage_command(CLI::App& app, CommandContext& context);
 void add_snapshot_commands(CLI::App& app, CommandContext& context);
 void add_status_command(CLI::App& app, CommandContext& context);
+void add_deploy_commands(CLI::App& app, CommandContext& context);
+void add_generate_commands(CLI::App& app, CommandContext& context);
 void add_tls_commands(CLI::App& app, CommandContext& context);
 void add_volume_commands(CLI::App& app, CommandContext& context);
 

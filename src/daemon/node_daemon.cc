@@ -58,8 +58,22 @@ Result<DaemonSecurity> load_node_security(const DaemonConfig& config, NodeOption
   return security;
 }
 
+// A device is locked when it is opened, so the result is then empty.
+Result<FileDescriptor> lock_storage(const NodeDaemon& config) {
+  const bool has_device = !config.device_path.empty();
+  if (has_device ? !config.data_directory.empty() || config.capacity_bytes != 0
+                 : config.data_directory.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "set either --device, or --data-directory with --capacity");
+  }
+  return has_device ? FileDescriptor() : lock_data_directory(config.data_directory);
+}
+
 // Creates the data file if it is missing.
 Result<std::unique_ptr<FileDevice>> open_data_file(UringEventLoop& loop, const NodeDaemon& config) {
+  if (!config.device_path.empty()) {
+    return FileDevice::open(loop, config.device_path);
+  }
   const std::string path = config.data_directory / "store.data";
   const uint64_t size = config.capacity_bytes - config.capacity_bytes % Device::kDeviceBlockSize;
   auto device = FileDevice::open(loop, path);
@@ -115,8 +129,9 @@ void NodeDaemon::add_settings(SettingTable& table) {
                     "HOST:PORT that others connect to; default: the bound address");
   table.add_setting("managers", node.manager_addresses, "HOST:PORT of each manager",
                     Presence::kRequired);
-  table.add_setting("data_directory", data_directory, "Directory for the data file",
-                    Presence::kRequired);
+  table.add_setting("data_directory", data_directory,
+                    "Directory for a data file that the node creates, instead of a device");
+  table.add_setting("device", device_path, "File or block device from `steadydisk format`");
   table.add_setting("capacity", capacity_bytes, "Size of the data file; required to create it");
   table.add_setting("scrub_interval", node.scrub_interval,
                     "Shortest time for one verification of all data");
@@ -143,11 +158,11 @@ Result<> NodeDaemon::run_daemon() {
     return tl::unexpected(scheduler_options.error());
   }
   const Result<DaemonSecurity> security = load_node_security(daemon, node);
-  const auto lock =
-      security.and_then([&](const auto&) { return lock_data_directory(data_directory); });
+  const auto lock = security.and_then([&](const auto&) { return lock_storage(*this); });
   if (!lock) {
     return tl::unexpected(lock.error());
   }
+  node.format_if_blank = device_path.empty();
   HangSignalListener::block_signals();
   return DaemonProcess::create(daemon, *security)
       .and_then([&](std::unique_ptr<DaemonProcess> process) {

@@ -9,6 +9,7 @@ namespace steadydisk {
 struct NodeDaemon {
   DaemonConfig daemon;
   std::filesystem::path data_directory;
+  std::filesystem::path device_path;
   uint64_t capacity_bytes = 0;
   std::string device_profile = "none";
   bool is_device_slow = false;

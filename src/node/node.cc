@@ -42,6 +42,7 @@ Node::Node(Runtime runtime, Device& device, BackgroundScheduler& scheduler, Node
   StoreOptions store_options{.on_failure = [this](const Error& error) {
     runtime_.loop.defer(lifetime_.bind([this, error] { handle_store_failure(error); }));
   }};
+  store_options.format_if_blank = options_.format_if_blank;
   opening_store_ = open_block_store(runtime, device, scheduler, std::move(store_options),
                                     [this](Result<std::unique_ptr<BlockStore>> store) {
                                       if (!store) {

@@ -15,6 +15,7 @@ struct NodeOptions {
   std::string advertised_address;  // Empty advertises the bound address.
   std::vector<std::string> manager_addresses;
   std::vector<std::string> ticket_keys;  // They verify the gateways' access tickets.
+  bool format_if_blank = true;
   // One pass over all stored data takes at least this long.
   Duration scrub_interval = 24h * 7;
   // Memory for applied entries that lagging members have yet to receive.

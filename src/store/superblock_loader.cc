@@ -67,7 +67,9 @@ class SuperblockLoader : public std::enable_shared_from_this<SuperblockLoader> {
 
   void format_device() {
     if (!format_if_blank_) {
-      on_done_(make_error(ErrorCode::kNotFound, "the device is blank, and formatting is disabled"));
+      on_done_(make_error(
+          ErrorCode::kNotFound,
+          "the device holds no store: check its path, or run `steadydisk format` on it"));
       return;
     }
     superblock_.store_id = std::max<uint64_t>(random_.draw_bits(), 1);

@@ -1,5 +1,6 @@
 #include "tls/certificate_signer.h"
 
+#include <arpa/inet.h>
 #include <openssl/pem.h>
 #include <openssl/rand.h>
 
@@ -58,18 +59,12 @@ void sign_certificate(X509& certificate, const KeyPair& issuer) {
 }
 
 Result<std::string> format_alternative_names(const std::vector<std::string>& addresses) {
-  const std::regex host_name("[A-Za-z0-9]([A-Za-z0-9.-]{0,251}[A-Za-z0-9])?");
   std::vector<std::string> names;
   for (const std::string& address : addresses) {
-    const Owner<ASN1_OCTET_STRING, ASN1_OCTET_STRING_free> ip_address(
-        a2i_IPADDRESS(address.c_str()));
-    if (address.find_first_of(", ") != std::string::npos ||
-        (!ip_address && !std::regex_match(address, host_name))) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "invalid address {:?}: expected a host name or IP address, without a port",
-                        address);
+    if (Result<> result = check_server_address(address); !result) {
+      return tl::unexpected(result.error());
     }
-    names.push_back((ip_address ? "IP:" : "DNS:") + address);
+    names.push_back((is_ip_address(address) ? "IP:" : "DNS:") + address);
   }
   return fmt::format("{}", fmt::join(names, ","));
 }
@@ -134,6 +129,22 @@ Result<KeyPair> create_leaf(const KeyPair& root, const CredentialRequest& reques
     sign_certificate(certificate, root);
     return leaf;
   });
+}
+
+bool is_ip_address(const std::string& text) {
+  in6_addr address{};
+  return inet_pton(AF_INET, text.c_str(), &address) == 1 ||
+         inet_pton(AF_INET6, text.c_str(), &address) == 1;
+}
+
+Result<> check_server_address(const std::string& address) {
+  const std::regex host_name("[A-Za-z0-9]([A-Za-z0-9.-]{0,251}[A-Za-z0-9])?");
+  if (!is_ip_address(address) && !std::regex_match(address, host_name)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid address {:?}: expected a host name or IP address, without a port",
+                      address);
+  }
+  return {};
 }
 
 std::string draw_secret() {

@@ -16,9 +16,15 @@ namespace {
 constexpr size_t kZeroFillBytes = size_t{4} << 20;
 
 Result<FileDescriptor> open_exclusively(const std::string& path, int extra_flags) {
-  FileDescriptor file(open(path.c_str(), O_RDWR | O_CLOEXEC | extra_flags, 0600));
+  FileDescriptor file;
+  int error_number = 0;
+  retry_until_released([&] {
+    file = FileDescriptor(open(path.c_str(), O_RDWR | O_CLOEXEC | extra_flags, 0600));
+    error_number = errno;
+    return file.is_valid() || error_number != EBUSY;
+  });
   if (!file.is_valid()) {
-    return make_system_error(errno, "open", path);
+    return make_system_error(error_number, "open", path);
   }
   if (!retry_until_released([&] { return flock(file.get(), LOCK_EX | LOCK_NB) == 0; })) {
     return make_error(ErrorCode::kFailedPrecondition, "{} is in use by another process", path);
@@ -101,7 +107,8 @@ Result<> FileDevice::create_file(const std::string& path, uint64_t size) {
 
 Result<std::unique_ptr<FileDevice>> FileDevice::open(UringEventLoop& loop,
                                                      const std::string& path) {
-  auto file = open_exclusively(path, 0);
+  // Without O_CREAT, O_EXCL keeps a block device from being mounted, and is otherwise ignored.
+  auto file = open_exclusively(path, O_EXCL);
   if (!file) {
     return tl::unexpected(file.error());
   }

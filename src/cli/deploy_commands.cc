@@ -1,0 +1,131 @@
+#include <memory>
+
+#include "cli/command.h"
+#include "cli/output.h"
+#include "config/units.h"
+#include "deploy/deployment.h"
+#include "deploy/device_format.h"
+
+namespace steadydisk {
+namespace {
+
+struct DeployArguments {
+  std::string path;
+  std::vector<std::string> control_hosts;
+  NodeDescription node;
+  GatewayDescription gateway;
+  std::optional<std::string> size;
+  bool is_erase_permitted = false;
+};
+
+void print_setups(const CommandContext& context, const std::vector<HostSetup>& setups) {
+  Json array = Json::array();
+  std::vector<TableRow> rows = {{"HOST", "COPY TO /etc/steadydisk", "THEN ENABLE AND START"}};
+  for (const HostSetup& setup : setups) {
+    array.push_back({{"host", setup.host}, {"directory", setup.directory}, {"units", setup.units}});
+    rows.push_back({setup.host, setup.directory.string() + "/",
+                    fmt::format("{}", fmt::join(setup.units, " "))});
+  }
+  context.is_json ? print_json(array) : print_table(rows);
+}
+
+Result<> run_init(const CommandContext& context, const DeployArguments& arguments) {
+  std::vector<ControlHost> hosts;
+  for (const std::string& text : arguments.control_hosts) {
+    const size_t separator = text.find('=');
+    hosts.push_back({text.substr(0, separator),
+                     separator == std::string::npos ? text : text.substr(separator + 1)});
+  }
+  return create_deployment(arguments.path, hosts)
+      .map(std::bind_front(print_setups, std::cref(context)));
+}
+
+Result<> run_join_node(const CommandContext& context, DeployArguments& arguments) {
+  NodeDescription& node = arguments.node;
+  node.host = node.host.empty() ? node.name : node.host;
+  node.address = node.address.empty() ? node.host : node.address;
+  return add_node(arguments.path, node).map([&](const HostSetup& setup) {
+    print_setups(context, {setup});
+  });
+}
+
+Result<> run_join_gateway(const CommandContext& context, DeployArguments& arguments) {
+  GatewayDescription& gateway = arguments.gateway;
+  gateway.host = gateway.host.empty() ? gateway.name : gateway.host;
+  return add_gateway(arguments.path, gateway).map([&](const HostSetup& setup) {
+    print_setups(context, {setup});
+  });
+}
+
+Result<> run_format(const CommandContext& context, const DeployArguments& arguments) {
+  FormatOptions options{.is_erase_permitted = arguments.is_erase_permitted};
+  if (arguments.size) {
+    const Result<uint64_t> size = parse_size(*arguments.size);
+    if (!size) {
+      return make_error(size.error().code, "--size: {}", size.error().message);
+    }
+    options.size_bytes = *size;
+  }
+  return format_device(arguments.path, options).map([&](uint64_t size) {
+    context.is_json ? print_json({{"formatted", arguments.path}, {"size_bytes", size}})
+                    : fmt::print("formatted {} with {}\n", arguments.path, format_size(size));
+  });
+}
+
+}  // namespace
+
+void add_deploy_commands(CLI::App& app, CommandContext& context) {
+  const auto arguments = std::make_shared<DeployArguments>();
+  const auto add_command = [&](CLI::App& parent, const char* name, const char* description,
+                               auto run_command) {
+    return &context.add_command(parent, name, description,
+                                [=, &context] { return run_command(context, *arguments); });
+  };
+  CLI::App* init = add_command(
+      app, "init", "Create the certificates and configuration of a new cluster", run_init);
+  CLI::App& join =
+      add_command_group(app, "join", "Create the certificate and configuration of a daemon");
+  CLI::App* node = add_command(join, "node", "Add a storage node", run_join_node);
+  CLI::App* gateway = add_command(join, "gateway", "Add a gateway", run_join_gateway);
+  for (CLI::App* command : {init, node, gateway}) {
+    command->add_option("DIR", arguments->path, "The deployment directory")
+        ->required()
+        ->check(make_name_validator());
+  }
+  init->add_option("--control", arguments->control_hosts,
+                   "The hosts that run etcd and a manager; normally three")
+      ->type_name("HOST[=ADDRESS],...")
+      ->required()
+      ->delimiter(',')
+      ->allow_extra_args(false);
+
+  node->add_option("NAME", arguments->node.name, "Unique among the nodes")->required();
+  node->add_option("--device", arguments->node.device, "The formatted file or block device")
+      ->type_name("PATH")
+      ->required();
+  node->add_option("--host", arguments->node.host,
+                   "The machine, and the failure domain; default: NAME");
+  node->add_option("--rack", arguments->node.rack, "A wider failure domain");
+  node->add_option("--address", arguments->node.address,
+                   "Host name or IP address to listen on; default: the host");
+  node->add_option("--port", arguments->node.port, "Different for each node of a host")
+      ->capture_default_str()
+      ->check(CLI::Range(1, 65535));
+  gateway->add_option("NAME", arguments->gateway.name, "Unique among the gateways")->required();
+  gateway->add_option("--host", arguments->gateway.host, "The machine; default: NAME");
+  gateway->add_option("--nbd-address", arguments->gateway.address,
+                      "Also serve NBD with TLS on this host name or IP address");
+
+  CLI::App* format =
+      add_command(app, "format", "Write an empty store to a file or block device", run_format);
+  format->add_option("PATH", arguments->path, "The file or block device")
+      ->required()
+      ->check(make_name_validator());
+  CLI::Option* size =
+      format->add_option("--size", arguments->size, "Create PATH as a file of this size")
+          ->type_name("SIZE");
+  format->add_flag("--erase", arguments->is_erase_permitted, "Destroy the data that PATH holds")
+      ->excludes(size);
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,1 @@
+add_component(deploy DEPENDS steadydisk_sched steadydisk_store steadydisk_tls)

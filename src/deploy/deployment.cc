@@ -1,0 +1,247 @@
+#include "deploy/deployment.h"
+
+#include <fmt/ostream.h>
+#include <toml++/toml.h>
+
+#include <regex>
+#include <set>
+
+#include "config/client_config.h"
+#include "tls/certificate_signer.h"
+#include "tls/credential_files.h"
+
+namespace steadydisk {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint16_t kManagerPort = 7001;
+// Not etcd's own defaults, which the service of Debian's package occupies.
+constexpr uint16_t kEtcdClientPort = 7379;
+constexpr uint16_t kEtcdPeerPort = 7380;
+constexpr uint16_t kNbdPort = 10809;
+
+// These names become file names, systemd instance names and certificate names.
+Result<> check_name(std::string_view kind, const std::string& name) {
+  if (!std::regex_match(name, std::regex("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}"))) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid {} {:?}: expected 1 to 64 letters, digits, '.', '_' or '-', "
+                      "starting with a letter or digit",
+                      kind, name);
+  }
+  return {};
+}
+
+std::string format_address(const std::string& host, uint16_t port) {
+  return host.find(':') == std::string::npos ? fmt::format("{}:{}", host, port)
+                                             : fmt::format("[{}]:{}", host, port);
+}
+
+toml::array make_array(const std::vector<std::string>& items) {
+  toml::array array;
+  array.insert(array.end(), items.begin(), items.end());
+  return array;
+}
+
+toml::array list_addresses(const std::vector<ControlHost>& hosts, uint16_t port) {
+  toml::array array;
+  for (const ControlHost& host : hosts) {
+    array.push_back(format_address(host.address, port));
+  }
+  return array;
+}
+
+Result<> write_config(const fs::path& path, const toml::table& table) {
+  return tls::write_private_file(path, fmt::format("{}\n", fmt::streamed(table)));
+}
+
+// Writes STEM.toml and its credential tls/STEM to the directory of `host`.
+Result<> write_daemon(const fs::path& directory, const std::string& host, const std::string& stem,
+                      const tls::CredentialRequest& request, toml::table config) {
+  const fs::path host_directory = directory / "hosts" / host;
+  config.insert("name", request.name);
+  config.insert("tls_directory", "tls/" + stem);
+  return tls::issue_credential(directory / "ca", request, host_directory / "tls" / stem)
+      .and_then(
+          [&](const auto&) { return write_config(host_directory / (stem + ".toml"), config); });
+}
+
+// etcd runs in /etc/steadydisk, so the paths are relative to it.
+std::string format_etcd_environment(const ControlHost& member,
+                                    const std::vector<ControlHost>& members,
+                                    const std::string& token) {
+  std::vector<std::string> peers;
+  peers.reserve(members.size());
+  for (const ControlHost& peer : members) {
+    peers.push_back(
+        fmt::format("{}=https://{}", peer.host, format_address(peer.address, kEtcdPeerPort)));
+  }
+  // etcd binds only to IP addresses.
+  const std::string bound_host = tls::is_ip_address(member.address) ? member.address : "0.0.0.0";
+  std::string text = fmt::format(
+      "ETCD_NAME={}\n"
+      "ETCD_DATA_DIR=/var/lib/steadydisk/etcd\n"
+      "ETCD_LISTEN_CLIENT_URLS=https://{}\n"
+      "ETCD_ADVERTISE_CLIENT_URLS=https://{}\n"
+      "ETCD_LISTEN_PEER_URLS=https://{}\n"
+      "ETCD_INITIAL_ADVERTISE_PEER_URLS=https://{}\n"
+      "ETCD_INITIAL_CLUSTER={}\n"
+      "ETCD_INITIAL_CLUSTER_TOKEN={}\n"
+      "ETCD_INITIAL_CLUSTER_STATE=new\n"
+      "ETCD_AUTO_COMPACTION_RETENTION=5m\n"
+      "ETCD_ENABLE_GRPC_GATEWAY=false\n"
+      "ETCD_LOGGER=zap\n"
+      // A host with several addresses may connect from one that its certificate does not have.
+      "ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION=true\n",
+      member.host, format_address(bound_host, kEtcdClientPort),
+      format_address(member.address, kEtcdClientPort), format_address(bound_host, kEtcdPeerPort),
+      format_address(member.address, kEtcdPeerPort), fmt::join(peers, ","), token);
+  for (const char* prefix : {"ETCD", "ETCD_PEER"}) {
+    text += fmt::format(
+        "{0}_CLIENT_CERT_AUTH=true\n{0}_TRUSTED_CA_FILE=tls/etcd/{1}\n{0}_CERT_FILE=tls/etcd/"
+        "{2}\n{0}_KEY_FILE=tls/etcd/{3}\n",
+        prefix, tls::kAuthorityFile, tls::kCertificateFile, tls::kKeyFile);
+  }
+  return text;
+}
+
+Result<> check_control_hosts(const std::vector<ControlHost>& hosts) {
+  if (hosts.size() % 2 == 0) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "{} control hosts tolerate no more failures than one fewer: use 3, or 1 for a trial",
+        hosts.size());
+  }
+  std::set<std::string> names;
+  std::set<std::string> addresses;
+  for (const auto& [host, address] : hosts) {
+    if (Result<> result = check_name("host", host).and_then([&address = address] {
+          return tls::check_server_address(address);
+        });
+        !result) {
+      return result;
+    }
+    if (!names.insert(host).second || !addresses.insert(address).second) {
+      return make_error(ErrorCode::kInvalidArgument, "host '{}' or address '{}' is given twice",
+                        host, address);
+    }
+  }
+  return {};
+}
+
+Result<HostSetup> write_control_host(const fs::path& directory, const ControlHost& member,
+                                     const std::vector<ControlHost>& members,
+                                     const std::string& token) {
+  const HostSetup setup{
+      member.host, directory / "hosts" / member.host, {"steadydisk-etcd", "steadydisk-manager"}};
+  return write_daemon(directory, member.host, "manager",
+                      {PeerRole::kManager, member.host, {member.address}},
+                      toml::table{{"listen", format_address(member.address, kManagerPort)},
+                                  {"etcd", list_addresses(members, kEtcdClientPort)},
+                                  {"audit_log", "/var/log/steadydisk/audit.log"}})
+      .and_then([&] {
+        return tls::issue_credential(directory / "ca",
+                                     {PeerRole::kEtcd, member.host, {member.address}},
+                                     setup.directory / "tls/etcd");
+      })
+      .and_then([&](const auto&) {
+        return tls::write_private_file(setup.directory / "etcd.env",
+                                       format_etcd_environment(member, members, token));
+      })
+      .map([&] { return setup; });
+}
+
+// Fails if any host has STEM.toml for the daemon `name`, or if `host` has it for another.
+Result<> check_unique(const fs::path& directory, const std::string& host, const std::string& stem,
+                      const std::string& name) {
+  std::error_code error;
+  for (const auto& entry : fs::directory_iterator(directory / "hosts", error)) {
+    const auto existing = tls::inspect_credential(entry.path() / "tls" / stem);
+    const fs::path config_path = entry.path() / (stem + ".toml");
+    if (fs::exists(config_path, error) &&
+        (entry.path().filename() == host || (existing && existing->identity.name == name))) {
+      return make_error(ErrorCode::kAlreadyExists, "{} exists: edit it, or delete it to join again",
+                        config_path.string());
+    }
+  }
+  return {};
+}
+
+Result<HostSetup> add_daemon(const fs::path& directory, const std::string& host,
+                             const std::string& stem, const tls::CredentialRequest& request,
+                             toml::table config, std::vector<std::string> units) {
+  return check_name("host", host)
+      .and_then([&] { return check_name("name", request.name); })
+      .and_then([&] { return load_client_config(directory / "client.toml"); })
+      .and_then([&](const ClientConfig& client) {
+        config.insert("managers", make_array(client.manager_addresses));
+        return check_unique(directory, host, stem, request.name);
+      })
+      .and_then([&] { return write_daemon(directory, host, stem, request, config); })
+      .map([&] {
+        return HostSetup{host, directory / "hosts" / host, units};
+      });
+}
+
+}  // namespace
+
+Result<std::vector<HostSetup>> create_deployment(const fs::path& directory,
+                                                 const std::vector<ControlHost>& control_hosts) {
+  if (std::error_code error; !fs::is_empty(directory, error) && !error) {
+    return make_error(ErrorCode::kAlreadyExists, "{} exists and is not an empty directory",
+                      directory.string());
+  }
+  Result<> result = check_control_hosts(control_hosts)
+                        .and_then([&] { return tls::create_private_directory(directory); })
+                        .and_then([&] { return tls::create_authority(directory / "ca"); })
+                        .and_then([&] {
+                          return tls::issue_credential(
+                              directory / "ca", {PeerRole::kAdmin, "admin"}, directory / "admin");
+                        })
+                        .and_then([&](const auto&) {
+                          return write_config(
+                              directory / "client.toml",
+                              toml::table{{"managers", list_addresses(control_hosts, kManagerPort)},
+                                          {"tls_directory", "admin"}});
+                        });
+  const std::string token = "steadydisk-" + tls::draw_secret().substr(0, 16);
+  std::vector<HostSetup> setups;
+  for (const ControlHost& member : control_hosts) {
+    result =
+        result.and_then([&] { return write_control_host(directory, member, control_hosts, token); })
+            .map([&](const HostSetup& setup) { setups.push_back(setup); });
+  }
+  return result.map([&] { return setups; });
+}
+
+Result<HostSetup> add_node(const fs::path& directory, const NodeDescription& node) {
+  if (!node.device.starts_with('/')) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "device {:?} must be an absolute path on the node's host", node.device);
+  }
+  toml::table config{{"host", node.host},
+                     {"listen", format_address(node.address, node.port)},
+                     {"device", node.device}};
+  if (!node.rack.empty()) {
+    if (Result<> result = check_name("rack", node.rack); !result) {
+      return tl::unexpected(result.error());
+    }
+    config.insert("rack", node.rack);
+  }
+  return add_daemon(directory, node.host, "node-" + node.name,
+                    {PeerRole::kNode, node.name, {node.address}}, config,
+                    {"steadydisk-node@" + node.name});
+}
+
+Result<HostSetup> add_gateway(const fs::path& directory, const GatewayDescription& gateway) {
+  toml::table config{{"data_directory", "/var/lib/steadydisk/gateway"}};
+  tls::CredentialRequest request{PeerRole::kGateway, gateway.name};
+  if (!gateway.address.empty()) {
+    config.insert("nbd_listen", format_address(gateway.address, kNbdPort));
+    request.addresses = {gateway.address};
+  }
+  return add_daemon(directory, gateway.host, "gateway", request, config,
+                    {"steadydisk-gateway.socket", "steadydisk-gateway"});
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+// A deployment directory holds a cluster's certificate authority, an administrator's client.toml,
+// and in hosts/HOST the contents of each host's /etc/steadydisk. Every function blocks.
+namespace steadydisk {
+
+struct ControlHost {
+  std::string host;
+  std::string address;  // A host name or IP address.
+};
+
+struct NodeDescription {
+  std::string name;
+  std::string host;
+  std::string rack;
+  std::string address;
+  uint16_t port = 7101;
+  std::string device;
+};
+
+struct GatewayDescription {
+  std::string name;
+  std::string host;
+  std::string address;  // Empty serves no NBD over TCP.
+};
+
+// What an operator must do on one host.
+struct HostSetup {
+  std::string host;
+  std::filesystem::path directory;
+  std::vector<std::string> units;  // For systemd.
+};
+
+// Each control host runs one etcd member and one manager. Fails if `directory` holds anything.
+Result<std::vector<HostSetup>> create_deployment(const std::filesystem::path& directory,
+                                                 const std::vector<ControlHost>& control_hosts);
+
+// Both fail if the deployment has that name already.
+Result<HostSetup> add_node(const std::filesystem::path& directory, const NodeDescription& node);
+Result<HostSetup> add_gateway(const std::filesystem::path& directory,
+                              const GatewayDescription& gateway);
+
+}  // namespace steadydisk

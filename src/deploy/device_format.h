@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "base/result.h"
+
+namespace steadydisk {
+
+struct FormatOptions {
+  std::optional<uint64_t> size_bytes;  // Creates a file, which must not exist.
+  bool is_erase_permitted = false;
+};
+
+// Writes an empty block store to a file or block device, and returns the size of that. It refuses
+// a device that is mounted or in use, and one that holds data unless that is permitted. Blocks.
+Result<uint64_t> format_device(const std::string& path, const FormatOptions& options);
+
+}  // namespace steadydisk

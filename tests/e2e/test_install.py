@@ -1,0 +1,159 @@
+"""The steps of docs/install.md, with loopback addresses for hosts and no systemd."""
+
+import contextlib
+import json
+import os
+import random
+import socket
+import subprocess
+from pathlib import Path
+
+import nbd
+import pytest
+
+from support.cluster import (
+    BINARY, MIB, TIMEOUT_SECONDS, Cluster, assert_failure, run_program, run_steadydisk, wait_until)
+
+ACTIVATION = 'exec 3<&0; LISTEN_PID=$$ LISTEN_FDS=1 exec "$@"'  # Passes the socket as systemd does.
+
+
+@pytest.fixture
+def start_process(tmp_path):
+    with contextlib.ExitStack() as stack:
+        def start_process(name, *command, **options):
+            with (tmp_path / f"{name}.log").open("a") as log:
+                process = subprocess.Popen(list(map(str, command)), stderr=log, **options)
+            stack.enter_context(process)
+            stack.callback(process.kill)
+            return process
+        yield start_process
+
+
+def test_deployment_survives_a_control_host_and_a_gateway_restart(tmp_path, start_process):
+    subnet = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}"
+    hosts = {f"host-{index}": f"{subnet}.{index}" for index in (1, 2, 3)}
+    deployment = tmp_path / "deployment"
+    run_steadydisk("init", deployment, "--control",
+                   ",".join(f"{host}={address}" for host, address in hosts.items()))
+    run_steadydisk("join", "gateway", deployment, "compute")
+    control_processes = {}
+    for host, address in hosts.items():
+        etc, device = deployment / "hosts" / host, tmp_path / f"{host}.data"
+        run_steadydisk("format", device, "--size", "256MiB")
+        run_steadydisk("join", "node", deployment, f"{host}-a", "--host", host, "--address",
+                       address, "--rack", f"rack-{host}", "--device", device)
+        environment = dict(line.split("=", 1) for line in (etc / "etcd.env").read_text().split())
+        environment["ETCD_DATA_DIR"] = str(tmp_path / f"etcd-{host}")
+        control_processes[host] = [
+            start_process(f"etcd-{host}", "etcd", cwd=etc, env={**os.environ, **environment}),
+            start_process(host, BINARY, "manager", "--config", etc / "manager.toml",
+                          "--audit-log", tmp_path / "audit.log")]
+        start_process(f"{host}-a", BINARY, "node", "--config", etc / f"node-{host}-a.toml")
+    cluster = Cluster(deployment)
+
+    def have_all_joined():
+        result = cluster.run_command("status", "--json", check=False)
+        status = json.loads(result.stdout or '{"nodes": [], "gateways": []}')
+        return [entry["state"] for entry in status["nodes"] + status["gateways"]] == ["up"] * 4
+
+    with socket.socket(socket.AF_UNIX) as listener:
+        socket_path = str(tmp_path / "s")
+        listener.bind(socket_path)
+        listener.listen()
+
+        def start_gateway():
+            return start_process(
+                "gateway", "sh", "-c", ACTIVATION, "sh", BINARY, "gateway", "--config",
+                deployment / "hosts/compute/gateway.toml", "--data-directory", tmp_path / "gateway",
+                stdin=listener)
+
+        def connect_client():
+            client = socket.socket(socket.AF_UNIX)
+            client.connect(socket_path)
+            return client
+
+        def open_export(client):
+            handle = nbd.NBD()
+            handle.set_export_name("disk")
+            handle.connect_socket(client.detach())
+            return handle
+
+        gateway = start_gateway()
+        wait_until(have_all_joined, "every node and the gateway have joined")
+        assert {node["rack"] for node in cluster.get_status()["nodes"]} == {
+            f"rack-{host}" for host in hosts}
+        cluster.create_attached_volume("disk", MIB, "compute")
+        open_export(connect_client()).pwrite(b"x" * 4096, 0)
+
+        leader = next(host for host in hosts
+                      if "is the leader" in (tmp_path / f"{host}.log").read_text())
+        for process in control_processes[leader]:
+            process.kill()
+        wait_until(lambda: cluster.run_command("snapshot", "create", "--all", "later",
+                                               check=False).returncode == 0, "a manager leads")
+
+        gateway.terminate()
+        assert gateway.wait(TIMEOUT_SECONDS) == 0
+        client = connect_client()  # No gateway is running.
+        start_gateway()
+        assert open_export(client).pread(4096, 0) == b"x" * 4096
+    assert_failure(run_steadydisk("format", tmp_path / "host-1.data", "--erase", check=False),
+                   "in use")
+
+
+def test_init_and_join_refuse_bad_input(tmp_path):
+    deployment = tmp_path / "deployment"
+
+    def run_failing(*arguments):
+        return run_steadydisk(*arguments, check=False)
+    assert_failure(run_failing("init", deployment, "--control", "a,b"), "use 3")
+    assert_failure(run_failing("init", deployment, "--control", "a,b,a"), "twice")
+    assert_failure(run_failing("init", deployment, "--control", "../a"), "invalid host")
+    assert_failure(run_failing("init", deployment, "--control", "a=b:1"), "without a port")
+    assert_failure(run_failing("join", "gateway", deployment, "a"), "client.toml")
+    assert not deployment.exists()
+    run_steadydisk("init", deployment, "--control", "a")
+    assert_failure(run_failing("init", deployment, "--control", "a"), "not an empty directory")
+    join_node = ["join", "node", deployment, "first", "--device"]
+    assert_failure(run_failing(*join_node, "relative"), "absolute")
+    run_steadydisk(*join_node, "/dev/example", "--host", "b")
+    assert_failure(run_failing(*join_node, "/dev/example", "--host", "c"), "node-first.toml exists")
+
+
+@pytest.mark.parametrize("offset", [1080, 64 * MIB - 8192])
+def test_format_destroys_data_only_with_erase(tmp_path, offset):
+    path = tmp_path / "device"
+    contents = bytes(offset) + b"data" + bytes(64 * MIB - offset - 4)
+    path.write_bytes(contents)
+    assert_failure(run_steadydisk("format", path, check=False), "holds data", "--erase")
+    assert_failure(run_steadydisk("format", path, "--size", "64M", check=False), "exists")
+    assert path.read_bytes() == contents
+    run_steadydisk("format", path, "--erase")
+    assert_failure(run_steadydisk("format", path, check=False), "holds data")
+
+
+def test_node_never_formats_a_device(tmp_path):
+    path = tmp_path / "device"
+    path.write_bytes(bytes(16 * MIB))
+    assert_failure(run_steadydisk("node", "--device", path, "--listen", "127.0.0.1:0",
+                                  "--managers", f"unix:{tmp_path}/none", check=False),
+                   "steadydisk format")
+    assert path.read_bytes() == bytes(16 * MIB)
+
+
+def test_installed_files_are_valid(tmp_path):
+    run_program("cmake", "--install", Path(BINARY).parent, "--prefix", tmp_path)
+    units = sorted((tmp_path / "lib/systemd/system").iterdir())
+    assert f"ExecStart={tmp_path}/bin/steadydisk node" in units[-1].read_text()
+    verification = run_program("systemd-analyze", "verify", "--man=no", *units)
+    assert "steadydisk" not in verification.stdout + verification.stderr
+    assert "steadydisk volume create" in (tmp_path / "share/man/man1/steadydisk.1").read_text()
+    completion = run_program(
+        "bash", "-c", 'source "$0"; COMP_WORDS=(steadydisk --json tls re); COMP_CWORD=3;'
+        '_steadydisk; echo "${COMPREPLY[@]}"',
+        tmp_path / "share/bash-completion/completions/steadydisk")
+    assert completion.stdout == "renew revoke\n"
+    # Each example gets as far as its missing credential, so its keys are valid.
+    for path in (tmp_path / "share/doc/steadydisk/examples").iterdir():
+        command = "status" if path.stem == "client" else path.stem
+        assert_failure(run_steadydisk(command, "--config", path, check=False), "cert.pem")
