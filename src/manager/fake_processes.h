@@ -127,6 +127,8 @@ class FakeNode {
       used_bytes += report.is_deleted() ? 0 : report.used_bytes();
     }
     message.mutable_node_heartbeat()->mutable_statistics()->set_used_bytes(used_bytes);
+    message.mutable_node_heartbeat()->mutable_statistics()->set_write_limit_bytes(
+        store_.capacity_bytes / 100 * 95);
     std::erase_if(store_.replicas, [](const auto& entry) { return entry.second.is_deleted(); });
     link_.send(message);
     timer_.start(100ms, [this] { send_heartbeat(/*is_full=*/false); });

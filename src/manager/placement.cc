@@ -14,8 +14,8 @@ constexpr size_t kRebuildSampleSize = 4;
 constexpr size_t kMaxSearchLength = 64;
 constexpr int kSharedRackPenalty = 4;
 constexpr double kNearlyFullFraction = 0.85;
-// Below the 95% at which a store refuses writes, so that a rebuild alone does not cause ENOSPC.
-constexpr double kMaxRebuildFraction = 0.94;
+// A rebuild ends this far below a store's write limit, so that it alone does not cause ENOSPC.
+constexpr uint64_t kRebuildMarginPercent = 1;
 // A node that is fuller by 10% of its capacity ranks like one with 40% more members.
 constexpr double kUsedFractionWeight = 4;
 // Avoiding a slow node forgoes its capacity, so only a node with more to spare is preferred to it.
@@ -32,13 +32,17 @@ bool is_nearly_full(const NodeState& node, const PlacementRequest& request) {
   return node.get_used_fraction(node.incoming_bytes + request.copy_bytes) > kNearlyFullFraction;
 }
 
+bool has_room_for_copy(const NodeState& node, uint64_t copy_bytes) {
+  const uint64_t margin_bytes = node.record.capacity_bytes() * kRebuildMarginPercent / 100;
+  return node.statistics.used_bytes() + node.incoming_bytes + copy_bytes + margin_bytes <=
+         node.statistics.write_limit_bytes();
+}
+
 }  // namespace
 
 bool Placement::is_eligible(const NodeState& node, const PlacementRequest& request) const {
   return node.is_up() && !node.statistics.is_full() &&
-         (request.copy_bytes == 0 ||
-          node.get_used_fraction(node.incoming_bytes + request.copy_bytes) <=
-              kMaxRebuildFraction) &&
+         (request.copy_bytes == 0 || has_room_for_copy(node, request.copy_bytes)) &&
          std::ranges::count(request.excluded_node_ids, node.record.id()) == 0 &&
          std::ranges::none_of(request.peer_node_ids, [&](NodeId peer_id) {
            return get_node(peer_id).record.host() == node.record.host();

@@ -20,6 +20,7 @@ class PlacementTest : public testing::Test {
       node.record.set_host(std::to_string(index % host_count));
       node.record.set_rack(rack_count == 0 ? "" : std::to_string(index % rack_count));
       node.record.set_capacity_bytes(kCapacity);
+      node.statistics.set_write_limit_bytes(kCapacity / 100 * 95);
     }
   }
 
@@ -113,6 +114,14 @@ TEST_F(PlacementTest, RebuildIntoNearlyFullNodesIsEvenAndUsesTheSlowNode) {
   for (const NodeState& node : nodes_) {
     EXPECT_THAT(node.voter_count, testing::AnyOf(92, 93));
   }
+}
+
+TEST_F(PlacementTest, RebuildStaysBelowTheReportedWriteLimit) {
+  add_nodes(1, 1);
+  nodes_[0].statistics.set_write_limit_bytes(kCapacity / 100 * 74);
+  nodes_[0].statistics.set_used_bytes(kCapacity / 100 * 70);
+  EXPECT_EQ(placement_.choose_node({.copy_bytes = kCapacity / 100 * 2}), 1);
+  EXPECT_EQ(placement_.choose_node({.copy_bytes = kCapacity / 100 * 4}), 0);
 }
 
 TEST_F(PlacementTest, OvercommittedClusterPrefersFewerUsedBytes) {

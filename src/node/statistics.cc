@@ -43,6 +43,7 @@ proto::NodeStatistics collect_statistics(const NodeContext& context) {
   proto::NodeStatistics statistics;
   statistics.set_capacity_bytes(store.capacity_bytes);
   statistics.set_used_bytes(store.used_bytes);
+  statistics.set_write_limit_bytes(store.write_limit_bytes);
   statistics.set_retained_bytes(store.retained_bytes);
   statistics.set_reclaim_backlog_bytes(store.reclaim_backlog_bytes);
   statistics.set_is_full(context.store.get_space_level() != SpaceLevel::kAvailable);
@@ -50,6 +51,7 @@ proto::NodeStatistics collect_statistics(const NodeContext& context) {
   statistics.set_device_read_bytes(store.device_read_bytes);
   statistics.set_device_written_bytes(store.device_written_bytes);
   statistics.set_checkpoint_count(store.checkpoint_count);
+  statistics.set_damaged_metadata_block_count(store.damaged_metadata_block_count);
   statistics.set_rebuild_received_bytes(replication.rebuild_received_bytes);
   statistics.set_scrubbed_bytes(replication.scrubbed_bytes);
   statistics.set_corrupt_block_count(replication.corrupt_block_count);

@@ -135,6 +135,7 @@ void EmulatedNode::send_heartbeat(bool is_full_report) {
   heartbeat.mutable_mark()->set_journal_sequence(heartbeat_count_);
   proto::NodeStatistics& statistics = *heartbeat.mutable_statistics();
   statistics.set_capacity_bytes(registration_.capacity_bytes());
+  statistics.set_write_limit_bytes(registration_.capacity_bytes() / 100 * 95);
   statistics.set_used_bytes(replicas_.size() * kReplicaBytes);
   statistics.set_background_limit("foreground latency");
   for (int index = 0; index < kLatencyStageCount; ++index) {
