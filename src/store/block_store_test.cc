@@ -65,6 +65,25 @@ TEST_F(BlockStoreTest, BatchesOverlapAndCompleteInJournalOrder) {
   EXPECT_EQ(order, (std::vector{0, 1}));
 }
 
+TEST_F(BlockStoreTest, CongestedDeviceGetsLargerBatchesWithABoundedWait) {
+  constexpr uint32_t kEntryCount = 200;
+  constexpr Duration kInterval = 100us;
+  constexpr Duration kLatency = 4ms;
+  disk.get_options().latency = {kLatency, kLatency};
+  const uint64_t write_count = disk.get_statistics().write_count;
+  uint32_t durable_count = 0;
+  for (BlockNumber block = 0; block < kEntryCount; ++block) {
+    ASSERT_TRUE(append_operation(make_write({block, 1}, 1)));
+    store->sync([&] { ++durable_count; });
+    world.run_for(kInterval);
+    EXPECT_LT((block + 1 - durable_count) * kInterval, kLatency * 3 / 2);
+  }
+  world.run_for(2 * kLatency);
+  EXPECT_EQ(durable_count, kEntryCount);
+  // A batch for each entry would take two writes each.
+  EXPECT_LT(disk.get_statistics().write_count - write_count, kEntryCount / 2);
+}
+
 TEST_F(BlockStoreTest, BatchOfAdjacentSlotsIsOneWriteAndOneRead) {
   const SimulatedDisk::Statistics before = disk.get_statistics();
   for (BlockNumber block = 0; block < 16; block += 2) {

@@ -11,12 +11,16 @@ namespace {
 constexpr Duration kLazyCommitDelay = 200ms;
 // Bounds the time to seal a batch, which encodes a multiple of its size for the checkpointer.
 constexpr size_t kMaxBatchBytes = size_t{15} << 10;
+// A congested device gets about this many batches at a time. See journal/data-path.md.
+constexpr size_t kCongestedBatchCount = 4;
+constexpr Duration kUncongestedLatency = 500us;
 
 }  // namespace
 
 Journal::Journal(EventLoop& loop, StoreDevice& device, DataArea& data_area, StoreState& state,
                  Checkpointer& checkpointer)
-    : device_(device),
+    : loop_(loop),
+      device_(device),
       data_area_(data_area),
       state_(state),
       checkpointer_(checkpointer),
@@ -124,12 +128,26 @@ void Journal::seal_batch() {
   is_open_batch_requested_ = false;
 }
 
+// On a device that is limited by operations, more batches only lengthen its queue, whereas larger
+// ones raise its throughput. Spacing them by a fraction of the latency bounds the added wait on a
+// device that is merely slow. The next change or completion checks again.
+bool Journal::should_hold_open_batch() const {
+  if (submitted_count_ < kCongestedBatchCount) {
+    return false;
+  }
+  const Instant now = loop_.get_time();
+  const Duration queueing_delay = now - sealed_batches_.front().submit_time - kUncongestedLatency;
+  return (now - sealed_batches_.back().submit_time) * int64_t{kCongestedBatchCount} <
+         queueing_delay;
+}
+
 void Journal::submit_batches() {
   const uint64_t position_limit = checkpointer_.get_journal_limit();
   bool is_blocked = false;
   while (!is_blocked) {
     // While the journal is full, the open batch keeps growing, which saves journal blocks.
-    if (submitted_count_ == sealed_batches_.size() && is_open_batch_requested_) {
+    if (submitted_count_ == sealed_batches_.size() && is_open_batch_requested_ &&
+        !should_hold_open_batch()) {
       seal_batch();
     }
     if (submitted_count_ == sealed_batches_.size()) {
@@ -146,6 +164,7 @@ void Journal::submit_batches() {
 }
 
 void Journal::write_batch(Batch& batch) {
+  batch.submit_time = loop_.get_time();
   // A deque keeps `batch` at its address until it is popped, after its last write.
   const auto start_write = [this, &batch] {
     ++batch.pending_write_count;
@@ -182,6 +201,9 @@ void Journal::finish_write(Batch& batch) {
   }
   const bool is_blocked = !is_submission_deferred_ && submitted_count_ < sealed_batches_.size();
   checkpointer_.set_journal_progress(durable_position_, is_blocked);
+  if (is_open_batch_requested_) {
+    request_submission();
+  }
   notify_waiters();
 }
 

@@ -14,7 +14,7 @@ namespace steadydisk {
 class Journal {
  public:
   enum class Commit : uint8_t {
-    kAtOnce,  // The batch is submitted after the current events.
+    kAtOnce,  // The batch is submitted after the current events, unless the device is congested.
     kOnSync,  // It is submitted by sync(), by a later change, or by the timer.
     kLazy,    // Like kOnSync, but sync() does not wait for it.
   };
@@ -46,6 +46,7 @@ class Journal {
     uint64_t position = 0;
     uint64_t end_position = 0;
     size_t pending_write_count = 0;
+    Instant submit_time;
   };
   struct Waiter {
     uint64_t position;
@@ -53,11 +54,13 @@ class Journal {
   };
 
   void seal_batch();
+  bool should_hold_open_batch() const;
   void submit_batches();
   void write_batch(Batch& batch);
   void finish_write(Batch& batch);
   void notify_waiters();
 
+  EventLoop& loop_;
   StoreDevice& device_;
   DataArea& data_area_;
   StoreState& state_;
