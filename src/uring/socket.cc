@@ -17,6 +17,8 @@ namespace {
 constexpr int kKeepAliveIdleSeconds = 10;
 constexpr int kKeepAliveIntervalSeconds = 5;
 constexpr int kUserTimeoutMilliseconds = 30'000;
+// A Unix socket's buffer does not grow by itself, and each refill costs the reader a wake-up.
+constexpr int kUnixSendBufferBytes = 1 << 20;
 
 void set_tcp_options(int descriptor) {
   const auto set_option = [&](int level, int name, int value) {
@@ -38,6 +40,9 @@ void Socket::adopt_descriptor(FileDescriptor descriptor, const SocketAddress& ad
   state_ = State::kConnected;
   if (!address.is_unix()) {
     set_tcp_options(descriptor_.get());
+  } else {
+    setsockopt(descriptor_.get(), SOL_SOCKET, SO_SNDBUF, &kUnixSendBufferBytes,
+               sizeof(kUnixSendBufferBytes));
   }
 }
 

@@ -17,8 +17,9 @@ struct EventLoopOptions {
   // The longest time for which the loop polls for completions before it sleeps. Zero never polls.
   // It polls only while recent waits were shorter than this. See journal/event-loop.md.
   Duration max_poll_duration = 500us;
-  // A power of two. All sockets share the buffers, and one iteration fills each at most once.
-  uint16_t receive_buffer_count = 128;
+  // A power of two. All sockets share the buffers, and one iteration fills each at most once. The
+  // default fits in a core's L2 cache.
+  uint16_t receive_buffer_count = 32;
 };
 
 // The production EventLoop. Create, use and destroy it on one thread; only post() may be called
