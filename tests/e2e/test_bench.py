@@ -176,3 +176,19 @@ def test_load_counts_requests_that_never_complete(directory):
         server.kill()
         report = read_report(bench, expected_status=1)
     assert report["correctness"]["unfinished_request_count"] > 0
+
+
+def test_speed_takes_its_targets_from_a_measured_peer(directory, tmp_path):
+    description = {"daemon_pids": [os.getpid()], "disk_option": "--filename",
+                   "fio_command": ["fio", "--ioengine=null", "--size=8m"]}
+    driver = tmp_path / "peer's driver"
+    driver.write_text(f"#!/bin/sh\necho $1 >>{tmp_path}/calls\necho '{json.dumps(description)}'\n")
+    driver.chmod(0o700)
+    with start_bench("speed", "--scale", "0.001", "--directory", directory,
+                     "--peer", f"ceph={driver}") as bench:
+        report = read_report(bench, expected_status=0)
+    peer_iops = report["measurements"]["disk_ceph_peak_iops"]
+    assert peer_iops > 0
+    assert report["targets"]["disk_peak_iops"]["limit"] == 2 * peer_iops
+    assert (tmp_path / "calls").read_text().split() == ["up", "down"]
+    assert_cluster_removed(directory)
