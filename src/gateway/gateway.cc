@@ -256,6 +256,7 @@ class Gateway::Implementation {
     proto::ToManager message;
     proto::GatewayHeartbeat& heartbeat = *message.mutable_gateway_heartbeat();
     heartbeat.set_applied_revision(applied_revision_);
+    exports_->add_promotions(heartbeat);
     for (const uint64_t volume_id : exports_->list_fencing_volume_ids()) {
       heartbeat.add_fencing_volume_ids(volume_id);
     }

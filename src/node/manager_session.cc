@@ -20,6 +20,10 @@ void fill_report(const Replica& replica, proto::ReplicaReport& report) {
   report.set_term(status.term);
   report.set_membership_version(status.membership_version);
   report.set_used_bytes(replica.get_used_bytes());
+  report.set_base_cursor(status.base_cursor);
+  report.set_needs_origin(status.needs_origin);
+  report.set_revert_grant(status.revert_grant);
+  report.set_revert_cursor(status.revert_cursor);
   report.mutable_lagging_member_ids()->Add(status.lagging_member_ids.begin(),
                                            status.lagging_member_ids.end());
 }
@@ -32,7 +36,16 @@ GroupState make_group_state(const proto::CreateReplica& creation) {
   for (const proto::Member& voter : creation.initial_voters()) {
     membership.voters.push_back({voter.id(), voter.node_id()});
   }
-  return GroupState::make_initial(std::move(membership), creation.initial_snapshot_epoch());
+  return GroupState::make_initial(std::move(membership), creation.initial_snapshot_epoch(),
+                                  creation.has_origin() ? BaseState::kCopying : BaseState::kNone);
+}
+
+OriginLocation make_origin_location(const proto::OriginNotice& notice) {
+  OriginLocation origin{notice.origin_group_id(), notice.snapshot_epoch()};
+  for (const proto::Member& member : notice.members()) {
+    origin.members.push_back({member.id(), member.node_id()});
+  }
+  return origin;
 }
 
 }  // namespace
@@ -139,6 +152,11 @@ void ManagerSession::handle_commands(const proto::NodeCommands& commands) {
   for (const proto::DeleteReplica& deletion : commands.deletions()) {
     parts_.replicas.delete_replica(deletion.member_id());
     report_replica(deletion.member_id());
+  }
+  for (const proto::OriginNotice& notice : commands.origin_notices()) {
+    if (Replica* replica = parts_.replicas.find_replica(notice.member_id())) {
+      replica->set_origin(make_origin_location(notice));
+    }
   }
   for (const proto::MemberLoss& loss : commands.losses()) {
     if (Replica* replica = parts_.replicas.find_replica(loss.member_id())) {

@@ -9,6 +9,11 @@ namespace steadydisk {
 using Purpose = ProbeRequest::Purpose;
 using Reason = Rejection::Reason;
 
+// A revert's progress is reported in these steps, so that it causes few reports.
+constexpr BlockNumber kBlocksPerRevertReport = 4 * kBlocksPerExtent;
+// No connection has this id, so the transport drops the replies.
+constexpr ChannelId kLocalChannel = 0;
+
 Replica::Replica(NodeContext& node, StoredReplica& stored, std::optional<StoreMark> restart_mark)
     : context_(node, stored,
                [this] {
@@ -53,6 +58,13 @@ void Replica::defer_fill(Duration delay) {
   update_roles();
 }
 
+void Replica::set_origin(OriginLocation origin) {
+  if (base_copier_) {
+    base_copier_->set_origin(std::move(origin));
+    update_roles();
+  }
+}
+
 void Replica::handle_message(ChannelId channel, CommitRequest&& request) {
   if (is_valid_operation(request.operation)) {
     dispatch_request(channel, std::move(request));
@@ -64,7 +76,10 @@ void Replica::handle_message(ChannelId channel, CommitRequest&& request) {
 bool Replica::is_fenced(const CommitRequest& request) const {
   const Fence& current = context_.log.get_head().fence;
   if (const auto* fence = std::get_if<Fence>(&request.operation)) {
-    return fence->attachment < current.attachment ||
+    const bool has_other_writer_intervened = request.attachment != AttachmentEpoch{} &&
+                                             request.attachment < current.attachment &&
+                                             current.attachment < fence->attachment;
+    return fence->attachment < current.attachment || has_other_writer_intervened ||
            (fence->attachment == current.attachment && fence->session_id != current.session_id);
   }
   return std::holds_alternative<Mutation>(request.operation) &&
@@ -247,6 +262,9 @@ void Replica::handle_message(ChannelId channel, FetchRequest&& request) {
 
 void Replica::handle_message(ChannelId /*channel*/, FetchReply&& reply) {
   repairer_.handle_fetch_reply(reply);
+  if (base_copier_) {
+    base_copier_->handle_fetch_reply(reply);
+  }
   if (gap_filler_) {
     gap_filler_->handle_fetch_reply(reply);
   }
@@ -301,7 +319,9 @@ void Replica::update_roles() {
     end_current_role();
   }
   read_server_.resume_waiting_reads();
+  update_base_copier();
   update_gap_filler();
+  update_reverter();
   update_status();
 }
 
@@ -338,6 +358,31 @@ void Replica::update_gap_filler() {
   }
 }
 
+void Replica::update_base_copier() {
+  reconcile_base_gap(context_);
+  if (!BaseCopier::is_needed(context_)) {
+    base_copier_.reset();
+  } else if (!base_copier_) {
+    base_copier_ = std::make_unique<BaseCopier>(context_);
+  }
+}
+
+void Replica::update_reverter() {
+  if (reverter_ && (!primary_ || !reverter_->is_current())) {
+    reverter_.reset();
+  }
+  if (!reverter_ && primary_ && context_.log.get_head().is_reverting()) {
+    reverter_ = std::make_unique<Reverter>(context_, repairer_, [this](CommitRequest request) {
+      if (primary_) {
+        primary_->handle_request(kLocalChannel, std::move(request));
+      }
+    });
+  }
+  if (reverter_) {
+    reverter_->resume_after_commit();
+  }
+}
+
 void Replica::update_status() {
   const ReplicaMetadata& metadata = context_.get_metadata();
   const uint64_t version = context_.log.get_applied_state().head.membership.get_version();
@@ -349,6 +394,15 @@ void Replica::update_status() {
       .term = metadata.promised_term,
       .membership_version = version,
       .lagging_member_ids = primary_ ? primary_->list_lagging_members() : std::vector<MemberId>{}};
+  const GroupHead& head = context_.log.get_applied_state().head;
+  if (head.base_state != BaseState::kNone) {
+    status.base_cursor = get_base_end(context_);
+    status.needs_origin = base_copier_ && base_copier_->needs_origin();
+  }
+  if (head.fence.revert_epoch) {
+    status.revert_grant = head.fence.attachment.grant;
+    status.revert_cursor = head.revert_cursor - head.revert_cursor % kBlocksPerRevertReport;
+  }
   if (status != status_) {
     status_ = std::move(status);
     context_.node.on_status_change(context_.self.id);

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "replication/backup.h"
+#include "replication/base_copier.h"
 #include "replication/block_repairer.h"
 #include "replication/candidate.h"
 #include "replication/gap_filler.h"
@@ -11,6 +12,7 @@
 #include "replication/primary.h"
 #include "replication/read_server.h"
 #include "replication/restart_check.h"
+#include "replication/reverter.h"
 #include "replication/version_source.h"
 
 namespace steadydisk {
@@ -23,6 +25,11 @@ struct ReplicaStatus {
   Term term = 0;
   uint64_t membership_version = 0;
   std::vector<MemberId> lagging_member_ids;
+  // These are as in proto::ReplicaReport.
+  BlockNumber base_cursor = 0;
+  bool needs_origin = false;
+  uint64_t revert_grant = 0;
+  BlockNumber revert_cursor = 0;
 
   bool operator==(const ReplicaStatus&) const = default;
 };
@@ -43,6 +50,7 @@ class Replica {
   // Call once after a restart, with the manager's record of the store.
   void compare_with_record(StoreMark recorded_mark);
   void record_lost_member(MemberId member_id);
+  void set_origin(OriginLocation origin);
   // Suspends filling for `delay`, because the member that this one replaces may return. It replaces
   // an earlier delay.
   void defer_fill(Duration delay);
@@ -83,6 +91,8 @@ class Replica {
   void update_roles();
   void update_restart_check();
   void update_gap_filler();
+  void update_base_copier();
+  void update_reverter();
   void update_status();
 
   MemberContext context_;
@@ -94,6 +104,8 @@ class Replica {
   std::unique_ptr<Candidate> candidate_;
   std::unique_ptr<RestartCheck> restart_check_;
   std::unique_ptr<GapFiller> gap_filler_;
+  std::unique_ptr<BaseCopier> base_copier_;
+  std::unique_ptr<Reverter> reverter_;
   Timer fill_delay_timer_{context_.node.runtime.loop};
   Term durable_term_;
   ReplicaStatus status_;
