@@ -32,7 +32,7 @@ void print_manual_section(const std::string& path, const CLI::App& command) {
   for (const CLI::Option* option : options) {
     title += option->get_positional() ? " " + option->get_name() : "";
   }
-  fmt::print(".SS \"{}\"\n{}.\n", escape_roff(title), escape_roff(command.get_description()));
+  fmt::print(".SS \"{}\"\n{}\n", escape_roff(title), escape_roff(command.get_description()));
   for (const CLI::Option* option : options) {
     const bool has_value = !option->get_positional() && option->get_expected_max() > 0;
     const std::string type_name = option->get_type_name();

@@ -36,16 +36,21 @@ def test_deployment_survives_a_control_host_and_a_gateway_restart(tmp_path, star
     run_steadydisk("init", deployment, "--control",
                    ",".join(f"{host}={address}" for host, address in hosts.items()))
     run_steadydisk("join", "gateway", deployment, "compute")
+
+    def start_etcd(host, **overrides):
+        etc = deployment / "hosts" / host
+        settings = dict(line.split("=", 1) for line in (etc / "etcd.env").read_text().split())
+        return start_process(f"etcd-{host}", "etcd", cwd=etc,
+                             env={**os.environ, **settings, **overrides})
+
     control_processes = {}
     for host, address in hosts.items():
         etc, device = deployment / "hosts" / host, tmp_path / f"{host}.data"
         run_steadydisk("format", device, "--size", "256MiB")
         run_steadydisk("join", "node", deployment, f"{host}-a", "--host", host, "--address",
                        address, "--rack", f"rack-{host}", "--device", device)
-        environment = dict(line.split("=", 1) for line in (etc / "etcd.env").read_text().split())
-        environment["ETCD_DATA_DIR"] = str(tmp_path / f"etcd-{host}")
         control_processes[host] = [
-            start_process(f"etcd-{host}", "etcd", cwd=etc, env={**os.environ, **environment}),
+            start_etcd(host, ETCD_DATA_DIR=str(tmp_path / f"etcd-{host}")),
             start_process(host, BINARY, "manager", "--config", etc / "manager.toml",
                           "--audit-log", tmp_path / "audit.log")]
         start_process(f"{host}-a", BINARY, "node", "--config", etc / f"node-{host}-a.toml")
@@ -91,6 +96,25 @@ def test_deployment_survives_a_control_host_and_a_gateway_restart(tmp_path, star
             process.kill()
         wait_until(lambda: cluster.run_command("snapshot", "create", "--all", "later",
                                                check=False).returncode == 0, "a manager leads")
+
+        # Replaces that host's etcd member, which must then be part of every quorum.
+        survivor = next(host for host in hosts if host != leader)
+
+        def run_etcdctl(*arguments, check=True):
+            return run_program(
+                "etcdctl", "--cacert=ca-cert.pem", "--cert=cert.pem", "--key=key.pem",
+                f"--endpoints=https://{hosts[survivor]}:7379", "member", *arguments, check=check,
+                cwd=deployment / "hosts" / survivor / "tls/manager/etcd")
+        run_etcdctl("remove", next(line.split(",")[0] for line
+                                   in run_etcdctl("list").stdout.splitlines() if leader in line))
+        wait_until(lambda: run_etcdctl("add", leader, f"--peer-urls=https://{hosts[leader]}:7380",
+                                       check=False).returncode == 0, "etcd accepts the member")
+        start_etcd(leader, ETCD_INITIAL_CLUSTER_STATE="existing",
+                   ETCD_DATA_DIR=str(tmp_path / "etcd-replacement"))
+        wait_until(lambda: "unstarted" not in run_etcdctl("list").stdout, "the member has started")
+        control_processes[survivor][0].kill()
+        wait_until(lambda: cluster.run_command("snapshot", "create", "--all", "last",
+                                               check=False).returncode == 0, "etcd has a quorum")
 
         gateway.terminate()
         assert gateway.wait(TIMEOUT_SECONDS) == 0

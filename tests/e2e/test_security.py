@@ -236,6 +236,55 @@ def test_renewal_and_revocation_interrupt_no_io(secure):
                                            check=False).returncode == 0, "the manager commits")
 
 
+def test_authority_and_ticket_key_are_replaced_while_the_cluster_runs(secure, tmp_path):
+    """Follows "Replacing a secret" in docs/security.md."""
+    cluster, old, new = secure.cluster, secure.authority, tmp_path / "new"
+    daemons = ["manager-0", "gateway-0", "node-0", "node-1", "node-2"]
+    former_admin = secure.issue_credential("admin", "former")
+    cluster.create_attached_volume("disk", MIB)
+
+    def renew_all(authority):
+        directories = [secure.tls_directory / name for name in [*daemons, "etcd-0", "admin"]]
+        renewed = json.loads(
+            run_steadydisk("tls", "renew", authority, *directories, "--json").stdout)
+        for name, certificate in zip(daemons, renewed):
+            wait_until(lambda: certificate["serial_number"] in secure.read_log(name), "reloaded")
+
+    def restart_and_check(*names):
+        for name in names:
+            cluster.kill_processes(name)
+            cluster.start_process(name)
+            data = random.randbytes(MIB)
+            cluster.write_export("disk", data)
+            cluster.assert_contents("disk", data)
+        snapshot_name = f"after-{random.getrandbits(64)}"
+        wait_until(lambda: cluster.run_command("snapshot", "create", "--all", snapshot_name,
+                                               check=False).returncode == 0, "the manager commits")
+
+    run_steadydisk("tls", "init", new)
+    new_ticket_key = (new / "ticket.key").read_text()
+    shutil.copy(old / "ticket.key", new)
+    new_roots = {name: (new / name).read_text() for name in ("ca-cert.pem", "etcd/ca-cert.pem")}
+    for name, root in new_roots.items():
+        both = (old / name).read_text() + root
+        for authority in (old, new):
+            (authority / name).write_text(both)
+    renew_all(old)
+    restart_and_check("etcd-0")
+    renew_all(new)
+    for name, root in new_roots.items():
+        (new / name).write_text(root)
+    (new / "ticket.key").write_text(new_ticket_key + (old / "ticket.key").read_text())
+    renew_all(new)
+    restart_and_check("etcd-0", "node-0", "node-1", "node-2", "manager-0")
+    wait_until(lambda: cluster.get_status()["gateways"][0]["state"] == "up", "it has reconnected")
+    (new / "ticket.key").write_text(new_ticket_key)
+    renew_all(new)
+    restart_and_check("node-0", "node-1", "node-2", "gateway-0")
+    secure.authority = new
+    assert "UNKNOWN_CA" in secure.get_alert("manager", former_admin)
+
+
 def test_gateway_serves_from_its_saved_tickets_without_a_manager(secure):
     cluster = secure.cluster
     data = random.Random(3).randbytes(MIB)
