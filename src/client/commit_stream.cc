@@ -10,12 +10,12 @@ namespace {
 
 using Urgency = PrimaryLocator::Urgency;
 
-// Far below the range of a tag, so that the tag of a committed operation is never ambiguous.
-constexpr size_t kMaxSentOperations = 4096;
 // Enough to leave a dead primary, learn the term and follow a hint.
 constexpr uint32_t kImmediateRetryCount = 3;
 constexpr Duration kInitialRetryDelay = 250us;
 constexpr Duration kMaxRetryDelay = 100ms;
+// With a longer one, the groups that a busy primary has refused most would starve.
+constexpr Duration kMaxBackpressureDelay = 8ms;
 constexpr Duration kMaxCommitTimeout = 4s;
 constexpr int kOverloadTimeoutRatio = 32;
 
@@ -73,7 +73,7 @@ void CommitStream::send_operations() {
   const auto is_mutation = [&](size_t index) {
     return std::holds_alternative<Mutation>(operations_[index]);
   };
-  while (sent_count_ < std::min(operations_.size(), kMaxSentOperations) &&
+  while (sent_count_ < std::min(operations_.size(), window_size_) &&
          (sent_count_ == 0 || (is_mutation(0) && is_mutation(sent_count_)))) {
     const auto tag = static_cast<uint16_t>(first_tag_ + sent_count_);
     if (!exchange_.send(CommitRequest{
@@ -103,8 +103,9 @@ void CommitStream::schedule_retry(RetryCause cause) {
   is_retry_scheduled_ = true;
   Duration delay{};
   if (retry_count_ >= kImmediateRetryCount) {
-    delay =
-        compute_backoff(kInitialRetryDelay, retry_count_ - kImmediateRetryCount, kMaxRetryDelay);
+    delay = compute_backoff(
+        kInitialRetryDelay, retry_count_ - kImmediateRetryCount,
+        cause == RetryCause::kBackpressure ? kMaxBackpressureDelay : kMaxRetryDelay);
     delay = pool_.get_runtime().random.draw_duration(delay / 2, delay);
   }
   ++retry_count_;
@@ -128,6 +129,7 @@ void CommitStream::handle_commit(const CommitReply& reply, size_t index) {
   operations_.erase(operations_.begin(), operations_.begin() + static_cast<ptrdiff_t>(count));
   first_tag_ += count;
   sent_count_ -= count;
+  window_size_ = std::min(window_size_ + count, kMaxWindowSize);
   primary_id_ = target_.id;
   retry_count_ = 0;
   raise_watermark(reply.position);
@@ -166,6 +168,7 @@ void CommitStream::handle_rejection(const Rejection& rejection, size_t index) {
     retry_count_ = 0;
     observer_.handle_no_space(index);
   } else if (rejection.reason == Rejection::Reason::kBusy) {
+    window_size_ = 1;
     if (leave_slow_primary(Urgency::kBlocked)) {
       retry_count_ = std::min(retry_count_, 1U);
     }

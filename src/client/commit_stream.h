@@ -55,6 +55,9 @@ class CommitStream : private Exchange::Observer {
   void raise_watermark(LogPosition position) { watermark_ = std::max(watermark_, position); }
 
  private:
+  // Far below the range of a tag, so that the tag of a committed operation is never ambiguous.
+  static constexpr size_t kMaxWindowSize = 4096;
+
   void handle_reply(uint16_t tag, Message&& message) override;
   void handle_suspicion(bool is_connection_lost) override;
   void handle_commit(const CommitReply& reply, size_t index);
@@ -78,6 +81,8 @@ class CommitStream : private Exchange::Observer {
   std::deque<Operation> operations_;
   uint16_t first_tag_ = 0;  // Of operations_.front().
   size_t sent_count_ = 0;   // In the current attempt.
+  // Limits sent_count_. Backpressure closes it, and it doubles with each round trip that commits.
+  size_t window_size_ = kMaxWindowSize;
   Member target_;
   MemberId primary_id_ = 0;  // The sender of the last CommitReply.
   Term replaced_term_ = 0;

@@ -83,15 +83,15 @@ void NodePool::ping_witness(const NodeLink& silent_link) {
   ping_suspects();
 }
 
-// One false suspicion a second costs about 0.4 ms of detection time. At more than ten a second, as
-// on an overloaded machine, the penalty grows until the rate falls.
+// An isolated false suspicion costs 0.5 ms of detection time. At more than about one a second, as
+// on an overloaded machine or an erratic network, the penalty grows until the rate falls.
 void NodePool::record_false_suspicion() {
-  timeout_penalty_ = std::min<Duration>(get_timeout_penalty() * 9 / 8 + 500us, 200ms);
+  timeout_penalty_ = std::min<Duration>(get_timeout_penalty() * 3 / 2 + 500us, 500ms);
   timeout_penalty_time_ = get_time();
 }
 
 Duration NodePool::get_timeout_penalty() const {
-  constexpr std::chrono::duration<double> kHalfLife = 500ms;
+  constexpr std::chrono::duration<double> kHalfLife = 2s;
   return std::chrono::duration_cast<Duration>(
       timeout_penalty_ * std::exp2((timeout_penalty_time_ - get_time()) / kHalfLife));
 }

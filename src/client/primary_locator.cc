@@ -11,6 +11,8 @@ namespace {
 // A slow node's delay exceeds both this floor and a multiple of its peers' delays.
 constexpr Duration kMinSlowDelay = 3ms;
 constexpr int kSlowDelayRatio = 2;
+constexpr Duration kOverloadLatency = 10ms;
+constexpr int kOverloadDelayRatio = 4;
 constexpr Duration kRoutineHandoffInterval = 10s;
 constexpr Duration kBlockedHandoffInterval = 100ms;
 
@@ -69,7 +71,11 @@ bool PrimaryLocator::leave_slow_target(Urgency urgency) {
   const NodeHealth health = pool_.poll_health(target_->node_id);
   const Duration delay = is_blocked ? health.device_delay : health.minimum_delay;
   const Duration interval = is_blocked ? kBlockedHandoffInterval : kRoutineHandoffInterval;
-  if (delay < kMinSlowDelay || membership_.voters.empty() ||
+  // Under overload every node is the slowest in turn.
+  const Duration commit_latency = pool_.get_commit_latency();
+  const Duration overload_delay =
+      commit_latency > kOverloadLatency ? kOverloadDelayRatio * commit_latency : 0ns;
+  if (delay < std::max(kMinSlowDelay, overload_delay) || membership_.voters.empty() ||
       (handoff_time_ && pool_.get_time() - *handoff_time_ < interval)) {
     return false;
   }

@@ -55,6 +55,34 @@ TEST_F(FailoverTest, AdaptsToALongerRoundTrip) {
   EXPECT_LT(measure_write(), 12ms);
 }
 
+TEST_F(FailoverTest, AdaptsToNetworkJitterAndRecoversItsDetectionTime) {
+  LatencyModel& latency = world.get_network().get_options().latency;
+  latency.spike_probability = 0.05;
+  latency.max_spike = 30ms;
+  while (world.get_elapsed_time() < 20s) {
+    measure_write();
+  }
+  EXPECT_LT(nodes.takeover_count, 40);
+  latency.spike_probability = 0;
+  while (world.get_elapsed_time() < 35s) {
+    measure_write();
+    world.run_for(10ms);
+  }
+  nodes.get_process(group.primary.node_id).set_paused(true);
+  EXPECT_LT(measure_write(), 5ms);
+}
+
+TEST_F(FailoverTest, KeepsAPrimaryThatPausesForLessThanATypicalCommit) {
+  nodes.device_delays = {{1, 20ms}, {2, 20ms}, {3, 20ms}};
+  for (int count = 0; count < 200; ++count) {
+    measure_write();
+  }
+  nodes.get_process(1).set_paused(true);
+  world.schedule_event(15ms, [this] { nodes.get_process(1).set_paused(false); });
+  measure_write();
+  EXPECT_EQ(nodes.takeover_count, 0);
+}
+
 TEST_F(FailoverTest, KeepsAPrimaryWhoseDevicesStall) {
   nodes.device_delays[1] = 25ms;
   measure_write();
