@@ -4,10 +4,14 @@
 
 #include "manager/attachment_tasks.h"
 #include "manager/backup_requests.h"
+#include "manager/consistency_group_task.h"
 #include "manager/limit_tasks.h"
 #include "manager/listing.h"
+#include "manager/migration_tasks.h"
 #include "manager/names.h"
 #include "manager/node_tasks.h"
+#include "manager/resize_task.h"
+#include "manager/revert_tasks.h"
 #include "manager/snapshot_protection.h"
 #include "manager/snapshot_tasks.h"
 #include "manager/volume_tasks.h"
@@ -89,6 +93,16 @@ Result<AdminTasks> AdminService::plan_request(const proto::AdminRequest& request
       return plan_snapshot_creation(context_, request.create_snapshots(), request.request_id());
     case proto::AdminRequest::kDeleteSnapshots:
       return plan_snapshot_deletion(context_, request.delete_snapshots(), request.request_id());
+    case proto::AdminRequest::kRevertVolumes:
+      return plan_revert(context_, request.revert_volumes(), request.request_id(), reply);
+    case proto::AdminRequest::kMigrateVolumes:
+      return plan_migration(context_, request.migrate_volumes());
+    case proto::AdminRequest::kFenceGateway:
+      return plan_gateway_fence(context_, request.fence_gateway());
+    case proto::AdminRequest::kResizeVolume:
+      return plan_resize(context_, request.resize_volume());
+    case proto::AdminRequest::kSetConsistencyGroup:
+      return plan_consistency_group_change(context_, request.set_consistency_group());
     case proto::AdminRequest::kLimitVolumes:
       return plan_limit_change(context_, request.limit_volumes());
     case proto::AdminRequest::kChangeNodes:

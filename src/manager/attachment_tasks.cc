@@ -1,5 +1,6 @@
 #include "manager/attachment_tasks.h"
 
+#include "manager/attachment_state.h"
 #include "manager/listing.h"
 #include "manager/names.h"
 #include "manager/volume_guards.h"
@@ -63,6 +64,13 @@ Result<> check_attachable(ClusterState& state, VolumeState& volume, const std::s
                       record.gateway());
   }
   for (const VolumeState* peer : state.list_epoch_peers(volume)) {
+    if (record.gateway().empty()) {
+      if (Result<> idle =
+              check_not_migrating(*peer).and_then([&] { return check_volume_is_idle(*peer); });
+          !idle) {
+        return idle;
+      }
+    }
     if (!peer->record.gateway().empty() && peer->record.gateway() != gateway) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "volume '{}' must be on the gateway of its consistency group '{}': volume "
@@ -119,23 +127,21 @@ class AttachTask final : public AdminTask {
       // An unfenced writer of a peer would not share this gateway's snapshot epoch.
       for (const VolumeState* peer : state_.list_epoch_peers(volume)) {
         if (peer->record.is_fence_pending()) {
-          return wait_or_fail(is_expired, [&] {
-            return fmt::format("the former gateway of volume '{}' is not yet fenced: {}",
-                               peer->record.name(), describe_stalled_volume(state_, *peer));
-          });
+          return wait_or_fail(is_expired, [&] { return describe_pending_fence(state_, *peer); });
         }
       }
       volume.record.set_gateway(gateway_.name);
       volume.record.set_grant(volume.record.grant() + 1);
+      volume.record.set_first_grant(volume.record.grant());
       state_.save_volume(volume);
       state_.publish_volume(volume);
     }
-    grant_ = volume.record.grant();
+    grant_ = volume.record.first_grant();
     return Result<>{};
   }
 
   Outcome wait_for_gateway(const VolumeState& volume, bool is_expired) {
-    if (grant_ != 0 && grant_ != volume.record.grant()) {
+    if (grant_ != 0 && (grant_ != volume.record.first_grant() || volume.record.gateway().empty())) {
       return make_error(ErrorCode::kFailedPrecondition, "'{}' was detached by another request",
                         export_.name);
     }
@@ -165,7 +171,7 @@ class DetachTask final : public AdminTask {
       : AdminTask(context, target.name),
         export_(std::move(target)),
         is_forced_(is_forced),
-        grant_(state_.find_volume(export_.volume_id)->record.grant()) {}
+        first_grant_(state_.find_volume(export_.volume_id)->record.first_grant()) {}
 
   Outcome advance_task(bool is_expired) override {
     VolumeState* volume = export_.find_volume(state_);
@@ -174,13 +180,15 @@ class DetachTask final : public AdminTask {
     }
     if (export_.snapshot_id != 0) {
       detach_snapshot(*volume);
-    } else if (!volume->record.gateway().empty() && volume->record.grant() == grant_) {
+    } else if (!volume->record.gateway().empty() && volume->record.first_grant() == first_grant_) {
       if (!is_forced_) {
         if (Outcome released = release_volume(*volume, is_expired); !released || !*released) {
           return released;
         }
       }
-      revoke_grant(*volume);
+      const std::vector<std::string> gateway_names = volume->gateway_names;
+      revoke_attachment(state_, *volume);
+      gateway_wait_.add_gateways(context_, gateway_names);
     }
     if (export_.snapshot_id == 0 && volume->record.is_fence_pending()) {
       return wait_or_fail(is_expired, [&] {
@@ -203,6 +211,9 @@ class DetachTask final : public AdminTask {
   }
 
   Outcome release_volume(VolumeState& volume, bool is_expired) {
+    if (Result<> settled = check_not_migrating(volume); !settled) {
+      return settled;
+    }
     GatewayState& gateway = *state_.find_gateway(volume.record.gateway());
     if (gateway.is_down || is_expired) {
       // The gateway may still obey the request. Listing the volume again undoes that.
@@ -212,19 +223,12 @@ class DetachTask final : public AdminTask {
                         "to fence the gateway",
                         gateway.name, export_.name);
     }
-    if (std::exchange(asked_connection_id_, gateway.presence.connection_id) !=
-        gateway.presence.connection_id) {
-      gateway.release_replies.erase(export_.volume_id);
-      proto::FromManager message;
-      message.mutable_release_request()->set_volume_id(export_.volume_id);
-      message.mutable_release_request()->set_grant(grant_);
-      context_.send_when_durable(asked_connection_id_, std::move(message));
-    }
-    const auto reply = gateway.release_replies.find(export_.volume_id);
-    if (reply == gateway.release_replies.end() || reply->second.grant() != grant_) {
+    const std::optional<bool> is_released =
+        release_query_.poll_gateway(context_, gateway, export_.volume_id, volume.record.grant());
+    if (!is_released) {
       return std::nullopt;
     }
-    if (!reply->second.is_released()) {
+    if (!*is_released) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "volume '{}' is in use on gateway '{}'; disconnect its client, or use "
                         "--force",
@@ -233,23 +237,11 @@ class DetachTask final : public AdminTask {
     return Result<>{};
   }
 
-  void revoke_grant(VolumeState& volume) {
-    const std::string gateway_name = volume.record.gateway();
-    state_.find_gateway(gateway_name)->release_replies.erase(export_.volume_id);
-    volume.record.clear_gateway();
-    volume.record.set_grant(grant_ + 1);
-    volume.record.set_is_fence_pending(true);
-    state_.save_volume(volume);
-    state_.mark_volume_dirty(volume);
-    state_.publish_volume(volume);
-    gateway_wait_.add_gateways(context_, {gateway_name});
-  }
-
   Export export_;
   bool is_forced_;
-  uint64_t grant_;  // The one to revoke. A later attachment is not this request's concern.
+  uint64_t first_grant_;  // Of the attachment to end. A later one is not this request's concern.
   bool is_snapshot_detached_ = false;
-  ConnectionId asked_connection_id_ = 0;
+  ReleaseQuery release_query_;
   GatewayWait gateway_wait_;
 };
 
@@ -262,10 +254,11 @@ Result<AdminTasks> plan_attachment(const AdminContext& context,
   if (!exports) {
     return tl::unexpected(exports.error());
   }
-  GatewayState* gateway = state.find_gateway(request.gateway());
-  if (gateway == nullptr) {
-    return make_error(ErrorCode::kNotFound, "gateway '{}' has never registered", request.gateway());
+  const Result<GatewayState*> registered = find_registered_gateway(state, request.gateway());
+  if (!registered) {
+    return tl::unexpected(registered.error());
   }
+  GatewayState* gateway = *registered;
   AdminTasks tasks;
   for (Export& target : *exports) {
     if (target.snapshot_id == 0) {

@@ -24,7 +24,7 @@ void fill_access(const ClusterState& state, const VolumeState& volume, const Sna
   fill_volume_layout(volume, assignment);
   assignment.set_grant(grant);
   for (const proto::SnapshotRecord* snapshot : snapshots) {
-    add_snapshot_export(volume, *snapshot, assignment);
+    add_snapshot_export(*snapshot, assignment);
     *reply.add_snapshots() = make_snapshot_info(volume, *snapshot);
   }
   reply.set_volume_access(access.SerializeAsString());

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <deque>
 #include <map>
 #include <memory>
 #include <string>
@@ -14,6 +15,7 @@
 #include "base/interval_set.h"
 #include "catalog/catalog.pb.h"
 #include "client/group_command.h"
+#include "group/layout.h"
 
 // The leader's view of the cluster. Each `record` mirrors the catalog. Everything else is derived,
 // or learned again from nodes and gateways after a failover.
@@ -86,6 +88,9 @@ struct GatewayState {
   uint64_t sent_revision = 0;
   proto::GatewayHeartbeat heartbeat;
   absl::btree_map<VolumeId, proto::ReleaseReply> release_replies;
+  // The update that announced each renewal which is still pending.
+  absl::btree_map<VolumeId, uint64_t> renewal_revisions;
+  bool is_removed = false;  // It has no record, and is listed again once it registers.
 
   bool is_up() const { return presence.connection_id != 0 && !is_down; }
   // The revision that will include every change so far, also after a reconnection.
@@ -107,10 +112,12 @@ struct VolumeState;
 
 struct GroupEntry {
   enum CommitKind : uint8_t {
-    kMembership,  // Numbered by generation.
-    kFence,       // By grant.
-    kSnapshots,   // By VolumeState::snapshot_revision.
-    kBarrier,     // Consecutively.
+    kMembership,   // Numbered by generation.
+    kFence,        // By grant.
+    kSnapshots,    // By VolumeState::snapshot_revision.
+    kBarrier,      // Consecutively.
+    kBaseCopyEnd,  // Always 1.
+    kRevert,       // By grant. The primary commits it, and the members' reports show it.
     kCommitKindCount,
   };
   // A voter that is unusable although its node is up.
@@ -121,29 +128,50 @@ struct GroupEntry {
 
   proto::GroupRecord record;
   VolumeState* volume = nullptr;
+  uint32_t index = 0;  // In the volume.
   std::array<CommitProgress, kCommitKindCount> commits;
   Instant next_barrier_time;
   Impairment impairment;
   std::array<uint64_t, kReplicaCount> incoming_bytes{};  // Of each voter.
   std::vector<Member> dropped_members;                   // To delete once the group is complete.
   std::array<bool, 2> is_queued{};                       // By Urgency.
+
+  // False while the group is being created, with its volume or by a resize.
+  bool is_ready() const;
 };
 
 struct VolumeState {
   proto::VolumeRecord record;
-  std::vector<GroupEntry> groups;  // Never resized.
+  std::deque<GroupEntry> groups;        // Only ever appended to, so that pointers stay valid.
+  absl::btree_set<VolumeId> clone_ids;  // The volumes that still copy one of its snapshots.
   std::map<std::string, proto::SnapshotRecord> snapshots;
   IntervalSet live_epochs;
   uint64_t snapshot_revision = 1;          // Raised when the groups need a new SnapshotUpdate.
   std::vector<std::string> gateway_names;  // Those that list it in GatewayState::volume_ids.
 
-  // Groups finish in order, so the last one usually decides at once.
+  // The size that `groups` covers.
+  uint64_t get_planned_size() const {
+    return std::max(record.size_bytes(), record.target_size_bytes());
+  }
+  uint32_t get_ready_group_count() const {
+    return record.is_ready() ? get_group_count(record.size_bytes()) : 0;
+  }
+
+  // Considers the ready groups.
   bool have_groups_committed(GroupEntry::CommitKind kind, uint64_t number) const {
-    return std::all_of(groups.rbegin(), groups.rend(), [&](const GroupEntry& group) {
-      return group.commits[kind].committed >= number;
-    });
+    return have_groups_committed(kind, number, 0, get_ready_group_count());
+  }
+  // Groups finish in order, so the last one usually decides at once.
+  bool have_groups_committed(GroupEntry::CommitKind kind, uint64_t number, size_t first_index,
+                             size_t end_index) const {
+    while (end_index > first_index && groups[end_index - 1].commits[kind].committed >= number) {
+      --end_index;
+    }
+    return end_index == first_index;
   }
 };
+
+inline bool GroupEntry::is_ready() const { return index < volume->get_ready_group_count(); }
 
 inline Member make_member(const proto::MemberRecord& record) {
   return {record.id(), record.node_id()};

@@ -1,6 +1,7 @@
 #include "manager/cluster_state.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/rare_path.h"
@@ -18,8 +19,17 @@ Record take_last_record(std::vector<Record>& records) {
   return record;
 }
 
-uint32_t get_group_index(const GroupEntry& group) {
-  return static_cast<uint32_t>(&group - group.volume->groups.data());
+void append_planned_groups(VolumeState& volume) {
+  for (uint32_t index = volume.groups.size(); index < get_group_count(volume.get_planned_size());
+       ++index) {
+    volume.groups.push_back({.volume = &volume, .index = index});
+  }
+}
+
+proto::GatewayRecord make_gateway_record(const std::string& name) {
+  proto::GatewayRecord record;
+  record.set_name(name);
+  return record;
 }
 
 uint32_t get_stripe_count(const VolumeState& volume) {
@@ -95,7 +105,7 @@ Result<> ClusterState::load_snapshot(proto::SnapshotRecord snapshot) {
 
 Result<> ClusterState::load_stripe(proto::StripeRecord stripe) {
   VolumeState* volume = find_volume(stripe.volume_id());
-  if (volume == nullptr) {
+  if (volume == nullptr || stripe.index() >= get_stripe_count(*volume)) {
     count_rare_path<"manager.orphan_stripe">();
     writer_.erase_record(stripe);
     return {};
@@ -105,7 +115,10 @@ Result<> ClusterState::load_stripe(proto::StripeRecord stripe) {
   };
   size_t group_index = size_t{stripe.index()} * kGroupsPerStripe;
   for (proto::GroupRecord& record : *stripe.mutable_groups()) {
-    if (group_index >= volume->groups.size() || record.voters_size() != kReplicaCount ||
+    if (group_index == volume->groups.size()) {
+      break;  // The rest belongs to a resize that was never recorded.
+    }
+    if (record.voters_size() != kReplicaCount ||
         !std::ranges::all_of(record.voters(), has_known_node) ||
         !std::ranges::all_of(record.retired(), has_known_node)) {
       return make_load_error(stripe);
@@ -120,6 +133,17 @@ Result<> ClusterState::load_stripe(proto::StripeRecord stripe) {
 Result<> ClusterState::finish_loading_volume(VolumeState& volume) {
   if (std::ranges::any_of(volume.groups, [](auto& group) { return group.record.id() == 0; })) {
     return make_load_error(volume.record);
+  }
+  for (const proto::SnapshotReference& reference :
+       {volume.record.origin(), volume.record.revert()}) {
+    const VolumeState* source = find_volume(reference.volume_id());
+    if (reference.volume_id() != 0 &&
+        (source == nullptr || !source->snapshots.contains(reference.name()))) {
+      return make_load_error(volume.record);
+    }
+  }
+  if (volume.record.has_origin()) {
+    find_volume(volume.record.origin().volume_id())->clone_ids.insert(volume.record.id());
   }
   for (auto next = volume.snapshots.begin(); next != volume.snapshots.end();) {
     if (const proto::SnapshotRecord& snapshot = next++->second; !snapshot.is_ready()) {
@@ -162,24 +186,34 @@ NodeState& ClusterState::add_node() {
   return node;
 }
 
+bool ClusterState::has_unreported_node() const {
+  return std::ranges::count(nodes_, NodeState::Liveness::kUnknown, &NodeState::liveness) > 0;
+}
+
 GatewayState* ClusterState::find_gateway(const std::string& name) {
   const auto found = gateways_.find(name);
   return found == gateways_.end() ? nullptr : &found->second;
 }
 
 GatewayState& ClusterState::add_gateway(const std::string& name) {
-  proto::GatewayRecord record;
-  record.set_name(name);
-  writer_.put_record(record);
+  writer_.put_record(make_gateway_record(name));
   GatewayState& gateway = gateways_[name];
   gateway.name = name;
+  gateway.is_removed = false;
   return gateway;
+}
+
+void ClusterState::remove_gateway(GatewayState& gateway) {
+  writer_.erase_record(make_gateway_record(gateway.name));
+  gateway.is_removed = gateway.is_down = true;
 }
 
 void ClusterState::publish_volume(VolumeState& volume) {
   absl::btree_set<std::string> names;
-  if (!volume.record.gateway().empty()) {
-    names.insert(volume.record.gateway());
+  for (const std::string& name : {volume.record.gateway(), volume.record.standby_gateway()}) {
+    if (!name.empty()) {
+      names.insert(name);
+    }
   }
   for (const auto& [name, snapshot] : volume.snapshots) {
     names.insert(snapshot.gateways().begin(), snapshot.gateways().end());
@@ -227,10 +261,7 @@ std::vector<VolumeState*> ClusterState::list_epoch_peers(VolumeState& volume) {
 VolumeState& ClusterState::insert_volume(proto::VolumeRecord record) {
   VolumeState& volume = volumes_[record.id()];
   volume.record = std::move(record);
-  volume.groups = std::vector<GroupEntry>(steadydisk::get_group_count(volume.record.size_bytes()));
-  for (GroupEntry& group : volume.groups) {
-    group.volume = &volume;
-  }
+  append_planned_groups(volume);
   volumes_by_name_[volume.record.name()] = &volume;
   if (!volume.record.consistency_group().empty()) {
     consistency_groups_[volume.record.consistency_group()].push_back(&volume);
@@ -241,16 +272,63 @@ VolumeState& ClusterState::insert_volume(proto::VolumeRecord record) {
 VolumeState& ClusterState::add_volume(proto::VolumeRecord record,
                                       absl::FunctionRef<proto::GroupRecord()> place_group) {
   VolumeState& volume = insert_volume(std::move(record));
-  for (GroupEntry& group : volume.groups) {
+  if (volume.record.has_origin()) {
+    find_volume(volume.record.origin().volume_id())->clone_ids.insert(volume.record.id());
+  }
+  place_new_groups(volume, place_group);
+  return volume;
+}
+
+void ClusterState::grow_volume(VolumeState& volume, uint64_t size_bytes,
+                               absl::FunctionRef<proto::GroupRecord()> place_group) {
+  // The expected bytes of the last stripe's groups depend on the size.
+  const auto last_stripe =
+      std::views::drop(volume.groups, (get_stripe_count(volume) - 1) * kGroupsPerStripe);
+  for (GroupEntry& group : last_stripe) {
+    unindex_group(group);
+  }
+  volume.record.set_target_size_bytes(size_bytes);
+  for (GroupEntry& group : last_stripe) {
+    index_group(group);
+    mark_group_dirty(group, kRoutine);
+  }
+  append_planned_groups(volume);
+  place_new_groups(volume, place_group);
+}
+
+void ClusterState::place_new_groups(VolumeState& volume,
+                                    absl::FunctionRef<proto::GroupRecord()> place_group) {
+  const uint32_t first_index = volume.get_ready_group_count();
+  for (GroupEntry& group : std::views::drop(volume.groups, first_index)) {
     group.record = place_group();
     index_group(group);
     mark_group_dirty(group, kRoutine);
   }
-  for (uint32_t index = 0; index < get_stripe_count(volume); ++index) {
+  for (uint32_t index = first_index / kGroupsPerStripe; index < get_stripe_count(volume); ++index) {
     save_stripe(volume, index);
   }
   save_volume(volume);
-  return volume;
+}
+
+void ClusterState::set_consistency_group(VolumeState& volume, const std::string& name) {
+  if (const auto peers = consistency_groups_.find(volume.record.consistency_group());
+      peers != consistency_groups_.end()) {
+    std::erase(peers->second, &volume);
+    if (peers->second.empty()) {
+      consistency_groups_.erase(peers);
+    }
+  }
+  volume.record.set_consistency_group(name);
+  if (!name.empty()) {
+    consistency_groups_[name].push_back(&volume);
+  }
+}
+
+void ClusterState::clear_origin(VolumeState& volume) {
+  if (volume.record.has_origin()) {
+    find_volume(volume.record.origin().volume_id())->clone_ids.erase(volume.record.id());
+    volume.record.clear_origin();
+  }
 }
 
 std::vector<Member> ClusterState::erase_volume(VolumeState& volume) {
@@ -265,13 +343,8 @@ std::vector<Member> ClusterState::erase_volume(VolumeState& volume) {
     std::ranges::copy(group.dropped_members, std::back_inserter(members));
     unindex_group(group);
   }
-  if (const auto peers = consistency_groups_.find(volume.record.consistency_group());
-      peers != consistency_groups_.end()) {
-    std::erase(peers->second, &volume);
-    if (peers->second.empty()) {
-      consistency_groups_.erase(peers);
-    }
-  }
+  set_consistency_group(volume, "");
+  clear_origin(volume);
   volumes_by_name_.erase(volume.record.name());
   volumes_.erase(volume.record.id());
   return members;
@@ -326,16 +399,19 @@ void ClusterState::prefetch_groups(std::span<const GroupId> ids) const {
 void ClusterState::update_group(GroupEntry& group, proto::GroupRecord record) {
   unindex_group(group);
   if (record.id() != group.record.id()) {
-    group = GroupEntry{.volume = group.volume};
+    group = GroupEntry{.volume = group.volume, .index = group.index};
   }
   const bool are_voters_changed =
       make_members(record.voters()) != make_members(group.record.voters());
   group.record = std::move(record);
   index_group(group);
-  mark_group_dirty(group, group.volume->record.is_ready() ? kUrgent : kRoutine);
-  save_stripe(*group.volume, get_group_index(group) / kGroupsPerStripe);
+  mark_group_dirty(group, group.is_ready() ? kUrgent : kRoutine);
+  save_stripe(*group.volume, group.index / kGroupsPerStripe);
   if (are_voters_changed) {
     publish_volume(*group.volume);
+    for (const VolumeId clone_id : group.volume->clone_ids) {
+      publish_volume(*find_volume(clone_id));
+    }
   }
 }
 
@@ -349,7 +425,7 @@ void ClusterState::set_incoming_bytes(GroupEntry& group,
 }
 
 uint64_t ClusterState::get_expected_bytes(const GroupEntry& group) {
-  return get_group_size(group.volume->record.size_bytes(), get_group_index(group));
+  return get_group_size(group.volume->get_planned_size(), group.index);
 }
 
 void ClusterState::index_group(GroupEntry& group) {

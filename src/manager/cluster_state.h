@@ -46,11 +46,15 @@ class ClusterState {
   NodeState& get_node(NodeId id) { return nodes_.at(id - 1); }
   const NodeState& get_node(NodeId id) const { return nodes_.at(id - 1); }
   NodeState& add_node();
+  // A new leader first waits for its nodes, or it would place everything on the earliest.
+  bool has_unreported_node() const;
 
   std::map<std::string, GatewayState>& get_gateways() { return gateways_; }
   const std::map<std::string, GatewayState>& get_gateways() const { return gateways_; }
   GatewayState* find_gateway(const std::string& name);
   GatewayState& add_gateway(const std::string& name);
+  // Erases the record of a gateway that has no volume. The object stays valid.
+  void remove_gateway(GatewayState& gateway);
   // Schedules an update for the gateways that export the volume, or did before.
   void publish_volume(VolumeState& volume);
   absl::btree_set<std::string> take_dirty_gateways();
@@ -58,6 +62,7 @@ class ClusterState {
   const std::map<std::string, VolumeState*>& get_volumes() const { return volumes_by_name_; }
   VolumeState* find_volume(VolumeId id);
   VolumeState* find_volume(const std::string& name);
+  const VolumeState& get_volume(VolumeId id) const { return volumes_.at(id); }
   std::vector<VolumeState*> list_consistency_group(const std::string& name);
   // The volumes that share a snapshot epoch with `volume`, itself included.
   std::vector<VolumeState*> list_epoch_peers(VolumeState& volume);
@@ -65,6 +70,12 @@ class ClusterState {
   VolumeState& add_volume(proto::VolumeRecord record,
                           absl::FunctionRef<proto::GroupRecord()> place_group);
   void save_volume(const VolumeState& volume) { writer_.put_record(volume.record); }
+  // Sets the target size, and adds the groups that it needs.
+  void grow_volume(VolumeState& volume, uint64_t size_bytes,
+                   absl::FunctionRef<proto::GroupRecord()> place_group);
+  // These change the record and the indexes. The caller saves the volume.
+  void set_consistency_group(VolumeState& volume, const std::string& name);
+  void clear_origin(VolumeState& volume);
   // Returns the members that were dropped with it. The volume must have no snapshots.
   std::vector<Member> erase_volume(VolumeState& volume);
 
@@ -101,6 +112,7 @@ class ClusterState {
   Result<> load_snapshot(proto::SnapshotRecord snapshot);
   Result<> load_stripe(proto::StripeRecord stripe);
   Result<> finish_loading_volume(VolumeState& volume);
+  void place_new_groups(VolumeState& volume, absl::FunctionRef<proto::GroupRecord()> place_group);
   void index_group(GroupEntry& group);
   void unindex_group(GroupEntry& group);
   void save_stripe(const VolumeState& volume, uint32_t stripe_index);

@@ -106,6 +106,9 @@ class StatusService::StatusBuilder {
 
   void add_gateways() {
     for (const auto& [name, gateway] : state_.get_gateways()) {
+      if (gateway.is_removed) {
+        continue;
+      }
       proto::GatewayInfo& info = *status_.add_gateways();
       info.set_name(name);
       info.set_state(gateway.is_up() ? "up" : "down");

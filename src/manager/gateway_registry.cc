@@ -4,24 +4,45 @@
 #include <utility>
 
 #include "access/tickets.h"
+#include "manager/attachment_state.h"
 #include "manager/names.h"
 #include "manager/node_registry.h"
+#include "manager/volume_copy.h"
 
 namespace steadydisk {
 namespace {
 
 constexpr Duration kUpdateDelay = 2ms;
 
-void fill_assignment(const VolumeState& volume, const std::string& gateway_name,
-                     proto::VolumeAssignment& assignment) {
+void add_placements(const VolumeState& volume, uint32_t group_count,
+                    google::protobuf::RepeatedPtrField<proto::GroupPlacement>& placements) {
+  for (uint32_t index = 0; index < group_count; ++index) {
+    proto::GroupPlacement& placement = *placements.Add();
+    placement.set_group_id(volume.groups[index].record.id());
+    copy_voters(volume.groups[index].record, *placement.mutable_members());
+  }
+}
+
+void fill_assignment(const ClusterState& state, const VolumeState& volume,
+                     const std::string& gateway_name, proto::VolumeAssignment& assignment) {
   const proto::VolumeRecord& record = volume.record;
   const bool is_attached = record.gateway() == gateway_name;
   fill_volume_layout(volume, assignment);
   assignment.set_grant(is_attached ? record.grant() : 0);
+  if (record.standby_gateway() == gateway_name) {
+    assignment.set_is_standby(true);
+    assignment.set_grant(get_standby_grant(volume));
+  }
+  assignment.set_first_grant(record.first_grant());
+  if (record.has_origin()) {
+    assignment.set_origin_snapshot_epoch(get_referenced_snapshot(state, record.origin()).epoch());
+    add_placements(state.get_volume(record.origin().volume_id()),
+                   count_origin_groups(state, volume), *assignment.mutable_origin_groups());
+  }
   for (const auto& [name, snapshot] : volume.snapshots) {
     if (snapshot.is_ready() &&
         (is_attached || std::ranges::count(snapshot.gateways(), gateway_name) > 0)) {
-      add_snapshot_export(volume, snapshot, assignment);
+      add_snapshot_export(snapshot, assignment);
     }
   }
 }
@@ -36,19 +57,15 @@ void fill_volume_layout(const VolumeState& volume, proto::VolumeAssignment& assi
   assignment.set_consistency_group_id(record.consistency_group_id());
   assignment.set_snapshot_epoch(record.snapshot_epoch());
   *assignment.mutable_limits() = record.limits();
-  for (const GroupEntry& group : volume.groups) {
-    proto::GroupPlacement& placement = *assignment.add_groups();
-    placement.set_group_id(group.record.id());
-    copy_voters(group.record, *placement.mutable_members());
-  }
+  add_placements(volume, get_group_count(record.size_bytes()), *assignment.mutable_groups());
 }
 
-void add_snapshot_export(const VolumeState& volume, const proto::SnapshotRecord& snapshot,
+void add_snapshot_export(const proto::SnapshotRecord& snapshot,
                          proto::VolumeAssignment& assignment) {
   proto::SnapshotExport& snapshot_export = *assignment.add_snapshots();
   snapshot_export.set_name(snapshot.name());
   snapshot_export.set_epoch(snapshot.epoch());
-  snapshot_export.set_size_bytes(volume.record.size_bytes());
+  snapshot_export.set_size_bytes(snapshot.size_bytes());
 }
 
 GatewayRegistry::GatewayRegistry(const LeaderContext& context)
@@ -72,7 +89,8 @@ Result<Admission> GatewayRegistry::register_gateway(ConnectionId id,
     return tl::unexpected(valid.error());
   }
   GatewayState* known = state.find_gateway(request.name());
-  GatewayState& gateway = known != nullptr ? *known : state.add_gateway(request.name());
+  GatewayState& gateway =
+      known != nullptr && !known->is_removed ? *known : state.add_gateway(request.name());
   Result<Admission> admission =
       arbitrate_identity(gateway.presence, gateway.name, request.session_id(), arrival_time,
                          context_.get_time(), context_.options.gateway_timeout);
@@ -100,7 +118,37 @@ void GatewayRegistry::handle_heartbeat(ConnectionId id, const proto::GatewayHear
     gateway->presence.last_message_time = context_.get_time();
     gateway->is_down = false;
     gateway->heartbeat = heartbeat;
+    if (gateway->is_removed) {
+      context_.state.add_gateway(gateway->name);
+    }
+    record_attachment_progress(*gateway);
   }
+}
+
+void GatewayRegistry::record_attachment_progress(GatewayState& gateway) {
+  ClusterState& state = context_.state;
+  const proto::GatewayHeartbeat& heartbeat = gateway.heartbeat;
+  for (const proto::VolumeGrant& promotion : heartbeat.promotions()) {
+    VolumeState* volume = state.find_volume(promotion.volume_id());
+    if (volume != nullptr && volume->record.standby_gateway() == gateway.name &&
+        get_standby_grant(*volume) == promotion.grant()) {
+      finish_migration(state, *volume);
+    }
+  }
+  absl::erase_if(gateway.renewal_revisions, [&](const auto& entry) {
+    const auto& [id, revision] = entry;
+    VolumeState* volume = state.find_volume(id);
+    if (volume == nullptr || volume->record.gateway() != gateway.name) {
+      return true;
+    }
+    // A dirty volume may have a newer grant than the gateway has seen.
+    if (heartbeat.applied_revision() < revision || gateway.dirty_volume_ids.contains(id) ||
+        std::ranges::count(heartbeat.fencing_volume_ids(), id) > 0) {
+      return false;
+    }
+    finish_renewal(state, *volume);
+    return true;
+  });
 }
 
 void GatewayRegistry::handle_release_reply(ConnectionId id, const proto::ReleaseReply& reply) {
@@ -141,7 +189,11 @@ void GatewayRegistry::send_update(GatewayState& gateway, bool is_full) {
   for (const VolumeId id : is_full ? gateway.volume_ids : dirty_ids) {
     if (gateway.volume_ids.contains(id)) {
       proto::VolumeAssignment& assignment = *update.add_volumes();
-      fill_assignment(*context_.state.find_volume(id), gateway.name, assignment);
+      const VolumeState& volume = context_.state.get_volume(id);
+      fill_assignment(context_.state, volume, gateway.name, assignment);
+      if (volume.record.is_renewal_pending() && volume.record.gateway() == gateway.name) {
+        gateway.renewal_revisions[id] = gateway.sent_revision;
+      }
       add_tickets(context_.options.ticket_keys, context_.state.get_cluster_id(), gateway.name,
                   assignment);
     } else {

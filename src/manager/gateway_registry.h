@@ -9,7 +9,7 @@ namespace steadydisk {
 
 // The parts of an assignment that do not depend on its receiver.
 void fill_volume_layout(const VolumeState& volume, proto::VolumeAssignment& assignment);
-void add_snapshot_export(const VolumeState& volume, const proto::SnapshotRecord& snapshot,
+void add_snapshot_export(const proto::SnapshotRecord& snapshot,
                          proto::VolumeAssignment& assignment);
 
 // Registers gateways, and sends each the changes to its volumes.
@@ -29,6 +29,7 @@ class GatewayRegistry {
  private:
   GatewayState* find_gateway(ConnectionId id);
   void send_update(GatewayState& gateway, bool is_full);
+  void record_attachment_progress(GatewayState& gateway);
 
   const LeaderContext& context_;
   absl::flat_hash_map<ConnectionId, GatewayState*> gateways_;

@@ -4,6 +4,9 @@
 #include <utility>
 
 #include "base/rare_path.h"
+#include "manager/attachment_state.h"
+#include "manager/resize_task.h"
+#include "manager/volume_copy.h"
 
 namespace steadydisk {
 namespace {
@@ -51,7 +54,7 @@ void GroupReconciler::run_step() {
     if (group == nullptr) {
       break;
     }
-    if (group->volume->record.is_ready()) {
+    if (group->is_ready()) {
       reconcile_group(*group);
     } else {
       reconcile_new_group(*group);
@@ -79,7 +82,7 @@ void GroupReconciler::run_sweep() {
   schedule_step();
 }
 
-// Until its volume is ready a group holds no data, so one that has lost a member is placed anew.
+// Until it is ready a group holds no data, so one that has lost a member is placed anew.
 // Hence first members are created only while the record still lists the first voters.
 void GroupReconciler::reconcile_new_group(GroupEntry& group) {
   const GroupHealth health = assess_group(state_, group.record);
@@ -98,7 +101,8 @@ void GroupReconciler::reconcile_new_group(GroupEntry& group) {
   create_members(group, health);
   if (group.commits[GroupEntry::kBarrier].requested == 0 &&
       std::ranges::all_of(health.voters, &MemberHealth::is_voting)) {
-    start_commit(group, GroupEntry::kBarrier, 1, Barrier{});
+    // A resized volume's groups thus start at its attachment.
+    start_commit(group, GroupEntry::kBarrier, 1, make_manager_fence(state_, group));
   }
 }
 
@@ -115,6 +119,7 @@ void GroupReconciler::reconcile_group(GroupEntry& group) {
   defer_backfills(group, health);
   commit_membership(group, health);
   commit_volume_operations(group);
+  advance_copy(group, health);
   if (!health.has_primary()) {
     announce_lost_members(group);
   }
@@ -236,12 +241,31 @@ void GroupReconciler::commit_volume_operations(GroupEntry& group) {
   };
   if (volume.record.is_fence_pending() && is_due(GroupEntry::kFence, volume.record.grant())) {
     start_commit(group, GroupEntry::kFence, volume.record.grant(),
-                 Fence{.attachment = {.grant = volume.record.grant()}});
+                 make_manager_fence(state_, group));
   }
   if (volume.record.is_snapshot_update_pending() &&
       is_due(GroupEntry::kSnapshots, volume.snapshot_revision)) {
     start_commit(group, GroupEntry::kSnapshots, volume.snapshot_revision,
                  SnapshotUpdate{volume.record.snapshot_epoch(), volume.live_epochs});
+  }
+}
+
+void GroupReconciler::advance_copy(GroupEntry& group, const GroupHealth& health) {
+  VolumeState& volume = *group.volume;
+  if (const GroupEntry* origin = find_origin_group(state_, group)) {
+    for (int index = 0; index < group.record.voters_size(); ++index) {
+      if (const auto* report = health.voters[index].report; report && report->needs_origin()) {
+        nodes_.announce_origin(make_member(group.record.voters(index)), origin->record,
+                               get_referenced_snapshot(state_, volume.record.origin()).epoch());
+      }
+    }
+    if (group.commits[GroupEntry::kBaseCopyEnd].requested == 0 && is_base_copied(health)) {
+      start_commit(group, GroupEntry::kBaseCopyEnd, 1, BaseCopyEnd{});
+    }
+  }
+  if (volume.record.has_revert() && get_revert_cursor(volume, health) == kBlocksPerGroup) {
+    group.commits[GroupEntry::kRevert].committed = volume.record.grant();
+    finish_volume_operations(volume);
   }
 }
 
@@ -310,14 +334,36 @@ void GroupReconciler::finish_commit(GroupEntry& group, GroupEntry::CommitKind ki
 
 void GroupReconciler::finish_volume_operations(VolumeState& volume) {
   proto::VolumeRecord& record = volume.record;
-  if (!record.is_ready() && volume.have_groups_committed(GroupEntry::kBarrier, 1)) {
+  const size_t ready_count = volume.get_ready_group_count();
+  const bool have_new_groups_started =
+      ready_count < volume.groups.size() &&
+      volume.have_groups_committed(GroupEntry::kBarrier, 1, ready_count, volume.groups.size());
+  if (have_new_groups_started && record.is_ready()) {
+    finish_resize(state_, volume);
+  } else if (have_new_groups_started) {
     record.set_is_ready(true);
     state_.save_volume(volume);
     state_.mark_volume_dirty(volume);
   }
+  if (!record.is_ready()) {
+    return;
+  }
   if (record.is_fence_pending() &&
       volume.have_groups_committed(GroupEntry::kFence, record.grant())) {
     record.set_is_fence_pending(false);
+    finish_renewal(state_, volume);
+  }
+  if (record.has_origin() && volume.have_groups_committed(GroupEntry::kBaseCopyEnd, 1, 0,
+                                                          count_origin_groups(state_, volume))) {
+    count_rare_path<"manager.clone_copied">();
+    state_.clear_origin(volume);
+    state_.save_volume(volume);
+    state_.publish_volume(volume);
+  }
+  if (record.has_revert() && !record.is_fence_pending() &&
+      volume.have_groups_committed(GroupEntry::kRevert, record.grant())) {
+    count_rare_path<"manager.volume_reverted">();
+    record.clear_revert();
     state_.save_volume(volume);
   }
   if (record.is_snapshot_update_pending() &&

@@ -29,6 +29,7 @@ class GroupReconciler {
   void defer_backfills(const GroupEntry& group, const GroupHealth& health);
   void commit_membership(GroupEntry& group, const GroupHealth& health);
   void commit_volume_operations(GroupEntry& group);
+  void advance_copy(GroupEntry& group, const GroupHealth& health);
   void announce_lost_members(const GroupEntry& group);
   void delete_retired_members(GroupEntry& group);
   void start_commit(GroupEntry& group, GroupEntry::CommitKind kind, uint64_t number,

@@ -4,6 +4,8 @@
 #include <vector>
 
 #include "manager/group_health.h"
+#include "manager/names.h"
+#include "manager/volume_copy.h"
 
 namespace steadydisk {
 namespace {
@@ -33,8 +35,17 @@ const char* get_state_name(const proto::VolumeRecord& volume) {
   if (volume.has_import_state()) {
     return "importing";
   }
+  if (volume.has_revert()) {
+    return "reverting";
+  }
+  if (volume.target_size_bytes() != 0) {
+    return "resizing";
+  }
   if (volume.is_fence_pending()) {
-    return "detaching";
+    return volume.gateway().empty() ? "detaching" : "migrating";
+  }
+  if (!volume.standby_gateway().empty()) {
+    return "migrating";
   }
   return volume.gateway().empty() ? "detached" : "attached";
 }
@@ -79,6 +90,28 @@ Result<VolumeState*> find_ready_volume(ClusterState& state, const std::string& n
   return volume;
 }
 
+Result<std::vector<VolumeState*>> find_ready_volumes(
+    ClusterState& state, const google::protobuf::RepeatedPtrField<std::string>& names) {
+  std::vector<VolumeState*> volumes;
+  for (const std::string& name : names) {
+    const Result<VolumeState*> volume = find_ready_volume(state, name);
+    if (!volume) {
+      return tl::unexpected(volume.error());
+    }
+    volumes.push_back(*volume);
+  }
+  return validate_name_list({names.begin(), names.end()}).map([&] { return std::move(volumes); });
+}
+
+Result<GatewayState*> find_registered_gateway(ClusterState& state, const std::string& name) {
+  GatewayState* gateway = state.find_gateway(name);
+  if (gateway == nullptr || gateway->is_removed) {
+    return make_error(ErrorCode::kNotFound, "gateway '{}' has never registered, or was removed",
+                      name);
+  }
+  return gateway;
+}
+
 Result<const proto::SnapshotRecord*> find_ready_snapshot(ClusterState& state,
                                                          const std::string& volume_name,
                                                          const std::string& snapshot_name) {
@@ -104,6 +137,10 @@ proto::VolumeInfo make_volume_info(const ClusterState& state, const VolumeState&
   info.set_consistency_group(volume.record.consistency_group());
   *info.mutable_limits() = volume.record.limits();
   info.set_snapshot_count(volume.snapshots.size());
+  info.set_standby_gateway(volume.record.standby_gateway());
+  if (volume.record.has_origin() || volume.record.has_revert()) {
+    *info.mutable_copy() = make_copy_progress(state, volume);
+  }
   for (const GroupEntry& group : volume.groups) {
     const GroupHealth health = assess_group(state, group.record);
     info.set_used_bytes(info.used_bytes() + health.used_bytes);
@@ -129,7 +166,7 @@ proto::SnapshotInfo make_snapshot_info(const VolumeState& volume,
   proto::SnapshotInfo info;
   info.set_volume(volume.record.name());
   info.set_name(snapshot.name());
-  info.set_size_bytes(volume.record.size_bytes());
+  info.set_size_bytes(snapshot.size_bytes());
   info.set_state(snapshot.is_ready() ? "ready" : "pending");
   info.set_created_unix_seconds(snapshot.created_unix_seconds());
   info.set_identity(snapshot.identity());

@@ -8,6 +8,10 @@ namespace steadydisk {
 
 // Fails unless the volume exists and is ready.
 Result<VolumeState*> find_ready_volume(ClusterState& state, const std::string& name);
+// Also fails if the list is empty or has a duplicate.
+Result<std::vector<VolumeState*>> find_ready_volumes(
+    ClusterState& state, const google::protobuf::RepeatedPtrField<std::string>& names);
+Result<GatewayState*> find_registered_gateway(ClusterState& state, const std::string& name);
 // Fails unless the snapshot exists and is ready.
 Result<const proto::SnapshotRecord*> find_ready_snapshot(ClusterState& state,
                                                          const std::string& volume_name,

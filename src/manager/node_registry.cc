@@ -7,6 +7,7 @@
 
 #include "base/rare_path.h"
 #include "manager/failure_detector.h"
+#include "manager/volume_copy.h"
 
 namespace steadydisk {
 namespace {
@@ -326,7 +327,8 @@ void NodeRegistry::create_replica(const GroupEntry& group, const proto::MemberRe
   creation.set_group_id(group.record.id());
   creation.set_member_id(member.id());
   creation.set_start_count(member.start_count());
-  if (!group.volume->record.is_ready()) {
+  if (!group.is_ready()) {
+    creation.set_has_origin(find_origin_group(context_.state, group) != nullptr);
     copy_voters(group.record, *creation.mutable_initial_voters());
     creation.set_initial_snapshot_epoch(group.volume->record.initial_snapshot_epoch());
   }
@@ -355,6 +357,18 @@ void NodeRegistry::defer_fill(Member member, Duration duration) {
     proto::FillDeferral& deferral = *get_commands(node).add_fill_deferrals();
     deferral.set_member_id(member.id);
     deferral.set_duration_ms(static_cast<uint32_t>(duration / 1ms));
+  }
+}
+
+void NodeRegistry::announce_origin(Member member, const proto::GroupRecord& origin,
+                                   SnapshotEpoch epoch) {
+  const NodeState& node = context_.state.get_node(member.node_id);
+  if (node.has_full_report) {
+    proto::OriginNotice& notice = *get_commands(node).add_origin_notices();
+    notice.set_member_id(member.id);
+    notice.set_origin_group_id(origin.id());
+    notice.set_snapshot_epoch(epoch);
+    copy_voters(origin, *notice.mutable_members());
   }
 }
 

@@ -29,6 +29,7 @@ class NodeRegistry {
   void delete_replica(Member member);
   // Sends MemberLoss to `member`, if its node has reported it.
   void announce_loss(Member member, MemberId lost_member_id);
+  void announce_origin(Member member, const proto::GroupRecord& origin, SnapshotEpoch epoch);
   // Sends FillDeferral. Call it after create_replica() for a new member.
   void defer_fill(Member member, Duration duration);
 

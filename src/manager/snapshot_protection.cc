@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 
 #include "manager/listing.h"
+#include "manager/volume_copy.h"
 
 namespace steadydisk {
 namespace {
@@ -53,6 +54,10 @@ Result<> check_snapshot_deletable(const LeaderContext& context, const VolumeStat
   }
   if (volume.record.import_state().base_snapshot() == snapshot.name()) {
     return refuse("is the base of an unfinished import");
+  }
+  if (Result<> unreferenced = check_snapshot_is_unreferenced(context.state, snapshot);
+      !unreferenced) {
+    return unreferenced;
   }
   if (const std::string reader = describe_reader(context, volume, snapshot);
       !reader.empty() && !ignores_readers) {

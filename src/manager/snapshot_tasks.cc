@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/rare_path.h"
+#include "manager/attachment_state.h"
 #include "manager/backup_requests.h"
 #include "manager/listing.h"
 #include "manager/names.h"
@@ -111,6 +112,13 @@ class CreateSnapshotsTask final : public AdminTask {
       if (Result<> allowed = check_targets(); !allowed) {
         return allowed;
       }
+      for (const VolumeState* peer : state_.list_epoch_peers(get_volume(targets_.front()))) {
+        if (peer->record.consistency_group_change() != proto::VolumeRecord::UNCHANGED) {
+          return wait_or_fail(is_expired, [&] {
+            return "the consistency group is changing: " + describe_pending_fence(state_, *peer);
+          });
+        }
+      }
       record_pending_snapshots();
     }
     if (!is_ready_) {
@@ -148,6 +156,11 @@ class CreateSnapshotsTask final : public AdminTask {
       if (const auto* existing = target.find_by_name(state_); existing && existing->is_ready()) {
         return make_error(ErrorCode::kAlreadyExists, "snapshot '{}' already exists",
                           target.format_name());
+      }
+      if (get_volume(target).record.consistency_group_id() !=
+          get_volume(targets_.front()).record.consistency_group_id()) {
+        return make_error(ErrorCode::kFailedPrecondition,
+                          "volume '{}' has just left its consistency group", target.volume_name);
       }
       if (Result<> allowed = check_writer(target).and_then(
               [&] { return check_space(state_, get_volume(target)); });
@@ -196,6 +209,7 @@ class CreateSnapshotsTask final : public AdminTask {
       snapshot.set_volume_id(target.volume_id);
       snapshot.set_name(target.name);
       snapshot.set_epoch(epoch);
+      snapshot.set_size_bytes(get_volume(target).record.size_bytes());
       snapshot.set_create_request_id(request_id_);
       snapshot.set_created_unix_seconds(get_unix_seconds(context_));
       snapshot.set_identity(make_identity(target));

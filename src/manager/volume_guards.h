@@ -14,6 +14,12 @@ inline Result<> check_volume_is_idle(const VolumeState& volume) {
                       "run `steadydisk snapshot abort-import {0}`",
                       record.name(), record.import_state().snapshot());
   }
+  if (record.has_revert()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "volume '{0}' is being reverted to snapshot '{0}@{1}'; `steadydisk volume "
+                      "wait {0}` shows the progress",
+                      record.name(), record.revert().name());
+  }
   return {};
 }
 

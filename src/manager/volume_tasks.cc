@@ -1,7 +1,9 @@
 #include "manager/volume_tasks.h"
 
+#include "manager/attachment_state.h"
 #include "manager/listing.h"
 #include "manager/names.h"
+#include "manager/volume_copy.h"
 
 namespace steadydisk {
 namespace {
@@ -23,15 +25,29 @@ Result<> check_name_is_free(const VolumeState* volume, uint64_t request_id) {
   return {};
 }
 
-Result<> check_consistency_group_size(ClusterState& state, const std::string& name,
-                                      size_t new_count) {
-  const size_t count = state.list_consistency_group(name).size() + new_count;
-  if (!name.empty() && count > kMaxConsistencyGroupSize) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "consistency group '{}' would have {} volumes, and the maximum is {}", name,
-                      count, kMaxConsistencyGroupSize);
+// The record of a new volume, without its name. A clone is at least as large as its origin.
+Result<proto::VolumeRecord> make_volume_record(ClusterState& state,
+                                               const proto::CreateVolumes& request) {
+  proto::VolumeRecord record;
+  record.set_size_bytes(request.size_bytes());
+  record.set_consistency_group(request.consistency_group());
+  if (request.has_origin()) {
+    const proto::SnapshotName& name = request.origin();
+    const auto origin = find_ready_snapshot(state, name.volume(), name.snapshot());
+    if (!origin) {
+      return tl::unexpected(origin.error());
+    }
+    const uint64_t origin_size = (*origin)->size_bytes();
+    if (request.size_bytes() != 0 && request.size_bytes() < origin_size) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "size_bytes={} is below the size_bytes={} of snapshot '{}@{}'",
+                        request.size_bytes(), origin_size, name.volume(), name.snapshot());
+    }
+    record.set_size_bytes(std::max(request.size_bytes(), origin_size));
+    record.mutable_origin()->set_volume_id((*origin)->volume_id());
+    record.mutable_origin()->set_name(name.snapshot());
   }
-  return {};
+  return validate_volume_size(record.size_bytes()).map([&] { return std::move(record); });
 }
 
 Result<> check_deletable(const VolumeState& volume) {
@@ -56,14 +72,19 @@ Result<> check_deletable(const VolumeState& volume) {
 class CreateVolumeTask final : public AdminTask {
  public:
   CreateVolumeTask(const AdminContext& context, proto::VolumeRecord record)
-      : AdminTask(context, record.name()), record_(std::move(record)) {}
+      : AdminTask(context, record.name()), record_(std::move(record)) {
+    if (record_.has_origin()) {
+      origin_id_ = get_referenced_snapshot(state_, record_.origin()).id();
+    }
+  }
 
   Outcome advance_task(bool is_expired) override {
     if (record_.id() == 0) {
-      // A new leader first waits for its nodes, or it would place everything on the earliest.
-      if (!is_expired && std::ranges::count(state_.get_nodes(), NodeState::Liveness::kUnknown,
-                                            &NodeState::liveness) > 0) {
+      if (!is_expired && state_.has_unreported_node()) {
         return std::nullopt;
+      }
+      if (Outcome usable = wait_for_origin(is_expired); !usable || !*usable) {
+        return usable;
       }
       if (Result<> added = add_volume(); !added) {
         return added;
@@ -91,6 +112,26 @@ class CreateVolumeTask final : public AdminTask {
   }
 
  private:
+  // A gateway reads through one origin at most, so the clone of a clone waits for the copy.
+  Outcome wait_for_origin(bool is_expired) const {
+    if (!record_.has_origin()) {
+      return Result<>{};
+    }
+    const std::string& name = record_.origin().name();
+    const VolumeState* origin = state_.find_volume(record_.origin().volume_id());
+    if (origin == nullptr || !origin->snapshots.contains(name) ||
+        origin->snapshots.at(name).id() != origin_id_) {
+      return make_error(ErrorCode::kNotFound, "snapshot '{}' was deleted by another request", name);
+    }
+    if (!origin->record.has_origin()) {
+      return Result<>{};
+    }
+    return wait_or_fail(is_expired, [&] {
+      return fmt::format("volume '{}' is itself a clone, whose copy has not ended",
+                         origin->record.name());
+    });
+  }
+
   Result<> add_volume() {
     if (const VolumeState* existing = state_.find_volume(record_.name())) {
       record_.set_id(existing->record.id());
@@ -107,7 +148,7 @@ class CreateVolumeTask final : public AdminTask {
     record_.set_consistency_group_id(record_.id());
     if (const auto peers = state_.list_consistency_group(record_.consistency_group());
         !peers.empty()) {
-      record_.set_consistency_group_id(peers.front()->record.consistency_group_id());
+      record_.set_consistency_group_id(find_consistency_group_id(peers).value_or(record_.id()));
       record_.set_snapshot_epoch(peers.front()->record.snapshot_epoch());
       record_.set_initial_snapshot_epoch(record_.snapshot_epoch());
     }
@@ -116,6 +157,7 @@ class CreateVolumeTask final : public AdminTask {
   }
 
   proto::VolumeRecord record_;
+  uint64_t origin_id_ = 0;
 };
 
 class DeleteVolumeTask final : public AdminTask {
@@ -137,12 +179,6 @@ class DeleteVolumeTask final : public AdminTask {
 
 Result<> validate_creation(ClusterState& state, const proto::CreateVolumes& request,
                            uint64_t request_id) {
-  const uint64_t size = request.size_bytes();
-  if (size == 0 || size % kSectorSize != 0 || size > kMaxVolumeSize) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "size_bytes={} is not a positive multiple of {} up to {} TiB", size,
-                      kSectorSize, kMaxVolumeSize >> 40);
-  }
   size_t new_count = 0;
   for (const std::string& name : request.names()) {
     const VolumeState* existing = state.find_volume(name);
@@ -164,17 +200,36 @@ Result<> validate_creation(ClusterState& state, const proto::CreateVolumes& requ
 
 }  // namespace
 
+Result<> validate_volume_size(uint64_t size_bytes) {
+  if (size_bytes == 0 || size_bytes % kSectorSize != 0 || size_bytes > kMaxVolumeSize) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "size_bytes={} is not a positive multiple of {} up to {} TiB", size_bytes,
+                      kSectorSize, kMaxVolumeSize >> 40);
+  }
+  return {};
+}
+
+Result<> check_consistency_group_size(ClusterState& state, const std::string& name,
+                                      size_t new_count) {
+  const size_t count = state.list_consistency_group(name).size() + new_count;
+  if (!name.empty() && count > kMaxConsistencyGroupSize) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "consistency group '{}' would have {} volumes, and the maximum is {}", name,
+                      count, kMaxConsistencyGroupSize);
+  }
+  return {};
+}
+
 Result<AdminTasks> plan_volume_creation(const AdminContext& context,
                                         const proto::CreateVolumes& request, uint64_t request_id) {
   return validate_name_list({request.names().begin(), request.names().end()})
       .and_then([&] { return validate_creation(context.state, request, request_id); })
-      .map([&] {
+      .and_then([&] { return make_volume_record(context.state, request); })
+      .map([&](const proto::VolumeRecord& common_record) {
         AdminTasks tasks;
         for (const std::string& name : request.names()) {
-          proto::VolumeRecord record;
+          proto::VolumeRecord record = common_record;
           record.set_name(name);
-          record.set_size_bytes(request.size_bytes());
-          record.set_consistency_group(request.consistency_group());
           record.set_create_request_id(request_id);
           tasks.push_back(std::make_unique<CreateVolumeTask>(context, std::move(record)));
         }

@@ -75,7 +75,8 @@ struct ChangeRecord {
 struct History {
   // The first record stands for the zeros that a new volume contains.
   std::vector<WriteRecord> writes{{{0, std::numeric_limits<uint64_t>::max()}, 0, 0, true}};
-  std::vector<ReadRecord> reads;  // Of volumes, not of snapshots.
+  std::vector<ReadRecord> reads;          // Of volumes, not of snapshots.
+  std::vector<ReadRecord> standby_reads;  // Through the destination of an unfinished migration.
   std::vector<SnapshotRecord> snapshots;
   std::vector<ChangeRecord> changes;
 };
@@ -111,6 +112,7 @@ void visit_sectors(const ReadRecord& read, Function function) {
 template <typename Function>
 void visit_all_reads(const History& history, Function function) {
   std::ranges::for_each(history.reads, function);
+  std::ranges::for_each(history.standby_reads, function);
   for (const SnapshotRecord& snapshot : history.snapshots) {
     std::ranges::for_each(snapshot.reads, function);
   }

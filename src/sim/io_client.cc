@@ -70,11 +70,14 @@ void IoClient::send_request() {
     send_requests();
   };
   VolumeModel& volume = handle_->get_model();
+  // A standby's first write ends the migration, so that is rare.
   if (is_read_only_ || handle_->is_snapshot() ||
+      (handle_->is_standby() && random_.draw_chance(0.9)) ||
       !random_.draw_chance(scenario_.write_probability)) {
     if (const auto bases = handle_->list_base_names(); !bases.empty() && random_.draw_chance(0.3)) {
       handle_->set_background();
-      handle_->query_changes(draw_element(random_, bases), random_.draw_chance(0.7) ? volume.sectors : draw_sectors(), on_done);
+      handle_->query_changes(draw_element(random_, bases),
+                             random_.draw_chance(0.7) ? volume.sectors : draw_sectors(), on_done);
     } else if (random_.draw_chance(0.1)) {
       handle_->query_allocation(draw_sectors(), on_done);
     } else {

@@ -22,6 +22,9 @@ Violation check_group(std::span<StoredReplica* const> replicas, size_t unknown_n
   // The copy count falls only where a gap begins or a log ends.
   const LogIndex commit_index =
       get_applied_index(*std::ranges::max_element(replicas, {}, get_applied_index));
+  if (commit_index <= kBaseIndex) {
+    return std::nullopt;  // Its members are still being created, and it has no entry.
+  }
   std::vector<LogIndex> indexes = {commit_index};
   for (const StoredReplica* replica : replicas) {
     for (const Interval gap : replica->get_metadata().gaps.get_intervals()) {

@@ -68,6 +68,11 @@ void draw_workload(Random& random, Scenario& scenario) {
   scenario.takes_snapshots = random.draw_chance(0.7);
   scenario.moves_attachments = random.draw_chance(0.5);
   scenario.recreates_volumes = random.draw_chance(0.2);
+  scenario.clones_volumes = scenario.takes_snapshots && random.draw_chance(0.35);
+  scenario.reverts_volumes = scenario.takes_snapshots && random.draw_chance(0.35);
+  scenario.migrates_volumes = random.draw_chance(0.3);
+  scenario.resizes_volumes = random.draw_chance(0.25);
+  scenario.regroups_volumes = random.draw_chance(0.3);
 }
 
 }  // namespace
@@ -107,6 +112,9 @@ std::string format_scenario(const Scenario& scenario) {
       scenario.node_count, scenario.manager_count, scenario.device_size, scenario.log_cache_bytes,
       scenario.queue_depth, scenario.takes_snapshots, scenario.moves_attachments,
       scenario.recreates_volumes, scenario.fills_stores);
+  text += fmt::format(" clones={} reverts={} migrates={} resizes={} regroups={}",
+                      scenario.clones_volumes, scenario.reverts_volumes, scenario.migrates_volumes,
+                      scenario.resizes_volumes, scenario.regroups_volumes);
   for (const Round& round : scenario.rounds) {
     text += fmt::format("; round: damage={}", get_damage_name(round.damage));
     for (const Fault fault : round.faults) {

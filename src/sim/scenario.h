@@ -86,6 +86,11 @@ struct Scenario {
   bool takes_snapshots = false;
   bool moves_attachments = false;
   bool recreates_volumes = false;
+  bool clones_volumes = false;
+  bool migrates_volumes = false;
+  bool resizes_volumes = false;
+  bool reverts_volumes = false;
+  bool regroups_volumes = false;
   bool fills_stores = false;
 
   std::vector<Round> rounds;

@@ -10,6 +10,7 @@
 #include "sim/replica_checker.h"
 #include "sim/simulation_log.h"
 #include "sim/snapshot_checker.h"
+#include "sim/standby_checker.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -30,6 +31,7 @@ Violation check_history(const History& history) {
   log.report(check_linearizability(history, index));
   log.report(check_atomicity(history, index));
   log.report(check_snapshots(history, index));
+  log.report(check_standby_reads(history, index));
   log.report(check_changes(history));
   return log.get_first();
 }
@@ -98,6 +100,7 @@ class Simulation {
     wait_until_passing("progress", [&] { return workload_.check_settled(); });
     wait_until_passing("health", [&] { return check_health(); });
     wait_until_passing("access", [&] { return workload_.check_volumes_usable(); });
+    wait_until_passing("copies", [&] { return check_copies_ended(); });
     wait_until_passing("replicas", [&] { return check_replicas(cluster_); });
     wait_until_passing("health", [&] { return check_health(); });
   }
@@ -132,6 +135,17 @@ class Simulation {
       return fmt::format("{}: {}", status.health(), fmt::join(status.causes(), "; "));
     }
     return std::nullopt;
+  }
+
+  Violation check_copies_ended() {
+    proto::AdminRequest request;
+    request.mutable_list_volumes();
+    const Result<proto::AdminReply> reply = cluster_.execute_admin_request(request);
+    if (!reply) {
+      return reply.error().message;
+    }
+    const auto volume = std::ranges::find_if(reply->volumes(), &proto::VolumeInfo::has_copy);
+    return volume == reply->volumes().end() ? Violation() : volume->ShortDebugString();
   }
 
   Violation check_idle() {

@@ -30,34 +30,37 @@ bool is_done(const Result<proto::AdminReply>& reply, ErrorCode equivalent_error)
 }  // namespace
 
 VolumeSetDriver::VolumeSetDriver(Cluster& cluster, Recorder& recorder, bool is_filler,
-                                 Callback<> on_request)
+                                 Callback<> on_request, CloneSourceFinder find_clone_source)
     : cluster_(cluster),
       recorder_(recorder),
       scenario_(cluster.get_scenario()),
       random_(cluster.get_world().get_random()),
       is_filler_(is_filler),
-      on_request_(std::move(on_request)) {
+      on_request_(std::move(on_request)),
+      find_clone_source_(std::move(find_clone_source)) {
   define_volumes();
   schedule_step();
 }
 
 void VolumeSetDriver::force_move(size_t gateway_index) {
-  if (state_ == State::kAttached && volumes_.front()->gateway_index == gateway_index) {
+  if ((state_ == State::kAttached || state_ == State::kMigrating) &&
+      volumes_.front()->gateway_index == gateway_index) {
     state_ = State::kDetaching;
     detach_volumes(/*is_forced=*/true);
   }
 }
 
 bool VolumeSetDriver::is_settled() const {
-  return state_ == (mode_ == Mode::kDelete ? State::kDeleted : State::kAttached) &&
+  return state_ ==
+             (mode_ == Mode::kDelete || volumes_.empty() ? State::kDeleted : State::kAttached) &&
          !is_volume_request_pending_ && !is_limit_request_pending_ &&
          !is_snapshot_request_pending_ && obsolete_snapshots_.empty();
 }
 
 std::string VolumeSetDriver::describe_state() const {
   return fmt::format("volume={} state={} obsolete_snapshot_count={} last_error={}",
-                     volumes_.front()->name, static_cast<int>(state_), obsolete_snapshots_.size(),
-                     last_error_);
+                     volumes_.empty() ? "" : volumes_.front()->name, static_cast<int>(state_),
+                     obsolete_snapshots_.size(), last_error_);
 }
 
 void VolumeSetDriver::schedule_step() {
@@ -80,6 +83,18 @@ void VolumeSetDriver::advance_volumes() {
       return attach_volumes();
     case State::kAttached:
       return choose_change();
+    case State::kStartingMigration:
+      return start_migration();
+    case State::kMigrating:
+    case State::kEndingMigration:
+      return end_migration();
+    case State::kResizing:
+      return resize_volume();
+    case State::kJoining:
+    case State::kLeaving:
+      return regroup_volumes();
+    case State::kReverting:
+      return revert_volumes();
     case State::kDetaching:
       return detach_volumes(/*is_forced=*/random_.draw_chance(0.7));
     case State::kDeleting:
@@ -100,6 +115,8 @@ void VolumeSetDriver::choose_change() {
     state_ = State::kDetaching;
   } else if (is_churning && !is_limit_request_pending_ && random_.draw_chance(0.02)) {
     change_limits();
+  } else if (is_churning) {
+    choose_operation();
   }
 }
 
@@ -113,6 +130,12 @@ void VolumeSetDriver::change_limits() {
 }
 
 void VolumeSetDriver::define_volumes() {
+  if (find_clone_source_) {
+    state_ = State::kDeleted;
+    volumes_.clear();
+    define_clone();
+    return;
+  }
   state_ = State::kCreating;
   // Nine extents put two in one group, and a size that is no multiple of an extent ends in part of
   // one.
@@ -129,18 +152,26 @@ void VolumeSetDriver::define_volumes() {
     }
   }
   consistency_group_ = volumes_.size() > 1 ? "group-" + volumes_.front()->name : "";
+  is_grouped_ = volumes_.size() > 1 && !(scenario_.regroups_volumes && random_.draw_chance(0.5));
 }
 
 void VolumeSetDriver::create_volumes() {
   proto::AdminRequest request;
   proto::CreateVolumes& body = *request.mutable_create_volumes();
   add_volume_names(*body.mutable_names());
-  const Interval sectors = volumes_.front()->sectors;
-  body.set_size_bytes((sectors.end - sectors.begin) * kSectorSize);
-  body.set_consistency_group(consistency_group_);
+  body.set_size_bytes(volumes_.front()->get_size());
+  body.set_consistency_group(is_grouped_ ? consistency_group_ : "");
+  if (clone_source_) {
+    body.mutable_origin()->set_volume(clone_source_->volume->name);
+    body.mutable_origin()->set_snapshot(clone_source_->snapshot);
+  }
   send_request(request, is_volume_request_pending_, [this](const auto& reply) {
     if (is_done(reply, ErrorCode::kAlreadyExists)) {
       state_ = State::kAttaching;
+      attach_volumes();  // At once, to meet a clone whose copy is unfinished.
+    } else if (reply.error().code == ErrorCode::kNotFound) {
+      state_ = State::kDeleted;  // The origin has been deleted.
+      volumes_.clear();
     }
   });
 }
@@ -149,7 +180,9 @@ void VolumeSetDriver::attach_volumes() {
   const size_t gateway_index =
       volumes_.front()->gateway_index.value_or(random_.draw_below(scenario_.gateway_count));
   for (VolumeModel* volume : volumes_) {
-    volume->gateway_index = gateway_index;
+    if (!volume->gateway_index) {
+      recorder_.record_attach(*volume, gateway_index);
+    }
   }
   proto::AdminRequest request;
   add_volume_names(*request.mutable_attach_volumes()->mutable_names());
@@ -157,6 +190,7 @@ void VolumeSetDriver::attach_volumes() {
   send_request(request, is_volume_request_pending_, [this](const auto& reply) {
     if (reply) {
       state_ = State::kAttached;
+      on_request_();
     }
   });
 }
@@ -170,7 +204,9 @@ void VolumeSetDriver::detach_volumes(bool is_forced) {
       for (VolumeModel* volume : volumes_) {
         recorder_.record_detach(*volume);
       }
-      state_ = is_deletion_planned_ ? State::kDeleting : State::kAttaching;
+      const State next_state =
+          std::exchange(is_revert_planned_, false) ? State::kReverting : State::kAttaching;
+      state_ = is_deletion_planned_ ? State::kDeleting : next_state;
     }
   });
 }
@@ -193,7 +229,7 @@ void VolumeSetDriver::advance_snapshots() {
   if (!obsolete_snapshots_.empty()) {
     return delete_snapshot(*obsolete_snapshots_.begin());
   }
-  const bool is_usable = state_ != State::kCreating && state_ < State::kDeleting;
+  const bool is_usable = state_ != State::kCreating && state_ < State::kReverting;
   if (mode_ != Mode::kChurn || !scenario_.takes_snapshots || is_filler_ || !is_usable ||
       !random_.draw_chance(0.12)) {
     return;
@@ -208,27 +244,33 @@ void VolumeSetDriver::advance_snapshots() {
 }
 
 void VolumeSetDriver::create_snapshot() {
-  const std::string name = fmt::format("s{}", ++snapshot_count_);
+  const std::string name = fmt::format("s{}-{}", ++snapshot_count_, volumes_.front()->name);
   proto::AdminRequest request;
   proto::SnapshotSelection& selection = *request.mutable_create_snapshots();
-  if (consistency_group_.empty()) {
-    proto::SnapshotName& full_name = *selection.add_names();
-    full_name.set_volume(volumes_.front()->name);
-    full_name.set_snapshot(name);
+  if (consistency_group_.empty() || scenario_.regroups_volumes) {
+    add_snapshot_names(name, selection);
   } else {
     selection.set_consistency_group(consistency_group_);
     selection.set_snapshot(name);
   }
   const Tick requested = recorder_.advance_tick();
-  send_request(request, is_snapshot_request_pending_, [this, name, requested](const auto& reply) {
-    (reply ? live_snapshots_ : obsolete_snapshots_).insert(name);
-    if (reply) {
-      const size_t index = recorder_.add_snapshot(volumes_.front()->name + "@" + name, requested);
-      for (VolumeModel* volume : volumes_) {
-        volume->snapshot_indexes[name] = index;
-      }
-    }
-  });
+  send_request(request, is_snapshot_request_pending_,
+               [this, name, requested, was_grouped = is_grouped_,
+                grouping_number = grouping_number_](const auto& reply) {
+                 (reply ? live_snapshots_ : obsolete_snapshots_).insert(name);
+                 if (!reply) {
+                   return;
+                 }
+                 // P6 spans the volumes only if they were in one consistency group throughout.
+                 const bool is_one_cut = was_grouped && grouping_number == grouping_number_;
+                 std::optional<size_t> index;
+                 for (VolumeModel* volume : volumes_) {
+                   if (!index || !is_one_cut) {
+                     index = recorder_.add_snapshot(volume->name + "@" + name, requested);
+                   }
+                   volume->snapshots[name] = {*index, volume->lineage};
+                 }
+               });
 }
 
 void VolumeSetDriver::export_snapshot(const std::string& name) {
@@ -248,10 +290,11 @@ void VolumeSetDriver::delete_snapshot(const std::string& name) {
     request.mutable_detach_volumes()->set_force(true);
   } else {
     request.mutable_delete_snapshots()->set_force(random_.draw_chance(0.8));
-    for (const VolumeModel* volume : volumes_) {
-      proto::SnapshotName& full_name = *request.mutable_delete_snapshots()->add_names();
-      full_name.set_volume(volume->name);
-      full_name.set_snapshot(name);
+    if (scenario_.regroups_volumes) {
+      // A failed request may have snapshotted only some of the volumes.
+      request.mutable_delete_snapshots()->set_snapshot(name);
+    } else {
+      add_snapshot_names(name, *request.mutable_delete_snapshots());
     }
   }
   send_request(request, is_snapshot_request_pending_, [this, name, is_exported](const auto& reply) {
@@ -271,6 +314,15 @@ void VolumeSetDriver::send_request(const proto::AdminRequest& request, bool& is_
     last_error_ = reply ? "" : reply.error().message;
     on_reply(reply);
   });
+}
+
+void VolumeSetDriver::add_snapshot_names(const std::string& name,
+                                         proto::SnapshotSelection& selection) const {
+  for (const VolumeModel* volume : volumes_) {
+    proto::SnapshotName& full_name = *selection.add_names();
+    full_name.set_volume(volume->name);
+    full_name.set_snapshot(name);
+  }
 }
 
 void VolumeSetDriver::add_volume_names(

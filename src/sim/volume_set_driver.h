@@ -21,8 +21,16 @@ class VolumeSetDriver {
     kDelete,  // Delete the volumes and their snapshots.
   };
 
+  struct CloneSource {
+    const VolumeModel* volume;
+    std::string snapshot;
+  };
+  using CloneSourceFinder = absl::AnyInvocable<std::optional<CloneSource>()>;
+
   // A filler's volume is larger than the cluster's capacity. `on_request` runs before each change.
-  VolumeSetDriver(Cluster& cluster, Recorder& recorder, bool is_filler, Callback<> on_request);
+  // With `find_clone_source`, the volume is a clone, which exists only once a source was found.
+  VolumeSetDriver(Cluster& cluster, Recorder& recorder, bool is_filler, Callback<> on_request,
+                  CloneSourceFinder find_clone_source = nullptr);
 
   void set_mode(Mode mode) { mode_ = mode; }
   // Does nothing unless the volumes are attached to that gateway.
@@ -34,9 +42,24 @@ class VolumeSetDriver {
   const std::vector<VolumeModel*>& get_volumes() const { return volumes_; }
   // The snapshots that were acknowledged, and whose deletion was never requested.
   const std::set<std::string>& get_live_snapshots() const { return live_snapshots_; }
+  std::optional<CloneSource> draw_clone_source();
 
  private:
-  enum class State : uint8_t { kCreating, kAttaching, kAttached, kDetaching, kDeleting, kDeleted };
+  enum class State : uint8_t {
+    kCreating,
+    kAttaching,
+    kAttached,
+    kStartingMigration,
+    kMigrating,
+    kEndingMigration,
+    kResizing,
+    kJoining,
+    kLeaving,
+    kDetaching,
+    kReverting,
+    kDeleting,
+    kDeleted,
+  };
   using ReplyHandler = Callback<const Result<proto::AdminReply>&>;
 
   void schedule_step();
@@ -54,6 +77,17 @@ class VolumeSetDriver {
   void delete_snapshot(const std::string& name);
   void send_request(const proto::AdminRequest& request, bool& is_busy, ReplyHandler on_reply);
   void add_volume_names(google::protobuf::RepeatedPtrField<std::string>& names) const;
+  void add_snapshot_names(const std::string& name, proto::SnapshotSelection& selection) const;
+
+  // In volume_set_operations.cc.
+  void define_clone();
+  void choose_operation();
+  void start_migration();
+  void end_migration();
+  void plan_resize();
+  void resize_volume();
+  void regroup_volumes();
+  void revert_volumes();
 
   Cluster& cluster_;
   Recorder& recorder_;
@@ -61,6 +95,7 @@ class VolumeSetDriver {
   Random& random_;
   bool is_filler_;
   Callback<> on_request_;
+  CloneSourceFinder find_clone_source_;
   Mode mode_ = Mode::kSettle;
   State state_ = State::kCreating;
   bool is_deletion_planned_ = false;
@@ -75,6 +110,14 @@ class VolumeSetDriver {
   std::set<std::string> obsolete_snapshots_;  // They may exist, and are to be deleted.
   std::set<std::string> exported_snapshots_;  // They may be attached to a gateway of their own.
   uint64_t snapshot_count_ = 0;
+
+  std::optional<CloneSource> clone_source_;
+  bool is_abort_possible_ = false;
+  VolumeModel* resized_volume_ = nullptr;
+  bool is_grouped_ = false;       // The volumes are known to be in one consistency group.
+  uint64_t grouping_number_ = 0;  // Raised before each join and each leave.
+  bool is_revert_planned_ = false;
+  std::string revert_snapshot_;  // Set from the first request of a revert until its success.
 };
 
 }  // namespace steadydisk::sim

@@ -8,6 +8,7 @@ namespace {
 using Mode = VolumeSetDriver::Mode;
 
 constexpr Duration kRequestTimeout = 60s;
+constexpr size_t kCloneDriverCount = 3;
 
 }  // namespace
 
@@ -27,12 +28,16 @@ Workload::Workload(Cluster& cluster, Recorder& recorder)
       recorder_.record_gateway_crash(index);
     });
   }
+  const auto on_request = [this] {
+    // The request reaches the groups after a transaction in etcd.
+    cluster_.get_world().schedule_event(random_.draw_duration(0ms, 5ms), [this] { start_burst(); });
+  };
   for (size_t count = 0; count < scenario.volume_set_count; ++count) {
-    drivers_.emplace_back(cluster, recorder, /*is_filler=*/false, [this] {
-      // The request reaches the groups after a transaction in etcd.
-      cluster_.get_world().schedule_event(random_.draw_duration(0ms, 5ms),
-                                          [this] { start_burst(); });
-    });
+    drivers_.emplace_back(cluster, recorder, /*is_filler=*/false, on_request);
+  }
+  for (size_t count = 0; scenario.clones_volumes && count < kCloneDriverCount; ++count) {
+    drivers_.emplace_back(cluster, recorder, /*is_filler=*/false, on_request,
+                          [this] { return draw_clone_source(); });
   }
   if (scenario.fills_stores) {
     filler_ = &drivers_.emplace_back(cluster, recorder, /*is_filler=*/true, [] {});
@@ -115,6 +120,10 @@ Violation Workload::check_volumes_usable() {
   return std::nullopt;
 }
 
+std::optional<VolumeSetDriver::CloneSource> Workload::draw_clone_source() {
+  return drivers_[random_.draw_below(drivers_.size())].draw_clone_source();
+}
+
 void Workload::schedule_burst() {
   cluster_.get_world().schedule_event(random_.draw_duration(1ms, 300ms), [this] {
     start_burst();
@@ -130,6 +139,9 @@ Violation Workload::check_export_usable(const VolumeModel& volume, const std::st
           : nullptr;
   if (handle == nullptr) {
     return fmt::format("{} does not export {}", host.get_name(), name);
+  }
+  if (!handle->is_snapshot() && handle->get_size() != volume.get_size()) {
+    return fmt::format("{} has size={}, expected {}", name, handle->get_size(), volume.get_size());
   }
   ViolationLog log;
   const auto on_done = [&](const Result<>& result) {

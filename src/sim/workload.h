@@ -33,6 +33,7 @@ class Workload {
 
  private:
   void schedule_burst();
+  std::optional<VolumeSetDriver::CloneSource> draw_clone_source();
   Violation check_export_usable(const VolumeModel& volume, const std::string& name);
 
   Cluster& cluster_;
