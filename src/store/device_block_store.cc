@@ -8,7 +8,8 @@ DeviceBlockStore::DeviceBlockStore(std::unique_ptr<StoreCore> core,
   core_->device.set_failure_handler(std::move(on_failure));
   core_->journal.emplace(core_->loop, core_->device, *core_->data_area, core_->state,
                          *core_->checkpointer);
-  core_->reclaimer.emplace(core_->device, core_->scheduler, core_->state, *core_->journal);
+  core_->reclaimer.emplace(core_->loop, core_->device, core_->scheduler, core_->state,
+                           *core_->journal);
   core_->metadata_scrubber.emplace(core_->device, core_->scheduler, *core_->journal,
                                    *core_->checkpointer);
   core_->state.reclaim_requests.clear();

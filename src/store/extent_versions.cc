@@ -5,7 +5,6 @@
 namespace steadydisk {
 namespace {
 
-constexpr size_t kRetainedVersionsPerStep = 1024;
 constexpr size_t kImageHeaderBytes = 32;
 constexpr size_t kImageVersionBytes = 16;
 
@@ -109,12 +108,11 @@ VersionUsage ExtentVersions::get_usage() const {
                          retained_.size() * (kImageVersionBytes + 1)};
 }
 
-uint32_t ExtentVersions::find_step_end(uint32_t first) const {
-  if (retained_.size() <= kRetainedVersionsPerStep) {
+uint32_t ExtentVersions::find_step_end(uint32_t first, size_t retained_count) const {
+  if (retained_.size() <= retained_count) {
     return kBlocksPerExtent;
   }
-  const auto entry =
-      retained_.skip_versions(retained_.find_offset(first), kRetainedVersionsPerStep);
+  const auto entry = retained_.skip_versions(retained_.find_offset(first), retained_count);
   return entry == retained_.end() ? kBlocksPerExtent : entry->get_offset() + 1;
 }
 
@@ -182,7 +180,7 @@ ExtentImage ExtentVersions::make_image(uint32_t first, uint32_t end) const {
     image.whole_trims = whole_trims_;
   }
   newest_.encode_image(first, end, image);
-  image.retained.reserve(2 * std::min(retained_.size(), 2 * kRetainedVersionsPerStep));
+  image.retained.reserve(2 * std::min(retained_.size(), 2 * kRetainedVersionsPerImage));
   retained_.visit_spans(first, end, [&](std::span<const KeyedVersion> entries) {
     for (const KeyedVersion& entry : entries) {
       entry.append_words(image.retained);

@@ -10,6 +10,8 @@
 
 namespace steadydisk {
 
+inline constexpr size_t kRetainedVersionsPerImage = 1024;
+
 // Counters that add up over extents and replicas.
 struct VersionUsage {
   uint64_t slot_count = 0;
@@ -58,8 +60,8 @@ class ExtentVersions {
   // True if reclaim_versions() would drop a version.
   bool has_unneeded_version(uint32_t first, uint32_t end, const GroupState& state) const;
   VersionUsage get_usage() const;
-  // The end of the range from `first` whose retained versions one step can process.
-  uint32_t find_step_end(uint32_t first) const;
+  // The end of the range from `first` that has about `retained_count` retained versions.
+  uint32_t find_step_end(uint32_t first, size_t retained_count = kRetainedVersionsPerImage) const;
 
   // Releases the slot of `version` if it is not needed, or is already held and not `is_repair`.
   void insert_version(uint32_t offset, StoredVersion version, bool is_repair,

@@ -5,8 +5,13 @@
 namespace steadydisk {
 namespace {
 
-constexpr size_t kVersionsPerStep = 1024;
-constexpr size_t kNanosecondsPerVersion = 50;
+constexpr size_t kVersionsPerStep = 256;
+constexpr size_t kNanosecondsPerVersion = 100;
+// The scheduler paces by device latency, which does not show a step that only computes. Under load,
+// a step is therefore followed by a pause of this multiple of its duration.
+constexpr int kPauseFactor = 7;
+// The step may have been descheduled.
+constexpr Duration kMaxPause = 2ms;
 constexpr size_t kVersionsPerRange = 8;  // The cost of finding a range.
 
 }  // namespace
@@ -43,22 +48,27 @@ uint64_t Reclaimer::count_backlog_slots() const {
 }
 
 void Reclaimer::run_step(BackgroundScheduler::Permit& permit) {
+  const Instant start_time = loop_.get_time();
   size_t version_count = 0;
   while (version_count < kVersionsPerStep && !(scans_.empty() && state_.deleted_versions.empty())) {
     version_count += kVersionsPerRange +
                      (state_.deleted_versions.empty() ? continue_scan() : free_deleted_range());
   }
   permit.set_cost(version_count * kNanosecondsPerVersion);
-  is_step_queued_ = false;
-  schedule_step();
-  if (!is_step_queued_) {
-    journal_.request_submission();
-  }
+  const Duration pause =
+      scheduler_.get_rate_limit() == 0 ? 0ns : (loop_.get_time() - start_time) * kPauseFactor;
+  pause_timer_.start(std::min(pause, kMaxPause), device_.bind_callback([this] {
+    is_step_queued_ = false;
+    schedule_step();
+    if (!is_step_queued_) {
+      journal_.request_submission();
+    }
+  }));
 }
 
 size_t Reclaimer::free_deleted_range() {
   auto& [versions, next_block] = state_.deleted_versions.front();
-  const std::optional<BlockRange> blocks = versions.find_step_range(next_block);
+  const std::optional<BlockRange> blocks = versions.find_step_range(next_block, kVersionsPerStep);
   if (!blocks) {
     state_.deleted_versions.pop_front();
     return 0;
@@ -82,7 +92,7 @@ size_t Reclaimer::continue_scan() {
   const std::optional<BlockRange> blocks =
       replica == state_.get_replicas().end()
           ? std::nullopt
-          : replica->second.get_versions().find_step_range(scan.next_block);
+          : replica->second.get_versions().find_step_range(scan.next_block, kVersionsPerStep);
   if (!blocks) {
     if (scan.must_repeat) {
       scan = {};

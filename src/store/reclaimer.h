@@ -10,9 +10,14 @@ namespace steadydisk {
 // not stored: after a restart it examines every retained version again.
 class Reclaimer {
  public:
-  Reclaimer(StoreDevice& device, BackgroundScheduler& scheduler, StoreState& state,
+  Reclaimer(EventLoop& loop, StoreDevice& device, BackgroundScheduler& scheduler, StoreState& state,
             Journal& journal)
-      : device_(device), scheduler_(scheduler), state_(state), journal_(journal) {}
+      : loop_(loop),
+        device_(device),
+        scheduler_(scheduler),
+        state_(state),
+        journal_(journal),
+        pause_timer_(loop) {}
 
   // Starts on any work that changes have left in the state.
   void schedule_step();
@@ -31,13 +36,15 @@ class Reclaimer {
   size_t continue_scan();
   void run_step(BackgroundScheduler::Permit& permit);
 
+  EventLoop& loop_;
   StoreDevice& device_;
   BackgroundScheduler& scheduler_;
   StoreState& state_;
   Journal& journal_;
   std::map<MemberId, Scan> scans_;
   MemberId last_member_id_ = 0;  // Scans take turns.
-  bool is_step_queued_ = false;
+  bool is_step_queued_ = false;  // Also during the pause after a step.
+  Timer pause_timer_;
 };
 
 }  // namespace steadydisk

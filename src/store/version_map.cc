@@ -102,12 +102,13 @@ StoredVersion VersionMap::resolve_block(BlockNumber block, LogIndex as_of_index)
                            : StoredVersion{};
 }
 
-std::optional<BlockRange> VersionMap::find_step_range(BlockNumber first) const {
+std::optional<BlockRange> VersionMap::find_step_range(BlockNumber first,
+                                                      size_t retained_count) const {
   for (uint32_t number = first / kBlocksPerExtent; number < extents_.size(); ++number) {
     if (extents_[number]) {
       first = std::max(first, number * kBlocksPerExtent);
       const uint32_t offset = first % kBlocksPerExtent;
-      return BlockRange{first, extents_[number]->find_step_end(offset) - offset};
+      return BlockRange{first, extents_[number]->find_step_end(offset, retained_count) - offset};
     }
   }
   return std::nullopt;

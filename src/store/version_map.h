@@ -33,7 +33,8 @@ class VersionMap {
   const VersionUsage& get_usage() const { return usage_; }
 
   // The first range at or after `first` that one step can process, in an existing extent.
-  std::optional<BlockRange> find_step_range(BlockNumber first) const;
+  std::optional<BlockRange> find_step_range(
+      BlockNumber first, size_t retained_count = kRetainedVersionsPerImage) const;
   // Appends the slots of all versions of `blocks`, which lie in an existing extent. Returns the
   // number of entries examined.
   size_t collect_slots(BlockRange blocks, std::vector<Slot>& slots) const;

@@ -5,13 +5,13 @@ namespace {
 
 constexpr uint32_t kSegmentBlocks = 128;
 constexpr size_t kMaxBatchBlocks = 64;
-// Small steps keep the wait of a foreground operation behind one short.
-constexpr uint32_t kCleaningStepBlocks = 16;
+// Steps of 64 KiB need twice the headers, and measured worse.
+constexpr uint32_t kCleaningStepBlocks = 32;
 // Cleaning starts below this many free segments, and one more runs for each further deficit.
-constexpr size_t kCleaningStartSegments = 56;
+constexpr size_t kCleaningStartSegments = 36;
 constexpr size_t kDeficitPerCleaning = 4;
 // New writes wait below this many, so that the cleanings in progress can finish.
-constexpr size_t kReservedSegments = 16;
+constexpr size_t kReservedSegments = 12;
 
 void check_io(const Result<>& result) { STEADYDISK_CHECK(result, "{}", result.error().message); }
 
