@@ -89,7 +89,7 @@ a request that arrived later carried a watermark above all those answers. No dat
 A candidate now compares the answers only with the watermark that it had before its first probe, and
 not at all if a voter knows a newer membership.
 
-### Not fixed: latent journal damage plus a lost disk stalls a group
+### Latent journal damage plus a lost disk stalls a group
 
 Seed 141491 at commit 9598e13, 1 of 100,000. No wrong answer was reported. In the first round B
 suffered misdirected writes, and the cluster healed. In the second, all nodes were killed and A's
@@ -98,8 +98,9 @@ equalled C's. One of the misdirected writes had evidently landed in journal spac
 
 B cannot tell that from a destroyed record that it had acknowledged together with A, so it waits for
 A, which never answers. That is the safe result for two damaged disks, and it is a stated limit. The
-weakness is that the first damage stayed hidden: the scrub reads block versions, not the unused part
-of the journal. The simulator was not changed, so such a seed still fails.
+weakness was that the first damage stayed hidden: the scrub read block versions, not the unused part
+of the journal. It now [verifies and rewrites the metadata](block-store.md#latent-damage). The seed
+itself was not replayed, because it depends on the code of its day.
 
 ### A lost superblock write made the journal generation repeat
 

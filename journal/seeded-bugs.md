@@ -54,6 +54,10 @@ reshuffles the seeds, so read it as an order of magnitude. The first ten rows we
 ## Not caught reliably
 
 Freeing a slot before the journal record that releases it is durable failed the corruption check
-once in 209 seeds, and after other changes survived 12,000. It is not in the table. It probably
+once in 209 seeds, and after other changes survived 12,000. It probably
 needs the allocator to reach that slot within one batch, a crash that keeps the data and drops the
 record, and a read of the old version before its successor is applied again.
+
+`RecoveryTest.ReplacedVersionSurvivesLossOfTheRecordThatReleasesIt` builds exactly that: a store
+with no other free slot, and a record that is still in flight at the power loss. The table lists the
+bug as `free_slot_before_record_is_durable`, with that test in place of the simulator.

@@ -155,6 +155,8 @@ void MetadataScrubber::schedule_repair_step() {
           checkpointer_.request_checkpoint();
         } else if (journal_.get_durable_position() >= min_journal_end_) {
           is_repairing_ = false;
+          spdlog::info("the damaged metadata has been rewritten (store_id={})",
+                       superblock.store_id);
           return;
         }
         journal_.commit_change(change::Padding{}, Journal::Commit::kAtOnce);

@@ -116,6 +116,28 @@ def test_scrub_repairs_live_and_snapshot_blocks_without_a_read(snapshot_cluster)
             process.kill()
 
 
+def test_scrub_rewrites_a_damaged_checkpoint_before_a_restart_needs_it(snapshot_cluster, tmp_path):
+    checkpoint_log_offset = 160 * BLOCK_SIZE  # On a device of 64 MiB.
+    cluster = snapshot_cluster
+    cluster.kill_processes("node-0")
+    log_path = tmp_path / "node-0.log"
+    with log_path.open("w") as log, subprocess.Popen(
+            [BINARY, "node", "--config", cluster.directory / "config/node-0.toml",
+             "--scrub-interval", "1s"], stdout=log, stderr=log) as process:
+        try:
+            wait_until(lambda: "start_count" in log_path.read_text(), "node-0 has recovered")
+            with (cluster.directory / "node-0/store.data").open("r+b", buffering=0) as store:
+                store.seek(checkpoint_log_offset)
+                store.write(b"x" * 16 * BLOCK_SIZE)
+            wait_until(lambda: "has been rewritten" in log_path.read_text(), "node-0 is repaired")
+        finally:
+            process.kill()
+    cluster.start_process("node-0")
+    for node in NODES[1:]:
+        corrupt_all_blocks(cluster, node)
+    cluster.assert_contents("disk@old", make_image(1))
+
+
 def try_write(handle, value, offset):
     """Writes one MiB, and returns False for ENOSPC."""
     try:
