@@ -56,13 +56,16 @@ void DirectClient::start_renewals(std::function<proto::AdminRequest()> make_requ
 }
 
 void DirectClient::stop_renewals() {
+  wait_until([this] { return !is_renewal_in_flight_; });
   renewal_timer_.cancel();
-  renewal_lifetime_.reset();
 }
 
 void DirectClient::send_renewal() {
   context_->pool.ping_suspects();
-  admin_.send_request(make_renewal_(), renewal_lifetime_.bind([this](const auto& reply) {
+  is_renewal_in_flight_ = true;
+  admin_.send_request(make_renewal_(), [this](const Result<proto::AdminReply>& reply) {
+    is_renewal_in_flight_ = false;
+    notify_waiter();
     const Result<> result =
         reply.and_then([&](const proto::AdminReply& access) { return apply_access(access); });
     // The transfer itself does not need a manager.
@@ -74,7 +77,7 @@ void DirectClient::send_renewal() {
     proto::AssignmentUpdate removal;
     removal.set_is_full(true);
     exports_->apply_update(removal);
-  }));
+  });
 }
 
 Result<std::unique_ptr<Volume>> DirectClient::open_export(const std::string& name) {

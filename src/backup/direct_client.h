@@ -37,6 +37,7 @@ class DirectClient {
   // Sends such a request every few seconds, which also keeps the placement current. If the manager
   // refuses one, every request of the exports fails.
   void start_renewals(std::function<proto::AdminRequest()> make_request);
+  // Waits for a renewal in flight, which could otherwise overtake the caller's next request.
   void stop_renewals();
 
   // The handle's reads are background work. It must not outlive the client.
@@ -76,7 +77,7 @@ class DirectClient {
   std::optional<Error> renewal_error_;
   Timer renewal_timer_;
   Timer advance_timer_;
-  Lifetime renewal_lifetime_;
+  bool is_renewal_in_flight_ = false;
 };
 
 }  // namespace steadydisk::backup

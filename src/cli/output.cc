@@ -1,5 +1,6 @@
 #include "cli/output.h"
 
+#include <absl/time/time.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -68,6 +69,11 @@ Json convert_to_json(const Message& message) {
                                                  : convert_singular_field(message, field);
   }
   return object;
+}
+
+std::string format_unix_time(int64_t unix_seconds) {
+  return absl::FormatTime("%Y-%m-%d %H:%M:%S", absl::FromUnixSeconds(unix_seconds),
+                          absl::UTCTimeZone());
 }
 
 void print_json(const Json& json) {

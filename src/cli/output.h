@@ -26,6 +26,9 @@ Json convert_to_json(const google::protobuf::RepeatedPtrField<Message>& messages
 
 void print_json(const Json& json);
 
+// "2027-01-07 02:00:00", in UTC.
+std::string format_unix_time(int64_t unix_seconds);
+
 // Aligns the columns to the left. An empty cell is shown as "-".
 std::string format_table(const std::vector<TableRow>& rows);
 void print_table(const std::vector<TableRow>& rows);

@@ -1,8 +1,7 @@
-#include <absl/time/time.h>
+#include "cli/snapshot_commands.h"
 
 #include <memory>
 
-#include "cli/command.h"
 #include "cli/output.h"
 #include "config/units.h"
 
@@ -12,6 +11,7 @@ namespace {
 struct SnapshotArguments {
   std::vector<std::string> names;
   bool selects_all = false;
+  bool is_forced = false;
   std::string consistency_group;
   std::string volume;
 };
@@ -30,14 +30,11 @@ Result<proto::SnapshotSelection> parse_selection(const SnapshotArguments& argume
     return selection;
   }
   for (const std::string& name : arguments.names) {
-    const size_t separator = name.find('@');
-    if (separator == std::string::npos || separator == 0 || separator + 1 == name.size()) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "invalid snapshot name \"{}\": expected VOLUME@SNAPSHOT", name);
+    const Result<proto::SnapshotName> parsed = parse_snapshot_name(name);
+    if (!parsed) {
+      return tl::unexpected(parsed.error());
     }
-    proto::SnapshotName& entry = *selection.add_names();
-    entry.set_volume(name.substr(0, separator));
-    entry.set_snapshot(name.substr(separator + 1));
+    *selection.add_names() = *parsed;
   }
   return selection;
 }
@@ -66,8 +63,23 @@ Result<> run_delete(const CommandContext& context, const SnapshotArguments& argu
   return parse_selection(arguments).and_then([&](const proto::SnapshotSelection& selection) {
     proto::AdminRequest request;
     *request.mutable_delete_snapshots() = selection;
+    request.mutable_delete_snapshots()->set_force(arguments.is_forced);
     return change_snapshots(context, std::move(request), "deleted");
   });
+}
+
+template <bool kIsProtected>
+Result<> run_protect(const CommandContext& context, const SnapshotArguments& arguments) {
+  proto::AdminRequest request;
+  proto::ProtectSnapshots& body = *request.mutable_protect_snapshots();
+  body.mutable_names()->Assign(arguments.names.begin(), arguments.names.end());
+  body.set_is_protected(kIsProtected);
+  return parse_selection(arguments)
+      .and_then([&](const auto&) { return context.send_request(std::move(request)); })
+      .map([&](const proto::AdminReply&) {
+        print_changed_names(context.is_json, kIsProtected ? "protected" : "unprotected",
+                            arguments.names, "snapshot");
+      });
 }
 
 Result<> run_list(const CommandContext& context, const SnapshotArguments& arguments) {
@@ -80,16 +92,27 @@ Result<> run_list(const CommandContext& context, const SnapshotArguments& argume
     }
     std::vector<TableRow> rows = {{"NAME", "SIZE", "STATE", "CREATED (UTC)"}};
     for (const proto::SnapshotInfo& snapshot : reply.snapshots()) {
-      const absl::Time creation_time = absl::FromUnixSeconds(snapshot.created_unix_seconds());
       rows.push_back({snapshot.volume() + "@" + snapshot.name(), format_size(snapshot.size_bytes()),
-                      snapshot.state(),
-                      absl::FormatTime("%Y-%m-%d %H:%M:%S", creation_time, absl::UTCTimeZone())});
+                      snapshot.is_protected() ? "protected" : snapshot.state(),
+                      format_unix_time(snapshot.created_unix_seconds())});
     }
     print_table(rows);
   });
 }
 
 }  // namespace
+
+Result<proto::SnapshotName> parse_snapshot_name(const std::string& name) {
+  const size_t separator = name.find('@');
+  if (separator == std::string::npos || separator == 0 || separator + 1 == name.size()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid snapshot name \"{}\": expected VOLUME@SNAPSHOT", name);
+  }
+  proto::SnapshotName parsed;
+  parsed.set_volume(name.substr(0, separator));
+  parsed.set_snapshot(name.substr(separator + 1));
+  return parsed;
+}
 
 void add_snapshot_commands(CLI::App& app, CommandContext& context) {
   CLI::App& group = add_command_group(app, "snapshot", "Manage snapshots");
@@ -114,6 +137,17 @@ void add_snapshot_commands(CLI::App& app, CommandContext& context) {
         ->excludes(all_flag)
         ->check(name_validator);
   }
+  group.get_subcommand("delete")->add_flag("--force", arguments->is_forced,
+                                           "Even while it is being read; the reader then fails");
+  for (CLI::App* command :
+       {&add_command("protect", "Refuse the deletion of snapshots", run_protect<true>),
+        &add_command("unprotect", "Allow their deletion again", run_protect<false>)}) {
+    command->add_option("NAME", arguments->names, "VOLUME@SNAPSHOT")
+        ->required()
+        ->check(name_validator);
+  }
+  add_backup_commands(group, context);
+  add_schedule_commands(group, context);
   add_command("list", "List the snapshots", run_list)
       .add_option("VOLUME", arguments->volume, "Default: every volume")
       ->check(name_validator);

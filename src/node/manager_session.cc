@@ -20,6 +20,7 @@ void fill_report(const Replica& replica, proto::ReplicaReport& report) {
   report.set_term(status.term);
   report.set_membership_version(status.membership_version);
   report.set_used_bytes(replica.get_used_bytes());
+  report.set_retained_bytes(replica.get_retained_bytes());
   report.set_base_cursor(status.base_cursor);
   report.set_needs_origin(status.needs_origin);
   report.set_revert_grant(status.revert_grant);
@@ -197,10 +198,11 @@ void ManagerSession::refresh_used_bytes() {
     }
     const MemberId member_id = replica->get_member_id();
     next_refreshed_member_id_ = member_id + 1;
-    const auto [smaller, larger] =
-        std::minmax({reported_used_bytes_[member_id], replica->get_used_bytes()});
+    const ReportedSizes reported = reported_sizes_[member_id];
+    const auto [smaller, larger] = std::minmax({reported.used_bytes, replica->get_used_bytes()});
     if (larger - smaller > larger / kLargeChangeDivisor ||
-        (larger != smaller && (member_id + refresh_pass_count_) % period == 0)) {
+        ((larger != smaller || reported.retained_bytes != replica->get_retained_bytes()) &&
+         (member_id + refresh_pass_count_) % period == 0)) {
       report_replica(member_id);
     }
   }
@@ -221,11 +223,11 @@ void ManagerSession::send_reports(bool is_full_report) {
     report.set_member_id(member_id);
     if (const Replica* replica = parts_.replicas.find_replica(member_id)) {
       fill_report(*replica, report);
-      reported_used_bytes_[member_id] = report.used_bytes();
+      reported_sizes_[member_id] = {report.used_bytes(), report.retained_bytes()};
     } else {
       // The members of a failed store are silent, but not lost: a restart may recover them.
       report.set_is_deleted(failure_.empty());
-      reported_used_bytes_.erase(member_id);
+      reported_sizes_.erase(member_id);
     }
   }
   if (!failure_.empty()) {

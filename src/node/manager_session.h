@@ -29,6 +29,11 @@ class ManagerSession {
   void report_store_failure(const Error& error);
 
  private:
+  struct ReportedSizes {
+    uint64_t used_bytes = 0;
+    uint64_t retained_bytes = 0;
+  };
+
   void send_registration();
   void handle_message(const proto::FromManager& message);
   void handle_registered(const proto::NodeRegistered& registered);
@@ -48,7 +53,7 @@ class ManagerSession {
   uint64_t durable_start_count_ = 0;
   std::string failure_;
   std::set<MemberId> changed_member_ids_;
-  std::map<MemberId, uint64_t> reported_used_bytes_;
+  std::map<MemberId, ReportedSizes> reported_sizes_;
   MemberId next_refreshed_member_id_ = 0;
   uint64_t refresh_pass_count_ = 0;
   Timer heartbeat_timer_;  // Pending once the full report has been sent on this connection.

@@ -31,6 +31,10 @@ class ClusterRun : public LoadRun {
   const ClusterShape& get_shape() const { return shape_; }
   // The shape's disks, without any that were added later.
   DiskRange get_disks() const { return {0, shape_.disk_count}; }
+  // Empty if the cluster has not started.
+  ClientConfig get_client_config() const {
+    return cluster_ ? cluster_->get_client_config() : ClientConfig();
+  }
   StatusSample get_latest_sample() const;
   proto::ClusterStatus get_latest_status() const;
   // Cumulative, over the processes with `role`.
