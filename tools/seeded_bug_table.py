@@ -50,7 +50,8 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
         disable_condition("replication/read_server.cc", "required_index != 0"),
     ],
     "no_write_fence": [
-        disable_condition("replication/replica.cc", "request.attachment < current.attachment"),
+        disable_condition("replication/replica.cc",
+                          "std::holds_alternative<Mutation>(request.operation)"),
         Edit("replication/primary.cc",
              "attachment != log.get_head().fence.attachment",
              "attachment > log.get_head().fence.attachment"),
@@ -112,6 +113,43 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
              "if (health.is_complete()) {",
              "if (health.membership_version == 2 * group.record.generation()) {"
              " delete_retired_members(group); } if (health.is_complete()) {"),
+    ],
+    "clone_reads_uncopied_as_holes": [
+        disable_condition("replication/base_copier.cc",
+                          "context.stored.get_oldest_version_index({block, 1}, as_of_index) == 0"),
+    ],
+    "clone_copies_replaced_versions": [
+        Edit("replication/version_source.cc",
+             "get_oldest_version_index(version.blocks, *index) == version.index",
+             "get_oldest_version_index(version.blocks, *index) >= version.index"),
+    ],
+    "standby_reads_without_barrier": [
+        Edit("gateway/standby_gate.cc",
+             "waiting_requests_.push_back(std::move(request));",
+             "if (!needs_promotion_) { return queue_.submit(std::move(request)); }"
+             " waiting_requests_.push_back(std::move(request));"),
+    ],
+    "renewal_ignores_other_writer": [
+        Edit("gateway/group_client.cc", "if (!is_renewal) {", "if (!is_renewal || true) {"),
+    ],
+    "resize_reuses_old_grant": [
+        Edit("manager/resize_task.cc", "start_renewal(state, volume);", ""),
+    ],
+    "resize_grows_snapshots": [
+        Edit("manager/gateway_registry.cc",
+             "snapshot_export.set_size_bytes(snapshot.size_bytes());",
+             "snapshot_export.set_size_bytes(assignment.size_bytes());"),
+    ],
+    "revert_skips_last_writes": [
+        Edit("replication/reverter.cc",
+             ".base_index = *snapshot_index,", ".base_index = *snapshot_index + 2,"),
+    ],
+    "attach_during_revert": [
+        disable_condition("manager/volume_guards.h", "record.has_revert()"),
+    ],
+    "join_keeps_separate_clocks": [
+        disable_condition("gateway/export_table.cc",
+                          "entry.snapshot_clock_id != assignment.consistency_group_id()"),
     ],
     "stale_partial_block": [
         Edit("gateway/group_write.cc", "group_.get_cache().erase_blocks(range_.blocks);", ""),
