@@ -102,6 +102,14 @@ TEST_F(SnapshotSchedulerTest, FailedRunsAreReportedAndDeleteNothing) {
   EXPECT_THAT(list_snapshots("v1"), AllOf(SizeIs(1), Not(Contains(names.front()))));
 }
 
+TEST_F(SnapshotSchedulerTest, ReaderOfOneSnapshotRefusesTheWholeDeletion) {
+  ASSERT_EQ(get_failure("create_snapshots { snapshot: 's' }"), "");
+  ASSERT_EQ(get_failure("access_snapshots { volume: 'v0' snapshots: 's' holder_id: 1 }"), "");
+  EXPECT_THAT(get_failure("delete_snapshots { snapshot: 's' }"), HasSubstr("is being read"));
+  EXPECT_EQ(run_request("list_snapshots {}").snapshots_size(), 2);
+  EXPECT_EQ(get_failure("delete_snapshots { snapshot: 's' force: true }"), "");
+}
+
 TEST_F(SnapshotSchedulerTest, InvalidSchedulesAreRefused) {
   for (const auto& [fields, cause] : std::vector<std::pair<std::string, std::string>>{
            {"name: 'a' keep_count: 1", "interval_seconds=0"},

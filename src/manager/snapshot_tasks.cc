@@ -291,21 +291,59 @@ class ConfirmSnapshotTask final : public AdminTask {
   GatewayWait gateway_wait_;
 };
 
+// Shared by the tasks of one deletion, so that a reader of one snapshot refuses them all.
+class ReaderCheck {
+ public:
+  explicit ReaderCheck(const AdminContext& context)
+      : context_(context), end_time_(context.get_time() + kReaderGracePeriod) {}
+
+  void add_target(const SnapshotTarget& target) { unchecked_targets_.push_back(target); }
+  void skip_check() { unchecked_targets_.clear(); }
+
+  // None while a reader may be about to end. The first outcome is final.
+  AdminTask::Outcome poll_readers(bool is_expired) {
+    while (result_ && !unchecked_targets_.empty()) {
+      const SnapshotTarget& target = unchecked_targets_.back();
+      const proto::SnapshotRecord* snapshot = target.find_by_id(context_.state);
+      const Result<> deletable =
+          snapshot == nullptr
+              ? Result<>()
+              : check_snapshot_deletable(context_, *context_.state.find_volume(target.volume_id),
+                                         *snapshot, /*ignores_readers=*/false);
+      if (!deletable && !is_expired && context_.get_time() < end_time_) {
+        return std::nullopt;
+      }
+      result_ = deletable;
+      unchecked_targets_.pop_back();
+    }
+    return result_;
+  }
+
+ private:
+  const AdminContext& context_;
+  Instant end_time_;
+  SnapshotTargets unchecked_targets_;
+  Result<> result_;
+};
+
 class DeleteSnapshotTask final : public AdminTask {
  public:
-  DeleteSnapshotTask(const AdminContext& context, SnapshotTarget target, bool is_forced)
+  DeleteSnapshotTask(const AdminContext& context, SnapshotTarget target,
+                     std::shared_ptr<ReaderCheck> readers)
       : AdminTask(context, target.format_name()),
         target_(std::move(target)),
-        is_forced_(is_forced),
-        grace_end_time_(context.get_time() + kReaderGracePeriod) {}
+        readers_(std::move(readers)) {}
 
   Outcome advance_task(bool is_expired) override {
+    if (Outcome unread = readers_->poll_readers(is_expired); !unread || !*unread) {
+      return unread;
+    }
     if (const proto::SnapshotRecord* snapshot = target_.find_by_id(state_)) {
       VolumeState& volume = *state_.find_volume(target_.volume_id);
-      if (Result<> deletable = check_snapshot_deletable(context_, volume, *snapshot, is_forced_);
+      if (Result<> deletable =
+              check_snapshot_deletable(context_, volume, *snapshot, /*ignores_readers=*/true);
           !deletable) {
-        return is_expired || context_.get_time() >= grace_end_time_ ? Outcome(deletable)
-                                                                    : std::nullopt;
+        return deletable;
       }
       state_.erase_snapshot(volume, target_.name);
       gateway_wait_.add_gateways(context_, volume.gateway_names);
@@ -321,8 +359,7 @@ class DeleteSnapshotTask final : public AdminTask {
 
  private:
   SnapshotTarget target_;
-  bool is_forced_;
-  Instant grace_end_time_;
+  std::shared_ptr<ReaderCheck> readers_;
   GatewayWait gateway_wait_;
 };
 
@@ -373,6 +410,7 @@ Result<AdminTasks> plan_snapshot_deletion(const AdminContext& context,
     return tl::unexpected(targets.error());
   }
   const proto::DeletionRecord* first_attempt = state.find_deletion(request_id);
+  const auto readers = std::make_shared<ReaderCheck>(context);
   AdminTasks tasks;
   for (SnapshotTarget& target : *targets) {
     const proto::SnapshotRecord* snapshot = target.find_by_name(state);
@@ -389,8 +427,12 @@ Result<AdminTasks> plan_snapshot_deletion(const AdminContext& context,
       return tl::unexpected(deletable.error());
     }
     target.snapshot_id = snapshot->id();
-    tasks.push_back(
-        std::make_unique<DeleteSnapshotTask>(context, std::move(target), request.force()));
+    readers->add_target(target);
+    tasks.push_back(std::make_unique<DeleteSnapshotTask>(context, std::move(target), readers));
+  }
+  // A repeated request that has already deleted one of its names has passed the check.
+  if (request.force() || tasks.size() < static_cast<size_t>(request.names_size())) {
+    readers->skip_check();
   }
   if (first_attempt == nullptr) {
     if (tasks.empty()) {
