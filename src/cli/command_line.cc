@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "cli/command.h"
+#include "cli/volume_operations.h"
 
 namespace steadydisk {
 namespace {
@@ -54,6 +55,7 @@ int run_command_line(int argc, const char* const* argv) {
   add_bench_commands(app, context);
   add_daemon_commands(app, context);
   add_node_commands(app, context);
+  add_volume_operation_commands(app, context);
 
   try {
     app.parse(argc, argv);

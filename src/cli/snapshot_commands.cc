@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "cli/output.h"
+#include "cli/volume_operations.h"
 #include "config/units.h"
 
 namespace steadydisk {
@@ -11,6 +12,7 @@ namespace {
 struct SnapshotArguments {
   std::vector<std::string> names;
   bool selects_all = false;
+  bool is_wait_skipped = false;
   bool is_forced = false;
   std::string consistency_group;
   std::string volume;
@@ -82,6 +84,25 @@ Result<> run_protect(const CommandContext& context, const SnapshotArguments& arg
       });
 }
 
+Result<> run_revert(const CommandContext& context, const SnapshotArguments& arguments) {
+  std::vector<std::string> names;
+  return parse_selection(arguments)
+      .and_then([&](const proto::SnapshotSelection& selection) {
+        proto::AdminRequest request;
+        *request.mutable_revert_volumes() = selection;
+        return context.send_request(std::move(request));
+      })
+      .and_then([&](const proto::AdminReply& reply) {
+        std::ranges::transform(reply.snapshots(), std::back_inserter(names),
+                               &proto::SnapshotInfo::volume);
+        return arguments.is_wait_skipped ? Result<>{} : wait_for_copies(context, names);
+      })
+      .map([&] {
+        print_changed_names(context.is_json, arguments.is_wait_skipped ? "reverting" : "reverted",
+                            names, "volume");
+      });
+}
+
 Result<> run_list(const CommandContext& context, const SnapshotArguments& arguments) {
   proto::AdminRequest request;
   request.mutable_list_snapshots()->set_volume(arguments.volume);
@@ -148,6 +169,15 @@ void add_snapshot_commands(CLI::App& app, CommandContext& context) {
   }
   add_backup_commands(group, context);
   add_schedule_commands(group, context);
+  CLI::App& revert = add_command("revert", "Restore snapshots in detached volumes", run_revert);
+  revert
+      .add_option("NAME", arguments->names, "VOLUME@SNAPSHOT, or SNAPSHOT with --consistency-group")
+      ->required()
+      ->check(name_validator);
+  revert
+      .add_option("--consistency-group", arguments->consistency_group, "Every volume in this group")
+      ->check(name_validator);
+  revert.add_flag("--no-wait", arguments->is_wait_skipped, "Return once the revert has started");
   add_command("list", "List the snapshots", run_list)
       .add_option("VOLUME", arguments->volume, "Default: every volume")
       ->check(name_validator);

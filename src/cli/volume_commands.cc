@@ -5,6 +5,8 @@
 
 #include "cli/command.h"
 #include "cli/output.h"
+#include "cli/snapshot_commands.h"
+#include "cli/volume_operations.h"
 #include "config/units.h"
 
 namespace steadydisk {
@@ -13,7 +15,8 @@ namespace {
 struct VolumeArguments {
   std::vector<std::string> names;
   std::string name;
-  std::string size;
+  std::optional<std::string> size;
+  std::string origin;
   std::string consistency_group;
   std::string gateway;
   bool is_forced = false;
@@ -30,12 +33,22 @@ Result<> change_volumes(const CommandContext& context, proto::AdminRequest reque
 }
 
 Result<> run_create(const CommandContext& context, const VolumeArguments& arguments) {
-  return parse_size(arguments.size).and_then([&](uint64_t size_bytes) {
-    proto::AdminRequest request;
-    proto::CreateVolumes& body = *request.mutable_create_volumes();
-    body.mutable_names()->Add(arguments.names.begin(), arguments.names.end());
+  if (!arguments.size && arguments.origin.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "--size is required without --from");
+  }
+  proto::AdminRequest request;
+  proto::CreateVolumes& body = *request.mutable_create_volumes();
+  body.mutable_names()->Add(arguments.names.begin(), arguments.names.end());
+  body.set_consistency_group(arguments.consistency_group);
+  if (!arguments.origin.empty()) {
+    Result<proto::SnapshotName> origin = parse_snapshot_name(arguments.origin);
+    if (!origin) {
+      return tl::unexpected(origin.error());
+    }
+    *body.mutable_origin() = std::move(*origin);
+  }
+  return parse_size(arguments.size.value_or("0")).and_then([&](uint64_t size_bytes) {
     body.set_size_bytes(size_bytes);
-    body.set_consistency_group(arguments.consistency_group);
     return change_volumes(context, std::move(request), arguments.names, "created");
   });
 }
@@ -140,8 +153,15 @@ Result<> run_show(const CommandContext& context, const VolumeArguments& argument
       rows.push_back({fmt::to_string(group.group_id()), absl::StrJoin(group.nodes(), ","),
                       group.primary(), fmt::to_string(group.complete_copy_count())});
     }
-    fmt::print("{}\n{}\n{}", format_table(make_volume_rows(*reply)),
-               format_table(make_limit_rows(volume.limits())), format_table(rows));
+    std::vector<TableRow> details = make_limit_rows(volume.limits());
+    if (!volume.standby_gateway().empty()) {
+      details.push_back({"Migrating to:", volume.standby_gateway()});
+    }
+    if (volume.has_copy()) {
+      details.push_back({"Copy:", format_copy_progress(volume.copy())});
+    }
+    fmt::print("{}\n{}\n{}", format_table(make_volume_rows(*reply)), format_table(details),
+               format_table(rows));
   }
   return {};
 }
@@ -157,7 +177,7 @@ void add_volume_commands(CLI::App& app, CommandContext& context) {
   };
   const CLI::Validator name_validator = make_name_validator();
 
-  CLI::App& create = add_command("create", "Create thin volumes", run_create);
+  CLI::App& create = add_command("create", "Create thin volumes or clones", run_create);
   CLI::App& attach = add_command("attach", "Export volumes or snapshots on a gateway", run_attach);
   CLI::App& detach = add_command("detach", "End the attachments", run_detach);
   CLI::App& limit = add_command("limit", "Set IOPS and bandwidth limits", run_limit);
@@ -170,8 +190,10 @@ void add_volume_commands(CLI::App& app, CommandContext& context) {
   }
   show.add_option("NAME", arguments->name)->required()->check(name_validator);
   create.add_option("--size", arguments->size, "Such as 1073741824, 1G or 1.5GiB")
-      ->type_name("SIZE")
-      ->required();
+      ->type_name("SIZE");
+  create.add_option("--from", arguments->origin, "Start with this snapshot's contents and size")
+      ->type_name("VOLUME@SNAPSHOT")
+      ->check(name_validator);
   create
       .add_option("--consistency-group", arguments->consistency_group,
                   "Volumes of one group share a gateway and are snapshotted together")
