@@ -10,24 +10,25 @@
 namespace steadydisk::bench {
 namespace {
 
-constexpr double kWidth = 1100;
-constexpr double kHeight = 720;
-constexpr double kLeft = 70;
-constexpr double kRight = kWidth - 30;
-constexpr double kPanelHeight = 250;
-constexpr double kWriteTop = 120;
-constexpr double kReadTop = 415;
+constexpr double kWidth = 900;
+constexpr double kHeight = 540;
+constexpr double kLeft = 50;
+constexpr double kRight = kWidth - 20;
+constexpr double kPanelHeight = 170;
+constexpr double kWriteTop = 115;
+constexpr double kReadTop = 320;
 constexpr double kBottom = kReadTop + kPanelHeight;
-constexpr double kCharacterWidth = 6.5;
+constexpr double kCharacterWidth = 7;
 
 struct Series {
   std::string_view label;
   std::string_view color;
+  double stroke_width;
   double Distribution::*field;
 };
-constexpr std::array<Series, 3> kSeries = {{{"max", "#e69f00", &Distribution::maximum},
-                                            {"p99", "#0072b2", &Distribution::p99},
-                                            {"p50", "#009e73", &Distribution::p50}}};
+constexpr std::array<Series, 3> kSeries = {{{"max", "#e8b45a", 1, &Distribution::maximum},
+                                            {"p99", "#0060a8", 2, &Distribution::p99},
+                                            {"p50", "#009e73", 1.5, &Distribution::p50}}};
 
 class Plot {
  public:
@@ -49,7 +50,7 @@ class Plot {
   std::string render_image() {
     svg_ = fmt::format(
         R"(<svg xmlns="http://www.w3.org/2000/svg" width="{0}" height="{1}" viewBox="0 0 {0} {1}" )"
-        R"(font-family="sans-serif" font-size="12"><rect width="100%" height="100%" fill="white"/>)",
+        R"(font-family="sans-serif" font-size="13"><rect width="100%" height="100%" fill="white"/>)",
         kWidth, kHeight);
     draw_text(kLeft, 26, "steadydisk bench " + report_.scenario,
               R"(font-size="17" font-weight="bold")");
@@ -59,6 +60,7 @@ class Plot {
       draw_text(legend_x + 28, 26, series.label);
       legend_x += 70;
     }
+    draw_rebuild_interval();
     draw_time_axis();
     draw_panel("Write latency, ms", kWriteTop, &TimelinePoint::writes);
     draw_panel("Read latency, ms", kReadTop, &TimelinePoint::reads);
@@ -85,6 +87,17 @@ class Plot {
                         y2, color, attributes);
   }
 
+  void draw_rebuild_interval() {
+    const PhaseSummary phase = report_.get_phase("rebuild");
+    if (phase.name.empty()) {
+      return;
+    }
+    const double left = get_x(phase.interval.start);
+    svg_ += fmt::format(
+        "<rect x=\"{:.1f}\" y=\"{}\" width=\"{:.1f}\" height=\"{}\" fill=\"#fbe9e7\"/>\n", left,
+        kWriteTop, std::min(kRight, get_x(phase.interval.end)) - left, kBottom - kWriteTop);
+  }
+
   void draw_time_axis() {
     const double magnitude = std::pow(10, std::floor(std::log10(interval_.get_seconds() / 2)));
     const double step = interval_.get_seconds() / magnitude < 6 ? magnitude / 2 : magnitude;
@@ -103,9 +116,11 @@ class Plot {
       const double y = get_y(top, latency_ms);
       draw_line(kLeft, y, kRight, y, "#bbb");
       draw_text(kLeft - 8, y + 4, fmt::format("{:g}", latency_ms), R"(text-anchor="end")");
-      for (int factor = 2; factor < 10 && exponent < highest_exponent_; ++factor) {
-        const double minor_y = get_y(top, latency_ms * factor);
-        draw_line(kLeft, minor_y, kRight, minor_y, "#f0f0f0");
+      if (exponent < highest_exponent_) {
+        const double minor_y = get_y(top, latency_ms * 3);
+        draw_line(kLeft, minor_y, kRight, minor_y, "#e4e4e4");
+        draw_text(kLeft - 8, minor_y + 4, fmt::format("{:g}", latency_ms * 3),
+                  R"(text-anchor="end" fill="#777")");
       }
     }
     for (const Series& series : kSeries) {
@@ -119,8 +134,10 @@ class Plot {
         }
         is_connected = distribution.count > 0;
       }
-      svg_ += fmt::format("<path d=\"{}\" fill=\"none\" stroke=\"{}\" stroke-width=\"1.3\"/>\n",
-                          path, series.color);
+      svg_ += fmt::format(
+          "<path d=\"{}\" fill=\"none\" stroke=\"{}\" stroke-width=\"{}\" "
+          "stroke-linejoin=\"round\"/>\n",
+          path, series.color, series.stroke_width);
     }
   }
 

@@ -106,7 +106,7 @@ std::vector<TimelinePoint> compute_timeline(std::span<const Sample> samples, Dis
     return timeline;
   }
   const Interval interval{samples.front().intended_time, samples.back().intended_time};
-  const Duration width = std::max<Duration>(100ms, (interval.end - interval.start) / 600);
+  const Duration width = std::max<Duration>(100ms, (interval.end - interval.start) / 200);
   for (Instant time = interval.start; time <= interval.end; time += width) {
     const auto bucket = select_samples(samples, {time, time + width});
     timeline.push_back({time, summarize_latencies(bucket, disks, Operation::kWrite),
