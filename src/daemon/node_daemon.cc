@@ -15,7 +15,6 @@ namespace {
 
 Result<PacedSchedulerOptions> make_scheduler_options(const NodeDaemon& config) {
   const std::map<std::string, PacingMode> modes = {{"feedback", PacingMode::kFeedback},
-                                                   {"duty-cycle", PacingMode::kDutyCycle},
                                                    {"fixed", PacingMode::kFixedRate},
                                                    {"unpaced", PacingMode::kUnpaced}};
   const auto mode = modes.find(config.pacing_mode);

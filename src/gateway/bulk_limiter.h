@@ -41,7 +41,6 @@ class BulkLimiter {
 
   explicit BulkLimiter(NodePool& pool) : pool_(pool) {}
 
-  void record_small_write() {}
   bool is_contended() const { return pool_.get_contention().is_contended(pool_.get_time()); }
   // The most data that one piece of a large request should have now.
   size_t get_piece_bytes() const;

@@ -81,9 +81,7 @@ void GroupWrite::merge_if_fetched() {
   }
   trace_.merge_time = context.pool.get_time();
 
-  if (!is_bulk_) {
-    context.bulk_limiter.record_small_write();
-  } else if (!data_.empty()) {
+  if (is_bulk_ && !data_.empty()) {
     permit_.emplace(context.bulk_limiter,
                     group_.get_stream().get_locator().get_likely_primary().node_id, data_.size(),
                     [this] { sequence_mutation(); });

@@ -11,8 +11,10 @@ constexpr double kMinBaselineGain = 0.01;
 constexpr double kMaxBaselineGain = 0.5;
 // An operation is slow if it exceeds the baseline tail by this factor and by this delay. The delay
 // keeps a device that answers in microseconds from reacting to what no client could notice.
-constexpr double kSlowFactor = 1.25;
-constexpr Duration kNegligibleDelay = 50us;
+constexpr double kSlowFactor = 1.1;
+constexpr Duration kNegligibleDelay = 25us;
+// A noisy device's tail hides what background work adds, so the median is bounded too.
+constexpr double kMedianFactor = 1.25;
 
 constexpr Duration kWindowDuration = 50ms;
 constexpr uint32_t kMinWindowSamples = 100;
@@ -35,12 +37,13 @@ constexpr Duration kMinStallDuration = 5ms;
 void FeedbackController::Baseline::record_latency(Duration latency) {
   const auto nanoseconds = static_cast<double>(std::max<Duration>(latency, 1us).count());
   if (sample_count++ == 0) {
-    tail_nanoseconds = nanoseconds;
+    tail_nanoseconds = median_nanoseconds = nanoseconds;
   }
   const double gain =
       std::clamp(20.0 / static_cast<double>(sample_count), kMinBaselineGain, kMaxBaselineGain);
   tail_nanoseconds *=
       1 + gain * (nanoseconds > tail_nanoseconds ? kBaselineQuantile : kBaselineQuantile - 1);
+  median_nanoseconds *= 1 + gain * (nanoseconds > median_nanoseconds ? 0.5 : -0.5);
 }
 
 void FeedbackController::record_sample(const Sample& sample) {
@@ -51,6 +54,10 @@ void FeedbackController::record_sample(const Sample& sample) {
   const Duration tail(static_cast<int64_t>(baseline.tail_nanoseconds));
   const bool is_slow = baseline.sample_count > 0 && sample.latency > tail * kSlowFactor &&
                        sample.latency > tail + kNegligibleDelay;
+  const Duration median(static_cast<int64_t>(baseline.median_nanoseconds));
+  window_.above_median_count +=
+      sample.overlaps_background && sample.latency > median * kMedianFactor + kNegligibleDelay ? 1
+                                                                                               : 0;
   // If every operation overlaps a step, as on a slow device, the baseline can only come from those
   // at the minimum rate.
   if (!sample.overlaps_background || rate_ <= min_rate_ || baseline.sample_count < 100) {
@@ -96,7 +103,9 @@ void FeedbackController::finish_window(Instant now) {
   const double excess = get_excess_slow_fraction();
   const double used_rate =
       window_.used_bytes / std::chrono::duration<double>(now - window_.start_time).count();
-  if (excess > kCutAboveFraction) {
+  const bool is_median_high =
+      2 * window_.above_median_count > std::max(window_.overlapping_count, kMinWindowSamples / 4);
+  if (excess > kCutAboveFraction || is_median_high) {
     rate_ = std::max(min_rate_, rate_ * (excess > kHalveAboveFraction ? 0.5 : kCutFactor));
     reason_ = rate_ > min_rate_ ? LimitReason::kForegroundLatency : LimitReason::kFloor;
   } else if (used_rate < kMinUsedFraction * rate_) {

@@ -26,9 +26,10 @@ class FeedbackController final : public RateController {
   LimitReason get_limit_reason() const override { return reason_; }
 
  private:
-  // A streaming estimate of a high quantile of the latency without background work.
+  // Streaming estimates of the latency without background work.
   struct Baseline {
     double tail_nanoseconds = 0;
+    double median_nanoseconds = 0;
     uint64_t sample_count = 0;
 
     void record_latency(Duration latency);
@@ -40,6 +41,7 @@ class FeedbackController final : public RateController {
     uint32_t slow_count = 0;
     uint32_t overlapping_count = 0;
     uint32_t overlapping_slow_count = 0;
+    uint32_t above_median_count = 0;  // Of the overlapping ones, and by a margin.
     double used_bytes = 0;
   };
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "sched/duty_cycle_controller.h"
 #include "sched/feedback_controller.h"
 
 namespace steadydisk {
@@ -34,9 +33,6 @@ std::unique_ptr<RateController> make_controller(const PacedSchedulerOptions& opt
   if (options.mode == PacingMode::kFeedback) {
     return std::make_unique<FeedbackController>(kMinRate, kInitialRate, kMaxRate);
   }
-  if (options.mode == PacingMode::kDutyCycle) {
-    return std::make_unique<DutyCycleController>(kMinRate, kInitialRate);
-  }
   return std::make_unique<FixedRateController>(options.fixed_rate);
 }
 
@@ -50,7 +46,6 @@ class PacedScheduler::StepPermit final : public Permit {
   ~StepPermit() override {
     if (PacedScheduler* scheduler = get_scheduler()) {
       const Instant now = scheduler->loop_.get_time();
-      scheduler->controller_->record_step(cost_bytes_, now - start_time_);
       set_in_flight_bytes(*scheduler, 0);
       scheduler->mean_step_duration_ += (now - start_time_ - scheduler->mean_step_duration_) / 16;
       scheduler->schedule_dispatch();

@@ -15,8 +15,6 @@ inline constexpr size_t kWorkClassCount = 5;
 
 enum class PacingMode : uint8_t {
   kFeedback,
-  // DutyCycleController. Off by default while it is compared in journal/pacing.md.
-  kDutyCycle,
   // `fixed_rate` whatever the load. It makes the rebuild time predictable, but is off by default
   // because no one rate suits both an idle and a busy node. See journal/pacing.md.
   kFixedRate,

@@ -22,8 +22,6 @@ class RateController {
   virtual void record_sample(const Sample& sample) = 0;
   // Background work has used `cost_bytes` of the limit. A negative value is a refund.
   virtual void record_usage(double cost_bytes) = 0;
-  // A step of `cost_bytes` has ended after `duration`.
-  virtual void record_step(size_t /*cost_bytes*/, Duration /*duration*/) {}
 
   virtual double get_rate() const = 0;
   virtual LimitReason get_limit_reason() const = 0;
