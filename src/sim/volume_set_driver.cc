@@ -290,12 +290,8 @@ void VolumeSetDriver::delete_snapshot(const std::string& name) {
     request.mutable_detach_volumes()->set_force(true);
   } else {
     request.mutable_delete_snapshots()->set_force(random_.draw_chance(0.8));
-    if (scenario_.regroups_volumes) {
-      // A failed request may have snapshotted only some of the volumes.
-      request.mutable_delete_snapshots()->set_snapshot(name);
-    } else {
-      add_snapshot_names(name, *request.mutable_delete_snapshots());
-    }
+    // The name is unique, and after a failed request only some of the volumes may have it.
+    request.mutable_delete_snapshots()->set_snapshot(name);
   }
   send_request(request, is_snapshot_request_pending_, [this, name, is_exported](const auto& reply) {
     if (is_done(reply, ErrorCode::kNotFound)) {
