@@ -7,7 +7,8 @@
 namespace steadydisk {
 
 struct ManagerDaemon {
-  DaemonConfig daemon{.receive_buffer_count = 2048};  // Every node and gateway has a connection.
+  // The manager is not on the I/O path, and every node and gateway has a connection to it.
+  DaemonConfig daemon{.max_poll_duration = std::nullopt, .receive_buffer_count = 2048};
   std::filesystem::path audit_log_path;
   EtcdOptions etcd;
   ManagerOptions manager{.name = get_hostname()};

@@ -140,11 +140,12 @@ std::string format_table(const Report& report) {
   }
   text += report.targets.empty() ? "" : "\nTargets\n";
   for (const Target& target : report.targets) {
-    text += fmt::format("  {:<52}{:>10}  {:<2} {:<8}{}\n", target.name, format_number(target.value),
-                        get_symbol(target.bound), fmt::format("{:g}", target.limit),
-                        std::isnan(target.value) ? "NOT MEASURED"
-                        : target.is_met()        ? "met"
-                                                 : "MISSED");
+    text +=
+        fmt::format("  {:<52}{:>10}  {:<2} {:<8} {}\n", target.name, format_number(target.value),
+                    get_symbol(target.bound), fmt::format("{:g}", target.limit),
+                    std::isnan(target.value) ? "NOT MEASURED"
+                    : target.is_met()        ? "met"
+                                             : "MISSED");
   }
   const Correctness& correctness = report.correctness;
   text += fmt::format(
