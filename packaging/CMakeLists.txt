@@ -3,7 +3,7 @@ include(GNUInstallDirs)
 
 install(TARGETS steadydisk DESTINATION bin)
 install(FILES ${PROJECT_SOURCE_DIR}/README.md TYPE DOC)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs examples TYPE DOC)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs examples monitoring TYPE DOC)
 install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME steadydisk.conf)
 install(FILES tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME steadydisk.conf)
 install(FILES systemd/steadydisk-gateway.socket DESTINATION lib/systemd/system)

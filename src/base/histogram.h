@@ -22,6 +22,7 @@ class LatencyHistogram {
 
   uint64_t get_count() const { return count_; }
   Duration get_maximum() const { return maximum_; }
+  Duration get_sum() const { return sum_; }
   Duration get_mean() const;
   // An upper bound of the given quantile, which is in [0, 1]. Zero if the histogram is empty.
   Duration get_quantile(double quantile) const;

@@ -47,6 +47,7 @@ void add_status_command(CLI::App& app, CommandContext& context);
 void add_deploy_commands(CLI::App& app, CommandContext& context);
 void add_generate_commands(CLI::App& app, CommandContext& context);
 void add_tls_commands(CLI::App& app, CommandContext& context);
+void add_top_command(CLI::App& app, CommandContext& context);
 void add_volume_commands(CLI::App& app, CommandContext& context);
 
 }  // namespace steadydisk

@@ -49,6 +49,7 @@ int run_command_line(int argc, const char* const* argv) {
   add_salvage_command(app, context);
   add_snapshot_commands(app, context);
   add_status_command(app, context);
+  add_top_command(app, context);
   add_deploy_commands(app, context);
   add_tls_commands(app, context);
   add_generate_commands(app, context);

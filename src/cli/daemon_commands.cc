@@ -2,6 +2,7 @@
 #include <memory>
 
 #include "cli/command.h"
+#include "daemon/exporter_daemon.h"
 #include "daemon/gateway_daemon.h"
 #include "daemon/manager_daemon.h"
 #include "daemon/node_daemon.h"
@@ -73,6 +74,8 @@ void add_daemon_commands(CLI::App& app, CommandContext& context) {
   add_daemon_command<NodeDaemon>(app, context, "node", "Run a storage node in the foreground");
   add_daemon_command<GatewayDaemon>(app, context, "gateway",
                                     "Run an NBD gateway in the foreground");
+  add_daemon_command<ExporterDaemon>(app, context, "exporter",
+                                     "Serve metrics to Prometheus in the foreground");
   add_daemon_command<ManagerDaemon>(app, context, "manager", "Run a manager in the foreground");
 }
 

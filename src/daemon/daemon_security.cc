@@ -12,6 +12,8 @@ std::vector<PeerRole> list_client_roles(PeerRole server_role) {
       return {PeerRole::kAdmin, PeerRole::kReadOnly, PeerRole::kNode, PeerRole::kGateway};
     case PeerRole::kNode:
       return {PeerRole::kAdmin, PeerRole::kManager, PeerRole::kNode, PeerRole::kGateway};
+    case PeerRole::kReadOnly:  // The exporter.
+      return {PeerRole::kAdmin, PeerRole::kReadOnly};
     default:
       return {};
   }
@@ -20,7 +22,7 @@ std::vector<PeerRole> list_client_roles(PeerRole server_role) {
 }  // namespace
 
 Result<DaemonSecurity> load_daemon_security(const std::filesystem::path& tls_directory,
-                                            PeerRole role, const std::string& name,
+                                            PeerRole role, const std::optional<std::string>& name,
                                             const std::vector<std::string>& addresses) {
   const auto credential = check_addresses(addresses).and_then(
       [&] { return load_credential(tls_directory, addresses); });
@@ -28,14 +30,16 @@ Result<DaemonSecurity> load_daemon_security(const std::filesystem::path& tls_dir
     return credential.map([](const auto&) { return DaemonSecurity(); });
   }
   const PeerIdentity& identity = (*credential)->get_info().identity;
-  if (identity.role != role || identity.name != name) {
+  const PeerIdentity expected{role, name.value_or(identity.name)};
+  if (identity.role != expected.role || identity.name != expected.name) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "tls_directory {} holds the credential of {}, but this is {}",
                       tls_directory.string(), identity.format_identity(),
-                      PeerIdentity{role, name}.format_identity());
+                      expected.format_identity());
   }
-  const auto ticket_keys = role == PeerRole::kGateway ? std::vector<std::string>()
-                                                      : tls::read_ticket_keys(tls_directory);
+  const auto ticket_keys = role != PeerRole::kManager && role != PeerRole::kNode
+                               ? std::vector<std::string>()
+                               : tls::read_ticket_keys(tls_directory);
   return ticket_keys.map([&](const std::vector<std::string>& keys) {
     return DaemonSecurity{*credential, list_client_roles(role), keys};
   });

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -15,10 +16,10 @@ struct DaemonSecurity {
   std::vector<std::string> ticket_keys;
 };
 
-// Fails unless `tls_directory` holds the credential of `role` and `name`, or is empty and each of
-// `addresses`, which the daemon listens on or connects to, is local. Blocks.
+// Fails unless `tls_directory` holds the credential of `role` and any `name`, or is empty and each
+// of `addresses`, which the daemon listens on or connects to, is local. Blocks.
 Result<DaemonSecurity> load_daemon_security(const std::filesystem::path& tls_directory,
-                                            PeerRole role, const std::string& name,
+                                            PeerRole role, const std::optional<std::string>& name,
                                             const std::vector<std::string>& addresses);
 
 }  // namespace steadydisk

@@ -132,7 +132,7 @@ Result<> check_control_hosts(const std::vector<ControlHost>& hosts) {
 Result<HostSetup> write_control_host(const fs::path& directory, const ControlHost& member,
                                      const std::vector<ControlHost>& members,
                                      const std::string& token) {
-  const HostSetup setup{
+  HostSetup setup{
       member.host, directory / "hosts" / member.host, {"steadydisk-etcd", "steadydisk-manager"}};
   return write_daemon(directory, member.host, "manager",
                       {PeerRole::kManager, member.host, {member.address}},

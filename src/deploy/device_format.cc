@@ -9,7 +9,6 @@
 
 #include "sched/paced_scheduler.h"
 #include "store/block_store.h"
-#include "store/superblock.h"
 #include "uring/file_device.h"
 #include "uring/posix.h"
 #include "uring/process_runtime.h"
@@ -20,13 +19,12 @@ namespace {
 // Partition tables, file systems, RAID members and encrypted volumes all have a signature within
 // this distance of one end.
 constexpr uint64_t kSignatureAreaBytes = 8 << 20;
-constexpr uint64_t kMinDeviceBytes = Geometry::kMinBlockCount * kBlockSize;
 
 Result<> check_size(const std::string& path, uint64_t size) {
-  if (size < kMinDeviceBytes) {
+  if (size < kSignatureAreaBytes) {
     return make_error(ErrorCode::kInvalidArgument,
                       "{} would have {} bytes, but a store needs at least {}", path, size,
-                      kMinDeviceBytes);
+                      kSignatureAreaBytes);
   }
   return {};
 }
@@ -72,7 +70,7 @@ Result<> clear_signature_areas(const FileDescriptor& file, const std::string& pa
   if (Result<> result = check_size(path, size); !result) {
     return result;
   }
-  const std::vector<std::byte> zeroes(std::min(size, kSignatureAreaBytes));
+  const std::vector<std::byte> zeroes(kSignatureAreaBytes);
   std::vector<std::byte> area(zeroes.size());
   for (const uint64_t offset : {size - area.size(), uint64_t{0}}) {
     if (is_erase_permitted) {

@@ -263,6 +263,8 @@ class Gateway::Implementation {
     heartbeat.mutable_alarms()->Add(alarms_.begin(), alarms_.end());
     context_->open_snapshots.copy_to(heartbeat);
     *heartbeat.mutable_statistics() = metrics_.get_statistics();
+    heartbeat.mutable_statistics()->set_certificate_expiry_unix_seconds(
+        runtime_.network.get_certificate_expiry());
     manager_link_->send(message);
   }
 

@@ -29,6 +29,7 @@ void GatewayMetrics::record_write(std::string_view volume_name, uint64_t size, I
   const WriteStages stages(start_time, trace);
   written_bytes_ += size;
   write_latency_.record(trace.commit_time - start_time);
+  activities_.record_write(volume_name, trace.commit_time, trace.commit_time - start_time);
   queue_latency_.record(stages.queue);
   network_latency_.record(stages.network);
   replication_latency_.record(stages.replication);
@@ -99,6 +100,7 @@ proto::GatewayStatistics GatewayMetrics::get_statistics() const {
     entry.set_cause(std::string(cause));
     entry.set_count(count);
   }
+  activities_.fill_statistics(loop_.get_time(), statistics);
   return statistics;
 }
 

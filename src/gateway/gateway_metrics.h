@@ -8,6 +8,7 @@
 
 #include "base/histogram.h"
 #include "control/admin.pb.h"
+#include "gateway/volume_activity.h"
 #include "gateway/write_trace.h"
 #include "io/event_loop.h"
 
@@ -17,7 +18,10 @@ class GatewayMetrics {
  public:
   explicit GatewayMetrics(EventLoop& loop) : loop_(loop), late_write_timer_(loop) {}
 
-  void record_read(Duration latency) { read_latency_.record(latency); }
+  void record_read(std::string_view volume_name, Instant start_time, Instant end_time) {
+    read_latency_.record(end_time - start_time);
+    activities_.record_read(volume_name, end_time, end_time - start_time);
+  }
   // `trace` describes the write's last entry. Counts and logs the cause of a write above 10 ms.
   void record_write(std::string_view volume_name, uint64_t size, Instant start_time,
                     const WriteTrace& trace);
@@ -45,6 +49,7 @@ class GatewayMetrics {
   LatencyHistogram network_latency_;
   LatencyHistogram replication_latency_;
   LatencyHistogram device_latency_;
+  VolumeActivityTable activities_;
   uint64_t written_bytes_ = 0;
   uint64_t hedged_read_count_ = 0;
   uint64_t takeover_request_count_ = 0;

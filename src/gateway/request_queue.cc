@@ -364,7 +364,7 @@ void RequestQueue::complete_request(Request& request) {
     defer_callback(*on_write, Result<>());
   } else if (auto* on_read = std::get_if<VolumeRequest::ReadCallback>(&request.on_done)) {
     if (!request.error && !request.is_background) {
-      context_.metrics.record_read(context_.pool.get_time() - request.start_time);
+      context_.metrics.record_read(name_, request.start_time, context_.pool.get_time());
     }
     defer_callback(*on_read, Result<std::vector<Buffer>>(std::move(request.buffers)));
   } else {

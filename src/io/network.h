@@ -71,6 +71,9 @@ class Network {
   }
   virtual Result<std::unique_ptr<Listener>> listen(
       const std::string& address, Callback<std::unique_ptr<Connection>> on_accept) = 0;
+
+  // When this process's certificate expires, in Unix seconds. Zero without TLS.
+  virtual int64_t get_certificate_expiry() const { return 0; }
 };
 
 }  // namespace steadydisk

@@ -128,6 +128,7 @@ class StatusService::StatusBuilder {
     if (is_mass_failure) {
       add_cause("over a third of the hosts are down, so their copies are not being rebuilt");
     }
+    status_.set_certificate_expiry_unix_seconds(context_.runtime.network.get_certificate_expiry());
     status_.set_group_count(state_.get_group_count());
     status_.set_volume_count(state_.get_volumes().size());
     if (status_.rebuild_bytes_per_second() > 0) {

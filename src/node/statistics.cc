@@ -65,6 +65,7 @@ proto::NodeStatistics collect_statistics(const NodeContext& context) {
   const StallDetector& stalls = context.runtime.loop.get_stall_detector();
   *statistics.add_latencies() = summarize_latency("event_loop", stalls.get_iteration_latency());
   statistics.set_event_loop_stall_count(stalls.get_stall_count());
+  statistics.set_certificate_expiry_unix_seconds(context.runtime.network.get_certificate_expiry());
   return statistics;
 }
 

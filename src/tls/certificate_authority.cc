@@ -153,7 +153,7 @@ Result<CertificateInfo> issue_credential(const fs::path& authority_directory,
   if (!leaf) {
     return tl::unexpected(leaf.error());
   }
-  const CertificateInfo info = inspect_certificate(*leaf->certificate).value();
+  CertificateInfo info = inspect_certificate(*leaf->certificate).value();
   // The record comes first, so that every certificate in use can be revoked.
   return write_private_file(
              authority_directory / kIssuedDirectory / (info.identity.serial_number + ".pem"),

@@ -19,10 +19,6 @@ class SecureRuntime {
   Runtime get_runtime();
   // The network below TLS.
   Network& get_transport() { return process_.get_runtime().network; }
-  // The latest, or null without TLS.
-  tls::Credential::Pointer get_credential() const {
-    return tls_ ? tls_->get_credential() : nullptr;
-  }
 
  private:
   ProcessRuntime process_;

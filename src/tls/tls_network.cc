@@ -107,7 +107,9 @@ TlsNetwork::TlsNetwork(UringEventLoop& loop, Network& transport,
 
 TlsNetwork::~TlsNetwork() = default;
 
-const tls::Credential::Pointer& TlsNetwork::get_credential() const { return context_->credential; }
+int64_t TlsNetwork::get_certificate_expiry() const {
+  return absl::ToUnixSeconds(context_->credential->get_info().expiry_time);
+}
 
 std::unique_ptr<Connection> TlsNetwork::connect(const std::string& address) {
   return connect_to_role(address, PeerRole::kNode);

@@ -29,8 +29,7 @@ class TlsNetwork final : public Network {
   std::unique_ptr<Connection> connect_to_manager(const std::string& address) override;
   Result<std::unique_ptr<Listener>> listen(
       const std::string& address, Callback<std::unique_ptr<Connection>> on_accept) override;
-
-  const tls::Credential::Pointer& get_credential() const;
+  int64_t get_certificate_expiry() const override;
 
  private:
   std::unique_ptr<Connection> connect_to_role(const std::string& address, PeerRole role);

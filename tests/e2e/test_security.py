@@ -23,6 +23,7 @@ PERMITTED_ROLES = {
     "manager": {"admin", "read-only", "node", "gateway"},
     "node": {"admin", "manager", "node", "gateway"},
     "nbd": {"admin", "nbd-client"},
+    "metrics": {"admin", "read-only"},
 }
 TCP_GATEWAY = "tcp-gateway"
 
@@ -33,6 +34,7 @@ def shared(tmp_path_factory):
     with manage_cluster(tmp_path_factory.mktemp("tls")) as cluster, contextlib.ExitStack() as stack:
         secure = TlsCluster(stack, cluster)
         secure.start_tcp_gateway(TCP_GATEWAY)
+        secure.start_exporter()
         initial_pids = cluster.get_pids()
         yield secure
         assert cluster.get_pids() == initial_pids

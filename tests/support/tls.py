@@ -95,6 +95,10 @@ class TlsCluster:
         wait_until(lambda: name in [gateway["name"] for gateway
                                     in self.cluster.get_status()["gateways"]], f"{name} has joined")
 
+    def start_exporter(self) -> None:
+        self.start_listener("metrics", "--listen", "exporter",
+                            "--tls-directory", self.issue_credential("read-only", "exporter"))
+
     def connect_socket(self, kind: str) -> socket.socket:
         return socket.create_connection(self.addresses[kind], TIMEOUT_SECONDS)
 

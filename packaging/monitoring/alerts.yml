@@ -1,0 +1,67 @@
+# Prometheus alert rules. docs/runbook.md has a section with the name of each alert.
+groups:
+  - name: steadydisk
+    rules:
+      - alert: SteadydiskGroupsUnavailable
+        expr: steadydisk_unavailable_groups > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "I/O stalls in {{ $value }} groups"}
+      - alert: SteadydiskSingleCopy
+        expr: steadydisk_single_copy_groups > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} groups have one complete copy"}
+      - alert: SteadydiskGatewayDown
+        expr: steadydisk_gateway_up == 0 and steadydisk_gateway_volumes > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "Gateway {{ $labels.gateway }} is down with volumes attached"}
+      - alert: SteadydiskGatewayAlarm
+        expr: steadydisk_gateway_alarms > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Gateway {{ $labels.gateway }} reports an alarm"}
+      - alert: SteadydiskNodeFull
+        expr: steadydisk_node_full == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Node {{ $labels.node }} refuses writes"}
+      - alert: SteadydiskNoManager
+        expr: steadydisk_manager_up == 0 or absent(steadydisk_manager_up)
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "No manager answers, or no exporter is scraped"}
+      - alert: SteadydiskLateWrites
+        expr: sum without (cause) (rate(steadydisk_gateway_late_writes_total[5m])) / rate(steadydisk_gateway_writes_total[5m]) > 0.001
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Over 0.1% of the writes of gateway {{ $labels.gateway }} exceed 10 ms"}
+      - alert: SteadydiskNodeDown
+        expr: steadydisk_node_info{state!="up",mode!="maintenance"}
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Node {{ $labels.node }} is {{ $labels.state }}"}
+      - alert: SteadydiskDegradedTooLong
+        expr: steadydisk_degraded_groups > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} groups have lacked a copy for an hour"}
+      - alert: SteadydiskNodeSlow
+        expr: steadydisk_node_slow == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The device of node {{ $labels.node }} is slow"}
+      - alert: SteadydiskCorruptBlocks
+        expr: increase(steadydisk_node_corrupt_blocks_total[1h]) + increase(steadydisk_node_damaged_metadata_blocks_total[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "Node {{ $labels.node }} has read corrupt blocks"}
+      - alert: SteadydiskSpaceLow
+        expr: steadydisk_used_bytes / steadydisk_capacity_bytes > 0.8
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The cluster is {{ $value | humanizePercentage }} full"}
+      - alert: SteadydiskCertificateExpiring
+        expr: steadydisk_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The certificate of {{ $labels.role }} {{ $labels.name }} expires within 30 days"}

@@ -1,0 +1,205 @@
+#include "monitor/metrics_format.h"
+
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+
+#include <limits>
+#include <map>
+
+namespace steadydisk {
+namespace {
+
+using Labels = std::vector<prometheus::ClientMetric::Label>;
+using prometheus::MetricType;
+
+constexpr double kSecondsPerMicrosecond = 1e-6;
+// The bounds are 2^16 to 2^30 ns, at which a LatencyHistogram's counts are exact.
+constexpr int kMinBoundExponent = 16;
+constexpr int kMaxBoundExponent = 30;
+
+Labels append_label(Labels labels, std::string name, std::string value) {
+  labels.push_back({std::move(name), std::move(value)});
+  return labels;
+}
+
+class MetricSet {
+ public:
+  // As Prometheus's conventions have it, a name that ends in "_total" is a counter.
+  template <typename Number>
+  void add_value(std::string_view name, const char* help, Number value, const Labels& labels = {}) {
+    auto& metric = add_metric(
+        name, help, name.ends_with("_total") ? MetricType::Counter : MetricType::Gauge, labels);
+    metric.counter.value = metric.gauge.value = static_cast<double>(value);
+  }
+
+  // A summary without buckets gives only a count and a sum.
+  void add_latency(std::string_view name, const char* help, const proto::LatencySummary& latency,
+                   const Labels& labels, MetricType type) {
+    auto& metric = add_metric(name, help, type, append_label(labels, "stage", latency.stage()));
+    metric.summary.sample_count = metric.histogram.sample_count = latency.count();
+    metric.summary.sample_sum = metric.histogram.sample_sum =
+        static_cast<double>(latency.sum_us()) * kSecondsPerMicrosecond;
+    if (type != MetricType::Histogram) {
+      return;
+    }
+    const int bucket_count =
+        std::min(latency.bucket_bounds_us_size(), latency.bucket_counts_size());
+    uint64_t count = 0;
+    for (int exponent = kMinBoundExponent, index = 0; exponent <= kMaxBoundExponent; ++exponent) {
+      const uint64_t bound_ns = uint64_t{1} << exponent;
+      while (index < bucket_count && latency.bucket_bounds_us(index) <= bound_ns / 1000) {
+        count += latency.bucket_counts(index++);
+      }
+      metric.histogram.bucket.push_back({count, static_cast<double>(bound_ns) / 1e9});
+    }
+    metric.histogram.bucket.push_back({latency.count(), std::numeric_limits<double>::infinity()});
+  }
+
+  void add_certificate_expiry(int64_t unix_seconds, const std::string& role,
+                              const std::string& name) {
+    if (unix_seconds != 0) {
+      add_value("certificate_expiry_timestamp_seconds", "When the certificate in use expires.",
+                unix_seconds, {{"role", role}, {"name", name}});
+    }
+  }
+
+  std::string format_text() const { return prometheus::TextSerializer().Serialize(families_); }
+
+ private:
+  prometheus::ClientMetric& add_metric(std::string_view name, const char* help, MetricType type,
+                                       Labels labels) {
+    const auto [entry, is_new] = indexes_.try_emplace(name, families_.size());
+    if (is_new) {
+      families_.push_back({"steadydisk_" + std::string(name), help, type, {}});
+    }
+    return families_[entry->second].metric.emplace_back(
+        prometheus::ClientMetric{.label = std::move(labels)});
+  }
+
+  std::map<std::string_view, size_t> indexes_;  // The names are literals.
+  std::vector<prometheus::MetricFamily> families_;
+};
+
+void add_cluster(const proto::ClusterStatus& status, MetricSet& metrics) {
+  for (const char* health : {"ok", "degraded", "unavailable"}) {
+    metrics.add_value("health", "1 for the current health.", status.health() == health,
+                      {{"health", health}});
+  }
+  metrics.add_value("volumes", "Volumes.", status.volume_count());
+  metrics.add_value("groups", "Replica groups.", status.group_count());
+  metrics.add_value("degraded_groups", "Groups with fewer than three complete, reachable copies.",
+                    status.degraded_group_count());
+  metrics.add_value("single_copy_groups", "Groups with at most one complete, reachable copy.",
+                    status.single_copy_group_count());
+  metrics.add_value("unavailable_groups", "Groups whose I/O stalls.",
+                    status.unavailable_group_count());
+  metrics.add_value("moving_groups", "Groups with a copy that is moving between live nodes.",
+                    status.moving_group_count());
+  metrics.add_value("used_bytes", "Space in use on the live nodes.", status.used_bytes());
+  metrics.add_value("capacity_bytes", "Capacity of the live nodes.", status.capacity_bytes());
+  metrics.add_value("rebuild_remaining_bytes", "Data that rebuilds have yet to copy.",
+                    status.rebuild_remaining_bytes());
+  metrics.add_certificate_expiry(status.certificate_expiry_unix_seconds(), "manager", "leader");
+}
+
+void add_node(const proto::NodeInfo& node, MetricSet& metrics) {
+  const Labels labels = {{"node", node.name()}};
+  metrics.add_value("node_info", "Always 1.", 1,
+                    {labels[0],
+                     {"host", node.host()},
+                     {"rack", node.rack()},
+                     {"state", node.state()},
+                     {"mode", node.mode()}});
+  metrics.add_value("node_up", "1 if the node is serving.", node.state() == "up", labels);
+  if (node.state() != "up") {
+    return;  // Its statistics are stale.
+  }
+  const proto::NodeStatistics& statistics = node.statistics();
+  const auto add_value = [&](std::string_view name, const char* help, auto value) {
+    metrics.add_value(name, help, value, labels);
+  };
+  add_value("node_slow", "1 if the device is much slower than its peers.", node.is_slow());
+  add_value("node_full", "1 if the node refuses writes for lack of space.", statistics.is_full());
+  add_value("node_replicas", "Copies on the node.", node.replica_count());
+  add_value("node_primaries", "Groups that the node leads.", node.primary_count());
+  add_value("node_capacity_bytes", "Capacity of the store.", statistics.capacity_bytes());
+  add_value("node_used_bytes", "Space in use.", statistics.used_bytes());
+  add_value("node_retained_bytes", "Space that only snapshots hold.", statistics.retained_bytes());
+  add_value("node_device_read_bytes_total", "Bytes read from the device.",
+            statistics.device_read_bytes());
+  add_value("node_device_written_bytes_total", "Bytes written to the device.",
+            statistics.device_written_bytes());
+  add_value("node_rebuild_received_bytes_total", "Bytes received by rebuilds.",
+            statistics.rebuild_received_bytes());
+  add_value("node_scrubbed_bytes_total", "Bytes verified by the scrubber.",
+            statistics.scrubbed_bytes());
+  add_value("node_corrupt_blocks_total", "Blocks that failed their checksum.",
+            statistics.corrupt_block_count());
+  add_value("node_repaired_blocks_total", "Blocks repaired from another copy.",
+            statistics.repaired_block_count());
+  add_value("node_damaged_metadata_blocks_total",
+            "Journal and checkpoint blocks that failed their checksum.",
+            statistics.damaged_metadata_block_count());
+  add_value("node_takeovers_total", "Groups that the node took over.", statistics.takeover_count());
+  add_value("node_event_loop_stalls_total", "Stalls of the event loop.",
+            statistics.event_loop_stall_count());
+  metrics.add_certificate_expiry(statistics.certificate_expiry_unix_seconds(), "node", node.name());
+  for (const proto::LatencySummary& latency : statistics.latencies()) {
+    metrics.add_latency("node_latency_seconds", "Duration of each stage.", latency, labels,
+                        MetricType::Summary);
+  }
+}
+
+void add_gateway(const proto::GatewayInfo& gateway, MetricSet& metrics) {
+  const Labels labels = {{"gateway", gateway.name()}};
+  const auto add_value = [&](std::string_view name, const char* help, auto value) {
+    metrics.add_value(name, help, value, labels);
+  };
+  add_value("gateway_up", "1 if the gateway is connected to the manager.", gateway.state() == "up");
+  add_value("gateway_volumes", "Attached volumes.", gateway.volume_count());
+  if (gateway.state() != "up") {
+    return;
+  }
+  const proto::GatewayStatistics& statistics = gateway.statistics();
+  add_value("gateway_alarms", "Alarms, which `steadydisk status` spells out.",
+            gateway.alarms_size());
+  add_value("gateway_reads_total", "Completed reads.", statistics.read_count());
+  add_value("gateway_writes_total", "Completed writes.", statistics.write_count());
+  add_value("gateway_written_bytes_total", "Bytes written.", statistics.written_bytes());
+  add_value("gateway_hedged_reads_total", "Reads sent to a second copy.",
+            statistics.hedged_read_count());
+  add_value("gateway_takeover_requests_total", "Requests for a new primary.",
+            statistics.takeover_request_count());
+  add_value("gateway_event_loop_stalls_total", "Stalls of the event loop.",
+            statistics.event_loop_stall_count());
+  metrics.add_certificate_expiry(statistics.certificate_expiry_unix_seconds(), "gateway",
+                                 gateway.name());
+  for (const proto::LateWriteCount& entry : statistics.late_write_counts()) {
+    metrics.add_value("gateway_late_writes_total", "Writes above 10 ms.", entry.count(),
+                      append_label(labels, "cause", entry.cause()));
+  }
+  for (const proto::LatencySummary& latency : statistics.latencies()) {
+    metrics.add_latency("gateway_latency_seconds", "Duration of requests and of their stages.",
+                        latency, labels, MetricType::Histogram);
+  }
+}
+
+}  // namespace
+
+std::string format_metrics(const proto::ClusterStatus* status) {
+  MetricSet metrics;
+  metrics.add_value("manager_up", "1 if a leading manager has answered this scrape.",
+                    status != nullptr);
+  if (status != nullptr) {
+    add_cluster(*status, metrics);
+    for (const proto::NodeInfo& node : status->nodes()) {
+      add_node(node, metrics);
+    }
+    for (const proto::GatewayInfo& gateway : status->gateways()) {
+      add_gateway(gateway, metrics);
+    }
+  }
+  return metrics.format_text();
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,94 @@
+#include "monitor/metrics_server.h"
+
+#include <spdlog/spdlog.h>
+
+#include "monitor/metrics_format.h"
+
+namespace steadydisk {
+namespace {
+
+// Beyond this the oldest is closed, so stalled clients cannot keep a new one out.
+constexpr size_t kMaxConnectionCount = 256;
+constexpr size_t kMaxRequestBytes = 8192;
+constexpr Duration kConnectionTimeout = 60s;
+// Below Prometheus's default scrape timeout of 10 s, so that it records the failure.
+constexpr AdminTimeouts kStatusTimeouts = {.leader_timeout = 4s, .request_timeout = 8s};
+
+}  // namespace
+
+MetricsServer::MetricsServer(Runtime runtime, std::vector<std::string> manager_addresses)
+    : runtime_(runtime), client_(runtime, std::move(manager_addresses), kStatusTimeouts) {}
+
+Result<> MetricsServer::listen_on(const std::string& address) {
+  return runtime_.network
+      .listen(address, [this](auto connection) { accept_connection(std::move(connection)); })
+      .map([this](std::unique_ptr<Listener> listener) { listener_ = std::move(listener); });
+}
+
+void MetricsServer::accept_connection(std::unique_ptr<Connection> connection) {
+  if (scrapes_.size() >= kMaxConnectionCount) {
+    scrapes_.erase(scrapes_.begin());
+  }
+  const uint64_t id = ++last_id_;
+  Scrape& scrape = scrapes_.try_emplace(id, runtime_.loop).first->second;
+  const auto close_connection = [this, id] { scrapes_.erase(uint64_t{id}); };
+  scrape.timer.start(kConnectionTimeout, close_connection);
+  scrape.connection = std::move(connection);
+  scrape.connection->start({
+      .on_data = [this, &scrape](std::span<const std::byte> bytes) { handle_data(scrape, bytes); },
+      .on_close = [close_connection](const Error&) { close_connection(); },
+      .on_drain =
+          [close_connection, &scrape] {
+            if (scrape.state == Scrape::State::kSending) {
+              close_connection();
+            }
+          },
+  });
+}
+
+void MetricsServer::handle_data(Scrape& scrape, std::span<const std::byte> bytes) {
+  if (scrape.state != Scrape::State::kReceiving) {
+    return;
+  }
+  scrape.request.append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+  if (scrape.request.size() > kMaxRequestBytes) {
+    send_response(scrape, "431 Request Header Fields Too Large", {});
+  } else if (scrape.request.find("\r\n\r\n") == std::string::npos) {
+    return;
+  } else if (!scrape.request.starts_with("GET /metrics ")) {
+    send_response(scrape, "404 Not Found", {});
+  } else {
+    scrape.state = Scrape::State::kWaiting;
+    if (!std::exchange(is_status_requested_, true)) {
+      proto::AdminRequest request;
+      request.mutable_get_status();
+      client_.send_request(std::move(request), [this](const auto& reply) { handle_status(reply); });
+    }
+  }
+}
+
+void MetricsServer::handle_status(const Result<proto::AdminReply>& reply) {
+  is_status_requested_ = false;
+  if (!reply) {
+    spdlog::warn("{}", reply.error().message);
+  }
+  const std::string text = format_metrics(reply ? &reply->status() : nullptr);
+  const Buffer body = Buffer::copy_from(std::as_bytes(std::span(text)));
+  for (auto& [id, scrape] : scrapes_) {
+    if (scrape.state == Scrape::State::kWaiting) {
+      send_response(scrape, "200 OK", body);
+    }
+  }
+}
+
+void MetricsServer::send_response(Scrape& scrape, std::string_view status, const Buffer& body) {
+  const std::string header = fmt::format(
+      "HTTP/1.1 {}\r\nContent-Type: text/plain; version=0.0.4; charset=utf-8\r\n"
+      "Content-Length: {}\r\nConnection: close\r\n\r\n",
+      status, body.size());
+  scrape.state = Scrape::State::kSending;
+  scrape.connection->send(std::as_bytes(std::span(header)));
+  scrape.connection->send(body);
+}
+
+}  // namespace steadydisk

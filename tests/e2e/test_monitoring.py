@@ -1,0 +1,141 @@
+"""The exporter, alert rules and dashboard against a real Prometheus, and `steadydisk top`."""
+
+import contextlib
+import json
+import re
+import signal
+import socket
+import subprocess
+import urllib.parse
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from support.cluster import MIB, REPOSITORY, TIMEOUT_SECONDS, run_steadydisk, wait_until
+from support.tls import TlsCluster, can_connect
+
+MONITORING = REPOSITORY / "packaging/monitoring"
+RULES = (MONITORING / "alerts.yml").read_text()
+
+
+@pytest.fixture
+def secure(make_cluster):
+    with contextlib.ExitStack() as stack:
+        yield TlsCluster(stack, make_cluster())
+
+
+def start_prometheus(secure):
+    """Returns a function that evaluates a query."""
+    directory = secure.cluster.directory
+    credential = secure.issue_credential("read-only", "prometheus")
+    (directory / "prometheus.yml").write_text(json.dumps({
+        "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
+        "rule_files": [str(MONITORING / "alerts.yml")],
+        "scrape_configs": [{
+            "job_name": "steadydisk", "scheme": "https",
+            "tls_config": {"ca_file": f"{credential}/ca-cert.pem",
+                           "cert_file": f"{credential}/cert.pem",
+                           "key_file": f"{credential}/key.pem"},
+            "static_configs": [{"targets": ["%s:%d" % secure.addresses["metrics"]]}]}]}))
+    with socket.create_server((secure.host, 0)) as probe:
+        address = probe.getsockname()
+    process = subprocess.Popen(
+        ["prometheus", f"--config.file={directory}/prometheus.yml", "--log.level=warn",
+         f"--storage.tsdb.path={directory}/tsdb", "--web.listen-address=%s:%d" % address])
+    secure.stack.enter_context(process)
+    secure.stack.callback(process.kill)
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+    def is_ready():
+        assert process.poll() is None
+        with contextlib.suppress(OSError):
+            return can_connect(address) and opener.open("http://%s:%d/-/ready" % address)
+    wait_until(is_ready, "Prometheus is ready")
+
+    def evaluate_query(expression):
+        url = "http://%s:%d/api/v1/query?query=%s" % (*address, urllib.parse.quote(expression))
+        return json.load(opener.open(url, timeout=TIMEOUT_SECONDS))["data"]["result"]
+    return evaluate_query
+
+
+def scrape_metrics(secure):
+    with secure.connect_tls("metrics", secure.tls_directory / "admin") as connection:
+        connection.sendall(b"GET /metrics HTTP/1.1\r\n\r\n")
+        response = b"".join(iter(lambda: connection.recv(65536), b""))
+    return response.decode().split("\r\n\r\n", 1)[1]
+
+
+def test_prometheus_scrapes_the_exporter_and_raises_alerts(secure):
+    cluster = secure.cluster
+    secure.start_exporter()
+    evaluate_query = start_prometheus(secure)
+    cluster.create_attached_volume("disk", 4 * MIB)
+    dashboard = json.loads((MONITORING / "dashboard.json").read_text())
+    pending_queries = [target["expr"].replace("$__rate_interval", "1m")
+                       for panel in dashboard["panels"] for target in panel["targets"]]
+    write_count = 0
+    with cluster.open_export("disk") as handle, ThreadPoolExecutor() as executor:
+        # Pausing the gateway's peers makes a write late, so that its series exists.
+        for name in ("node-0", "node-1"):
+            cluster.signal_process(name, signal.SIGSTOP)
+        late_write = executor.submit(handle.pwrite, bytes(4096), 0)
+        wait_until(lambda: cluster.get_status()["health"] == "unavailable", "the write stalls")
+        for name in ("node-0", "node-1"):
+            cluster.signal_process(name, signal.SIGCONT)
+        late_write.result()
+
+        def have_all_panels_data():
+            nonlocal write_count
+            handle.pwrite(b"x" * 4096, 0)
+            handle.pread(4096, 0)
+            write_count += 1
+            pending_queries[:] = [query for query in pending_queries if not evaluate_query(query)]
+            return not pending_queries
+        wait_until(have_all_panels_data, "every query of the dashboard has a result")
+    wait_until(lambda: evaluate_query(
+        f'steadydisk_gateway_latency_seconds_count{{stage="write"}} == {write_count + 1}'),
+        "Prometheus has counted every write")
+
+    text = scrape_metrics(secure)
+    lint = subprocess.run(["promtool", "check", "metrics"], input=text, text=True,
+                          capture_output=True)
+    assert lint.returncode == 0, lint.stderr
+    for name in re.findall(r"steadydisk_\w+", RULES):
+        assert re.search(rf"^{name}[{{ ]", text, re.MULTILINE), name
+
+    def wait_for_alert(name, labels=""):
+        wait_until(lambda: evaluate_query(f'ALERTS{{alertname="Steadydisk{name}",{labels}}}'), name)
+    run_steadydisk("tls", "renew", secure.authority, secure.tls_directory / "node-2",
+                   "--validity", "7d")
+    cluster.kill_processes("node-0", "node-1", "gateway-0")
+    wait_for_alert("CertificateExpiring", 'name="node-2"')
+    wait_for_alert("NodeDown", 'node="node-0"')
+    wait_for_alert("GatewayDown", 'gateway="gateway-0"')
+    wait_for_alert("GroupsUnavailable")
+    cluster.kill_processes("manager-0")
+    assert re.findall(r"^steadydisk.*", scrape_metrics(secure), re.MULTILINE) == [
+        "steadydisk_manager_up 0"]
+
+
+def test_each_alert_has_a_runbook_entry():
+    runbook = (REPOSITORY / "docs/runbook.md").read_text()
+    assert re.findall(r"alert: (\w+)", RULES) == re.findall(r"^## (\w+)", runbook, re.MULTILINE)
+
+
+def test_top_shows_the_active_volume_and_its_nodes(cluster):
+    for name in ("busy", "idle"):
+        cluster.create_attached_volume(name, MIB)
+    with cluster.open_export("busy") as handle, ThreadPoolExecutor() as executor:
+        def is_activity_shown():
+            top = executor.submit(cluster.query_json, "top", "--frames", 1, "--interval", 1)
+            while not top.done():
+                handle.pwrite(b"x" * 4096, 0)
+            frame = top.result()
+            gateway = frame["gateways"][0]
+            assert gateway["read_iops"] == 0
+            return ([volume["volume"] for volume in frame["volumes"]] == ["busy"]
+                    and gateway["write_p99_us"] > 0 and gateway["write_iops"] > 0
+                    and any(node["commit_mean_us"] > 0 for node in frame["nodes"]))
+        wait_until(is_activity_shown, "top shows the writes")
+    assert "DEVICE_MEAN_US" in cluster.run_command("top", "--frames", 1, "--interval", 1).stdout
