@@ -12,11 +12,16 @@ class LimitTest : public GatewayTest {
     publish_assignments();
   }
   void start_reads(size_t count, uint32_t size) {
+    pending_count += count;
     for (size_t index = 0; index < count; ++index) {
-      volume->read(0, size, [this](const auto& result) { completed_count += result ? 1 : 0; });
+      volume->read(0, size, [this](const auto& result) {
+        --pending_count;
+        completed_count += result ? 1 : 0;
+      });
     }
   }
 
+  size_t pending_count = 0;
   double completed_count = 0;
 };
 
@@ -48,6 +53,25 @@ TEST_F(LimitTest, NewLimitAppliesToWaitingRequestsAndSurvivesARestart) {
   start_reads(100, kBlockSize);
   world.run_for(1s);
   EXPECT_NEAR(completed_count, 110, 2);
+}
+
+TEST_F(LimitTest, DeepQueueYieldsOnlyBesideAnotherVolume) {
+  add_volume(2);
+  publish_assignments();
+  const auto quiet_volume = open_volume("v2");
+  const auto count_reads = [&](bool has_quiet_request) {
+    completed_count = 0;
+    for (int round = 0; round < 200; ++round) {
+      start_reads(1000 - pending_count, kBlockSize);
+      if (has_quiet_request) {
+        start_read(*quiet_volume, 0, kBlockSize);
+      }
+      world.run_for(1ms);
+    }
+    return completed_count;
+  };
+  const double initial_count = count_reads(false);
+  EXPECT_LT(count_reads(true), initial_count / 2);
 }
 
 TEST_F(LimitTest, ThrottledWriteOfAClosedHandleNeverLands) {
