@@ -147,7 +147,7 @@ class ImportSession {
     RequestWindow window(client_);
     const uint64_t resumed_offset = state_.applied_offset();
     Result<> write_result;
-    const Result<> read_result = visit_records(reader, [&](const StreamRecord& record) {
+    Result<> read_result = visit_records(reader, [&](const StreamRecord& record) {
       if (record.bytes.end > resumed_offset) {
         write_result = window.write_record(*volume_, record);
         state_.set_applied_offset(std::max(resumed_offset, window.get_retired_offset()));

@@ -49,6 +49,7 @@ void run_backup(Report& report, const BenchOptions& options) {
   std::array<Result<>, kExporterCount> results;
   {
     std::vector<std::jthread> exporters;
+    exporters.reserve(results.size());
     for (Result<>& result : results) {
       exporters.emplace_back(
           [&](const std::stop_token& stop) { result = run_exporter(load, stop); });

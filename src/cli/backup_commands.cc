@@ -1,5 +1,6 @@
 #include <spdlog/spdlog.h>
 
+#include <csignal>
 #include <memory>
 
 #include "backup/process_environment.h"
@@ -10,6 +11,7 @@
 #include "cli/progress_line.h"
 #include "cli/snapshot_commands.h"
 #include "config/units.h"
+#include "uring/posix.h"
 
 namespace steadydisk {
 namespace {
@@ -28,6 +30,8 @@ Result<> run_in_cluster(const CommandContext& context,
                         absl::FunctionRef<Result<>(const Environment&)> action) {
   // The gateway's code reports slow writes and ended exports, which are routine in a transfer.
   spdlog::set_level(spdlog::level::warn);
+  // A closed pipe must end the command with an error, so that it releases its snapshots.
+  std::signal(SIGPIPE, SIG_IGN);
   return context.load_config().and_then([&](const ClientConfig& config) {
     return backup::run_in_environment(config, ProgressLine(), action);
   });
@@ -79,17 +83,18 @@ Result<> run_diff(const CommandContext& context, const BackupArguments& argument
     const auto print_range = [&](Interval bytes, bool is_data) {
       totals[is_data ? 1 : 0] += bytes.end - bytes.begin;
       const char* type = is_data ? "data" : "zero";
+      const uint64_t length = bytes.end - bytes.begin;
+      const char* prefix = range_count++ == 0 ? "{\n  \"ranges\": [\n" : ",\n";
       if (arguments.is_summary) {
-        ++range_count;
-      } else if (context.is_json) {
-        fmt::print(R"({}    {{"offset": {}, "length": {}, "type": "{}"}})",
-                   range_count++ == 0 ? "{\n  \"ranges\": [\n" : ",\n", bytes.begin,
-                   bytes.end - bytes.begin, type);
-      } else {
-        ++range_count;
-        fmt::print("{:<16}{:<16}{}\n", bytes.begin, bytes.end - bytes.begin, type);
+        return Result<>();
       }
-      return Result<>();
+      const std::string line =
+          context.is_json ? fmt::format(R"({}    {{"offset": {}, "length": {}, "type": "{}"}})",
+                                        prefix, bytes.begin, length, type)
+                          : fmt::format("{:<16}{:<16}{}\n", bytes.begin, length, type);
+      return std::fputs(line.c_str(), stdout) >= 0
+                 ? Result<>()
+                 : make_system_error(errno, "write", "the output");
     };
     return reader.list_ranges(print_range).map([&] {
       if (!context.is_json) {

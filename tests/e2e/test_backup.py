@@ -190,20 +190,41 @@ def test_import_refuses_a_wrong_base_and_a_modified_target(shared_cluster, backu
 
     assert run_import("full", "target").returncode == 0
     assert_failure(run_import("full", "target"), "already exists")
-
-    def modify_target(change):
-        shared_cluster.run_command("volume", "attach", "target", "--gateway", "gateway-0")
-        with shared_cluster.open_export("target") as handle:
-            change(handle)
-        shared_cluster.run_command("volume", "detach", "target", "--force")
-
-    modify_target(lambda handle: handle.trim(BLOCK, MIB))
+    shared_cluster.run_command("volume", "attach", "target", "--gateway", "gateway-0")
+    with shared_cluster.open_export("target") as handle:
+        handle.trim(BLOCK, MIB)
+    shared_cluster.run_command("volume", "detach", "target", "--force")
     assert_failure(run_import("incremental", "target"), "modified since", f"offset={MIB}")
     assert_volume_contents(
         shared_cluster, "target", monday[:MIB] + bytes(BLOCK) + monday[MIB + BLOCK:])
-    modify_target(lambda handle: handle.pwrite(monday[MIB:MIB + BLOCK], MIB))
+    shared_cluster.run_command("snapshot", "revert", "target@monday")
     assert run_import("incremental", "target").returncode == 0
     assert_volume_contents(shared_cluster, "target", tuesday)
+
+
+def test_backup_of_a_clone_that_grows(cluster, tmp_path):
+    original = random.Random(0).randbytes(6 * MIB)
+    cluster.create_attached_volume("origin", len(original))
+    cluster.write_export("origin", original)
+    cluster.run_command("snapshot", "create", "origin@base")
+    cluster.run_command("volume", "create", "clone", "--from", "origin@base")
+    cluster.run_command("snapshot", "create", "clone@small")
+    wait_until(lambda: cluster.run_command("snapshot", "export", "clone@small", tmp_path / "full",
+                                           check=False).returncode == 0, "the clone is copied")
+    # The new extents are in groups that do not have the base.
+    cluster.run_command("volume", "resize", "clone", "--size", 16 * MIB)
+    cluster.run_command("volume", "attach", "clone", "--gateway", "gateway-0")
+    cluster.write_export("clone", b"x" * 2 * MIB, 7 * MIB)
+    cluster.run_command("snapshot", "create", "clone@large")
+    assert list_changes(cluster, "clone@large", "--from", "small") == [(7 * MIB, 2 * MIB, "data")]
+    cluster.run_command("snapshot", "export", "clone@large", tmp_path / "grown", "--from", "small")
+
+    cluster.run_command("snapshot", "import", tmp_path / "full", "copy")
+    assert_failure(cluster.run_command("snapshot", "import", tmp_path / "grown", "copy",
+                                       check=False), "resize it first")
+    cluster.run_command("volume", "resize", "copy", "--size", 16 * MIB)
+    cluster.run_command("snapshot", "import", tmp_path / "grown", "copy")
+    assert_volume_contents(cluster, "copy", original + bytes(MIB) + b"x" * 2 * MIB + bytes(7 * MIB))
 
 
 def test_export_resumes_from_the_intact_prefix(shared_cluster, backup, tmp_path):
@@ -257,6 +278,11 @@ def test_snapshots_that_are_being_read_are_not_deleted(cluster):
         assert_not_deleted("an export")
         process.stdout.read()
         assert process.wait() == 0
+
+    with start_command(cluster, "snapshot", "export", "disk@monday", "-",
+                       stdout=subprocess.PIPE) as process:
+        process.stdout.close()
+        assert process.wait() == 1
 
     handle = nbd.NBD()
     handle.add_meta_context("qemu:dirty-bitmap:monday")
