@@ -68,3 +68,14 @@ TCP it may never see it, and a delayed write could land after its resend. Closin
 when a new one opens the export would fix that, but `nbdinfo` would then disconnect a running guest.
 Closing them at the new connection's first *write* is enough, since only a newer write can be
 overtaken. Only older connections are closed, or a delayed write could evict its own resend.
+
+## A hole found in review
+
+A gateway that only reads a snapshot, such as a clone's origin, may send a barrier, because after a
+restart of all members only a new primary can tell what is committed. The policy checked the group
+and the operation, but a barrier also names terms, and members adopt them. One request with the
+highest term left the group unable to elect a primary ever again; the unit test showed it.
+
+A fixed limit in the policy does not help: the group would be taken to that limit instead. So a member
+refuses a term more than 2^24 above its own, and using up the terms takes 2^40 durable writes. Such a
+gateway can still cause needless takeovers until its certificate is revoked.

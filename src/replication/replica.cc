@@ -11,6 +11,9 @@ using Reason = Rejection::Reason;
 
 // A revert's progress is reported in these steps, so that it causes few reports.
 constexpr BlockNumber kBlocksPerRevertReport = 4 * kBlocksPerExtent;
+// A client names the terms that it has seen, and members adopt them. Without this bound, one false
+// request could take a group to the last term, where it can never elect another primary.
+constexpr Term kMaxTermLead = Term{1} << 24;
 // No connection has this id, so the transport drops the replies.
 constexpr ChannelId kLocalChannel = 0;
 
@@ -94,6 +97,11 @@ void Replica::dispatch_request(ChannelId channel, CommitRequest&& request) {
   if (is_fenced(request)) {
     count_rare_path<"replication.request_fenced">();
     reject(Reason::kFenced);
+    return;
+  }
+  if (std::max(request.header.watermark.term, request.replaced_term) >
+      context_.get_promised_term() + kMaxTermLead) {
+    reject(Reason::kUnavailable);
     return;
   }
   if (primary_ && request.header.watermark.term > context_.get_promised_term()) {

@@ -29,6 +29,19 @@ TEST_F(TakeoverTest, NewPrimaryAnswersOnlyAfterAnEntryOfItsTermCommits) {
   EXPECT_TRUE(wait_for_commit(request_id));
 }
 
+// A gateway that may only read a snapshot can still send a barrier.
+TEST_F(TakeoverTest, ClientCannotExhaustTheTerms) {
+  constexpr Term kLastTerm = std::numeric_limits<Term>::max();
+  const Term initial_term = get_status(1).term;
+  const LogPosition true_watermark = std::exchange(watermark, {kLastTerm, 1});
+  EXPECT_FALSE(commit_operation(1, Barrier{}));
+  watermark = true_watermark;
+  EXPECT_FALSE(commit_operation(2, Barrier{}, kLastTerm - 1));
+  EXPECT_EQ(get_status(1).term, initial_term);
+  ASSERT_TRUE(elect_primary(3));
+  EXPECT_TRUE(write_block(3, 0, 1));
+}
+
 TEST_F(TakeoverTest, AShorterLogIsRedirectedToTheLongerOne) {
   isolated_ids = {3};
   ASSERT_TRUE(write_block(1, 0, 1));
