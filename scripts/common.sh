@@ -27,10 +27,14 @@ install_packages() {
   run_as_root apt-get update -qq
   run_as_root env DEBIAN_FRONTEND=noninteractive \
     apt-get install -qq --no-install-recommends "${missing_packages[@]}"
-  # The package starts a system service, but only its binary is needed.
+  # These packages start a system service, but only their binaries are needed.
   if [[ " ${missing_packages[*]} " == *" etcd-server "* ]]; then
     run_as_root service etcd stop
     run_as_root update-rc.d etcd disable
+  fi
+  if [[ " ${missing_packages[*]} " == *" postgresql-15 "* && -d /etc/postgresql/15/main ]]; then
+    run_as_root pg_ctlcluster 15 main stop || true  # In a container it has not been started.
+    echo manual | run_as_root tee /etc/postgresql/15/main/start.conf >/dev/null
   fi
 }
 
