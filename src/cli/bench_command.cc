@@ -114,7 +114,6 @@ void add_scenario_command(CLI::App& parent, CommandContext& context,
       .add_option("--directory", options.directory,
                   "Where to create the cluster (default: /dev/shm, or /var/tmp for a real disk)")
       ->type_name("DIR");
-  command.add_flag("--tls", options.has_tls, "Use mutual TLS between the daemons");
   command.add_option("--log-directory", options.log_directory, "Keep the daemons' logs here")
       ->type_name("DIR");
   command.add_option("--seed", options.seed, "Seed of arrivals and offsets")->capture_default_str();
@@ -133,6 +132,8 @@ void add_scenario_command(CLI::App& parent, CommandContext& context,
   }
   if (scenario.run == bench::run_control_plane) {
     command.add_option("--nights", options.night_count, "Nights of snapshots (default: 30)");
+  } else {  // Its emulated hosts have no credentials.
+    command.add_flag("--tls", options.has_tls, "Use mutual TLS between the daemons");
   }
   if (scenario.run == bench::run_speed) {
     add_assignments_option(command, "--peer", options.peer_drivers,

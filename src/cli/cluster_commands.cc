@@ -110,7 +110,9 @@ void add_cluster_commands(CLI::App& app, CommandContext& context) {
   up.add_option("--capacity", arguments->capacity, "Of each node. Default: 2GiB")
       ->type_name("SIZE");
   up.add_option("--device-profile", options.device_profile, "none (default), nvme or fiora");
-  up.add_flag("--tls", options.has_tls, "Use mutual TLS, with credentials in DIR/tls");
+  up.add_flag_callback(
+      "--tls", [&options] { options.has_tls = true; },
+      "Use mutual TLS, with credentials in DIR/tls");
 }
 
 }  // namespace steadydisk

@@ -296,6 +296,8 @@ def test_gateway_serves_from_its_saved_tickets_without_a_manager(secure):
     cluster.start_process("node-0")
     cluster.start_process("gateway-0")
     cluster.assert_contents("disk", data)
+    cluster.resume_cluster()  # It keeps TLS without the flag.
+    assert "CERTIFICATE_REQUIRED" in secure.get_alert("manager", None)
 
 
 def test_nodes_refuse_a_gateway_without_an_authentic_ticket(secure):
