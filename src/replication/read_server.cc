@@ -83,10 +83,11 @@ void ReadServer::read_volume(ChannelId channel, const ReadRequest& request) {
   read_as_of(channel, request, log.get_applied_index());
 }
 
-void ReadServer::read_snapshot(ChannelId channel, const ReadRequest& request, Permit permit) {
+void ReadServer::read_snapshot(ChannelId channel, const ReadRequest& request,
+                               const Permit& permit) {
   const GroupState& state = context_.log.get_applied_state();
   if (const std::optional<LogIndex> index = state.find_snapshot(request.snapshot_epoch)) {
-    read_as_of(channel, request, *index, std::move(permit));
+    read_as_of(channel, request, *index, permit);
     return;
   }
   context_.reject_request(
@@ -116,7 +117,7 @@ void ReadServer::resume_waiting_reads() {
 }
 
 void ReadServer::read_as_of(ChannelId channel, const ReadRequest& request, LogIndex as_of_index,
-                            Permit permit) {
+                            const Permit& permit) {
   if (request.is_background && !permit) {
     queue_background_read(channel, request);
     return;
@@ -171,12 +172,13 @@ void ReadServer::queue_background_read(ChannelId channel, const ReadRequest& req
           ? size_t{request.blocks.count} * kBlockSize + BackgroundScheduler::kOperationCostBytes
           : kChangeScanCost;
   context_.node.scheduler.submit_step(
-      WorkClass::kBackup, cost_bytes, lifetime_.bind([this, channel, request](Permit permit) {
+      WorkClass::kBackup, cost_bytes,
+      lifetime_.bind([this, channel, request](const Permit& permit) {
         --background_read_count_;
         if (request.snapshot_epoch != 0) {
-          read_snapshot(channel, request, std::move(permit));
+          read_snapshot(channel, request, permit);
         } else {
-          read_as_of(channel, request, context_.log.get_applied_index(), std::move(permit));
+          read_as_of(channel, request, context_.log.get_applied_index(), permit);
         }
       }));
 }

@@ -30,12 +30,12 @@ class ReadServer {
   using Permit = std::shared_ptr<BackgroundScheduler::Permit>;
 
   void read_volume(ChannelId channel, const ReadRequest& request);
-  void read_snapshot(ChannelId channel, const ReadRequest& request, Permit permit = nullptr);
+  void read_snapshot(ChannelId channel, const ReadRequest& request, const Permit& permit = nullptr);
   // The last unapplied entry through the watermark that changes the requested blocks, or zero.
   LogIndex find_required_index(const ReadRequest& request) const;
   // A background request without `permit` is queued, and resolves its index again when it runs.
   void read_as_of(ChannelId channel, const ReadRequest& request, LogIndex as_of_index,
-                  Permit permit = nullptr);
+                  const Permit& permit = nullptr);
   void queue_background_read(ChannelId channel, const ReadRequest& request);
   void send_changes(ChannelId channel, const ReadRequest& request, LogIndex as_of_index);
   ReadReply make_reply(const ReadRequest& request) const;
