@@ -12,14 +12,15 @@ A token bucket spaces 64 KiB steps evenly, and few bytes are in flight. With no 
 for 100 ms, steps are 128 KiB and only 2 MiB in flight limits them. Each class also has a floor.
 
 The controller tracks the p95 of reads and of writes that started while no step was in flight. An
-operation is slow if it exceeds that by 25% and by 50 us. Every 50 ms it takes the share of slow
+operation is slow if it exceeds that by 10% and by 25 us. Every 50 ms it takes the share of slow
 operations, less the share that operations without a step ahead predict. Up to 1% raises the rate
-by 15%, over 2% cuts it by 20%, and over 8% halves it. Operations that were pending through 5 ms
+by 15%, over 2% cuts it by 20%, and over 8% halves it. It is also cut while the median of the
+operations behind a step exceeds the baseline's median by 25%. Operations that were pending through 5 ms
 without any completion are dropped as a stall.
 
-## Results
+## First results, in virtual time
 
-From `sched_test`: one node in virtual time, with no software cost. The load is 12,000 operations a
+These had the first margins, 25% and 50 us. From `sched_test`: one node in virtual time, with no software cost. The load is 12,000 operations a
 second of 8 KiB, 75% durable writes. Background steps are half reads and half writes. One seed.
 
 | `nvme` profile | Write p99, us | Read p99, us | Background, MB/s |
@@ -37,6 +38,65 @@ first second and 0.93 ms in the next, at 78 MB/s.
 Feedback is the default. The fixed rate has the better tail here, but takes four times as long, and
 ten times on an idle node.
 
+## Two controllers against fixed rates
+
+The second controller never looks at foreground latency. It keeps a step in flight for 70% of the
+time, so load lowers the rate by making the steps themselves slower. It needs no baseline. It was
+added in `a220eec` and removed in `78d299e`.
+
+`bench rebuild` on an idle 32-core machine, one run each. Fixed rates are in MB/s of cost per node.
+The time runs from the kill, and includes 0.5 s before the first byte.
+
+![Rebuild time against write p99](pacing-curve.svg)
+
+| Pacing | Rebuild, s | Write p99, idle / rebuild, ms | Ratio | Read ratio |
+| --- | --- | --- | --- | --- |
+| Unpaced | 1.57 | 0.76 / 6.06 | 7.95 | 10.9 |
+| Fixed 600 | 1.87 | 0.79 / 1.48 | 1.88 | 1.72 |
+| Fixed 400 | 2.48 | 0.78 / 1.85 | 2.37 | 3.07 |
+| Feedback, margin 25% | 3.08 | 0.76 / 0.90 | 1.18 | 1.22 |
+| Fixed 250 | 3.59 | 0.72 / 0.84 | 1.16 | 1.23 |
+| Duty cycle | 4.91 | 0.79 / 0.90 | 1.14 | 1.11 |
+| **Feedback, margin 10%** | 5.31 | 0.73 / 0.80 | 1.09 | 1.13 |
+| Fixed 130 | 6.32 | 0.76 / 0.82 | 1.08 | 1.09 |
+
+The run at 400 was disturbed: its p99 was still 1.02 ms after the rebuild. Both feedback rows had a
+margin of 25 us, and no bound on the median yet.
+
+Unpaced, the rebuild breaks P5, which is the customer's problem. On a shared machine the same switch
+gave 29 ms, 21 times idle.
+
+Every paced point lies near one curve: at a steady load no controller beats the right fixed rate,
+and single runs cannot separate the two controllers by much. Feedback stays because it finds that
+rate from the thing to be protected. The duty cycle is a constant that suits one device: a step on
+the device that is 5 ms slow would earn about 10 MB/s, though that device has bandwidth to spare.
+
+## The rebuild interval of the storm
+
+The storm's write p99 over the rebuild was 1.7 to 2.0 times idle, while `bench rebuild` gave 1.18
+with the same controller. The timeline shows the difference. Until the stopped node is replaced, for
+about 0.5 s, the 4.5% of groups that hold both it and the slow node commit in 5.5 ms. Over a rebuild
+of 3.2 s that is 0.7% of the writes, so the "p99" is the p99.7 of the others.
+
+| Margin (idle machine, phases of 10 s, one run) | Rebuild, s | Idle / rebuild p99, ms | Ratio |
+| --- | --- | --- | --- |
+| 25% | 3.19 | 1.11 / 2.02 | 1.82 |
+| 10% | 4.60 | 1.06 / 1.46 | 1.38 |
+
+The lower margin gains twice: each step disturbs less, and the longer interval dilutes that first
+half second. Only the former helps a client.
+
+## The network
+
+Neither scheduler sees a link, and 16 fills keep up to 2 MiB in flight to each target. Each target
+now has a window for each source. A reply says how long the source held the request, and the rest
+of the round trip is transit. The window grows while the lowest transit time of a round is within
+1 ms of the lowest ever seen. One window for all sources would let a paused source block the rest.
+
+On switch ports of 12 Mbit/s with Reno, the longest queue fell from 2.19 MB (1.5 s) to 0.37 MB.
+The first three versions of that test passed their bound without the window: BBR, and CUBIC in a
+run of seconds, kept the queue at 0.3 to 0.5 MB.
+
 ## What failed
 
 - **A biased baseline.** At first an operation counted as undisturbed only if no step ran at any
@@ -48,10 +108,17 @@ ten times on an idle node.
   real bound, but the limit climbed to 1.7 GB/s and stopped spacing the steps. It now rises only
   when 70% of it was used. Both fixes were measured together: that device's write p99 went from
   8.1 to 5.6 ms at the same rate.
+- **The rebuild was its own foreground load.** Its progress records are journal writes, and every
+  journal write counted as a client's. `bench pacing --scale 0.5` showed 13% of the device's
+  bandwidth without any load. Counting only records with client data gave 85%.
+- **Judging a window by the round right after it grew.** That round's first reply had met no queue,
+  so the window grew to three on a link that two fill. A round now skips its first half.
+- **A priority fixed at the start of a fill.** A group that lost a second copy kept its position
+  among ordinary fills, possibly for minutes. Fills now probe their group twice a second.
 
 ## Open
 
-- Reads are at 1.24 times their baseline, close to the target of 1.25. `kSlowFactor`,
-  `kNegligibleDelay` and the step size trade that against the rate.
 - At high rates a step is always in flight, so the baseline is frozen until the rate is cut.
-- The controller sees device latency only, not network queues or time on the loop's thread.
+- The controller sees device latency, and the window sees network queues. Neither sees a request
+  that waits for the node's thread before it is read.
+- A fill has one step in flight, so a node with only one or two fills stays below device speed.

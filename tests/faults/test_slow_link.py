@@ -32,11 +32,14 @@ def test_rebuild_on_slow_links_declares_no_healthy_node_dead(tmp_path: Path) -> 
             handle.shutdown()
         recorder.wait_until_healthy()
 
-        # Heartbeats share a FIFO queue that holds 10 s of traffic with the rebuild.
+        # Each switch port has a FIFO queue that holds 10 s of traffic.
         *survivors, victim = cluster.nodes
         for node in survivors:
+            # BBR, and CUBIC in so short a run, would keep the queue short by themselves.
+            cluster.configure_network(node, "route replace 192.0.2.0/24 dev eth0 congctl reno")
             run_program(*cluster.wrap_command(
-                node, *"tc qdisc add dev eth0 root tbf rate 12mbit burst 16kb latency 10s".split()))
+                "switch", "tc", "qdisc", "add", "dev", node,
+                *"root tbf rate 12mbit burst 16kb latency 10s".split()))
         cluster.processes[-1].kill()
         limits = set()
         queued_bytes = []
@@ -44,7 +47,7 @@ def test_rebuild_on_slow_links_declares_no_healthy_node_dead(tmp_path: Path) -> 
         def is_rebuilt() -> bool:
             for node in survivors:
                 output = run_program(*cluster.wrap_command(
-                    node, *"tc -json -statistics qdisc show dev eth0".split())).stdout
+                    "switch", *"tc -json -statistics qdisc show dev".split(), node)).stdout
                 queued_bytes.append(json.loads(output)[0]["backlog"])
             status = recorder.retry_command("status")
             limits.add(status["rebuild_limit"])
@@ -59,4 +62,3 @@ def test_rebuild_on_slow_links_declares_no_healthy_node_dead(tmp_path: Path) -> 
         # The upper bound is 600 ms of traffic, the manager's node_timeout.
         assert 0 < max(queued_bytes) < 900_000
         assert "network delay" in limits
-        print(f"max_queued_bytes={max(queued_bytes)}")
