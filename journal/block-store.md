@@ -1,7 +1,7 @@
 # Block store: checkpoints, torn records and tombstones
 
-Only the chosen design was built. The alternatives below were rejected on paper, and the
-log-structured store has not been measured against this one.
+The alternatives below were rejected on paper. [log-structured-store.md](log-structured-store.md) has
+the one that was built, and [large-stores.md](large-stores.md) the later work on memory and restart.
 
 ## Checkpoints
 
@@ -45,7 +45,7 @@ index on the receiver. Storing all trims as ranges was rejected: a snapshot read
 Trims can add metadata without using slots, so no fixed area holds every sequence of them. The store
 refuses a trim when its metadata is at the limit. A store whose slots are full still trims.
 
-## Restart time: the goal of 30 s for 4 TB is missed
+## Restart time of the first version
 
 A 128 GiB simulated store was filled to 94%, then restarted after each of four rounds of 800,000
 random writes. The times are CPU seconds on a busy machine, and include the simulated disk. Each
@@ -58,13 +58,32 @@ restart read 0.8 to 1.1 GB.
 
 The guess was that decoding dominated. At 32 GiB the faster copy alone made no difference above the
 noise (0.6 to 1.4 s before, 0.8 to 1.5 s after). A profile of the whole run, writes included, is led
-by `insert_version`. Not tried: skipping the images of the incomplete pass, skipping changes to
-extents whose image is still to come, and replaying replicas on several threads.
+by `insert_version`. That extrapolated to 100 s for 4 TB.
 
 ## Allocation
 
 In the same runs, a batch of eight 8 KiB writes was 2.0 device writes on fresh space and 8.5 on the
 aged store: the allocator keeps each write contiguous, but not the batch.
+
+## Latent damage
+
+Only a restart read the journal and the checkpoint log, which is the one time when the state is not
+in memory to repair them from. [One simulator seed](bugs.md) stalled on a damaged block in the part
+of the journal that was not in use.
+
+| Repair | Assessment |
+| --- | --- |
+| Rewrite the damaged block in place | A checkpoint page cannot be reproduced, and the write of an unused journal block races with the journal's head. |
+| Take the store out of service | A rebuild of 4 TB for one sector. |
+| **Write padding records until the damage is behind** | Chosen. It adds no write path: the journal overwrites its own block, and a forced pass releases the page. |
+
+The price is up to one cycle of the journal, 128 MiB, or one pass, 12 GB on 4 TB, as paced work. The
+padding also brings the journal's head to a damaged block. A power loss during that one write gives
+`kUnknownPosition`, as it would have when client writes got there.
+
+The scrub reads while the journal writes, so it skips the blocks written during a read, and the pages
+released during one. A live journal block must be current, not merely intact, which finds lost writes.
+The first 300 simulator seeds found 125 damaged blocks.
 
 ## Tests
 
