@@ -9,6 +9,8 @@ namespace steadydisk::store_bench {
 namespace {
 
 constexpr double kVolumeFraction = 0.46;
+// Room for the versions that the benchmark's own writes retain, which matters on a small device.
+constexpr uint64_t kSpareBytes = uint64_t{3} << 30;
 constexpr double kBytesPerReplica = 4e12 / 750;
 constexpr uint32_t kMinReplicaCount = 8;
 constexpr uint32_t kUnitsPerExtent = kBlocksPerExtent / kBlocksPerUnit;
@@ -149,8 +151,8 @@ StoreShape make_history_shape(uint64_t capacity_bytes) {
   const auto capacity = static_cast<double>(capacity_bytes);
   const uint32_t replica_count =
       std::max(kMinReplicaCount, static_cast<uint32_t>(capacity / kBytesPerReplica));
-  const auto extent_count =
-      static_cast<uint32_t>(capacity * kVolumeFraction / replica_count / kExtentSize);
+  const auto extent_count = static_cast<uint32_t>((capacity - kSpareBytes) * kVolumeFraction /
+                                                  replica_count / kExtentSize);
   return {replica_count, extent_count * kUnitsPerExtent, /*has_constant_data=*/true};
 }
 

@@ -15,7 +15,8 @@ int main(int argc, char** argv) {
   CLI::App app("Measures one block store without the rest of a cluster.");
   app.option_defaults()->always_capture_default();
   app.require_subcommand(1)->fallthrough();
-  app.add_option("--capacity", capacity, "The device size, from 64MiB to 8TiB")->required();
+  app.add_option("--capacity", capacity, "The device size, from 64MiB (metadata: 6GiB) to 8TiB")
+      ->required();
   app.add_option("--directory", options.directory, "Where the device's file is created")
       ->check(CLI::ExistingDirectory);
   app.add_option("--profile", profile, "The device profile: none, nvme or fiora");
@@ -41,7 +42,7 @@ int main(int argc, char** argv) {
     options.profile = parsed;
     return parse_size(capacity).and_then([&](uint64_t size) -> Result<> {
       options.capacity_bytes = size;
-      const uint64_t min_size = *traffic ? uint64_t{64} << 20 : uint64_t{1} << 30;
+      const uint64_t min_size = *traffic ? uint64_t{64} << 20 : uint64_t{6} << 30;
       if (size < min_size || size > uint64_t{8} << 40) {
         return make_error(ErrorCode::kInvalidArgument, "--capacity={} is not from {} to 8TiB",
                           capacity, format_size(min_size));
