@@ -16,7 +16,7 @@ from typing import NamedTuple
 from seeded_bug_table import SEEDED_BUGS, UNIT_TESTS, Edit, UnitTest
 
 REPOSITORY = Path(__file__).resolve().parents[1]
-BUILD_INPUTS = ["CMakeLists.txt", "CMakePresets.json", "cmake", "src"]
+BUILD_INPUTS = ["CMakeLists.txt", "CMakePresets.json", "cmake", "packaging", "src"]
 SIMULATOR_TARGET = "steadydisk_simulator"
 MAX_BATCH_SEEDS_PER_JOB = 64
 

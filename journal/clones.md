@@ -1,0 +1,55 @@
+# Clones
+
+## Problem
+
+A clone must be usable at once at any size, a hundred at a time from one image. No slot is shared
+between volumes, so the data has to be copied, behind the guest's back and through every crash.
+
+## Who copies
+
+Only the last option was built. The others were rejected by reasoning.
+
+| Option | Assessment |
+| --- | --- |
+| The gateway or the manager reads the snapshot and writes the clone | A detached clone has no gateway, and the manager must carry no data |
+| The primary appends the origin's blocks to the log, as the starting design had it | The backups store them as foreground writes, in line with the guest's. The store needs entries whose versions have another index than the entry. A skipped entry leaves a gap at the wrong index |
+| Each member fetches the snapshot for itself, outside the log | Chosen. It is the rebuild's own step, paced at both ends, and needs neither a primary nor a change to the store |
+
+The price is that the origin is read three times for each clone instead of once. The network carries
+three copies either way.
+
+A group's initial state is at index 1, and no entry has that index. So the origin's blocks are merged
+as versions with index 1. They sort below every write, trim and snapshot, and the retention rule
+needs no case for them: a base version that arrives after its block was overwritten is kept exactly
+if a snapshot of the clone holds it.
+
+## The end of the copy
+
+The manager commits `BaseCopyEnd` once three complete voters have reported a durable cursor at the
+end, and then releases the snapshot. The entry changes what "I lack index 1" means:
+
+- Before it, the member copies from the origin, and index 1 is removed from its gaps. Otherwise a
+  replacement could not finish its rebuild until a peer had finished its copy.
+- After it, the member turns the missing part into an ordinary gap, and fills it from its peers.
+
+The entry names the generation whose voters reported. The first version did not, and reading it again
+showed that a delayed entry could commit after all three had been replaced by members that were still
+copying. The origin would then have been released with no complete base anywhere.
+
+## Reads
+
+A member that has no version of a block, above its cursor, lists the block as uncopied. The gateway
+reads those from the origin's snapshot. Letting the node fetch them would hide clones from the
+gateway, but a restarted node would need the manager to find the origin, and the manager must not be
+on the I/O path. The gateway already keeps its placement in its state file.
+
+The copy can end, and the origin be deleted, between the two reads. So the second has a timeout, after
+which the clone is read again.
+
+A gateway reads through one origin only. The clone of an unfinished clone therefore waits.
+
+## Space
+
+The first plan refused clones that would not fit. But the manager knows only the space of a whole
+volume, snapshots included, and a hundred short-lived clones may never need their copies. Instead a
+node stops copying at 85%, below the level at which snapshots are refused, and the clone keeps working.

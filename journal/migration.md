@@ -1,0 +1,60 @@
+# Migration, and renewing an attachment
+
+## Problem
+
+In a live migration the destination QEMU reads while the source still writes. Then the destination
+writes, with no other signal. An abort must fence the destination without failing one request of the
+running guest. Resize and regrouping turned out to need the same thing.
+
+## Reads at the destination
+
+The destination has no watermark, because it has not seen the source's commits. It commits a barrier
+in each group that a read touches, and reads at that position. Reads that arrive meanwhile share the
+next barrier. A read index from the primary's memory would save the durable write, but needs a second
+leadership check in the protocol, for a path that a guest uses for a few milliseconds.
+
+These reads satisfy P2, but are not linearizable together with the source's: the destination can see
+a committed write that the source has not yet seen. The simulator checks them separately.
+
+## Abort
+
+The destination holds the grant `g + 1` in advance, so only a fence above it can end the migration.
+
+| Option | Verdict |
+| --- | --- |
+| The manager fences with `g + 2`, and gives the source a new session | The guest gets `EIO` |
+| The destination asks the manager at its first write | The handover then depends on the manager and etcd |
+| The source fences with `g + 2` itself, and keeps its clients | Chosen, and called a renewal |
+
+A renewal waits for the pieces in flight, because a fence restarts the sequence numbers. It first
+saves the new grant, or a crash would leave a state file whose grant the groups refuse.
+
+The abort can race with the destination's first write. A source that had been idle would then renew
+without noticing, and its guest would continue on a disk that another had changed, with stale blocks
+in the gateway's cache. So a renewal is conditional: the request names the attachment that it
+continues, and a group that has had another refuses. The field already existed for mutations.
+
+## Consistency groups
+
+All volumes of a group are promoted together, and none serves a write before every fence has
+returned its epoch. Promoting each at its own first write would leave two writers with two snapshot
+clocks, and P6 would not hold between them.
+
+A volume that joins takes the group's clock, and all members take the highest epoch. Snapshots wait
+until the gateway has renewed the attachment, since only then is the merged clock in its state file.
+
+Leaving is the harder direction. While the gateway still has one clock, the leaver's next epoch would
+be stamped on the others' writes. They would cut that epoch early, and their next snapshot would name
+the old cut and miss acknowledged writes. So the volume gets its own clock first, and keeps the shared
+counter until the renewal has ended. For the same reason a barrier's reply no longer raises the
+clock: a fenced gateway can still commit barriers.
+
+## Resize
+
+A resize creates the new groups, commits the volume's grant in them as their first entry, and then
+raises the size and renews the attachment. The renewal is not needed to fence the new groups. It
+makes the old assignment unusable: a gateway that restarted from it would not ask the new groups for
+their epochs.
+
+The stripes of a 64 TiB volume do not fit one transaction. They are written before the target size,
+and the loader ignores groups beyond it.
