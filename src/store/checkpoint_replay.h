@@ -47,7 +47,7 @@ class CheckpointReplay {
   EventLoop& loop_;
   StoreDevice& device_;
   const Superblock superblock_;
-  const Ring ring_;
+  const BlockRing ring_;
   StoreState& state_;
   Callback<ReplayStarts> on_done_;
 

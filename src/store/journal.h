@@ -66,7 +66,7 @@ class Journal {
   StoreState& state_;
   Checkpointer& checkpointer_;
   const JournalIdentity identity_;
-  const Ring ring_;
+  const BlockRing ring_;
   const size_t max_batch_bytes_;
 
   Batch open_batch_;

@@ -75,7 +75,7 @@ void MetadataScrubber::verify_superblock() {
 }
 
 void MetadataScrubber::verify_journal_blocks() {
-  const Ring& ring = geometry_.journal;
+  const BlockRing& ring = geometry_.journal;
   read_blocks(ring.get_block(position_), ring.count_blocks_before_wrap(position_),
               [this, &ring,
                durable_end = journal_.get_durable_position()](std::span<const std::byte> blocks) {
@@ -105,7 +105,7 @@ void MetadataScrubber::verify_journal_blocks() {
 }
 
 void MetadataScrubber::verify_log_pages() {
-  const Ring& ring = geometry_.checkpoint_log;
+  const BlockRing& ring = geometry_.checkpoint_log;
   read_blocks(
       ring.get_block(position_),
       std::min(ring.count_blocks_before_wrap(position_), log_superblock_.log_end - position_),

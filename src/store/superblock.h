@@ -14,7 +14,7 @@ inline constexpr uint64_t kSuperblockCopyCount = 2;
 inline constexpr uint64_t kBlocksPerSuperblockCopy = 16;
 
 // A circular area of the device. A position counts blocks since formatting, and never wraps.
-struct Ring {
+struct BlockRing {
   uint64_t first_block = 0;
   uint64_t block_count = 0;
 
@@ -38,8 +38,8 @@ struct Geometry {
   // The used slots at which a store is full.
   uint64_t get_write_limit_slot_count() const;
 
-  Ring journal;
-  Ring checkpoint_log;
+  BlockRing journal;
+  BlockRing checkpoint_log;
   Slot first_slot = 0;
   uint64_t slot_count = 0;
 };

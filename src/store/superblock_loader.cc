@@ -80,7 +80,7 @@ class SuperblockLoader : public std::enable_shared_from_this<SuperblockLoader> {
 
   // Recovery can tell an unwritten journal sector from a damaged one only if it starts out valid.
   void initialize_journal(uint64_t position) {
-    const Ring journal = Geometry(superblock_.block_count).journal;
+    const BlockRing journal = Geometry(superblock_.block_count).journal;
     if (position == journal.block_count) {
       write_copies();
       return;

@@ -32,8 +32,6 @@ int main(int argc, char** argv) {
       ->add_option("--overwrites", aging.overwrite_count,
                    "How often the capacity is overwritten first")
       ->check(CLI::NonNegativeNumber);
-  traffic->add_flag("--log-structured", aging.is_log_structured,
-                    "Measure the log-structured alternative");
   app.add_subcommand(
       "metadata", "Memory, restart time and latency of a large store, over a device without data");
   CLI11_PARSE(app, argc, argv);

@@ -19,7 +19,6 @@ struct StoreBenchmarkOptions {
 struct AgingOptions {
   double fullness = 0.85;      // Live data as a fraction of the device.
   double overwrite_count = 3;  // In multiples of the capacity.
-  bool is_log_structured = false;
 };
 
 // Fills and ages a store, then measures its latency, device traffic and throughput.

@@ -5,22 +5,10 @@
 
 namespace steadydisk::store_bench {
 
-// What StoreLoad needs of a store.
+// Uses a BlockStore as a member does whose entries commit once they are locally durable.
 class StoreTarget {
  public:
-  virtual ~StoreTarget() = default;
-
-  // At `on_applied` the operation is durable and visible. Callbacks run in call order.
-  virtual void commit_operation(size_t replica_index, Operation operation,
-                                Callback<> on_applied) = 0;
-  virtual void read_blocks(size_t replica_index, BlockRange blocks,
-                           Callback<BlockData> on_done) = 0;
-};
-
-// Uses a BlockStore as a member does whose entries commit once they are locally durable.
-class BlockStoreTarget final : public StoreTarget {
- public:
-  explicit BlockStoreTarget(BlockStore& store) : store_(store), replicas_(store.list_replicas()) {
+  explicit StoreTarget(BlockStore& store) : store_(store), replicas_(store.list_replicas()) {
     for (StoredReplica* replica : replicas_) {
       while (!replica->get_log_tail().empty()) {
         replica->apply_next_entry();
@@ -28,7 +16,8 @@ class BlockStoreTarget final : public StoreTarget {
     }
   }
 
-  void commit_operation(size_t replica_index, Operation operation, Callback<> on_applied) override {
+  // At `on_applied` the operation is durable and visible. Callbacks run in call order.
+  void commit_operation(size_t replica_index, Operation operation, Callback<> on_applied) {
     StoredReplica& replica = *replicas_[replica_index];
     const LogIndex index =
         replica.get_applied_state().head.position.index + replica.get_log_tail().size() + 1;
@@ -40,7 +29,7 @@ class BlockStoreTarget final : public StoreTarget {
     });
   }
 
-  void read_blocks(size_t replica_index, BlockRange blocks, Callback<BlockData> on_done) override {
+  void read_blocks(size_t replica_index, BlockRange blocks, Callback<BlockData> on_done) {
     StoredReplica& replica = *replicas_[replica_index];
     replica.read_blocks(blocks, replica.get_applied_state().head.position.index,
                         std::move(on_done));

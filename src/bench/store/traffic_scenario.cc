@@ -1,6 +1,5 @@
 #include <unistd.h>
 
-#include "bench/store/log_structured_store.h"
 #include "bench/store/scenarios.h"
 #include "bench/store/store_host.h"
 #include "uring/file_device.h"
@@ -67,20 +66,12 @@ void run_traffic_scenario(const StoreBenchmarkOptions& options, const AgingOptio
   const double unit_capacity = static_cast<double>(options.capacity_bytes) / kUnitBytes;
   const StoreShape shape{kReplicaCount,
                          static_cast<uint32_t>(unit_capacity * aging.fullness / kReplicaCount)};
-  std::optional<ProfiledDevice> profiled_device;
-  std::unique_ptr<StoreTarget> target;
-  if (aging.is_log_structured) {
-    profiled_device.emplace(loop, host.get_random(), std::move(device),
-                            ProfiledDeviceOptions{options.profile});
-    target = std::make_unique<LogStructuredStore>(loop, *profiled_device, kReplicaCount);
-  } else {
-    host.open_store(std::move(device), options.profile, PacingMode::kFeedback);
-    for (MemberId member_id = 1; member_id <= kReplicaCount; ++member_id) {
-      unwrap_result(host.get_store().create_replica(member_id, member_id, {}));
-    }
-    target = std::make_unique<BlockStoreTarget>(host.get_store());
+  host.open_store(std::move(device), options.profile, PacingMode::kFeedback);
+  for (MemberId member_id = 1; member_id <= kReplicaCount; ++member_id) {
+    unwrap_result(host.get_store().create_replica(member_id, member_id, {}));
   }
-  StoreLoad load(loop, *target, shape);
+  StoreTarget target(host.get_store());
+  StoreLoad load(loop, target, shape);
   load.fill_replicas();
   const double aged_write_count = load.get_write_count() + unit_capacity * aging.overwrite_count;
   load.run_closed_loop(1, [&] { return load.get_write_count() < aged_write_count; });
