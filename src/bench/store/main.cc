@@ -26,7 +26,7 @@ int main(int argc, char** argv) {
       ->check(CLI::PositiveNumber);
   CLI::App* traffic =
       app.add_subcommand("traffic", "Latency, device traffic and throughput of an aged store");
-  traffic->add_option("--fullness", aging.fullness, "Live data as a fraction of the device")
+  traffic->add_option("--fullness", aging.fullness, "Live data as a fraction of the slots")
       ->check(CLI::Range(0.1, 0.9));
   traffic
       ->add_option("--overwrites", aging.overwrite_count,

@@ -17,7 +17,7 @@ struct StoreBenchmarkOptions {
 };
 
 struct AgingOptions {
-  double fullness = 0.85;      // Live data as a fraction of the device.
+  double fullness = 0.85;      // Live data as a fraction of the slots.
   double overwrite_count = 3;  // In multiples of the capacity.
 };
 

@@ -63,10 +63,11 @@ void run_traffic_scenario(const StoreBenchmarkOptions& options, const AgingOptio
       std::make_unique<CountingDevice>(unwrap_result(FileDevice::open(loop, path)), counters);
   std::filesystem::remove(path);
 
-  const double unit_capacity = static_cast<double>(options.capacity_bytes) / kUnitBytes;
+  host.open_store(std::move(device), options.profile, PacingMode::kFeedback);
+  const double unit_capacity =
+      static_cast<double>(host.get_store().get_statistics().capacity_bytes) / kUnitBytes;
   const StoreShape shape{kReplicaCount,
                          static_cast<uint32_t>(unit_capacity * aging.fullness / kReplicaCount)};
-  host.open_store(std::move(device), options.profile, PacingMode::kFeedback);
   for (MemberId member_id = 1; member_id <= kReplicaCount; ++member_id) {
     unwrap_result(host.get_store().create_replica(member_id, member_id, {}));
   }
