@@ -1,0 +1,36 @@
+# Monitoring
+
+## Problem
+
+An operator needs alerts for 400 hosts, and must find the volume or node behind a latency rise within
+a minute. Neither may add work to a node's or gateway's event loop. The options were compared by
+reasoning.
+
+## Where the metrics are served
+
+| Option | Verdict |
+| --- | --- |
+| On every daemon | The usual design, and it works without a manager. It needs 800 more listeners and scrape targets, a server certificate on each gateway, and formatting on the I/O threads. |
+| On the manager | Formatting 75,000 series would delay failure detection, and the target moves with the leader. |
+| **An exporter that asks for `status`** | Chosen. Heartbeats already carry the statistics. |
+
+The cost is that there are no metrics while no manager leads; that has an alert of its own.
+
+prometheus-cpp formats the text, but its HTTP server is not used: it would check that a certificate is
+valid, and not its role or revocation. The listener is the same TLS decorator as everywhere else.
+
+## Latency by volume
+
+A histogram takes 18 KB, and 12,000 of them would also be too many series. A gateway keeps a count, a
+sum and a maximum for each volume that is active in the current second, and reports its 8 slowest and
+8 busiest. That bounds the heartbeat, needs no timer, and costs one hash lookup for each request. A
+volume therefore has a mean and a maximum, but no p99.
+
+Nodes report ten times a second, so they send a sum and a count, and only gateways send buckets.
+
+## Checks
+
+The end-to-end test runs Debian's Prometheus with the shipped rules. It requires a result for every
+query of the dashboard, and four alerts to become active after the matching faults. The other rules
+are checked only for syntax and for the metrics that they name. The dashboard has not been opened in
+Grafana.
