@@ -167,6 +167,8 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
 
 # Bugs whose interleaving the simulator rarely reaches, with the unit test that must fail instead.
 UNIT_TESTS: dict[str, UnitTest] = {
+    "changes_ignore_gaps": UnitTest(
+        "sim_test", "BackupTest.MemberWithAGapDoesNotAnswerAChangeQuery"),
     "free_slot_before_record_is_durable": UnitTest(
         "store_test", "RecoveryTest.ReplacedVersionSurvivesLossOfTheRecordThatReleasesIt"),
 }
