@@ -113,6 +113,10 @@ run of seconds, kept the queue at 0.3 to 0.5 MB.
   bandwidth without any load. Counting only records with client data gave 85%.
 - **Judging a window by the round right after it grew.** That round's first reply had met no queue,
   so the window grew to three on a link that two fill. A round now skips its first half.
+- **Holding the scrub to its floor under load.** At 0.5 MB/s a loaded node of 4 TB needs three months
+  for a pass that is due weekly. The scrubber already spaces its steps by the interval, so it now
+  shares the rate, last. The first `bench aged` also reported 0 scrubbed bytes: a new node finished
+  its empty first pass at once, and then slept for the whole interval.
 - **A priority fixed at the start of a fill.** A group that lost a second copy kept its position
   among ordinary fills, possibly for minutes. Fills now probe their group twice a second.
 

@@ -7,6 +7,8 @@ namespace {
 
 // A step of a replica that has been deleted never finishes.
 constexpr Duration kStepTimeout = 5s;
+// A new node starts its first pass when it has data, not a whole interval later.
+constexpr Duration kEmptyStoreInterval = 5s;
 
 }  // namespace
 
@@ -32,7 +34,10 @@ void Scrubber::run_step() {
   step_lifetime_.reset();
   Replica* replica = replicas_.find_next_replica(member_id_);
   if (replica == nullptr) {
-    timer_.start(pass_start_time_ + interval_ - context_.get_time(), [this] { start_pass(); });
+    const Duration interval = context_.store.get_statistics().used_bytes == 0
+                                  ? std::min(interval_, kEmptyStoreInterval)
+                                  : interval_;
+    timer_.start(pass_start_time_ + interval - context_.get_time(), [this] { start_pass(); });
     return;
   }
   if (replica->get_member_id() != member_id_) {

@@ -27,8 +27,6 @@ constexpr double kMinRate = 40e6;
 constexpr double kInitialRate = 120e6;
 constexpr double kMaxRate = 4e9;
 
-constexpr auto kScrubIndex = static_cast<size_t>(WorkClass::kScrub);
-
 std::unique_ptr<RateController> make_controller(const PacedSchedulerOptions& options) {
   if (options.mode == PacingMode::kFeedback) {
     return std::make_unique<FeedbackController>(kMinRate, kInitialRate, kMaxRate);
@@ -170,16 +168,13 @@ Instant PacedScheduler::get_floor_start_time(size_t class_index) const {
              : Instant::max();
 }
 
-// When the capacity that the classes share admits the next step of this one.
-Instant PacedScheduler::get_shared_start_time(size_t class_index, Instant now) const {
+// When the capacity that the classes share admits the next step.
+Instant PacedScheduler::get_shared_start_time(Instant now) const {
   if (options_.mode == PacingMode::kUnpaced) {
     return now;
   }
   if (!is_rate_limited(now)) {
     return in_flight_bytes_ < kIdleInFlightBytes ? now : Instant::max();
-  }
-  if (class_index == kScrubIndex && has_foreground_load(now)) {
-    return foreground_load_end_time_;
   }
   return in_flight_bytes_ < get_in_flight_limit(controller_->get_rate()) ? shared_bucket_.ready_time
                                                                          : Instant::max();
@@ -195,8 +190,7 @@ void PacedScheduler::schedule_dispatch() {
   Instant start_time = Instant::max();
   for (size_t index = 0; index < kWorkClassCount; ++index) {
     if (!classes_[index].queue.empty()) {
-      start_time =
-          std::min({start_time, get_floor_start_time(index), get_shared_start_time(index, now)});
+      start_time = std::min({start_time, get_floor_start_time(index), get_shared_start_time(now)});
     }
   }
   start_time = std::max(start_time, now);
@@ -234,7 +228,7 @@ std::optional<size_t> PacedScheduler::select_class(Instant now) const {
     if (get_floor_start_time(index) <= now) {
       return index;
     }
-    if (!shared_choice && get_shared_start_time(index, now) <= now) {
+    if (!shared_choice && get_shared_start_time(now) <= now) {
       shared_choice = index;
     }
   }

@@ -33,7 +33,7 @@ struct PacedSchedulerOptions {
 };
 
 // A token bucket for the rate, and a limit on the bytes in flight. Without foreground load only the
-// latter applies. With it, kScrub gets only its floor. It has no timer while no step is queued.
+// latter applies. It has no timer while no step is queued.
 class PacedScheduler final : public BackgroundScheduler {
  public:
   explicit PacedScheduler(EventLoop& loop, PacedSchedulerOptions options = {});
@@ -75,7 +75,7 @@ class PacedScheduler final : public BackgroundScheduler {
   bool was_step_in_flight(Instant time) const;
   bool is_rate_limited(Instant now) const;
   Instant get_floor_start_time(size_t class_index) const;
-  Instant get_shared_start_time(size_t class_index, Instant now) const;
+  Instant get_shared_start_time(Instant now) const;
   size_t get_in_flight_limit(double rate) const;
   std::optional<size_t> select_class(Instant now) const;
   void schedule_dispatch();
