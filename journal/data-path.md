@@ -1,0 +1,138 @@
+# The cost of a request
+
+## Problem
+
+`bench speed` had never run at full size. Its first run on tmpfs missed four of five targets: a write
+at queue depth 1 took 0.45 ms, a read 0.19 ms, and the peak was 210,000 IOPS at 35,000 per node core.
+
+Unless a figure says "idle machine", it is from 18 cores of a 32-core VM whose other cores were
+compiling. There, the same binary's peak varied from 204,000 to 335,000 IOPS within minutes, so a
+difference under 10% between separate runs means nothing. Small changes were therefore switched on
+and off every second inside one run ("paired"), which resolves about 2%.
+
+## Roofline
+
+Measured with a throwaway program. The VM has no cycle counters; 1 us is about 2,600 cycles at the
+nominal clock.
+
+| Primitive | us |
+| --- | --- |
+| System call | 0.2 |
+| Copy 8 KiB in cache | 0.1 |
+| XXH3 of 4 KiB: SSE2, AVX-512 | 0.27, 0.057 |
+| tmpfs, 8 KiB at a random offset: durable write, read | 2.1, 2.0 |
+| One loopback TCP message, sent and received: 100 B, 8 KiB | 5.1, 5.8 |
+| One Unix socket message: 100 B, 8 KiB | 1.8, 3.7 |
+| One hop between two polling threads | 5 to 8 |
+| **One hop to a thread that sleeps on an idle core** | **50** |
+| Arming and cancelling a near timer; lateness of a timer that wakes a core | 8.7; 50 |
+| Disk: 8 KiB read | 64 |
+| Disk: data and journal written durably to three files, until two are done | 369 |
+
+| For 8 KiB | Write | Read |
+| --- | --- | --- |
+| Hops on the critical path, each a wake-up without polling | 6 | 4 |
+| Messages: NBD, TCP | 2, 6 | 2, 4 |
+| Device operations without batching | 6 | 1 |
+| System calls on tmpfs without batching, client excluded | 23 | 11 |
+| Copies of the data after the client's `send`, or before its `recv` | 14 | 5 |
+| Checksum passes | 4 | 2 |
+| Latency on tmpfs if every process sleeps | 320 us | 210 us |
+| Latency on tmpfs if only the client sleeps | 95 us | 80 us |
+| The same on the disk | 460 us | 145 us |
+| Node CPU without batching | 41 us | 13 us |
+| Node CPU for copies, checksums and tmpfs alone | 12 us | 3 us |
+
+So latency is wake-ups, and throughput is the number of TCP messages that share one `sendmsg`.
+Copies and system calls are minor. 300,000 IOPS on six node cores allow 20 us for the mean request,
+between the 27 us without batching and the 8 us of the data alone.
+
+## Latency
+
+Mean write and median read at queue depth 1 on tmpfs, in us. [event-loop.md](event-loop.md) has the
+polling rule, and its cost in CPU time.
+
+| `max_poll_duration` | Write | Read |
+| --- | --- | --- |
+| 50 us, as before | 396 | 232 |
+| 200 us | 190 | 145 |
+| **500 us** | 151 | 79 |
+| 1 ms | 126 | 86 |
+
+**Sending with `sendmsg`, not through the ring.** Ring entries are issued in order, and the store's
+were queued first, so a primary forwarded a write only after it had submitted its own to the device.
+On the disk the mean write fell from 633 to 512 us. On tmpfs it changed nothing (151 and 154 us; peak,
+paired, +1%). The ring still takes what a socket cannot accept at once.
+
+A wrong guess: the timers of the profiled device and io_uring's worker threads were suspected for the
+storm's idle p99. tmpfs never used those threads. At the storm's load per node on `nvme`, polling and
+direct sends moved p50 / p99 from 0.59 / 0.85 to 0.52 / 0.74 ms. In a storm at half scale, most
+100 ms intervals then had a p99 of about 1.0 ms. Spikes, from the profile's stalls and presumably from
+the busy machine, raised the whole phase's to 1.54 ms.
+
+## Throughput on tmpfs
+
+| Change | Its own gain |
+| --- | --- |
+| XXH3 with run-time dispatch. Debian's default entry point uses SSE2 | 6.6% to 2.6% of a node's profile |
+| The encoder measures a value and grows its output once, not for each field | `vector::resize`, 1.5% of the profile with its `memset`, is gone |
+| tcmalloc | 303,000 to 330,000 IOPS in one pair of runs; the allocator fell from 3.4% to 1.2% of the profile |
+| 32 receive buffers (1 MiB, the L2 cache) instead of 128 | 1 MiB writes +15% in both of two pairs of runs; peak within the noise |
+| A 1 MiB send buffer on NBD sockets | 1 MiB reads +8% and +11% |
+
+What is left in a node at the peak: 63% kernel (30% sending and, on loopback, delivering TCP; 10%
+receiving; 16% tmpfs), and a flat remainder whose largest function has 1.6%. A gateway spends 17% on
+waking the load generator.
+
+Tried and dropped:
+
+| Idea | Result |
+| --- | --- |
+| Deliver tmpfs completions in the iteration that wrote | Paired: -2% |
+| Receive once more before sending, for larger batches | Paired: -1%; with the previous idea, +1.5% |
+| Receive buffers of 128 KiB | No better than 32 KiB at the same total size |
+| Huge pages for glibc's heap | +2%, within the noise |
+| Reno instead of this VM's default, BBR | Nothing for small requests; 2% to 48% for 1 MiB requests. Not adopted: it would override the operator's choice, such as DCTCP |
+
+In a closed loop, a node drains everything in each iteration, so the number of requests in flight
+fixes the batch size. That is why holding sends back gains nothing.
+
+Not built:
+
+- **Several threads per daemon.** One thread meets the targets, and a host runs one node per device.
+- **One connection per pair of nodes**, which would cut a node's sends per iteration from 14 to 9,
+  about 10% of its time. Acknowledgements would then queue behind the other direction's data.
+- **Registered buffers and files.** They save page pinning and a reference count, neither of which is
+  among the 45 largest entries of the profile. tmpfs does not use the ring at all.
+- **Receiving straight into the payload's buffer.** That copy is 2.4% of the profile for 8 KiB and 7%
+  for 1 MiB, and avoiding it costs a second receive for each message.
+
+## Throughput on the disk: larger batches
+
+The first run peaked at 24,000 IOPS, with a median write of 29 ms. The journal sealed a batch in every
+iteration of the loop, so a batch held about one entry and cost two durable writes, on a disk that does
+37,000 a second. Faster loops made it worse. With a fixed limit on the batches in flight:
+
+| Limit | Peak IOPS | Write p50 / p99 at 3,000 IOPS, ms |
+| --- | --- | --- |
+| None | 14,800 | 491 / 1,263, probably because of other traffic on the disk |
+| 8 | 46,000 | 0.80 / 3.2 |
+| 4 | 65,000 | 0.69 / 1.5 |
+| 2 | 67,600 | 0.82 / 1.8 |
+
+A fixed limit of 4 would hurt elsewhere, by calculation. In the storm a node has 2.6 batches in flight
+on average, so a quarter of its writes would wait. On the slow node a write could wait a second 5 ms,
+which makes it late. So beyond four, batches are spaced by a quarter of the oldest one's age above
+0.5 ms. A fast device is never limited, a slow one costs a quarter more, and a lone write never waits.
+
+## The sweep
+
+`tools/speed_sweep.py` found no cliff by size, order or snapshot. Two gaps remain.
+
+- **Queued sequential writes that are not 4 KiB aligned** run one at a time, because each shares a block
+  with the next and holds its lock until it commits: 38 MB/s against 232 MB/s for 4 KiB at depth 16.
+  Releasing the lock once a write has its sequence number would fix it. But if that write were then
+  refused for lack of space, its successor would commit some of its bytes, so every dependent write
+  would have to be withdrawn too. Not built: guests merge adjacent queued requests.
+- **`qemu-img convert` imports at half of `nbdcopy`'s rate**, because it sends one write at a time unless
+  it is given `-W`.
