@@ -147,6 +147,10 @@ class ControlPlaneRun : private LoadRun {
       const std::string leader_name = find_leader().name;
       const Instant start_time = mark_event(fmt::format("{} {}", leader_name, name));
       check_result(cluster_->signal_process(leader_name, signal_number));
+      proto::AdminRequest request;
+      request.mutable_list_volumes()->set_name(format_volume_name(0));
+      report_.add_measurement(fmt::format("{}_manager_first_reply_seconds", name),
+                              run_request(request));
       report_.add_target(fmt::format("{}_manager_failover_seconds", name),
                          wait_for_health(start_time, 0), Bound::kAtMost, 5);
       if (signal_number == SIGSTOP) {

@@ -14,6 +14,10 @@ namespace {
 constexpr Duration kKeepAliveInterval = 250ms;
 // A rejected peer normally closes first. Closing earlier would discard the unsent NotLeader.
 constexpr Duration kRejectionLinger = 1s;
+// Without a leader, prompt rejections would make a fleet reconnect tens of thousands of times a
+// second, to the managers that are trying to take over. Beyond this rate a connection waits.
+constexpr int kMaxRejectionsPerInterval = 64;
+constexpr Duration kMaxDeferral = 1s;  // The peer has then given up.
 constexpr size_t kMaxQueuedBytes = size_t{128} << 20;
 
 }  // namespace
@@ -30,6 +34,13 @@ void ControlServer::set_observer(Observer* observer) {
   for (const auto& [id, peer] : peers_) {
     reject_connection(id);
   }
+  release_deferred_connections();
+}
+
+void ControlServer::release_deferred_connections() {
+  for (DeferredConnection& deferred : std::exchange(deferred_connections_, {})) {
+    add_peer(std::move(deferred.connection));
+  }
 }
 
 void ControlServer::send_message(ConnectionId id, const proto::FromManager& message) {
@@ -43,6 +54,14 @@ void ControlServer::send_message(ConnectionId id, const proto::FromManager& mess
 }
 
 void ControlServer::accept_connection(std::unique_ptr<Connection> connection) {
+  if (observer_ == nullptr && ++rejection_count_ > kMaxRejectionsPerInterval) {
+    deferred_connections_.push_back({std::move(connection), runtime_.loop.get_time()});
+  } else {
+    add_peer(std::move(connection));
+  }
+}
+
+void ControlServer::add_peer(std::unique_ptr<Connection> connection) {
   const ConnectionId id = next_id_++;
   peers_[id].identity = connection->get_peer_identity();
   peers_[id].channel = std::make_unique<Channel>(
@@ -143,7 +162,11 @@ void ControlServer::send_keep_alives() {
   for (const ConnectionId id : expired_ids) {
     drop_connection(id);
   }
-  if (!peers_.empty()) {
+  rejection_count_ = 0;
+  std::erase_if(deferred_connections_, [&](const DeferredConnection& deferred) {
+    return runtime_.loop.get_time() - deferred.arrival_time > kMaxDeferral;
+  });
+  if (!peers_.empty() || !deferred_connections_.empty()) {
     timer_.start(kKeepAliveInterval, [this] { send_keep_alives(); });
   }
 }

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "manager/cluster_model.h"
 #include "manager/request_auditor.h"
@@ -31,6 +32,8 @@ class ControlServer {
   Result<> listen_on(const std::string& address);
   // Every existing connection gets NotLeader, so an observer sees whole connections only.
   void set_observer(Observer* observer);
+  // Answers the connections that a standby has left waiting. Call it when a leader has appeared.
+  void release_deferred_connections();
 
   // Both do nothing if the connection is closed.
   void send_message(ConnectionId id, const proto::FromManager& message);
@@ -43,7 +46,13 @@ class ControlServer {
     const PeerIdentity* identity = nullptr;  // The channel owns it. Null without TLS.
   };
 
+  struct DeferredConnection {
+    std::unique_ptr<Connection> connection;
+    Instant arrival_time;
+  };
+
   void accept_connection(std::unique_ptr<Connection> connection);
+  void add_peer(std::unique_ptr<Connection> connection);
   void handle_message(ConnectionId id, const Message& message);
   void handle_audit_result(ConnectionId id, const proto::ToManager& request,
                            const Result<>& result);
@@ -57,6 +66,8 @@ class ControlServer {
   Observer* observer_ = nullptr;
   std::unique_ptr<Listener> listener_;
   std::map<ConnectionId, Peer> peers_;
+  std::vector<DeferredConnection> deferred_connections_;
+  int rejection_count_ = 0;  // Since the last keep-alive.
   ConnectionId next_id_ = 1;
   Timer timer_;
   Lifetime lifetime_;

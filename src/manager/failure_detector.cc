@@ -19,6 +19,9 @@ constexpr uint64_t kTicksPerSample = 40;
 constexpr uint64_t kTicksPerMarkSave = 120;
 // A node spends a second on each silent manager before it finds the leader.
 constexpr Duration kMaxGracePeriod = 3s;
+constexpr Duration kMaxRegistrationPeriod = 10s;
+constexpr Duration kGatheringGap = 150ms;
+constexpr size_t kMinGatheredNodeCount = 32;
 // After a power loss the hosts boot at different times. Replacing the last third of them would
 // only compete with their return.
 constexpr Duration kMassFailureHoldTime = 30s;
@@ -66,7 +69,7 @@ FailureDetector::FailureDetector(const LeaderContext& context)
     : context_(context), timer_(context.runtime.loop) {}
 
 void FailureDetector::start_detection() {
-  last_tick_time_ = last_sample_time_ = context_.get_time();
+  start_time_ = last_tick_time_ = last_sample_time_ = context_.get_time();
   for (NodeState& node : context_.state.get_nodes()) {
     context_.pool.set_node_address(node.record.id(), node.record.address());
     node.deadline = context_.get_time() + kMaxGracePeriod;
@@ -89,7 +92,10 @@ void FailureDetector::run_tick() {
     extend_deadlines(std::min(kMaxGracePeriod, context_.options.node_timeout + 2 * pause));
   }
   update_overload_allowance();
-  detect_silence();
+  // Heartbeats queue behind the full reports.
+  if (now >= gathering_end_time_ + context_.options.node_timeout) {
+    detect_silence();
+  }
   detect_mass_failure();
   if (++tick_count_ % kTicksPerSample == 0) {
     sample_statistics();
@@ -108,11 +114,20 @@ void FailureDetector::extend_deadlines(Duration grace_period) {
 }
 
 void FailureDetector::wait_for_registrations() {
+  if (context_.get_time() - start_time_ > kMaxRegistrationPeriod) {
+    return;
+  }
+  size_t awaited_count = 0;
   for (NodeState& node : context_.state.get_nodes()) {
-    if (node.liveness == NodeState::Liveness::kUnknown) {
+    const bool has_disconnected = node.presence.session_id != 0 && node.presence.connection_id == 0;
+    if (node.liveness == NodeState::Liveness::kUnknown && !has_disconnected) {
       node.deadline =
           std::max(node.deadline, context_.get_time() + 2 * context_.options.node_timeout);
+      ++awaited_count;
     }
+  }
+  if (awaited_count >= kMinGatheredNodeCount) {
+    gathering_end_time_ = context_.get_time() + kGatheringGap;
   }
 }
 
@@ -159,7 +174,9 @@ void FailureDetector::detect_silence() {
 void FailureDetector::detect_mass_failure() {
   absl::flat_hash_set<std::string_view> silent_hosts;
   for (const NodeState& node : context_.state.get_nodes()) {
-    if ((node.is_late || node.is_down()) && node.voter_count > 0 && !node.record.is_replaced()) {
+    const bool is_unheard = node.presence.session_id == 0;  // By this leader.
+    if ((node.is_late || node.is_down() || is_unheard) && node.voter_count > 0 &&
+        !node.record.is_replaced()) {
       silent_hosts.insert(node.record.host());
     }
   }

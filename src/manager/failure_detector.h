@@ -19,8 +19,11 @@ class FailureDetector {
   // Call once the catalog is loaded. Every node then has a grace period.
   void start_detection();
 
-  // Call while registrations are queued. Any node that has not reported may be among them.
+  // Call after an admission. A new leader waits for its remaining nodes while others still arrive.
   void wait_for_registrations();
+  // True while a new leader's nodes arrive in quick succession. A group that is reconciled now
+  // would be reconciled again for each of its other nodes.
+  bool is_gathering_reports() const { return context_.get_time() < gathering_end_time_; }
 
   // True while so many hosts are silent that a partition or a power loss is the likely cause, and
   // afterwards while they keep returning.
@@ -39,6 +42,8 @@ class FailureDetector {
   void save_marks();
 
   const LeaderContext& context_;
+  Instant start_time_;
+  Instant gathering_end_time_ = Instant::min();
   Instant last_tick_time_;
   Instant last_sample_time_;
   uint64_t tick_count_ = 0;

@@ -16,7 +16,7 @@ namespace {
 constexpr Duration kStepInterval = 2ms;
 constexpr int kMinActionLimit = 32;
 constexpr int kNodesPerAction = 10;
-constexpr int kMaxGroupsPerStep = 1024;
+constexpr int kMaxGroupsPerStep = 4096;
 // The sweep revisits groups that wait for time to pass, for a spare host or for space.
 constexpr Duration kSweepInterval = 250ms;
 constexpr int kMaxGroupsPerSweep = 8192;
@@ -46,6 +46,10 @@ void GroupReconciler::schedule_step() {
 
 void GroupReconciler::run_step() {
   next_step_time_ = context_.get_time() + kStepInterval;
+  if (detector_.is_gathering_reports()) {
+    schedule_step();
+    return;
+  }
   action_count_ = 0;
   const int action_limit =
       std::max(kMinActionLimit, static_cast<int>(state_.get_nodes().size()) / kNodesPerAction);

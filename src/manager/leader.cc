@@ -107,7 +107,7 @@ void Leader::decide_registrations() {
   if (!registration_timer_.is_pending() &&
       (admission_count_ > 0 || !undecided_registrations_.empty())) {
     registration_timer_.start(kAdmissionInterval, [this] {
-      if (std::exchange(admission_count_, 0) == kMaxAdmissionsPerInterval) {
+      if (std::exchange(admission_count_, 0) > 0) {
         detector_.wait_for_registrations();
       }
       decide_registrations();

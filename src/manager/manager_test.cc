@@ -168,6 +168,16 @@ TEST_F(ManagerTest, HostsThatBootOneByOneAreNotReplaced) {
   EXPECT_GT(groups_.created_member_ids.size(), 240);
 }
 
+TEST_F(ManagerTest, LargeClusterSurvivesFailoverWithoutReplacements) {
+  start_cluster(150);
+  create_volumes(20);
+  for (int count = 0; count < 3; ++count) {
+    restart_manager();
+    ASSERT_TRUE(wait_for_health("ok"));
+  }
+  EXPECT_EQ(groups_.created_member_ids.size(), 480);
+}
+
 TEST_F(ManagerTest, StatusCountsMoreGroupsThanOneStepAssesses) {
   start_cluster(3);
   create_volumes(700);

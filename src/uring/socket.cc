@@ -265,11 +265,17 @@ bool Socket::is_closed_by_peer() const {
 }
 
 void Socket::close_silently() {
-  if (std::exchange(state_, State::kClosed) == State::kClosed || !descriptor_.is_valid()) {
+  const State previous_state = std::exchange(state_, State::kClosed);
+  if (previous_state == State::kClosed || !descriptor_.is_valid()) {
     return;
   }
   // The peer learns at once. The descriptor closes when the last operation has ended.
   shutdown(descriptor_.get(), SHUT_RDWR);
+  // That ends sends and receives. A cancellation by descriptor searches all of the ring's
+  // operations.
+  if (previous_state == State::kConnected) {
+    return;
+  }
   io_uring_sqe* entry =
       loop_.get_ring().add_operation([self = shared_from_this()](const io_uring_cqe&) {});
   io_uring_prep_cancel_fd(entry, descriptor_.get(), IORING_ASYNC_CANCEL_ALL);

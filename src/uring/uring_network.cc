@@ -15,6 +15,8 @@ namespace steadydisk {
 namespace {
 
 constexpr Duration kAcceptRetryDelay = 50ms;
+// A busy loop must still drain a burst of connections before their peers time out.
+constexpr int kMaxAcceptsPerIteration = 64;
 constexpr std::string_view kDescriptorPrefix = "descriptor:";
 
 class UringConnection final : public Connection {
@@ -69,19 +71,26 @@ class UringListener final : public Listener {
 
   void wait_for_connection() {
     io_uring_sqe* entry = loop_.get_ring().add_operation(
-        lifetime_.bind([this, shared = shared_](const io_uring_cqe&) { accept_connection(); }));
+        lifetime_.bind([this, shared = shared_](const io_uring_cqe&) {
+          accept_connections(kMaxAcceptsPerIteration);
+        }));
     io_uring_prep_poll_add(entry, shared_->descriptor.get(), POLLIN);
     poll_operation_ = entry->user_data;
   }
 
-  void accept_connection() {
+  void accept_connections(int max_count) {
     FileDescriptor descriptor(accept4(shared_->descriptor.get(), nullptr, nullptr, SOCK_CLOEXEC));
     if (!descriptor.is_valid()) {
       handle_accept_error(errno);
       return;
     }
     has_logged_error_ = false;
-    wait_for_connection();
+    if (max_count > 1) {
+      loop_.defer(lifetime_.bind(
+          [this, max_count, shared = shared_] { accept_connections(max_count - 1); }));
+    } else {
+      wait_for_connection();
+    }
     auto socket = std::make_shared<Socket>(loop_, "accepted on " + get_address());
     socket->adopt_descriptor(std::move(descriptor), address_);
     shared_->on_accept(std::make_unique<UringConnection>(std::move(socket)));

@@ -28,7 +28,7 @@ EmulatedFleet::~EmulatedFleet() {
 void EmulatedFleet::run_thread(uint32_t host_count, uint32_t rack_count,
                                std::promise<Result<>> started) {
   // One iteration does the work of every host, so a long one is not worth a warning.
-  const auto loop = UringEventLoop::create({.max_poll_duration = 0s});
+  const auto loop = UringEventLoop::create({.max_poll_duration = 0s, .receive_buffer_count = 2048});
   if (!loop) {
     started.set_value(tl::unexpected(loop.error()));
     return;
