@@ -11,7 +11,7 @@
 namespace steadydisk {
 namespace {
 
-constexpr int kMaxGroupsPerStep = 2048;
+constexpr int kMaxGroupsPerStep = 1024;
 constexpr Duration kStepInterval = 1ms;
 
 std::string format_name_set(const std::set<std::string>& names) {
@@ -126,7 +126,8 @@ class StatusService::StatusBuilder {
 
   proto::ClusterStatus finish_status(bool is_mass_failure) {
     if (is_mass_failure) {
-      add_cause("over a third of the hosts are down, so their copies are not being rebuilt");
+      add_cause(
+          "over a third of the hosts were down at once, so their copies are not being rebuilt");
     }
     status_.set_certificate_expiry_unix_seconds(context_.runtime.network.get_certificate_expiry());
     status_.set_group_count(state_.get_group_count());
@@ -243,7 +244,8 @@ void StatusService::run_step() {
     builder_ = std::make_unique<StatusBuilder>(context_);
     served_requests_ = std::exchange(waiting_requests_, {});
   }
-  if (builder_->add_next_groups()) {
+  // The reports that are about to arrive would outdate the assessment.
+  if (!detector_.is_gathering_reports() && builder_->add_next_groups()) {
     builder_->add_group_causes();
     builder_->add_nodes();
     builder_->add_gateways();

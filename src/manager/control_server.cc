@@ -15,9 +15,10 @@ constexpr Duration kKeepAliveInterval = 250ms;
 // A rejected peer normally closes first. Closing earlier would discard the unsent NotLeader.
 constexpr Duration kRejectionLinger = 1s;
 // Without a leader, prompt rejections would make a fleet reconnect tens of thousands of times a
-// second, to the managers that are trying to take over. Beyond this rate a connection waits.
+// second, to the managers that are trying to take over. Beyond this rate a connection gets no
+// answer until there is a leader, and its peer gives up after a second.
 constexpr int kMaxRejectionsPerInterval = 64;
-constexpr Duration kMaxDeferral = 1s;  // The peer has then given up.
+constexpr size_t kMaxDeferredMessages = 4;
 constexpr size_t kMaxQueuedBytes = size_t{128} << 20;
 
 }  // namespace
@@ -32,14 +33,31 @@ void ControlServer::set_observer(Observer* observer) {
   observer_ = observer;
   auditor_.discard_requests();
   for (const auto& [id, peer] : peers_) {
-    reject_connection(id);
+    if (!peer.is_deferred) {
+      reject_connection(id);
+    }
   }
   release_deferred_connections();
 }
 
 void ControlServer::release_deferred_connections() {
-  for (DeferredConnection& deferred : std::exchange(deferred_connections_, {})) {
-    add_peer(std::move(deferred.connection));
+  std::vector<ConnectionId> ids;
+  for (const auto& [id, peer] : peers_) {
+    if (peer.is_deferred) {
+      ids.push_back(id);
+    }
+  }
+  for (const ConnectionId id : ids) {
+    if (observer_ == nullptr) {
+      reject_connection(id);
+      continue;
+    }
+    peers_.at(id).is_deferred = false;
+    for (const Message& message : std::exchange(peers_.at(id).deferred_messages, {})) {
+      if (peers_.contains(id)) {
+        handle_message(id, message);
+      }
+    }
   }
 }
 
@@ -54,14 +72,6 @@ void ControlServer::send_message(ConnectionId id, const proto::FromManager& mess
 }
 
 void ControlServer::accept_connection(std::unique_ptr<Connection> connection) {
-  if (observer_ == nullptr && ++rejection_count_ > kMaxRejectionsPerInterval) {
-    deferred_connections_.push_back({std::move(connection), runtime_.loop.get_time()});
-  } else {
-    add_peer(std::move(connection));
-  }
-}
-
-void ControlServer::add_peer(std::unique_ptr<Connection> connection) {
   const ConnectionId id = next_id_++;
   peers_[id].identity = connection->get_peer_identity();
   peers_[id].channel = std::make_unique<Channel>(
@@ -69,7 +79,9 @@ void ControlServer::add_peer(std::unique_ptr<Connection> connection) {
       Channel::Handlers{
           .on_message = [this, id](Message&& message) { handle_message(id, message); },
           .on_close = [this, id](const Error&) { drop_connection(id); }});
-  if (observer_ == nullptr) {
+  if (observer_ == nullptr && ++rejection_count_ > kMaxRejectionsPerInterval) {
+    peers_[id].is_deferred = true;
+  } else if (observer_ == nullptr) {
     reject_connection(id);
   }
   if (!timer_.is_pending()) {
@@ -80,6 +92,13 @@ void ControlServer::add_peer(std::unique_ptr<Connection> connection) {
 void ControlServer::handle_message(ConnectionId id, const Message& message) {
   Peer& peer = peers_.at(id);
   if (peer.rejection_time) {
+    return;
+  }
+  if (peer.is_deferred) {
+    peer.deferred_messages.push_back(message);
+    if (peer.deferred_messages.size() > kMaxDeferredMessages) {
+      reject_connection(id);
+    }
     return;
   }
   const auto request = parse_control_frame<proto::ToManager>(message);
@@ -132,7 +151,7 @@ void ControlServer::send_failure(ConnectionId id, const proto::ToManager& reques
 }
 
 void ControlServer::drop_connection(ConnectionId id) {
-  const bool is_observed = !peers_.at(id).rejection_time;
+  const bool is_observed = !peers_.at(id).rejection_time && !peers_.at(id).is_deferred;
   peers_.erase(id);
   if (is_observed) {
     observer_->handle_close(id);
@@ -144,6 +163,8 @@ void ControlServer::reject_connection(ConnectionId id) {
   message.mutable_not_leader();
   send_message(id, message);
   Peer& peer = peers_.at(id);
+  peer.is_deferred = false;
+  peer.deferred_messages.clear();
   peer.rejection_time = peer.rejection_time.value_or(runtime_.loop.get_time());
 }
 
@@ -155,7 +176,7 @@ void ControlServer::send_keep_alives() {
     if (peer.rejection_time ? runtime_.loop.get_time() - *peer.rejection_time > kRejectionLinger
                             : peer.channel->get_queued_bytes() > kMaxQueuedBytes) {
       expired_ids.push_back(id);
-    } else {
+    } else if (!peer.is_deferred) {
       send_message(id, message);
     }
   }
@@ -163,10 +184,7 @@ void ControlServer::send_keep_alives() {
     drop_connection(id);
   }
   rejection_count_ = 0;
-  std::erase_if(deferred_connections_, [&](const DeferredConnection& deferred) {
-    return runtime_.loop.get_time() - deferred.arrival_time > kMaxDeferral;
-  });
-  if (!peers_.empty() || !deferred_connections_.empty()) {
+  if (!peers_.empty()) {
     timer_.start(kKeepAliveInterval, [this] { send_keep_alives(); });
   }
 }

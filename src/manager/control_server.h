@@ -30,7 +30,8 @@ class ControlServer {
       : runtime_(runtime), auditor_(audit_log), timer_(runtime.loop) {}
 
   Result<> listen_on(const std::string& address);
-  // Every existing connection gets NotLeader, so an observer sees whole connections only.
+  // Every connection that is not deferred gets NotLeader, so an observer sees whole connections
+  // only.
   void set_observer(Observer* observer);
   // Answers the connections that a standby has left waiting. Call it when a leader has appeared.
   void release_deferred_connections();
@@ -44,15 +45,11 @@ class ControlServer {
     std::unique_ptr<Channel> channel;
     std::optional<Instant> rejection_time;
     const PeerIdentity* identity = nullptr;  // The channel owns it. Null without TLS.
-  };
-
-  struct DeferredConnection {
-    std::unique_ptr<Connection> connection;
-    Instant arrival_time;
+    bool is_deferred = false;
+    std::vector<Message> deferred_messages;
   };
 
   void accept_connection(std::unique_ptr<Connection> connection);
-  void add_peer(std::unique_ptr<Connection> connection);
   void handle_message(ConnectionId id, const Message& message);
   void handle_audit_result(ConnectionId id, const proto::ToManager& request,
                            const Result<>& result);
@@ -66,7 +63,6 @@ class ControlServer {
   Observer* observer_ = nullptr;
   std::unique_ptr<Listener> listener_;
   std::map<ConnectionId, Peer> peers_;
-  std::vector<DeferredConnection> deferred_connections_;
   int rejection_count_ = 0;  // Since the last keep-alive.
   ConnectionId next_id_ = 1;
   Timer timer_;
