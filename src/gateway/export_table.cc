@@ -164,6 +164,14 @@ bool ExportTable::promote_standbys(uint64_t consistency_group_id) {
   return true;
 }
 
+proto::GatewayInventory ExportTable::collect_inventory() const {
+  proto::GatewayInventory inventory;
+  for (const auto& [volume_id, entry] : entries_) {
+    *inventory.add_volumes() = entry.assignment;
+  }
+  return inventory;
+}
+
 uint64_t ExportTable::advance_attachments(uint64_t durable_restart_count) {
   uint64_t highest_required_count = 0;
   for (const uint64_t volume_id : starting_volume_ids_) {

@@ -21,6 +21,7 @@ class ExportTable {
   void apply_update(const proto::AssignmentUpdate& update);
   // Appends the field `volumes` to a serialized GatewayState.
   void append_assignments(std::string& state) const;
+  proto::GatewayInventory collect_inventory() const;
   size_t get_volume_count() const { return entries_.size(); }
 
   // Starts the fences that `durable_restart_count` allows, and serves each consistency group whose

@@ -112,7 +112,17 @@ class Gateway::Implementation {
     registration.set_cluster_id(cluster_id_);
     registration.set_name(options_.name);
     registration.set_session_id(session_id_);
+    const proto::GatewayInventory inventory = collect_inventory();
+    for (const proto::VolumeAssignment& assignment : inventory.volumes()) {
+      proto::VolumeGrant& grant = *registration.add_grants();
+      grant.set_volume_id(assignment.volume_id());
+      grant.set_grant(assignment.grant());
+    }
     manager_link_->send(message);
+  }
+
+  proto::GatewayInventory collect_inventory() const {
+    return exports_ ? exports_->collect_inventory() : proto::GatewayInventory();
   }
 
   void handle_message(const proto::FromManager& message) {
@@ -121,6 +131,10 @@ class Gateway::Implementation {
                           message.registration_failure().message()});
     } else if (message.has_gateway_registered()) {
       handle_registration(message.gateway_registered().cluster_id());
+    } else if (message.has_inventory_request()) {
+      proto::ToManager reply;
+      *reply.mutable_gateway_inventory() = collect_inventory();
+      manager_link_->send(reply);
     } else if (!is_registered_) {
       return;
     } else if (message.has_directory_update()) {

@@ -43,6 +43,18 @@ struct FillProgress {
   STEADYDISK_FIELDS(indexes, cursor, required_index)
 };
 
+// What the manager said about the group when it created the member. See proto::ReplicaLabel.
+struct ReplicaLabel {
+  uint64_t volume_id = 0;
+  uint32_t group_index = 0;
+  uint64_t volume_size_bytes = 0;
+  uint64_t origin_volume_id = 0;
+  SnapshotEpoch origin_snapshot_epoch = 0;
+
+  STEADYDISK_FIELDS(volume_id, group_index, volume_size_bytes, origin_volume_id,
+                    origin_snapshot_epoch)
+};
+
 // A member's own durable state, which is not replicated.
 struct ReplicaMetadata {
   // The member has refused, or will refuse, every entry of a primary with a lower term.
@@ -53,8 +65,9 @@ struct ReplicaMetadata {
   std::optional<RestartRecord> restart;
   // In a clone, how far the member has copied its origin.
   VersionCursor base_cursor;
+  ReplicaLabel label;
 
-  STEADYDISK_FIELDS(promised_term, gaps, fill, restart, base_cursor)
+  STEADYDISK_FIELDS(promised_term, gaps, fill, restart, base_cursor, label)
 };
 
 }  // namespace steadydisk

@@ -159,8 +159,11 @@ void AdminService::advance_operation(Operation& operation) {
       Duration(1s) /
       std::max(kMinTasksPerSecond, kTasksPerSecondPerNode * std::ssize(context_.state.get_nodes()));
   operation.next_start_time = std::max(operation.next_start_time, now - kMaxStartBurst);
-  while (operation.started_count < operation.tasks.size() && operation.next_start_time <= now &&
-         operation.running.size() < kMaxRunningTasks &&
+  have_nodes_reported_ = have_nodes_reported_ || std::ranges::count(context_.state.get_nodes(),
+                                                                    NodeState::Liveness::kUnknown,
+                                                                    &NodeState::liveness) == 0;
+  while (have_nodes_reported_ && operation.started_count < operation.tasks.size() &&
+         operation.next_start_time <= now && operation.running.size() < kMaxRunningTasks &&
          context_.state.get_writer().get_backlog() < kMaxCatalogBacklog) {
     operation.next_start_time += start_interval;
     std::unique_ptr<AdminTask> task = std::move(operation.tasks[operation.started_count++]);

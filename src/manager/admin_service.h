@@ -48,6 +48,8 @@ class AdminService {
   StatusService status_;
   SnapshotScheduler scheduler_;
   std::list<Operation> operations_;
+  // Tasks wait for it: the reports may show that the catalog is old, and its next epochs used.
+  bool have_nodes_reported_ = false;
   Instant last_progress_time_;
   Timer timer_;
 };

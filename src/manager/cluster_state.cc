@@ -161,22 +161,8 @@ uint64_t ClusterState::allocate_id() {
   return cluster_.next_id() - 1;
 }
 
-bool ClusterState::was_id_issued(uint64_t id) const {
-  return id < cluster_.next_id() && std::ranges::none_of(cluster_.unknown_ids(), [&](auto& range) {
-           return range.begin() <= id && id < range.end();
-         });
-}
-
-void ClusterState::skip_unknown_id(uint64_t id) {
-  if (id < cluster_.next_id()) {
-    return;
-  }
-  if (cluster_.unknown_ids().empty() ||
-      cluster_.unknown_ids().rbegin()->end() != cluster_.next_id()) {
-    cluster_.add_unknown_ids()->set_begin(cluster_.next_id());
-  }
-  cluster_.mutable_unknown_ids()->rbegin()->set_end(id + 1);
-  cluster_.set_next_id(id + 1);
+void ClusterState::request_restore() {
+  cluster_.set_is_restoring(true);
   writer_.put_record(cluster_);
 }
 

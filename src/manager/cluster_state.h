@@ -9,6 +9,7 @@
 
 #include "catalog/catalog_loader.h"
 #include "catalog/catalog_writer.h"
+#include "catalog/id_ranges.h"
 #include "manager/cluster_model.h"
 
 namespace steadydisk {
@@ -36,9 +37,10 @@ class ClusterState {
   CatalogWriter& get_writer() { return writer_; }
   ClusterId get_cluster_id() const { return cluster_.cluster_id(); }
   uint64_t allocate_id();
-  bool was_id_issued(uint64_t id) const;
-  // Ensures that `id`, which was never issued, never will be.
-  void skip_unknown_id(uint64_t id);
+  uint64_t get_next_id() const { return cluster_.next_id(); }
+  bool was_id_issued(uint64_t id) const { return steadydisk::was_id_issued(cluster_, id); }
+  // Makes the next leader merge the catalog with what the nodes and gateways hold.
+  void request_restore();
 
   // Node ids are dense, and nodes are never removed.
   std::deque<NodeState>& get_nodes() { return nodes_; }

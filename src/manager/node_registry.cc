@@ -52,6 +52,19 @@ void raise_mark(NodeState& node, const proto::StoreMark& mark) {
   }
 }
 
+proto::ReplicaLabel make_label(const ClusterState& state, const GroupEntry& group) {
+  const VolumeState& volume = *group.volume;
+  proto::ReplicaLabel label;
+  label.set_volume_id(volume.record.id());
+  label.set_group_index(group.index);
+  label.set_volume_size_bytes(volume.get_planned_size());
+  if (volume.record.has_origin()) {
+    label.set_origin_volume_id(volume.record.origin().volume_id());
+    label.set_origin_snapshot_epoch(get_referenced_snapshot(state, volume.record.origin()).epoch());
+  }
+  return label;
+}
+
 bool has_member(const proto::GroupRecord& group, MemberId id) {
   return std::ranges::count(group.voters(), id, &proto::MemberRecord::id) > 0 ||
          std::ranges::count(group.retired(), id, &proto::MemberRecord::id) > 0;
@@ -288,6 +301,9 @@ void NodeRegistry::record_report(NodeState& node, const proto::ReplicaReport& re
   }
   node.primary_count += (report.is_primary() ? 1 : 0) - (stored.is_primary() ? 1 : 0);
   stored = report;
+  // Later reports omit these, and must compare equal.
+  stored.clear_snapshot_epoch();
+  stored.clear_grant();
   GroupEntry* group = state.find_group(report.group_id());
   if (group != nullptr) {
     state.mark_group_dirty(*group, group->record.retired().empty() ? kRoutine : kUrgent);
@@ -298,9 +314,8 @@ void NodeRegistry::record_report(NodeState& node, const proto::ReplicaReport& re
   }
   node.requested_member_ids.erase(member.id);
 
-  if (!state.was_id_issued(member.id)) {
+  if (group == nullptr && !state.was_id_issued(member.id)) {
     count_rare_path<"manager.unknown_member">();
-    state.skip_unknown_id(member.id);
     node.unknown_member_ids.insert(member.id);
   } else if (group == nullptr) {
     delete_replica(member);
@@ -327,6 +342,7 @@ void NodeRegistry::create_replica(const GroupEntry& group, const proto::MemberRe
   creation.set_group_id(group.record.id());
   creation.set_member_id(member.id());
   creation.set_start_count(member.start_count());
+  *creation.mutable_label() = make_label(context_.state, group);
   if (!group.is_ready()) {
     creation.set_has_origin(find_origin_group(context_.state, group) != nullptr);
     copy_voters(group.record, *creation.mutable_initial_voters());

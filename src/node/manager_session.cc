@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "control/heartbeat_timing.h"
+#include "node/inventory.h"
 #include "node/statistics.h"
 
 namespace steadydisk {
@@ -39,6 +40,11 @@ GroupState make_group_state(const proto::CreateReplica& creation) {
   }
   return GroupState::make_initial(std::move(membership), creation.initial_snapshot_epoch(),
                                   creation.has_origin() ? BaseState::kCopying : BaseState::kNone);
+}
+
+ReplicaLabel make_label(const proto::ReplicaLabel& label) {
+  return {label.volume_id(), label.group_index(), label.volume_size_bytes(),
+          label.origin_volume_id(), label.origin_snapshot_epoch()};
 }
 
 OriginLocation make_origin_location(const proto::OriginNotice& notice) {
@@ -91,6 +97,7 @@ void ManagerSession::send_registration() {
   heartbeat_timer_.cancel();
   report_timer_.cancel();
   registration_.set_cluster_id(parts_.identity.cluster_id);
+  registration_.set_node_id(parts_.identity.node_id);
   registration_.set_start_count(parts_.identity.start_count);
   proto::ToManager message;
   *message.mutable_register_node() = registration_;
@@ -105,6 +112,10 @@ void ManagerSession::handle_message(const proto::FromManager& message) {
     handle_registered(message.node_registered());
   } else if (message.has_node_commands() && is_registered_ && failure_.empty()) {
     handle_commands(message.node_commands());
+  } else if (message.has_inventory_request() && failure_.empty()) {
+    proto::ToManager reply;
+    *reply.mutable_node_inventory() = collect_inventory(parts_.context.store, parts_.identity);
+    link_.send(reply);
   } else if (message.has_directory_update()) {
     handle_directory(message.directory_update());
   }
@@ -136,8 +147,9 @@ void ManagerSession::handle_commands(const proto::NodeCommands& commands) {
     if (creation.start_count() != parts_.identity.start_count) {
       continue;
     }
-    const Result<> result = parts_.replicas.create_replica(
-        creation.group_id(), creation.member_id(), make_group_state(creation));
+    const Result<> result =
+        parts_.replicas.create_replica(creation.group_id(), creation.member_id(),
+                                       make_group_state(creation), make_label(creation.label()));
     if (result) {
       report_replica(creation.member_id());
     } else {
@@ -223,6 +235,10 @@ void ManagerSession::send_reports(bool is_full_report) {
     report.set_member_id(member_id);
     if (const Replica* replica = parts_.replicas.find_replica(member_id)) {
       fill_report(*replica, report);
+      if (is_full_report) {
+        report.set_snapshot_epoch(replica->get_applied_head().snapshot_epoch);
+        report.set_grant(replica->get_applied_head().fence.attachment.grant);
+      }
       reported_sizes_[member_id] = {report.used_bytes(), report.retained_bytes()};
     } else {
       // The members of a failed store are silent, but not lost: a restart may recover them.

@@ -28,12 +28,16 @@ Replica* ReplicaSet::find_next_replica(MemberId member_id) {
   return replica != replicas_.end() ? &replica->second : nullptr;
 }
 
-Result<> ReplicaSet::create_replica(GroupId group_id, MemberId member_id, GroupState state) {
+Result<> ReplicaSet::create_replica(GroupId group_id, MemberId member_id, GroupState state,
+                                    ReplicaLabel label) {
   if (is_stopped_ || index_.contains(member_id) || deleted_member_ids_.contains(member_id)) {
     return {};
   }
   return context_.store.create_replica(group_id, member_id, std::move(state))
-      .map([&](StoredReplica* stored) { start_replica(*stored, std::nullopt); });
+      .map([&](StoredReplica* stored) {
+        stored->set_metadata({.label = label});
+        start_replica(*stored, std::nullopt);
+      });
 }
 
 void ReplicaSet::delete_replica(MemberId member_id) {

@@ -22,7 +22,8 @@ class ReplicaSet {
   Replica* find_next_replica(MemberId member_id);
 
   // Does nothing if the member exists, or has been deleted since the node started.
-  Result<> create_replica(GroupId group_id, MemberId member_id, GroupState state);
+  Result<> create_replica(GroupId group_id, MemberId member_id, GroupState state,
+                          ReplicaLabel label);
   void delete_replica(MemberId member_id);
   void compare_with_record(StoreMark recorded_mark);
   // After a store failure: every member falls silent, and clients are refused.

@@ -37,6 +37,8 @@ class SimulatedEtcd {
   void set_available(bool is_available) { is_available_ = is_available; }
 
   const Items& get_items() const { return items_; }
+  // Stands for a restore from a backup.
+  void set_items(Items items) { items_ = std::move(items); }
   Revision get_revision() const { return revision_; }
   Revision get_compacted_revision() const { return compacted_revision_; }
 

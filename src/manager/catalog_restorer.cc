@@ -1,0 +1,108 @@
+#include "manager/catalog_restorer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "base/rare_path.h"
+#include "manager/leader_context.h"
+#include "restore/catalog_merge.h"
+
+namespace steadydisk {
+namespace {
+
+// The merge starts when no further process has answered for this long. One that answers later, and
+// is ahead of the result, starts another.
+constexpr Duration kQuietPeriod = 5s;
+
+template <typename Record>
+void write_changes(CatalogWriter& writer, const std::vector<Record>& old_records,
+                   const std::vector<Record>& new_records) {
+  std::map<std::string, const Record*> stale_records;
+  for (const Record& record : old_records) {
+    stale_records[make_key(record)] = &record;
+  }
+  for (const Record& record : new_records) {
+    const auto old = stale_records.extract(make_key(record));
+    if (!old || old.mapped()->SerializeAsString() != record.SerializeAsString()) {
+      writer.put_record(record);
+    }
+  }
+  for (const auto& [key, record] : stale_records) {
+    writer.erase_record(*record);
+  }
+}
+
+}  // namespace
+
+CatalogRestorer::CatalogRestorer(EventLoop& loop, ControlServer& server, CatalogWriter& writer,
+                                 CatalogContents catalog, Callback<> on_done)
+    : loop_(loop),
+      server_(server),
+      writer_(writer),
+      catalog_(std::move(catalog)),
+      on_done_(std::move(on_done)),
+      timer_(loop) {}
+
+void CatalogRestorer::handle_message(ConnectionId id, const proto::ToManager& message) {
+  proto::FromManager reply;
+  const ClusterId cluster_id = catalog_.cluster->cluster_id();
+  if (message.register_node().cluster_id() == cluster_id ||
+      message.register_gateway().cluster_id() == cluster_id) {
+    registrations_[id] = message;
+    reply.mutable_inventory_request();
+    server_.send_message(id, reply);
+  } else if (message.has_admin_request()) {
+    reply.mutable_admin_reply()->set_request_id(message.admin_request().request_id());
+    *reply.mutable_admin_reply()->mutable_failure() = make_failure(
+        {ErrorCode::kUnavailable,
+         fmt::format("the catalog is older than the cluster, and is being brought up to date; {} "
+                     "nodes and {} gateways have answered",
+                     inventory_.nodes.size(), inventory_.gateways.size())});
+    server_.send_message(id, reply);
+  } else if (const auto registration = registrations_.find(id);
+             registration != registrations_.end()) {
+    record_inventory(registration->second, message);
+  }
+}
+
+void CatalogRestorer::record_inventory(const proto::ToManager& registration,
+                                       const proto::ToManager& message) {
+  bool is_new = false;
+  if (registration.has_register_node() && message.has_node_inventory()) {
+    const proto::RegisterNode& node = registration.register_node();
+    is_new = inventory_.nodes
+                 .insert_or_assign(node.store_id(),
+                                   ClusterInventory::Node{node, message.node_inventory()})
+                 .second;
+  } else if (registration.has_register_gateway() && message.has_gateway_inventory()) {
+    is_new =
+        inventory_.gateways
+            .insert_or_assign(registration.register_gateway().name(), message.gateway_inventory())
+            .second;
+  }
+  if (is_new && on_done_ && !inventory_.nodes.empty()) {
+    timer_.start(kQuietPeriod, [this] { write_catalog(); });
+  }
+}
+
+void CatalogRestorer::write_catalog() {
+  count_rare_path<"manager.catalog_restored">();
+  const CatalogContents merged = merge_inventory(
+      catalog_, inventory_, std::chrono::system_clock::to_time_t(loop_.get_wall_time()));
+  spdlog::warn(
+      "merged the catalog with the inventories of {} of {} nodes and {} of {} gateways "
+      "(volume_count={}, was {}; snapshot_count={}, was {})",
+      inventory_.nodes.size(), merged.nodes.size(), inventory_.gateways.size(),
+      merged.gateways.size(), merged.volumes.size(), catalog_.volumes.size(),
+      merged.snapshots.size(), catalog_.snapshots.size());
+  write_changes(writer_, catalog_.nodes, merged.nodes);
+  write_changes(writer_, catalog_.gateways, merged.gateways);
+  write_changes(writer_, catalog_.stripes, merged.stripes);
+  write_changes(writer_, catalog_.snapshots, merged.snapshots);
+  write_changes(writer_, catalog_.volumes, merged.volumes);
+  writer_.put_record(*merged.cluster);
+  writer_.run_when_durable(std::exchange(on_done_, nullptr));
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+
+#include "catalog/catalog_loader.h"
+#include "catalog/catalog_writer.h"
+#include "manager/control_server.h"
+#include "restore/inventory.h"
+
+namespace steadydisk {
+
+// Takes the place of the Leader while the catalog is known to be old. It commands nothing: it asks
+// the nodes and gateways what they hold, and writes the merged catalog. See
+// journal/catalog-restore.md.
+class CatalogRestorer final : public ControlServer::Observer {
+ public:
+  // `on_done` runs in a callback of `writer`, once the result is durable.
+  CatalogRestorer(EventLoop& loop, ControlServer& server, CatalogWriter& writer,
+                  CatalogContents catalog, Callback<> on_done);
+
+  void handle_message(ConnectionId id, const proto::ToManager& message) override;
+  void handle_close(ConnectionId id) override { registrations_.erase(id); }
+
+ private:
+  void record_inventory(const proto::ToManager& registration, const proto::ToManager& message);
+  void write_catalog();
+
+  EventLoop& loop_;
+  ControlServer& server_;
+  CatalogWriter& writer_;
+  CatalogContents catalog_;
+  Callback<> on_done_;
+  std::map<ConnectionId, proto::ToManager> registrations_;
+  ClusterInventory inventory_;
+  Timer timer_;
+};
+
+}  // namespace steadydisk

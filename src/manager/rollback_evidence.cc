@@ -1,0 +1,56 @@
+#include "manager/rollback_evidence.h"
+
+#include "manager/attachment_state.h"
+
+namespace steadydisk {
+namespace {
+
+uint64_t get_highest_grant(const VolumeState& volume) {
+  return is_migrating(volume) ? get_standby_grant(volume) : volume.record.grant();
+}
+
+bool is_unknown_node(const ClusterState& state, const proto::RegisterNode& request) {
+  return request.cluster_id() == state.get_cluster_id() && request.node_id() != 0 &&
+         (request.node_id() > state.get_nodes().size() ||
+          state.get_node(request.node_id()).record.store_id() == 0);
+}
+
+bool is_newer_replica(const ClusterState& state, const proto::ReplicaReport& report) {
+  const GroupEntry* group = state.find_group(report.group_id());
+  return report.member_id() >= state.get_next_id() ||
+         (group != nullptr && (report.membership_version() > 2 * group->record.generation() ||
+                               report.snapshot_epoch() > group->volume->record.snapshot_epoch() ||
+                               report.grant() > get_highest_grant(*group->volume)));
+}
+
+bool is_newer_grant(ClusterState& state, const proto::VolumeGrant& grant) {
+  const VolumeState* volume = state.find_volume(grant.volume_id());
+  return grant.volume_id() >= state.get_next_id() ||
+         (volume != nullptr && grant.grant() > get_highest_grant(*volume));
+}
+
+}  // namespace
+
+std::optional<std::string> find_rollback_evidence(ClusterState& state,
+                                                  const proto::ToManager& message) {
+  if (is_unknown_node(state, message.register_node())) {
+    return fmt::format("node '{}' has joined since", message.register_node().name());
+  }
+  if (message.node_heartbeat().is_full_report()) {
+    for (const proto::ReplicaReport& report : message.node_heartbeat().replicas()) {
+      if (is_newer_replica(state, report)) {
+        return fmt::format("group_id={} has changed since", report.group_id());
+      }
+    }
+  }
+  if (message.register_gateway().cluster_id() == state.get_cluster_id()) {
+    for (const proto::VolumeGrant& grant : message.register_gateway().grants()) {
+      if (is_newer_grant(state, grant)) {
+        return fmt::format("volume_id={} was attached since", grant.volume_id());
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace steadydisk

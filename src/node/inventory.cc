@@ -1,0 +1,67 @@
+#include "node/inventory.h"
+
+#include <algorithm>
+
+namespace steadydisk {
+namespace {
+
+void add_member(Member member, google::protobuf::RepeatedPtrField<proto::Member>& members) {
+  proto::Member& entry = *members.Add();
+  entry.set_id(member.id);
+  entry.set_node_id(member.node_id);
+}
+
+void describe_replica(const StoredReplica& stored, proto::ReplicaInventory& replica) {
+  // An entry of the tail may have committed, and its effects must not be issued again.
+  GroupState state = stored.get_applied_state();
+  for (const LogEntry& entry : stored.get_log_tail()) {
+    state.apply_entry(entry);
+  }
+  const GroupHead& head = state.head;
+  const ReplicaLabel& label = stored.get_metadata().label;
+  replica.set_group_id(stored.get_group_id());
+  replica.set_member_id(stored.get_member_id());
+  replica.mutable_label()->set_volume_id(label.volume_id);
+  replica.mutable_label()->set_group_index(label.group_index);
+  replica.mutable_label()->set_volume_size_bytes(label.volume_size_bytes);
+  replica.mutable_label()->set_origin_volume_id(label.origin_volume_id);
+  replica.mutable_label()->set_origin_snapshot_epoch(label.origin_snapshot_epoch);
+  replica.set_last_term(head.position.term);
+  replica.set_last_index(head.position.index);
+  replica.set_generation(head.membership.generation);
+  for (const Member voter : head.membership.voters) {
+    add_member(voter, *replica.mutable_voters());
+  }
+  for (const Member member : head.membership.retired) {
+    add_member(member, *replica.mutable_retired());
+  }
+  replica.set_grant(head.fence.attachment.grant);
+  replica.set_revert_epoch(head.is_reverting() ? head.fence.revert_epoch.value_or(0) : 0);
+  replica.set_is_copying(head.base_state == BaseState::kCopying);
+  replica.set_snapshot_epoch(head.snapshot_epoch);
+  for (const SnapshotCut& cut : state.snapshots) {
+    for (SnapshotEpoch epoch = cut.epochs.begin; epoch < cut.epochs.end; ++epoch) {
+      replica.add_live_epochs(epoch);
+    }
+  }
+}
+
+}  // namespace
+
+proto::NodeInventory collect_inventory(BlockStore& store, const NodeIdentity& identity) {
+  proto::NodeInventory inventory;
+  NodeId highest_node_id = identity.peers.empty() ? 0 : identity.peers.back().node_id;
+  for (const StoredReplica* stored : store.list_replicas()) {
+    proto::ReplicaInventory& replica = *inventory.add_replicas();
+    describe_replica(*stored, replica);
+    for (const auto* members : {&replica.voters(), &replica.retired()}) {
+      for (const proto::Member& member : *members) {
+        highest_node_id = std::max(highest_node_id, member.node_id());
+      }
+    }
+  }
+  inventory.set_highest_node_id(highest_node_id);
+  return inventory;
+}
+
+}  // namespace steadydisk

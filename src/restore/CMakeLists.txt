@@ -1,0 +1,1 @@
+add_component(restore DEPENDS steadydisk_catalog steadydisk_group)
