@@ -10,6 +10,7 @@ constexpr size_t kMaxQueuedPeerBytes = size_t{4} << 20;
 constexpr size_t kMaxQueuedReplyBytes = size_t{128} << 20;
 constexpr Duration kSpacePollInterval = 100ms;
 constexpr Duration kHelloTimeout = 10s;
+constexpr Duration kMaxBulkOpenDelay = 3s;
 constexpr Duration kSilentLinkTimeout = 3s;
 
 bool expects_reply(const Message& message) {
@@ -122,6 +123,7 @@ bool NodeTransport::send_on_link(NodeId node_id, Link Peer::*link_member, const 
   Link& link = peer->*link_member;
   if (!link.dialer) {
     create_dialer(link, peer->address);
+    schedule_bulk_link(node_id, *peer);
   } else if (is_link_silent(link)) {
     count_rare_path<"node.silent_link_reset">();
     link.dialer->reset_connection();
@@ -135,6 +137,17 @@ bool NodeTransport::send_on_link(NodeId node_id, Link Peer::*link_member, const 
     link.unanswered_since = runtime_.loop.get_time();
   }
   return true;
+}
+
+// Otherwise every TLS handshake of a rebuild would start at the same moment, and take cores from
+// the event loops. See journal/tls.md.
+void NodeTransport::schedule_bulk_link(NodeId node_id, Peer& peer) {
+  const bool has_tls = runtime_.network.get_certificate_expiry() != 0;
+  if (has_tls && !peer.bulk.dialer) {
+    peer.bulk_open_timer = std::make_unique<Timer>(runtime_.loop);
+    peer.bulk_open_timer->start(runtime_.random.draw_duration(0s, kMaxBulkOpenDelay),
+                                [this, node_id] { send_fetch(node_id, Ping{}); });
+  }
 }
 
 void NodeTransport::create_dialer(Link& link, const std::string& address) {

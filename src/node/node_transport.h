@@ -43,6 +43,7 @@ class NodeTransport final : public Transport {
     std::string address;
     Link foreground;
     Link bulk;
+    std::unique_ptr<Timer> bulk_open_timer;
   };
   struct AcceptedChannel {
     std::unique_ptr<Channel> channel;
@@ -53,6 +54,7 @@ class NodeTransport final : public Transport {
   Peer* find_peer(NodeId node_id) const;
   bool is_link_silent(const Link& link) const;
   bool send_on_link(NodeId node_id, Link Peer::*link_member, const Message& message);
+  void schedule_bulk_link(NodeId node_id, Peer& peer);
   void create_dialer(Link& link, const std::string& address);
   void deliver_message(ChannelId channel, Message&& message);
   // Tells the peers if the store's level has changed.
