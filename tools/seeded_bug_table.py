@@ -167,6 +167,10 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
 
 # Bugs whose interleaving the simulator rarely reaches, with the unit test that must fail instead.
 UNIT_TESTS: dict[str, UnitTest] = {
+    "join_keeps_separate_clocks": UnitTest(
+        "gateway_test", "AttachmentTest.MergesAndSplitsSnapshotClocksWithoutClosingHandles"),
+    "renewal_ignores_other_writer": UnitTest(
+        "sim_test", "VolumeScenarioTest.AbortAfterAnUnreportedPromotionEndsTheSourcesClients"),
     "changes_ignore_gaps": UnitTest(
         "sim_test", "BackupTest.MemberWithAGapDoesNotAnswerAChangeQuery"),
     "free_slot_before_record_is_durable": UnitTest(

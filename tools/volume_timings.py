@@ -16,7 +16,7 @@ import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-import nbd  # type: ignore[import]
+import nbd
 
 BINARY = os.environ.get(
     "STEADYDISK_BINARY", str(Path(__file__).resolve().parents[1] / "build/release/steadydisk"))

@@ -106,6 +106,7 @@ Result<> wait_for_copies(const CommandContext& context, const std::vector<std::s
   for (size_t index = 0; index < names.size();) {
     proto::AdminRequest request;
     request.mutable_list_volumes()->set_name(names[index]);
+    const auto start_time = std::chrono::steady_clock::now();
     const Result<proto::AdminReply> reply = context.send_request(std::move(request));
     if (!reply) {
       return make_error(reply.error().code, "cannot follow the progress of volume '{}': {}",
@@ -120,7 +121,9 @@ Result<> wait_for_copies(const CommandContext& context, const std::vector<std::s
     show_progress(fmt::format("{} of {} ({} of {}){}{}", progress.operation(), names[index],
                               index + 1, names.size(), cause.empty() ? "" : ": ", cause),
                   progress.done_bytes(), progress.total_bytes());
-    std::this_thread::sleep_for(interval);
+    // A reply lists every group, so for a large volume it occupies the manager for milliseconds.
+    const Duration request_time = std::chrono::steady_clock::now() - start_time;
+    std::this_thread::sleep_for(std::max(interval, std::min(4 * request_time, kMaxPollInterval)));
     interval = std::min(interval * 5 / 4, kMaxPollInterval);
   }
   return {};

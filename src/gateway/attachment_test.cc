@@ -113,6 +113,25 @@ TEST_F(AttachmentTest, SharesTheSnapshotClockInAConsistencyGroup) {
   EXPECT_EQ(group.mutations.back().snapshot_epoch, 5);
 }
 
+TEST_F(AttachmentTest, MergesAndSplitsSnapshotClocksWithoutClosingHandles) {
+  proto::VolumeAssignment& assignment = add_volume(2);
+  assignment.set_first_grant(1);
+  publish_assignments();
+  const auto sibling = open_volume("v2");
+  const auto regroup_and_cut = [&](uint64_t consistency_group_id, SnapshotEpoch epoch) {
+    assignment.set_consistency_group_id(consistency_group_id);
+    assignment.set_grant(assignment.grant() + 1);
+    publish_assignments();
+    nodes.groups[2000].snapshot_epoch = epoch;
+    EXPECT_TRUE(wait_for(start_write(*sibling, 0, 4096, 'a')));
+    EXPECT_TRUE(write_bytes(0, 4096, 'b'));
+  };
+  regroup_and_cut(1, 5);
+  EXPECT_EQ(group.mutations.back().snapshot_epoch, 5);
+  regroup_and_cut(3, 6);
+  EXPECT_EQ(group.mutations.back().snapshot_epoch, 5);
+}
+
 TEST_F(AttachmentTest, ExportsSnapshotsWithoutAGrant) {
   proto::VolumeAssignment& assignment = add_volume(2);
   assignment.set_grant(0);

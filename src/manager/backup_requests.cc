@@ -97,6 +97,10 @@ Result<> check_import_target(const VolumeState& volume, const proto::ChangeImpor
     return make_error(ErrorCode::kUnavailable, "volume '{}' has a pending snapshot; try again",
                       record.name());
   }
+  if (record.target_size_bytes() != 0) {
+    return make_error(ErrorCode::kFailedPrecondition, "volume '{}' is being resized",
+                      record.name());
+  }
   if (record.size_bytes() != request.size_bytes()) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the stream has size_bytes={}, but volume '{}' has {}{}",

@@ -224,14 +224,19 @@ Result<AdminTasks> plan_volume_creation(const AdminContext& context,
                                         const proto::CreateVolumes& request, uint64_t request_id) {
   return validate_name_list({request.names().begin(), request.names().end()})
       .and_then([&] { return validate_creation(context.state, request, request_id); })
-      .and_then([&] { return make_volume_record(context.state, request); })
-      .map([&](const proto::VolumeRecord& common_record) {
+      .and_then([&]() -> Result<AdminTasks> {
         AdminTasks tasks;
         for (const std::string& name : request.names()) {
-          proto::VolumeRecord record = common_record;
-          record.set_name(name);
-          record.set_create_request_id(request_id);
-          tasks.push_back(std::make_unique<CreateVolumeTask>(context, std::move(record)));
+          // If an earlier attempt has created the volume, its origin may be gone by now.
+          const VolumeState* existing = context.state.find_volume(name);
+          Result<proto::VolumeRecord> record =
+              existing != nullptr ? existing->record : make_volume_record(context.state, request);
+          if (!record) {
+            return tl::unexpected(record.error());
+          }
+          record->set_name(name);
+          record->set_create_request_id(request_id);
+          tasks.push_back(std::make_unique<CreateVolumeTask>(context, std::move(*record)));
         }
         return tasks;
       });

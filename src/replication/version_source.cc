@@ -57,8 +57,7 @@ void VersionSource::handle_fetch(ChannelId channel, FetchRequest&& request) {
                   [this, channel, arrival_time, origin,
                    reply = std::move(reply)](VersionData versions) mutable {
                     if (versions.corrupt_versions.empty()) {
-                      reply.batch = origin ? make_base_batch(std::move(versions.batch),
-                                                             origin->snapshot_epoch)
+                      reply.batch = origin ? make_base_batch(versions.batch, origin->snapshot_epoch)
                                            : std::move(versions.batch);
                     }
                     reply.service_time_us =
@@ -96,7 +95,7 @@ bool VersionSource::resolve_query(VersionQuery& query,
          (!query.indexes.contains(kBaseIndex) || query.end_block <= get_base_end(context_));
 }
 
-std::optional<VersionBatch> VersionSource::make_base_batch(VersionBatch batch,
+std::optional<VersionBatch> VersionSource::make_base_batch(const VersionBatch& batch,
                                                            SnapshotEpoch epoch) const {
   const std::optional<LogIndex> index = context_.log.get_applied_state().find_snapshot(epoch);
   if (!index) {

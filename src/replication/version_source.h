@@ -25,7 +25,8 @@ class VersionSource {
   bool resolve_query(VersionQuery& query, const std::optional<OriginFetch>& origin) const;
   bool holds_indexes(const IntervalSet& indexes) const;
   // Keeps the versions that the snapshot resolves to, as base versions. None if it was deleted.
-  std::optional<VersionBatch> make_base_batch(VersionBatch batch, SnapshotEpoch epoch) const;
+  // It rearranges the bytes of `batch.data`, which the result shares.
+  std::optional<VersionBatch> make_base_batch(const VersionBatch& batch, SnapshotEpoch epoch) const;
   // Starts the repair of the corrupt versions that it finds.
   void read_step(VersionQuery query, std::unique_ptr<BackgroundScheduler::Permit> permit,
                  Callback<VersionData> on_done);
