@@ -1,5 +1,7 @@
 #include "control/manager_link.h"
 
+#include <spdlog/spdlog.h>
+
 #include "control/control_frame.h"
 
 namespace steadydisk {
@@ -9,6 +11,7 @@ namespace {
 constexpr Duration kSilenceTimeout = 1s;
 constexpr Duration kMinRoundDelay = 50ms;
 constexpr Duration kMaxRoundDelay = 100ms;
+constexpr Duration kWarningInterval = 10s;
 
 }  // namespace
 
@@ -69,9 +72,22 @@ void ManagerLink::advance_address(std::string_view reason) {
   last_error_ = fmt::format("manager {}: {}", addresses_[address_index_], reason);
   channel_.reset();
   address_index_ = (address_index_ + 1) % addresses_.size();
+  round_errors_ += "; " + last_error_;
+  if (address_index_ == 0) {
+    warn_if_leaderless();
+    round_errors_.clear();
+  }
   const Duration delay =
       address_index_ == 0 ? runtime_.random.draw_duration(kMinRoundDelay, kMaxRoundDelay) : 0s;
   timer_.start(delay, [this] { open_channel(); });
+}
+
+void ManagerLink::warn_if_leaderless() {
+  const Instant now = runtime_.loop.get_time();
+  if (now - std::max(last_warning_time_, last_leader_time_) >= kWarningInterval) {
+    last_warning_time_ = now;
+    spdlog::warn("no leading manager is reachable{}", round_errors_);
+  }
 }
 
 }  // namespace steadydisk

@@ -38,12 +38,15 @@ class ManagerLink {
   void handle_message(const Message& message);
   void restart_silence_timer();
   void advance_address(std::string_view reason);
+  void warn_if_leaderless();
 
   Runtime runtime_;
   std::vector<std::string> addresses_;
   Handlers handlers_;
   size_t address_index_ = 0;
   std::string last_error_;
+  std::string round_errors_;  // Of each address in the current round.
+  Instant last_warning_time_ = runtime_.loop.get_time();
   Instant last_leader_time_ = Instant::min();
   Timer timer_;  // The silence timeout while there is a channel, otherwise the connect delay.
   std::unique_ptr<Channel> channel_;
