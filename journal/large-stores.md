@@ -65,7 +65,7 @@ did the same.
 | --- | --- | --- | --- |
 | | 6 GiB, no deletion | 0.66 | |
 | Steps of 1,024 versions, paced only by the scheduler | 4 TB | 1.39 | 16 |
-| Steps of 256, each followed by a pause of seven times its duration | 512 GiB | 0.66 | 1.4 |
+| Steps of 256, each followed by a pause of seven times its duration | 4 TB | 0.66 | 1.7 |
 
-A nightly deletion on a full 4 TB store frees about 240 GB, so it now takes about three minutes. An
+A nightly deletion on a full 4 TB store frees about 240 GB, so it now takes about two and a half minutes, by calculation. An
 idle node does not pause.

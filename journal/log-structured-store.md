@@ -47,8 +47,6 @@ Both use the same map. The difference in memory is the queue of checkpoint frame
 log-structured store would have too. The fresh log's peak already includes some cleaning; in a
 shorter run without any it reached 76,600.
 
-DISK_SECTION
-
 ## Tuning the cleaner
 
 Aged, as above. One run each, six at a time.
