@@ -127,10 +127,14 @@ void EtcdClient::finish_attempt(Call& call) {
   if (call.status.ok()) {
     return call.on_done(call.response.get());
   }
-  call.on_done(
+  const auto error =
       make_error(is_refusal(call.status) ? ErrorCode::kInvalidArgument : ErrorCode::kUnavailable,
                  "etcd {} on endpoint={}: {}", call.method.name,
-                 endpoints_[call.endpoint_index].address, call.status.error_message()));
+                 endpoints_[call.endpoint_index].address, call.status.error_message());
+  if (!is_refusal(call.status)) {
+    warning_.log_warning(loop_.get_time(), error.value().message);
+  }
+  call.on_done(error);
 }
 
 void EtcdClient::forward_completions() {

@@ -16,6 +16,7 @@
 #include "base/callback.h"
 #include "base/result.h"
 #include "base/time.h"
+#include "io/throttled_warning.h"
 #include "uring/uring_event_loop.h"
 
 namespace steadydisk::etcd {
@@ -69,6 +70,7 @@ class EtcdClient {
   std::vector<Endpoint> endpoints_;
   size_t endpoint_index_ = 0;
   std::map<Call*, std::unique_ptr<Call>> calls_;
+  ThrottledWarning warning_;
   Lifetime lifetime_;
   std::thread completion_thread_;
 };

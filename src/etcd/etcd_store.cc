@@ -125,13 +125,9 @@ class EtcdStore final : public KeyValueStore {
   void compact_history(Revision revision) override {
     CompactionRequest request;
     request.set_revision(revision);
-    client_.call_method<CompactionResponse>(
-        kCompact, std::move(request), [](const Result<CompactionResponse>& response) {
-          // A refusal means that the revision is already compacted.
-          if (!response && response.error().code == ErrorCode::kUnavailable) {
-            spdlog::warn("{}", response.error().message);
-          }
-        });
+    // A refusal means that the revision is already compacted, and the client logs any other
+    // failure.
+    client_.call_method<CompactionResponse>(kCompact, std::move(request), [](const auto&) {});
   }
 
  private:
