@@ -61,6 +61,11 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "The cluster is {{ $value | humanizePercentage }} full"}
+      - alert: SteadydiskScheduleFailing
+        expr: steadydisk_failed_schedules > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} snapshot schedules are failing"}
       - alert: SteadydiskCertificateExpiring
         expr: steadydisk_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -21,6 +21,10 @@ std::vector<TableRow> make_summary_rows(const proto::ClusterStatus& status) {
   if (status.reclaim_backlog_bytes() > 0) {
     rows.push_back({"Reclaiming:", "up to " + format_size(status.reclaim_backlog_bytes())});
   }
+  if (!status.failed_schedules().empty()) {
+    rows.push_back(
+        {"Failed schedules:", fmt::format("{}", fmt::join(status.failed_schedules(), ", "))});
+  }
   if (status.moving_group_count() > 0) {
     rows.push_back({"Moving:", fmt::format("{} copies", status.moving_group_count())});
   }

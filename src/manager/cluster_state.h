@@ -105,6 +105,9 @@ class ClusterState {
   void mark_group_settled(const GroupEntry& group);
   const absl::btree_set<GroupId>& get_unsettled_group_ids() const { return unsettled_group_ids_; }
 
+  // By name. SnapshotScheduler maintains it for the status.
+  absl::btree_set<std::string>& get_failed_schedules() { return failed_schedules_; }
+
   const proto::DeletionRecord* find_deletion(uint64_t request_id) const;
   void add_deletion(uint64_t request_id);
 
@@ -125,6 +128,7 @@ class ClusterState {
   std::deque<NodeState> nodes_;
   std::map<std::string, GatewayState> gateways_;
   absl::btree_set<std::string> dirty_gateway_names_;
+  absl::btree_set<std::string> failed_schedules_;
   std::map<VolumeId, VolumeState> volumes_;
   VolumeId last_loaded_volume_id_ = 0;
   std::map<std::string, VolumeState*> volumes_by_name_;

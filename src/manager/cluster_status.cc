@@ -129,6 +129,9 @@ class StatusService::StatusBuilder {
       add_cause(
           "over a third of the hosts were down at once, so their copies are not being rebuilt");
     }
+    for (const std::string& name : context_.state.get_failed_schedules()) {
+      status_.add_failed_schedules(name);
+    }
     status_.set_certificate_expiry_unix_seconds(context_.runtime.network.get_certificate_expiry());
     status_.set_group_count(state_.get_group_count());
     status_.set_volume_count(state_.get_volumes().size());

@@ -95,6 +95,9 @@ SnapshotScheduler::SnapshotScheduler(const LeaderContext& context, Executor exec
 void SnapshotScheduler::load_schedules(const std::vector<proto::Schedule>& schedules) {
   for (const proto::Schedule& schedule : schedules) {
     entries_[schedule.name()].record = schedule;
+    if (!schedule.last_error().empty()) {
+      context_.state.get_failed_schedules().insert(schedule.name());
+    }
   }
   timer_.start(kCheckInterval, [this] { check_schedules(); });
 }
@@ -112,6 +115,7 @@ Result<> SnapshotScheduler::change_schedules(const proto::ChangeSchedules& reque
                         request.delete_name());
     }
     context_.state.get_writer().erase_record(node.mapped().record);
+    context_.state.get_failed_schedules().erase(node.key());
   }
   for (const auto& [name, entry] : entries_) {
     *reply.add_schedules() = entry.record;
@@ -135,7 +139,7 @@ Result<> SnapshotScheduler::set_schedule(const proto::Schedule& schedule) {
                        : find_due_time(schedule, get_unix_seconds(context_)) +
                              static_cast<int64_t>(schedule.interval_seconds()));
     entry.record.set_last_run_unix_seconds(previous.last_run_unix_seconds());
-    entry.record.clear_last_error();
+    entry.record.set_last_error(previous.last_error());
     entry.retry_time = {};
     context_.state.get_writer().put_record(entry.record);
     timer_.start(kCheckInterval, [this] { check_schedules(); });
@@ -186,7 +190,9 @@ void SnapshotScheduler::finish_run(Entry& entry, int64_t due_time, const Result<
     record.set_next_run_unix_seconds(find_due_time(record, due_time) +
                                      static_cast<int64_t>(record.interval_seconds()));
     record.clear_last_error();
+    context_.state.get_failed_schedules().erase(record.name());
   } else {
+    context_.state.get_failed_schedules().insert(record.name());
     record.set_last_error(result.error().message.substr(0, kMaxErrorLength));
     spdlog::warn("schedule '{}' failed: {}", record.name(), record.last_error());
     entry.retry_time =

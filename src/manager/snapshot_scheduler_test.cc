@@ -92,6 +92,8 @@ TEST_F(SnapshotSchedulerTest, FailedRunsAreReportedAndDeleteNothing) {
   kill_node(2);
   world_.run_for(2min);
   EXPECT_THAT(get_schedule().last_error(), HasSubstr("was not snapshotted"));
+  restart_manager();
+  EXPECT_THAT(get_status().failed_schedules(), Contains("auto"));
   EXPECT_THAT(list_snapshots("v1"), Contains(names.front()));
 
   start_node(0);
@@ -99,6 +101,7 @@ TEST_F(SnapshotSchedulerTest, FailedRunsAreReportedAndDeleteNothing) {
   start_node(2);
   wait_for_run();
   EXPECT_EQ(get_schedule().last_error(), "");
+  EXPECT_EQ(get_status().failed_schedules_size(), 0);
   EXPECT_THAT(list_snapshots("v1"), AllOf(SizeIs(1), Not(Contains(names.front()))));
 }
 

@@ -95,6 +95,8 @@ void add_cluster(const proto::ClusterStatus& status, MetricSet& metrics) {
                     status.unavailable_group_count());
   metrics.add_value("moving_groups", "Groups with a copy that is moving between live nodes.",
                     status.moving_group_count());
+  metrics.add_value("failed_schedules", "Snapshot schedules whose latest attempt failed.",
+                    status.failed_schedules_size());
   metrics.add_value("used_bytes", "Space in use on the live nodes.", status.used_bytes());
   metrics.add_value("capacity_bytes", "Capacity of the live nodes.", status.capacity_bytes());
   metrics.add_value("rebuild_remaining_bytes", "Data that rebuilds have yet to copy.",
