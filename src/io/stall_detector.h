@@ -12,6 +12,8 @@ class StallDetector {
  public:
   static constexpr Duration kStallThreshold = 2ms;
 
+  // Earlier work, such as formatting a store, does not count as a stall.
+  void start_detection(Instant now) { last_end_time_ = now; }
   // `due_time` is the start of the iteration, or the earliest timer deadline if that is earlier.
   void record_iteration(Instant due_time, Instant end_time);
 

@@ -28,6 +28,7 @@ constexpr Duration kMassFailureHoldTime = 30s;
 // A timeout grows by this multiple of the heartbeats' jitter, which halves in about 4 s.
 constexpr int kJitterRatio = 4;
 constexpr int kJitterDecayDivisor = 256;
+constexpr Duration kIdleAllowance = 20ms;  // The most that a cluster without overload shows.
 // A slow node's mean device delay exceeds both this floor and a multiple of the median.
 constexpr double kMinSlowDelayUs = 3000;
 constexpr double kSlowDelayRatio = 5;
@@ -144,10 +145,12 @@ void FailureDetector::update_overload_allowance() {
 }
 
 void FailureDetector::detect_silence() {
+  // An early replacement only improves latency, so a slight overload suffices to give it up.
+  const Duration cluster_allowance = kJitterRatio * (overload_allowance_ - kIdleAllowance);
   const Instant now = context_.get_time();
   for (NodeState& node : context_.state.get_nodes()) {
     // A node's own jitter delays only the early replacement, which then cannot flap.
-    const Duration allowance = std::max(overload_allowance_, kJitterRatio * node.heartbeat_jitter);
+    const Duration allowance = std::max(cluster_allowance, kJitterRatio * node.heartbeat_jitter);
     const Instant late_time = std::min(
         get_down_time(node), node.deadline + allowance - context_.options.node_timeout * 2 / 3);
     const bool was_late = std::exchange(node.is_late, now > late_time);

@@ -12,6 +12,9 @@ namespace {
 
 // Longer than the delay of a node's report, so each tick sees the transfers of the one before.
 constexpr Duration kTickInterval = 250ms;
+// Longer than the interval between a gateway's handoffs of one group.
+constexpr Duration kReversalWindow = 15s;
+constexpr Duration kMaxBackoff = 1h;
 constexpr size_t kMaxTransferCount = 256;
 constexpr size_t kMaxSourcesPerTick = 16;
 // Each transfer delays the writes in flight in its group by about one more write.
@@ -32,6 +35,7 @@ void PrimaryBalancer::run_tick() {
   timer_.start(kTickInterval, [this] { run_tick(); });
   const std::deque<NodeState>& nodes = context_.state.get_nodes();
   primary_count_changes_.assign(nodes.size(), 0);
+  detect_reversed_transfers();
   double lowest_fraction = 1;
   for (const NodeState& node : nodes) {
     if (is_stable(node) && node.voter_count > 0) {
@@ -54,8 +58,26 @@ void PrimaryBalancer::run_tick() {
   }
 }
 
+void PrimaryBalancer::detect_reversed_transfers() {
+  const Instant now = context_.get_time();
+  histories_.resize(context_.state.get_nodes().size());
+  for (const NodeState& node : context_.state.get_nodes()) {
+    TargetHistory& history = histories_[node.record.id() - 1];
+    if (node.primary_count < std::exchange(history.primary_count, node.primary_count) &&
+        now < history.reversal_end_time) {
+      count_rare_path<"manager.primary_transfer_reversed">();
+      const bool is_repeated = now < history.resume_time + 4 * kReversalWindow;
+      history.backoff = std::max(context_.options.rebalance_delay,
+                                 is_repeated ? std::min(4 * history.backoff, kMaxBackoff) : 0ns);
+      history.resume_time = now + history.backoff;
+      history.reversal_end_time = now;
+    }
+  }
+}
+
 bool PrimaryBalancer::is_stable(const NodeState& node) const {
   return node.is_up() && !node.is_leaving() &&
+         context_.get_time() >= histories_[node.record.id() - 1].resume_time &&
          context_.get_time() - node.last_irregularity_time >= context_.options.rebalance_delay;
 }
 
@@ -112,6 +134,8 @@ void PrimaryBalancer::start_transfer(GroupId group_id, const NodeState& source, 
   count_rare_path<"manager.primary_transfer">();
   --primary_count_changes_[source.record.id() - 1];
   ++primary_count_changes_[successor.node_id - 1];
+  histories_[source.record.id() - 1].reversal_end_time = context_.get_time();
+  histories_[successor.node_id - 1].reversal_end_time = context_.get_time() + kReversalWindow;
   transfers_[group_id] =
       std::make_unique<GroupCommand>(context_.pool, group_id, successor,
                                      [this, group_id, successor](const Result<CommitReply>& reply) {

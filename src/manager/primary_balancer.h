@@ -14,7 +14,16 @@ class PrimaryBalancer {
   explicit PrimaryBalancer(const LeaderContext& context);
 
  private:
+  // A gateway moves primaries off a node that only it finds slow, such as one behind a slow link.
+  struct TargetHistory {
+    uint32_t primary_count = 0;  // At the last tick.
+    Instant reversal_end_time;   // Until then, a lost primary counts as a reversed transfer.
+    Instant resume_time;         // Until then, the node is no target.
+    Duration backoff{};
+  };
+
   void run_tick();
+  void detect_reversed_transfers();
   bool is_stable(const NodeState& node) const;
   // The fraction of its groups that `node` leads after this tick's transfers and `change` more.
   double get_primary_fraction(const NodeState& node, int change = 0) const;
@@ -28,6 +37,7 @@ class PrimaryBalancer {
   const LeaderContext& context_;
   std::map<GroupId, std::unique_ptr<GroupCommand>> transfers_;
   std::vector<int> primary_count_changes_;  // In this tick, by node id - 1.
+  std::vector<TargetHistory> histories_;    // By node id - 1.
   Timer timer_;
 };
 

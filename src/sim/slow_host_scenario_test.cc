@@ -67,6 +67,26 @@ TEST_F(SlowHostTest, SlowPrimaryHandsOffOnceAndStaysAVoter) {
   EXPECT_TRUE(is_voter(voters[0]));
 }
 
+// The manager does not see the link, so it finds the node fit to lead.
+TEST_F(SlowHostTest, BalancerStopsReturningPrimariesToANodeBehindASlowLink) {
+  ASSERT_TRUE(execute_request("create_volumes { names: 'wide' size_bytes: 33554432 }"));
+  ASSERT_TRUE(execute_request("attach_volumes { names: 'wide' gateway: 'gateway0' }"));
+  const std::unique_ptr<Volume> wide_volume = open_export("wide");
+  const auto write_all_groups = [&](Duration duration) {
+    for (int count = 0; count < duration / 50ms; ++count) {
+      for (uint64_t index = 0; index < 8; ++index) {
+        wide_volume->write_zeroes(index * kExtentSize, kBlockSize, [](const Result<>&) {});
+      }
+      world.run_for(50ms);
+    }
+    return get_gateway_statistics().handoff_count();
+  };
+  world.get_network().set_host_delay(voters[0]->get_name(), 5ms);
+  const uint64_t initial_count = write_all_groups(100s);
+  EXPECT_GT(initial_count, 0);
+  EXPECT_LE(write_all_groups(100s), initial_count + 2);
+}
+
 TEST_F(SlowHostTest, DeviceStallsCauseNoHandoffAndNoLateWrite) {
   for (int count = 0; count < 20; ++count) {
     voters[0]->get_disk().set_hanging(true);

@@ -30,6 +30,8 @@ class SimulatedNetwork {
 
   Options& get_options() { return options_; }
 
+  // Adds `delay` to all data that `host` sends.
+  void set_host_delay(const std::string& host, Duration delay) { host_delays_[host] = delay; }
   // Holds back everything that host `source` sends to host `destination`, including connection
   // attempts and closes. As with TCP, the stream continues without loss once it is unblocked.
   void set_link_blocked(const std::string& source, const std::string& destination, bool is_blocked);
@@ -47,6 +49,10 @@ class SimulatedNetwork {
   void close_sockets(SimulatedProcess& process, bool is_power_loss);
   void power_on_host(const std::string& host);
   bool is_reachable(const std::string& source, const std::string& destination) const;
+  Duration get_host_delay(const std::string& host) const {
+    const auto delay = host_delays_.find(host);
+    return delay != host_delays_.end() ? delay->second : Duration::zero();
+  }
   SimulatedWorld& get_world() { return world_; }
 
  private:
@@ -64,6 +70,7 @@ class SimulatedNetwork {
   SimulatedWorld& world_;
   Options options_;
   std::set<std::pair<std::string, std::string>> blocked_links_;
+  std::map<std::string, Duration> host_delays_;
   std::set<std::string> powered_off_hosts_;
   std::map<std::string, std::shared_ptr<Binding>> bindings_;
   std::map<std::string, std::string> hosts_by_address_;  // Also of closed listeners.

@@ -155,7 +155,8 @@ void SimulatedSocket::transmit_segment(Bytes bytes) {
     return;
   }
   is_close_sent_ = bytes.empty();
-  const Duration latency = network_.get_options().latency.draw_latency(world_.get_random());
+  const Duration latency = network_.get_options().latency.draw_latency(world_.get_random()) +
+                           network_.get_host_delay(host_);
   in_flight_.push_back({world_.get_elapsed_time() + latency, std::move(bytes)});
   world_.schedule_event(latency, [self = shared_from_this()] { self->move_arrived_segments(); });
 }

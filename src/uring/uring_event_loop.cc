@@ -101,6 +101,7 @@ EventLoop::TimerId UringEventLoop::start_timer(Instant deadline, Callback<> call
 }
 
 void UringEventLoop::run() {
+  get_stall_detector().start_detection(get_time());
   do {
     wait_for_events();
     const Instant start_time = get_time();
