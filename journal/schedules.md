@@ -37,6 +37,6 @@ A version is exclusive to a snapshot if it is above the previous snapshot's inde
 next one's. That is the [change query](backup.md) with one more lookup, so it has the same bounded
 steps, and needs no state. Epochs that share a cut have no exclusive version.
 
-`snapshot usage` of three snapshots took 33 ms for 64 MiB, which is the command's start, and 117 ms
+`snapshot usage` of three snapshots took 30 ms for 64 MiB, which is the command's start, and 79 ms
 for 4 GiB with 50,000 scattered writes. It makes two passes for each snapshot, so it grows with their
 number. The end-to-end test checks that a deletion frees exactly the predicted bytes.
