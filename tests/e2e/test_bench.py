@@ -66,6 +66,7 @@ def assert_cluster_removed(directory):
     (["aged"], "rebuild", True),
     (["commit"], "rebuild", True),
     (["neighbor"], "with_neighbors", True),
+    (["backup"], "with_exports", True),
     (["pacing"], "load_200", False),
     (["speed"], "one_disk", False),
     (["fleet"], "rebuild", True),
