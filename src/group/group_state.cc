@@ -55,7 +55,11 @@ void GroupHead::apply_entry(const LogEntry& entry) {
                           last_sequence = 0;
                           revert_cursor = 0;
                         },
-                        [&](const BaseCopyEnd&) { base_state = BaseState::kCopied; },
+                        [&](const BaseCopyEnd& end) {
+                          if (end.generation == membership.generation) {
+                            base_state = BaseState::kCopied;
+                          }
+                        },
                         [&](const SnapshotUpdate& update) {
                           snapshot_epoch = std::max(snapshot_epoch, update.epoch);
                         },

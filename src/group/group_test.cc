@@ -8,6 +8,14 @@
 namespace steadydisk {
 namespace {
 
+TEST(BaseCopyEndTest, CountsOnlyInItsOwnGeneration) {
+  GroupState state = GroupState::make_initial({.generation = 2}, 0, BaseState::kCopying);
+  state.apply_entry({{1, 2}, BaseCopyEnd{.generation = 1}});
+  EXPECT_EQ(state.head.base_state, BaseState::kCopying);
+  state.apply_entry({{1, 3}, BaseCopyEnd{.generation = 2}});
+  EXPECT_EQ(state.head.base_state, BaseState::kCopied);
+}
+
 TEST(LayoutTest, GroupSizesIncludeAPartialExtent) {
   constexpr uint64_t kSize = (kExtentsPerStripe + 9) * kExtentSize + 512;
   EXPECT_EQ(get_group_size(kSize, 7), kExtentsPerGroup * kExtentSize);

@@ -57,9 +57,12 @@ struct Fence {
   STEADYDISK_FIELDS(attachment, session_id, revert_epoch)
 };
 
-// Three members of a clone's group have copied the origin, which may be deleted from here on.
+// The voters of `generation` have copied the clone's origin, which may be deleted from here on.
+// It has no effect in another generation, whose voters may not have.
 struct BaseCopyEnd {
-  STEADYDISK_FIELDS()
+  uint64_t generation = 0;
+
+  STEADYDISK_FIELDS(generation)
 };
 
 // Takes the snapshots up to `epoch` that the group has not yet taken, then deletes those up to

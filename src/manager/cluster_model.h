@@ -116,7 +116,7 @@ struct GroupEntry {
     kFence,        // By grant.
     kSnapshots,    // By VolumeState::snapshot_revision.
     kBarrier,      // Consecutively.
-    kBaseCopyEnd,  // Always 1.
+    kBaseCopyEnd,  // By generation.
     kRevert,       // By grant. The primary commits it, and the members' reports show it.
     kCommitKindCount,
   };

@@ -264,7 +264,8 @@ void GroupReconciler::advance_copy(GroupEntry& group, const GroupHealth& health)
       }
     }
     if (group.commits[GroupEntry::kBaseCopyEnd].requested == 0 && is_base_copied(health)) {
-      start_commit(group, GroupEntry::kBaseCopyEnd, 1, BaseCopyEnd{});
+      const uint64_t generation = group.record.generation();
+      start_commit(group, GroupEntry::kBaseCopyEnd, generation, BaseCopyEnd{generation});
     }
   }
   if (volume.record.has_revert() && get_revert_cursor(volume, health) == kBlocksPerGroup) {
@@ -331,6 +332,10 @@ void GroupReconciler::finish_commit(GroupEntry& group, GroupEntry::CommitKind ki
                                     uint64_t number) {
   group.commits[kind].committed = number;
   group.commits[kind].command.reset();
+  if (kind == GroupEntry::kBaseCopyEnd && number != group.record.generation()) {
+    count_rare_path<"manager.base_copy_end_repeated">();
+    group.commits[kind] = {};  // The entry may have followed the change of voters.
+  }
   group.next_barrier_time = context_.get_time() + kBarrierInterval;
   state_.mark_group_dirty(group, kRoutine);
   finish_volume_operations(*group.volume);
