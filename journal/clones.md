@@ -53,3 +53,26 @@ A gateway reads through one origin only. The clone of an unfinished clone theref
 The first plan refused clones that would not fit. But the manager knows only the space of a whole
 volume, snapshots included, and a hundred short-lived clones may never need their copies. Instead a
 node stops copying at 85%, below the level at which snapshots are refused, and the clone keeps working.
+
+## Results
+
+Measured on a shared machine, with the method in [docs/volumes.md](../docs/volumes.md#timings). A
+clone of 4 TiB answers its first read 127 ms after the command starts, and 1 GiB of data is copied to
+three members in 1.4 s when nothing else runs.
+
+Under foreground load, four clones of 256 MiB took 6 s or more. In two runs the other disks' write p99
+was 5.1 ms against 1.8 ms idle, and 1.9 ms against 2.4 and 1.1 ms idle. The load generator's own lag
+was 1.1 ms in the first and 0.3 ms in the second, so the machine's other load probably explains the
+difference. No run on an idle machine was made.
+
+## What the simulator found
+
+- A clone request that a failover repeated failed with "snapshot does not exist", although its first
+  attempt had created the clone: the copy had ended and the snapshot been deleted in between. The run
+  leaked the clone. A repeated request now skips the origin's checks for volumes that it created.
+- The redundancy checker had never seen a group being created under faults. It reported groups whose
+  members did not all exist yet, and groups that the manager had abandoned and placed again. It now
+  skips a group that has its first voters, no data and no gateway's fence.
+
+The seeded bugs `clone_reads_uncopied_as_holes` and `clone_copies_replaced_versions` both fail by
+seed 9.

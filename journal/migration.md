@@ -58,3 +58,22 @@ their epochs.
 
 The stripes of a 64 TiB volume do not fit one transaction. They are written before the target size,
 and the loader ignores groups beyond it.
+
+## Results
+
+On a shared machine, a renewal's slowest write was 1.2 to 1.7 ms with 8 groups, and 3 to 5 ms with
+512 or 1,024. The destination's first write took 2.2 and 4.1 ms.
+
+With five rounds a second of join, migrate, abort, leave and resize, the other disks' write p99 was 3.5
+and 4.2 ms in two runs, against 1.8 and 2.4 ms in the idle phase before and 1.1 ms in one after. That
+last ratio is above P5's 3. The load generator's own lag rose to about 1 ms in both, and the phase
+starts 25 processes a second on the generator's cores, so the cause may be the measurement. It was
+not isolated.
+
+The simulator catches `standby_reads_without_barrier` by seed 26, and `resize_reuses_old_grant` and
+`resize_grows_snapshots` by seed 8. Two bugs survived 1,500 seeds, and have a deterministic test each:
+
+- `renewal_ignores_other_writer` needs a promotion that the manager has not heard of, and a source
+  that sends nothing until the abort.
+- `join_keeps_separate_clocks` is probably hidden by the manager, which sends each pending epoch to
+  the gateway for all volumes at once. The clocks then differ only while the gateway is cut off from it.

@@ -30,3 +30,11 @@ The backups store these writes as foreground work, and only the primary's schedu
 
 A second revert to the same snapshot rewrites the same blocks, because the first gave them new
 indexes. Comparing checksums would avoid that, but 32 bits are too few to skip a write.
+
+## Results
+
+On a shared machine, reverting 8 MiB of 8 KiB writes took 71 ms in a volume of 1 GiB and 122 ms in one
+of 4 TiB, and reverting 1 GiB took 1.4 s. With back-to-back reverts of 256 MiB, 0.6 s each, the other
+disks' write p99 was 3.8 ms against 1.8 ms idle in one run, and 1.7 ms against 2.4 and 1.1 ms in another.
+
+The simulator catches `revert_skips_last_writes` by seed 7 and `attach_during_revert` by seed 2.
