@@ -20,15 +20,18 @@ namespace steadydisk {
 namespace {
 
 constexpr size_t kMaxOperations = 4096;
-constexpr size_t kMaxRunningTasks = 256;  // Of one operation.
+// One operation runs 256 tasks at a time, or 2 for each node if that is more.
+constexpr size_t kMinTaskWindow = 256;
+constexpr size_t kWindowTasksPerNode = 2;
 // Each task costs its nodes and its gateway some work, so a large request starts them evenly:
 // 2,500 a second, or 6 for each node if that is more.
 constexpr int64_t kMinTasksPerSecond = 2500;
 constexpr int64_t kTasksPerSecondPerNode = 6;
-constexpr Duration kMaxStartBurst = 10ms;
+constexpr Duration kMaxStartBurst = 20ms;
 constexpr size_t kMaxCatalogBacklog = 3;
 // Polling slows down while nothing ends.
 constexpr Duration kMinPollInterval = 1ms;
+constexpr Duration kPollIntervalPerTask = 10us;  // Keeps polling a small share of the CPU.
 constexpr Duration kMaxPollInterval = 50ms;
 
 }  // namespace
@@ -131,8 +134,10 @@ Result<AdminTasks> AdminService::plan_request(const proto::AdminRequest& request
 }
 
 void AdminService::poll_operations() {
+  int64_t running_count = 0;
   for (auto operation = operations_.begin(); operation != operations_.end();) {
     advance_operation(*operation);
+    running_count += std::ssize(operation->running);
     if (operation->running.empty() && operation->started_count == operation->tasks.size()) {
       send_reply(*operation);
       operation = operations_.erase(operation);
@@ -144,7 +149,8 @@ void AdminService::poll_operations() {
     // Rotating shares the catalog's capacity between operations.
     operations_.splice(operations_.end(), operations_, operations_.begin());
     const Duration idle_time = context_.get_time() - last_progress_time_;
-    timer_.start(std::clamp(idle_time / 8, kMinPollInterval, kMaxPollInterval),
+    timer_.start(std::clamp(std::max(idle_time / 8, running_count * kPollIntervalPerTask),
+                            kMinPollInterval, kMaxPollInterval),
                  [this] { poll_operations(); });
   }
 }
@@ -163,7 +169,9 @@ void AdminService::advance_operation(Operation& operation) {
                                                                     NodeState::Liveness::kUnknown,
                                                                     &NodeState::liveness) == 0;
   while (have_nodes_reported_ && operation.started_count < operation.tasks.size() &&
-         operation.next_start_time <= now && operation.running.size() < kMaxRunningTasks &&
+         operation.next_start_time <= now &&
+         operation.running.size() <
+             std::max(kMinTaskWindow, kWindowTasksPerNode * context_.state.get_nodes().size()) &&
          context_.state.get_writer().get_backlog() < kMaxCatalogBacklog) {
     operation.next_start_time += start_interval;
     std::unique_ptr<AdminTask> task = std::move(operation.tasks[operation.started_count++]);
