@@ -1,0 +1,82 @@
+# The control plane and the fleet at scale
+
+## Problem
+
+The customer has 400 hosts, 12,000 disks and about 100,000 groups, and the design must hold at 1,000
+hosts and 400,000 groups. The only evidence was a simulation in virtual time, where CPU work is free.
+
+`bench control-plane` runs real managers and etcd against emulated hosts. Its first run never
+finished creating the volumes: after 2.5 minutes the manager had declared healthy nodes down 2,756
+times. One visit of a group costs 2 to 3 µs, almost all in cache misses, so any loop over all groups
+takes a second. That is longer than the node timeout and than every client's silence timeout.
+
+Figures marked *shared* come from a 32-core machine that builds kept overloaded. The others come
+from 8-core VMs that ran one to three such benchmarks and nothing else. Each is one run.
+
+## Feedback loops
+
+Every failure was a loop in which a slow manager made more work for itself.
+
+| Loop | Change | Gain |
+| --- | --- | --- |
+| Nodes reported every changed size every 2 s: 600,000 reports a second, each marking a group | Small changes are limited to 20 a second for each node, and mark nothing | False "down" events in 2.5 minutes: 2,756 to 1,035 (shared) |
+| 2,000 sockets shared 128 receive buffers, so timers fired while heartbeats were unread. Each late node marked 1,200 groups | 2,048 buffers, with hash tables for the reports | Creation went from unfinished after 5 minutes to 117 s |
+| `volume list` took 1.1 s. Its client timed out after 1 s and asked again, until the manager lost leadership | Listing and status run in steps | From a livelock to 1.1 s without a stall |
+| A listener accepted one connection in each iteration. After a failover, nodes timed out in the accept queue and were replaced | 64 accepts in an iteration. Measured with the next row | Failover at 400 hosts: 68 s and 2,577 needless replacements, to 5.8 s and none |
+| Without a leader, 2,000 processes were rejected 13 times a second by each standby: 1.2 million connections in two minutes | A standby answers 256 a second and leaves the rest waiting for a leader | See above |
+| Each joining node sent its address to every process | One broadcast in 200 ms | First start of 1,000 hosts: 8.7 to 1.9 s (shared) |
+| After a power loss, the last third of the hosts were replaced while they booted | A mass failure lasts while hosts keep returning, and a new leader starts in one | 0 to 3 members replaced in a cold start of 1,000 hosts; the last two hosts are not protected |
+
+A client-side backoff was rejected by arithmetic: at a useful reconnection delay it still allows
+thousands of TLS handshakes a second.
+
+## Failover
+
+Every transaction rewrites the leader key. So if a standby's compare-and-swap succeeds, nothing has
+changed since it first saw that revision, and it can read the catalog during the election timeout.
+That needs no watch and no warm replica. The read runs in 8 parallel ranges, because etcd 3.4 counts
+all remaining keys for each page. Neither change was measured alone.
+
+At 1,000 hosts with 350,000 snapshots, the new leader had loaded the catalog about 4 s after the
+kill. It needs 7 s more to take 1.2 million reports and assess 400,000 groups, so **the 5 s target
+is missed**. Its first reply took 4.1 s in one run and 8.0 s in a later one; the cause of that
+difference is unknown. Holding the reconciler until the reports are in gained only 0.4 s of 5.8 at 400 hosts.
+
+What remains is the cache misses. The next step is to keep the three reports inside their group, so
+that an assessment touches one object and a new leader can walk the groups in memory order.
+
+## Snapshots of a fleet
+
+`bench fleet --scale 0.25` had a storm p99 of 6.9 times idle. For each update, a gateway copied and
+serialized all 1,500 assignments and scanned all its volumes three times. It now keeps them encoded,
+visits only the volumes that are starting, and pauses after a save. The ratio fell to 1.7 (shared).
+Large requests also start their tasks at an even rate, which was not measured alone.
+
+etcd is compacted after 100,000 changes or 60 s. Its file grew for 8 nights, until the first
+deletion, and then stayed between 171 and 176 MB through night 30.
+
+## Separate machines
+
+[performance.md](../docs/performance.md#separate-machines) has the results. What else they showed:
+
+- With a 3 ms round trip and 30 ms of jitter, a healthy 12-host cluster made 250 takeovers a second.
+  After the timeouts began to follow overload ([failover.md](failover.md)), it made about 2.
+- 116 of 400 gateways never registered. The standby had kept their TLS connections unstarted, which
+  `Connection::start` forbids and plain sockets tolerate. It now starts them and keeps the messages.
+- Peak IOPS for each host fell from 8,300 at 12 hosts to 5,800 at 40 and 2,600 at 400, with the cores
+  saturated. The likely cause is that requests to 400 peers share no packet; that was not isolated.
+- **Overload can collapse.** At 400 hosts, 800,000 IOPS were offered while other hosts still filled
+  their disks and all disks were snapshotted. On 182 hosts a request waited over 60 s. One write spent
+  69 s in retries. Dozens of live nodes were declared down, and some snapshots timed out. No byte was
+  wrong, and the cluster healed when those hosts stopped their load. The fixed connection timeouts of
+  2 and 3 s are suspects, since each reset costs a handshake and resends. This is open.
+- At 40 hosts, 5,000 IOPS each was more than the slowest hosts could carry, and their queues reached
+  45 s. An open loop should be sized by the slowest host, not by the mean peak.
+
+## Wrong guesses
+
+- Huge pages for the manager's heap gained 6% in creation and 21% in snapshots, and fixed no loop.
+- The emulator is one thread. On the shared machine it was descheduled, and all 1,000 nodes were
+  rightly declared down. The benchmark needs about four idle cores.
+- Marking only a late node's groups with slow voters was written and dropped, because by then every
+  late voter was replaced early.
