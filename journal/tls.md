@@ -1,1 +1,81 @@
 # TLS
+
+## Problem
+
+Every link needs mutual TLS, and a write crosses four of them. The kernel used for development has no
+kernel TLS, so encryption runs on the event loops, which must never stall. When a manager fails over
+or a node restarts, hundreds of peers connect at once.
+
+All figures are from a 32-core VM that was compiling at the same time, with the benchmarks pinned to
+18 otherwise reserved cores. They rank the options; the tails are noisy. docs/security.md has the
+totals.
+
+## Structure
+
+TLS is a decorator of the `Network` interface, with a custom OpenSSL BIO, so neither the io_uring code
+nor the protocols know of it. NBD's `STARTTLS` is a second decorator *below* it. A client without a
+certificate therefore never reaches the NBD server, and one timeout covers both phases.
+
+## Records
+
+Encrypting and decrypting one record, in us of CPU, best of ten:
+
+| Plaintext | AES-128-GCM | AES-256-GCM | ChaCha20-Poly1305 | AES-128-GCM, buffers kept |
+| --- | --- | --- | --- | --- |
+| 100 B | 1.3 | 1.3 | 2.3 | 1.2 |
+| 8,300 B | 5.2 | 5.4 | 8.3 | 5.2 |
+| 16,384 B | 9.1 | 9.6 | 11.0 | 9.2 |
+
+A record's fixed cost equals 2.5 KB of data, so one iteration's sends share records. Freeing OpenSSL's
+34 KB of buffers between records costs 0.1 us, so idle connections own none. The rest is the cipher at
+about 4 GB/s, so a record layer of our own could gain little, and was not built.
+
+## Handshakes
+
+One side of a handshake took 2.4 ms, eight times the sum of its operations in `openssl speed`. The
+first guess was OpenSSL 3.0's slow certificate decoder, but that is 0.12 ms. A profile showed the key
+exchange: this machine's OpenSSL configuration prefers P-384. With OpenSSL's default, X25519, it is
+0.55 ms. The product leaves that choice to the host's configuration, so **every figure here has the
+slow handshake**.
+
+Even 0.55 ms is too long for a loop that gets 400 of them, so each step runs on up to three worker
+threads. Steps of handshakes that have begun go first, and steps of closed connections are skipped, so
+overload does not turn into timeouts for everyone. 1,000 clients connecting to one node of three,
+during writes at queue depth 1:
+
+| Three runs | Write p99, ms | Longest write, ms |
+| --- | --- | --- |
+| Before | 0.31-0.40 | 1.3-1.9 |
+| During the 1.2-1.4 s of handshakes | 0.40-0.63 | 1.8-6.0 |
+
+The workers used 3.4-4.2 s of CPU, which would otherwise have been the loop's. That variant was not
+built.
+
+Session resumption is off. It would skip the checks of expiry and revocation, and a restarted server
+has lost its keys anyway.
+
+## The rebuild's handshakes
+
+With TLS, the write p99 of `storm`'s rebuild interval was 7.6, 10.8 and 17.0 ms, against 1.5, 3.0, 3.4
+and 5.4 without. The timeline had one spike of 22-29 ms, at the moment when the rebuild began. Bulk
+connections were opened on first use, so 11 survivors started 110 handshakes together. That is half a
+second of CPU, and a polling loop that yields to such a thread loses a whole time slice.
+
+Running the workers under `SCHED_IDLE` was rejected without a trial, since a busy hypervisor could then
+starve its own gateway's handshakes. Instead, with TLS a node opens the bulk connection at a random
+moment within 3 s of the foreground one. The spike was gone in three runs of three, and
+the rebuild interval's p99 was 1.5, 1.9 and 2.0 ms, against 1.35 without TLS. The cost is one more idle
+connection for each pair of nodes and direction. A connection to a restarted node still opens on
+first use.
+
+In a large cluster, a takeover can still need a first connection between two backups, and then waits
+for its handshake. That has not been measured.
+
+## Reloading
+
+A signal would need a unit file, a pid and an operator who remembers it. Each process reads its four
+files once a second on a worker, and builds a new context only if they differ. A half-copied directory
+fails the check that the key matches, and the old credential stays.
+
+Revocation is a list of serial numbers, and not a CRL. It travels with the trusted roots, so a
+signature adds nothing, and a CRL's own expiry would be one more way to stop a cluster.
