@@ -23,7 +23,8 @@ constexpr size_t kMaxCostPerDispatch = 256 << 10;
 
 constexpr size_t kMaxBusyPeriodCount = 16;
 
-constexpr double kMinRate = 40e6;
+// Above the rebuild floor, because a saturated thread starts steps late and so loses part of it.
+constexpr double kMinRate = 60e6;
 constexpr double kInitialRate = 120e6;
 constexpr double kMaxRate = 4e9;
 
