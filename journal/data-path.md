@@ -99,7 +99,8 @@ fixes the batch size. That is why holding sends back gains nothing.
 
 Not built:
 
-- **Several threads per daemon.** One thread meets the targets, and a host runs one node per device.
+- **Several threads per daemon.** The shared machine suggested that one thread reaches 300,000 IOPS.
+  It does not; see the last section. A node's store, journal and replica table would need sharding.
 - **One connection per pair of nodes**, which would cut a node's sends per iteration from 14 to 9,
   about 10% of its time. Acknowledgements would then queue behind the other direction's data.
 - **Registered buffers and files.** They save page pinning and a reference count, neither of which is
@@ -134,5 +135,22 @@ which makes it late. So beyond four, batches are spaced by a quarter of the olde
   Releasing the lock once a write has its sequence number would fix it. But if that write were then
   refused for lack of space, its successor would commit some of its bytes, so every dependent write
   would have to be withdrawn too. Not built: guests merge adjacent queued requests.
-- **`qemu-img convert` imports at half of `nbdcopy`'s rate**, because it sends one write at a time unless
-  it is given `-W`.
+- **`qemu-img convert` imports at half of `nbdcopy`'s rate**, probably because it sends one write at a
+  time unless it is given `-W`.
+
+## The check on an idle machine
+
+It gave worse figures than the shared machine, not better, as had been assumed.
+
+- **The peak was 199,000, 217,000 and 243,000 IOPS**, so the target is missed. The slowest run was the
+  one in which the VM waited longest for its host's processors. The starting commit was not measured
+  there. The short runs above also flatter: with disks of 96 MiB they gave 283,000 IOPS, and the full
+  scenario a few seconds later 258,000.
+- **Sequential writes on the disk fell from 489 to about 170 MB/s.** Larger batches are not the direct
+  cause: the same binary wrote 625 MB/s to a fresh store. The random workloads that run first are now
+  three times faster, and use up the contiguous free space. In a store about 60% full, one pass took
+  435 MB/s when fresh, 185 MB/s after 6 s of random 8 KiB writes, and 360 MB/s in the next pass. A
+  128 KiB entry presumably becomes about ten durable writes: 170 MB/s in three copies is then the disk's
+  37,000 a second. Only an allocator that keeps large runs free, or compaction, would fix that.
+- **One `bench storm` had an idle write p99 of 6.4 ms**, and 2.7 ms in its storm phase, where three runs
+  shortly before had 1.01 to 1.25 ms ([failover.md](failover.md)). The cause was not found.

@@ -164,9 +164,10 @@ def main() -> None:
         sweep = Sweep(options.binary, Path(path), options.seconds)
         try:
             for name, timing in sweep.time_cases(options.cases):
-                rate = timing.megabytes_per_second
-                print(json.dumps({"case": name, **asdict(timing)}) if options.json else
-                      f"{name:44}{timing.mean_ms:10.3f} ms" + (f"{rate:10.0f} MB/s" if rate else ""),
+                line = f"{name:44}{timing.mean_ms:10.3f} ms"
+                if timing.megabytes_per_second:
+                    line += f"{timing.megabytes_per_second:10.0f} MB/s"
+                print(json.dumps({"case": name, **asdict(timing)}) if options.json else line,
                       flush=True)
         finally:
             sweep.run_cluster_command("down")
