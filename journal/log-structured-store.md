@@ -47,6 +47,23 @@ Both use the same map. The difference in memory is the queue of checkpoint frame
 log-structured store would have too. The fresh log's peak already includes some cleaning; in a
 shorter run without any it reached 76,600.
 
+## Real disk
+
+1 GiB on the VM's disk with no profile, at 4,000 IOPS for 5 s. Both of two runs are shown. Other work
+shared the disk, so the tails say little.
+
+| | Redirect, fresh | Log, fresh | Redirect, aged | Log, aged |
+| --- | --- | --- | --- | --- |
+| Write p50, ms | 0.24, 0.29 | 0.18, 0.23 | 0.28, 0.32 | 0.23, 0.28 |
+| Write p99 | 1.6, 2.9 | 2.4, 1.2 | 1.4, 1.9 | 2.0, 4.9 |
+| Write p99.9 | 10.0, 6.4 | 5.6, 4.8 | 5.9, 6.3 | 7.3, 10.9 |
+| Bytes written per client byte | 1.52, 1.52 | 1.49, 1.48 | 1.53, 1.53 | 5.18, 5.04 |
+| Peak IOPS | 133,000, 115,000 | 134,000, 105,000 | 49,800, 35,000 | 31,800, 26,900 |
+
+The log's median is about 50 µs lower here even when aged, because this load leaves the disk mostly
+idle. This disk is limited by operations, so scattered free slots cost the redirect store two thirds
+of its peak. It still leads the aged log.
+
 ## Tuning the cleaner
 
 Aged, as above. One run each, six at a time.
@@ -74,7 +91,7 @@ bytes where the exponent 0.5 wrote 5.0, on a 1 GiB store under overload.
 - Its latency depends on how full it is. The redirect store's did not change with age.
 
 The redirect store does age in throughput. Its free slots scatter, so a deep queue needs 1.23 device
-writes per client write instead of 0.61, and the peak falls by a quarter.
+writes per client write instead of 0.61, and under the profile the peak falls by a quarter.
 
 Not built: a redirect store that writes the record beside its data when the allocator finds room.
 That would give the fresh log's latency without a cleaner, but recovery would have to find records
