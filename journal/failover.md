@@ -23,8 +23,7 @@ Only the last was built. The others were rejected by reasoning, not by measureme
   the round trip. Another node must have been heard in between, and the gateway pings one if needed.
   So a gateway that is cut off, or a cluster that is slow everywhere, causes no takeover.
 - A suspect that answers within 200 ms was only delayed. Each such case lengthens the pong timeout
-  for all nodes, and the penalty halves every 500 ms. It is meant for overloaded machines, and its
-  constants have not been tuned on one.
+  for all nodes ([overload.md](overload.md)).
 - A primary that answers pings has 62.5 ms to commit something. This doubles with each expiry and
   follows the observed commit time, so a slow device cannot cause a livelock.
 - Requests never go to a suspect. It is pinged at most every 10 ms while requests want it, and is
@@ -87,5 +86,60 @@ replaced. Three changes followed:
 The step is gone in all three runs, where the baseline was on it in four of its six. The other rows
 do not differ beyond their spread.
 
-Still unexplained: one of 20 `failover` trials with a hung device had a write of 1,442 ms, and an
-idle storm phase has up to 53 takeovers.
+One of 20 `failover` trials with a hung device had a write of 1,442 ms. [slow-hosts.md](slow-hosts.md)
+explains it.
+
+## Replacing early, copying late
+
+`storm --pause-second-node` broke P5 by a factor of 100. The second node paused when the first byte
+was rebuilt, which was 200 ms after the fault, for the groups with a slow survivor. The other groups
+still had the dead voter, and the 4.5% of them that were also on the paused node stopped for 2 s.
+
+| Option | Assessment |
+| --- | --- |
+| A node timeout of 200 ms | Every pause of 200 ms starts a whole rebuild. |
+| No early replacement | The first bytes would still arrive while other groups are being replaced, and the slow survivors' step returns. |
+| Replace every voter at 200 ms, and defer the backfill to the node timeout | Built. A short pause costs two membership changes for each group and copies only changed blocks. |
+
+The manager renews the deferral as a lease, so a lost manager cannot stop a rebuild. Maintenance and
+mass failures use the same lease. A cancelled replacement used to go on filling until it was deleted,
+beside the catch-up that it waited for. A member that is not a voter now fills nothing.
+
+| `storm --pause-second-node` | Idle p99, ms | Rebuild p99, ms | Longest write, ms |
+| --- | --- | --- | --- |
+| Before, scale 0.4, shared machine | 3.17 | 996 | 2,175 |
+| After, the same | 1.55 | 1.73 | 14.5 |
+| After, full size, idle machine | 1.25 | 2.26 | 31.4 |
+
+One run each. The idle p99 fell through other changes, above all polling. A second failure within
+about 300 ms of the first still stops the groups on both nodes, as P4 allows.
+
+## Full size, at `a1e3dc5`
+
+One run each on an idle machine.
+
+| Write latency, ms | Idle p99 | Storm p99 | Rebuild p99 | Longest | Late disk-seconds, idle and storm |
+| --- | --- | --- | --- | --- | --- |
+| `storm` | 1.08 | 1.26 | 2.12 | 53.5 | 0.31%, 0.99% |
+| `--victim slow` | 1.01 | 1.03 | 1.24 | 9.4 | 0.16%, 0% |
+| `--pause-second-node` | 1.25 | 1.39 | 2.26 | 31.4 | 0.04%, 1.11% |
+
+| `failover`: longest write of a trial, ms | Median | Worst of 20 |
+| --- | --- | --- |
+| Kill | 4.8 | 6.6 |
+| Pause | 5.1 | 6.9 |
+| Hung device | 4.4 | 6.6 |
+
+The gateways gave these causes for the 62 late writes of the plain storm:
+
+- 19 `device`. Two of a group's devices were slow or stalled, or the third voter was dead.
+- 16 `election`. With the slow node as a survivor, the vote and the commit take 5.3 ms each.
+- 27 `silent_primary`, stalls and network. We did not find what stalled those processes, and so
+  cannot explain the write of 53 ms.
+
+Two ways to shorten the elections were not built. The gateway could take over a suspect's idle groups
+before their next write, but a false suspicion would then move every primary of a node. The vote
+could carry the first entries, which changes the protocol and still takes 9.5 ms.
+
+The idle phases had 14 to 121 takeovers among 2,880 groups. One suspicion moves every group that
+has a write in flight. Of the 61 late writes in those three phases, one had the cause `election`.

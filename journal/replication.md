@@ -85,5 +85,15 @@ write is never silently left with two copies because of space.
 
 ## Waiting for all three copies
 
-`wait_for_all_copies` exists only to show that the benchmark detects the customer's problem. The
-figures are in [docs/performance.md](../docs/performance.md).
+`wait_for_all_copies` exists only to show that the benchmark detects the customer's problem. One
+full-size `bench storm` of each at `a1e3dc5`, on an idle machine:
+
+| | Any two | All three |
+| --- | --- | --- |
+| Idle write p99, ms | 1.08 | 10.4 |
+| Idle late disk-seconds | 0.3% | 35% |
+| Storm write p99, ms | 1.26 | 1,043 |
+| Write p99 over the rebuild, ms | 2.12 | 1,589 |
+
+The queueing model predicted 6.0 ms and 40% when idle. In the storm, writes wait for the stopped
+node until it has lagged for a second, and the gateways' takeovers restart that second.
