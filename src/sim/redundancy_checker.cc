@@ -18,12 +18,20 @@ bool holds_index(const StoredReplica* replica, LogIndex index) {
          !replica->get_metadata().gaps.contains(index);
 }
 
+// Until a group is ready, its members are still being created, and the manager deletes them all if
+// one is lost. Such a group has its first voters, no data and no gateway's fence.
+bool may_be_unready(const StoredReplica* replica) {
+  const GroupHead& head = replica->get_applied_state().head;
+  return head.membership.generation == 1 && head.fence.session_id == 0 &&
+         replica->get_used_bytes() == 0;
+}
+
 Violation check_group(std::span<StoredReplica* const> replicas, size_t unknown_node_count) {
   // The copy count falls only where a gap begins or a log ends.
   const LogIndex commit_index =
       get_applied_index(*std::ranges::max_element(replicas, {}, get_applied_index));
-  if (commit_index <= kBaseIndex) {
-    return std::nullopt;  // Its members are still being created, and it has no entry.
+  if (std::ranges::all_of(replicas, may_be_unready)) {
+    return std::nullopt;
   }
   std::vector<LogIndex> indexes = {commit_index};
   for (const StoredReplica* replica : replicas) {
