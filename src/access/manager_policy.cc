@@ -11,8 +11,10 @@ bool is_permitted(const PeerIdentity& peer, const proto::ToManager& message) {
       return peer.role == PeerRole::kGateway && peer.name == message.register_gateway().name();
     // These concern only the process that has registered on the connection.
     case proto::ToManager::kNodeHeartbeat:
+    case proto::ToManager::kNodeInventory:
       return peer.role == PeerRole::kNode;
     case proto::ToManager::kGatewayHeartbeat:
+    case proto::ToManager::kGatewayInventory:
     case proto::ToManager::kReleaseReply:
       return peer.role == PeerRole::kGateway;
     case proto::ToManager::kAdminRequest:

@@ -114,9 +114,10 @@ class Gateway::Implementation {
     registration.set_session_id(session_id_);
     const proto::GatewayInventory inventory = collect_inventory();
     for (const proto::VolumeAssignment& assignment : inventory.volumes()) {
-      proto::VolumeGrant& grant = *registration.add_grants();
-      grant.set_volume_id(assignment.volume_id());
-      grant.set_grant(assignment.grant());
+      proto::RegisterGateway::AssignmentVersion& version = *registration.add_assignments();
+      version.set_volume_id(assignment.volume_id());
+      version.set_grant(assignment.grant());
+      version.set_snapshot_epoch(assignment.snapshot_epoch());
     }
     manager_link_->send(message);
   }

@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "manager/rollback_evidence.h"
+
 namespace steadydisk {
 namespace {
 
@@ -16,8 +18,9 @@ constexpr Duration kLoadStepInterval = 1us;
 }  // namespace
 
 Leader::Leader(Runtime runtime, const ManagerOptions& options, ControlServer& server,
-               CatalogWriter& writer, ClusterId cluster_id)
-    : pool_(runtime, cluster_id),
+               CatalogWriter& writer, ClusterId cluster_id, Callback<> on_rollback)
+    : on_rollback_(std::move(on_rollback)),
+      pool_(runtime, cluster_id),
       state_(writer, {.on_dirty_group = [this] { reconciler_.schedule_step(); },
                       .on_dirty_gateway = [this] { gateways_.schedule_updates(); }}),
       context_{runtime, options, state_, server, pool_},
@@ -48,6 +51,13 @@ void Leader::load_catalog(CatalogContents contents, Callback<Result<>> on_done) 
 }
 
 void Leader::handle_message(ConnectionId id, const proto::ToManager& message) {
+  if (const std::optional<std::string> evidence = find_rollback_evidence(state_, message)) {
+    spdlog::warn("the catalog is older than the cluster: {}", *evidence);
+    context_.server.set_observer(nullptr);
+    state_.request_restore();
+    state_.get_writer().run_when_durable(std::move(on_rollback_));
+    return;
+  }
   switch (message.body_case()) {
     case proto::ToManager::kRegisterNode:
     case proto::ToManager::kRegisterGateway:
@@ -68,6 +78,8 @@ void Leader::handle_message(ConnectionId id, const proto::ToManager& message) {
     case proto::ToManager::kAdminRequest:
       admin_.handle_request(id, message.admin_request());
       break;
+    case proto::ToManager::kNodeInventory:
+    case proto::ToManager::kGatewayInventory:
     case proto::ToManager::BODY_NOT_SET:
       break;
   }

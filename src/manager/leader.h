@@ -15,8 +15,10 @@ namespace steadydisk {
 // callback of `writer` may run afterwards.
 class Leader final : public ControlServer::Observer {
  public:
+  // `on_rollback` runs in a callback of `writer`, once the catalog is durably marked as old. The
+  // leader then gets no further message, and must be destroyed.
   Leader(Runtime runtime, const ManagerOptions& options, ControlServer& server,
-         CatalogWriter& writer, ClusterId cluster_id);
+         CatalogWriter& writer, ClusterId cluster_id, Callback<> on_rollback);
 
   // Call once, and pass no message before `on_done`, which may run inside this call. After a
   // failure it must destroy the leader.
@@ -35,6 +37,7 @@ class Leader final : public ControlServer::Observer {
   bool decide_registration(ConnectionId id, const Registration& registration);
   void decide_registrations();
 
+  Callback<> on_rollback_;
   NodePool pool_;  // Outlives the commands in `state_`.
   ClusterState state_;
   LeaderContext context_;

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "manager/catalog_restorer.h"
 #include "manager/leader.h"
 
 namespace steadydisk {
@@ -76,8 +77,21 @@ void Manager::start_leading() {
   }
   spdlog::info("manager '{}' has read the catalog (volume_count={} snapshot_count={})",
                options_.name, catalog->volumes.size(), catalog->snapshots.size());
+  // A callback of the writer must not destroy it.
+  auto restart_leading = [this] {
+    restart_timer_.start(0s, [this] {
+      stop_leading();
+      start_campaign();
+    });
+  };
+  if (catalog->cluster->is_restoring()) {
+    restorer_ = std::make_unique<CatalogRestorer>(runtime_.loop, *server_, *writer_,
+                                                  std::move(*catalog), restart_leading);
+    server_->set_observer(restorer_.get());
+    return;
+  }
   leader_ = std::make_unique<Leader>(runtime_, options_, *server_, *writer_,
-                                     catalog->cluster->cluster_id());
+                                     catalog->cluster->cluster_id(), restart_leading);
   leader_->load_catalog(std::move(*catalog),
                         [this](const Result<>& result) { finish_loading(result); });
 }
@@ -96,7 +110,9 @@ void Manager::finish_loading(const Result<>& result) {
 void Manager::stop_leading() {
   server_->set_observer(nullptr);
   is_leader_ = false;
+  restart_timer_.cancel();
   leader_.reset();
+  restorer_.reset();
   loader_.reset();
   writer_.reset();
 }

@@ -10,6 +10,7 @@ namespace steadydisk {
 
 struct CatalogContents;
 class CatalogLoader;
+class CatalogRestorer;
 class CatalogWriter;
 class ControlServer;
 class Leader;
@@ -48,6 +49,8 @@ class Manager {
   // Of `loader_`, if it has finished before the election.
   std::unique_ptr<Result<CatalogContents>> contents_;
   std::unique_ptr<Leader> leader_;
+  std::unique_ptr<CatalogRestorer> restorer_;  // Instead of `leader_`.
+  Timer restart_timer_{runtime_.loop};
   bool is_leader_ = false;
   Lifetime lifetime_;
 };

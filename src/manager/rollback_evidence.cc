@@ -23,10 +23,12 @@ bool is_newer_replica(const ClusterState& state, const proto::ReplicaReport& rep
                                report.grant() > get_highest_grant(*group->volume)));
 }
 
-bool is_newer_grant(ClusterState& state, const proto::VolumeGrant& grant) {
-  const VolumeState* volume = state.find_volume(grant.volume_id());
-  return grant.volume_id() >= state.get_next_id() ||
-         (volume != nullptr && grant.grant() > get_highest_grant(*volume));
+bool is_newer_assignment(ClusterState& state,
+                         const proto::RegisterGateway::AssignmentVersion& version) {
+  const VolumeState* volume = state.find_volume(version.volume_id());
+  return version.volume_id() >= state.get_next_id() ||
+         (volume != nullptr && (version.grant() > get_highest_grant(*volume) ||
+                                version.snapshot_epoch() > volume->record.snapshot_epoch()));
 }
 
 }  // namespace
@@ -44,9 +46,9 @@ std::optional<std::string> find_rollback_evidence(ClusterState& state,
     }
   }
   if (message.register_gateway().cluster_id() == state.get_cluster_id()) {
-    for (const proto::VolumeGrant& grant : message.register_gateway().grants()) {
-      if (is_newer_grant(state, grant)) {
-        return fmt::format("volume_id={} was attached since", grant.volume_id());
+    for (const auto& version : message.register_gateway().assignments()) {
+      if (is_newer_assignment(state, version)) {
+        return fmt::format("volume_id={} has changed since", version.volume_id());
       }
     }
   }
