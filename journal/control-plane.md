@@ -66,6 +66,4 @@ heard 2 s later.
 A node record keeps its last four sessions. Otherwise a delayed registration of a dead process would
 change the start count of the live one.
 
-If etcd is restored from a backup, nodes report ids above the allocator. The catalog records that
-range as never issued. Otherwise the allocator would pass those ids later, and the members would then
-look like dropped ones and be deleted.
+[catalog-restore.md](catalog-restore.md) covers a catalog that has gone back in time.

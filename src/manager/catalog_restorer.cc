@@ -52,7 +52,8 @@ void CatalogRestorer::handle_message(ConnectionId id, const proto::ToManager& me
     registrations_[id] = message;
     reply.mutable_inventory_request();
     server_.send_message(id, reply);
-  } else if (message.has_admin_request()) {
+  } else if (message.admin_request().has_get_status()) {
+    // Other requests wait: their clients repeat them to the next leader.
     reply.mutable_admin_reply()->set_request_id(message.admin_request().request_id());
     *reply.mutable_admin_reply()->mutable_failure() = make_failure(
         {ErrorCode::kUnavailable,

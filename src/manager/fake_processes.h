@@ -69,7 +69,13 @@ class FakeNode {
     is_refused_ |= message.has_registration_failure();
     if (message.has_node_registered()) {
       start_count_ = message.node_registered().start_count();
+      registration_.set_cluster_id(message.node_registered().cluster_id());
       send_heartbeat(/*is_full=*/true);
+    }
+    if (message.has_inventory_request()) {
+      proto::ToManager reply;
+      reply.mutable_node_inventory();
+      link_.send(reply);
     }
     for (const proto::CreateReplica& creation : message.node_commands().creations()) {
       if (creation.start_count() == start_count_ &&

@@ -17,10 +17,9 @@ bool is_unknown_node(const ClusterState& state, const proto::RegisterNode& reque
 
 bool is_newer_replica(const ClusterState& state, const proto::ReplicaReport& report) {
   const GroupEntry* group = state.find_group(report.group_id());
-  return report.member_id() >= state.get_next_id() ||
-         (group != nullptr && (report.membership_version() > 2 * group->record.generation() ||
-                               report.snapshot_epoch() > group->volume->record.snapshot_epoch() ||
-                               report.grant() > get_highest_grant(*group->volume)));
+  return group != nullptr && (report.membership_version() > 2 * group->record.generation() ||
+                              report.snapshot_epoch() > group->volume->record.snapshot_epoch() ||
+                              report.grant() > get_highest_grant(*group->volume));
 }
 
 bool is_newer_assignment(ClusterState& state,
@@ -38,11 +37,10 @@ std::optional<std::string> find_rollback_evidence(ClusterState& state,
   if (is_unknown_node(state, message.register_node())) {
     return fmt::format("node '{}' has joined since", message.register_node().name());
   }
-  if (message.node_heartbeat().is_full_report()) {
-    for (const proto::ReplicaReport& report : message.node_heartbeat().replicas()) {
-      if (is_newer_replica(state, report)) {
-        return fmt::format("group_id={} has changed since", report.group_id());
-      }
+  for (const proto::ReplicaReport& report : message.node_heartbeat().replicas()) {
+    if (report.member_id() >= state.get_next_id() ||
+        (message.node_heartbeat().is_full_report() && is_newer_replica(state, report))) {
+      return fmt::format("group_id={} has changed since", report.group_id());
     }
   }
   if (message.register_gateway().cluster_id() == state.get_cluster_id()) {

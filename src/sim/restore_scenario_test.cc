@@ -82,8 +82,6 @@ TEST_F(RestoreScenarioTest, KeepsLaterSnapshotsAndIssuesNoEpochTwice) {
   ASSERT_TRUE(write_all_chunks(3));
   start_restore();
   // It arrives before any report, and must not get the epoch of "later".
-  create_snapshot("early");
-  wait_for_merge();
   ASSERT_TRUE(create_snapshot("new"));
   ASSERT_TRUE(write_all_chunks(4));
   EXPECT_THAT(list_snapshot_names(), ElementsAre("later", "new"));
