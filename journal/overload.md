@@ -19,6 +19,7 @@ changes lie between the rows, so only the takeover counts mean much.
 | Timeouts follow the median commit, and a backlog is compared with the peers | 515 | 617 | 1,674 | 169 |
 | A false suspicion adds half to the penalty, not an eighth, and it halves in 2 s, not 0.5 s | 424, 317 | 785, 617 | 183 | 144 |
 | After `kBusy`, one request in flight and a retry within 8 ms. No handoff under overload. | 145, 171 | 376, 257 | 120, 166 | 130, 134 |
+| The same 50 minutes later, at a load average of 110 | 286 | 388 | 302 | 194 |
 
 We expected the median alone to be enough. It did nothing for the small writes, probably because most
 of their wait is in the gateway's queue and a commit is fast unless a node is descheduled. The old
@@ -34,7 +35,8 @@ The cost is a later detection of a real failure during an overload, and for some
 No node was declared down in any of these runs. Replacing voters after 200 ms
 ([failover.md](failover.md)) brought a new risk: a node was late up to 3 times in a run. The
 manager's timeouts grow by four times the median node's peak heartbeat delay, and that was not enough.
-The early replacement is now given up faster, by 16 times the part of that delay above 5 ms.
+The early replacement is now given up faster, by 16 times the part of that delay above 5 ms. Two
+runs with that rule had no late node, but so had the four before it, so its gain is not shown.
 
 A node's own delays postpone only its early replacement. Letting them postpone the node timeout would
 make the rebuild slowest for the most erratic node.

@@ -45,4 +45,5 @@ full-size storm had no takeover at all, since the node led no group by then.
   turn. Once the median commit is above 10 ms, the delay must also be four times that median. That
   left 4 to 24, in runs that also had the new backpressure of [overload.md](overload.md).
 - The manager's balancer does not see a slow link, and would return the primaries for ever. It now
-  notices a target that loses primaries within 15 s, and waits four times as long each time.
+  notices a target that loses primaries within 15 s, and waits four times as long each time. In the
+  simulator, the second 100 s with a slow link had 24 handoffs without this and at most 2 with it.
