@@ -153,4 +153,10 @@ It gave worse figures than the shared machine, not better, as had been assumed.
   128 KiB entry presumably becomes about ten durable writes: 170 MB/s in three copies is then the disk's
   37,000 a second. Only an allocator that keeps large runs free, or compaction, would fix that.
 - **One `bench storm` had an idle write p99 of 6.4 ms**, and 2.7 ms in its storm phase, where three runs
-  shortly before had 1.01 to 1.25 ms ([failover.md](failover.md)). The cause was not found.
+  shortly before had 1.01 to 1.25 ms ([failover.md](failover.md)). The cause was not found. A later
+  run at half scale on the shared machine had 1.02 ms.
+
+Finally, `4ce8722` and `fe45386` were run alternately on the shared machine, at the peak with disks of
+96 MiB: 260,000, 221,000 and 242,000 IOPS before, and 242,000, 259,000 and 269,000 after. That is 7%
+between the medians, with overlapping ranges, and less than the single changes suggested. Other work
+added timing and accounting to each request in between, whose cost was not measured separately.
