@@ -76,3 +76,7 @@ difference. No run on an idle machine was made.
 
 The seeded bugs `clone_reads_uncopied_as_holes` and `clone_copies_replaced_versions` both fail by
 seed 9.
+
+With all volume operations in the workload, seeds 1 to 4,000 pass. In the last 3,400, a read from the
+origin timed out 8 times and `BaseCopyEnd` was repeated 6 times. No run had a member that answered
+"uncopied" after the gateway had dropped the origin, so that branch is untested.
