@@ -52,6 +52,11 @@ serialized all 1,500 assignments and scanned all its volumes three times. It now
 visits only the volumes that are starting, and pauses after a save. The ratio fell to 1.7 (shared).
 Large requests also start their tasks at an even rate, which was not measured alone.
 
+At full size on 18 reserved cores, the ratio was 1.69 and the snapshots took 13 s. A later build, with
+the even rate and on a busier machine, gave 1.96 and 15.9 s. The nodes used 13 of those cores, at
+about 650 µs for each request. A profile at a quarter of the size was flat apart from the kernel's
+wake-ups. So neither run shows whether the even rate helps, and both targets are missed.
+
 etcd is compacted after 100,000 changes or 60 s. Its file grew for 8 nights, until the first
 deletion, and then stayed between 171 and 176 MB through night 30.
 
