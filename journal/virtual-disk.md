@@ -43,3 +43,10 @@ power-loss protection they would add a second round trip to every write.
 
 Flushing through another file would skip the inode's block, but is correct only on some file systems.
 A block device has no inode to write.
+
+## Later runs on a shared disk
+
+Two full runs at commit `5a71e35` shared the disk with builds, which wrote up to 800 MB/s. The idle
+write p99 was 5.7 ms in the first, and 1.87 ms in the second, whose idle phase was mostly undisturbed.
+Their storms had a p99 of 1,456 and 565 ms, and their rebuild intervals 1,460 and 34 ms. The foreign
+writes overlap those phases, so the runs neither show nor exclude a regression.
