@@ -78,7 +78,7 @@ def test_image_has_entries_whose_commit_the_survivor_never_saw(filled_cluster):
             handle.aio_pwrite(nbd.Buffer.from_bytearray(expected[:BLOCK_SIZE]), 0)
             store_path = cluster.directory / primary / "store.data"
             wait_until(lambda: expected[:BLOCK_SIZE] in store_path.read_bytes(), "it is stored")
-            wait_until(lambda: cluster.get_status()["health"] == "unavailable", "the nodes are down")
+            wait_until(lambda: cluster.get_status()["health"] == "unavailable", "no quorum is up")
             _, image = salvage_disk(cluster)
     assert list_wrong_offsets(image, expected) == []
     cluster.wait_until_healthy()
