@@ -97,6 +97,29 @@ On switch ports of 12 Mbit/s with Reno, the longest queue fell from 2.19 MB (1.5
 The first three versions of that test passed their bound without the window: BBR, and CUBIC in a
 run of seconds, kept the queue at 0.3 to 0.5 MB.
 
+## Full-size runs
+
+Commit `c3b8ddf` on an idle 32-core machine, one run each. They include the bound on the median.
+
+| Scenario | Result |
+| --- | --- |
+| `pacing` | 81% of the device without load. 93, 103 and 70 MB/s per survivor at 50, 100 and 200% load, each settled at once. **Under saturation 11 MB/s, and 0.46 of the floor in the worst second.** |
+| `aged` | Storm 1.06 times a fresh cluster's idle, and the rebuild interval 1.25 times its own. Rebuilt in 8.9 s, with 759 checkpoints and 3.9 GB scrubbed. |
+| `storm-disk` | Idle 1.59 ms, storm 1.85 ms, rebuild interval 2.06 ms, at 313 MB/s. |
+| `snapshots` | Device bytes 1.01, and reading the oldest 1.00. **With 1,000 snapshots, write p99 1.86 and read p99 2.11.** |
+
+Before the two tighter bounds, `storm-disk` rebuilt at 499 MB/s and nearly doubled the median write,
+from 0.89 to 1.70 ms. Now it rises from 0.71 to 0.88 ms. The earlier run had a short warm-up, so the
+two are only roughly comparable.
+
+The floor under saturation was 1.10 to 1.21 at `--scale 0.5` with the first margins, and 0.82 with
+the tighter ones. Raising the controller's minimum from 40 to 60 MB/s was meant to fix that, and the
+full-size run shows that it does not. The likely cause, not yet confirmed, is the fetch window: it
+takes the wait for a saturated thread for a network queue, and falls to one fetch per source.
+
+The miss with 1,000 snapshots is unexplained. The medians did not rise, and `--scale 0.3`, with 300
+snapshots, gave 0.91 and 0.73.
+
 ## What failed
 
 - **A biased baseline.** At first an operation counted as undisturbed only if no step ran at any
