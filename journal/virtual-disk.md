@@ -50,3 +50,6 @@ Two full runs at commit `5a71e35` shared the disk with builds, which wrote up to
 write p99 was 5.7 ms in the first, and 1.87 ms in the second, whose idle phase was mostly undisturbed.
 Their storms had a p99 of 1,456 and 565 ms, and their rebuild intervals 1,460 and 34 ms. The foreign
 writes overlap those phases, so the runs neither show nor exclude a regression.
+
+A third run had twice the product's own disk writes in every phase, and an idle p99 of 142 ms. The
+scenario needs a disk to itself.
