@@ -11,8 +11,8 @@ from collections import Counter, defaultdict
 from pathlib import Path
 from typing import Iterator, NamedTuple, Sequence
 
-from faults.history import (CORRUPT, DISCONNECTED, OK, READ_BACK_COMPLETE, ZERO, Event, Note,
-                            QuorumLoss, Reattachment, Request, SnapshotRead, load_history)
+from faults.history import (CORRUPT, DISCONNECTED, OK, READ_BACK_COMPLETE, ZERO, CopyRead, Event,
+                            Note, QuorumLoss, Reattachment, Request, SnapshotRead, load_history)
 
 Address = tuple[int, int]  # (volume, block)
 
@@ -140,6 +140,15 @@ def check_snapshot(snapshot: SnapshotRead, writes: dict[Address, BlockWrites]) -
         yield f"P6: {description}, but has one issued at {newest_start}"
 
 
+def check_copy(copy: CopyRead, snapshot: SnapshotRead) -> Iterator[str]:
+    """Checks that a copy is its snapshot plus its own writes. What a resize adds is zero."""
+    expected = dict(enumerate(snapshot.values[copy.volume])) | dict(copy.changes)
+    for block, value in enumerate(copy.values):
+        if value != expected.get(block, ZERO):
+            yield (f"Copy: {copy.export} has value={value} at block={block}, "
+                   f"expected={expected.get(block, ZERO)}")
+
+
 def check_fencing(requests: Sequence[Request], events: Sequence[Event]) -> Iterator[str]:
     """Checks that replaced attachments cannot write, and that only they get error replies."""
     reattachments = {event.attachment: event for event in events if isinstance(event, Reattachment)}
@@ -174,6 +183,8 @@ def check_history(events: Sequence[Event]) -> list[str]:
                 violations += check_snapshot(event, writes)
             elif first_reads[event.name].values != event.values:
                 violations.append(f"P6: the contents of snapshot {event.name} changed")
+        elif isinstance(event, CopyRead):
+            violations += check_copy(event, first_reads[event.snapshot])
         elif isinstance(event, QuorumLoss):
             violations += [
                 f"P4: acknowledged {request} during {event}" for request in requests

@@ -4,20 +4,16 @@ Usage: python3 -m faults.continuous DIRECTORY --duration SECONDS --seed SEED
 """
 
 import argparse
-import contextlib
-import mmap
-import random
-import shutil
-import signal
 import sys
-import time
 from pathlib import Path
-from typing import Callable, Iterator
+from typing import Collection
 
 from faults.checker import report_verdict
-from faults.history import BLOCK_MAGIC, BLOCK_SIZE
+from faults.operations import OperationInjector
 from faults.recorder import Recorder
 from support.cluster import BINARY, Cluster
+
+KINDS = ("faults", "operations")
 
 
 def make_recorder(cluster: Cluster, history_path: Path, seed: int = 0) -> Recorder:
@@ -26,152 +22,21 @@ def make_recorder(cluster: Cluster, history_path: Path, seed: int = 0) -> Record
     return Recorder([BINARY, "--config", cluster.config_path], sockets, history_path, seed)
 
 
-@contextlib.contextmanager
-def pause_processes(cluster: Cluster, *names: str) -> Iterator[None]:
-    for name in names:
-        cluster.signal_process(name, signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        for name in names:
-            cluster.signal_process(name, signal.SIGCONT)
-
-
-def corrupt_data_blocks(store_path: Path, count: int, generator: random.Random) -> int:
-    """Flips a bit in up to `count` stored copies of recorder blocks, and returns their number."""
-    with store_path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as store:
-        offsets = [offset for offset in range(0, len(store), BLOCK_SIZE)
-                   if store[offset:offset + len(BLOCK_MAGIC)] == BLOCK_MAGIC]
-        offsets = generator.sample(offsets, min(count, len(offsets)))
-        for offset in offsets:
-            store[offset + generator.randrange(BLOCK_SIZE)] ^= 1 << generator.randrange(8)
-        store.flush()
-    return len(offsets)
-
-
-class FaultInjector:
-    """Each fault leaves every process running. One that destroys data also waits for repair."""
-
-    def __init__(self, cluster: Cluster, recorder: Recorder, seed: int) -> None:
-        self.cluster = cluster
-        self.recorder = recorder
-        self.random = random.Random(seed)
-        self.names = list(cluster.get_processes())
-        self.nodes = [name for name in self.names if name.startswith("node")]
-
-    def sleep_randomly(self) -> None:
-        time.sleep(self.random.choice((0.02, 0.2, 0.5, 1, 3)))
-
-    def choose_processes(self) -> list[str]:
-        names = self.random.sample(self.random.choice((self.nodes, self.names)),
-                                   self.random.choice((1, 1, 2, 3)))
-        self.recorder.record_note(f"targets={names}")
-        return names
-
-    def choose_node_with_data(self) -> str:
-        groups = self.recorder.retry_command("volume", "show", self.recorder.volumes[0])["groups"]
-        node: str = self.random.choice([node for group in groups for node in group["nodes"]])
-        return node
-
-    def restart_processes(self, *names: str) -> None:
-        self.cluster.kill_processes(*names)
-        for name in names:
-            self.sleep_randomly()
-            self.cluster.start_process(name)
-
-    def kill_some_processes(self) -> None:
-        self.restart_processes(*self.choose_processes())
-
-    def kill_gateway(self) -> None:
-        self.restart_processes(self.recorder.gateway)
-
-    def pause_some_processes(self) -> None:
-        with pause_processes(self.cluster, *self.choose_processes()):
-            self.sleep_randomly()
-
-    def kill_node_without_control_plane(self) -> None:
-        names = [name for name in self.names if name.startswith(("manager", "etcd"))]
-        self.cluster.kill_processes(*names)
-        self.restart_processes(self.random.choice(self.nodes))
-        self.recorder.wait_for_writes()
-        self.cluster.resume_cluster()
-
-    def kill_all_processes(self) -> None:
-        self.cluster.kill_processes(*self.names)
-        self.cluster.resume_cluster()
-
-    def fence_gateway(self) -> None:
-        previous = self.recorder.gateway
-        paused = self.random.choice(([], [previous]))
-        with pause_processes(self.cluster, *paused):
-            self.recorder.force_reattachment(
-                next(name for name in self.recorder.sockets if name != previous))
-            self.recorder.wait_for_writes()
-
-    @contextlib.contextmanager
-    def damage_node(self) -> Iterator[tuple[str, Path]]:
-        """Yields a node and its store. Afterwards, interrupts the repair and waits for its end."""
-        self.recorder.wait_until_healthy()
-        node = self.choose_node_with_data()
-        self.recorder.record_note(f"target={node}")
-        yield node, Path(self.cluster.get_processes()[node]["data_directory"]) / "store.data"
-        self.cluster.start_process(node)
-        if self.random.random() < 0.5:
-            self.kill_some_processes()
-        time.sleep(2)  # The status lags behind the nodes' reports.
-        self.recorder.wait_until_healthy()
-
-    def empty_disk(self) -> None:
-        with self.damage_node() as (node, store_path):
-            self.cluster.kill_processes(node)
-            shutil.rmtree(store_path.parent)
-
-    def restore_old_disk(self) -> None:
-        with self.damage_node() as (node, store_path):
-            old_path = self.cluster.directory / "old-store.data"
-            self.cluster.kill_processes(node)
-            shutil.copyfile(store_path, old_path)
-            self.cluster.start_process(node)
-            time.sleep(2)
-            self.recorder.wait_until_healthy()
-            self.cluster.kill_processes(node)
-            old_path.replace(store_path)
-
-    def corrupt_disk(self) -> None:
-        with self.damage_node() as (node, store_path):
-            self.cluster.kill_processes(node)
-            count = corrupt_data_blocks(store_path, 100, random.Random(self.random.random()))
-            self.recorder.record_note(f"corrupted_block_count={count}")
-
-    def inject_faults(self, duration_seconds: float) -> None:
-        """Runs shuffled rounds of every fault, and always completes the first round."""
-        faults: list[Callable[[], None]] = [
-            self.kill_some_processes, self.kill_some_processes, self.pause_some_processes,
-            self.pause_some_processes, self.kill_gateway, self.kill_node_without_control_plane,
-            self.kill_all_processes, self.fence_gateway, self.empty_disk, self.restore_old_disk,
-            self.corrupt_disk]
-        deadline = time.monotonic() + duration_seconds
-        fault_count = 0
-        while fault_count < len(faults) or time.monotonic() < deadline:
-            if fault_count % len(faults) == 0:
-                self.random.shuffle(faults)
-            fault = faults[fault_count % len(faults)]
-            fault_count += 1
-            self.recorder.record_note(f"fault {fault_count}: {fault.__name__}")
-            fault()
-            exited = [name for name, pid in self.cluster.get_pids().items() if pid is None]
-            assert not exited, f"processes {exited} exited without a signal"
-            self.recorder.wait_for_writes()
-            self.recorder.raise_task_errors()
-            time.sleep(self.random.random())
-
-
-def run_continuous_faults(cluster: Cluster, duration_seconds: float, seed: int) -> bool:
-    cluster.start_cluster(nodes=5, gateways=2, managers=2, capacity="384MiB")
+def run_continuous_faults(cluster: Cluster, duration_seconds: float, seed: int,
+                          kinds: Collection[str], profile: str = "none", tls: bool = False) -> bool:
+    """`kinds` is a subset of KINDS. A device can hang only with a `profile` other than "none"."""
+    cluster.start_cluster(
+        nodes=5, gateways=2, managers=2, capacity="384MiB", profile=profile, tls=tls)
     history_path = cluster.directory / "history.jsonl"
     recorder = make_recorder(cluster, history_path, seed)
+    injector = OperationInjector(cluster, recorder, seed)
+    faults = injector.list_faults() if "faults" in kinds else []
+    if "operations" in kinds:
+        faults += injector.list_operations()
+    if profile != "none":
+        faults.append(injector.hang_device)
     with recorder.record_load():
-        FaultInjector(cluster, recorder, seed).inject_faults(duration_seconds)
+        injector.inject_faults(faults, duration_seconds)
     return report_verdict(history_path)
 
 
@@ -180,10 +45,14 @@ def main() -> int:
     parser.add_argument("directory", type=Path, help="keeps the data, logs and history.jsonl")
     parser.add_argument("--duration", type=float, default=1800, help="seconds")
     parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--kinds", nargs="+", choices=KINDS, default=KINDS)
+    parser.add_argument("--device-profile", default="none", help="with nvme, devices also hang")
+    parser.add_argument("--tls", action="store_true")
     options = parser.parse_args()
     cluster = Cluster(options.directory)
     try:
-        return 0 if run_continuous_faults(cluster, options.duration, options.seed) else 1
+        return 0 if run_continuous_faults(cluster, options.duration, options.seed, options.kinds,
+                                          options.device_profile, options.tls) else 1
     except Exception:
         print(cluster.run_command("status", "--json", check=False).stdout)
         raise

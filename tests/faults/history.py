@@ -5,7 +5,7 @@ import struct
 import threading
 import zlib
 from pathlib import Path
-from typing import NamedTuple, Union
+from typing import NamedTuple, Union, get_args
 
 BLOCK_SIZE = 4096
 BLOCK_MAGIC = b"FAULTBLK"
@@ -28,7 +28,7 @@ class Request(NamedTuple):
     start: int
     end: int
     outcome: str
-    attachment: int
+    attachment: int  # Negative at the destination of a migration, which fences nothing yet.
     gateway_pid: int
 
 
@@ -40,8 +40,17 @@ class SnapshotRead(NamedTuple):
     values: list[list[int]]  # By volume, then block.
 
 
+class CopyRead(NamedTuple):
+    """One complete read of `export`, a clone or an import of one volume's `snapshot`."""
+    export: str
+    snapshot: str
+    volume: int
+    changes: list[tuple[int, int]]  # The (block, value) of each later write, in order.
+    values: list[int]
+
+
 class Reattachment(NamedTuple):
-    """`attachment` was forcibly detached after `start`, and replaced before `end`."""
+    """`attachment` was fenced after `start` and before `end`."""
     attachment: int
     start: int
     end: int
@@ -58,9 +67,8 @@ class Note(NamedTuple):
     text: str
 
 
-Event = Union[Request, SnapshotRead, Reattachment, QuorumLoss, Note]
-EVENT_TYPES = {event_type.__name__: event_type
-               for event_type in (Request, SnapshotRead, Reattachment, QuorumLoss, Note)}
+Event = Union[Request, SnapshotRead, CopyRead, Reattachment, QuorumLoss, Note]
+EVENT_TYPES = {event_type.__name__: event_type for event_type in get_args(Event)}
 
 
 def encode_block(volume: int, block: int, value: int) -> bytes:

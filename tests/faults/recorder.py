@@ -51,6 +51,8 @@ class Recorder:
         self.write_ids = itertools.count(1)
         self.last_write_starts = [0] * VOLUME_COUNT  # Of acknowledged writes.
         self.snapshots: deque[tuple[str, int, int]] = deque()
+        self.pinned_snapshots: set[str] = set()  # The rotation does not delete these.
+        self.snapshot_lock = threading.Lock()  # Held from a creation until its first read ends.
         self.stopping = threading.Event()
         self.is_aborted = False
         self.executor = ThreadPoolExecutor(max_workers=256)
@@ -152,28 +154,34 @@ class Recorder:
                 self.run_client, volume, self.attachment, self.sockets[self.gateway],
                 self.random.random()))
 
-    def force_reattachment(self, gateway: str) -> None:
+    @contextlib.contextmanager
+    def replace_attachment(self) -> Iterator[None]:
+        """The body fences the current attachment, and sets `gateway` to its successor."""
         start = time.monotonic_ns()
         self.attachment += 1
-        self.retry_command("volume", "detach", *self.volumes, "--force")
-        self.gateway = gateway
-        self.attach_volumes()
+        yield
         self.granted_attachment = self.attachment
         self.history.append_event(Reattachment(self.attachment - 1, start, time.monotonic_ns()))
         self.start_clients()
 
-    def read_snapshot_volume(self, volume: int, name: str) -> list[int]:
-        export = f"{self.volumes[volume]}@{name}"
+    def force_reattachment(self, gateway: str) -> None:
+        with self.replace_attachment():
+            self.retry_command("volume", "detach", *self.volumes, "--force")
+            self.gateway = gateway
+            self.attach_volumes()
+
+    def read_export(self, export: str, volume: int, block_count: int = BLOCK_COUNT) -> list[int]:
+        """Decodes `export` as blocks of `volume`, and reconnects after a disconnection."""
         deadline = time.monotonic() + TIMEOUT_SECONDS
         values: list[int] = []
-        while len(values) < BLOCK_COUNT:
+        while len(values) < block_count:
             assert time.monotonic() < deadline and not self.is_aborted, f"cannot read {export}"
             attachment = self.granted_attachment
             try:
                 connection = Connection(
                     self.sockets[self.gateway], export,
                     lambda: self.is_aborted or time.monotonic() > deadline)
-                while len(values) < BLOCK_COUNT:
+                while len(values) < block_count:
                     values += decode_blocks(volume, len(values), connection.read_bytes(
                         len(values) * BLOCK_SIZE, SCAN_BLOCK_COUNT * BLOCK_SIZE))
             except RequestError as error:
@@ -184,22 +192,25 @@ class Recorder:
 
     def read_snapshot(self, name: str, start: int, end: int) -> None:
         self.history.append_event(SnapshotRead(name, start, end, [
-            self.read_snapshot_volume(volume, name) for volume in range(VOLUME_COUNT)]))
+            self.read_export(f"{volume}@{name}", index)
+            for index, volume in enumerate(self.volumes)]))
 
     def rotate_snapshots(self) -> None:
         """Reads each snapshot after its creation and again before its deletion."""
         for name in (f"s{index}" for index in itertools.count()):
-            start = time.monotonic_ns()
-            if self.try_command("snapshot", "create", "--consistency-group", self.group, name):
-                self.snapshots.append((name, start, time.monotonic_ns()))
-                self.read_snapshot(*self.snapshots[-1])
+            with self.snapshot_lock:
+                start = time.monotonic_ns()
+                if self.try_command("snapshot", "create", "--consistency-group", self.group, name):
+                    self.snapshots.append((name, start, time.monotonic_ns()))
+                    self.read_snapshot(*self.snapshots[-1])
             if len(self.snapshots) > RETAINED_SNAPSHOT_COUNT:
                 self.read_snapshot(*self.snapshots.popleft())
             # This also deletes the snapshots of failed requests that took effect.
             retained = [snapshot[0] for snapshot in self.snapshots]
             obsolete = [f"{snapshot['volume']}@{snapshot['name']}"
                         for snapshot in self.try_command("snapshot", "list") or []
-                        if snapshot["volume"] in self.volumes and snapshot["name"] not in retained]
+                        if snapshot["volume"] in self.volumes and snapshot["name"] not in retained
+                        and snapshot["name"] not in self.pinned_snapshots]
             if obsolete:
                 self.try_command("snapshot", "delete", *obsolete)
             if self.stopping.wait(SNAPSHOT_INTERVAL_SECONDS):

@@ -7,8 +7,8 @@ import pytest
 
 from faults.checker import check_history, report_verdict
 from faults.history import (BLOCK_SIZE, CORRUPT, DISCONNECTED, OK, READ_BACK_COMPLETE, ZERO,
-                            HistoryWriter, Note, QuorumLoss, Reattachment, Request, SnapshotRead,
-                            decode_blocks, encode_block)
+                            CopyRead, HistoryWriter, Note, QuorumLoss, Reattachment, Request,
+                            SnapshotRead, decode_blocks, encode_block)
 
 
 def make_write(value, start, end, outcome=OK, volume=0, attachment=0, gateway_pid=1):
@@ -51,6 +51,19 @@ CASES = {
         "P2", [FIRST, UNANSWERED, make_read(1, 5, 6, gateway_pid=2),
                make_read(1, 7, 8, gateway_pid=2)],
         make_read(2, 9, 10, gateway_pid=2), make_read(1, 9, 10, gateway_pid=2)),
+    "stale_read_at_migration_destination": (
+        "P1/P2", [FIRST, make_write(2, 3, 4), make_read(2, 4, 5, attachment=-1),
+                  make_write(3, 6, 7)],
+        make_read(2, 8, 9, attachment=-1), make_read(3, 8, 9, attachment=-1)),
+    "write_after_aborted_migration": (
+        "P7", [FIRST, Reattachment(-1, 3, 4)],
+        make_write(2, 5, 6, attachment=-1), make_write(2, 5, 6, "EIO", attachment=-1)),
+    "lost_write_to_clone": ("Copy", [FIRST, make_snapshot(3, 4, 1)],
+                            CopyRead("c", "s", 0, [(0, 2)], [1]),
+                            CopyRead("c", "s", 0, [(0, 2)], [2])),
+    "data_beyond_resized_clone": ("Copy", [FIRST, make_snapshot(3, 4, 1)],
+                                  CopyRead("c", "s", 0, [], [1, 1]),
+                                  CopyRead("c", "s", 0, [], [1, ZERO])),
     "corrupt_read": ("P8", [FIRST], make_read(CORRUPT, 3, 4), make_read(1, 3, 4)),
     "corrupt_snapshot": ("P8", [FIRST], make_snapshot(3, 4, CORRUPT), make_snapshot(3, 4, 1)),
     "error_reply": ("Availability", [Reattachment(0, 5, 6)],

@@ -6,8 +6,9 @@ import subprocess
 import nbd
 import pytest
 
-from faults.continuous import corrupt_data_blocks, pause_processes, run_continuous_faults
+from faults.continuous import run_continuous_faults
 from faults.history import BLOCK_SIZE, encode_block
+from faults.injector import corrupt_data_blocks, pause_processes
 from support.cluster import BINARY, MIB, wait_until
 
 NODES = ["node-0", "node-1", "node-2"]
@@ -24,7 +25,12 @@ def make_image(value, offset=0, size=IMAGE_SIZE):
 
 
 def test_continuous_faults_keep_the_promises(make_cluster):
-    assert run_continuous_faults(make_cluster(), duration_seconds=0, seed=1)
+    assert run_continuous_faults(make_cluster(), duration_seconds=0, seed=1, kinds=["faults"])
+
+
+def test_operations_during_faults_keep_the_promises(make_cluster):
+    assert run_continuous_faults(
+        make_cluster(), duration_seconds=0, seed=1, kinds=["operations"], profile="nvme", tls=True)
 
 
 def test_paused_gateway_cannot_write_after_a_forced_detach(make_cluster):

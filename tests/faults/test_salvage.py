@@ -6,7 +6,7 @@ import signal
 import nbd
 import pytest
 
-from faults.continuous import corrupt_data_blocks, pause_processes
+from faults.injector import corrupt_data_blocks, pause_processes
 from faults.history import BLOCK_SIZE, encode_block
 from support.cluster import MIB, assert_failure, run_program, wait_until
 

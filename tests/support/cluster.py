@@ -57,10 +57,12 @@ class Cluster:
         self.directory = Path(directory)
         self.config_path = self.directory / "client.toml"
 
-    def start_cluster(self, nodes=4, gateways=1, managers=1, capacity="256MiB", profile="none"):
+    def start_cluster(self, nodes=4, gateways=1, managers=1, capacity="256MiB", profile="none",
+                      tls=False):
         run_steadydisk(
             "cluster", "up", self.directory, "--nodes", nodes, "--gateways", gateways,
-            "--managers", managers, "--capacity", capacity, "--device-profile", profile)
+            "--managers", managers, "--capacity", capacity, "--device-profile", profile,
+            *(["--tls"] if tls else []))
 
     def resume_cluster(self):
         run_steadydisk("cluster", "up", self.directory)

@@ -1,0 +1,158 @@
+"""Random faults of the processes and disks of a local cluster."""
+
+import contextlib
+import mmap
+import random
+import shutil
+import signal
+import time
+from pathlib import Path
+from typing import Callable, Iterator
+
+from faults.history import BLOCK_MAGIC, BLOCK_SIZE
+from faults.recorder import Recorder
+from support.cluster import Cluster
+
+Fault = Callable[[], None]
+
+
+@contextlib.contextmanager
+def pause_processes(cluster: Cluster, *names: str) -> Iterator[None]:
+    for name in names:
+        cluster.signal_process(name, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for name in names:
+            cluster.signal_process(name, signal.SIGCONT)
+
+
+def corrupt_data_blocks(store_path: Path, count: int, generator: random.Random) -> int:
+    """Flips a bit in up to `count` stored copies of recorder blocks, and returns their number."""
+    with store_path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as store:
+        offsets = [offset for offset in range(0, len(store), BLOCK_SIZE)
+                   if store[offset:offset + len(BLOCK_MAGIC)] == BLOCK_MAGIC]
+        offsets = generator.sample(offsets, min(count, len(offsets)))
+        for offset in offsets:
+            store[offset + generator.randrange(BLOCK_SIZE)] ^= 1 << generator.randrange(8)
+        store.flush()
+    return len(offsets)
+
+
+class FaultInjector:
+    """Each fault leaves every process running. One that destroys data also waits for repair."""
+
+    def __init__(self, cluster: Cluster, recorder: Recorder, seed: int) -> None:
+        self.cluster = cluster
+        self.recorder = recorder
+        self.random = random.Random(seed)
+        self.names = list(cluster.get_processes())
+        self.nodes = [name for name in self.names if name.startswith("node")]
+
+    def sleep_randomly(self) -> None:
+        time.sleep(self.random.choice((0.02, 0.2, 0.5, 1, 3)))
+
+    def choose_processes(self) -> list[str]:
+        names = self.random.sample(self.random.choice((self.nodes, self.names)),
+                                   self.random.choice((1, 1, 2, 3)))
+        self.recorder.record_note(f"targets={names}")
+        return names
+
+    def choose_node_with_data(self) -> str:
+        groups = self.recorder.retry_command("volume", "show", self.recorder.volumes[0])["groups"]
+        node: str = self.random.choice([node for group in groups for node in group["nodes"]])
+        return node
+
+    def restart_processes(self, *names: str) -> None:
+        self.cluster.kill_processes(*names)
+        for name in names:
+            self.sleep_randomly()
+            self.cluster.start_process(name)
+
+    def kill_some_processes(self) -> None:
+        self.restart_processes(*self.choose_processes())
+
+    def kill_gateway(self) -> None:
+        self.restart_processes(self.recorder.gateway)
+
+    def pause_some_processes(self) -> None:
+        with pause_processes(self.cluster, *self.choose_processes()):
+            self.sleep_randomly()
+
+    def kill_node_without_control_plane(self) -> None:
+        names = [name for name in self.names if name.startswith(("manager", "etcd"))]
+        self.cluster.kill_processes(*names)
+        self.restart_processes(self.random.choice(self.nodes))
+        self.recorder.wait_for_writes()
+        self.cluster.resume_cluster()
+
+    def kill_all_processes(self) -> None:
+        self.cluster.kill_processes(*self.names)
+        self.cluster.resume_cluster()
+
+    def fence_gateway(self) -> None:
+        previous = self.recorder.gateway
+        paused = self.random.choice(([], [previous]))
+        with pause_processes(self.cluster, *paused):
+            self.recorder.force_reattachment(
+                next(name for name in self.recorder.sockets if name != previous))
+            self.recorder.wait_for_writes()
+
+    @contextlib.contextmanager
+    def damage_node(self) -> Iterator[tuple[str, Path]]:
+        """Yields a node and its store. Afterwards, interrupts the repair and waits for its end."""
+        self.recorder.wait_until_healthy()
+        node = self.choose_node_with_data()
+        self.recorder.record_note(f"target={node}")
+        yield node, Path(self.cluster.get_processes()[node]["data_directory"]) / "store.data"
+        self.cluster.start_process(node)
+        if self.random.random() < 0.5:
+            self.kill_some_processes()
+        time.sleep(2)  # The status lags behind the nodes' reports.
+        self.recorder.wait_until_healthy()
+
+    def empty_disk(self) -> None:
+        with self.damage_node() as (node, store_path):
+            self.cluster.kill_processes(node)
+            shutil.rmtree(store_path.parent)
+
+    def restore_old_disk(self) -> None:
+        with self.damage_node() as (node, store_path):
+            old_path = self.cluster.directory / "old-store.data"
+            self.cluster.kill_processes(node)
+            shutil.copyfile(store_path, old_path)
+            self.cluster.start_process(node)
+            time.sleep(2)
+            self.recorder.wait_until_healthy()
+            self.cluster.kill_processes(node)
+            old_path.replace(store_path)
+
+    def corrupt_disk(self) -> None:
+        with self.damage_node() as (node, store_path):
+            self.cluster.kill_processes(node)
+            count = corrupt_data_blocks(store_path, 100, random.Random(self.random.random()))
+            self.recorder.record_note(f"corrupted_block_count={count}")
+
+    def list_faults(self) -> list[Fault]:
+        return [
+            self.kill_some_processes, self.kill_some_processes, self.pause_some_processes,
+            self.pause_some_processes, self.kill_gateway, self.kill_node_without_control_plane,
+            self.kill_all_processes, self.fence_gateway, self.empty_disk, self.restore_old_disk,
+            self.corrupt_disk]
+
+    def inject_faults(self, faults: list[Fault], duration_seconds: float) -> None:
+        """Runs shuffled rounds of `faults`, and always completes the first round."""
+        deadline = time.monotonic() + duration_seconds
+        fault_count = 0
+        while fault_count < len(faults) or time.monotonic() < deadline:
+            if fault_count % len(faults) == 0:
+                self.random.shuffle(faults)
+            fault = faults[fault_count % len(faults)]
+            fault_count += 1
+            self.recorder.record_note(f"fault {fault_count}: {fault.__name__}")
+            fault()
+            exited = [name for name, pid in self.cluster.get_pids().items() if pid is None]
+            assert not exited, f"processes {exited} exited without a signal"
+            self.recorder.wait_for_writes()
+            self.recorder.raise_task_errors()
+            time.sleep(self.random.random())
