@@ -126,9 +126,13 @@ class Recorder:
     def run_client(self, volume: int, attachment: int, socket_path: str, seed: float) -> None:
         """After a reattachment, keeps using the old connection until a request fails."""
         generator = random.Random(seed)
+
+        def is_cancelled() -> bool:
+            # Only a fenced gateway may leave a request unanswered at the end of the load.
+            return self.is_aborted or (self.stopping.is_set() and attachment != self.attachment)
         while not self.stopping.is_set() and attachment == self.attachment:
             try:
-                connection = Connection(socket_path, self.volumes[volume], self.stopping.is_set)
+                connection = Connection(socket_path, self.volumes[volume], is_cancelled)
             except RequestError:
                 time.sleep(0.05)
                 continue
@@ -245,7 +249,7 @@ class Recorder:
             self.wait_for_writes()
             self.stopping.set()
             for task in self.tasks:
-                task.result()
+                task.result(3 * TIMEOUT_SECONDS)  # The rotation may have several reads left.
             self.read_all_data()
             self.record_note(READ_BACK_COMPLETE)
         finally:
