@@ -32,6 +32,15 @@ Two first attempts failed their tests:
 - Only full reports were examined. An unknown member in a later report was deleted once the
   allocator had passed its id.
 
+An independent check then found three more:
+
+- A snapshot deletion alone raises no counter. The snapshot came back as a record, and a revert to it
+  never ended. Reports now count their live snapshots.
+- A resize that added no group left no trace on the nodes, so a later snapshot came back truncated.
+  Snapshot updates now carry the volume's size.
+- Managers on an empty etcd founded a new cluster, and every node and gateway that they refused
+  exited. A process that has been registered now keeps serving.
+
 ## Merge
 
 The merge is a pure function of the catalog and the inventories. Nothing on a node said which volume

@@ -114,8 +114,18 @@ two are only roughly comparable.
 
 The floor under saturation was 1.10 to 1.21 at `--scale 0.5` with the first margins, and 0.82 with
 the tighter ones. Raising the controller's minimum from 40 to 60 MB/s was meant to fix that, and the
-full-size run shows that it does not. The likely cause, not yet confirmed, is the fetch window: it
-takes the wait for a saturated thread for a network queue, and falls to one fetch per source.
+full-size run shows that it does not. The next guess was the fetch window, which could take the wait
+for a saturated thread for a network queue. Two changes were tried, one full-size run each on a shared
+machine where the unchanged code gave 0.22. Both also let the floor keep the credit of a late timer.
+
+| When the thread's mean iteration is long | Share of the floor |
+| --- | --- |
+| The window tolerates eight iterations of delay | 0.44 |
+| The window stays at six fetches or more | 0.44 |
+
+That equals the idle machine's 0.46 without them, so neither was kept, and the window is probably not
+the limit. The constant 11 MB/s suggests the scheduler's own price instead: the floor is in cost, and
+a fragmented step costs more for each byte than the benchmark assumes. That is untested.
 
 The miss with 1,000 snapshots is unexplained. The medians did not rise, and `--scale 0.3`, with 300
 snapshots, gave 0.91 and 0.73.

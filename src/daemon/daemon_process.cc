@@ -61,6 +61,7 @@ Callback<const Error&> DaemonProcess::make_fatal_error_handler() {
 
 Result<> DaemonProcess::run_loop() {
   loop_->stop_on_termination_signals();
+  loop_->get_stall_detector().enable_warnings();
   loop_->run();
   spdlog::info("stopping");
   return result_;

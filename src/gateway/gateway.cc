@@ -128,8 +128,7 @@ class Gateway::Implementation {
 
   void handle_message(const proto::FromManager& message) {
     if (message.has_registration_failure()) {
-      report_fatal_error({static_cast<ErrorCode>(message.registration_failure().code()),
-                          message.registration_failure().message()});
+      handle_refusal(message.registration_failure());
     } else if (message.has_gateway_registered()) {
       handle_registration(message.gateway_registered().cluster_id());
     } else if (message.has_inventory_request()) {
@@ -154,6 +153,16 @@ class Gateway::Implementation {
     exports_->apply_update(update);
   }
 
+  // Managers that have lost their catalog must not stop a gateway that is serving.
+  void handle_refusal(const proto::Failure& failure) {
+    if (const auto code = static_cast<ErrorCode>(failure.code());
+        was_registered_ && code == ErrorCode::kFailedPrecondition) {
+      spdlog::error("serving without a manager, which refuses this gateway: {}", failure.message());
+    } else {
+      report_fatal_error({code, failure.message()});
+    }
+  }
+
   void handle_registration(ClusterId cluster_id) {
     if (!exports_) {
       join_cluster(cluster_id);
@@ -163,7 +172,7 @@ class Gateway::Implementation {
                                       cluster_id, cluster_id_)});
       return;
     }
-    is_registered_ = true;
+    is_registered_ = was_registered_ = true;
     schedule_advance();
   }
 
@@ -305,6 +314,7 @@ class Gateway::Implementation {
 
   std::optional<ManagerLink> manager_link_;
   bool is_registered_ = false;
+  bool was_registered_ = false;  // On any connection of this process.
   std::vector<std::string> alarms_;
   // Of the current connection.
   uint64_t received_revision_ = 0;

@@ -62,6 +62,7 @@ void GroupHead::apply_entry(const LogEntry& entry) {
                         },
                         [&](const SnapshotUpdate& update) {
                           snapshot_epoch = std::max(snapshot_epoch, update.epoch);
+                          volume_size_bytes = std::max(volume_size_bytes, update.volume_size_bytes);
                         },
                         [&](const Membership& new_membership) { membership = new_membership; }},
              entry.operation);

@@ -28,9 +28,10 @@ struct GroupHead {
   BaseState base_state = BaseState::kNone;
   // The fence's revert has restored the blocks below this one. An empty mutation ends it.
   BlockNumber revert_cursor = 0;
+  uint64_t volume_size_bytes = 0;  // The largest of any SnapshotUpdate.
 
   STEADYDISK_FIELDS(position, fence, last_sequence, snapshot_epoch, membership, base_state,
-                    revert_cursor)
+                    revert_cursor, volume_size_bytes)
 
   bool is_reverting() const { return fence.revert_epoch && revert_cursor < kBlocksPerGroup; }
 

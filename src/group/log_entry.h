@@ -71,8 +71,9 @@ struct BaseCopyEnd {
 struct SnapshotUpdate {
   SnapshotEpoch epoch = 0;
   IntervalSet live_epochs;
+  uint64_t volume_size_bytes = 0;  // Only kept for a catalog restore.
 
-  STEADYDISK_FIELDS(epoch, live_epochs)
+  STEADYDISK_FIELDS(epoch, live_epochs, volume_size_bytes)
 };
 
 // A Membership takes effect when it is appended, and the other operations when they are applied.

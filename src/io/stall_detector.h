@@ -14,6 +14,8 @@ class StallDetector {
 
   // Earlier work, such as formatting a store, does not count as a stall.
   void start_detection(Instant now) { last_end_time_ = now; }
+  // For a daemon. A command has no client whom a stall could delay.
+  void enable_warnings() { next_warning_time_ = {}; }
   // `due_time` is the start of the iteration, or the earliest timer deadline if that is earlier.
   void record_iteration(Instant due_time, Instant end_time);
 
@@ -28,7 +30,7 @@ class StallDetector {
   Instant stall_start_time_;
   Instant stall_end_time_;
   Instant last_end_time_;
-  Instant next_warning_time_;
+  Instant next_warning_time_ = Instant::max();
 };
 
 }  // namespace steadydisk

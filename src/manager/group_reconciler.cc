@@ -250,7 +250,8 @@ void GroupReconciler::commit_volume_operations(GroupEntry& group) {
   if (volume.record.is_snapshot_update_pending() &&
       is_due(GroupEntry::kSnapshots, volume.snapshot_revision)) {
     start_commit(group, GroupEntry::kSnapshots, volume.snapshot_revision,
-                 SnapshotUpdate{volume.record.snapshot_epoch(), volume.live_epochs});
+                 SnapshotUpdate{volume.record.snapshot_epoch(), volume.live_epochs,
+                                volume.record.size_bytes()});
   }
 }
 

@@ -131,7 +131,7 @@ Result<Admission> NodeRegistry::register_node(ConnectionId id, const proto::Regi
     if (candidate.record.store_id() == request.store_id()) {
       if (candidate.record.is_removed()) {
         return make_error(
-            ErrorCode::kFailedPrecondition,
+            ErrorCode::kNotFound,
             "node '{}' was removed from the cluster; erase its store to join it again",
             candidate.record.name());
       }
@@ -304,6 +304,8 @@ void NodeRegistry::record_report(NodeState& node, const proto::ReplicaReport& re
   // Later reports omit these, and must compare equal.
   stored.clear_snapshot_epoch();
   stored.clear_grant();
+  stored.clear_live_snapshot_count();
+  stored.clear_volume_size_bytes();
   GroupEntry* group = state.find_group(report.group_id());
   if (group != nullptr) {
     state.mark_group_dirty(*group, group->record.retired().empty() ? kRoutine : kUrgent);

@@ -1,5 +1,8 @@
 #include "manager/rollback_evidence.h"
 
+#include <utility>
+
+#include "group/layout.h"
 #include "manager/attachment_state.h"
 
 namespace steadydisk {
@@ -15,11 +18,29 @@ bool is_unknown_node(const ClusterState& state, const proto::RegisterNode& reque
           state.get_node(request.node_id()).record.store_id() == 0);
 }
 
+// A snapshot leaves the catalog before it leaves any group.
+bool lacks_snapshot(const GroupEntry& group, const proto::ReplicaReport& report) {
+  const auto expected_count =
+      std::ranges::count_if(group.volume->snapshots, [&](const auto& entry) {
+        const proto::SnapshotRecord& snapshot = entry.second;
+        return snapshot.is_ready() && snapshot.epoch() <= report.snapshot_epoch() &&
+               group.index < get_group_count(snapshot.size_bytes());
+      });
+  return std::cmp_less(report.live_snapshot_count(), expected_count);
+}
+
 bool is_newer_replica(const ClusterState& state, const proto::ReplicaReport& report) {
   const GroupEntry* group = state.find_group(report.group_id());
-  return group != nullptr && (report.membership_version() > 2 * group->record.generation() ||
-                              report.snapshot_epoch() > group->volume->record.snapshot_epoch() ||
-                              report.grant() > get_highest_grant(*group->volume));
+  if (group == nullptr) {
+    return false;
+  }
+  const proto::VolumeRecord& volume = group->volume->record;
+  return report.membership_version() > 2 * group->record.generation() ||
+         report.snapshot_epoch() > volume.snapshot_epoch() ||
+         report.grant() > get_highest_grant(*group->volume) || lacks_snapshot(*group, report) ||
+         // The merge cannot always adopt a size that needs more groups, and their ids reveal it.
+         (report.volume_size_bytes() > volume.size_bytes() &&
+          get_group_count(report.volume_size_bytes()) == get_group_count(volume.size_bytes()));
 }
 
 bool is_newer_assignment(ClusterState& state,

@@ -26,6 +26,7 @@ void describe_replica(const StoredReplica& stored, proto::ReplicaInventory& repl
   replica.mutable_label()->set_volume_size_bytes(label.volume_size_bytes);
   replica.mutable_label()->set_origin_volume_id(label.origin_volume_id);
   replica.mutable_label()->set_origin_snapshot_epoch(label.origin_snapshot_epoch);
+  replica.set_volume_size_bytes(head.volume_size_bytes);
   replica.set_last_term(head.position.term);
   replica.set_last_index(head.position.index);
   replica.set_generation(head.membership.generation);

@@ -30,6 +30,16 @@ void fill_report(const Replica& replica, proto::ReplicaReport& report) {
                                            status.lagging_member_ids.end());
 }
 
+void add_catalog_versions(const GroupState& state, proto::ReplicaReport& report) {
+  report.set_snapshot_epoch(state.head.snapshot_epoch);
+  report.set_grant(state.head.fence.attachment.grant);
+  report.set_volume_size_bytes(state.head.volume_size_bytes);
+  for (const SnapshotCut& cut : state.snapshots) {
+    report.set_live_snapshot_count(report.live_snapshot_count() + cut.epochs.end -
+                                   cut.epochs.begin);
+  }
+}
+
 GroupState make_group_state(const proto::CreateReplica& creation) {
   if (creation.initial_voters().empty()) {
     return {};
@@ -107,7 +117,13 @@ void ManagerSession::send_registration() {
 void ManagerSession::handle_message(const proto::FromManager& message) {
   if (message.has_registration_failure()) {
     const proto::Failure& failure = message.registration_failure();
-    on_refused_({static_cast<ErrorCode>(failure.code()), failure.message()});
+    // Managers that have lost their catalog must not stop a node that is serving.
+    if (const auto code = static_cast<ErrorCode>(failure.code());
+        has_compared_record_ && code == ErrorCode::kFailedPrecondition) {
+      spdlog::error("serving without a manager, which refuses this node: {}", failure.message());
+    } else {
+      on_refused_({code, failure.message()});
+    }
   } else if (message.has_node_registered()) {
     handle_registered(message.node_registered());
   } else if (message.has_node_commands() && is_registered_ && failure_.empty()) {
@@ -236,8 +252,7 @@ void ManagerSession::send_reports(bool is_full_report) {
     if (const Replica* replica = parts_.replicas.find_replica(member_id)) {
       fill_report(*replica, report);
       if (is_full_report) {
-        report.set_snapshot_epoch(replica->get_applied_head().snapshot_epoch);
-        report.set_grant(replica->get_applied_head().fence.attachment.grant);
+        add_catalog_versions(replica->get_applied_state(), report);
       }
       reported_sizes_[member_id] = {report.used_bytes(), report.retained_bytes()};
     } else {

@@ -94,6 +94,7 @@ class CatalogMerge {
     }
     VolumeEvidence& evidence = evidence_[label.volume_id()];
     evidence.sizes.push_back(label.volume_size_bytes());
+    evidence.sizes.push_back(std::max(label.volume_size_bytes(), replica.volume_size_bytes()));
     VolumeEvidence::Group& group = evidence.groups[label.group_index()];
     // A group that was placed again, before it was ready, has a higher id.
     if (group.newest == nullptr || replica.group_id() > group.newest->group_id()) {
@@ -206,9 +207,15 @@ class CatalogMerge {
   // The name under which a gateway exports a volume is newer than the catalog's.
   void name_volumes() {
     std::set<std::string> names;
-    for (auto entry = volumes_.rbegin(); entry != volumes_.rend(); ++entry) {
-      proto::VolumeRecord& volume = entry->second.volume;
-      const auto& assignments = evidence_[entry->first].assignments;
+    std::vector<proto::VolumeRecord*> newest_first;
+    newest_first.reserve(volumes_.size());
+    for (auto& [id, records] : volumes_) {
+      newest_first.push_back(&records.volume);
+    }
+    std::ranges::reverse(newest_first);
+    for (proto::VolumeRecord* record : newest_first) {
+      proto::VolumeRecord& volume = *record;
+      const auto& assignments = evidence_[volume.id()].assignments;
       if (volume.name().empty() && !assignments.empty()) {
         volume.set_name(assignments.begin()->second->name());
       }

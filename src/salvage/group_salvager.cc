@@ -54,10 +54,10 @@ Result<IntervalSet> GroupSalvager::salvage_extent(BlockRange extent, Sink sink) 
     }
     const IntervalSet selected = subtract_blocks(missing, filled.get_intersection(*gaps));
     const IntervalSet data_blocks = selected.get_intersection(*allocated);
-    const Result<IntervalSet> corrupt = copy_blocks(member, data_blocks, kMaxTransferBlocks, sink)
-                                            .and_then([&](const IntervalSet& blocks) {
-                                              return copy_blocks(member, blocks, 1, sink);
-                                            });
+    Result<IntervalSet> corrupt = copy_blocks(member, data_blocks, kMaxTransferBlocks, sink)
+                                      .and_then([&](const IntervalSet& blocks) {
+                                        return copy_blocks(member, blocks, 1, sink);
+                                      });
     if (!corrupt) {
       return corrupt;
     }

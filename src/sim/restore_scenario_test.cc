@@ -174,6 +174,39 @@ TEST_F(RestoreScenarioTest, RecoversAResizeAndSnapshotsAfterAPowerLossOfEveryHos
   EXPECT_TRUE(verify_export("v@recovered-1", 1));
 }
 
+TEST_F(RestoreScenarioTest, NoticesASnapshotDeletionAlone) {
+  ASSERT_TRUE(create_snapshot("deleted"));
+  take_backup();
+  ASSERT_TRUE(execute_request("delete_snapshots { snapshot: 'deleted' }"));
+  restore_backup();
+  EXPECT_THAT(list_snapshot_names(), IsEmpty());
+}
+
+TEST_F(RestoreScenarioTest, RecoversAResizeThatAddedNoGroup) {
+  ASSERT_TRUE(execute_request("create_volumes { names: 'grown' size_bytes: 4096 }"));
+  take_backup();
+  ASSERT_TRUE(execute_request("resize_volume { name: 'grown' size_bytes: 8192 }"));
+  ASSERT_TRUE(create_snapshot("later"));
+  restore_backup();
+  const proto::AdminReply reply = execute_request("list_snapshots { volume: 'grown' }").value();
+  ASSERT_EQ(reply.snapshots_size(), 1);
+  EXPECT_EQ(reply.snapshots(0).size_bytes(), 8192);
+  EXPECT_EQ(execute_request("list_volumes { name: 'grown' }").value().volumes(0).size_bytes(),
+            8192);
+}
+
+TEST_F(RestoreScenarioTest, EmptyEtcdStopsNoNodeOrGateway) {
+  take_backup();
+  cluster.get_managers().front()->crash(CrashKind::kKill);
+  world.run_for(1s);
+  cluster.get_etcd().set_items({});
+  cluster.get_managers().front()->start();
+  world.run_for(10s);
+  EXPECT_TRUE(write_all_chunks(2));
+  restore_backup();
+  EXPECT_TRUE(verify_volume());
+}
+
 TEST_F(RestoreScenarioTest, SurvivesManagerCrashesAndASilentNode) {
   take_backup();
   ASSERT_TRUE(create_snapshot("later"));
