@@ -2,6 +2,7 @@
 include(GNUInstallDirs)
 
 install(TARGETS steadydisk DESTINATION bin)
+install(PROGRAMS steadydisk-etcdctl DESTINATION bin)
 install(FILES ${PROJECT_SOURCE_DIR}/README.md TYPE DOC)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs examples monitoring TYPE DOC)
 install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME steadydisk.conf)
@@ -26,7 +27,7 @@ set(CPACK_DEBIAN_PACKAGE_SECTION admin)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "systemd")
 # Only the control hosts need etcd, and its package starts a service of its own.
-set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server")
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server, etcd-client")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst)
 set(CPACK_STRIP_FILES ON)
 # With DESTDIR, the prefix that the units name is the final one.

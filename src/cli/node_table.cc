@@ -15,15 +15,15 @@ std::string describe_mode(const proto::NodeInfo& node) {
 }  // namespace
 
 std::vector<TableRow> make_node_rows(const proto::ClusterStatus& status) {
-  std::vector<TableRow> rows = {{"NODE", "HOST", "RACK", "ADDRESS", "STATE", "USED", "CAPACITY",
-                                 "REPLICAS", "PRIMARIES", "NOTE"}};
+  std::vector<TableRow> rows = {{"NODE", "ID", "HOST", "RACK", "ADDRESS", "STATE", "USED",
+                                 "CAPACITY", "REPLICAS", "PRIMARIES", "NOTE"}};
   for (const proto::NodeInfo& node : status.nodes()) {
     std::vector<std::string> notes = {describe_mode(node), node.failure(),
                                       node.is_slow() ? "slow" : "",
                                       node.statistics().is_full() ? "full" : ""};
     std::erase(notes, "");
-    rows.push_back({node.name(), node.host(), node.rack(), node.address(), node.state(),
-                    format_size(node.statistics().used_bytes()),
+    rows.push_back({node.name(), fmt::to_string(node.id()), node.host(), node.rack(),
+                    node.address(), node.state(), format_size(node.statistics().used_bytes()),
                     format_size(node.statistics().capacity_bytes()),
                     fmt::to_string(node.replica_count()), fmt::to_string(node.primary_count()),
                     fmt::to_string(fmt::join(notes, "; "))});

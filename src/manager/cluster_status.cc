@@ -171,6 +171,7 @@ class StatusService::StatusBuilder {
   proto::NodeInfo make_node_info(const NodeState& node) const {
     proto::NodeInfo info;
     info.set_name(node.record.name());
+    info.set_id(node.record.id());
     info.set_host(node.record.host());
     info.set_rack(node.record.rack());
     info.set_address(node.record.address());

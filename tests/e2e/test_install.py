@@ -12,7 +12,8 @@ import nbd
 import pytest
 
 from support.cluster import (
-    BINARY, MIB, TIMEOUT_SECONDS, Cluster, assert_failure, run_program, run_steadydisk, wait_until)
+    BINARY, MIB, REPOSITORY, TIMEOUT_SECONDS, Cluster, assert_failure, run_program, run_steadydisk,
+    wait_until)
 
 ACTIVATION = 'exec 3<&0; LISTEN_PID=$$ LISTEN_FDS=1 exec "$@"'  # Passes the socket as systemd does.
 
@@ -87,6 +88,10 @@ def test_deployment_survives_a_control_host_and_a_gateway_restart(tmp_path, star
         wait_until(have_all_joined, "every node and the gateway have joined")
         assert {node["rack"] for node in cluster.get_status()["nodes"]} == {
             f"rack-{host}" for host in hosts}
+        for node in cluster.get_status()["nodes"]:
+            log_path = tmp_path / f"{node['name']}.log"
+            wait_until(lambda: f"(node_id={node['id']} " in log_path.read_text(),
+                       "the node logs the ID that status shows")
         cluster.create_attached_volume("disk", MIB, "compute")
         open_export(connect_client()).pwrite(b"x" * 4096, 0)
 
@@ -102,9 +107,8 @@ def test_deployment_survives_a_control_host_and_a_gateway_restart(tmp_path, star
 
         def run_etcdctl(*arguments, check=True):
             return run_program(
-                "etcdctl", "--cacert=ca-cert.pem", "--cert=cert.pem", "--key=key.pem",
-                f"--endpoints=https://{hosts[survivor]}:7379", "member", *arguments, check=check,
-                cwd=deployment / "hosts" / survivor / "tls/manager/etcd")
+                REPOSITORY / "packaging/steadydisk-etcdctl", "member", *arguments, check=check,
+                environment={"STEADYDISK_HOST_DIRECTORY": str(deployment / "hosts" / survivor)})
         run_etcdctl("remove", next(line.split(",")[0] for line
                                    in run_etcdctl("list").stdout.splitlines() if leader in line))
         wait_until(lambda: run_etcdctl("add", leader, f"--peer-urls=https://{hosts[leader]}:7380",
@@ -171,6 +175,7 @@ def test_installed_files_are_valid(tmp_path):
     assert f"ExecStart={tmp_path}/bin/steadydisk node" in units[-1].read_text()
     verification = run_program("systemd-analyze", "verify", "--man=no", *units)
     assert "steadydisk" not in verification.stdout + verification.stderr
+    assert os.access(tmp_path / "bin/steadydisk-etcdctl", os.X_OK)
     assert "steadydisk volume create" in (tmp_path / "share/man/man1/steadydisk.1").read_text()
     completion = run_program(
         "bash", "-c", 'source "$0"; COMP_WORDS=(steadydisk --json tls re); COMP_CWORD=3;'
