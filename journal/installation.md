@@ -45,3 +45,50 @@ a service, and the generated members use other ports than that service.
 
 The units pass `systemd-analyze verify`, and the test passes the gateway its socket as systemd does.
 They have not been run under a real systemd.
+
+## The manual, followed on separate machines
+
+Nine VMs of 2 to 4 cores, at least 2 ms of round trip apart: three control hosts, five storage hosts with an
+8 GiB loop device or file each, and a compute host. All links used TLS. The VMs did not run systemd,
+so a script ran each installed unit's `ExecStart` as its user, with its directories, a read-only
+`/usr` and `/etc`, no capabilities and the held socket. udev was real. `cp` and `chown` stood in for
+`rsync`, and no guest was booted.
+
+For nine minutes, two `qemu-io` clients with `reconnect-delay` and the history recorder sent about
+1,400 verified IOPS, with rolling snapshots, through these steps:
+
+| Step | Result |
+| --- | --- |
+| A disk starts to fail writes | `status` showed the device's error, and 1.2 GiB was rebuilt in about 16 s. |
+| Replace that disk, and add a node | Both had their share within a minute. |
+| Restart every process, one host at a time | The gateway's restart delayed one request of each client by about 140 ms. |
+| Renew every certificate | Nothing restarted. |
+| Drain and remove a node | 20 s for 0.9 GiB. |
+| Restore all of etcd from a two-minute-old snapshot | Merged 5 s after the managers started, with a newer volume and its snapshot. |
+| Replace the leading manager's machine | Its etcd member rejoined. |
+
+None of `qemu-io`'s 128,753 requests failed. The recorder does not resend: it had 680,569 successful
+requests, one disconnect for each of its 12 connections at the gateway's restart, and no violation.
+A second installation, with the fixes below, repeated the restore and the rolling restart with the
+same outcome.
+
+| What went wrong | Fix |
+| --- | --- |
+| The backup command could not work: `etcdctl` was not installed, and then waited for ever on the default port without a certificate. Its test used a plain one-member etcd. | The package has `steadydisk-etcdctl`, which the installation test runs. |
+| The restore step named none of the options without which `etcdctl` makes a one-member cluster in the wrong directory. | The exact commands are in the manual. |
+| Late-write lines name a `cause_node_id` that no command showed. | `status` and `node list` have an ID column. |
+| A rolling restart had no steps for control hosts or gateways, and those for nodes mixed commands of two machines. | A table in the installation guide. |
+| The example had three storage hosts, which cannot rebuild. With three racks, a host alone in its rack held twice as much as the others. | Four hosts, and a note on racks. |
+| A removed node exits, and its unit restarts it every second. A restore lists it again. | Both are documented. |
+| The manual omitted `rsync`, the exporter's port and the owner of Prometheus's credential. | Added. |
+| `format` printed the daemons' event loop warning. | Only daemons log it. |
+| Managers on an empty etcd would have made every node and gateway exit. | [They keep serving](catalog-restore.md). With etcd erased under load, no NBD request failed. |
+
+Two findings are open:
+
+- **With one control host dead, `status` says `ok` and no alert fires.** The manual gives a health
+  check to run instead.
+- **A little latency-sensitive load starves large requests.** One 32 MiB write ran at 61 to 65 MiB/s
+  on the idle cluster, and at 4.4 MiB/s beside 100 IOPS on another volume of the gateway; a read fell
+  from 110 to 13 MiB/s. The likely cause is the [contended limit](fairness.md) of one 32 KiB piece
+  for each primary and round trip, which loopback hides.
