@@ -47,7 +47,7 @@ void print_memory(std::string_view name, const StoreStatistics& statistics,
 void age_store(StoreHost& host, const MetadataVolume& volume, const StoreShape& shape) {
   const uint64_t generated_end = volume.read_superblock().log_end;
   host.open_store(volume.open_device(host.get_loop()), DeviceProfile::kNone, PacingMode::kUnpaced);
-  StoreTarget target(host.get_store());
+  StoreTarget target(host.get_loop(), host.get_store());
   StoreLoad load(host.get_loop(), target, shape);
   const LoadResult result = load.run_closed_loop(1, [&] {
     return load.get_write_count() % kWritesPerProgressCheck != 0 ||
@@ -68,7 +68,7 @@ void measure_store(StoreHost& host, const MetadataVolume& volume, const StoreSha
              store.get_statistics().device_read_bytes / 1e9);
   print_memory("restart", store.get_statistics(), volume.get_block_count() * kBlockSize);
 
-  StoreTarget target(store);
+  StoreTarget target(host.get_loop(), store);
   StoreLoad load(host.get_loop(), target, shape);
   const auto measure_phase = [&](std::string_view name) {
     const StoreStatistics before = store.get_statistics();

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <deque>
+
 #include "base/check.h"
+#include "io/event_loop.h"
 #include "store/block_store.h"
 
 namespace steadydisk::store_bench {
@@ -8,7 +11,8 @@ namespace steadydisk::store_bench {
 // Uses a BlockStore as a member does whose entries commit once they are locally durable.
 class StoreTarget {
  public:
-  explicit StoreTarget(BlockStore& store) : store_(store), replicas_(store.list_replicas()) {
+  StoreTarget(EventLoop& loop, BlockStore& store)
+      : store_(store), replicas_(store.list_replicas()), retry_timer_(loop) {
     for (StoredReplica* replica : replicas_) {
       while (!replica->get_log_tail().empty()) {
         replica->apply_next_entry();
@@ -18,15 +22,10 @@ class StoreTarget {
 
   // At `on_applied` the operation is durable and visible. Callbacks run in call order.
   void commit_operation(size_t replica_index, Operation operation, Callback<> on_applied) {
-    StoredReplica& replica = *replicas_[replica_index];
-    const LogIndex index =
-        replica.get_applied_state().head.position.index + replica.get_log_tail().size() + 1;
-    const Result<> result = replica.append_entry({{1, index}, std::move(operation)});
-    STEADYDISK_CHECK(result, "{}", result.error().message);
-    store_.sync([&replica, on_applied = std::move(on_applied)]() mutable {
-      replica.apply_next_entry();
-      on_applied();
-    });
+    queue_.push_back({replicas_[replica_index], std::move(operation), std::move(on_applied)});
+    if (queue_.size() == 1) {
+      append_queued_operations();
+    }
   }
 
   void read_blocks(size_t replica_index, BlockRange blocks, Callback<BlockData> on_done) {
@@ -36,8 +35,39 @@ class StoreTarget {
   }
 
  private:
+  static constexpr int kMaxRetryCount = 60'000;
+
+  struct Commit {
+    StoredReplica* replica;
+    Operation operation;
+    Callback<> on_applied;
+  };
+
+  // An open loop that falls behind uses up the free slots, and must wait for earlier writes.
+  void append_queued_operations() {
+    for (; !queue_.empty(); queue_.pop_front()) {
+      StoredReplica& replica = *queue_.front().replica;
+      const LogIndex index =
+          replica.get_applied_state().head.position.index + replica.get_log_tail().size() + 1;
+      if (const Result<> result = replica.append_entry({{1, index}, queue_.front().operation});
+          !result) {
+        STEADYDISK_CHECK(++retry_count_ < kMaxRetryCount, "{}", result.error().message);
+        retry_timer_.start(1ms, [this] { append_queued_operations(); });
+        return;
+      }
+      retry_count_ = 0;
+      store_.sync([&replica, on_applied = std::move(queue_.front().on_applied)]() mutable {
+        replica.apply_next_entry();
+        on_applied();
+      });
+    }
+  }
+
   BlockStore& store_;
   std::vector<StoredReplica*> replicas_;
+  std::deque<Commit> queue_;
+  int retry_count_ = 0;
+  Timer retry_timer_;
 };
 
 }  // namespace steadydisk::store_bench

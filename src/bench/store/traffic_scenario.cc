@@ -71,7 +71,7 @@ void run_traffic_scenario(const StoreBenchmarkOptions& options, const AgingOptio
   for (MemberId member_id = 1; member_id <= kReplicaCount; ++member_id) {
     unwrap_result(host.get_store().create_replica(member_id, member_id, {}));
   }
-  StoreTarget target(host.get_store());
+  StoreTarget target(host.get_loop(), host.get_store());
   StoreLoad load(loop, target, shape);
   load.fill_replicas();
   const double aged_write_count = load.get_write_count() + unit_capacity * aging.overwrite_count;
