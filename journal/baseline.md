@@ -51,3 +51,63 @@ time on one complete copy. Latencies are in milliseconds.
 - **The quiet cluster is slower than the loaded one**: a write p50 of 0.92 against 0.71. At low load
   the event loops sleep, and every hop probably pays a wake-up. That also flatters the ratios against
   quiet.
+
+## Alternating comparison
+
+The baseline (B) and commit `d2ebbde` (C) ran `bench storm` in the order of the columns, each with
+its own binary, on another idle VM of the same kind. Every run was correct and spent no time on one
+complete copy. `storm-disk` followed each C, and Ceph and `commit` ran between B3 and C3.
+
+| | B1 | C1 | B2 | C2 | B3 | C3 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Quiet write p99 | 1.41 | 1.14 | 1.40 | 1.13 | 1.43 | 1.15 |
+| Idle write p50 | 0.70 | 0.56 | 0.69 | 0.58 | 0.72 | 0.59 |
+| Idle write p99 | 1.35 | 1.07 | 1.28 | 1.11 | 1.39 | 1.13 |
+| Idle write p99.9 | 5.8 | 6.3 | 5.8 | 6.3 | 5.8 | 6.4 |
+| Storm write p99 | 2.89 | 1.15 | 1.49 | 1.20 | 1.64 | 1.21 |
+| Storm write p99.9 | 12.8 | 6.3 | 5.8 | 6.3 | 5.9 | 6.5 |
+| Storm write maximum | 89.0 | 16.3 | 20.7 | 17.4 | 21.6 | 20.8 |
+| Storm / idle, write p99 | **2.14** | 1.07 | 1.16 | 1.09 | 1.18 | 1.08 |
+| Storm / idle, read p99 | **1.52** | 1.08 | 1.07 | 1.06 | 1.08 | 1.04 |
+| Late disk-seconds, idle, % | 0.31 | 0.07 | 0.22 | 0.21 | 0.35 | 0.54 |
+| Late disk-seconds, storm, % | **3.56** | 0.37 | 0.44 | 0.43 | 0.73 | 0.69 |
+| Write p99 during the rebuild alone | 11.86 | 1.34 | 5.57 | 1.45 | 5.00 | 1.41 |
+| The same / idle | **8.81** | 1.26 | **4.35** | 1.31 | **3.60** | 1.25 |
+| The same / quiet | **8.39** | 1.18 | **3.99** | 1.28 | **3.49** | 1.22 |
+| Rebuild, s | 3.5 | 4.9 | 3.6 | 4.7 | 3.9 | 5.1 |
+| Rebuild, MB/s per survivor | 80 | 56 | 76 | 59 | 72 | 54 |
+| Snapshot of 360 disks, s | 0.22 | 0.36 | 0.22 | 0.37 | 0.22 | 0.36 |
+| Device bytes per client byte, idle | 4.38 | 4.41 | 4.39 | 4.39 | 4.36 | 4.39 |
+| Device bytes per client byte, storm | 4.77 | 4.78 | 4.79 | 4.77 | 4.75 | 4.76 |
+| Late writes in the storm: device / election / other | | 14 / 12 / 1 | | 30 / 19 / 0 | | 92 / 16 / 2 |
+
+- **The gain is in the rebuild interval**, whose median p99 fell from 5.57 to 1.41 ms. The baseline
+  missed P5 in all three runs, and `d2ebbde` met every target in all three. The median idle p99 fell
+  by 18% and the storm's by 27%. None of these three ranges overlap.
+- **Three figures are worse.** The rebuild takes 36% longer, as expected from the tighter bounds in
+  [pacing.md](pacing.md). Snapshots of all disks take 0.36 s instead of 0.22, and the idle p99.9 is
+  0.5 ms higher. Those two were not investigated.
+- **Late disk-seconds did not change**, except against B1. Most late writes wait for a device.
+
+| `storm-disk` at `d2ebbde` | Run 1 | Run 2 | Run 3 | Ceph 16.2.15 |
+| --- | --- | --- | --- | --- |
+| Idle write p50 / p99 | 0.82 / **2.56** | 0.77 / **2.13** | 0.87 / **2,344** | 5.6 / 10.8 |
+| Idle write maximum | 12.5 | 12.0 | 2,871 | 27.0 |
+| Storm write p50 / p99 | 0.84 / 2.26 | 0.72 / 1.63 | 0.95 / **3.50** | 13.5 / 4,759 |
+| Storm write p99.9 / maximum | 4.5 / 9.8 | 4.7 / 11.3 | 7.2 / 11.9 | 5,139 / 6,147 |
+| Read p99, idle / storm | 1.20 / 0.99 | 1.03 / 0.76 | 1,748 / 1.74 | 3.7 / 4,794 |
+| Late disk-seconds, idle / storm, % | 2.2 / 0 | 2.8 / 0.3 | 16.7 / 1.4 | 37 / 94 |
+| Write p99 during the rebuild alone | 2.70 | 1.79 | 3.64 | |
+| Rebuild, s | 14.4 | 9.8 | 17.8 | 32 |
+| Rebuild, MB/s in all | 224 | 330 | **180.9** | |
+
+The baseline did not run `storm-disk` on this VM. Against its earlier runs above, no gain in the storm
+is shown: 1.63 to 3.50 ms, against 2.29 to 2.57.
+
+**Run 3 stalled for up to 2.9 s in its idle phase**, with 340 takeovers where the others had 32 and 36.
+The late writes' causes were `volume_queue` (2,028), `commit_timeout` (429), `silent_primary` (355),
+`device` (293), `network` (199), `redirection` (167), `no_reachable_member` (71) and 40 others. The
+load generator's send lag stayed at a p99 of 0.24 ms, so the VM as a whole did not pause. The run
+began four minutes after Ceph's 36 GiB were deleted, and all six nodes share one virtual disk, so a
+stall of that disk is the first guess. The disk was not monitored and the logs were not kept, so a
+defect in the product is not excluded. Nor is it known whether the takeovers prolonged the stall.
