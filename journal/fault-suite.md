@@ -75,3 +75,47 @@ simulator does.
 | --- | --- | --- | --- | --- |
 | 9598e13 | 24 of 30 minutes | 448 | 888,463 | Aborted: `cluster start` found a killed node's port still bound ([event-loop.md](event-loop.md)). The history has no violation, but no final read either |
 | 5b525e6 | 9 minutes | 181 | 372,359 | Pass |
+
+## Operations during faults
+
+Drains, migrations, clones, reverts, backups and catalog restores had tests, but few with both a
+recorded history and a concurrent fault. `faults/operations.py` runs each while up to three processes
+are killed or paused. It too was written without reading `src/`.
+
+A migration's destination gets a negative attachment number. Its reads are then checked like any
+other, but do not count as fencing the source. A clone or an import is compared with the recorded
+read of its snapshot, which is itself checked against the writes.
+
+On a 32-core machine with other load. No run had a violation, a timeout or a process that exited by
+itself. Faults include operations, which were about half of them.
+
+| Commit | Seed | TLS | Device profile | Stores on | Minutes | Faults | Acknowledged writes | Reads | Snapshot reads | Clone and import reads |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 623ae50 | 40 | No | `none` | Disk | 30 | 382 | 1,505,181 | 1,413,039 | 499 | 117 |
+| 623ae50 | 41 | Yes | `nvme` | Disk | 30 | 338 | 1,543,651 | 1,444,499 | 456 | 99 |
+| 1a7356a | 42 | Yes | `none` | tmpfs | 21 | 303 | 1,312,717 | 1,234,662 | 412 | 90 |
+| 1a7356a | 43 | No | `nvme` | tmpfs | 21 | 310 | 1,309,626 | 1,224,307 | 391 | 90 |
+| 54c2491 | 44 | No | `none` | Disk | 3 | 40 | 162,193 | 150,834 | 56 | 12 |
+| 54c2491 | 45 | Yes | `nvme` | Disk | 3 | 35 | 164,826 | 155,552 | 54 | 9 |
+
+The first four runs rolled etcd back 64 times, and the managers logged exactly 64 merges. The rollback
+replaces etcd's directory with an older copy; it does not use `etcdctl`. No run had a
+partition or a power loss.
+
+### What the random runs missed
+
+Under load every group changes after a backup, so a restore is always noticed. Scripted restores of
+an idle cluster, each after one kind of change, found three defects in 623ae50:
+
+| Since the backup | Result | Resolution |
+| --- | --- | --- |
+| Only a snapshot was deleted | The restore went unnoticed. The snapshot was listed and read as `EIO`. A revert to it did not end, and blocked the volume. | Fixed in 1a7356a |
+| A volume grew without new groups, and was snapshotted and detached | The recovered snapshot had the old size. | Fixed in 1a7356a |
+| An import was interrupted | The half-written volume can be attached. | Documented in `docs/disasters.md` |
+
+### A defect of the recorder
+
+At the end of the load, the recorder cancelled its requests and recorded them as disconnections. A
+test that allows no failed request therefore failed 4 of 9 runs. The cancellation could also hide a
+request that never ended. The recorder now waits for them, and the test passed 18 of 18 runs. The
+two runs of 623ae50 began before this change.
