@@ -67,8 +67,9 @@ On a shared machine, a renewal's slowest write was 1.2 to 1.7 ms with 8 groups, 
 With five rounds a second of join, migrate, abort, leave and resize, the other disks' write p99 was 3.5
 and 4.2 ms in two runs, against 1.8 and 2.4 ms in the idle phase before and 1.1 ms in one after. That
 last ratio is above P5's 3. The load generator's own lag rose to about 1 ms in both, and the phase
-starts 25 processes a second on the generator's cores, so the cause may be the measurement. It was
-not isolated.
+starts 25 processes a second on the generator's cores, so the cause may be the measurement. One run on an
+otherwise idle VM with 32 cores, at `cffe821`, bears that out. Write p99 was 0.85 ms idle, 0.93 ms
+beside that loop, 0.81 ms beside clones and 0.91 ms beside reverts.
 
 The simulator catches `standby_reads_without_barrier` by seed 26, and `resize_reuses_old_grant` and
 `resize_grows_snapshots` by seed 8. Two bugs survived 1,500 seeds, and have a deterministic test each:

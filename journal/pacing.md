@@ -128,7 +128,7 @@ the limit. The constant 11 MB/s suggests the scheduler's own price instead: the 
 a fragmented step costs more for each byte than the benchmark assumes. That is untested.
 
 The miss with 1,000 snapshots is unexplained. The medians did not rise, and `--scale 0.3`, with 300
-snapshots, gave 0.91 and 0.73.
+snapshots, gave 0.91 and 0.73. A second full-size run gave 1.01 and 1.02.
 
 ## What failed
 
