@@ -165,9 +165,7 @@ void AdminService::advance_operation(Operation& operation) {
       Duration(1s) /
       std::max(kMinTasksPerSecond, kTasksPerSecondPerNode * std::ssize(context_.state.get_nodes()));
   operation.next_start_time = std::max(operation.next_start_time, now - kMaxStartBurst);
-  have_nodes_reported_ = have_nodes_reported_ || std::ranges::count(context_.state.get_nodes(),
-                                                                    NodeState::Liveness::kUnknown,
-                                                                    &NodeState::liveness) == 0;
+  have_nodes_reported_ = have_nodes_reported_ || !context_.state.has_unreported_node();
   while (have_nodes_reported_ && operation.started_count < operation.tasks.size() &&
          operation.next_start_time <= now &&
          operation.running.size() <

@@ -16,7 +16,7 @@ constexpr int64_t kHoldSeconds = 60;
 // Empty if there is none.
 std::string describe_reader(const LeaderContext& context, const VolumeState& volume,
                             const proto::SnapshotRecord& snapshot) {
-  const int64_t now = get_unix_seconds(context);
+  const int64_t now = context.get_unix_seconds();
   if (std::ranges::any_of(snapshot.holds(),
                           [&](const Hold& hold) { return hold.expiry_unix_seconds() > now; })) {
     return "an export or a diff";
@@ -34,10 +34,6 @@ std::string describe_reader(const LeaderContext& context, const VolumeState& vol
 }
 
 }  // namespace
-
-int64_t get_unix_seconds(const LeaderContext& context) {
-  return std::chrono::system_clock::to_time_t(context.runtime.loop.get_wall_time());
-}
 
 Result<> check_snapshot_deletable(const LeaderContext& context, const VolumeState& volume,
                                   const proto::SnapshotRecord& snapshot, bool ignores_readers) {
@@ -69,7 +65,7 @@ Result<> check_snapshot_deletable(const LeaderContext& context, const VolumeStat
 void update_snapshot_hold(const LeaderContext& context, VolumeState& volume,
                           const std::string& snapshot_name, uint64_t holder_id, bool is_held) {
   proto::SnapshotRecord& snapshot = volume.snapshots.at(snapshot_name);
-  const int64_t now = get_unix_seconds(context);
+  const int64_t now = context.get_unix_seconds();
   auto& holds = *snapshot.mutable_holds();
   if (is_held && std::ranges::any_of(holds, [&](const Hold& hold) {
         return hold.holder_id() == holder_id && hold.expiry_unix_seconds() > now + kHoldSeconds / 2;

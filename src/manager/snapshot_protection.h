@@ -4,8 +4,6 @@
 
 namespace steadydisk {
 
-int64_t get_unix_seconds(const LeaderContext& context);
-
 // Fails with the reason if the snapshot is protected, attached, the base of an import or, unless
 // `ignores_readers`, being read. A reader whose snapshot is deleted all the same gets an error, so
 // this check may depend on clocks and heartbeats.

@@ -136,7 +136,7 @@ Result<> SnapshotScheduler::set_schedule(const proto::Schedule& schedule) {
                                 previous.offset_seconds() == schedule.offset_seconds();
     entry.record.set_next_run_unix_seconds(
         has_same_times ? previous.next_run_unix_seconds()
-                       : find_due_time(schedule, get_unix_seconds(context_)) +
+                       : find_due_time(schedule, context_.get_unix_seconds()) +
                              static_cast<int64_t>(schedule.interval_seconds()));
     entry.record.set_last_run_unix_seconds(previous.last_run_unix_seconds());
     entry.record.set_last_error(previous.last_error());
@@ -147,7 +147,7 @@ Result<> SnapshotScheduler::set_schedule(const proto::Schedule& schedule) {
 }
 
 void SnapshotScheduler::check_schedules() {
-  const int64_t now = get_unix_seconds(context_);
+  const int64_t now = context_.get_unix_seconds();
   for (auto& [name, entry] : entries_) {
     const int64_t remaining_seconds = entry.record.next_run_unix_seconds() - now;
     // The second case follows a run under a clock that was far ahead.

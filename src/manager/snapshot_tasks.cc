@@ -211,7 +211,7 @@ class CreateSnapshotsTask final : public AdminTask {
       snapshot.set_epoch(epoch);
       snapshot.set_size_bytes(get_volume(target).record.size_bytes());
       snapshot.set_create_request_id(request_id_);
-      snapshot.set_created_unix_seconds(get_unix_seconds(context_));
+      snapshot.set_created_unix_seconds(context_.get_unix_seconds());
       snapshot.set_identity(make_identity(target));
       snapshot.set_schedule(schedule_);
       state_.put_snapshot(get_volume(target), snapshot);
