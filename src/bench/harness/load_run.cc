@@ -1,6 +1,7 @@
 #include "bench/harness/load_run.h"
 
 #include <algorithm>
+#include <fstream>
 #include <thread>
 
 #include "bench/harness/host.h"
@@ -18,7 +19,9 @@ LoadRun::LoadRun(Report& report, uint32_t thread_count, uint64_t seed)
     : report_(report),
       generator_(thread_count, seed),
       progress_(report.start_time),
-      is_aborted_(!report.is_correct()) {}
+      is_aborted_(!report.is_correct()) {
+  sample_processors();
+}
 
 void LoadRun::abort_run(std::string cause) {
   if (!std::exchange(is_aborted_, true)) {
@@ -112,7 +115,13 @@ bool LoadRun::wait_until(const std::function<bool()>& condition, Instant deadlin
   }
 }
 
+void LoadRun::sample_processors() {
+  std::ifstream statistics("/proc/stat");
+  processor_history_.record_sample(get_time(), statistics);
+}
+
 void LoadRun::poll_activity() {
+  sample_processors();
   const Activity activity = generator_.poll_activity();
   const Instant now = get_time();
   progress_.show_activity(activity, now - std::exchange(last_poll_time_, now),
@@ -159,8 +168,10 @@ void LoadRun::finish_run(DiskRange disks) {
   LoadResult result = generator_.finish_load();
   samples_ = std::move(result.samples);
   report_.correctness.merge(result.correctness);
+  sample_processors();
   for (const Phase& phase : phases_) {
     report_.phases.push_back(summarize_phase(phase.name, samples_, phase.interval, phase.disks));
+    processor_history_.describe_phase(report_.phases.back());
   }
   if (!samples_.empty()) {
     report_.timeline = compute_timeline(samples_, disks);

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "bench/harness/processor_history.h"
 #include "bench/harness/progress_display.h"
 #include "bench/load/load_generator.h"
 #include "bench/report/report.h"
@@ -75,10 +76,12 @@ class LoadRun {
 
   void scan_disks(DiskRange disks, double write_fraction);
   void poll_activity();
+  void sample_processors();
 
   Report& report_;
   LoadGenerator generator_;
   ProgressDisplay progress_;
+  ProcessorHistory processor_history_;
   std::function<std::string()> get_progress_suffix_ = [] { return std::string(); };
   std::vector<std::shared_ptr<TrafficState>> traffic_;
   std::vector<Phase> phases_;

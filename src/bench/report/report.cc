@@ -44,9 +44,9 @@ std::string format_phases(const std::vector<PhaseSummary>& phases) {
   for (const PhaseSummary& phase : phases) {
     text += format_latency_rows(phase);
   }
-  constexpr std::string_view kRow = "{:<26}{:>8}{:>9}{:>15}{:>20}{:>21}\n";
+  constexpr std::string_view kRow = "{:<26}{:>8}{:>9}{:>15}{:>20}{:>21}{:>20}\n";
   text += "\n" + fmt::format(kRow, "Phase", "seconds", "IOPS", "late disk-s %",
-                             "worst disk: p99 ms", "device/client bytes");
+                             "worst disk: p99 ms", "device/client bytes", "cores busy/stolen");
   for (const PhaseSummary& phase : phases) {
     text += fmt::format(
         kRow, phase.name, fmt::format("{:.1f}", phase.interval.get_seconds()),
@@ -54,7 +54,10 @@ std::string format_phases(const std::vector<PhaseSummary>& phases) {
         phase.writes.count == 0 ? "-"
                                 : fmt::format("disk-{}: {}", phase.worst_disk_index,
                                               format_number(phase.worst_disk_writes.p99)),
-        format_number(phase.device_bytes_per_client_byte));
+        format_number(phase.device_bytes_per_client_byte),
+        std::isnan(phase.busy_cores)
+            ? "-"
+            : fmt::format("{:.1f}/{:.2f}", phase.busy_cores, phase.stolen_cores));
   }
   return text;
 }
@@ -101,6 +104,8 @@ Json encode_phase(const Report& report, const PhaseSummary& phase) {
           {"worst_disk_write", encode_distribution(phase.worst_disk_writes)},
           {"late_disk_seconds_percent", phase.late_disk_seconds_percent},
           {"device_bytes_per_client_byte", phase.device_bytes_per_client_byte},
+          {"busy_cores", phase.busy_cores},
+          {"stolen_cores", phase.stolen_cores},
           {"gateway_stages", encode_stages(phase.stages)},
           {"late_write_counts", phase.late_write_counts}};
 }

@@ -49,6 +49,9 @@ struct PhaseSummary {
   // The share of all (disk, second) pairs that hold a write slower than 10 ms.
   double late_disk_seconds_percent = kNotMeasured;
   double device_bytes_per_client_byte = kNotMeasured;  // Both written.
+  // Of the whole machine. Stolen cores were runnable, but withheld by the hypervisor.
+  double busy_cores = kNotMeasured;
+  double stolen_cores = kNotMeasured;
   // As the gateways report them.
   std::vector<StageSummary> stages;
   std::map<std::string, uint64_t> late_write_counts;  // By cause.
