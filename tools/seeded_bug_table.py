@@ -109,7 +109,7 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
              "true"),
     ],
     "delete_retired_copy_early": [
-        Edit("manager/group_reconciler.cc",
+        Edit("manager/repair/group_reconciler.cc",
              "if (health.is_complete()) {",
              "if (health.membership_version == 2 * group.record.generation()) {"
              " delete_retired_members(group); } if (health.is_complete()) {"),
@@ -133,10 +133,10 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
         Edit("gateway/group_client.cc", "if (!is_renewal) {", "if (!is_renewal || true) {"),
     ],
     "resize_reuses_old_grant": [
-        Edit("manager/resize_task.cc", "start_renewal(state, volume);", ""),
+        Edit("manager/state/attachment_state.cc", "start_renewal(state, volume);", ""),
     ],
     "resize_grows_snapshots": [
-        Edit("manager/gateway_registry.cc",
+        Edit("manager/registry/gateway_registry.cc",
              "snapshot_export.set_size_bytes(snapshot.size_bytes());",
              "snapshot_export.set_size_bytes(assignment.size_bytes());"),
     ],
@@ -145,7 +145,7 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
              ".base_index = *snapshot_index,", ".base_index = *snapshot_index + 2,"),
     ],
     "attach_during_revert": [
-        disable_condition("manager/volume_guards.h", "record.has_revert()"),
+        disable_condition("manager/state/volume_guards.h", "record.has_revert()"),
     ],
     "join_keeps_separate_clocks": [
         disable_condition("gateway/export_table.cc",

@@ -2,7 +2,7 @@
 
 #include "daemon/daemon_process.h"
 #include "etcd/etcd_store.h"
-#include "manager/manager_options.h"
+#include "manager/server/manager_options.h"
 
 namespace steadydisk {
 

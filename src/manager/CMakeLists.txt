@@ -1,2 +1,8 @@
-add_component(manager DEPENDS steadydisk_access steadydisk_catalog steadydisk_client steadydisk_restore
+add_subdirectory(state)
+add_subdirectory(placement)
+add_subdirectory(server)
+add_subdirectory(registry)
+add_subdirectory(repair)
+add_subdirectory(tasks)
+add_component(manager DEPENDS steadydisk_manager_repair steadydisk_manager_tasks steadydisk_restore
                       TEST_DEPENDS steadydisk_simio)

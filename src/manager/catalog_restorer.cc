@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "base/rare_path.h"
-#include "manager/leader_context.h"
+#include "manager/server/leader_context.h"
 #include "restore/catalog_merge.h"
 
 namespace steadydisk {

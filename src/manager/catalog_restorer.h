@@ -4,7 +4,7 @@
 
 #include "catalog/catalog_loader.h"
 #include "catalog/catalog_writer.h"
-#include "manager/control_server.h"
+#include "manager/server/control_server.h"
 #include "restore/inventory.h"
 
 namespace steadydisk {

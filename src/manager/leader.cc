@@ -4,7 +4,7 @@
 
 #include <utility>
 
-#include "manager/rollback_evidence.h"
+#include "manager/state/rollback_evidence.h"
 
 namespace steadydisk {
 namespace {

@@ -3,11 +3,11 @@
 #include <map>
 #include <optional>
 
-#include "manager/admin_service.h"
-#include "manager/copy_balancer.h"
-#include "manager/gateway_registry.h"
-#include "manager/group_reconciler.h"
-#include "manager/primary_balancer.h"
+#include "manager/registry/gateway_registry.h"
+#include "manager/repair/copy_balancer.h"
+#include "manager/repair/group_reconciler.h"
+#include "manager/repair/primary_balancer.h"
+#include "manager/tasks/admin_service.h"
 
 namespace steadydisk {
 

@@ -4,7 +4,7 @@
 
 #include "catalog/key_value_store.h"
 #include "io/runtime.h"
-#include "manager/manager_options.h"
+#include "manager/server/manager_options.h"
 
 namespace steadydisk {
 

@@ -1,0 +1,1 @@
+add_component(manager_placement DEPENDS steadydisk_manager_state TEST_DEPENDS steadydisk_simio)

@@ -1,0 +1,162 @@
+#include "manager/placement/membership_planner.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/rare_path.h"
+
+namespace steadydisk {
+namespace {
+
+bool are_other_voters_voting(const GroupHealth& health, int voter_index) {
+  const auto voting_count = std::ranges::count_if(health.voters, &MemberHealth::is_voting);
+  return voting_count - (health.voters[voter_index].is_voting() ? 1 : 0) == kReplicaCount - 1;
+}
+
+proto::GroupRecord swap_voter(proto::GroupRecord group, int voter_index,
+                              proto::MemberRecord successor, MemberId replaced_member_id) {
+  auto& retired = *group.mutable_retired();
+  retired.erase(std::remove_if(retired.begin(), retired.end(),
+                               [&](const auto& member) { return member.id() == successor.id(); }),
+                retired.end());
+  *retired.Add() = group.voters(voter_index);
+  group.mutable_voters()->DeleteSubrange(voter_index, 1);
+  successor.set_replaced_member_id(replaced_member_id);
+  *group.add_voters() = std::move(successor);
+  group.set_generation(group.generation() + 1);
+  return group;
+}
+
+// The member whose return cancels the replacement of the voter. A voter that is replaced on a live
+// node has none, or it would be reinstated at once.
+MemberId get_returnable_member_id(const proto::GroupRecord& group, int voter_index,
+                                  bool is_absent) {
+  const proto::MemberRecord& voter = group.voters(voter_index);
+  if (std::ranges::count(group.retired(), voter.replaced_member_id(), &proto::MemberRecord::id) >
+      0) {
+    return voter.replaced_member_id();
+  }
+  return is_absent ? voter.id() : 0;
+}
+
+// While a voter is silent, every write waits for both others, and stops if one of them fails. So
+// the replacement does not wait for the node timeout, although its backfill does. See
+// journal/failover.md.
+bool needs_early_replacement(const ClusterState& state, const proto::GroupRecord& group,
+                             int voter_index) {
+  const auto is_late = [&](const proto::MemberRecord& voter) {
+    return state.get_node(voter.node_id()).is_late;
+  };
+  return is_late(group.voters(voter_index)) && std::ranges::count_if(group.voters(), is_late) == 1;
+}
+
+}  // namespace
+
+Result<> MembershipPlanner::check_capacity() {
+  return placement_.choose_group_nodes().map([](const std::vector<NodeId>&) {});
+}
+
+Result<proto::GroupRecord> MembershipPlanner::plan_new_group() {
+  return placement_.choose_group_nodes().map([&](const std::vector<NodeId>& node_ids) {
+    proto::GroupRecord group;
+    group.set_id(state_.allocate_id());
+    group.set_generation(1);
+    for (const NodeId node_id : node_ids) {
+      *group.add_voters() = make_new_member(node_id);
+    }
+    return group;
+  });
+}
+
+proto::MemberRecord MembershipPlanner::make_new_member(NodeId node_id) {
+  proto::MemberRecord member;
+  member.set_id(state_.allocate_id());
+  member.set_node_id(node_id);
+  member.set_start_count(state_.get_node(node_id).record.start_count());
+  return member;
+}
+
+std::optional<proto::GroupRecord> MembershipPlanner::plan_repair(const proto::GroupRecord& group,
+                                                                 const GroupHealth& health,
+                                                                 MemberId expired_member_id,
+                                                                 bool is_mass_failure) {
+  for (int index = 0; index < group.voters_size(); ++index) {
+    const MemberHealth& voter = health.voters[index];
+    const bool is_absent = voter.is_gone() || needs_early_replacement(state_, group, index);
+    if (!is_absent && group.voters(index).id() != expired_member_id) {
+      continue;
+    }
+    const MemberId returnable_id = get_returnable_member_id(group, index, is_absent);
+    // Reinstating needs no quorum of the catalog's voters: their generation may never have
+    // committed, and then the retired member still votes.
+    for (const proto::MemberRecord& retired : group.retired()) {
+      if (can_reinstate(group, index, retired)) {
+        count_rare_path<"manager.retired_member_reinstated">();
+        return swap_voter(group, index, retired, retired.id() == returnable_id ? 0 : returnable_id);
+      }
+    }
+    if (!are_other_voters_voting(health, index) ||
+        (is_mass_failure && voter.condition != MemberCondition::kLost)) {
+      continue;
+    }
+    if (const NodeId node_id = placement_.choose_node(make_placement_request(group, health, index));
+        node_id != 0) {
+      return swap_voter(group, index, make_new_member(node_id), returnable_id);
+    }
+  }
+  for (int index = 0; index < group.voters_size(); ++index) {
+    const MemberHealth& voter = health.voters[index];
+    const auto original = std::ranges::find(
+        group.retired(), group.voters(index).replaced_member_id(), &proto::MemberRecord::id);
+    const bool is_rebuilding = voter.report == nullptr
+                                   ? voter.condition == MemberCondition::kUncreated
+                                   : !voter.report->is_complete();
+    if (original != group.retired().end() && is_rebuilding &&
+        are_other_voters_voting(health, index) && can_reinstate(group, index, *original)) {
+      count_rare_path<"manager.replacement_cancelled">();
+      return swap_voter(group, index, *original, 0);
+    }
+  }
+  return std::nullopt;
+}
+
+proto::GroupRecord MembershipPlanner::plan_move(const proto::GroupRecord& group, int voter_index,
+                                                NodeId target_id) {
+  proto::MemberRecord successor = make_new_member(target_id);
+  successor.set_moved_member_id(group.voters(voter_index).id());
+  return swap_voter(group, voter_index, std::move(successor), /*replaced_member_id=*/0);
+}
+
+bool MembershipPlanner::can_reinstate(const proto::GroupRecord& group, int voter_index,
+                                      const proto::MemberRecord& retired) const {
+  const NodeState& node = state_.get_node(retired.node_id());
+  for (int index = 0; index < group.voters_size(); ++index) {
+    if (index != voter_index &&
+        state_.get_node(group.voters(index).node_id()).record.host() == node.record.host()) {
+      return false;
+    }
+  }
+  return assess_member(state_, group, retired).is_voting() && !node.is_late;
+}
+
+PlacementRequest MembershipPlanner::make_placement_request(const proto::GroupRecord& group,
+                                                           const GroupHealth& health,
+                                                           int voter_index) const {
+  PlacementRequest request{.copy_bytes = health.used_bytes};
+  for (int index = 0; index < group.voters_size(); ++index) {
+    if (index != voter_index) {
+      request.peer_node_ids.push_back(group.voters(index).node_id());
+    }
+  }
+  if (health.voters[voter_index].condition != MemberCondition::kLost) {
+    request.excluded_node_ids.push_back(group.voters(voter_index).node_id());
+  }
+  for (const proto::MemberRecord& retired : group.retired()) {
+    if (state_.get_node(retired.node_id()).replicas.contains(retired.id())) {
+      request.excluded_node_ids.push_back(retired.node_id());
+    }
+  }
+  return request;
+}
+
+}  // namespace steadydisk

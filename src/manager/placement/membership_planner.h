@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+
+#include "manager/placement/placement.h"
+#include "manager/state/group_health.h"
+
+namespace steadydisk {
+
+// Decides which members a group should have. It allocates their ids, and changes no group.
+class MembershipPlanner {
+ public:
+  MembershipPlanner(ClusterState& state, Random& random)
+      : state_(state), placement_(state.get_nodes(), random) {}
+
+  // Fails exactly if plan_new_group() would.
+  Result<> check_capacity();
+  Result<proto::GroupRecord> plan_new_group();
+
+  // Returns the next generation, in which one voter has changed, if that helps the group.
+  // `expired_member_id` is a voter to replace although its node is up, or zero.
+  std::optional<proto::GroupRecord> plan_repair(const proto::GroupRecord& group,
+                                                const GroupHealth& health,
+                                                MemberId expired_member_id, bool is_mass_failure);
+  // Returns the next generation, in which a new member on `target_id` takes over a healthy voter.
+  proto::GroupRecord plan_move(const proto::GroupRecord& group, int voter_index, NodeId target_id);
+  // The constraints on a successor of the voter.
+  PlacementRequest make_placement_request(const proto::GroupRecord& group,
+                                          const GroupHealth& health, int voter_index) const;
+  const Placement& get_placement() const { return placement_; }
+
+ private:
+  proto::MemberRecord make_new_member(NodeId node_id);
+  // True if the retired member can vote, and shares a host with no voter but `voter_index`.
+  bool can_reinstate(const proto::GroupRecord& group, int voter_index,
+                     const proto::MemberRecord& retired) const;
+
+  ClusterState& state_;
+  Placement placement_;
+};
+
+}  // namespace steadydisk

@@ -1,0 +1,157 @@
+#include "manager/placement/placement.h"
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+namespace steadydisk {
+namespace {
+
+// A rebuild samples fewer nodes, so that an empty node does not become the target of all of it.
+constexpr size_t kNewGroupSampleSize = 8;
+constexpr size_t kRebuildSampleSize = 4;
+// How many nodes are examined for one with more space. Lower penalties than the next concern space.
+constexpr size_t kMaxSearchLength = 64;
+constexpr int kSharedRackPenalty = 4;
+constexpr double kNearlyFullFraction = 0.85;
+// A rebuild ends this far below a store's write limit, so that it alone does not cause ENOSPC.
+constexpr uint64_t kRebuildMarginPercent = 1;
+// A node that is fuller by 10% of its capacity ranks like one with 40% more members.
+constexpr double kUsedFractionWeight = 4;
+// Avoiding a slow node forgoes its capacity, so only a node with more to spare is preferred to it.
+constexpr double kAmpleSpaceFraction = 0.5;
+
+// The used fraction once the node's members are fully written.
+double get_projected_fraction(const NodeState& node) {
+  return std::max(
+      node.get_used_fraction(node.incoming_bytes),
+      static_cast<double>(node.expected_bytes) / static_cast<double>(node.record.capacity_bytes()));
+}
+
+bool is_nearly_full(const NodeState& node, const PlacementRequest& request) {
+  return node.get_used_fraction(node.incoming_bytes + request.copy_bytes) > kNearlyFullFraction;
+}
+
+bool has_room_for_copy(const NodeState& node, uint64_t copy_bytes) {
+  const uint64_t margin_bytes = node.record.capacity_bytes() * kRebuildMarginPercent / 100;
+  return node.statistics.used_bytes() + node.incoming_bytes + copy_bytes + margin_bytes <=
+         node.statistics.write_limit_bytes();
+}
+
+}  // namespace
+
+bool Placement::is_eligible(const NodeState& node, const PlacementRequest& request) const {
+  return node.is_up() && !node.statistics.is_full() &&
+         (request.copy_bytes == 0 || has_room_for_copy(node, request.copy_bytes)) &&
+         std::ranges::count(request.excluded_node_ids, node.record.id()) == 0 &&
+         std::ranges::none_of(request.peer_node_ids, [&](NodeId peer_id) {
+           return get_node(peer_id).record.host() == node.record.host();
+         });
+}
+
+bool Placement::shares_rack(const NodeState& node, const PlacementRequest& request) const {
+  return !node.record.rack().empty() && std::ranges::any_of(request.peer_node_ids, [&](NodeId id) {
+    return get_node(id).record.rack() == node.record.rack();
+  });
+}
+
+// Only the nodes with the lowest penalty are candidates. Each cause outweighs all those after it.
+int Placement::get_penalty(const NodeState& node, const PlacementRequest& request) const {
+  // A rebuild writes at once, so for it a slow device matters until the nodes are nearly full.
+  const bool is_space_scarce =
+      request.copy_bytes == 0 && get_projected_fraction(node) > kAmpleSpaceFraction;
+  return (node.is_late ? 16 : 0) + (node.is_leaving() ? 8 : 0) +
+         (shares_rack(node, request) ? kSharedRackPenalty : 0) +
+         (is_nearly_full(node, request) ? 2 : int{node.is_slow || is_space_scarce});
+}
+
+std::vector<const NodeState*> Placement::sample_candidates(const PlacementRequest& request) {
+  while (shuffled_node_ids_.size() < nodes_.size()) {
+    shuffled_node_ids_.push_back(shuffled_node_ids_.size() + 1);
+  }
+  const size_t sample_size = request.copy_bytes == 0 ? kNewGroupSampleSize : kRebuildSampleSize;
+  std::vector<const NodeState*> candidates;
+  int lowest_penalty = std::numeric_limits<int>::max();
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    std::swap(shuffled_node_ids_[index],
+              shuffled_node_ids_[index + random_.draw_below(nodes_.size() - index)]);
+    const NodeState& node = get_node(shuffled_node_ids_[index]);
+    if (!is_eligible(node, request)) {
+      continue;
+    }
+    const int penalty = get_penalty(node, request);
+    if (penalty < lowest_penalty) {
+      lowest_penalty = penalty;
+      candidates.clear();
+    }
+    // When every choice is nearly full, a sample could miss the only nodes with headroom.
+    if (penalty == lowest_penalty &&
+        (candidates.size() < sample_size || is_nearly_full(node, request))) {
+      candidates.push_back(&node);
+    }
+    const bool is_good_enough =
+        lowest_penalty == 0 || (lowest_penalty < kSharedRackPenalty && index >= kMaxSearchLength);
+    if (is_good_enough && candidates.size() >= sample_size) {
+      break;
+    }
+  }
+  return candidates;
+}
+
+NodeId Placement::choose_node(const PlacementRequest& request) {
+  const std::vector<const NodeState*> candidates = sample_candidates(request);
+  double total_capacity = 0;
+  double total_count = 1;
+  double total_expected_bytes = 1;
+  for (const NodeState* node : candidates) {
+    total_capacity += static_cast<double>(node->record.capacity_bytes());
+    total_count += node->voter_count;
+    total_expected_bytes += static_cast<double>(node->expected_bytes);
+  }
+  // Used bytes do not grow while a batch of volumes is placed, so the emptiest node would receive
+  // too many. They decide only if the volumes cannot all be fully written.
+  const bool is_overcommitted = total_expected_bytes > total_capacity;
+  NodeId best_id = 0;
+  double best_load = std::numeric_limits<double>::infinity();
+  for (const NodeState* node : candidates) {
+    // Noise of up to two members keeps equally loaded nodes from forming fixed triples.
+    const double count = node->voter_count + static_cast<double>(random_.draw_below(200)) / 100;
+    const double share =
+        (count / total_count + static_cast<double>(node->expected_bytes) / total_expected_bytes) /
+        2;
+    const double load =
+        share * total_capacity / static_cast<double>(node->record.capacity_bytes()) +
+        kUsedFractionWeight * (is_overcommitted ? node->get_used_fraction(node->incoming_bytes)
+                                                : get_projected_fraction(*node));
+    if (load < best_load) {
+      best_load = load;
+      best_id = node->record.id();
+    }
+  }
+  return best_id;
+}
+
+Result<std::vector<NodeId>> Placement::choose_group_nodes() {
+  PlacementRequest request;
+  std::vector<NodeId>& node_ids = request.peer_node_ids;
+  while (node_ids.size() < kReplicaCount) {
+    const NodeId id = choose_node(request);
+    if (id == 0) {
+      const bool is_any_full = std::ranges::any_of(
+          nodes_, [](const NodeState& node) { return node.is_up() && node.statistics.is_full(); });
+      return make_error(is_any_full ? ErrorCode::kNoSpace : ErrorCode::kUnavailable,
+                        "a new volume needs {} hosts that are up and have free space, and the "
+                        "cluster has {}",
+                        kReplicaCount, node_ids.size());
+    }
+    node_ids.push_back(id);
+  }
+  std::iter_swap(node_ids.begin(), std::ranges::min_element(node_ids, {}, [&](NodeId id) {
+                   const NodeState& node = get_node(id);
+                   return std::pair(node.is_slow || node.is_late || node.is_leaving(),
+                                    node.preferred_primary_count);
+                 }));
+  return node_ids;
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "base/random.h"
+#include "manager/state/cluster_model.h"
+
+namespace steadydisk {
+
+struct PlacementRequest {
+  std::vector<NodeId> peer_node_ids;  // Of the other voters, whose hosts are excluded.
+  std::vector<NodeId> excluded_node_ids;
+  uint64_t copy_bytes = 0;  // That a rebuild will copy to the new member.
+};
+
+// Chooses the least loaded of a few random nodes. The cost does not grow with the cluster, and the
+// randomness spreads one node's groups over all the others.
+class Placement {
+ public:
+  Placement(const std::deque<NodeState>& nodes, Random& random) : nodes_(nodes), random_(random) {}
+
+  // Returns zero if no node is eligible.
+  NodeId choose_node(const PlacementRequest& request);
+  // Returns the nodes of a new group, the preferred primary first. It fails only if fewer than
+  // kReplicaCount hosts are eligible, whatever the random choices.
+  Result<std::vector<NodeId>> choose_group_nodes();
+  // True if `node` is up, has space, and shares no host with a peer.
+  bool is_eligible(const NodeState& node, const PlacementRequest& request) const;
+  bool shares_rack(const NodeState& node, const PlacementRequest& request) const;
+
+ private:
+  const NodeState& get_node(NodeId id) const { return nodes_[id - 1]; }
+  int get_penalty(const NodeState& node, const PlacementRequest& request) const;
+  std::vector<const NodeState*> sample_candidates(const PlacementRequest& request);
+
+  const std::deque<NodeState>& nodes_;
+  Random& random_;
+  std::vector<NodeId> shuffled_node_ids_;
+};
+
+}  // namespace steadydisk

@@ -1,0 +1,146 @@
+#include "manager/placement/placement.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <set>
+
+namespace steadydisk {
+namespace {
+
+constexpr uint64_t kCapacity = uint64_t{1} << 40;
+
+class PlacementTest : public testing::Test {
+ protected:
+  void add_nodes(int node_count, int host_count, int rack_count = 0) {
+    for (int index = 0; index < node_count; ++index) {
+      NodeState& node = nodes_.emplace_back();
+      node.liveness = NodeState::Liveness::kUp;
+      node.record.set_id(index + 1);
+      node.record.set_host(std::to_string(index % host_count));
+      node.record.set_rack(rack_count == 0 ? "" : std::to_string(index % rack_count));
+      node.record.set_capacity_bytes(kCapacity);
+      node.statistics.set_write_limit_bytes(kCapacity / 100 * 95);
+    }
+  }
+
+  std::vector<NodeId> place_group() {
+    std::vector<NodeId> node_ids = placement_.choose_group_nodes().value();
+    ++nodes_[node_ids.front() - 1].preferred_primary_count;
+    for (const NodeId id : node_ids) {
+      ++nodes_[id - 1].voter_count;
+      nodes_[id - 1].expected_bytes += kExtentSize;
+    }
+    return node_ids;
+  }
+
+  std::deque<NodeState> nodes_;
+  Random random_{1};
+  Placement placement_{nodes_, random_};
+};
+
+TEST_F(PlacementTest, BalancesMembersAndSpreadsPeers) {
+  add_nodes(50, 50);
+  std::set<NodeId> peers_of_first_node;
+  for (int index = 0; index < 5000; ++index) {
+    if (const auto node_ids = place_group(); std::ranges::count(node_ids, 1) > 0) {
+      peers_of_first_node.insert(node_ids.begin(), node_ids.end());
+    }
+  }
+  EXPECT_EQ(peers_of_first_node.size(), 50);
+  for (const NodeState& node : nodes_) {
+    EXPECT_NEAR(node.voter_count, 300, 3);
+    EXPECT_NEAR(node.preferred_primary_count, 100, 5);
+  }
+}
+
+TEST_F(PlacementTest, UsesDistinctRacks) {
+  add_nodes(12, 12, 3);
+  for (int index = 0; index < 100; ++index) {
+    std::set<std::string> racks;
+    for (const NodeId id : place_group()) {
+      racks.insert(nodes_[id - 1].record.rack());
+    }
+    EXPECT_EQ(racks.size(), 3);
+  }
+}
+
+TEST_F(PlacementTest, NeedsThreeHosts) {
+  add_nodes(6, 2);
+  EXPECT_FALSE(placement_.choose_group_nodes());
+}
+
+TEST_F(PlacementTest, AvoidsSlowFullAndDownNodes) {
+  add_nodes(6, 6);
+  nodes_[0].is_slow = true;
+  nodes_[1].statistics.set_used_bytes(kCapacity / 10 * 9);
+  nodes_[2].liveness = NodeState::Liveness::kDown;
+  for (int index = 0; index < 100; ++index) {
+    EXPECT_THAT(place_group(), testing::UnorderedElementsAre(4, 5, 6));
+  }
+}
+
+TEST_F(PlacementTest, FillsNodesEvenlyDespiteSlownessAndUnequalUsage) {
+  constexpr uint64_t kMembersPerNode = 100;
+  add_nodes(12, 12);
+  nodes_[0].is_slow = true;
+  for (NodeState& node : nodes_) {
+    node.record.set_capacity_bytes(kMembersPerNode * kExtentSize);
+    node.voter_count = 20 + node.record.id();
+    node.expected_bytes = node.voter_count * kExtentSize;
+    node.statistics.set_used_bytes(node.expected_bytes);
+  }
+  for (int index = 0; index < 234; ++index) {
+    place_group();
+  }
+  for (const NodeState& node : nodes_) {
+    EXPECT_NEAR(node.voter_count, 85, 2);
+  }
+}
+
+TEST_F(PlacementTest, RebuildIntoNearlyFullNodesIsEvenAndUsesTheSlowNode) {
+  constexpr uint64_t kCopyBytes = kCapacity / 100;
+  add_nodes(11, 11);
+  nodes_[0].is_slow = true;
+  for (NodeState& node : nodes_) {
+    node.voter_count = 85;
+    node.statistics.set_used_bytes(85 * kCopyBytes);
+  }
+  for (int index = 0; index < 85; ++index) {
+    NodeState& node = nodes_.at(placement_.choose_node({.copy_bytes = kCopyBytes}) - 1);
+    ++node.voter_count;
+    node.incoming_bytes += kCopyBytes;
+  }
+  for (const NodeState& node : nodes_) {
+    EXPECT_THAT(node.voter_count, testing::AnyOf(92, 93));
+  }
+}
+
+TEST_F(PlacementTest, RebuildStaysBelowTheReportedWriteLimit) {
+  add_nodes(1, 1);
+  nodes_[0].statistics.set_write_limit_bytes(kCapacity / 100 * 74);
+  nodes_[0].statistics.set_used_bytes(kCapacity / 100 * 70);
+  EXPECT_EQ(placement_.choose_node({.copy_bytes = kCapacity / 100 * 2}), 1);
+  EXPECT_EQ(placement_.choose_node({.copy_bytes = kCapacity / 100 * 4}), 0);
+}
+
+TEST_F(PlacementTest, OvercommittedClusterPrefersFewerUsedBytes) {
+  add_nodes(4, 4);
+  for (NodeState& node : nodes_) {
+    node.voter_count = 100;
+    node.expected_bytes = 2 * kCapacity;
+  }
+  nodes_[0].statistics.set_used_bytes(kCapacity / 2);
+  EXPECT_THAT(place_group(), testing::UnorderedElementsAre(2, 3, 4));
+}
+
+TEST_F(PlacementTest, RebuildTargetNeedsSpaceBeyondItsOtherRebuilds) {
+  add_nodes(3, 3);
+  const PlacementRequest request{.peer_node_ids = {1, 2}, .copy_bytes = kCapacity / 2};
+  EXPECT_EQ(placement_.choose_node(request), 3);
+  nodes_[2].incoming_bytes = kCapacity / 2;
+  EXPECT_EQ(placement_.choose_node(request), 0);
+}
+
+}  // namespace
+}  // namespace steadydisk

@@ -1,0 +1,1 @@
+add_component(manager_registry DEPENDS steadydisk_manager_server)

@@ -1,0 +1,252 @@
+#include "manager/registry/failure_detector.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "base/rare_path.h"
+#include "control/heartbeat_timing.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr Duration kTickInterval = 25ms;
+constexpr uint64_t kTicksPerSample = 40;
+constexpr uint64_t kTicksPerMarkSave = 120;
+// A node spends a second on each silent manager before it finds the leader.
+constexpr Duration kMaxGracePeriod = 3s;
+constexpr Duration kMaxRegistrationPeriod = 10s;
+constexpr Duration kGatheringGap = 150ms;
+constexpr size_t kMinGatheredNodeCount = 32;
+// After a power loss the hosts boot at different times. Replacing the last third of them would
+// only compete with their return.
+constexpr Duration kMassFailureHoldTime = 30s;
+// A timeout grows by this multiple of the heartbeats' jitter, which halves in about 4 s.
+constexpr int kJitterRatio = 4;
+constexpr int kJitterDecayDivisor = 256;
+constexpr Duration kIdleAllowance = 20ms;  // The most that a cluster without overload shows.
+// A slow node's mean device delay exceeds both this floor and a multiple of the median.
+constexpr double kMinSlowDelayUs = 3000;
+constexpr double kSlowDelayRatio = 5;
+
+// Reorders `values`, which is not empty.
+template <typename Value>
+Value find_median(std::vector<Value>& values) {
+  const auto median = values.begin() + (std::ssize(values) - 1) / 2;
+  std::ranges::nth_element(values, median);
+  return *median;
+}
+
+}  // namespace
+
+void set_liveness(const LeaderContext& context, NodeState& node, NodeState::Liveness liveness) {
+  if (node.liveness == liveness) {
+    return;
+  }
+  const bool was_down = node.is_down();
+  node.liveness = liveness;
+  node.last_irregularity_time = node.last_absence_time = context.get_time();
+  if (node.is_down()) {
+    spdlog::warn("node '{}' is {}", node.record.name(),
+                 liveness == NodeState::Liveness::kDown ? "down" : "failed: " + node.failure);
+  } else if (was_down) {
+    spdlog::info("node '{}' is up again", node.record.name());
+  }
+  context.pool.set_node_down(node.record.id(), node.is_down());
+  context.state.mark_node_dirty(node);
+}
+
+void record_heartbeat_delay(const LeaderContext& context, NodeState& node) {
+  const Duration delay = context.get_time() - node.presence.last_message_time - kHeartbeatInterval;
+  node.heartbeat_jitter =
+      std::max(node.heartbeat_jitter, std::min(delay, context.options.node_timeout / 2));
+}
+
+FailureDetector::FailureDetector(const LeaderContext& context)
+    : context_(context), timer_(context.runtime.loop) {}
+
+void FailureDetector::start_detection() {
+  start_time_ = last_tick_time_ = last_sample_time_ = context_.get_time();
+  for (NodeState& node : context_.state.get_nodes()) {
+    context_.pool.set_node_address(node.record.id(), node.record.address());
+    node.deadline = context_.get_time() + kMaxGracePeriod;
+    if (node.record.is_replaced()) {
+      node.liveness = NodeState::Liveness::kDown;
+      context_.pool.set_node_down(node.record.id(), true);
+    }
+  }
+  for (auto& [name, gateway] : context_.state.get_gateways()) {
+    gateway.presence.last_message_time = context_.get_time();
+  }
+  timer_.start(kTickInterval, [this] { run_tick(); });
+}
+
+void FailureDetector::run_tick() {
+  const Instant now = context_.get_time();
+  const Duration pause = now - std::exchange(last_tick_time_, now) - kTickInterval;
+  if (pause > context_.options.node_timeout / 4) {
+    count_rare_path<"manager.paused">();
+    extend_deadlines(std::min(kMaxGracePeriod, context_.options.node_timeout + 2 * pause));
+  }
+  update_overload_allowance();
+  // Heartbeats queue behind the full reports.
+  if (now >= gathering_end_time_ + context_.options.node_timeout) {
+    detect_silence();
+  }
+  detect_mass_failure();
+  if (++tick_count_ % kTicksPerSample == 0) {
+    sample_statistics();
+    end_expired_maintenance();
+  }
+  if (tick_count_ % kTicksPerMarkSave == 0) {
+    save_marks();
+  }
+  timer_.start(kTickInterval, [this] { run_tick(); });
+}
+
+void FailureDetector::extend_deadlines(Duration grace_period) {
+  for (NodeState& node : context_.state.get_nodes()) {
+    node.deadline = std::max(node.deadline, context_.get_time() + grace_period);
+  }
+}
+
+void FailureDetector::wait_for_registrations() {
+  if (context_.get_time() - start_time_ > kMaxRegistrationPeriod) {
+    return;
+  }
+  size_t awaited_count = 0;
+  for (NodeState& node : context_.state.get_nodes()) {
+    const bool has_disconnected = node.presence.session_id != 0 && node.presence.connection_id == 0;
+    if (node.liveness == NodeState::Liveness::kUnknown && !has_disconnected) {
+      node.deadline =
+          std::max(node.deadline, context_.get_time() + 2 * context_.options.node_timeout);
+      ++awaited_count;
+    }
+  }
+  if (awaited_count >= kMinGatheredNodeCount) {
+    gathering_end_time_ = context_.get_time() + kGatheringGap;
+  }
+}
+
+// The median, so that a few erratic nodes do not delay the detection of the others' failures.
+void FailureDetector::update_overload_allowance() {
+  std::vector<Duration> jitters;
+  for (NodeState& node : context_.state.get_nodes()) {
+    node.heartbeat_jitter -= node.heartbeat_jitter / kJitterDecayDivisor;
+    if (node.is_up()) {
+      jitters.push_back(node.heartbeat_jitter);
+    }
+  }
+  overload_allowance_ = jitters.empty() ? Duration::zero() : kJitterRatio * find_median(jitters);
+}
+
+void FailureDetector::detect_silence() {
+  // An early replacement only improves latency, so a slight overload suffices to give it up.
+  const Duration cluster_allowance = kJitterRatio * (overload_allowance_ - kIdleAllowance);
+  const Instant now = context_.get_time();
+  for (NodeState& node : context_.state.get_nodes()) {
+    // A node's own jitter delays only the early replacement, which then cannot flap.
+    const Duration allowance = std::max(cluster_allowance, kJitterRatio * node.heartbeat_jitter);
+    const Instant late_time = std::min(
+        get_down_time(node), node.deadline + allowance - context_.options.node_timeout * 2 / 3);
+    const bool was_late = std::exchange(node.is_late, now > late_time);
+    if (node.is_late && !was_late) {
+      spdlog::info("node '{}' is late", node.record.name());
+      context_.state.mark_node_dirty(node);
+    }
+    if (node.is_late) {
+      node.last_irregularity_time = node.last_absence_time = now;
+    }
+    if (now >= get_down_time(node)) {
+      set_liveness(context_, node, NodeState::Liveness::kDown);
+    }
+  }
+  for (auto& [name, gateway] : context_.state.get_gateways()) {
+    if (now - gateway.presence.last_message_time >= context_.options.gateway_timeout) {
+      gateway.is_down = true;
+    }
+  }
+}
+
+// Late nodes count, because the nodes of one failure time out over a whole heartbeat interval.
+// Nodes without voters do not: their failure has already been repaired.
+void FailureDetector::detect_mass_failure() {
+  absl::flat_hash_set<std::string_view> silent_hosts;
+  for (const NodeState& node : context_.state.get_nodes()) {
+    const bool is_unheard = node.presence.session_id == 0;  // By this leader.
+    if ((node.is_late || node.is_down() || is_unheard) && node.voter_count > 0 &&
+        !node.record.is_replaced()) {
+      silent_hosts.insert(node.record.host());
+    }
+  }
+  if (silent_hosts.size() < std::exchange(silent_host_count_, silent_hosts.size())) {
+    last_return_time_ = context_.get_time();
+  }
+  if (silent_hosts.size() <= 2) {
+    is_mass_failure_ = false;
+    return;
+  }
+  if (is_mass_failure_ && context_.get_time() - last_return_time_ < kMassFailureHoldTime) {
+    return;
+  }
+  absl::flat_hash_set<std::string_view> hosts;
+  for (const NodeState& node : context_.state.get_nodes()) {
+    if (!node.record.is_replaced() && (node.voter_count > 0 || node.is_up())) {
+      hosts.insert(node.record.host());
+    }
+  }
+  is_mass_failure_ = 3 * silent_hosts.size() > hosts.size();
+}
+
+void FailureDetector::sample_statistics() {
+  const Instant now = context_.get_time();
+  const std::chrono::duration<double> elapsed = now - std::exchange(last_sample_time_, now);
+  std::vector<double> delays_us;
+  for (NodeState& node : context_.state.get_nodes()) {
+    const uint64_t total = node.statistics.rebuild_received_bytes();
+    const uint64_t previous = std::exchange(node.sampled_rebuild_bytes, total);
+    const bool has_interval = total >= previous && tick_count_ > kTicksPerSample;
+    node.rebuild_bytes_per_second =
+        has_interval
+            ? static_cast<uint64_t>(static_cast<double>(total - previous) / elapsed.count())
+            : 0;
+    if (node.is_up()) {
+      delays_us.push_back(node.mean_device_delay_us);
+    }
+  }
+  if (delays_us.empty()) {
+    return;
+  }
+  const double limit_us = std::max(kMinSlowDelayUs, kSlowDelayRatio * find_median(delays_us));
+  for (NodeState& node : context_.state.get_nodes()) {
+    node.is_slow = node.is_up() && node.mean_device_delay_us > limit_us;
+    if (node.is_slow) {
+      node.last_irregularity_time = now;
+    }
+  }
+}
+
+void FailureDetector::end_expired_maintenance() {
+  for (NodeState& node : context_.state.get_nodes()) {
+    if (node.is_in_maintenance() &&
+        context_.get_unix_seconds() >= node.record.maintenance_end_unix_seconds()) {
+      spdlog::warn("the maintenance of node '{}' has expired", node.record.name());
+      node.record.clear_maintenance_end_unix_seconds();
+      context_.state.get_writer().put_record(node.record);
+    }
+  }
+}
+
+void FailureDetector::save_marks() {
+  for (NodeState& node : context_.state.get_nodes()) {
+    if (std::exchange(node.is_mark_dirty, false)) {
+      context_.state.get_writer().put_record(node.record);
+    }
+  }
+}
+
+}  // namespace steadydisk

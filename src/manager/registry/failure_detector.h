@@ -1,0 +1,57 @@
+#pragma once
+
+#include "manager/server/leader_context.h"
+
+namespace steadydisk {
+
+// Records a change of liveness, and has the node's groups reconciled.
+void set_liveness(const LeaderContext& context, NodeState& node, NodeState::Liveness liveness);
+
+// Call when a heartbeat arrives, before its time is recorded.
+void record_heartbeat_delay(const LeaderContext& context, NodeState& node);
+
+// Periodically finds the nodes and gateways that are silent and the nodes that are slow, and saves
+// the nodes' marks. Its work depends on the number of processes, not of groups.
+class FailureDetector {
+ public:
+  explicit FailureDetector(const LeaderContext& context);
+
+  // Call once the catalog is loaded. Every node then has a grace period.
+  void start_detection();
+
+  // Call after an admission. A new leader waits for its remaining nodes while others still arrive.
+  void wait_for_registrations();
+  // True while a new leader's nodes arrive in quick succession. A group that is reconciled now
+  // would be reconciled again for each of its other nodes.
+  bool is_gathering_reports() const { return context_.get_time() < gathering_end_time_; }
+
+  // True while so many hosts are silent that a partition or a power loss is the likely cause, and
+  // afterwards while they keep returning.
+  bool is_mass_failure() const { return is_mass_failure_; }
+  // When the node is down if it stays silent. An overloaded cluster gets longer than the timeout.
+  Instant get_down_time(const NodeState& node) const { return node.deadline + overload_allowance_; }
+
+ private:
+  void run_tick();
+  void extend_deadlines(Duration grace_period);
+  void update_overload_allowance();
+  void detect_silence();
+  void detect_mass_failure();
+  void sample_statistics();
+  void end_expired_maintenance();
+  void save_marks();
+
+  const LeaderContext& context_;
+  Instant start_time_;
+  Instant gathering_end_time_ = Instant::min();
+  Instant last_tick_time_;
+  Instant last_sample_time_;
+  uint64_t tick_count_ = 0;
+  Duration overload_allowance_{};
+  size_t silent_host_count_ = 0;
+  Instant last_return_time_;
+  bool is_mass_failure_ = false;
+  Timer timer_;
+};
+
+}  // namespace steadydisk

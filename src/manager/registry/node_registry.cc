@@ -1,0 +1,407 @@
+#include "manager/registry/node_registry.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/rare_path.h"
+#include "manager/registry/failure_detector.h"
+#include "manager/state/volume_copy.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr size_t kMaxLabelLength = 255;
+constexpr int kMaxRecentStarts = 4;
+// Nodes that join together then cost each process a few updates, not one for each node.
+constexpr Duration kMinDirectoryInterval = 200ms;
+constexpr double kDeviceDelayGain = 0.05;
+
+// A session keeps its count even if a delayed registration of its predecessor has intervened.
+uint64_t issue_start_count(proto::NodeRecord& record, const proto::RegisterNode& request) {
+  auto& starts = *record.mutable_recent_starts();
+  const auto known =
+      std::ranges::find(starts, request.session_id(), &proto::NodeRecord::Start::session_id);
+  if (known != starts.end()) {
+    return known->count();
+  }
+  const uint64_t count =
+      std::max(request.start_count(), starts.empty() ? 0 : starts.rbegin()->count()) + 1;
+  if (starts.size() == kMaxRecentStarts) {
+    starts.erase(starts.begin());
+  }
+  proto::NodeRecord::Start& start = *starts.Add();
+  start.set_session_id(request.session_id());
+  start.set_count(count);
+  return count;
+}
+
+void add_address(const NodeState& node, proto::FromManager& message) {
+  proto::NodeAddress& entry = *message.mutable_directory_update()->add_nodes();
+  entry.set_node_id(node.record.id());
+  entry.set_address(node.record.address());
+}
+
+void raise_mark(NodeState& node, const proto::StoreMark& mark) {
+  const proto::StoreMark& recorded = node.record.mark();
+  if (std::pair(mark.start_count(), mark.journal_sequence()) >
+      std::pair(recorded.start_count(), recorded.journal_sequence())) {
+    *node.record.mutable_mark() = mark;
+    node.is_mark_dirty = true;
+  }
+}
+
+proto::ReplicaLabel make_label(const ClusterState& state, const GroupEntry& group) {
+  const VolumeState& volume = *group.volume;
+  proto::ReplicaLabel label;
+  label.set_volume_id(volume.record.id());
+  label.set_group_index(group.index);
+  label.set_volume_size_bytes(volume.get_planned_size());
+  if (volume.record.has_origin()) {
+    label.set_origin_volume_id(volume.record.origin().volume_id());
+    label.set_origin_snapshot_epoch(get_referenced_snapshot(state, volume.record.origin()).epoch());
+  }
+  return label;
+}
+
+bool has_member(const proto::GroupRecord& group, MemberId id) {
+  return std::ranges::count(group.voters(), id, &proto::MemberRecord::id) > 0 ||
+         std::ranges::count(group.retired(), id, &proto::MemberRecord::id) > 0;
+}
+
+}  // namespace
+
+NodeRegistry::NodeRegistry(const LeaderContext& context)
+    : context_(context),
+      flush_timer_(context.runtime.loop),
+      directory_timer_(context.runtime.loop) {}
+
+NodeState* NodeRegistry::find_node(ConnectionId id) {
+  const auto found = node_ids_.find(id);
+  return found == node_ids_.end() ? nullptr : &context_.state.get_node(found->second);
+}
+
+Result<> NodeRegistry::validate_registration(const proto::RegisterNode& request) const {
+  if (request.cluster_id() != 0 && request.cluster_id() != context_.state.get_cluster_id()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the store of node '{}' belongs to cluster_id={}, not to cluster_id={}",
+                      request.name(), request.cluster_id(), context_.state.get_cluster_id());
+  }
+  if (request.name().empty() || request.host().empty() || request.address().empty() ||
+      request.capacity_bytes() == 0 ||
+      std::max({request.name().size(), request.host().size(), request.rack().size(),
+                request.address().size()}) > kMaxLabelLength) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a node needs a capacity, and a name, host and address of 1 to {} bytes "
+                      "(name='{}' host='{}' rack='{}' address='{}' capacity_bytes={})",
+                      kMaxLabelLength, request.name(), request.host(), request.rack(),
+                      request.address(), request.capacity_bytes());
+  }
+  return {};
+}
+
+Result<> NodeRegistry::validate_host_change(const NodeState& node, const std::string& host) const {
+  if (node.record.host() == host) {
+    return {};
+  }
+  for (const GroupId group_id : node.group_ids) {
+    for (const proto::MemberRecord& voter : context_.state.find_group(group_id)->record.voters()) {
+      const NodeState& peer = context_.state.get_node(voter.node_id());
+      if (peer.record.host() == host) {
+        return make_error(ErrorCode::kFailedPrecondition,
+                          "node '{}' cannot move from host '{}' to host '{}', where node '{}' "
+                          "holds another copy of group_id={}",
+                          node.record.name(), node.record.host(), host, peer.record.name(),
+                          group_id);
+      }
+    }
+  }
+  return {};
+}
+
+Result<Admission> NodeRegistry::register_node(ConnectionId id, const proto::RegisterNode& request,
+                                              Instant arrival_time) {
+  if (Result<> valid = validate_registration(request); !valid) {
+    return tl::unexpected(valid.error());
+  }
+  NodeState* node = nullptr;
+  NodeState* predecessor = nullptr;
+  for (NodeState& candidate : context_.state.get_nodes()) {
+    if (candidate.record.store_id() == request.store_id()) {
+      if (candidate.record.is_removed()) {
+        return make_error(
+            ErrorCode::kNotFound,
+            "node '{}' was removed from the cluster; erase its store to join it again",
+            candidate.record.name());
+      }
+      node = &candidate;
+    } else if (candidate.record.name() == request.name() && !candidate.record.is_replaced()) {
+      predecessor = &candidate;
+    } else {
+      continue;
+    }
+    Result<Admission> admission =
+        arbitrate_identity(candidate.presence, candidate.record.name(), request.session_id(),
+                           arrival_time, context_.get_time(), context_.options.node_timeout);
+    if (admission != Admission::kAdmitted) {
+      return admission;
+    }
+  }
+  if (node == nullptr) {
+    node = &context_.state.add_node();
+  } else if (Result<> valid = validate_host_change(*node, request.host()); !valid) {
+    return tl::unexpected(valid.error());
+  }
+  if (predecessor != nullptr) {
+    count_rare_path<"manager.store_replaced">();
+    spdlog::warn("node '{}' has a different store; the members of node_id={} are lost",
+                 request.name(), predecessor->record.id());
+    retire_node(*predecessor);
+  }
+  admit_node(*node, id, request);
+  return Admission::kAdmitted;
+}
+
+void NodeRegistry::remove_node(NodeState& node) {
+  node.record.set_is_removed(true);
+  retire_node(node);
+}
+
+void NodeRegistry::retire_node(NodeState& node) {
+  disconnect_node(node);
+  node.record.set_is_replaced(true);
+  context_.state.get_writer().put_record(node.record);
+  set_liveness(context_, node, NodeState::Liveness::kDown);
+  context_.state.mark_node_dirty(node);
+}
+
+void NodeRegistry::disconnect_node(NodeState& node) {
+  context_.server.close_connection(node.presence.connection_id);
+  node_ids_.erase(std::exchange(node.presence.connection_id, 0));
+  node.has_full_report = false;
+  if (node.is_up()) {
+    set_liveness(context_, node, NodeState::Liveness::kUnknown);
+  }
+}
+
+void NodeRegistry::admit_node(NodeState& node, ConnectionId id,
+                              const proto::RegisterNode& request) {
+  disconnect_node(node);
+  node_ids_[id] = node.record.id();
+  node.presence = {id, request.session_id(), context_.get_time()};
+  // Its first heartbeat waits for this transaction and for a write to its own store.
+  node.deadline = context_.get_time() + 2 * context_.options.node_timeout;
+
+  proto::NodeRecord& record = node.record;
+  const bool is_address_changed = record.address() != request.address();
+  record.set_name(request.name());
+  record.set_host(request.host());
+  record.set_rack(request.rack());
+  record.set_address(request.address());
+  record.set_store_id(request.store_id());
+  record.set_capacity_bytes(request.capacity_bytes());
+  record.set_start_count(issue_start_count(record, request));
+  record.set_is_replaced(false);
+  context_.state.get_writer().put_record(record);
+  context_.pool.set_node_address(record.id(), record.address());
+
+  proto::FromManager message;
+  proto::NodeRegistered& reply = *message.mutable_node_registered();
+  reply.set_cluster_id(context_.state.get_cluster_id());
+  reply.set_node_id(record.id());
+  reply.set_start_count(record.start_count());
+  *reply.mutable_recorded_mark() = record.mark();
+  context_.send_when_durable(id, std::move(message));
+  context_.send_when_durable(id, make_directory(context_.state));
+  if (is_address_changed) {
+    add_address(node, directory_update_);
+    if (!directory_timer_.is_pending()) {
+      broadcast_directory_update();
+    }
+  }
+}
+
+void NodeRegistry::broadcast_directory_update() {
+  if (!directory_update_.has_directory_update()) {
+    return;
+  }
+  directory_timer_.start(kMinDirectoryInterval, [this] { broadcast_directory_update(); });
+  std::vector<ConnectionId> ids;
+  for (const NodeState& peer : context_.state.get_nodes()) {
+    ids.push_back(peer.presence.connection_id);
+  }
+  for (const auto& [name, gateway] : context_.state.get_gateways()) {
+    ids.push_back(gateway.presence.connection_id);
+  }
+  context_.state.get_writer().run_when_durable([&server = context_.server, ids = std::move(ids),
+                                                update = std::exchange(directory_update_, {})] {
+    for (const ConnectionId id : ids) {
+      server.send_message(id, update);
+    }
+  });
+}
+
+proto::FromManager make_directory(const ClusterState& state) {
+  proto::FromManager message;
+  message.mutable_directory_update();
+  for (const NodeState& node : state.get_nodes()) {
+    add_address(node, message);
+  }
+  return message;
+}
+
+void NodeRegistry::handle_heartbeat(ConnectionId id, const proto::NodeHeartbeat& heartbeat) {
+  NodeState* node = find_node(id);
+  if (node == nullptr) {
+    return;
+  }
+  if (node->has_full_report) {
+    record_heartbeat_delay(context_, *node);
+  }
+  node->presence.last_message_time = context_.get_time();
+  node->deadline = context_.get_time() + context_.options.node_timeout;
+  node->is_late = false;
+  raise_mark(*node, heartbeat.mark());
+  node->failure = heartbeat.failure();
+  node->statistics = heartbeat.statistics();
+  node->mean_device_delay_us +=
+      kDeviceDelayGain *
+      (static_cast<double>(node->statistics.device_delay_us()) - node->mean_device_delay_us);
+
+  if (heartbeat.is_full_report()) {
+    node->has_full_report = true;
+    node->replicas.clear();
+    node->replicas.reserve(heartbeat.replicas_size());
+    node->unknown_member_ids.clear();
+    node->requested_member_ids.clear();
+    node->primary_count = 0;
+    context_.state.mark_node_dirty(*node);
+  }
+  for (const proto::ReplicaReport& report : heartbeat.replicas()) {
+    record_report(*node, report);
+  }
+  if (!node->failure.empty()) {
+    set_liveness(context_, *node, NodeState::Liveness::kFailed);
+  } else if (node->has_full_report) {
+    set_liveness(context_, *node, NodeState::Liveness::kUp);
+  }
+}
+
+void NodeRegistry::record_report(NodeState& node, const proto::ReplicaReport& report) {
+  ClusterState& state = context_.state;
+  const Member member{report.member_id(), node.record.id()};
+  const auto [entry, is_new] = node.replicas.try_emplace(member.id);
+  proto::ReplicaReport& stored = entry->second;
+  // A size alone settles nothing, and the reconciler's sweep revisits the groups that rebuild.
+  stored.set_used_bytes(report.used_bytes());
+  stored.set_retained_bytes(report.retained_bytes());
+  if (!is_new && stored.SerializeAsString() == report.SerializeAsString()) {
+    return;
+  }
+  node.primary_count += (report.is_primary() ? 1 : 0) - (stored.is_primary() ? 1 : 0);
+  stored = report;
+  // Later reports omit these, and must compare equal.
+  stored.clear_snapshot_epoch();
+  stored.clear_grant();
+  stored.clear_live_snapshot_count();
+  stored.clear_volume_size_bytes();
+  GroupEntry* group = state.find_group(report.group_id());
+  if (group != nullptr) {
+    state.mark_group_dirty(*group, group->record.retired().empty() ? kRoutine : kUrgent);
+  }
+  if (report.is_deleted()) {
+    node.replicas.erase(member.id);
+    return;
+  }
+  node.requested_member_ids.erase(member.id);
+
+  if (group == nullptr && !state.was_id_issued(member.id)) {
+    count_rare_path<"manager.unknown_member">();
+    node.unknown_member_ids.insert(member.id);
+  } else if (group == nullptr) {
+    delete_replica(member);
+  } else if (!has_member(group->record, member.id) &&
+             !contains_member(group->dropped_members, member.id)) {
+    group->dropped_members.push_back(member);
+  }
+}
+
+void NodeRegistry::handle_close(ConnectionId id) {
+  if (NodeState* node = find_node(id)) {
+    disconnect_node(*node);
+    // A live node reconnects within milliseconds, unless it is searching for the leader.
+    node->deadline -= context_.options.node_timeout / 6;
+  }
+}
+
+void NodeRegistry::create_replica(const GroupEntry& group, const proto::MemberRecord& member) {
+  NodeState& node = context_.state.get_node(member.node_id());
+  if (!node.has_full_report || !node.requested_member_ids.insert(member.id()).second) {
+    return;
+  }
+  proto::CreateReplica& creation = *get_commands(node).add_creations();
+  creation.set_group_id(group.record.id());
+  creation.set_member_id(member.id());
+  creation.set_start_count(member.start_count());
+  *creation.mutable_label() = make_label(context_.state, group);
+  if (!group.is_ready()) {
+    creation.set_has_origin(find_origin_group(context_.state, group) != nullptr);
+    copy_voters(group.record, *creation.mutable_initial_voters());
+    creation.set_initial_snapshot_epoch(group.volume->record.initial_snapshot_epoch());
+  }
+}
+
+void NodeRegistry::delete_replica(Member member) {
+  NodeState& node = context_.state.get_node(member.node_id);
+  node.requested_member_ids.erase(member.id);
+  if (node.has_full_report && node.replicas.contains(member.id)) {
+    get_commands(node).add_deletions()->set_member_id(member.id);
+  }
+}
+
+void NodeRegistry::announce_loss(Member member, MemberId lost_member_id) {
+  const NodeState& node = context_.state.get_node(member.node_id);
+  if (node.has_full_report && node.replicas.contains(member.id)) {
+    proto::MemberLoss& loss = *get_commands(node).add_losses();
+    loss.set_member_id(member.id);
+    loss.set_lost_member_id(lost_member_id);
+  }
+}
+
+void NodeRegistry::defer_fill(Member member, Duration duration) {
+  const NodeState& node = context_.state.get_node(member.node_id);
+  if (node.has_full_report) {
+    proto::FillDeferral& deferral = *get_commands(node).add_fill_deferrals();
+    deferral.set_member_id(member.id);
+    deferral.set_duration_ms(static_cast<uint32_t>(duration / 1ms));
+  }
+}
+
+void NodeRegistry::announce_origin(Member member, const proto::GroupRecord& origin,
+                                   SnapshotEpoch epoch) {
+  const NodeState& node = context_.state.get_node(member.node_id);
+  if (node.has_full_report) {
+    proto::OriginNotice& notice = *get_commands(node).add_origin_notices();
+    notice.set_member_id(member.id);
+    notice.set_origin_group_id(origin.id());
+    notice.set_snapshot_epoch(epoch);
+    copy_voters(origin, *notice.mutable_members());
+  }
+}
+
+proto::NodeCommands& NodeRegistry::get_commands(const NodeState& node) {
+  if (!flush_timer_.is_pending()) {
+    flush_timer_.start(0ns, [this] { flush_commands(); });
+  }
+  return *commands_[node.presence.connection_id].mutable_node_commands();
+}
+
+void NodeRegistry::flush_commands() {
+  broadcast_directory_update();  // A new member needs the addresses of its peers.
+  for (auto& [id, message] : std::exchange(commands_, {})) {
+    context_.send_when_durable(id, std::move(message));
+  }
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "manager/registry/registration.h"
+#include "manager/server/leader_context.h"
+
+namespace steadydisk {
+
+// A DirectoryUpdate that lists every node.
+proto::FromManager make_directory(const ClusterState& state);
+
+// Registers nodes, records their reports, and sends them their commands.
+class NodeRegistry {
+ public:
+  explicit NodeRegistry(const LeaderContext& context);
+
+  Result<Admission> register_node(ConnectionId id, const proto::RegisterNode& request,
+                                  Instant arrival_time);
+  void handle_heartbeat(ConnectionId id, const proto::NodeHeartbeat& heartbeat);
+  void handle_close(ConnectionId id);
+  // Refuses the store of `node` from now on. No group may have a member there.
+  void remove_node(NodeState& node);
+
+  // Sends CreateReplica, once for each connection.
+  void create_replica(const GroupEntry& group, const proto::MemberRecord& member);
+  // Sends DeleteReplica for a member that the catalog has dropped, if its node has reported it.
+  // Otherwise the node's next report leads here again.
+  void delete_replica(Member member);
+  // Sends MemberLoss to `member`, if its node has reported it.
+  void announce_loss(Member member, MemberId lost_member_id);
+  void announce_origin(Member member, const proto::GroupRecord& origin, SnapshotEpoch epoch);
+  // Sends FillDeferral. Call it after create_replica() for a new member.
+  void defer_fill(Member member, Duration duration);
+
+ private:
+  NodeState* find_node(ConnectionId id);
+  Result<> validate_registration(const proto::RegisterNode& request) const;
+  Result<> validate_host_change(const NodeState& node, const std::string& host) const;
+  void retire_node(NodeState& node);
+  void disconnect_node(NodeState& node);
+  void admit_node(NodeState& node, ConnectionId id, const proto::RegisterNode& request);
+  void broadcast_directory_update();
+  void record_report(NodeState& node, const proto::ReplicaReport& report);
+  proto::NodeCommands& get_commands(const NodeState& node);
+  void flush_commands();
+
+  const LeaderContext& context_;
+  absl::flat_hash_map<ConnectionId, NodeId> node_ids_;
+  std::map<ConnectionId, proto::FromManager> commands_;
+  Timer flush_timer_;
+  proto::FromManager directory_update_;  // The changes since the last broadcast.
+  Timer directory_timer_;
+};
+
+}  // namespace steadydisk

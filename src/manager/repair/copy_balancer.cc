@@ -1,0 +1,210 @@
+#include "manager/repair/copy_balancer.h"
+
+#include <algorithm>
+
+#include "base/rare_path.h"
+#include "manager/repair/group_sample.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr Duration kTickInterval = 250ms;
+// Bounds a tick to about 2 ms, also when racks make every move impossible.
+constexpr int kMaxChecksPerTick = 20'000;
+constexpr int kChecksPerGroup = 8;
+constexpr int kChecksPerSource = 500;
+// Keeps a full node without a possible target from using up every tick.
+constexpr Duration kRetryDelay = 10s;
+constexpr size_t kGroupSampleSize = 128;
+// Half of a node's concurrent fills, so that a rebuild can always start.
+constexpr size_t kMaxMovesPerNode = 8;
+// The data of a move comes from any of three copies, so a draining node is no bottleneck.
+constexpr size_t kMaxMovesPerDrainingNode = 128;
+// Two nodes are balanced if their used fractions differ by less than the larger of these.
+constexpr double kToleranceOfMean = 0.08;
+constexpr double kMinTolerance = 0.02;
+// A copy on a slow node costs latency, which only a lack of space justifies.
+constexpr double kMinSourceFractionForSlowTarget = 0.8;
+
+// A move in such a group would keep the node from being stopped.
+bool has_voter_in_maintenance(const ClusterState& state, const proto::GroupRecord& group) {
+  return std::ranges::any_of(group.voters(), [&](const proto::MemberRecord& voter) {
+    const NodeState& node = state.get_node(voter.node_id());
+    return node.is_in_maintenance() && !node.record.is_draining();
+  });
+}
+
+}  // namespace
+
+bool CopyBalancer::NodeLoad::is_busy() const {
+  const bool is_rebuilding = node->incoming_bytes > incoming_move_bytes;
+  return is_rebuilding || move_count >= kMaxMovesPerNode;
+}
+
+CopyBalancer::CopyBalancer(const LeaderContext& context, MembershipPlanner& planner,
+                           GroupReconciler& reconciler, const FailureDetector& detector)
+    : context_(context),
+      planner_(planner),
+      reconciler_(reconciler),
+      detector_(detector),
+      timer_(context.runtime.loop) {
+  timer_.start(kTickInterval, [this] { run_tick(); });
+}
+
+void CopyBalancer::run_tick() {
+  timer_.start(kTickInterval, [this] { run_tick(); });
+  forget_finished_moves();
+  compute_loads();
+  if (targets_.empty() || detector_.is_mass_failure()) {
+    return;
+  }
+  remaining_check_count_ = kMaxChecksPerTick;
+  std::vector<NodeLoad*> full_sources;
+  for (NodeLoad& load : loads_) {
+    if (load.node->is_up() && load.node->record.is_draining()) {
+      start_moves(load, Reason::kDrain);
+    } else if (is_stable(*load.node) &&
+               load.used_fraction > targets_.front()->used_fraction + tolerance_) {
+      full_sources.push_back(&load);
+    }
+  }
+  if (NodeLoad& load = loads_[rack_cursor_++ % loads_.size()];
+      is_stable(*load.node) && !load.node->record.rack().empty()) {
+    start_moves(load, Reason::kSharedRack);
+  }
+  std::ranges::stable_sort(full_sources, std::greater(), &NodeLoad::used_fraction);
+  for (NodeLoad* source : full_sources) {
+    Instant& retry_time = retry_times_[source->node->record.id()];
+    if (context_.get_time() >= retry_time && !start_moves(*source, Reason::kImbalance)) {
+      retry_time = context_.get_time() + kRetryDelay;
+    }
+  }
+}
+
+void CopyBalancer::forget_finished_moves() {
+  std::erase_if(moves_, [&](const Move& move) {
+    const NodeState& source = context_.state.get_node(move.original.node_id);
+    const GroupEntry* group = context_.state.find_group(move.group_id);
+    return !source.is_up() || !source.replicas.contains(move.original.id) || group == nullptr ||
+           contains_member(make_members(group->record.voters()), move.original.id);
+  });
+}
+
+void CopyBalancer::compute_loads() {
+  loads_.clear();
+  targets_.clear();
+  for (const NodeState& node : context_.state.get_nodes()) {
+    NodeLoad& load = loads_.emplace_back(NodeLoad{.node = &node});
+    load.used_fraction = node.get_used_fraction(node.incoming_bytes) -
+                         load.get_fraction(node.statistics.reclaim_backlog_bytes());
+  }
+  for (const Move& move : moves_) {
+    account_move(move);
+  }
+  double total_fraction = 0;
+  for (NodeLoad& load : loads_) {
+    if (is_stable(*load.node)) {
+      targets_.push_back(&load);
+      total_fraction += load.used_fraction;
+    }
+  }
+  std::ranges::stable_sort(targets_, {}, &NodeLoad::used_fraction);
+  const double mean_fraction = total_fraction / std::max(1.0, static_cast<double>(targets_.size()));
+  tolerance_ = std::max(kMinTolerance, kToleranceOfMean * mean_fraction);
+}
+
+void CopyBalancer::account_move(const Move& move) {
+  NodeLoad& source = loads_[move.original.node_id - 1];
+  source.used_fraction -= source.get_fraction(move.size_bytes);
+  ++source.move_count;
+  NodeLoad& target = loads_[move.target_id - 1];
+  target.incoming_move_bytes += move.size_bytes;
+  ++target.move_count;
+}
+
+bool CopyBalancer::is_stable(const NodeState& node) const {
+  return node.is_up() && !node.is_leaving() &&
+         context_.get_time() - node.last_absence_time >= context_.options.rebalance_delay;
+}
+
+bool CopyBalancer::start_moves(NodeLoad& source, Reason reason) {
+  const size_t max_move_count =
+      reason == Reason::kDrain ? kMaxMovesPerDrainingNode : kMaxMovesPerNode;
+  if (source.move_count >= max_move_count || remaining_check_count_ <= 0) {
+    return true;
+  }
+  bool has_target = false;
+  remaining_check_count_ -= kChecksPerSource;
+  for (const GroupId id : sample_groups(*source.node, kGroupSampleSize, context_.runtime.random)) {
+    remaining_check_count_ -= kChecksPerGroup;
+    GroupEntry& group = *context_.state.find_group(id);
+    const int voter_index = find_voter_index(group.record, *source.node);
+    if (!group.volume->record.is_ready() || !group.record.retired().empty() || voter_index < 0 ||
+        has_voter_in_maintenance(context_.state, group.record)) {
+      continue;
+    }
+    // Removing a primary would make the gateway find a new one while its writes wait.
+    const GroupHealth health = assess_group(context_.state, group.record);
+    if (!health.is_complete() || !health.has_primary() || health.primary_index == voter_index) {
+      continue;
+    }
+    NodeLoad* target = choose_target(
+        source, planner_.make_placement_request(group.record, health, voter_index), reason);
+    has_target |= target != nullptr;
+    if (target != nullptr && !target->is_busy()) {
+      count_rare_path<"manager.copy_moved">();
+      const NodeId target_id = target->node->record.id();
+      moves_.push_back(
+          {id, make_member(group.record.voters(voter_index)), target_id, health.used_bytes});
+      account_move(moves_.back());
+      target->used_fraction += target->get_fraction(health.used_bytes);
+      reconciler_.change_voters(group, planner_.plan_move(group.record, voter_index, target_id));
+    }
+    if (source.move_count >= max_move_count || remaining_check_count_ <= 0) {
+      break;
+    }
+  }
+  return has_target;
+}
+
+CopyBalancer::NodeLoad* CopyBalancer::choose_target(const NodeLoad& source,
+                                                    const PlacementRequest& request,
+                                                    Reason reason) {
+  const Placement& placement = planner_.get_placement();
+  const bool is_rack_shared = placement.shares_rack(*source.node, request);
+  if ((reason == Reason::kSharedRack && !is_rack_shared) ||
+      (reason == Reason::kImbalance && request.copy_bytes == 0)) {
+    return nullptr;
+  }
+  const bool may_share_rack = is_rack_shared && reason != Reason::kSharedRack;
+  const bool may_be_slow = source.used_fraction > kMinSourceFractionForSlowTarget;
+  NodeLoad* busy_target = nullptr;
+  NodeLoad* last_resort = nullptr;  // Of a drain, which must finish.
+  for (NodeLoad* target : targets_) {
+    --remaining_check_count_;
+    const NodeState& node = *target->node;
+    // A copy that goes to a much fuller node would later move again.
+    if (busy_target != nullptr && target->used_fraction > busy_target->used_fraction + tolerance_) {
+      break;
+    }
+    // A move that would reverse the order of the two nodes could be undone by the next.
+    const double min_difference =
+        std::max(tolerance_, source.get_fraction(request.copy_bytes) +
+                                 target->get_fraction(request.copy_bytes));
+    if ((reason == Reason::kImbalance &&
+         source.used_fraction - target->used_fraction <= min_difference) ||
+        !placement.is_eligible(node, request)) {
+      continue;
+    }
+    const bool is_suitable =
+        (may_share_rack || !placement.shares_rack(node, request)) && (may_be_slow || !node.is_slow);
+    if (is_suitable && !target->is_busy()) {
+      return target;
+    }
+    NodeLoad*& candidate = is_suitable ? busy_target : last_resort;
+    candidate = candidate == nullptr ? target : candidate;
+  }
+  return busy_target == nullptr && reason == Reason::kDrain ? last_resort : busy_target;
+}
+
+}  // namespace steadydisk

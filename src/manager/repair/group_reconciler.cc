@@ -1,0 +1,394 @@
+#include "manager/repair/group_reconciler.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/rare_path.h"
+#include "manager/state/attachment_state.h"
+#include "manager/state/volume_copy.h"
+
+namespace steadydisk {
+namespace {
+
+// 16,000 actions a second, or 50 for each node if that is more. Replacing a voter takes two, so 750
+// groups take about 100 ms.
+constexpr Duration kStepInterval = 2ms;
+constexpr int kMinActionLimit = 32;
+constexpr int kNodesPerAction = 10;
+constexpr int kMaxGroupsPerStep = 4096;
+// The sweep revisits groups that wait for time to pass, for a spare host or for space.
+constexpr Duration kSweepInterval = 250ms;
+constexpr int kMaxGroupsPerSweep = 8192;
+// Allows the reports that follow a commit to arrive.
+constexpr Duration kBarrierInterval = 1s;
+// The sweep renews it, so a backfill starts this long after its reason or the manager has gone.
+constexpr Duration kFillDeferralLease = 2s;
+
+}  // namespace
+
+GroupReconciler::GroupReconciler(const LeaderContext& context, NodeRegistry& nodes,
+                                 MembershipPlanner& planner, const FailureDetector& detector)
+    : context_(context),
+      state_(context.state),
+      nodes_(nodes),
+      planner_(planner),
+      detector_(detector),
+      next_step_time_(context.get_time()),
+      step_timer_(context.runtime.loop),
+      sweep_timer_(context.runtime.loop) {}
+
+void GroupReconciler::schedule_step() {
+  if (!step_timer_.is_pending()) {
+    step_timer_.start(std::max(0ns, next_step_time_ - context_.get_time()), [this] { run_step(); });
+  }
+}
+
+void GroupReconciler::run_step() {
+  next_step_time_ = context_.get_time() + kStepInterval;
+  if (detector_.is_gathering_reports()) {
+    schedule_step();
+    return;
+  }
+  action_count_ = 0;
+  const int action_limit =
+      std::max(kMinActionLimit, static_cast<int>(state_.get_nodes().size()) / kNodesPerAction);
+  for (int count = 0; count < kMaxGroupsPerStep && action_count_ < action_limit; ++count) {
+    GroupEntry* group = state_.take_dirty_group();
+    if (group == nullptr) {
+      break;
+    }
+    if (group->is_ready()) {
+      reconcile_group(*group);
+    } else {
+      reconcile_new_group(*group);
+    }
+  }
+  if (state_.has_dirty_groups()) {
+    schedule_step();
+  }
+  if (!state_.get_unsettled_group_ids().empty() && !sweep_timer_.is_pending()) {
+    sweep_timer_.start(kSweepInterval, [this] { run_sweep(); });
+  }
+}
+
+void GroupReconciler::run_sweep() {
+  const absl::btree_set<GroupId>& unsettled_ids = state_.get_unsettled_group_ids();
+  std::vector<GroupId> ids;
+  auto next = unsettled_ids.lower_bound(sweep_cursor_);
+  for (; next != unsettled_ids.end() && ids.size() < kMaxGroupsPerSweep; ++next) {
+    ids.push_back(*next);
+  }
+  sweep_cursor_ = next == unsettled_ids.end() ? 0 : *next;
+  for (const GroupId id : ids) {
+    state_.mark_group_dirty(*state_.find_group(id), kRoutine);
+  }
+  schedule_step();
+}
+
+// Until it is ready a group holds no data, so one that has lost a member is placed anew.
+// Hence first members are created only while the record still lists the first voters.
+void GroupReconciler::reconcile_new_group(GroupEntry& group) {
+  const GroupHealth health = assess_group(state_, group.record);
+  if (std::ranges::any_of(health.voters, &MemberHealth::is_gone)) {
+    if (Result<proto::GroupRecord> record = planner_.plan_new_group()) {
+      count_rare_path<"manager.new_group_placed_again">();
+      const std::vector<Member> members = make_members(group.record.voters());
+      state_.update_group(group, std::move(*record));
+      for (const Member member : members) {
+        nodes_.delete_replica(member);
+      }
+      ++action_count_;
+    }
+    return;
+  }
+  create_members(group, health);
+  if (group.commits[GroupEntry::kBarrier].requested == 0 &&
+      std::ranges::all_of(health.voters, &MemberHealth::is_voting)) {
+    // A resized volume's groups thus start at its attachment.
+    start_commit(group, GroupEntry::kBarrier, 1, make_manager_fence(state_, group));
+  }
+}
+
+void GroupReconciler::reconcile_group(GroupEntry& group) {
+  GroupHealth health = assess_group(state_, group.record);
+  if (auto record = planner_.plan_repair(group.record, health, track_impairment(group, health),
+                                         detector_.is_mass_failure())) {
+    change_voters(group, std::move(*record));
+    health = assess_group(state_, group.record);
+  }
+  state_.set_incoming_bytes(group, {health.get_missing_bytes(0), health.get_missing_bytes(1),
+                                    health.get_missing_bytes(2)});
+  create_members(group, health);
+  defer_backfills(group, health);
+  commit_membership(group, health);
+  commit_volume_operations(group);
+  advance_copy(group, health);
+  if (!health.has_primary()) {
+    announce_lost_members(group);
+  }
+
+  // Only a primary notices a member that has missed entries, and brings it up to date.
+  const bool is_busy = std::ranges::any_of(group.commits, &CommitProgress::is_in_flight);
+  // A replacement whose disk went back to before its first state knows no voter, so it cannot
+  // announce its restart to an idle primary.
+  const bool has_empty_voter =
+      health.membership_version == 2 * group.record.generation() &&
+      std::ranges::any_of(health.voters, [](const MemberHealth& voter) {
+        return voter.report != nullptr && voter.report->membership_version() == 0;
+      });
+  if ((!health.has_primary() || has_empty_voter) && !is_busy &&
+      context_.get_time() >= group.next_barrier_time &&
+      health.count_voters(MemberCondition::kUnreported) == 0 &&
+      std::ranges::count_if(health.voters, &MemberHealth::is_voting) > 1) {
+    start_commit(group, GroupEntry::kBarrier, group.commits[GroupEntry::kBarrier].requested + 1,
+                 Barrier{});
+  }
+  if (health.is_complete()) {
+    delete_retired_members(group);
+    if (health.has_primary()) {
+      state_.mark_group_settled(group);
+    }
+  }
+}
+
+MemberId GroupReconciler::track_impairment(GroupEntry& group, const GroupHealth& health) {
+  MemberId member_id = 0;
+  // While a second voter is unusable, the first may be waiting for it through no fault of its own.
+  if (std::ranges::count_if(health.voters, &MemberHealth::is_voting) == kReplicaCount - 1) {
+    const auto voter = std::ranges::min_element(health.voters, {}, &MemberHealth::condition);
+    if (voter->condition >= MemberCondition::kUncreated) {
+      member_id = group.record.voters(static_cast<int>(voter - health.voters.begin())).id();
+    }
+  }
+  if (member_id != group.impairment.member_id) {
+    group.impairment = {member_id, context_.get_time()};
+  }
+  const Duration duration = context_.get_time() - group.impairment.start_time;
+  return duration >= context_.options.member_timeout ? member_id : 0;
+}
+
+void GroupReconciler::change_voters(GroupEntry& group, proto::GroupRecord record) {
+  ++action_count_;
+  state_.update_group(group, std::move(record));
+  state_.get_writer().run_when_durable(
+      [this, id = group.record.id(), candidates = list_candidates(group)] {
+        if (GroupEntry* current = state_.find_group(id)) {
+          for (CommitProgress& progress : current->commits) {
+            if (progress.command) {
+              progress.command->set_members(candidates);
+            }
+          }
+        }
+      });
+}
+
+void GroupReconciler::create_members(GroupEntry& group, const GroupHealth& health) {
+  for (int index = 0; index < group.record.voters_size(); ++index) {
+    if (health.voters[index].condition == MemberCondition::kUncreated) {
+      nodes_.create_replica(group, group.record.voters(index));
+    }
+  }
+}
+
+// A replacement copies no old data while the member that it replaces is likely to return, and two
+// other voters are complete.
+void GroupReconciler::defer_backfills(const GroupEntry& group, const GroupHealth& health) {
+  const proto::GroupRecord& record = group.record;
+  if (record.retired().empty() ||
+      std::ranges::count_if(health.voters, &MemberHealth::has_all_data) != kReplicaCount - 1) {
+    return;
+  }
+  const auto index =
+      std::ranges::find_if_not(health.voters, &MemberHealth::has_all_data) - health.voters.begin();
+  const proto::MemberRecord& voter = record.voters(static_cast<int>(index));
+  const auto replaced =
+      std::ranges::find(record.retired(), voter.replaced_member_id(), &proto::MemberRecord::id);
+  if (replaced == record.retired().end() ||
+      assess_member(state_, record, *replaced).condition == MemberCondition::kLost) {
+    return;
+  }
+  const NodeState& node = state_.get_node(replaced->node_id());
+  if (node.liveness == NodeState::Liveness::kFailed || (node.is_up() && !node.is_late)) {
+    return;
+  }
+  const Duration duration = node.is_in_maintenance() || detector_.is_mass_failure()
+                                ? kFillDeferralLease
+                                : detector_.get_down_time(node) - context_.get_time();
+  if (duration > Duration::zero()) {
+    nodes_.defer_fill(make_member(voter), duration);
+  }
+}
+
+// A new voter must exist first: the joint configuration would otherwise need both survivors.
+void GroupReconciler::commit_membership(GroupEntry& group, const GroupHealth& health) {
+  const proto::GroupRecord& record = group.record;
+  // Also for a voter whose node is down: it may have gone down before it created the member.
+  const auto is_created = [&](const proto::MemberRecord& voter) {
+    return state_.get_node(voter.node_id()).replicas.contains(voter.id());
+  };
+  if (record.generation() > std::max<uint64_t>(1, health.membership_version / 2) &&
+      record.generation() > group.commits[GroupEntry::kMembership].requested &&
+      std::ranges::all_of(record.voters(), is_created) &&
+      std::ranges::count_if(health.voters, &MemberHealth::is_voting) > 1) {
+    start_commit(group, GroupEntry::kMembership, record.generation(),
+                 Membership{.generation = record.generation(),
+                            .voters = make_members(record.voters()),
+                            .retired = make_members(record.retired())});
+  }
+}
+
+void GroupReconciler::commit_volume_operations(GroupEntry& group) {
+  const VolumeState& volume = *group.volume;
+  const auto is_due = [&](GroupEntry::CommitKind kind, uint64_t number) {
+    return !group.commits[kind].is_in_flight() && group.commits[kind].committed < number;
+  };
+  if (volume.record.is_fence_pending() && is_due(GroupEntry::kFence, volume.record.grant())) {
+    start_commit(group, GroupEntry::kFence, volume.record.grant(),
+                 make_manager_fence(state_, group));
+  }
+  if (volume.record.is_snapshot_update_pending() &&
+      is_due(GroupEntry::kSnapshots, volume.snapshot_revision)) {
+    start_commit(group, GroupEntry::kSnapshots, volume.snapshot_revision,
+                 SnapshotUpdate{volume.record.snapshot_epoch(), volume.live_epochs,
+                                volume.record.size_bytes()});
+  }
+}
+
+void GroupReconciler::advance_copy(GroupEntry& group, const GroupHealth& health) {
+  VolumeState& volume = *group.volume;
+  if (const GroupEntry* origin = find_origin_group(state_, group)) {
+    for (int index = 0; index < group.record.voters_size(); ++index) {
+      if (const auto* report = health.voters[index].report; report && report->needs_origin()) {
+        nodes_.announce_origin(make_member(group.record.voters(index)), origin->record,
+                               get_referenced_snapshot(state_, volume.record.origin()).epoch());
+      }
+    }
+    if (group.commits[GroupEntry::kBaseCopyEnd].requested == 0 && is_base_copied(health)) {
+      const uint64_t generation = group.record.generation();
+      start_commit(group, GroupEntry::kBaseCopyEnd, generation, BaseCopyEnd{generation});
+    }
+  }
+  if (volume.record.has_revert() && get_revert_cursor(volume, health) == kBlocksPerGroup) {
+    group.commits[GroupEntry::kRevert].committed = volume.record.grant();
+    finish_volume_operations(volume);
+  }
+}
+
+// A member with a torn log tail blocks elections until it has heard from every voter that exists.
+void GroupReconciler::announce_lost_members(const GroupEntry& group) {
+  std::vector<Member> survivors;
+  std::vector<MemberId> lost_ids;
+  for (const auto* members : {&group.record.voters(), &group.record.retired()}) {
+    for (const proto::MemberRecord& member : *members) {
+      if (assess_member(state_, group.record, member).condition == MemberCondition::kLost) {
+        lost_ids.push_back(member.id());
+      } else {
+        survivors.push_back(make_member(member));
+      }
+    }
+  }
+  for (const MemberId lost_id : lost_ids) {
+    for (const Member survivor : survivors) {
+      nodes_.announce_loss(survivor, lost_id);
+    }
+  }
+}
+
+void GroupReconciler::delete_retired_members(GroupEntry& group) {
+  if (!group.record.retired().empty()) {
+    std::ranges::transform(group.record.retired(), std::back_inserter(group.dropped_members),
+                           make_member);
+    proto::GroupRecord record = group.record;
+    record.clear_retired();
+    state_.update_group(group, std::move(record));
+    ++action_count_;
+  }
+  for (const Member member : std::exchange(group.dropped_members, {})) {
+    nodes_.delete_replica(member);
+  }
+}
+
+void GroupReconciler::start_commit(GroupEntry& group, GroupEntry::CommitKind kind, uint64_t number,
+                                   Operation operation) {
+  ++action_count_;
+  group.commits[kind].requested = number;
+  state_.get_writer().run_when_durable([this, id = group.record.id(), kind, number,
+                                        candidates = list_candidates(group),
+                                        operation = std::move(operation)]() mutable {
+    GroupEntry* current = state_.find_group(id);
+    if (current == nullptr) {
+      return;
+    }
+    // The only error is a superseded Fence, whose purpose is then met.
+    current->commits[kind].command = std::make_unique<GroupCommand>(
+        context_.pool, id, std::move(candidates), std::move(operation),
+        [this, current, kind, number](const Result<CommitReply>&) {
+          finish_commit(*current, kind, number);
+        });
+  });
+}
+
+void GroupReconciler::finish_commit(GroupEntry& group, GroupEntry::CommitKind kind,
+                                    uint64_t number) {
+  group.commits[kind].committed = number;
+  group.commits[kind].command.reset();
+  if (kind == GroupEntry::kBaseCopyEnd && number != group.record.generation()) {
+    count_rare_path<"manager.base_copy_end_repeated">();
+    group.commits[kind] = {};  // The entry may have followed the change of voters.
+  }
+  group.next_barrier_time = context_.get_time() + kBarrierInterval;
+  state_.mark_group_dirty(group, kRoutine);
+  finish_volume_operations(*group.volume);
+}
+
+void GroupReconciler::finish_volume_operations(VolumeState& volume) {
+  proto::VolumeRecord& record = volume.record;
+  const size_t ready_count = volume.get_ready_group_count();
+  const bool have_new_groups_started =
+      ready_count < volume.groups.size() &&
+      volume.have_groups_committed(GroupEntry::kBarrier, 1, ready_count, volume.groups.size());
+  if (have_new_groups_started && record.is_ready()) {
+    finish_resize(state_, volume);
+  } else if (have_new_groups_started) {
+    record.set_is_ready(true);
+    state_.save_volume(volume);
+    state_.mark_volume_dirty(volume);
+  }
+  if (!record.is_ready()) {
+    return;
+  }
+  if (record.is_fence_pending() &&
+      volume.have_groups_committed(GroupEntry::kFence, record.grant())) {
+    record.set_is_fence_pending(false);
+    finish_renewal(state_, volume);
+  }
+  if (record.has_origin() && volume.have_groups_committed(GroupEntry::kBaseCopyEnd, 1, 0,
+                                                          count_origin_groups(state_, volume))) {
+    count_rare_path<"manager.clone_copied">();
+    state_.clear_origin(volume);
+    state_.save_volume(volume);
+    state_.publish_volume(volume);
+  }
+  if (record.has_revert() && !record.is_fence_pending() &&
+      volume.have_groups_committed(GroupEntry::kRevert, record.grant())) {
+    count_rare_path<"manager.volume_reverted">();
+    record.clear_revert();
+    state_.save_volume(volume);
+  }
+  if (record.is_snapshot_update_pending() &&
+      volume.have_groups_committed(GroupEntry::kSnapshots, volume.snapshot_revision)) {
+    record.set_is_snapshot_update_pending(false);
+    state_.save_volume(volume);
+  }
+}
+
+std::vector<Member> GroupReconciler::list_candidates(const GroupEntry& group) const {
+  const GroupHealth health = assess_group(state_, group.record);
+  std::vector<Member> members = make_members(group.record.voters());
+  if (health.has_primary()) {
+    std::swap(members.front(), members[health.primary_index]);
+  }
+  return members;
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "manager/placement/membership_planner.h"
+#include "manager/registry/failure_detector.h"
+#include "manager/registry/node_registry.h"
+
+namespace steadydisk {
+
+// Drives each dirty group towards what the catalog records: it creates, replaces and deletes
+// members, and commits memberships, fences, snapshot updates and barriers. Every decision follows
+// from the catalog and the reports, so a new leader continues where the last one stopped.
+class GroupReconciler {
+ public:
+  GroupReconciler(const LeaderContext& context, NodeRegistry& nodes, MembershipPlanner& planner,
+                  const FailureDetector& detector);
+
+  void schedule_step();
+  // Records the next generation, which later steps commit in the group.
+  void change_voters(GroupEntry& group, proto::GroupRecord record);
+
+ private:
+  void run_step();
+  void run_sweep();
+  void reconcile_new_group(GroupEntry& group);
+  void reconcile_group(GroupEntry& group);
+  // Returns a voter that has been unusable on a live node for the member timeout, or zero.
+  MemberId track_impairment(GroupEntry& group, const GroupHealth& health);
+  void create_members(GroupEntry& group, const GroupHealth& health);
+  void defer_backfills(const GroupEntry& group, const GroupHealth& health);
+  void commit_membership(GroupEntry& group, const GroupHealth& health);
+  void commit_volume_operations(GroupEntry& group);
+  void advance_copy(GroupEntry& group, const GroupHealth& health);
+  void announce_lost_members(const GroupEntry& group);
+  void delete_retired_members(GroupEntry& group);
+  void start_commit(GroupEntry& group, GroupEntry::CommitKind kind, uint64_t number,
+                    Operation operation);
+  void finish_commit(GroupEntry& group, GroupEntry::CommitKind kind, uint64_t number);
+  void finish_volume_operations(VolumeState& volume);
+  std::vector<Member> list_candidates(const GroupEntry& group) const;
+
+  const LeaderContext& context_;
+  ClusterState& state_;
+  NodeRegistry& nodes_;
+  MembershipPlanner& planner_;
+  const FailureDetector& detector_;
+  int action_count_ = 0;  // In the current step.
+  Instant next_step_time_;
+  GroupId sweep_cursor_ = 0;
+  Timer step_timer_;
+  Timer sweep_timer_;
+};
+
+}  // namespace steadydisk

@@ -1,0 +1,163 @@
+#include "manager/repair/primary_balancer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/rare_path.h"
+#include "manager/repair/group_sample.h"
+#include "manager/state/group_health.h"
+
+namespace steadydisk {
+namespace {
+
+// Longer than the delay of a node's report, so each tick sees the transfers of the one before.
+constexpr Duration kTickInterval = 250ms;
+// Longer than the interval between a gateway's handoffs of one group.
+constexpr Duration kReversalWindow = 15s;
+constexpr Duration kMaxBackoff = 1h;
+constexpr size_t kMaxTransferCount = 256;
+constexpr size_t kMaxSourcesPerTick = 16;
+// Each transfer delays the writes in flight in its group by about one more write.
+constexpr size_t kTransfersPerBalancedNode = 1;
+constexpr size_t kTransfersPerLeavingNode = 32;
+constexpr size_t kGroupsSampledPerTransfer = 32;
+// Two nodes are balanced if their primary fractions differ by less than 8% of the even one.
+constexpr double kTolerance = 0.08 / kReplicaCount;
+
+}  // namespace
+
+PrimaryBalancer::PrimaryBalancer(const LeaderContext& context)
+    : context_(context), timer_(context.runtime.loop) {
+  timer_.start(kTickInterval, [this] { run_tick(); });
+}
+
+void PrimaryBalancer::run_tick() {
+  timer_.start(kTickInterval, [this] { run_tick(); });
+  const std::deque<NodeState>& nodes = context_.state.get_nodes();
+  primary_count_changes_.assign(nodes.size(), 0);
+  detect_reversed_transfers();
+  double lowest_fraction = 1;
+  for (const NodeState& node : nodes) {
+    if (is_stable(node) && node.voter_count > 0) {
+      lowest_fraction = std::min(lowest_fraction, get_primary_fraction(node));
+    }
+  }
+  std::vector<const NodeState*> sources;
+  for (const NodeState& node : nodes) {
+    if (node.is_up() && node.primary_count > 0 &&
+        (node.is_leaving() || get_primary_fraction(node) > lowest_fraction + kTolerance)) {
+      sources.push_back(&node);
+    }
+  }
+  std::ranges::shuffle(sources, context_.runtime.random.get_engine());
+  std::ranges::stable_partition(sources, &NodeState::is_leaving);
+  sources.resize(std::min(sources.size(), kMaxSourcesPerTick));
+  for (const NodeState* source : sources) {
+    start_transfers(*source,
+                    source->is_leaving() ? kTransfersPerLeavingNode : kTransfersPerBalancedNode);
+  }
+}
+
+void PrimaryBalancer::detect_reversed_transfers() {
+  const Instant now = context_.get_time();
+  histories_.resize(context_.state.get_nodes().size());
+  for (const NodeState& node : context_.state.get_nodes()) {
+    TargetHistory& history = histories_[node.record.id() - 1];
+    if (node.primary_count < std::exchange(history.primary_count, node.primary_count) &&
+        now < history.reversal_end_time) {
+      count_rare_path<"manager.primary_transfer_reversed">();
+      const bool is_repeated = now < history.resume_time + 4 * kReversalWindow;
+      history.backoff = std::max(context_.options.rebalance_delay,
+                                 is_repeated ? std::min(4 * history.backoff, kMaxBackoff) : 0ns);
+      history.resume_time = now + history.backoff;
+      history.reversal_end_time = now;
+    }
+  }
+}
+
+bool PrimaryBalancer::is_stable(const NodeState& node) const {
+  return node.is_up() && !node.is_leaving() &&
+         context_.get_time() >= histories_[node.record.id() - 1].resume_time &&
+         context_.get_time() - node.last_irregularity_time >= context_.options.rebalance_delay;
+}
+
+double PrimaryBalancer::get_primary_fraction(const NodeState& node, int change) const {
+  const double count = static_cast<double>(node.primary_count) +
+                       primary_count_changes_[node.record.id() - 1] + change;
+  return count / std::max(1U, node.voter_count);
+}
+
+void PrimaryBalancer::start_transfers(const NodeState& source, size_t max_count) {
+  const size_t final_count = std::min(kMaxTransferCount, transfers_.size() + max_count);
+  for (const GroupId id :
+       sample_groups(source, max_count * kGroupsSampledPerTransfer, context_.runtime.random)) {
+    if (transfers_.size() >= final_count) {
+      return;
+    }
+    const proto::MemberRecord* successor =
+        choose_successor(context_.state.find_group(id)->record, source);
+    if (successor != nullptr && !transfers_.contains(id)) {
+      start_transfer(id, source, make_member(*successor));
+    }
+  }
+}
+
+const proto::MemberRecord* PrimaryBalancer::choose_successor(const proto::GroupRecord& group,
+                                                             const NodeState& source) const {
+  const GroupHealth health = assess_group(context_.state, group);
+  if (!health.has_primary() || health.primary_index != find_voter_index(group, source)) {
+    return nullptr;
+  }
+  const proto::MemberRecord* successor = nullptr;
+  std::pair<bool, double> lowest_rank;
+  for (int index = 0; index < group.voters_size(); ++index) {
+    const NodeState& node = context_.state.get_node(group.voters(index).node_id());
+    if (health.voters[index].condition != MemberCondition::kComplete || node.is_late ||
+        node.is_leaving()) {
+      continue;
+    }
+    // A transfer that would reverse the order of the two nodes could be undone by the next.
+    const bool improves_balance =
+        is_stable(node) && health.is_complete() &&
+        get_primary_fraction(source) > get_primary_fraction(node) + kTolerance &&
+        get_primary_fraction(source, -1) >= get_primary_fraction(node, 1);
+    const std::pair rank(node.is_slow, get_primary_fraction(node));
+    if ((source.is_leaving() || improves_balance) && (successor == nullptr || rank < lowest_rank)) {
+      successor = &group.voters(index);
+      lowest_rank = rank;
+    }
+  }
+  return successor;
+}
+
+void PrimaryBalancer::start_transfer(GroupId group_id, const NodeState& source, Member successor) {
+  count_rare_path<"manager.primary_transfer">();
+  --primary_count_changes_[source.record.id() - 1];
+  ++primary_count_changes_[successor.node_id - 1];
+  histories_[source.record.id() - 1].reversal_end_time = context_.get_time();
+  histories_[successor.node_id - 1].reversal_end_time = context_.get_time() + kReversalWindow;
+  transfers_[group_id] =
+      std::make_unique<GroupCommand>(context_.pool, group_id, successor,
+                                     [this, group_id, successor](const Result<CommitReply>& reply) {
+                                       if (reply) {
+                                         record_preference(group_id, successor.id);
+                                       }
+                                       transfers_.erase(GroupId{group_id});
+                                     });
+}
+
+void PrimaryBalancer::record_preference(GroupId group_id, MemberId member_id) {
+  GroupEntry* group = context_.state.find_group(group_id);
+  if (group == nullptr) {
+    return;
+  }
+  proto::GroupRecord record = group->record;
+  auto& voters = *record.mutable_voters();
+  if (const auto voter = std::ranges::find(voters, member_id, &proto::MemberRecord::id);
+      voter != voters.end()) {
+    voters.SwapElements(0, static_cast<int>(voter - voters.begin()));
+    context_.state.update_group(*group, std::move(record));
+  }
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,1 @@
+add_component(manager_server DEPENDS steadydisk_access steadydisk_manager_state)

@@ -1,0 +1,1 @@
+add_component(manager_state DEPENDS steadydisk_catalog steadydisk_client)

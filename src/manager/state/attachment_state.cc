@@ -1,0 +1,123 @@
+#include "manager/state/attachment_state.h"
+
+#include "base/rare_path.h"
+#include "manager/state/group_health.h"
+
+namespace steadydisk {
+namespace {
+
+std::vector<VolumeState*> reserve_attached_peers(ClusterState& state, VolumeState& volume) {
+  std::vector<VolumeState*> peers = state.list_epoch_peers(volume);
+  std::erase_if(peers, [](const VolumeState* peer) { return peer->record.gateway().empty(); });
+  state.get_writer().reserve_changes(peers.size());
+  return peers;
+}
+
+}  // namespace
+
+Result<> check_not_migrating(const VolumeState& volume) {
+  if (is_migrating(volume)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "volume '{}' is migrating to gateway '{}'; finish or abort that first",
+                      volume.record.name(), volume.record.standby_gateway());
+  }
+  return {};
+}
+
+std::string describe_pending_fence(ClusterState& state, const VolumeState& volume) {
+  const proto::VolumeRecord& record = volume.record;
+  if (record.is_fence_pending()) {
+    return fmt::format("the former gateway of volume '{}' is not yet fenced: {}", record.name(),
+                       describe_stalled_volume(state, volume));
+  }
+  return fmt::format("gateway '{}' has not yet renewed its attachment of volume '{}': {}",
+                     record.gateway(), record.name(),
+                     state.find_gateway(record.gateway())->is_up()
+                         ? describe_stalled_volume(state, volume)
+                         : "it is down; start it, or use `gateway fence`");
+}
+
+std::optional<uint64_t> find_consistency_group_id(const std::vector<VolumeState*>& peers) {
+  for (const VolumeState* peer : peers) {
+    if (peer->record.consistency_group_change() != proto::VolumeRecord::LEAVING) {
+      return peer->record.consistency_group_id();
+    }
+  }
+  return std::nullopt;
+}
+
+void request_fence(ClusterState& state, VolumeState& volume) {
+  volume.record.set_is_fence_pending(true);
+  state.save_volume(volume);
+  state.mark_volume_dirty(volume);
+  state.publish_volume(volume);
+}
+
+void revoke_attachment(ClusterState& state, VolumeState& volume) {
+  if (is_migrating(volume)) {
+    abort_migration(state, volume);
+  }
+  state.find_gateway(volume.record.gateway())->release_replies.erase(volume.record.id());
+  volume.record.clear_gateway();
+  volume.record.set_grant(volume.record.grant() + 1);
+  request_fence(state, volume);
+}
+
+void start_renewal(ClusterState& state, VolumeState& volume) {
+  volume.record.set_grant(
+      (is_migrating(volume) ? get_standby_grant(volume) : volume.record.grant()) + 1);
+  volume.record.clear_standby_gateway();
+  volume.record.set_is_renewal_pending(true);
+  state.save_volume(volume);
+  state.publish_volume(volume);
+}
+
+void finish_renewal(ClusterState& state, VolumeState& volume) {
+  if (volume.record.consistency_group_change() == proto::VolumeRecord::LEAVING) {
+    state.set_consistency_group(volume, "");
+  }
+  volume.record.clear_consistency_group_change();
+  volume.record.set_is_renewal_pending(false);
+  state.save_volume(volume);
+}
+
+void start_migration(ClusterState& state, VolumeState& volume, const std::string& gateway_name) {
+  for (VolumeState* peer : reserve_attached_peers(state, volume)) {
+    peer->record.set_standby_gateway(gateway_name);
+    state.save_volume(*peer);
+    state.publish_volume(*peer);
+  }
+}
+
+// A fence by the manager would end the source's attachment too, so the source fences the standby.
+void abort_migration(ClusterState& state, VolumeState& volume) {
+  count_rare_path<"manager.migration_aborted">();
+  for (VolumeState* peer : reserve_attached_peers(state, volume)) {
+    start_renewal(state, *peer);
+  }
+}
+
+void finish_migration(ClusterState& state, VolumeState& volume) {
+  count_rare_path<"manager.migration_finished">();
+  for (VolumeState* peer : reserve_attached_peers(state, volume)) {
+    peer->record.set_grant(get_standby_grant(*peer));
+    peer->record.set_gateway(peer->record.standby_gateway());
+    peer->record.clear_standby_gateway();
+    request_fence(state, *peer);
+  }
+}
+
+void finish_resize(ClusterState& state, VolumeState& volume) {
+  volume.record.set_is_snapshot_update_pending(true);
+  volume.record.set_size_bytes(volume.record.target_size_bytes());
+  volume.record.clear_target_size_bytes();
+  // With its old assignment, a restarted gateway would miss the epochs of the new groups.
+  if (!volume.record.gateway().empty()) {
+    start_renewal(state, volume);
+  }
+  // The new groups have missed the epochs that were issued since their creation.
+  state.request_snapshot_update(volume);
+  state.publish_volume(volume);
+}
+
+}  // namespace steadydisk

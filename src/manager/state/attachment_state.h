@@ -1,0 +1,39 @@
+#pragma once
+
+#include "manager/state/cluster_state.h"
+
+// The transitions of a volume's attachment. Each saves the records and publishes them.
+namespace steadydisk {
+
+inline bool is_migrating(const VolumeState& volume) {
+  return !volume.record.standby_gateway().empty();
+}
+inline uint64_t get_standby_grant(const VolumeState& volume) { return volume.record.grant() + 1; }
+
+Result<> check_not_migrating(const VolumeState& volume);
+// Says what a pending fence or renewal waits for, for an error message.
+std::string describe_pending_fence(ClusterState& state, const VolumeState& volume);
+// The id of the snapshot clock that the volumes share. None if all of them are leaving.
+std::optional<uint64_t> find_consistency_group_id(const std::vector<VolumeState*>& peers);
+
+// Has the manager fence the volume's groups with its current grant.
+void request_fence(ClusterState& state, VolumeState& volume);
+// Detaches the volume by force. A migration of its consistency group is aborted.
+void revoke_attachment(ClusterState& state, VolumeState& volume);
+
+// Gives the volume's gateway a higher grant, with which it fences the groups again and keeps its
+// clients. After that no earlier assignment can serve, not even from a state file. The manager's
+// own fence must not be pending, because it would take the new grant first.
+void start_renewal(ClusterState& state, VolumeState& volume);
+// Call once every group has a fence with the current grant.
+void finish_renewal(ClusterState& state, VolumeState& volume);
+
+// These apply to all attached volumes of the volume's consistency group, in one transaction.
+void start_migration(ClusterState& state, VolumeState& volume, const std::string& gateway_name);
+void abort_migration(ClusterState& state, VolumeState& volume);
+void finish_migration(ClusterState& state, VolumeState& volume);
+
+// Call once every group of the target size has started.
+void finish_resize(ClusterState& state, VolumeState& volume);
+
+}  // namespace steadydisk

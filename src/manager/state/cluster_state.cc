@@ -1,0 +1,523 @@
+#include "manager/state/cluster_state.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+#include "base/rare_path.h"
+#include "group/layout.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr int kMaxRecordsPerLoadStep = 2000;
+
+template <typename Record>
+Record take_last_record(std::vector<Record>& records) {
+  Record record = std::move(records.back());
+  records.pop_back();
+  return record;
+}
+
+void append_planned_groups(VolumeState& volume) {
+  for (uint32_t index = volume.groups.size(); index < get_group_count(volume.get_planned_size());
+       ++index) {
+    volume.groups.push_back({.volume = &volume, .index = index});
+  }
+}
+
+proto::GatewayRecord make_gateway_record(const std::string& name) {
+  proto::GatewayRecord record;
+  record.set_name(name);
+  return record;
+}
+
+uint32_t get_stripe_count(const VolumeState& volume) {
+  return (volume.groups.size() + kGroupsPerStripe - 1) / kGroupsPerStripe;
+}
+
+proto::StripeRecord make_empty_stripe(const VolumeState& volume, uint32_t stripe_index) {
+  proto::StripeRecord stripe;
+  stripe.set_volume_id(volume.record.id());
+  stripe.set_index(stripe_index);
+  return stripe;
+}
+
+template <typename Record>
+auto make_load_error(const Record& record) {
+  return make_error(ErrorCode::kCorruption, "load catalog: key={} contradicts the other records",
+                    make_key(record));
+}
+
+}  // namespace
+
+ClusterState::ClusterState(CatalogWriter& writer, Handlers handlers)
+    : writer_(writer), handlers_(std::move(handlers)) {}
+
+Result<bool> ClusterState::load_next_records(CatalogContents& contents) {
+  Result<> result = contents.cluster ? load_processes(contents) : Result<>{};
+  for (int count = 0; result && count < kMaxRecordsPerLoadStep; ++count) {
+    if (!contents.volumes.empty()) {
+      insert_volume(take_last_record(contents.volumes));
+    } else if (!contents.stripes.empty()) {
+      result = load_stripe(take_last_record(contents.stripes));
+    } else if (!contents.snapshots.empty()) {
+      result = load_snapshot(take_last_record(contents.snapshots));
+    } else if (const auto next = volumes_.upper_bound(last_loaded_volume_id_);
+               next != volumes_.end()) {
+      last_loaded_volume_id_ = next->first;
+      result = finish_loading_volume(next->second);
+    } else {
+      return true;
+    }
+  }
+  return result.map([] { return false; });
+}
+
+Result<> ClusterState::load_processes(CatalogContents& contents) {
+  cluster_ = *std::exchange(contents.cluster, std::nullopt);
+  groups_.reserve(contents.stripes.size() * kGroupsPerStripe);
+  std::ranges::sort(contents.nodes, {}, &proto::NodeRecord::id);
+  for (proto::NodeRecord& record : contents.nodes) {
+    if (record.id() != nodes_.size() + 1) {
+      return make_load_error(record);
+    }
+    nodes_.emplace_back().record = std::move(record);
+  }
+  for (const proto::GatewayRecord& record : contents.gateways) {
+    gateways_[record.name()].name = record.name();
+  }
+  std::ranges::sort(contents.deletions, {}, &proto::DeletionRecord::sequence);
+  deletions_.assign(contents.deletions.begin(), contents.deletions.end());
+  return {};
+}
+
+Result<> ClusterState::load_snapshot(proto::SnapshotRecord snapshot) {
+  VolumeState* volume = find_volume(snapshot.volume_id());
+  if (volume == nullptr) {
+    return make_load_error(snapshot);
+  }
+  volume->live_epochs.insert({snapshot.epoch(), snapshot.epoch() + 1});
+  proto::SnapshotRecord& stored = volume->snapshots[snapshot.name()];
+  stored = std::move(snapshot);
+  return {};
+}
+
+Result<> ClusterState::load_stripe(proto::StripeRecord stripe) {
+  VolumeState* volume = find_volume(stripe.volume_id());
+  if (volume == nullptr || stripe.index() >= get_stripe_count(*volume)) {
+    count_rare_path<"manager.orphan_stripe">();
+    writer_.erase_record(stripe);
+    return {};
+  }
+  const auto has_known_node = [&](const proto::MemberRecord& member) {
+    return member.node_id() != 0 && member.node_id() <= nodes_.size();
+  };
+  size_t group_index = size_t{stripe.index()} * kGroupsPerStripe;
+  for (proto::GroupRecord& record : *stripe.mutable_groups()) {
+    if (group_index == volume->groups.size()) {
+      break;  // The rest belongs to a resize that was never recorded.
+    }
+    if (record.voters_size() != kReplicaCount ||
+        !std::ranges::all_of(record.voters(), has_known_node) ||
+        !std::ranges::all_of(record.retired(), has_known_node)) {
+      return make_load_error(stripe);
+    }
+    GroupEntry& group = volume->groups[group_index++];
+    group.record = std::move(record);
+    index_group(group);
+  }
+  return {};
+}
+
+Result<> ClusterState::finish_loading_volume(VolumeState& volume) {
+  if (std::ranges::any_of(volume.groups, [](auto& group) { return group.record.id() == 0; })) {
+    return make_load_error(volume.record);
+  }
+  for (const proto::SnapshotReference& reference :
+       {volume.record.origin(), volume.record.revert()}) {
+    const VolumeState* source = find_volume(reference.volume_id());
+    if (reference.volume_id() != 0 &&
+        (source == nullptr || !source->snapshots.contains(reference.name()))) {
+      return make_load_error(volume.record);
+    }
+  }
+  if (volume.record.has_origin()) {
+    find_volume(volume.record.origin().volume_id())->clone_ids.insert(volume.record.id());
+  }
+  for (auto next = volume.snapshots.begin(); next != volume.snapshots.end();) {
+    if (const proto::SnapshotRecord& snapshot = next++->second; !snapshot.is_ready()) {
+      count_rare_path<"manager.snapshot_abandoned_at_failover">();
+      erase_snapshot(volume, snapshot.name());
+    }
+  }
+  publish_volume(volume);
+  return {};
+}
+
+uint64_t ClusterState::allocate_id() {
+  cluster_.set_next_id(cluster_.next_id() + 1);
+  writer_.put_record(cluster_);
+  return cluster_.next_id() - 1;
+}
+
+void ClusterState::request_restore() {
+  cluster_.set_is_restoring(true);
+  writer_.put_record(cluster_);
+}
+
+NodeState& ClusterState::add_node() {
+  NodeState& node = nodes_.emplace_back();
+  node.record.set_id(nodes_.size());
+  return node;
+}
+
+bool ClusterState::has_unreported_node() const {
+  return std::ranges::count(nodes_, NodeState::Liveness::kUnknown, &NodeState::liveness) > 0;
+}
+
+GatewayState* ClusterState::find_gateway(const std::string& name) {
+  const auto found = gateways_.find(name);
+  return found == gateways_.end() ? nullptr : &found->second;
+}
+
+GatewayState& ClusterState::add_gateway(const std::string& name) {
+  writer_.put_record(make_gateway_record(name));
+  GatewayState& gateway = gateways_[name];
+  gateway.name = name;
+  gateway.is_removed = false;
+  return gateway;
+}
+
+void ClusterState::remove_gateway(GatewayState& gateway) {
+  writer_.erase_record(make_gateway_record(gateway.name));
+  gateway.is_removed = gateway.is_down = true;
+}
+
+void ClusterState::publish_volume(VolumeState& volume) {
+  absl::btree_set<std::string> names;
+  for (const std::string& name : {volume.record.gateway(), volume.record.standby_gateway()}) {
+    if (!name.empty()) {
+      names.insert(name);
+    }
+  }
+  for (const auto& [name, snapshot] : volume.snapshots) {
+    names.insert(snapshot.gateways().begin(), snapshot.gateways().end());
+  }
+  const auto mark_dirty = [&](const std::string& name) -> GatewayState& {
+    GatewayState& gateway = gateways_.at(name);
+    gateway.dirty_volume_ids.insert(volume.record.id());
+    dirty_gateway_names_.insert(name);
+    handlers_.on_dirty_gateway();
+    return gateway;
+  };
+  for (const std::string& name : volume.gateway_names) {
+    mark_dirty(name).volume_ids.erase(volume.record.id());
+  }
+  volume.gateway_names.assign(names.begin(), names.end());
+  for (const std::string& name : volume.gateway_names) {
+    mark_dirty(name).volume_ids.insert(volume.record.id());
+  }
+}
+
+absl::btree_set<std::string> ClusterState::take_dirty_gateways() {
+  return std::exchange(dirty_gateway_names_, {});
+}
+
+VolumeState* ClusterState::find_volume(VolumeId id) {
+  const auto found = volumes_.find(id);
+  return found == volumes_.end() ? nullptr : &found->second;
+}
+
+VolumeState* ClusterState::find_volume(const std::string& name) {
+  const auto found = volumes_by_name_.find(name);
+  return found == volumes_by_name_.end() ? nullptr : found->second;
+}
+
+std::vector<VolumeState*> ClusterState::list_consistency_group(const std::string& name) {
+  const auto found = consistency_groups_.find(name);
+  return found == consistency_groups_.end() ? std::vector<VolumeState*>{} : found->second;
+}
+
+std::vector<VolumeState*> ClusterState::list_epoch_peers(VolumeState& volume) {
+  const std::string& name = volume.record.consistency_group();
+  return name.empty() ? std::vector{&volume} : list_consistency_group(name);
+}
+
+VolumeState& ClusterState::insert_volume(proto::VolumeRecord record) {
+  VolumeState& volume = volumes_[record.id()];
+  volume.record = std::move(record);
+  append_planned_groups(volume);
+  volumes_by_name_[volume.record.name()] = &volume;
+  if (!volume.record.consistency_group().empty()) {
+    consistency_groups_[volume.record.consistency_group()].push_back(&volume);
+  }
+  return volume;
+}
+
+VolumeState& ClusterState::add_volume(proto::VolumeRecord record,
+                                      absl::FunctionRef<proto::GroupRecord()> place_group) {
+  VolumeState& volume = insert_volume(std::move(record));
+  if (volume.record.has_origin()) {
+    find_volume(volume.record.origin().volume_id())->clone_ids.insert(volume.record.id());
+  }
+  place_new_groups(volume, place_group);
+  return volume;
+}
+
+void ClusterState::grow_volume(VolumeState& volume, uint64_t size_bytes,
+                               absl::FunctionRef<proto::GroupRecord()> place_group) {
+  // The expected bytes of the last stripe's groups depend on the size.
+  const auto last_stripe =
+      std::views::drop(volume.groups, (get_stripe_count(volume) - 1) * kGroupsPerStripe);
+  for (GroupEntry& group : last_stripe) {
+    unindex_group(group);
+  }
+  volume.record.set_target_size_bytes(size_bytes);
+  for (GroupEntry& group : last_stripe) {
+    index_group(group);
+    mark_group_dirty(group, kRoutine);
+  }
+  append_planned_groups(volume);
+  place_new_groups(volume, place_group);
+}
+
+void ClusterState::place_new_groups(VolumeState& volume,
+                                    absl::FunctionRef<proto::GroupRecord()> place_group) {
+  const uint32_t first_index = volume.get_ready_group_count();
+  for (GroupEntry& group : std::views::drop(volume.groups, first_index)) {
+    group.record = place_group();
+    index_group(group);
+    mark_group_dirty(group, kRoutine);
+  }
+  for (uint32_t index = first_index / kGroupsPerStripe; index < get_stripe_count(volume); ++index) {
+    save_stripe(volume, index);
+  }
+  save_volume(volume);
+}
+
+void ClusterState::set_consistency_group(VolumeState& volume, const std::string& name) {
+  if (const auto peers = consistency_groups_.find(volume.record.consistency_group());
+      peers != consistency_groups_.end()) {
+    std::erase(peers->second, &volume);
+    if (peers->second.empty()) {
+      consistency_groups_.erase(peers);
+    }
+  }
+  volume.record.set_consistency_group(name);
+  if (!name.empty()) {
+    consistency_groups_[name].push_back(&volume);
+  }
+}
+
+void ClusterState::clear_origin(VolumeState& volume) {
+  if (volume.record.has_origin()) {
+    find_volume(volume.record.origin().volume_id())->clone_ids.erase(volume.record.id());
+    volume.record.clear_origin();
+  }
+}
+
+std::vector<Member> ClusterState::erase_volume(VolumeState& volume) {
+  writer_.erase_record(volume.record);
+  for (uint32_t index = 0; index < get_stripe_count(volume); ++index) {
+    writer_.erase_record(make_empty_stripe(volume, index));
+  }
+  std::vector<Member> members;
+  for (GroupEntry& group : volume.groups) {
+    std::ranges::transform(group.record.voters(), std::back_inserter(members), make_member);
+    std::ranges::transform(group.record.retired(), std::back_inserter(members), make_member);
+    std::ranges::copy(group.dropped_members, std::back_inserter(members));
+    unindex_group(group);
+  }
+  set_consistency_group(volume, "");
+  clear_origin(volume);
+  volumes_by_name_.erase(volume.record.name());
+  volumes_.erase(volume.record.id());
+  return members;
+}
+
+void ClusterState::put_snapshot(VolumeState& volume, const proto::SnapshotRecord& snapshot) {
+  writer_.put_record(snapshot);
+  volume.live_epochs.insert({snapshot.epoch(), snapshot.epoch() + 1});
+  volume.snapshots[snapshot.name()] = snapshot;
+  publish_volume(volume);
+}
+
+void ClusterState::erase_snapshot(VolumeState& volume, const std::string& name) {
+  const auto snapshot = volume.snapshots.find(name);
+  volume.live_epochs.erase({snapshot->second.epoch(), snapshot->second.epoch() + 1});
+  // The flag is saved first, so that no crash can lose the groups' part of the deletion.
+  request_snapshot_update(volume);
+  writer_.erase_record(snapshot->second);
+  volume.snapshots.erase(snapshot);
+  publish_volume(volume);
+}
+
+void ClusterState::request_snapshot_update(VolumeState& volume) {
+  volume.record.set_is_snapshot_update_pending(true);
+  ++volume.snapshot_revision;
+  save_volume(volume);
+  mark_volume_dirty(volume);
+}
+
+GroupEntry* ClusterState::find_group(GroupId id) {
+  const auto found = groups_.find(id);
+  return found == groups_.end() ? nullptr : found->second;
+}
+
+const GroupEntry* ClusterState::find_group(GroupId id) const {
+  const auto found = groups_.find(id);
+  return found == groups_.end() ? nullptr : found->second;
+}
+
+void ClusterState::prefetch_groups(std::span<const GroupId> ids) const {
+  for (const GroupId id : ids) {
+    groups_.prefetch(id);
+  }
+  for (const GroupId id : ids) {
+    if (const GroupEntry* group = find_group(id)) {
+      __builtin_prefetch(&group->record);
+      __builtin_prefetch(&group->is_queued);
+    }
+  }
+}
+
+void ClusterState::update_group(GroupEntry& group, proto::GroupRecord record) {
+  unindex_group(group);
+  if (record.id() != group.record.id()) {
+    group = GroupEntry{.volume = group.volume, .index = group.index};
+  }
+  const bool are_voters_changed =
+      make_members(record.voters()) != make_members(group.record.voters());
+  group.record = std::move(record);
+  index_group(group);
+  mark_group_dirty(group, group.is_ready() ? kUrgent : kRoutine);
+  save_stripe(*group.volume, group.index / kGroupsPerStripe);
+  if (are_voters_changed) {
+    publish_volume(*group.volume);
+    for (const VolumeId clone_id : group.volume->clone_ids) {
+      publish_volume(*find_volume(clone_id));
+    }
+  }
+}
+
+void ClusterState::set_incoming_bytes(GroupEntry& group,
+                                      const std::array<uint64_t, kReplicaCount>& bytes) {
+  for (int index = 0; index < group.record.voters_size(); ++index) {
+    get_node(group.record.voters(index).node_id()).incoming_bytes +=
+        bytes[index] - group.incoming_bytes[index];
+  }
+  group.incoming_bytes = bytes;
+}
+
+uint64_t ClusterState::get_expected_bytes(const GroupEntry& group) {
+  return get_group_size(group.volume->get_planned_size(), group.index);
+}
+
+void ClusterState::index_group(GroupEntry& group) {
+  groups_[group.record.id()] = &group;
+  for (const proto::MemberRecord& voter : group.record.voters()) {
+    NodeState& node = get_node(voter.node_id());
+    node.group_ids.insert(group.record.id());
+    ++node.voter_count;
+    node.expected_bytes += get_expected_bytes(group);
+  }
+  for (const proto::MemberRecord& member : group.record.retired()) {
+    get_node(member.node_id()).group_ids.insert(group.record.id());
+  }
+  ++get_node(group.record.voters(0).node_id()).preferred_primary_count;
+  unsettled_group_ids_.insert(group.record.id());
+}
+
+void ClusterState::unindex_group(GroupEntry& group) {
+  set_incoming_bytes(group, {});
+  for (const proto::MemberRecord& voter : group.record.voters()) {
+    NodeState& node = get_node(voter.node_id());
+    node.group_ids.erase(group.record.id());
+    --node.voter_count;
+    node.expected_bytes -= get_expected_bytes(group);
+  }
+  for (const proto::MemberRecord& member : group.record.retired()) {
+    get_node(member.node_id()).group_ids.erase(group.record.id());
+  }
+  --get_node(group.record.voters(0).node_id()).preferred_primary_count;
+  groups_.erase(group.record.id());
+  unsettled_group_ids_.erase(group.record.id());
+}
+
+void ClusterState::save_stripe(const VolumeState& volume, uint32_t stripe_index) {
+  proto::StripeRecord stripe = make_empty_stripe(volume, stripe_index);
+  const size_t begin = size_t{stripe_index} * kGroupsPerStripe;
+  for (size_t index = begin; index < std::min(begin + kGroupsPerStripe, volume.groups.size());
+       ++index) {
+    *stripe.add_groups() = volume.groups[index].record;
+  }
+  writer_.put_record(stripe);
+}
+
+// A queued group is always unsettled.
+void ClusterState::mark_group_dirty(GroupEntry& group, Urgency urgency) {
+  if (group.is_queued[kUrgent] || std::exchange(group.is_queued[urgency], true)) {
+    return;
+  }
+  unsettled_group_ids_.insert(group.record.id());
+  dirty_group_ids_[urgency].push_back(group.record.id());
+  handlers_.on_dirty_group();
+}
+
+void ClusterState::mark_volume_dirty(VolumeState& volume) {
+  for (GroupEntry& group : volume.groups) {
+    mark_group_dirty(group, kRoutine);
+  }
+}
+
+void ClusterState::mark_node_dirty(const NodeState& node) {
+  const std::vector<GroupId> ids(node.group_ids.begin(), node.group_ids.end());
+  prefetch_groups(ids);
+  for (const GroupId id : ids) {
+    mark_group_dirty(*find_group(id), kUrgent);
+  }
+}
+
+GroupEntry* ClusterState::take_dirty_group() {
+  for (const Urgency urgency : {kUrgent, kRoutine}) {
+    for (std::deque<GroupId>& queue = dirty_group_ids_[urgency]; !queue.empty();) {
+      GroupEntry* group = find_group(queue.front());
+      queue.pop_front();
+      if (group != nullptr) {
+        group->is_queued[urgency] = false;
+        return group;
+      }
+    }
+  }
+  return nullptr;
+}
+
+bool ClusterState::has_dirty_groups() const {
+  return !dirty_group_ids_[kUrgent].empty() || !dirty_group_ids_[kRoutine].empty();
+}
+
+void ClusterState::mark_group_settled(const GroupEntry& group) {
+  if (!group.is_queued[kUrgent] && !group.is_queued[kRoutine]) {
+    unsettled_group_ids_.erase(group.record.id());
+  }
+}
+
+const proto::DeletionRecord* ClusterState::find_deletion(uint64_t request_id) const {
+  const auto found = std::ranges::find(deletions_, request_id, &proto::DeletionRecord::request_id);
+  return request_id == 0 || found == deletions_.end() ? nullptr : &*found;
+}
+
+void ClusterState::add_deletion(uint64_t request_id) {
+  proto::DeletionRecord record;
+  record.set_sequence(deletions_.empty() ? 1 : deletions_.back().sequence() + 1);
+  record.set_request_id(request_id);
+  record.set_next_id(cluster_.next_id());
+  writer_.put_record(record);
+  deletions_.push_back(std::move(record));
+  if (deletions_.size() > kDeletionRecordCount) {
+    deletions_.pop_front();
+  }
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,142 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <deque>
+#include <optional>
+#include <span>
+
+#include "catalog/catalog_loader.h"
+#include "catalog/catalog_writer.h"
+#include "catalog/id_ranges.h"
+#include "manager/state/cluster_model.h"
+
+namespace steadydisk {
+
+enum Urgency : uint8_t { kUrgent, kRoutine };
+
+// The catalog in memory, with its indexes and dirty sets. A change applies here at once and
+// becomes durable later, so whatever is derived from it leaves the process only through
+// CatalogWriter::run_when_durable(). A leader that cannot make it durable is destroyed.
+class ClusterState {
+ public:
+  // These only schedule work.
+  struct Handlers {
+    Callback<> on_dirty_group;
+    Callback<> on_dirty_gateway;
+  };
+
+  ClusterState(CatalogWriter& writer, Handlers handlers);
+
+  // Moves a bounded part of `contents` into memory, and returns true once all is loaded. It also
+  // abandons pending snapshots, and erases the stripes that have no volume. The groups start
+  // unsettled, and become dirty when their nodes report or time out.
+  Result<bool> load_next_records(CatalogContents& contents);
+
+  CatalogWriter& get_writer() { return writer_; }
+  ClusterId get_cluster_id() const { return cluster_.cluster_id(); }
+  uint64_t allocate_id();
+  uint64_t get_next_id() const { return cluster_.next_id(); }
+  bool was_id_issued(uint64_t id) const { return steadydisk::was_id_issued(cluster_, id); }
+  // Makes the next leader merge the catalog with what the nodes and gateways hold.
+  void request_restore();
+
+  // Node ids are dense, and nodes are never removed.
+  std::deque<NodeState>& get_nodes() { return nodes_; }
+  const std::deque<NodeState>& get_nodes() const { return nodes_; }
+  NodeState& get_node(NodeId id) { return nodes_.at(id - 1); }
+  const NodeState& get_node(NodeId id) const { return nodes_.at(id - 1); }
+  NodeState& add_node();
+  // A new leader first waits for its nodes, or it would place everything on the earliest.
+  bool has_unreported_node() const;
+
+  std::map<std::string, GatewayState>& get_gateways() { return gateways_; }
+  const std::map<std::string, GatewayState>& get_gateways() const { return gateways_; }
+  GatewayState* find_gateway(const std::string& name);
+  GatewayState& add_gateway(const std::string& name);
+  // Erases the record of a gateway that has no volume. The object stays valid.
+  void remove_gateway(GatewayState& gateway);
+  // Schedules an update for the gateways that export the volume, or did before.
+  void publish_volume(VolumeState& volume);
+  absl::btree_set<std::string> take_dirty_gateways();
+
+  const std::map<std::string, VolumeState*>& get_volumes() const { return volumes_by_name_; }
+  VolumeState* find_volume(VolumeId id);
+  VolumeState* find_volume(const std::string& name);
+  const VolumeState& get_volume(VolumeId id) const { return volumes_.at(id); }
+  std::vector<VolumeState*> list_consistency_group(const std::string& name);
+  // The volumes that share a snapshot epoch with `volume`, itself included.
+  std::vector<VolumeState*> list_epoch_peers(VolumeState& volume);
+  // Each call of `place_group` sees the load of the groups before it.
+  VolumeState& add_volume(proto::VolumeRecord record,
+                          absl::FunctionRef<proto::GroupRecord()> place_group);
+  void save_volume(const VolumeState& volume) { writer_.put_record(volume.record); }
+  // Sets the target size, and adds the groups that it needs.
+  void grow_volume(VolumeState& volume, uint64_t size_bytes,
+                   absl::FunctionRef<proto::GroupRecord()> place_group);
+  // These change the record and the indexes. The caller saves the volume.
+  void set_consistency_group(VolumeState& volume, const std::string& name);
+  void clear_origin(VolumeState& volume);
+  // Returns the members that were dropped with it. The volume must have no snapshots.
+  std::vector<Member> erase_volume(VolumeState& volume);
+
+  void put_snapshot(VolumeState& volume, const proto::SnapshotRecord& snapshot);
+  void erase_snapshot(VolumeState& volume, const std::string& name);
+  // Saves the volume, and has its groups commit its epoch and live epochs.
+  void request_snapshot_update(VolumeState& volume);
+
+  GroupEntry* find_group(GroupId id);
+  const GroupEntry* find_group(GroupId id) const;
+  // Starts to fetch the groups into the CPU cache, so that their cache misses overlap.
+  void prefetch_groups(std::span<const GroupId> ids) const;
+  size_t get_group_count() const { return groups_.size(); }
+  // `record` may have a new id if the volume is not ready.
+  void update_group(GroupEntry& group, proto::GroupRecord record);
+  void set_incoming_bytes(GroupEntry& group, const std::array<uint64_t, kReplicaCount>& bytes);
+  static uint64_t get_expected_bytes(const GroupEntry& group);
+
+  // A group is unsettled from when it is marked until the reconciler finds nothing left to do.
+  void mark_group_dirty(GroupEntry& group, Urgency urgency);
+  void mark_volume_dirty(VolumeState& volume);
+  void mark_node_dirty(const NodeState& node);
+  GroupEntry* take_dirty_group();
+  bool has_dirty_groups() const;
+  void mark_group_settled(const GroupEntry& group);
+  const absl::btree_set<GroupId>& get_unsettled_group_ids() const { return unsettled_group_ids_; }
+
+  // By name. SnapshotScheduler maintains it for the status.
+  absl::btree_set<std::string>& get_failed_schedules() { return failed_schedules_; }
+
+  const proto::DeletionRecord* find_deletion(uint64_t request_id) const;
+  void add_deletion(uint64_t request_id);
+
+ private:
+  VolumeState& insert_volume(proto::VolumeRecord record);
+  Result<> load_processes(CatalogContents& contents);
+  Result<> load_snapshot(proto::SnapshotRecord snapshot);
+  Result<> load_stripe(proto::StripeRecord stripe);
+  Result<> finish_loading_volume(VolumeState& volume);
+  void place_new_groups(VolumeState& volume, absl::FunctionRef<proto::GroupRecord()> place_group);
+  void index_group(GroupEntry& group);
+  void unindex_group(GroupEntry& group);
+  void save_stripe(const VolumeState& volume, uint32_t stripe_index);
+
+  CatalogWriter& writer_;
+  Handlers handlers_;
+  proto::ClusterRecord cluster_;
+  std::deque<NodeState> nodes_;
+  std::map<std::string, GatewayState> gateways_;
+  absl::btree_set<std::string> dirty_gateway_names_;
+  absl::btree_set<std::string> failed_schedules_;
+  std::map<VolumeId, VolumeState> volumes_;
+  VolumeId last_loaded_volume_id_ = 0;
+  std::map<std::string, VolumeState*> volumes_by_name_;
+  std::map<std::string, std::vector<VolumeState*>> consistency_groups_;
+  absl::flat_hash_map<GroupId, GroupEntry*> groups_;
+  std::array<std::deque<GroupId>, 2> dirty_group_ids_;  // By Urgency.
+  absl::btree_set<GroupId> unsettled_group_ids_;
+  std::deque<proto::DeletionRecord> deletions_;  // Ascending by sequence.
+};
+
+}  // namespace steadydisk

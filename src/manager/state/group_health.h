@@ -1,0 +1,60 @@
+#pragma once
+
+#include <array>
+
+#include "manager/state/cluster_state.h"
+
+namespace steadydisk {
+
+// Ascending by usefulness.
+enum class MemberCondition : uint8_t {
+  kLost,        // Its store was replaced, or has restarted without it.
+  kDown,        // Its node is silent or has failed.
+  kUnreported,  // Its node's liveness is unknown.
+  kUncreated,
+  kUnverified,
+  kLagging,
+  kIncomplete,  // It votes, but has gaps or has not applied the catalog's generation.
+  kComplete,
+};
+
+struct MemberHealth {
+  MemberCondition condition = MemberCondition::kLost;
+  // Set from kUnverified up, and valid until the next report.
+  const proto::ReplicaReport* report = nullptr;
+
+  bool is_gone() const { return condition <= MemberCondition::kDown; }
+  bool is_voting() const { return condition >= MemberCondition::kIncomplete; }
+  // Unlike kComplete, this holds while it has only a membership change to apply.
+  bool has_all_data() const { return is_voting() && report->is_complete(); }
+};
+
+struct GroupHealth {
+  std::array<MemberHealth, kReplicaCount> voters;
+  int primary_index = -1;   // Into `voters`. Negative if no reachable voter leads the newest term.
+  uint64_t used_bytes = 0;  // Of the largest copy, reachable or not.
+  uint64_t retained_bytes = 0;      // Of the same copy.
+  uint64_t membership_version = 0;  // The highest that a reachable voter has applied.
+
+  int count_voters(MemberCondition condition) const;
+  bool has_primary() const { return primary_index >= 0; }
+  bool is_complete() const { return count_voters(MemberCondition::kComplete) == kReplicaCount; }
+  // False only if so many voters are known to be unusable that the rest are no quorum.
+  bool may_have_quorum() const;
+  // The bytes that the voter has yet to receive.
+  uint64_t get_missing_bytes(int voter_index) const;
+};
+
+// Both judge by the latest reports alone.
+MemberHealth assess_member(const ClusterState& state, const proto::GroupRecord& group,
+                           const proto::MemberRecord& member);
+GroupHealth assess_group(const ClusterState& state, const proto::GroupRecord& group);
+
+// True if the group is incomplete only because of a planned move, whose original copy is intact.
+bool is_moving(const ClusterState& state, const proto::GroupRecord& group,
+               const GroupHealth& health);
+
+// Names a group of the volume that has no quorum, and its unusable nodes, for an error message.
+std::string describe_stalled_volume(const ClusterState& state, const VolumeState& volume);
+
+}  // namespace steadydisk

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "manager/state/cluster_model.h"
+
+namespace steadydisk {
+
+// Fails while an operation that rewrites the volume is unfinished. Its contents are then a mixture,
+// which no client may see and no snapshot may keep.
+inline Result<> check_volume_is_idle(const VolumeState& volume) {
+  const proto::VolumeRecord& record = volume.record;
+  if (record.has_import_state()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "volume '{0}' has an unfinished import of the snapshot '{1}'; resume it, or "
+                      "run `steadydisk snapshot abort-import {0}`",
+                      record.name(), record.import_state().snapshot());
+  }
+  if (record.has_revert()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "volume '{0}' is being reverted to snapshot '{0}@{1}'; `steadydisk volume "
+                      "wait {0}` shows the progress",
+                      record.name(), record.revert().name());
+  }
+  return {};
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,1 @@
+add_component(manager_tasks DEPENDS steadydisk_manager_placement steadydisk_manager_registry)

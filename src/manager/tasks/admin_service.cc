@@ -1,0 +1,216 @@
+#include "manager/tasks/admin_service.h"
+
+#include <algorithm>
+
+#include "manager/state/names.h"
+#include "manager/tasks/attachment_tasks.h"
+#include "manager/tasks/backup_requests.h"
+#include "manager/tasks/consistency_group_task.h"
+#include "manager/tasks/limit_tasks.h"
+#include "manager/tasks/listing.h"
+#include "manager/tasks/migration_tasks.h"
+#include "manager/tasks/node_tasks.h"
+#include "manager/tasks/resize_task.h"
+#include "manager/tasks/revert_tasks.h"
+#include "manager/tasks/snapshot_protection.h"
+#include "manager/tasks/snapshot_tasks.h"
+#include "manager/tasks/volume_tasks.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr size_t kMaxOperations = 4096;
+// One operation runs 256 tasks at a time, or 2 for each node if that is more.
+constexpr size_t kMinTaskWindow = 256;
+constexpr size_t kWindowTasksPerNode = 2;
+// Each task costs its nodes and its gateway some work, so a large request starts them evenly:
+// 2,500 a second, or 6 for each node if that is more.
+constexpr int64_t kMinTasksPerSecond = 2500;
+constexpr int64_t kTasksPerSecondPerNode = 6;
+constexpr Duration kMaxStartBurst = 20ms;
+constexpr size_t kMaxCatalogBacklog = 3;
+// Polling slows down while nothing ends.
+constexpr Duration kMinPollInterval = 1ms;
+constexpr Duration kPollIntervalPerTask = 10us;  // Keeps polling a small share of the CPU.
+constexpr Duration kMaxPollInterval = 50ms;
+
+}  // namespace
+
+AdminService::AdminService(const AdminContext& context, const FailureDetector& detector)
+    : context_(context),
+      status_(context_, detector),
+      scheduler_(context_,
+                 [this](proto::AdminRequest request, Callback<Result<>> on_done) {
+                   request.set_request_id(context_.runtime.random.draw_bits() | 1);
+                   start_operation({.on_done = std::move(on_done)}, request);
+                 }),
+      timer_(context.runtime.loop) {}
+
+void AdminService::handle_request(ConnectionId id, const proto::AdminRequest& request) {
+  if (request.has_get_status()) {
+    status_.handle_request(id, request.request_id());
+    return;
+  }
+  for (Operation& operation : operations_) {
+    if (request.request_id() != 0 && operation.reply.request_id() == request.request_id()) {
+      operation.connection_id = id;
+      return;
+    }
+  }
+  start_operation({.connection_id = id}, request);
+}
+
+void AdminService::start_operation(Operation operation, const proto::AdminRequest& request) {
+  operation.reply.set_request_id(request.request_id());
+  if (Result<AdminTasks> tasks = plan_request(request, operation.reply)) {
+    operation.tasks = std::move(*tasks);
+  } else {
+    operation.first_error = tasks.error();
+  }
+  if (operation.tasks.empty()) {
+    send_reply(operation);
+    return;
+  }
+  operations_.push_back(std::move(operation));
+  last_progress_time_ = context_.get_time();
+  timer_.start(0ns, [this] { poll_operations(); });
+}
+
+Result<AdminTasks> AdminService::plan_request(const proto::AdminRequest& request,
+                                              proto::AdminReply& reply) {
+  if (operations_.size() >= kMaxOperations) {
+    return make_error(ErrorCode::kUnavailable, "the manager is already running {} requests",
+                      operations_.size());
+  }
+  const auto make_no_tasks = [] { return AdminTasks{}; };
+  switch (request.body_case()) {
+    case proto::AdminRequest::kCreateVolumes:
+      return plan_volume_creation(context_, request.create_volumes(), request.request_id());
+    case proto::AdminRequest::kDeleteVolumes:
+      return plan_volume_deletion(context_, request.delete_volumes(), request.request_id());
+    case proto::AdminRequest::kAttachVolumes:
+      return plan_attachment(context_, request.attach_volumes());
+    case proto::AdminRequest::kDetachVolumes:
+      return plan_detachment(context_, request.detach_volumes());
+    case proto::AdminRequest::kCreateSnapshots:
+      return plan_snapshot_creation(context_, request.create_snapshots(), request.request_id());
+    case proto::AdminRequest::kDeleteSnapshots:
+      return plan_snapshot_deletion(context_, request.delete_snapshots(), request.request_id());
+    case proto::AdminRequest::kRevertVolumes:
+      return plan_revert(context_, request.revert_volumes(), request.request_id(), reply);
+    case proto::AdminRequest::kMigrateVolumes:
+      return plan_migration(context_, request.migrate_volumes());
+    case proto::AdminRequest::kFenceGateway:
+      return plan_gateway_fence(context_, request.fence_gateway());
+    case proto::AdminRequest::kResizeVolume:
+      return plan_resize(context_, request.resize_volume());
+    case proto::AdminRequest::kSetConsistencyGroup:
+      return plan_consistency_group_change(context_, request.set_consistency_group());
+    case proto::AdminRequest::kLimitVolumes:
+      return plan_limit_change(context_, request.limit_volumes());
+    case proto::AdminRequest::kChangeNodes:
+      return plan_node_change(context_, request.change_nodes());
+    case proto::AdminRequest::kCheckNodeStop:
+      return check_node_stop(context_.state, request.check_node_stop()).map(make_no_tasks);
+    case proto::AdminRequest::kLocateVolume:
+      return locate_volume(context_.state, request.locate_volume(), reply).map(make_no_tasks);
+    case proto::AdminRequest::kAccessSnapshots:
+      return access_snapshots(context_, request.access_snapshots(), reply).map(make_no_tasks);
+    case proto::AdminRequest::kProtectSnapshots:
+      return protect_snapshots(context_, request.protect_snapshots()).map(make_no_tasks);
+    case proto::AdminRequest::kChangeImport:
+      return change_import(context_, request.change_import(), reply).map(make_no_tasks);
+    case proto::AdminRequest::kChangeSchedules:
+      return scheduler_.change_schedules(request.change_schedules(), reply).map(make_no_tasks);
+    case proto::AdminRequest::kListVolumes:
+      return plan_volume_listing(context_, request.list_volumes());
+    case proto::AdminRequest::kListSnapshots:
+      return list_snapshots(context_.state, request.list_snapshots(), reply).map(make_no_tasks);
+    case proto::AdminRequest::kGetStatus:
+    case proto::AdminRequest::BODY_NOT_SET:
+      break;
+  }
+  return make_error(ErrorCode::kUnsupportedVersion, "this manager does not know the request");
+}
+
+void AdminService::poll_operations() {
+  int64_t running_count = 0;
+  for (auto operation = operations_.begin(); operation != operations_.end();) {
+    advance_operation(*operation);
+    running_count += std::ssize(operation->running);
+    if (operation->running.empty() && operation->started_count == operation->tasks.size()) {
+      send_reply(*operation);
+      operation = operations_.erase(operation);
+    } else {
+      ++operation;
+    }
+  }
+  if (!operations_.empty()) {
+    // Rotating shares the catalog's capacity between operations.
+    operations_.splice(operations_.end(), operations_, operations_.begin());
+    const Duration idle_time = context_.get_time() - last_progress_time_;
+    timer_.start(std::clamp(std::max(idle_time / 8, running_count * kPollIntervalPerTask),
+                            kMinPollInterval, kMaxPollInterval),
+                 [this] { poll_operations(); });
+  }
+}
+
+void AdminService::advance_operation(Operation& operation) {
+  const Instant now = context_.get_time();
+  operation.running.remove_if([&](const RunningTask& running) {
+    return advance_task(operation, *running.task,
+                        now - running.start_time >= context_.options.request_timeout);
+  });
+  const Duration start_interval =
+      Duration(1s) /
+      std::max(kMinTasksPerSecond, kTasksPerSecondPerNode * std::ssize(context_.state.get_nodes()));
+  operation.next_start_time = std::max(operation.next_start_time, now - kMaxStartBurst);
+  have_nodes_reported_ = have_nodes_reported_ || !context_.state.has_unreported_node();
+  while (have_nodes_reported_ && operation.started_count < operation.tasks.size() &&
+         operation.next_start_time <= now &&
+         operation.running.size() <
+             std::max(kMinTaskWindow, kWindowTasksPerNode * context_.state.get_nodes().size()) &&
+         context_.state.get_writer().get_backlog() < kMaxCatalogBacklog) {
+    operation.next_start_time += start_interval;
+    std::unique_ptr<AdminTask> task = std::move(operation.tasks[operation.started_count++]);
+    if (!advance_task(operation, *task, /*is_expired=*/false)) {
+      operation.running.push_back({std::move(task), now});
+    }
+  }
+}
+
+bool AdminService::advance_task(Operation& operation, AdminTask& task, bool is_expired) {
+  const AdminTask::Outcome outcome = task.advance_task(is_expired);
+  if (!outcome) {
+    return false;
+  }
+  last_progress_time_ = context_.get_time();
+  if (*outcome) {
+    task.fill_reply(operation.reply);
+  } else {
+    operation.failed_subjects.push_back(task.get_subject());
+    operation.first_error = operation.first_error.value_or(outcome->error());
+  }
+  return true;
+}
+
+void AdminService::send_reply(Operation& operation) {
+  if (operation.first_error) {
+    Error& error = *operation.first_error;
+    std::vector<std::string>& subjects = operation.failed_subjects;
+    if (operation.tasks.size() > 1) {
+      std::ranges::sort(subjects);
+      error.message += "; the request failed for: " + format_name_list(subjects, subjects.size());
+    }
+    *operation.reply.mutable_failure() = make_failure(error);
+  }
+  if (operation.on_done) {
+    operation.on_done(operation.first_error ? tl::unexpected(*operation.first_error) : Result<>());
+    return;
+  }
+  proto::FromManager message;
+  *message.mutable_admin_reply() = std::move(operation.reply);
+  context_.send_when_durable(operation.connection_id, std::move(message));
+}
+
+}  // namespace steadydisk

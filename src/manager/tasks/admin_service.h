@@ -1,0 +1,57 @@
+#pragma once
+
+#include <list>
+
+#include "manager/tasks/admin_task.h"
+#include "manager/tasks/cluster_status.h"
+#include "manager/tasks/snapshot_scheduler.h"
+
+namespace steadydisk {
+
+// Answers administrative requests. It runs a bounded window of each request's tasks, and starts
+// none while the catalog has a backlog, so a repair never waits behind a large request.
+class AdminService {
+ public:
+  AdminService(const AdminContext& context, const FailureDetector& detector);
+
+  void handle_request(ConnectionId id, const proto::AdminRequest& request);
+  void load_schedules(const std::vector<proto::Schedule>& schedules) {
+    scheduler_.load_schedules(schedules);
+  }
+
+ private:
+  struct RunningTask {
+    std::unique_ptr<AdminTask> task;
+    Instant start_time;
+  };
+  struct Operation {
+    ConnectionId connection_id = 0;
+    proto::AdminReply reply;
+    AdminTasks tasks;
+    size_t started_count = 0;
+    Instant next_start_time = Instant::min();
+    std::list<RunningTask> running;
+    std::vector<std::string> failed_subjects;
+    std::optional<Error> first_error;
+    Callback<Result<>> on_done;  // Replaces the reply, for a request of the manager itself.
+  };
+
+  void start_operation(Operation operation, const proto::AdminRequest& request);
+  Result<AdminTasks> plan_request(const proto::AdminRequest& request, proto::AdminReply& reply);
+  void poll_operations();
+  void advance_operation(Operation& operation);
+  // Returns true if the task has ended.
+  bool advance_task(Operation& operation, AdminTask& task, bool is_expired);
+  void send_reply(Operation& operation);
+
+  AdminContext context_;
+  StatusService status_;
+  SnapshotScheduler scheduler_;
+  std::list<Operation> operations_;
+  // Tasks wait for it: the reports may show that the catalog is old, and its next epochs used.
+  bool have_nodes_reported_ = false;
+  Instant last_progress_time_;
+  Timer timer_;
+};
+
+}  // namespace steadydisk

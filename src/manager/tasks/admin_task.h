@@ -1,0 +1,112 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "manager/placement/membership_planner.h"
+#include "manager/registry/node_registry.h"
+
+namespace steadydisk {
+
+struct AdminContext : LeaderContext {
+  NodeRegistry& nodes;
+  MembershipPlanner& planner;
+};
+
+// Waits, for a bounded time, until the gateways that are up have applied a change.
+class GatewayWait {
+ public:
+  // Call after the change, for each gateway that it concerns.
+  void add_gateways(const LeaderContext& context, const std::vector<std::string>& names) {
+    deadline_ = context.get_time() + context.options.gateway_timeout;
+    for (const std::string& name : names) {
+      const GatewayState* gateway = context.state.find_gateway(name);
+      revisions_.emplace_back(gateway, gateway->get_pending_revision());
+    }
+  }
+
+  bool is_done(Instant now) const {
+    return now >= deadline_ || std::ranges::all_of(revisions_, [](const auto& entry) {
+             const auto& [gateway, revision] = entry;
+             return gateway->is_down || gateway->heartbeat.applied_revision() >= revision;
+           });
+  }
+
+ private:
+  std::vector<std::pair<const GatewayState*, uint64_t>> revisions_;
+  Instant deadline_;
+};
+
+// Sends one ReleaseRequest on each connection of a gateway.
+class ReleaseQuery {
+ public:
+  // Returns ReleaseReply::is_released once the gateway has answered for `grant`.
+  std::optional<bool> poll_gateway(const LeaderContext& context, GatewayState& gateway,
+                                   VolumeId volume_id, uint64_t grant) {
+    if (const std::pair question(gateway.presence.connection_id, grant);
+        std::exchange(question_, question) != question) {
+      gateway.release_replies.erase(volume_id);
+      proto::FromManager message;
+      message.mutable_release_request()->set_volume_id(volume_id);
+      message.mutable_release_request()->set_grant(grant);
+      context.send_when_durable(gateway.presence.connection_id, std::move(message));
+    }
+    const auto reply = gateway.release_replies.find(volume_id);
+    if (reply == gateway.release_replies.end() || reply->second.grant() != grant) {
+      return std::nullopt;
+    }
+    return reply->second.is_released();
+  }
+
+ private:
+  std::pair<ConnectionId, uint64_t> question_;
+};
+
+// The part of an administrative request that concerns one volume, snapshot or consistency group.
+// A task changes the catalog, and is polled until the reconciler and the gateways have followed.
+// Other requests run between polls, so it holds ids and checks them again each time.
+class AdminTask {
+ public:
+  using Outcome = std::optional<Result<>>;  // None while the task is waiting.
+
+  AdminTask(const AdminContext& context, std::string subject)
+      : context_(context), state_(context.state), subject_(std::move(subject)) {}
+  virtual ~AdminTask() = default;
+
+  // Must return an outcome if `is_expired`.
+  virtual Outcome advance_task(bool is_expired) = 0;
+  // Called after a success.
+  virtual void fill_reply(proto::AdminReply& /*reply*/) const {}
+
+  // The names to report if the task fails.
+  const std::string& get_subject() const { return subject_; }
+
+ protected:
+  // Keeps waiting, or fails with the text that `describe_cause` returns.
+  template <typename Function>
+  static Outcome wait_or_fail(bool is_expired, Function describe_cause) {
+    if (!is_expired) {
+      return std::nullopt;
+    }
+    return make_error(ErrorCode::kUnavailable, "timed out: {}", describe_cause());
+  }
+  Outcome finish_after(const GatewayWait& wait, bool is_expired) const {
+    return is_expired || wait.is_done(context_.get_time()) ? Outcome(Result<>{}) : std::nullopt;
+  }
+  Outcome fail_as_deleted() const {
+    return make_error(ErrorCode::kNotFound, "'{}' was deleted by another request", subject_);
+  }
+
+  const AdminContext& context_;
+  ClusterState& state_;
+
+ private:
+  std::string subject_;
+};
+
+using AdminTasks = std::vector<std::unique_ptr<AdminTask>>;
+
+}  // namespace steadydisk

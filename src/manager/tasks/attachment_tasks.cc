@@ -1,0 +1,288 @@
+#include "manager/tasks/attachment_tasks.h"
+
+#include "manager/state/attachment_state.h"
+#include "manager/state/names.h"
+#include "manager/state/volume_guards.h"
+#include "manager/tasks/listing.h"
+
+namespace steadydisk {
+namespace {
+
+// A volume or one of its snapshots.
+struct Export {
+  std::string name;
+  VolumeId volume_id = 0;
+  std::string snapshot_name;
+  uint64_t snapshot_id = 0;  // Zero for the volume itself.
+
+  // Null if the volume or the snapshot has been deleted.
+  VolumeState* find_volume(ClusterState& state) const {
+    VolumeState* volume = state.find_volume(volume_id);
+    if (volume == nullptr || snapshot_id == 0) {
+      return volume;
+    }
+    const auto snapshot = volume->snapshots.find(snapshot_name);
+    return snapshot != volume->snapshots.end() && snapshot->second.id() == snapshot_id ? volume
+                                                                                       : nullptr;
+  }
+};
+
+Result<Export> resolve_export(ClusterState& state, const std::string& name) {
+  const size_t separator = name.find('@');
+  if (separator == std::string::npos) {
+    return find_ready_volume(state, name).map([&](const VolumeState* volume) {
+      return Export{name, volume->record.id()};
+    });
+  }
+  return find_ready_snapshot(state, name.substr(0, separator), name.substr(separator + 1))
+      .map([&](const proto::SnapshotRecord* snapshot) {
+        return Export{name, snapshot->volume_id(), snapshot->name(), snapshot->id()};
+      });
+}
+
+Result<std::vector<Export>> resolve_exports(ClusterState& state,
+                                            const std::vector<std::string>& names) {
+  if (Result<> valid = validate_name_list(names); !valid) {
+    return tl::unexpected(valid.error());
+  }
+  std::vector<Export> exports;
+  for (const std::string& name : names) {
+    Result<Export> resolved = resolve_export(state, name);
+    if (!resolved) {
+      return tl::unexpected(resolved.error());
+    }
+    exports.push_back(std::move(*resolved));
+  }
+  return exports;
+}
+
+Result<> check_attachable(ClusterState& state, VolumeState& volume, const std::string& gateway) {
+  const proto::VolumeRecord& record = volume.record;
+  if (!record.gateway().empty() && record.gateway() != gateway) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "volume '{}' is attached to gateway '{}'; detach it first", record.name(),
+                      record.gateway());
+  }
+  for (const VolumeState* peer : state.list_epoch_peers(volume)) {
+    if (record.gateway().empty()) {
+      if (Result<> idle =
+              check_not_migrating(*peer).and_then([&] { return check_volume_is_idle(*peer); });
+          !idle) {
+        return idle;
+      }
+    }
+    if (!peer->record.gateway().empty() && peer->record.gateway() != gateway) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "volume '{}' must be on the gateway of its consistency group '{}': volume "
+                        "'{}' is attached to gateway '{}'",
+                        record.name(), record.consistency_group(), peer->record.name(),
+                        peer->record.gateway());
+    }
+  }
+  return check_volume_is_idle(volume);
+}
+
+class AttachTask final : public AdminTask {
+ public:
+  AttachTask(const AdminContext& context, Export target, GatewayState& gateway)
+      : AdminTask(context, target.name), export_(std::move(target)), gateway_(gateway) {}
+
+  Outcome advance_task(bool is_expired) override {
+    VolumeState* volume = export_.find_volume(state_);
+    if (volume == nullptr) {
+      return fail_as_deleted();
+    }
+    if (revision_ == 0) {
+      if (gateway_.is_down || (!gateway_.is_up() && is_expired)) {
+        return make_error(ErrorCode::kUnavailable, "cannot attach '{}': gateway '{}' is down",
+                          export_.name, gateway_.name);
+      }
+      if (!gateway_.is_up()) {
+        return std::nullopt;
+      }
+      if (export_.snapshot_id != 0) {
+        attach_snapshot(*volume);
+      } else if (Outcome granted = grant_volume(*volume, is_expired); !granted || !*granted) {
+        return granted;
+      }
+      revision_ = gateway_.get_pending_revision();
+    }
+    return wait_for_gateway(*volume, is_expired);
+  }
+
+ private:
+  void attach_snapshot(VolumeState& volume) {
+    proto::SnapshotRecord snapshot = volume.snapshots.at(export_.snapshot_name);
+    if (std::ranges::count(snapshot.gateways(), gateway_.name) == 0) {
+      snapshot.add_gateways(gateway_.name);
+      state_.put_snapshot(volume, snapshot);
+    }
+  }
+
+  Outcome grant_volume(VolumeState& volume, bool is_expired) {
+    if (Result<> attachable = check_attachable(state_, volume, gateway_.name); !attachable) {
+      return attachable;
+    }
+    if (volume.record.gateway().empty()) {
+      // An unfenced writer of a peer would not share this gateway's snapshot epoch.
+      for (const VolumeState* peer : state_.list_epoch_peers(volume)) {
+        if (peer->record.is_fence_pending()) {
+          return wait_or_fail(is_expired, [&] { return describe_pending_fence(state_, *peer); });
+        }
+      }
+      volume.record.set_gateway(gateway_.name);
+      volume.record.set_grant(volume.record.grant() + 1);
+      volume.record.set_first_grant(volume.record.grant());
+      state_.save_volume(volume);
+      state_.publish_volume(volume);
+    }
+    grant_ = volume.record.first_grant();
+    return Result<>{};
+  }
+
+  Outcome wait_for_gateway(const VolumeState& volume, bool is_expired) {
+    if (grant_ != 0 && (grant_ != volume.record.first_grant() || volume.record.gateway().empty())) {
+      return make_error(ErrorCode::kFailedPrecondition, "'{}' was detached by another request",
+                        export_.name);
+    }
+    const proto::GatewayHeartbeat& heartbeat = gateway_.heartbeat;
+    const bool is_applied = heartbeat.applied_revision() >= revision_;
+    if (is_applied && (grant_ == 0 || std::ranges::count(heartbeat.fencing_volume_ids(),
+                                                         export_.volume_id) == 0)) {
+      return Result<>{};
+    }
+    return wait_or_fail(is_expired, [&] {
+      return fmt::format(
+          "'{}' is assigned to gateway '{}', which does not serve it yet: {}", export_.name,
+          gateway_.name,
+          is_applied ? describe_stalled_volume(state_, volume) : "the gateway has not answered");
+    });
+  }
+
+  Export export_;
+  GatewayState& gateway_;
+  uint64_t revision_ = 0;
+  uint64_t grant_ = 0;
+};
+
+class DetachTask final : public AdminTask {
+ public:
+  DetachTask(const AdminContext& context, Export target, bool is_forced)
+      : AdminTask(context, target.name),
+        export_(std::move(target)),
+        is_forced_(is_forced),
+        first_grant_(state_.find_volume(export_.volume_id)->record.first_grant()) {}
+
+  Outcome advance_task(bool is_expired) override {
+    VolumeState* volume = export_.find_volume(state_);
+    if (volume == nullptr) {
+      return Result<>{};
+    }
+    if (export_.snapshot_id != 0) {
+      detach_snapshot(*volume);
+    } else if (!volume->record.gateway().empty() && volume->record.first_grant() == first_grant_) {
+      if (!is_forced_) {
+        if (Outcome released = release_volume(*volume, is_expired); !released || !*released) {
+          return released;
+        }
+      }
+      const std::vector<std::string> gateway_names = volume->gateway_names;
+      revoke_attachment(state_, *volume);
+      gateway_wait_.add_gateways(context_, gateway_names);
+    }
+    if (export_.snapshot_id == 0 && volume->record.is_fence_pending()) {
+      return wait_or_fail(is_expired, [&] {
+        return fmt::format("volume '{}' is detached, but its former gateway is not yet fenced: {}",
+                           export_.name, describe_stalled_volume(state_, *volume));
+      });
+    }
+    return finish_after(gateway_wait_, is_expired);
+  }
+
+ private:
+  void detach_snapshot(VolumeState& volume) {
+    proto::SnapshotRecord snapshot = volume.snapshots.at(export_.snapshot_name);
+    const std::vector<std::string> names(snapshot.gateways().begin(), snapshot.gateways().end());
+    if (!std::exchange(is_snapshot_detached_, true) && !names.empty()) {
+      snapshot.clear_gateways();
+      state_.put_snapshot(volume, snapshot);
+      gateway_wait_.add_gateways(context_, names);
+    }
+  }
+
+  Outcome release_volume(VolumeState& volume, bool is_expired) {
+    if (Result<> settled = check_not_migrating(volume); !settled) {
+      return settled;
+    }
+    GatewayState& gateway = *state_.find_gateway(volume.record.gateway());
+    if (gateway.is_down || is_expired) {
+      // The gateway may still obey the request. Listing the volume again undoes that.
+      state_.publish_volume(volume);
+      return make_error(ErrorCode::kUnavailable,
+                        "gateway '{}' does not answer, so volume '{}' may be in use; use --force "
+                        "to fence the gateway",
+                        gateway.name, export_.name);
+    }
+    const std::optional<bool> is_released =
+        release_query_.poll_gateway(context_, gateway, export_.volume_id, volume.record.grant());
+    if (!is_released) {
+      return std::nullopt;
+    }
+    if (!*is_released) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "volume '{}' is in use on gateway '{}'; disconnect its client, or use "
+                        "--force",
+                        export_.name, gateway.name);
+    }
+    return Result<>{};
+  }
+
+  Export export_;
+  bool is_forced_;
+  uint64_t first_grant_;  // Of the attachment to end. A later one is not this request's concern.
+  bool is_snapshot_detached_ = false;
+  ReleaseQuery release_query_;
+  GatewayWait gateway_wait_;
+};
+
+}  // namespace
+
+Result<AdminTasks> plan_attachment(const AdminContext& context,
+                                   const proto::AttachVolumes& request) {
+  ClusterState& state = context.state;
+  auto exports = resolve_exports(state, {request.names().begin(), request.names().end()});
+  if (!exports) {
+    return tl::unexpected(exports.error());
+  }
+  const Result<GatewayState*> registered = find_registered_gateway(state, request.gateway());
+  if (!registered) {
+    return tl::unexpected(registered.error());
+  }
+  GatewayState* gateway = *registered;
+  AdminTasks tasks;
+  for (Export& target : *exports) {
+    if (target.snapshot_id == 0) {
+      if (Result<> attachable = check_attachable(state, *target.find_volume(state), gateway->name);
+          !attachable) {
+        return tl::unexpected(attachable.error());
+      }
+    }
+    tasks.push_back(std::make_unique<AttachTask>(context, std::move(target), *gateway));
+  }
+  return tasks;
+}
+
+Result<AdminTasks> plan_detachment(const AdminContext& context,
+                                   const proto::DetachVolumes& request) {
+  return resolve_exports(context.state, {request.names().begin(), request.names().end()})
+      .map([&](std::vector<Export> exports) {
+        AdminTasks tasks;
+        for (Export& target : exports) {
+          tasks.push_back(
+              std::make_unique<DetachTask>(context, std::move(target), request.force()));
+        }
+        return tasks;
+      });
+}
+
+}  // namespace steadydisk

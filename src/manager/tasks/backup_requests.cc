@@ -1,0 +1,217 @@
+#include "manager/tasks/backup_requests.h"
+
+#include "control/volume_access.pb.h"
+#include "manager/registry/gateway_registry.h"
+#include "manager/registry/node_registry.h"
+#include "manager/state/names.h"
+#include "manager/state/volume_guards.h"
+#include "manager/tasks/listing.h"
+#include "manager/tasks/snapshot_protection.h"
+
+namespace steadydisk {
+namespace {
+
+using Snapshots = std::vector<const proto::SnapshotRecord*>;
+
+constexpr size_t kMaxIdentityLength = 64;
+
+void fill_access(const ClusterState& state, const VolumeState& volume, const Snapshots& snapshots,
+                 uint64_t grant, proto::AdminReply& reply) {
+  proto::VolumeAccess access;
+  access.set_cluster_id(state.get_cluster_id());
+  *access.mutable_directory() = make_directory(state).directory_update();
+  proto::VolumeAssignment& assignment = *access.mutable_assignment();
+  fill_volume_layout(volume, assignment);
+  assignment.set_grant(grant);
+  for (const proto::SnapshotRecord* snapshot : snapshots) {
+    add_snapshot_export(*snapshot, assignment);
+    *reply.add_snapshots() = make_snapshot_info(volume, *snapshot);
+  }
+  reply.set_volume_access(access.SerializeAsString());
+}
+
+// A change query does not see the blocks that a clone has yet to copy.
+Result<> check_copy_finished(const VolumeState& volume) {
+  if (volume.record.has_origin()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "volume '{}' is a clone that is still copying its origin; try again later",
+                      volume.record.name());
+  }
+  return {};
+}
+
+Result<Snapshots> select_snapshots(ClusterState& state, const VolumeState& volume,
+                                   const proto::AccessSnapshots& request) {
+  Snapshots snapshots;
+  for (const std::string& name : request.snapshots()) {
+    if (const auto snapshot = find_ready_snapshot(state, request.volume(), name)) {
+      snapshots.push_back(*snapshot);
+    } else if (!request.is_release()) {
+      return tl::unexpected(snapshot.error());
+    }
+  }
+  if (request.snapshots().empty()) {
+    for (const auto& [name, snapshot] : volume.snapshots) {
+      if (snapshot.is_ready()) {
+        snapshots.push_back(&snapshot);
+      }
+    }
+    std::ranges::sort(snapshots, {}, &proto::SnapshotRecord::epoch);
+  }
+  return snapshots;
+}
+
+// The name here of the stream's base, which is empty for a full stream.
+Result<std::string> find_base(const VolumeState& volume, const proto::ChangeImport& request) {
+  if (request.base_identity().empty()) {
+    return "";
+  }
+  for (const auto& [name, snapshot] : volume.snapshots) {
+    if (snapshot.is_ready() && snapshot.identity() == request.base_identity()) {
+      return name;
+    }
+  }
+  const auto namesake = volume.snapshots.find(request.base_snapshot());
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "wrong base: the stream needs the snapshot '{}' with identity={}, but {}",
+                    request.base_snapshot(), request.base_identity(),
+                    namesake == volume.snapshots.end()
+                        ? fmt::format("volume '{}' has no such snapshot", request.volume())
+                        : fmt::format("'{}@{}' has identity={}", request.volume(), namesake->first,
+                                      namesake->second.identity()));
+}
+
+Result<> check_import_target(const VolumeState& volume, const proto::ChangeImport& request) {
+  const proto::VolumeRecord& record = volume.record;
+  if (!record.gateway().empty() || record.is_fence_pending()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "volume '{}' is attached; an import needs it detached", record.name());
+  }
+  if (volume.snapshots.contains(request.snapshot())) {
+    return make_error(ErrorCode::kAlreadyExists, "snapshot '{}@{}' already exists", record.name(),
+                      request.snapshot());
+  }
+  // Its cut could come after the import's first writes.
+  if (!std::ranges::all_of(volume.snapshots,
+                           [](const auto& entry) { return entry.second.is_ready(); })) {
+    return make_error(ErrorCode::kUnavailable, "volume '{}' has a pending snapshot; try again",
+                      record.name());
+  }
+  if (record.target_size_bytes() != 0) {
+    return make_error(ErrorCode::kFailedPrecondition, "volume '{}' is being resized",
+                      record.name());
+  }
+  if (record.size_bytes() != request.size_bytes()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the stream has size_bytes={}, but volume '{}' has {}{}",
+                      request.size_bytes(), record.name(), record.size_bytes(),
+                      record.size_bytes() < request.size_bytes() ? "; resize it first" : "");
+  }
+  if (request.identity().empty() || request.identity().size() > kMaxIdentityLength) {
+    return make_error(ErrorCode::kInvalidArgument, "the stream's identity has length={}",
+                      request.identity().size());
+  }
+  return validate_name("snapshot", request.snapshot());
+}
+
+Result<> begin_import(VolumeState& volume, const proto::ChangeImport& request) {
+  return find_base(volume, request).and_then([&](const std::string& base_name) {
+    const proto::ImportState& unfinished = volume.record.import_state();
+    if (volume.record.has_import_state() && unfinished.identity() == request.identity() &&
+        unfinished.base_snapshot() == base_name) {
+      return Result<>();
+    }
+    return check_volume_is_idle(volume)
+        .and_then([&] { return check_copy_finished(volume); })
+        .and_then([&] { return check_import_target(volume, request); })
+        .map([&] {
+          proto::ImportState& import_state = *volume.record.mutable_import_state();
+          import_state.set_snapshot(request.snapshot());
+          import_state.set_identity(request.identity());
+          import_state.set_base_snapshot(base_name);
+        });
+  });
+}
+
+Result<> apply_import_action(VolumeState& volume, const proto::ChangeImport& request) {
+  proto::VolumeRecord& record = volume.record;
+  const auto issue_grant = [&] {
+    record.set_grant(record.grant() + 1);
+    record.mutable_import_state()->set_grant(record.grant());
+  };
+  switch (request.action()) {
+    case proto::ChangeImport::BEGIN:
+      return begin_import(volume, request).map(issue_grant);
+    case proto::ChangeImport::TAKE_OVER:
+      // The client of an import may undo only what it has written itself.
+      return check_import_grant(
+                 volume, request.grant() != 0 ? request.grant() : record.import_state().grant())
+          .map(issue_grant);
+    case proto::ChangeImport::RECORD_PROGRESS:
+      return check_import_grant(volume, request.grant()).map([&] {
+        record.mutable_import_state()->set_is_started(true);
+        record.mutable_import_state()->set_applied_offset(request.applied_offset());
+      });
+    case proto::ChangeImport::REFRESH:
+      return check_import_grant(volume, request.grant());
+    case proto::ChangeImport::CANCEL:
+      // Repeating it succeeds.
+      return !record.has_import_state() ? Result<>()
+                                        : check_import_grant(volume, request.grant()).map([&] {
+                                            record.clear_import_state();
+                                          });
+    default:
+      return make_error(ErrorCode::kUnsupportedVersion, "this manager does not know action={}",
+                        static_cast<int>(request.action()));
+  }
+}
+
+}  // namespace
+
+Result<> access_snapshots(const LeaderContext& context, const proto::AccessSnapshots& request,
+                          proto::AdminReply& reply) {
+  return find_ready_volume(context.state, request.volume()).and_then([&](VolumeState* volume) {
+    return check_copy_finished(*volume)
+        .and_then([&] { return select_snapshots(context.state, *volume, request); })
+        .map([&](const Snapshots& snapshots) {
+          for (const proto::SnapshotRecord* snapshot : snapshots) {
+            if (request.holder_id() != 0) {
+              update_snapshot_hold(context, *volume, snapshot->name(), request.holder_id(),
+                                   !request.is_release());
+            }
+          }
+          fill_access(context.state, *volume, snapshots, /*grant=*/0, reply);
+        });
+  });
+}
+
+Result<> change_import(const LeaderContext& context, const proto::ChangeImport& request,
+                       proto::AdminReply& reply) {
+  return find_ready_volume(context.state, request.volume()).and_then([&](VolumeState* volume) {
+    return apply_import_action(*volume, request).map([&] {
+      if (request.action() != proto::ChangeImport::REFRESH) {
+        context.state.save_volume(*volume);
+      }
+      const proto::ImportState& import_state = volume->record.import_state();
+      *reply.mutable_import_state() = import_state;
+      const auto base = volume->snapshots.find(import_state.base_snapshot());
+      fill_access(context.state, *volume,
+                  base == volume->snapshots.end() ? Snapshots() : Snapshots{&base->second},
+                  import_state.grant(), reply);
+    });
+  });
+}
+
+Result<> check_import_grant(const VolumeState& volume, uint64_t grant) {
+  if (!volume.record.has_import_state()) {
+    return make_error(ErrorCode::kFailedPrecondition, "volume '{}' has no unfinished import",
+                      volume.record.name());
+  }
+  if (volume.record.import_state().grant() != grant) {
+    return make_error(ErrorCode::kFenced, "another client has taken over the import of volume '{}'",
+                      volume.record.name());
+  }
+  return {};
+}
+
+}  // namespace steadydisk

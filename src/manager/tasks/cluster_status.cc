@@ -1,0 +1,270 @@
+#include "manager/tasks/cluster_status.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "manager/state/group_health.h"
+#include "manager/state/names.h"
+#include "manager/tasks/node_tasks.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr int kMaxGroupsPerStep = 1024;
+constexpr Duration kStepInterval = 1ms;
+
+std::string format_name_set(const std::set<std::string>& names) {
+  return format_name_list({names.begin(), names.end()});
+}
+
+}  // namespace
+
+class StatusService::StatusBuilder {
+ public:
+  explicit StatusBuilder(const LeaderContext& context) : context_(context), state_(context.state) {}
+
+  // Returns false while groups remain.
+  bool add_next_groups() {
+    const absl::btree_set<GroupId>& ids = state_.get_unsettled_group_ids();
+    auto next = ids.upper_bound(last_group_id_);
+    for (int count = 0; count < kMaxGroupsPerStep && next != ids.end(); ++count) {
+      last_group_id_ = *next++;
+      const GroupEntry& group = *state_.find_group(last_group_id_);
+      const GroupHealth health = assess_group(state_, group.record);
+      // Without a primary, nothing shows whether a member has missed entries.
+      if (!group.volume->record.is_ready() || (health.is_complete() && health.has_primary())) {
+        continue;
+      }
+      if (is_moving(state_, group.record, health)) {
+        status_.set_moving_group_count(status_.moving_group_count() + 1);
+        continue;
+      }
+      add_degraded_group(health, group.volume->record.name());
+      if (health.may_have_quorum()) {
+        ++(std::ranges::any_of(health.voters, &MemberHealth::is_gone) ? unreplaced_count_
+                                                                      : rebuilding_count_);
+      } else {
+        status_.set_unavailable_group_count(status_.unavailable_group_count() + 1);
+        unavailable_volume_names_.insert(group.volume->record.name());
+      }
+    }
+    return next == ids.end();
+  }
+
+  void add_group_causes() {
+    if (status_.unavailable_group_count() > 0) {
+      add_cause("{} groups have fewer than two reachable copies, so I/O stalls on volumes {}",
+                status_.unavailable_group_count(), format_name_set(unavailable_volume_names_));
+    }
+    if (status_.single_copy_group_count() > 0) {
+      add_cause("{} groups have at most one complete copy, in volumes {}",
+                status_.single_copy_group_count(), format_name_set(single_copy_volume_names_));
+    }
+    if (unreplaced_count_ > 0) {
+      add_cause("{} groups have lost a copy, and wait for its node or for a spare host with space",
+                unreplaced_count_);
+    }
+    if (rebuilding_count_ > 0) {
+      add_cause("{} groups have a copy that is being rebuilt, caught up or verified",
+                rebuilding_count_);
+    }
+    if (!degraded_volume_names_.empty()) {
+      add_cause("volumes are degraded: {}", format_name_set(degraded_volume_names_));
+    }
+  }
+
+  void add_nodes() {
+    std::set<std::string_view> up_hosts;
+    std::vector<std::string> unreported_names;
+    std::vector<std::string> down_names;
+    for (const NodeState& node : state_.get_nodes()) {
+      if (node.record.is_replaced()) {
+        continue;
+      }
+      *status_.add_nodes() = make_node_info(node);
+      if (node.is_up()) {
+        up_hosts.insert(node.record.host());
+        add_live_node(node);
+      } else if (node.liveness == NodeState::Liveness::kFailed) {
+        add_cause("the store of node {} has failed: {}", node.record.name(), node.failure);
+      } else {
+        (node.is_down() ? down_names : unreported_names).push_back(node.record.name());
+      }
+    }
+    if (!down_names.empty()) {
+      add_cause("nodes are down: {}", format_name_list(down_names));
+    }
+    if (!unreported_names.empty()) {
+      is_degraded_ = true;
+      add_cause("nodes have not yet reported: {}", format_name_list(unreported_names));
+    } else if (up_hosts.size() < kReplicaCount) {
+      is_degraded_ = true;
+      add_cause("{} hosts are up, and three copies need {}", up_hosts.size(), kReplicaCount);
+    }
+  }
+
+  void add_gateways() {
+    for (const auto& [name, gateway] : state_.get_gateways()) {
+      if (gateway.is_removed) {
+        continue;
+      }
+      proto::GatewayInfo& info = *status_.add_gateways();
+      info.set_name(name);
+      info.set_state(gateway.is_up() ? "up" : "down");
+      info.set_volume_count(gateway.volume_ids.size());
+      *info.mutable_alarms() = gateway.heartbeat.alarms();
+      *info.mutable_statistics() = gateway.heartbeat.statistics();
+      if (gateway.is_down && !gateway.volume_ids.empty()) {
+        add_cause("gateway {} is down, with {} volumes attached", name, gateway.volume_ids.size());
+      }
+      for (const std::string& alarm : gateway.heartbeat.alarms()) {
+        add_cause("gateway {} reports: {}", name, alarm);
+      }
+    }
+  }
+
+  proto::ClusterStatus finish_status(bool is_mass_failure) {
+    if (is_mass_failure) {
+      add_cause(
+          "over a third of the hosts were down at once, so their copies are not being rebuilt");
+    }
+    for (const std::string& name : context_.state.get_failed_schedules()) {
+      status_.add_failed_schedules(name);
+    }
+    status_.set_certificate_expiry_unix_seconds(context_.runtime.network.get_certificate_expiry());
+    status_.set_group_count(state_.get_group_count());
+    status_.set_volume_count(state_.get_volumes().size());
+    if (status_.rebuild_bytes_per_second() > 0) {
+      status_.set_rebuild_remaining_seconds(
+          (status_.rebuild_remaining_bytes() + status_.rebuild_bytes_per_second() - 1) /
+          status_.rebuild_bytes_per_second());
+    }
+    if (status_.unavailable_group_count() > 0) {
+      status_.set_health("unavailable");
+    } else {
+      status_.set_health(is_degraded_ || status_.degraded_group_count() > 0 ? "degraded" : "ok");
+    }
+    return std::move(status_);
+  }
+
+ private:
+  template <typename... Arguments>
+  void add_cause(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    status_.add_causes(fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+
+  void add_degraded_group(const GroupHealth& health, const std::string& volume_name) {
+    status_.set_degraded_group_count(status_.degraded_group_count() + 1);
+    degraded_volume_names_.insert(volume_name);
+    if (std::ranges::count_if(health.voters, &MemberHealth::has_all_data) <= 1) {
+      single_copy_volume_names_.insert(volume_name);
+      status_.set_single_copy_group_count(status_.single_copy_group_count() + 1);
+    }
+    for (int index = 0; index < std::ssize(health.voters); ++index) {
+      status_.set_rebuild_remaining_bytes(
+          status_.rebuild_remaining_bytes() +
+          (health.voters[index].is_gone() ? health.used_bytes : health.get_missing_bytes(index)));
+    }
+  }
+
+  proto::NodeInfo make_node_info(const NodeState& node) const {
+    proto::NodeInfo info;
+    info.set_name(node.record.name());
+    info.set_id(node.record.id());
+    info.set_host(node.record.host());
+    info.set_rack(node.record.rack());
+    info.set_address(node.record.address());
+    if (node.liveness == NodeState::Liveness::kFailed) {
+      info.set_state("failed");
+    } else {
+      info.set_state(node.is_up() ? "up" : "down");
+    }
+    info.set_failure(node.failure);
+    info.set_mode(std::string(get_node_mode(node)));
+    info.set_maintenance_remaining_seconds(std::max<int64_t>(
+        0, node.record.maintenance_end_unix_seconds() - context_.get_unix_seconds()));
+    info.set_replica_count(node.voter_count);
+    info.set_primary_count(node.is_up() ? node.primary_count : 0);
+    info.set_is_slow(node.is_slow);
+    *info.mutable_statistics() = node.statistics;
+    return info;
+  }
+
+  void add_live_node(const NodeState& node) {
+    const std::string& name = node.record.name();
+    status_.set_used_bytes(status_.used_bytes() + node.statistics.used_bytes());
+    status_.set_reclaim_backlog_bytes(status_.reclaim_backlog_bytes() +
+                                      node.statistics.reclaim_backlog_bytes());
+    status_.set_capacity_bytes(status_.capacity_bytes() + node.record.capacity_bytes());
+    status_.set_rebuild_bytes_per_second(status_.rebuild_bytes_per_second() +
+                                         node.rebuild_bytes_per_second);
+    // The node with the most left to receive decides when the rebuild ends.
+    if (node.incoming_bytes > largest_incoming_bytes_) {
+      largest_incoming_bytes_ = node.incoming_bytes;
+      status_.set_rebuild_limit(node.statistics.background_limit());
+    }
+    if (node.statistics.is_full()) {
+      is_degraded_ = true;
+      add_cause("node {} is full, so its groups refuse writes", name);
+    }
+    if (node.is_slow) {
+      add_cause("node {} is slow: its device delay averages {:.1f} ms", name,
+                node.mean_device_delay_us / 1000);
+    }
+    if (!node.unknown_member_ids.empty()) {
+      add_cause("node {} holds {} replicas that the catalog does not know; they are kept", name,
+                node.unknown_member_ids.size());
+    }
+  }
+
+  const LeaderContext& context_;
+  const ClusterState& state_;
+  proto::ClusterStatus status_;
+  GroupId last_group_id_ = 0;
+  uint64_t rebuilding_count_ = 0;
+  uint64_t unreplaced_count_ = 0;
+  bool is_degraded_ = false;  // For a reason other than a degraded group.
+  uint64_t largest_incoming_bytes_ = 0;
+  std::set<std::string> degraded_volume_names_;
+  std::set<std::string> single_copy_volume_names_;
+  std::set<std::string> unavailable_volume_names_;
+};
+
+StatusService::StatusService(const LeaderContext& context, const FailureDetector& detector)
+    : context_(context), detector_(detector), timer_(context.runtime.loop) {}
+
+StatusService::~StatusService() = default;
+
+void StatusService::handle_request(ConnectionId id, uint64_t request_id) {
+  waiting_requests_.emplace(id, request_id);
+  if (!timer_.is_pending()) {
+    run_step();
+  }
+}
+
+void StatusService::run_step() {
+  if (!builder_) {
+    builder_ = std::make_unique<StatusBuilder>(context_);
+    served_requests_ = std::exchange(waiting_requests_, {});
+  }
+  // The reports that are about to arrive would outdate the assessment.
+  if (!detector_.is_gathering_reports() && builder_->add_next_groups()) {
+    builder_->add_group_causes();
+    builder_->add_nodes();
+    builder_->add_gateways();
+    proto::FromManager message;
+    *message.mutable_admin_reply()->mutable_status() =
+        builder_->finish_status(detector_.is_mass_failure());
+    builder_.reset();
+    for (const auto& [id, request_id] : served_requests_) {
+      message.mutable_admin_reply()->set_request_id(request_id);
+      context_.send_when_durable(id, message);
+    }
+  }
+  if (builder_ || !waiting_requests_.empty()) {
+    timer_.start(kStepInterval, [this] { run_step(); });
+  }
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <memory>
+#include <set>
+#include <utility>
+
+#include "manager/registry/failure_detector.h"
+
+namespace steadydisk {
+
+// Answers GetStatus. It assesses the unsettled groups in steps, because after a failover or a power
+// loss all groups are unsettled. Requests that arrive during one assessment share the next.
+class StatusService {
+ public:
+  StatusService(const LeaderContext& context, const FailureDetector& detector);
+  ~StatusService();
+
+  void handle_request(ConnectionId id, uint64_t request_id);
+
+ private:
+  class StatusBuilder;
+  using Requests = std::set<std::pair<ConnectionId, uint64_t>>;
+
+  void run_step();
+
+  const LeaderContext& context_;
+  const FailureDetector& detector_;
+  std::unique_ptr<StatusBuilder> builder_;
+  Requests served_requests_;  // By `builder_`.
+  Requests waiting_requests_;
+  Timer timer_;
+};
+
+}  // namespace steadydisk

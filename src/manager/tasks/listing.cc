@@ -1,0 +1,247 @@
+#include "manager/tasks/listing.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "manager/state/group_health.h"
+#include "manager/state/names.h"
+#include "manager/state/volume_copy.h"
+
+namespace steadydisk {
+namespace {
+
+// At this count, a reply with the longest names still fits in one control frame.
+constexpr size_t kMaxListedSnapshots = 200'000;
+
+Result<std::vector<const VolumeState*>> select_volumes(ClusterState& state,
+                                                       const std::string& name) {
+  std::vector<const VolumeState*> volumes;
+  if (name.empty()) {
+    for (const auto& [volume_name, volume] : state.get_volumes()) {
+      volumes.push_back(volume);
+    }
+  } else if (const VolumeState* volume = state.find_volume(name)) {
+    volumes.push_back(volume);
+  } else {
+    return make_error(ErrorCode::kNotFound, "volume '{}' does not exist", name);
+  }
+  return volumes;
+}
+
+const char* get_state_name(const proto::VolumeRecord& volume) {
+  if (!volume.is_ready()) {
+    return "creating";
+  }
+  if (volume.has_import_state()) {
+    return "importing";
+  }
+  if (volume.has_revert()) {
+    return "reverting";
+  }
+  if (volume.target_size_bytes() != 0) {
+    return "resizing";
+  }
+  if (volume.is_fence_pending()) {
+    return volume.gateway().empty() ? "detaching" : "migrating";
+  }
+  if (!volume.standby_gateway().empty()) {
+    return "migrating";
+  }
+  return volume.gateway().empty() ? "detached" : "attached";
+}
+
+// Describing a volume assesses all its groups, which for a whole fleet takes a second.
+constexpr size_t kGroupsPerListingTask = 128;
+
+// Ends at once, so the tasks of one request fill the reply in order.
+class ListVolumesTask final : public AdminTask {
+ public:
+  ListVolumesTask(const AdminContext& context, std::vector<VolumeId> ids, const std::string& name)
+      : AdminTask(context, name), ids_(std::move(ids)), with_groups_(!name.empty()) {}
+
+  Outcome advance_task(bool /*is_expired*/) override {
+    const bool is_deleted = with_groups_ && state_.find_volume(ids_.front()) == nullptr;
+    return is_deleted ? fail_as_deleted() : Result<>{};
+  }
+
+  void fill_reply(proto::AdminReply& reply) const override {
+    for (const VolumeId id : ids_) {
+      if (const VolumeState* volume = state_.find_volume(id)) {
+        *reply.add_volumes() = make_volume_info(state_, *volume, with_groups_);
+      }
+    }
+  }
+
+ private:
+  std::vector<VolumeId> ids_;
+  bool with_groups_;  // The request names one volume.
+};
+
+}  // namespace
+
+Result<VolumeState*> find_ready_volume(ClusterState& state, const std::string& name) {
+  VolumeState* volume = state.find_volume(name);
+  if (volume == nullptr) {
+    return make_error(ErrorCode::kNotFound, "volume '{}' does not exist", name);
+  }
+  if (!volume->record.is_ready()) {
+    return make_error(ErrorCode::kFailedPrecondition, "volume '{}' is still being created", name);
+  }
+  return volume;
+}
+
+Result<std::vector<VolumeState*>> find_ready_volumes(
+    ClusterState& state, const google::protobuf::RepeatedPtrField<std::string>& names) {
+  std::vector<VolumeState*> volumes;
+  for (const std::string& name : names) {
+    const Result<VolumeState*> volume = find_ready_volume(state, name);
+    if (!volume) {
+      return tl::unexpected(volume.error());
+    }
+    volumes.push_back(*volume);
+  }
+  return validate_name_list({names.begin(), names.end()}).map([&] { return std::move(volumes); });
+}
+
+Result<GatewayState*> find_registered_gateway(ClusterState& state, const std::string& name) {
+  GatewayState* gateway = state.find_gateway(name);
+  if (gateway == nullptr || gateway->is_removed) {
+    return make_error(ErrorCode::kNotFound, "gateway '{}' has never registered, or was removed",
+                      name);
+  }
+  return gateway;
+}
+
+Result<const proto::SnapshotRecord*> find_ready_snapshot(ClusterState& state,
+                                                         const std::string& volume_name,
+                                                         const std::string& snapshot_name) {
+  const Result<VolumeState*> volume = find_ready_volume(state, volume_name);
+  if (!volume) {
+    return tl::unexpected(volume.error());
+  }
+  const auto found = (*volume)->snapshots.find(snapshot_name);
+  if (found == (*volume)->snapshots.end() || !found->second.is_ready()) {
+    return make_error(ErrorCode::kNotFound, "snapshot '{}@{}' does not exist", volume_name,
+                      snapshot_name);
+  }
+  return &found->second;
+}
+
+proto::VolumeInfo make_volume_info(const ClusterState& state, const VolumeState& volume,
+                                   bool with_groups) {
+  proto::VolumeInfo info;
+  info.set_name(volume.record.name());
+  info.set_size_bytes(volume.record.size_bytes());
+  info.set_state(get_state_name(volume.record));
+  info.set_gateway(volume.record.gateway());
+  info.set_consistency_group(volume.record.consistency_group());
+  *info.mutable_limits() = volume.record.limits();
+  info.set_snapshot_count(volume.snapshots.size());
+  info.set_standby_gateway(volume.record.standby_gateway());
+  if (volume.record.has_origin() || volume.record.has_revert()) {
+    *info.mutable_copy() = make_copy_progress(state, volume);
+  }
+  for (const GroupEntry& group : volume.groups) {
+    const GroupHealth health = assess_group(state, group.record);
+    info.set_used_bytes(info.used_bytes() + health.used_bytes);
+    info.set_snapshot_bytes(info.snapshot_bytes() + health.retained_bytes);
+    if (!with_groups) {
+      continue;
+    }
+    proto::GroupInfo& group_info = *info.add_groups();
+    group_info.set_group_id(group.record.id());
+    for (const proto::MemberRecord& voter : group.record.voters()) {
+      group_info.add_nodes(state.get_node(voter.node_id()).record.name());
+    }
+    if (health.has_primary()) {
+      group_info.set_primary(group_info.nodes(health.primary_index));
+    }
+    group_info.set_complete_copy_count(health.count_voters(MemberCondition::kComplete));
+  }
+  return info;
+}
+
+proto::SnapshotInfo make_snapshot_info(const VolumeState& volume,
+                                       const proto::SnapshotRecord& snapshot) {
+  proto::SnapshotInfo info;
+  info.set_volume(volume.record.name());
+  info.set_name(snapshot.name());
+  info.set_size_bytes(snapshot.size_bytes());
+  info.set_state(snapshot.is_ready() ? "ready" : "pending");
+  info.set_created_unix_seconds(snapshot.created_unix_seconds());
+  info.set_identity(snapshot.identity());
+  info.set_schedule(snapshot.schedule());
+  info.set_is_protected(snapshot.is_protected());
+  return info;
+}
+
+Result<AdminTasks> plan_volume_listing(const AdminContext& context,
+                                       const proto::ListVolumes& request) {
+  return select_volumes(context.state, request.name()).map([&](const auto& volumes) {
+    AdminTasks tasks;
+    for (size_t index = 0; index < volumes.size();) {
+      std::vector<VolumeId> ids;
+      for (size_t count = 0; count < kGroupsPerListingTask && index < volumes.size(); ++index) {
+        ids.push_back(volumes[index]->record.id());
+        count += volumes[index]->groups.size();
+      }
+      tasks.push_back(std::make_unique<ListVolumesTask>(context, std::move(ids), request.name()));
+    }
+    return tasks;
+  });
+}
+
+Result<> locate_volume(ClusterState& state, const proto::LocateVolume& request,
+                       proto::AdminReply& reply) {
+  return find_ready_volume(state, request.name()).map([&](const VolumeState* volume) {
+    proto::VolumeLocation& location = *reply.mutable_location();
+    location.set_cluster_id(state.get_cluster_id());
+    location.set_size_bytes(volume->record.size_bytes());
+    for (const GroupEntry& group : volume->groups) {
+      proto::VolumeLocation::Group& entry = *location.add_groups();
+      entry.set_id(group.record.id());
+      for (const auto* records : {&group.record.voters(), &group.record.retired()}) {
+        for (const proto::MemberRecord& record : *records) {
+          const NodeState& node = state.get_node(record.node_id());
+          proto::VolumeLocation::Member& member = *entry.add_members();
+          member.set_id(record.id());
+          member.set_node_id(record.node_id());
+          member.set_node_name(node.record.name());
+          member.set_address(node.record.address());
+          member.set_is_down(node.is_down());
+        }
+      }
+    }
+  });
+}
+
+Result<> list_snapshots(ClusterState& state, const proto::ListSnapshots& request,
+                        proto::AdminReply& reply) {
+  const auto volumes = select_volumes(state, request.volume());
+  if (!volumes) {
+    return tl::unexpected(volumes.error());
+  }
+  size_t count = 0;
+  for (const VolumeState* volume : *volumes) {
+    count += volume->snapshots.size();
+  }
+  if (count > kMaxListedSnapshots) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "snapshot_count={} exceeds the {} that one list can hold; name a volume",
+                      count, kMaxListedSnapshots);
+  }
+  for (const VolumeState* volume : *volumes) {
+    std::vector<const proto::SnapshotRecord*> snapshots;
+    snapshots.reserve(volume->snapshots.size());
+    for (const auto& [name, snapshot] : volume->snapshots) {
+      snapshots.push_back(&snapshot);
+    }
+    std::ranges::sort(snapshots, {}, &proto::SnapshotRecord::epoch);
+    for (const proto::SnapshotRecord* snapshot : snapshots) {
+      *reply.add_snapshots() = make_snapshot_info(*volume, *snapshot);
+    }
+  }
+  return {};
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,274 @@
+#include "manager/tasks/migration_tasks.h"
+
+#include <set>
+
+#include "manager/state/attachment_state.h"
+#include "manager/tasks/listing.h"
+
+namespace steadydisk {
+namespace {
+
+using Request = proto::MigrateVolumes;
+
+Result<> check_migration(ClusterState& state, VolumeState& volume, const Request& request) {
+  const proto::VolumeRecord& record = volume.record;
+  if (record.gateway().empty()) {
+    return make_error(ErrorCode::kFailedPrecondition, "volume '{}' is not attached", record.name());
+  }
+  if (request.action() != Request::START) {
+    return {};
+  }
+  if (is_migrating(volume) && record.standby_gateway() != request.gateway()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "volume '{}' is migrating to gateway '{}'; abort that first", record.name(),
+                      record.standby_gateway());
+  }
+  if (record.gateway() == request.gateway()) {
+    return make_error(ErrorCode::kAlreadyExists, "volume '{}' is already attached to gateway '{}'",
+                      record.name(), record.gateway());
+  }
+  for (const VolumeState* peer : state.list_epoch_peers(volume)) {
+    if (peer->record.target_size_bytes() != 0) {
+      return make_error(ErrorCode::kFailedPrecondition, "volume '{}' is being resized",
+                        peer->record.name());
+    }
+  }
+  return {};
+}
+
+// Its subject is one volume of each consistency group.
+class MigrationTask final : public AdminTask {
+ public:
+  MigrationTask(const AdminContext& context, const VolumeState& volume, const Request& request)
+      : AdminTask(context, volume.record.name()), volume_id_(volume.record.id()) {
+    request_.set_action(request.action());
+    request_.set_gateway(request.gateway());
+  }
+
+  Outcome advance_task(bool is_expired) override {
+    VolumeState* volume = state_.find_volume(volume_id_);
+    if (volume == nullptr) {
+      return fail_as_deleted();
+    }
+    if (!is_changed_) {
+      if (Result<> allowed = check_migration(state_, *volume, request_); !allowed) {
+        return allowed;
+      }
+      if (Outcome changed = change_migration(*volume, is_expired); !changed || !*changed) {
+        return changed;
+      }
+      is_changed_ = true;
+    }
+    if (request_.action() == Request::START) {
+      return wait_for_standby(is_expired);
+    }
+    if (Outcome fenced = wait_for_fences(*volume, is_expired); !fenced || !*fenced) {
+      return fenced;
+    }
+    return finish_after(gateway_wait_, is_expired);
+  }
+
+  void fill_reply(proto::AdminReply& reply) const override {
+    for (const VolumeState* peer : state_.list_epoch_peers(*state_.find_volume(volume_id_))) {
+      if (!peer->record.gateway().empty()) {
+        *reply.add_volumes() = make_volume_info(state_, *peer, /*with_groups=*/false);
+      }
+    }
+  }
+
+ private:
+  Outcome change_migration(VolumeState& volume, bool is_expired) {
+    if (request_.action() == Request::START) {
+      return start_after_fences(volume, is_expired);
+    }
+    if (!is_migrating(volume)) {
+      // After a success the caller resumes the guest on the source, so that needs a real abort.
+      if (request_.action() == Request::ABORT && !volume.record.is_renewal_pending()) {
+        return make_error(ErrorCode::kFailedPrecondition,
+                          "volume '{}' is not migrating; it is attached to gateway '{}'",
+                          get_subject(), volume.record.gateway());
+      }
+      return Result<>{};
+    }
+    const std::string source_name = volume.record.gateway();
+    const std::string standby_name = volume.record.standby_gateway();
+    if (request_.action() == Request::FINISH) {
+      finish_migration(state_, volume);
+    } else if (Outcome released = release_standby(volume, is_expired); !released || !*released) {
+      return released;
+    } else {
+      abort_migration(state_, volume);
+    }
+    gateway_wait_.add_gateways(context_, {source_name, standby_name});
+    return Result<>{};
+  }
+
+  Outcome start_after_fences(VolumeState& volume, bool is_expired) {
+    const GatewayState& standby = *state_.find_gateway(request_.gateway());
+    if (!standby.is_up()) {
+      if (!standby.is_down && !is_expired) {
+        return std::nullopt;
+      }
+      return make_error(ErrorCode::kUnavailable, "cannot migrate '{}': gateway '{}' is down",
+                        get_subject(), standby.name);
+    }
+    if (!is_migrating(volume)) {
+      if (Outcome fenced = wait_for_fences(volume, is_expired); !fenced || !*fenced) {
+        return fenced;
+      }
+      start_migration(state_, volume, standby.name);
+    }
+    standby_revision_ = standby.get_pending_revision();
+    return Result<>{};
+  }
+
+  // A standby that has written runs the guest. One that does not answer is fenced all the same.
+  Outcome release_standby(const VolumeState& volume, bool is_expired) {
+    GatewayState& standby = *state_.find_gateway(volume.record.standby_gateway());
+    if (standby.is_down || is_expired) {
+      return Result<>{};
+    }
+    const std::optional<bool> is_released =
+        release_query_.poll_gateway(context_, standby, volume_id_, get_standby_grant(volume));
+    if (!is_released) {
+      return std::nullopt;
+    }
+    if (!*is_released) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the migration of volume '{}' has completed: a client has written through "
+                        "gateway '{}'",
+                        get_subject(), standby.name);
+    }
+    return Result<>{};
+  }
+
+  Outcome wait_for_standby(bool is_expired) const {
+    if (state_.find_gateway(request_.gateway())->heartbeat.applied_revision() >=
+        standby_revision_) {
+      return Result<>{};
+    }
+    return wait_or_fail(is_expired, [&] {
+      return fmt::format("'{}' is migrating to gateway '{}', which has not answered", get_subject(),
+                         request_.gateway());
+    });
+  }
+
+  Outcome wait_for_fences(VolumeState& volume, bool is_expired) const {
+    for (const VolumeState* peer : state_.list_epoch_peers(volume)) {
+      if (peer->record.is_fence_pending() || peer->record.is_renewal_pending()) {
+        return wait_or_fail(is_expired, [&] { return describe_pending_fence(state_, *peer); });
+      }
+    }
+    return Result<>{};
+  }
+
+  VolumeId volume_id_;
+  Request request_;
+  bool is_changed_ = false;
+  uint64_t standby_revision_ = 0;
+  ReleaseQuery release_query_;
+  GatewayWait gateway_wait_;
+};
+
+class FenceGatewayTask final : public AdminTask {
+ public:
+  FenceGatewayTask(const AdminContext& context, GatewayState& gateway, bool is_removal)
+      : AdminTask(context, gateway.name), gateway_(gateway), is_removal_(is_removal) {}
+
+  Outcome advance_task(bool is_expired) override {
+    if (!std::exchange(is_started_, true)) {
+      volume_ids_.assign(gateway_.volume_ids.begin(), gateway_.volume_ids.end());
+      for (const VolumeId id : volume_ids_) {
+        free_volume(*state_.find_volume(id));
+      }
+      if (is_removal_) {
+        state_.remove_gateway(gateway_);
+      }
+    }
+    for (const VolumeId id : volume_ids_) {
+      const VolumeState* volume = state_.find_volume(id);
+      if (volume != nullptr &&
+          (volume->record.is_fence_pending() || volume->record.is_renewal_pending())) {
+        return wait_or_fail(is_expired, [&] { return describe_pending_fence(state_, *volume); });
+      }
+    }
+    return Result<>{};
+  }
+
+  void fill_reply(proto::AdminReply& reply) const override {
+    for (const VolumeId id : volume_ids_) {
+      if (const VolumeState* volume = state_.find_volume(id)) {
+        *reply.add_volumes() = make_volume_info(state_, *volume, /*with_groups=*/false);
+      }
+    }
+  }
+
+ private:
+  void free_volume(VolumeState& volume) {
+    if (volume.record.standby_gateway() == gateway_.name) {
+      abort_migration(state_, volume);
+    } else if (volume.record.gateway() == gateway_.name) {
+      if (is_migrating(volume)) {
+        finish_migration(state_, volume);
+      } else {
+        revoke_attachment(state_, volume);
+      }
+    }
+    for (const auto& [name, stored] : volume.snapshots) {
+      if (const auto entry = std::ranges::find(stored.gateways(), gateway_.name);
+          entry != stored.gateways().end()) {
+        proto::SnapshotRecord snapshot = stored;
+        snapshot.mutable_gateways()->DeleteSubrange(
+            static_cast<int>(entry - stored.gateways().begin()), 1);
+        state_.put_snapshot(volume, snapshot);
+      }
+    }
+  }
+
+  GatewayState& gateway_;
+  bool is_removal_;
+  bool is_started_ = false;
+  std::vector<VolumeId> volume_ids_;
+};
+
+}  // namespace
+
+Result<AdminTasks> plan_migration(const AdminContext& context, const Request& request) {
+  ClusterState& state = context.state;
+  const auto volumes = find_ready_volumes(state, request.names());
+  if (!volumes) {
+    return tl::unexpected(volumes.error());
+  }
+  if (request.action() == Request::START) {
+    if (const auto gateway = find_registered_gateway(state, request.gateway()); !gateway) {
+      return tl::unexpected(gateway.error());
+    }
+  }
+  AdminTasks tasks;
+  std::set<const VolumeState*> first_peers;
+  for (VolumeState* volume : *volumes) {
+    if (Result<> allowed = check_migration(state, *volume, request); !allowed) {
+      return tl::unexpected(allowed.error());
+    }
+    if (first_peers.insert(state.list_epoch_peers(*volume).front()).second) {
+      tasks.push_back(std::make_unique<MigrationTask>(context, *volume, request));
+    }
+  }
+  return tasks;
+}
+
+Result<AdminTasks> plan_gateway_fence(const AdminContext& context,
+                                      const proto::FenceGateway& request) {
+  return find_registered_gateway(context.state, request.name())
+      .and_then([&](GatewayState* gateway) -> Result<AdminTasks> {
+        if (request.remove() && gateway->is_up()) {
+          return make_error(ErrorCode::kFailedPrecondition,
+                            "gateway '{}' is running; stop it before removing it", gateway->name);
+        }
+        AdminTasks tasks;
+        tasks.push_back(std::make_unique<FenceGatewayTask>(context, *gateway, request.remove()));
+        return tasks;
+      });
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,225 @@
+#include "manager/tasks/node_tasks.h"
+
+#include <set>
+
+#include "manager/state/names.h"
+
+namespace steadydisk {
+namespace {
+
+using Action = proto::ChangeNodes::Action;
+using Nodes = std::vector<NodeState*>;
+
+constexpr std::chrono::seconds kMaxMaintenanceDuration = 24h;
+// Leaves the remaining nodes some space for the rebuild of a failed one.
+constexpr double kMaxFractionAfterDrain = 0.9;
+
+// A removed node is found only if `includes_removed` and no later node has its name.
+Result<Nodes> find_nodes(ClusterState& state,
+                         const google::protobuf::RepeatedPtrField<std::string>& names,
+                         bool includes_removed = false) {
+  if (Result<> valid = validate_name_list({names.begin(), names.end()}); !valid) {
+    return tl::unexpected(valid.error());
+  }
+  Nodes nodes;
+  for (const std::string& name : names) {
+    NodeState* found = nullptr;
+    for (NodeState& node : state.get_nodes()) {
+      const bool is_listed =
+          !node.record.is_replaced() || (includes_removed && node.record.is_removed());
+      if (is_listed && node.record.name() == name) {
+        found = &node;
+      }
+    }
+    if (found == nullptr) {
+      return make_error(ErrorCode::kNotFound, "node '{}' does not exist", name);
+    }
+    nodes.push_back(found);
+  }
+  return nodes;
+}
+
+Result<> check_drain(const ClusterState& state, const Nodes& nodes) {
+  std::set<std::string_view> remaining_hosts;
+  uint64_t used_bytes = 0;
+  uint64_t remaining_capacity_bytes = 0;
+  for (const NodeState& node : state.get_nodes()) {
+    if (!node.is_up()) {
+      continue;
+    }
+    used_bytes += node.statistics.used_bytes();
+    if (!node.record.is_draining() && std::ranges::count(nodes, &node) == 0) {
+      remaining_hosts.insert(node.record.host());
+      remaining_capacity_bytes += node.record.capacity_bytes();
+    }
+  }
+  if (std::ranges::all_of(nodes, [](const NodeState* node) { return node->group_ids.empty(); })) {
+    return {};
+  }
+  if (remaining_hosts.size() < kReplicaCount) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the drain would leave {} hosts that are up, and three copies need {}",
+                      remaining_hosts.size(), kReplicaCount);
+  }
+  if (const double fraction =
+          static_cast<double>(used_bytes) / static_cast<double>(remaining_capacity_bytes);
+      fraction > kMaxFractionAfterDrain) {
+    return make_error(ErrorCode::kNoSpace,
+                      "the drain would fill the remaining nodes to {:.0f}%, and the limit is "
+                      "{:.0f}% (used_bytes={} remaining_capacity_bytes={})",
+                      100 * fraction, 100 * kMaxFractionAfterDrain, used_bytes,
+                      remaining_capacity_bytes);
+  }
+  return {};
+}
+
+Result<> check_removal(const NodeState& node) {
+  if (!node.group_ids.empty()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "node '{}' still holds copies of {} groups; {}", node.record.name(),
+                      node.group_ids.size(),
+                      node.is_up() ? "drain it first" : "wait until they are rebuilt elsewhere");
+  }
+  if (!node.unknown_member_ids.empty()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "node '{}' holds {} replicas that the catalog does not know",
+                      node.record.name(), node.unknown_member_ids.size());
+  }
+  return {};
+}
+
+Result<> check_change(const ClusterState& state, const Nodes& nodes,
+                      const proto::ChangeNodes& request) {
+  switch (request.action()) {
+    case proto::ChangeNodes::RESUME:
+      return {};
+    case proto::ChangeNodes::DRAIN:
+      return check_drain(state, nodes);
+    case proto::ChangeNodes::START_MAINTENANCE:
+      if (request.maintenance_seconds() == 0 ||
+          std::cmp_greater(request.maintenance_seconds(), kMaxMaintenanceDuration.count())) {
+        return make_error(ErrorCode::kInvalidArgument, "maintenance_seconds={} is not in 1..{}",
+                          request.maintenance_seconds(), kMaxMaintenanceDuration.count());
+      }
+      return {};
+    case proto::ChangeNodes::REMOVE:
+      for (const NodeState* node : nodes) {
+        if (Result<> allowed = check_removal(*node); !allowed) {
+          return allowed;
+        }
+      }
+      return {};
+    default:
+      return make_error(ErrorCode::kUnsupportedVersion, "this manager does not know action={}",
+                        static_cast<int>(request.action()));
+  }
+}
+
+class ChangeNodeTask final : public AdminTask {
+ public:
+  ChangeNodeTask(const AdminContext& context, NodeState& node, const proto::ChangeNodes& request)
+      : AdminTask(context, node.record.name()),
+        node_(node),
+        action_(request.action()),
+        maintenance_seconds_(static_cast<int64_t>(request.maintenance_seconds())) {}
+
+  Outcome advance_task(bool is_expired) override {
+    if (action_ == proto::ChangeNodes::REMOVE) {
+      return check_removal(node_).map([&] { context_.nodes.remove_node(node_); });
+    }
+    if (!std::exchange(is_recorded_, true)) {
+      record_mode();
+    }
+    if (action_ != proto::ChangeNodes::START_MAINTENANCE || !node_.is_up() ||
+        node_.primary_count == 0) {
+      return Result<>{};
+    }
+    return wait_or_fail(is_expired, [&] {
+      return fmt::format(
+          "node '{}' is in maintenance, but still leads {} groups in which no other copy is ready",
+          get_subject(), node_.primary_count);
+    });
+  }
+
+ private:
+  void record_mode() {
+    proto::NodeRecord& record = node_.record;
+    if (action_ == proto::ChangeNodes::DRAIN) {
+      record.set_is_draining(true);
+    } else if (action_ == proto::ChangeNodes::START_MAINTENANCE) {
+      record.set_maintenance_end_unix_seconds(context_.get_unix_seconds() + maintenance_seconds_);
+    } else {
+      record.clear_is_draining();
+      record.clear_maintenance_end_unix_seconds();
+    }
+    state_.get_writer().put_record(record);
+  }
+
+  NodeState& node_;  // Nodes are never erased.
+  Action action_;
+  int64_t maintenance_seconds_;
+  bool is_recorded_ = false;
+};
+
+// Without a primary, nothing shows whether a member has missed entries.
+bool survives_stop(const ClusterState& state, const proto::GroupRecord& group, const Nodes& nodes) {
+  const GroupHealth health = assess_group(state, group);
+  int remaining_count = 0;
+  for (int index = 0; index < group.voters_size(); ++index) {
+    const NodeState& node = state.get_node(group.voters(index).node_id());
+    remaining_count +=
+        static_cast<int>(health.voters[index].condition == MemberCondition::kComplete &&
+                         !node.is_late && std::ranges::count(nodes, &node) == 0);
+  }
+  return health.has_primary() && remaining_count >= 2;
+}
+
+}  // namespace
+
+Result<AdminTasks> plan_node_change(const AdminContext& context,
+                                    const proto::ChangeNodes& request) {
+  const bool is_removal = request.action() == proto::ChangeNodes::REMOVE;
+  return find_nodes(context.state, request.names(), is_removal).and_then([&](const Nodes& nodes) {
+    return check_change(context.state, nodes, request).map([&] {
+      AdminTasks tasks;
+      for (NodeState* node : nodes) {
+        tasks.push_back(std::make_unique<ChangeNodeTask>(context, *node, request));
+      }
+      return tasks;
+    });
+  });
+}
+
+Result<> check_node_stop(ClusterState& state, const proto::CheckNodeStop& request) {
+  return find_nodes(state, request.names()).and_then([&](const Nodes& nodes) -> Result<> {
+    std::set<GroupId> group_ids;
+    std::set<std::string> volume_names;
+    for (const NodeState* node : nodes) {
+      for (const GroupId id : node->group_ids) {
+        const GroupEntry& group = *state.find_group(id);
+        if (group.volume->record.is_ready() && !survives_stop(state, group.record, nodes)) {
+          group_ids.insert(id);
+          volume_names.insert(group.volume->record.name());
+        }
+      }
+    }
+    if (group_ids.empty()) {
+      return {};
+    }
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "without {}, {} groups would have fewer than two complete, reachable copies, "
+                      "in volumes {}",
+                      format_name_list({request.names().begin(), request.names().end()}),
+                      group_ids.size(),
+                      format_name_list({volume_names.begin(), volume_names.end()}));
+  });
+}
+
+std::string_view get_node_mode(const NodeState& node) {
+  if (node.record.is_draining()) {
+    return node.group_ids.empty() ? "drained" : "draining";
+  }
+  return node.is_in_maintenance() ? "maintenance" : "active";
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "manager/tasks/admin_task.h"
+
+namespace steadydisk {
+
+// Validates the whole request before any task changes a node.
+Result<AdminTasks> plan_node_change(const AdminContext& context, const proto::ChangeNodes& request);
+
+// Fails, naming the cause, unless every group keeps two complete copies without the named nodes.
+Result<> check_node_stop(ClusterState& state, const proto::CheckNodeStop& request);
+
+// "active", "maintenance", "draining" or "drained".
+std::string_view get_node_mode(const NodeState& node);
+
+}  // namespace steadydisk

@@ -1,0 +1,150 @@
+#include "manager/tasks/revert_tasks.h"
+
+#include <map>
+
+#include "manager/state/attachment_state.h"
+#include "manager/state/names.h"
+#include "manager/state/volume_guards.h"
+#include "manager/tasks/listing.h"
+
+namespace steadydisk {
+namespace {
+
+Result<> check_revertible(const VolumeState& volume) {
+  const proto::VolumeRecord& record = volume.record;
+  if (!record.gateway().empty()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "volume '{}' is attached to gateway '{}'; detach it first", record.name(),
+                      record.gateway());
+  }
+  if (record.has_origin()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "volume '{}' is a clone whose copy has not ended", record.name());
+  }
+  if (record.target_size_bytes() != 0) {
+    return make_error(ErrorCode::kFailedPrecondition, "volume '{}' is being resized",
+                      record.name());
+  }
+  // A revert may replace an unfinished one.
+  return record.has_revert() ? Result<>{} : check_volume_is_idle(volume);
+}
+
+// Reverts volumes of one consistency group. They start in one transaction.
+class RevertTask final : public AdminTask {
+ public:
+  RevertTask(const AdminContext& context, std::string subject,
+             std::vector<proto::SnapshotRecord> snapshots, uint64_t request_id)
+      : AdminTask(context, std::move(subject)),
+        snapshots_(std::move(snapshots)),
+        request_id_(request_id) {}
+
+  Outcome advance_task(bool is_expired) override {
+    for (const proto::SnapshotRecord& snapshot : snapshots_) {
+      const VolumeState* volume = state_.find_volume(snapshot.volume_id());
+      if (volume == nullptr || !volume->snapshots.contains(snapshot.name()) ||
+          volume->snapshots.at(snapshot.name()).id() != snapshot.id()) {
+        return fail_as_deleted();
+      }
+      if (Result<> revertible = check_revertible(*volume); !revertible) {
+        return revertible;
+      }
+      // A group that has yet to cut a snapshot would cut it in the middle of the revert.
+      for (const auto& [name, other] : volume->snapshots) {
+        if (!other.is_ready()) {
+          return wait_or_fail(is_expired, [&, &pending_name = name] {
+            return fmt::format("snapshot '{}@{}' is pending", volume->record.name(), pending_name);
+          });
+        }
+      }
+    }
+    state_.get_writer().reserve_changes(snapshots_.size());
+    for (const proto::SnapshotRecord& snapshot : snapshots_) {
+      start_revert(*state_.find_volume(snapshot.volume_id()), snapshot);
+    }
+    return Result<>{};
+  }
+
+ private:
+  void start_revert(VolumeState& volume, const proto::SnapshotRecord& snapshot) {
+    proto::VolumeRecord& record = volume.record;
+    if (record.has_revert() && record.revert().name() == snapshot.name()) {
+      return;
+    }
+    record.mutable_revert()->set_volume_id(record.id());
+    record.mutable_revert()->set_name(snapshot.name());
+    record.set_revert_request_id(request_id_);
+    record.set_grant(record.grant() + 1);
+    request_fence(state_, volume);
+  }
+
+  std::vector<proto::SnapshotRecord> snapshots_;
+  uint64_t request_id_;
+};
+
+Result<std::vector<proto::SnapshotName>> select_snapshots(ClusterState& state,
+                                                          const proto::SnapshotSelection& request) {
+  std::vector<proto::SnapshotName> names(request.names().begin(), request.names().end());
+  if (names.empty() == request.consistency_group().empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "name either single snapshots, or one snapshot of a consistency group");
+  }
+  for (const VolumeState* volume : state.list_consistency_group(request.consistency_group())) {
+    proto::SnapshotName& name = names.emplace_back();
+    name.set_volume(volume->record.name());
+    name.set_snapshot(request.snapshot());
+  }
+  if (names.empty()) {
+    return make_error(ErrorCode::kNotFound, "consistency group '{}' does not exist",
+                      request.consistency_group());
+  }
+  std::vector<std::string> volume_names;
+  std::ranges::transform(names, std::back_inserter(volume_names), &proto::SnapshotName::volume);
+  return validate_name_list(volume_names).map([&] { return std::move(names); });
+}
+
+}  // namespace
+
+Result<AdminTasks> plan_revert(const AdminContext& context, const proto::SnapshotSelection& request,
+                               uint64_t request_id, proto::AdminReply& reply) {
+  ClusterState& state = context.state;
+  const auto names = select_snapshots(state, request);
+  if (!names) {
+    return tl::unexpected(names.error());
+  }
+  // By the id of the consistency group's first volume.
+  std::map<VolumeId, std::vector<proto::SnapshotRecord>> cuts;
+  for (const proto::SnapshotName& name : *names) {
+    const auto snapshot = find_ready_snapshot(state, name.volume(), name.snapshot());
+    if (!snapshot) {
+      return tl::unexpected(snapshot.error());
+    }
+    VolumeState& volume = *state.find_volume(name.volume());
+    *reply.add_snapshots() = make_snapshot_info(volume, **snapshot);
+    if (request_id != 0 && volume.record.revert_request_id() == request_id) {
+      continue;
+    }
+    if (Result<> revertible = check_revertible(volume); !revertible) {
+      return tl::unexpected(revertible.error());
+    }
+    auto& cut = cuts[state.list_epoch_peers(volume).front()->record.id()];
+    cut.push_back(**snapshot);
+    if (!request.consistency_group().empty() &&
+        (cut.back().epoch() != cut.front().epoch() ||
+         cut.back().create_request_id() != cut.front().create_request_id())) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "snapshot '{}@{}' was not taken together with the rest of consistency "
+                        "group '{}'; name each snapshot to revert to them all the same",
+                        name.volume(), name.snapshot(), request.consistency_group());
+    }
+  }
+  AdminTasks tasks;
+  for (auto& [id, cut] : cuts) {
+    std::string subject =
+        state.find_volume(cut.front().volume_id())->record.name() + "@" + cut.front().name();
+    tasks.push_back(
+        std::make_unique<RevertTask>(context, std::move(subject), std::move(cut), request_id));
+  }
+  return tasks;
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "manager/tasks/admin_task.h"
+
+namespace steadydisk {
+
+// Starts the revert of detached volumes, and replies once the catalog has recorded it. The groups
+// then do the work, whichever manager leads. It validates the whole request first, and lists
+// the snapshots in `reply`.
+Result<AdminTasks> plan_revert(const AdminContext& context, const proto::SnapshotSelection& request,
+                               uint64_t request_id, proto::AdminReply& reply);
+
+}  // namespace steadydisk

@@ -1,0 +1,106 @@
+#include "manager/tasks/snapshot_protection.h"
+
+#include <absl/strings/str_split.h>
+
+#include "manager/state/volume_copy.h"
+#include "manager/tasks/listing.h"
+
+namespace steadydisk {
+namespace {
+
+using Hold = proto::SnapshotRecord::Hold;
+
+// Outlasts a manager failover. A renewal writes the catalog only after half of it.
+constexpr int64_t kHoldSeconds = 60;
+
+// Empty if there is none.
+std::string describe_reader(const LeaderContext& context, const VolumeState& volume,
+                            const proto::SnapshotRecord& snapshot) {
+  const int64_t now = context.get_unix_seconds();
+  if (std::ranges::any_of(snapshot.holds(),
+                          [&](const Hold& hold) { return hold.expiry_unix_seconds() > now; })) {
+    return "an export or a diff";
+  }
+  for (const std::string& name : volume.gateway_names) {
+    const GatewayState& gateway = *context.state.find_gateway(name);
+    for (const proto::OpenSnapshot& open : gateway.heartbeat.open_snapshots()) {
+      if (gateway.is_up() && open.volume_id() == snapshot.volume_id() &&
+          open.epoch() == snapshot.epoch()) {
+        return fmt::format("an NBD client of gateway '{}'", name);
+      }
+    }
+  }
+  return "";
+}
+
+}  // namespace
+
+Result<> check_snapshot_deletable(const LeaderContext& context, const VolumeState& volume,
+                                  const proto::SnapshotRecord& snapshot, bool ignores_readers) {
+  const auto refuse = [&](std::string_view cause) {
+    return make_error(ErrorCode::kFailedPrecondition, "snapshot '{}@{}' {}", volume.record.name(),
+                      snapshot.name(), cause);
+  };
+  if (snapshot.is_protected()) {
+    return refuse("is protected; unprotect it first");
+  }
+  if (!snapshot.gateways().empty()) {
+    return refuse(
+        fmt::format("is attached to gateway '{}'; detach it first", snapshot.gateways(0)));
+  }
+  if (volume.record.import_state().base_snapshot() == snapshot.name()) {
+    return refuse("is the base of an unfinished import");
+  }
+  if (Result<> unreferenced = check_snapshot_is_unreferenced(context.state, snapshot);
+      !unreferenced) {
+    return unreferenced;
+  }
+  if (const std::string reader = describe_reader(context, volume, snapshot);
+      !reader.empty() && !ignores_readers) {
+    return refuse(fmt::format("is being read by {}; wait for it, or use --force", reader));
+  }
+  return {};
+}
+
+void update_snapshot_hold(const LeaderContext& context, VolumeState& volume,
+                          const std::string& snapshot_name, uint64_t holder_id, bool is_held) {
+  proto::SnapshotRecord& snapshot = volume.snapshots.at(snapshot_name);
+  const int64_t now = context.get_unix_seconds();
+  auto& holds = *snapshot.mutable_holds();
+  if (is_held && std::ranges::any_of(holds, [&](const Hold& hold) {
+        return hold.holder_id() == holder_id && hold.expiry_unix_seconds() > now + kHoldSeconds / 2;
+      })) {
+    return;
+  }
+  holds.erase(std::remove_if(holds.begin(), holds.end(),
+                             [&](const Hold& hold) {
+                               return hold.holder_id() == holder_id ||
+                                      hold.expiry_unix_seconds() <= now;
+                             }),
+              holds.end());
+  if (is_held) {
+    Hold& hold = *holds.Add();
+    hold.set_holder_id(holder_id);
+    hold.set_expiry_unix_seconds(now + kHoldSeconds);
+  }
+  context.state.get_writer().put_record(snapshot);
+}
+
+Result<> protect_snapshots(const LeaderContext& context, const proto::ProtectSnapshots& request) {
+  std::vector<proto::SnapshotRecord> snapshots;
+  for (const std::string& name : request.names()) {
+    const std::pair<std::string, std::string> parts = absl::StrSplit(name, absl::MaxSplits('@', 1));
+    const auto snapshot = find_ready_snapshot(context.state, parts.first, parts.second);
+    if (!snapshot) {
+      return tl::unexpected(snapshot.error());
+    }
+    snapshots.push_back(**snapshot);
+  }
+  for (proto::SnapshotRecord& snapshot : snapshots) {
+    snapshot.set_is_protected(request.is_protected());
+    context.state.put_snapshot(*context.state.find_volume(snapshot.volume_id()), snapshot);
+  }
+  return {};
+}
+
+}  // namespace steadydisk

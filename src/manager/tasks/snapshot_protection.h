@@ -1,0 +1,19 @@
+#pragma once
+
+#include "manager/server/leader_context.h"
+
+namespace steadydisk {
+
+// Fails with the reason if the snapshot is protected, attached, the base of an import or, unless
+// `ignores_readers`, being read. A reader whose snapshot is deleted all the same gets an error, so
+// this check may depend on clocks and heartbeats.
+Result<> check_snapshot_deletable(const LeaderContext& context, const VolumeState& volume,
+                                  const proto::SnapshotRecord& snapshot, bool ignores_readers);
+
+// Adds, renews or removes the hold of `holder_id`.
+void update_snapshot_hold(const LeaderContext& context, VolumeState& volume,
+                          const std::string& snapshot_name, uint64_t holder_id, bool is_held);
+
+Result<> protect_snapshots(const LeaderContext& context, const proto::ProtectSnapshots& request);
+
+}  // namespace steadydisk

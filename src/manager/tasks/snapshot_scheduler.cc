@@ -1,0 +1,243 @@
+#include "manager/tasks/snapshot_scheduler.h"
+
+#include <absl/time/time.h>
+#include <spdlog/spdlog.h>
+
+#include "manager/state/names.h"
+#include "manager/tasks/listing.h"
+#include "manager/tasks/snapshot_protection.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr Duration kCheckInterval = 250ms;
+constexpr Duration kRetryDelay = 30s;
+constexpr size_t kMaxScheduleCount = 1000;
+constexpr int kMaxListedVolumes = 1000;
+constexpr uint64_t kMaxIntervalSeconds = uint64_t{366} * 24 * 3600;
+constexpr uint32_t kMaxKeepCount = 1000;
+constexpr size_t kMaxErrorLength = 1000;
+
+// The latest time at or before `now` at which the schedule was due.
+int64_t find_due_time(const proto::Schedule& schedule, int64_t now) {
+  const auto interval = static_cast<int64_t>(schedule.interval_seconds());
+  const int64_t phase = (now - static_cast<int64_t>(schedule.offset_seconds())) % interval;
+  return now - (phase + interval) % interval;
+}
+
+std::string make_snapshot_name(const std::string& schedule_name, int64_t due_time) {
+  return schedule_name +
+         absl::FormatTime("-%Y%m%d-%H%M%S", absl::FromUnixSeconds(due_time), absl::UTCTimeZone());
+}
+
+Result<> validate_schedule(ClusterState& state, const proto::Schedule& schedule) {
+  if (schedule.interval_seconds() == 0 || schedule.interval_seconds() > kMaxIntervalSeconds ||
+      schedule.offset_seconds() >= schedule.interval_seconds()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "interval_seconds={} must be from 1 to {}, and above offset_seconds={}",
+                      schedule.interval_seconds(), kMaxIntervalSeconds, schedule.offset_seconds());
+  }
+  if (schedule.keep_count() == 0 || schedule.keep_count() > kMaxKeepCount) {
+    return make_error(ErrorCode::kInvalidArgument, "keep_count={} must be from 1 to {}",
+                      schedule.keep_count(), kMaxKeepCount);
+  }
+  if (schedule.volumes_size() > kMaxListedVolumes) {
+    return make_error(ErrorCode::kInvalidArgument, "a schedule names at most {} volumes, found {}",
+                      kMaxListedVolumes, schedule.volumes_size());
+  }
+  if (const std::string& group = schedule.consistency_group();
+      !group.empty() && state.list_consistency_group(group).empty()) {
+    return make_error(ErrorCode::kNotFound, "consistency group '{}' does not exist", group);
+  }
+  for (const std::string& name : schedule.volumes()) {
+    if (const Result<VolumeState*> volume = find_ready_volume(state, name); !volume) {
+      return tl::unexpected(volume.error());
+    }
+  }
+  return validate_name("schedule", schedule.name()).and_then([&] {
+    return validate_name("snapshot", make_snapshot_name(schedule.name(), 0));
+  });
+}
+
+// Omits the volumes that have been deleted since the schedule was set.
+std::vector<VolumeState*> list_scheduled_volumes(ClusterState& state,
+                                                 const proto::Schedule& schedule) {
+  if (!schedule.consistency_group().empty()) {
+    return state.list_consistency_group(schedule.consistency_group());
+  }
+  const absl::btree_set<std::string> names(schedule.volumes().begin(), schedule.volumes().end());
+  std::vector<VolumeState*> volumes;
+  if (names.empty()) {
+    for (const auto& [name, volume] : state.get_volumes()) {
+      volumes.push_back(volume);
+    }
+  }
+  for (const std::string& name : names) {
+    if (VolumeState* volume = state.find_volume(name)) {
+      volumes.push_back(volume);
+    }
+  }
+  return volumes;
+}
+
+void add_name(const VolumeState& volume, const std::string& snapshot,
+              proto::SnapshotSelection& selection) {
+  proto::SnapshotName& name = *selection.add_names();
+  name.set_volume(volume.record.name());
+  name.set_snapshot(snapshot);
+}
+
+}  // namespace
+
+SnapshotScheduler::SnapshotScheduler(const LeaderContext& context, Executor executor)
+    : context_(context), executor_(std::move(executor)), timer_(context.runtime.loop) {}
+
+void SnapshotScheduler::load_schedules(const std::vector<proto::Schedule>& schedules) {
+  for (const proto::Schedule& schedule : schedules) {
+    entries_[schedule.name()].record = schedule;
+    if (!schedule.last_error().empty()) {
+      context_.state.get_failed_schedules().insert(schedule.name());
+    }
+  }
+  timer_.start(kCheckInterval, [this] { check_schedules(); });
+}
+
+Result<> SnapshotScheduler::change_schedules(const proto::ChangeSchedules& request,
+                                             proto::AdminReply& reply) {
+  if (request.has_set_schedule()) {
+    if (Result<> result = set_schedule(request.set_schedule()); !result) {
+      return result;
+    }
+  } else if (!request.delete_name().empty()) {
+    const auto node = entries_.extract(request.delete_name());
+    if (!node) {
+      return make_error(ErrorCode::kNotFound, "schedule '{}' does not exist",
+                        request.delete_name());
+    }
+    context_.state.get_writer().erase_record(node.mapped().record);
+    context_.state.get_failed_schedules().erase(node.key());
+  }
+  for (const auto& [name, entry] : entries_) {
+    *reply.add_schedules() = entry.record;
+  }
+  return {};
+}
+
+Result<> SnapshotScheduler::set_schedule(const proto::Schedule& schedule) {
+  if (entries_.size() >= kMaxScheduleCount && !entries_.contains(schedule.name())) {
+    return make_error(ErrorCode::kFailedPrecondition, "the cluster already has {} schedules",
+                      entries_.size());
+  }
+  return validate_schedule(context_.state, schedule).map([&] {
+    Entry& entry = entries_[schedule.name()];
+    const proto::Schedule previous = std::exchange(entry.record, schedule);
+    // Setting the same times again must not skip a run that is due.
+    const bool has_same_times = previous.interval_seconds() == schedule.interval_seconds() &&
+                                previous.offset_seconds() == schedule.offset_seconds();
+    entry.record.set_next_run_unix_seconds(
+        has_same_times ? previous.next_run_unix_seconds()
+                       : find_due_time(schedule, context_.get_unix_seconds()) +
+                             static_cast<int64_t>(schedule.interval_seconds()));
+    entry.record.set_last_run_unix_seconds(previous.last_run_unix_seconds());
+    entry.record.set_last_error(previous.last_error());
+    entry.retry_time = {};
+    context_.state.get_writer().put_record(entry.record);
+    timer_.start(kCheckInterval, [this] { check_schedules(); });
+  });
+}
+
+void SnapshotScheduler::check_schedules() {
+  const int64_t now = context_.get_unix_seconds();
+  for (auto& [name, entry] : entries_) {
+    const int64_t remaining_seconds = entry.record.next_run_unix_seconds() - now;
+    // The second case follows a run under a clock that was far ahead.
+    const bool is_due =
+        remaining_seconds <= 0 ||
+        remaining_seconds > 2 * static_cast<int64_t>(entry.record.interval_seconds());
+    if (is_due && !entry.is_running && context_.get_time() >= entry.retry_time) {
+      start_run(entry, find_due_time(entry.record, now));
+    }
+  }
+  if (!entries_.empty()) {
+    timer_.start(kCheckInterval, [this] { check_schedules(); });
+  }
+}
+
+// Retention also follows a failed creation. It counts only ready snapshots, so a volume that gets
+// no new one loses no old one.
+void SnapshotScheduler::start_run(Entry& entry, int64_t due_time) {
+  entry.is_running = true;
+  const auto execute_request = [this, &entry](const proto::AdminRequest& request, auto on_done) {
+    if (request.create_snapshots().names().empty() && request.delete_snapshots().names().empty()) {
+      on_done(Result<>());
+    } else {
+      executor_(request, entry.lifetime.bind(std::move(on_done)));
+    }
+  };
+  execute_request(
+      make_creation(entry.record, due_time), [=, this, &entry](const Result<>& created) {
+        execute_request(make_deletion(entry.record), [=, this, &entry](const Result<>& deleted) {
+          finish_run(entry, due_time, created ? deleted : created);
+        });
+      });
+}
+
+void SnapshotScheduler::finish_run(Entry& entry, int64_t due_time, const Result<>& result) {
+  proto::Schedule& record = entry.record;
+  entry.is_running = false;
+  if (result) {
+    record.set_last_run_unix_seconds(due_time);
+    record.set_next_run_unix_seconds(find_due_time(record, due_time) +
+                                     static_cast<int64_t>(record.interval_seconds()));
+    record.clear_last_error();
+    context_.state.get_failed_schedules().erase(record.name());
+  } else {
+    context_.state.get_failed_schedules().insert(record.name());
+    record.set_last_error(result.error().message.substr(0, kMaxErrorLength));
+    spdlog::warn("schedule '{}' failed: {}", record.name(), record.last_error());
+    entry.retry_time =
+        context_.get_time() +
+        std::min<Duration>(kRetryDelay, std::chrono::seconds(record.interval_seconds()));
+  }
+  context_.state.get_writer().put_record(record);
+}
+
+proto::AdminRequest SnapshotScheduler::make_creation(const proto::Schedule& schedule,
+                                                     int64_t due_time) const {
+  proto::AdminRequest request;
+  proto::SnapshotSelection& selection = *request.mutable_create_snapshots();
+  selection.set_schedule(schedule.name());
+  const std::string name = make_snapshot_name(schedule.name(), due_time);
+  for (const VolumeState* volume : list_scheduled_volumes(context_.state, schedule)) {
+    const auto existing = volume->snapshots.find(name);
+    if (volume->record.is_ready() &&
+        (existing == volume->snapshots.end() || !existing->second.is_ready())) {
+      add_name(*volume, name, selection);
+    }
+  }
+  return request;
+}
+
+// A snapshot that cannot be deleted now is left for a later run.
+proto::AdminRequest SnapshotScheduler::make_deletion(const proto::Schedule& schedule) const {
+  proto::AdminRequest request;
+  std::vector<const proto::SnapshotRecord*> snapshots;
+  for (const VolumeState* volume : list_scheduled_volumes(context_.state, schedule)) {
+    snapshots.clear();
+    for (const auto& [name, snapshot] : volume->snapshots) {
+      if (snapshot.is_ready() && snapshot.schedule() == schedule.name()) {
+        snapshots.push_back(&snapshot);
+      }
+    }
+    std::ranges::sort(snapshots, std::greater(), &proto::SnapshotRecord::epoch);
+    for (size_t index = schedule.keep_count(); index < snapshots.size(); ++index) {
+      if (check_snapshot_deletable(context_, *volume, *snapshots[index],
+                                   /*ignores_readers=*/false)) {
+        add_name(*volume, snapshots[index]->name(), *request.mutable_delete_snapshots());
+      }
+    }
+  }
+  return request;
+}
+
+}  // namespace steadydisk

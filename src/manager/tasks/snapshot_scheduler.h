@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "manager/server/leader_context.h"
+
+namespace steadydisk {
+
+// Takes the snapshots of the schedules, and deletes those beyond each one's keep_count.
+//
+// A snapshot is named after the time at which it was due, and a run is recorded only once it has
+// succeeded for every volume. So any leader can repeat a run, which then does only what is missing.
+class SnapshotScheduler {
+ public:
+  // Runs an administrative request. The callback may run inside the call.
+  using Executor = Callback<const proto::AdminRequest&, Callback<Result<>>>;
+
+  SnapshotScheduler(const LeaderContext& context, Executor executor);
+
+  void load_schedules(const std::vector<proto::Schedule>& schedules);
+  Result<> change_schedules(const proto::ChangeSchedules& request, proto::AdminReply& reply);
+
+ private:
+  struct Entry {
+    proto::Schedule record;
+    Instant retry_time;
+    bool is_running = false;
+    Lifetime lifetime;
+  };
+
+  Result<> set_schedule(const proto::Schedule& schedule);
+  void check_schedules();
+  void start_run(Entry& entry, int64_t due_time);
+  void finish_run(Entry& entry, int64_t due_time, const Result<>& result);
+  proto::AdminRequest make_creation(const proto::Schedule& schedule, int64_t due_time) const;
+  proto::AdminRequest make_deletion(const proto::Schedule& schedule) const;
+
+  const LeaderContext& context_;
+  Executor executor_;
+  std::map<std::string, Entry> entries_;
+  Timer timer_;
+};
+
+}  // namespace steadydisk

@@ -1,0 +1,447 @@
+#include "manager/tasks/snapshot_tasks.h"
+
+#include <map>
+
+#include "base/rare_path.h"
+#include "manager/state/attachment_state.h"
+#include "manager/state/names.h"
+#include "manager/state/volume_guards.h"
+#include "manager/tasks/backup_requests.h"
+#include "manager/tasks/listing.h"
+#include "manager/tasks/snapshot_protection.h"
+
+namespace steadydisk {
+namespace {
+
+// Below the level at which writes are refused, so that snapshots are refused first.
+constexpr double kMaxUsedFraction = 0.9;
+// A gateway reports within this time that its client has closed a snapshot.
+constexpr Duration kReaderGracePeriod = 1s;
+
+struct SnapshotTarget {
+  std::string volume_name;
+  std::string name;
+  VolumeId volume_id = 0;
+  uint64_t snapshot_id = 0;
+
+  std::string format_name() const { return fmt::format("{}@{}", volume_name, name); }
+
+  // The snapshot of this name, whatever its id and state.
+  const proto::SnapshotRecord* find_by_name(ClusterState& state) const {
+    const VolumeState* volume = state.find_volume(volume_id);
+    if (volume == nullptr) {
+      return nullptr;
+    }
+    const auto found = volume->snapshots.find(name);
+    return found == volume->snapshots.end() ? nullptr : &found->second;
+  }
+  const proto::SnapshotRecord* find_by_id(ClusterState& state) const {
+    const proto::SnapshotRecord* snapshot = find_by_name(state);
+    return snapshot != nullptr && snapshot->id() == snapshot_id ? snapshot : nullptr;
+  }
+};
+
+using SnapshotTargets = std::vector<SnapshotTarget>;
+
+std::vector<std::string> list_names(const SnapshotTargets& targets) {
+  std::vector<std::string> names;
+  std::ranges::transform(targets, std::back_inserter(names), &SnapshotTarget::format_name);
+  return names;
+}
+
+// A target's volume_id is zero if the request names a volume that does not exist.
+Result<SnapshotTargets> select_targets(ClusterState& state,
+                                       const proto::SnapshotSelection& request) {
+  SnapshotTargets targets;
+  if (!request.names().empty()) {
+    if (!request.snapshot().empty() || !request.consistency_group().empty()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "name either single snapshots, or one snapshot of many volumes");
+    }
+    for (const proto::SnapshotName& name : request.names()) {
+      if (Result<> valid = validate_name("snapshot", name.snapshot()); !valid) {
+        return tl::unexpected(valid.error());
+      }
+      const VolumeState* volume = state.find_volume(name.volume());
+      targets.push_back({name.volume(), name.snapshot(), volume ? volume->record.id() : 0});
+    }
+    return validate_name_list(list_names(targets)).map([&] { return std::move(targets); });
+  }
+  const std::string& group = request.consistency_group();
+  if (!group.empty() && state.list_consistency_group(group).empty()) {
+    return make_error(ErrorCode::kNotFound, "consistency group '{}' does not exist", group);
+  }
+  for (const auto& [name, volume] : state.get_volumes()) {
+    if (volume->record.is_ready() &&
+        (group.empty() || volume->record.consistency_group() == group)) {
+      targets.push_back({name, request.snapshot(), volume->record.id()});
+    }
+  }
+  return validate_name("snapshot", request.snapshot()).map([&] { return std::move(targets); });
+}
+
+Result<> check_space(const ClusterState& state, const VolumeState& volume) {
+  for (const GroupEntry& group : volume.groups) {
+    for (const proto::MemberRecord& voter : group.record.voters()) {
+      const NodeState& node = state.get_node(voter.node_id());
+      if (node.is_up() &&
+          (node.statistics.is_full() || node.get_used_fraction() >= kMaxUsedFraction)) {
+        return make_error(ErrorCode::kNoSpace,
+                          "no space for a snapshot of volume '{}': node '{}' is {:.0f}% full",
+                          volume.record.name(), node.record.name(), 100 * node.get_used_fraction());
+      }
+    }
+  }
+  return {};
+}
+
+// Snapshots volumes of one consistency group with one epoch. They become pending together and ready
+// together, so a failover leaves all or none.
+class CreateSnapshotsTask final : public AdminTask {
+ public:
+  CreateSnapshotsTask(const AdminContext& context, SnapshotTargets targets,
+                      const proto::SnapshotSelection& request, uint64_t request_id)
+      : AdminTask(context, format_name_list(list_names(targets), targets.size())),
+        targets_(std::move(targets)),
+        schedule_(request.schedule()),
+        import_grant_(request.import_grant()),
+        request_id_(request_id) {}
+
+  Outcome advance_task(bool is_expired) override {
+    if (revisions_.empty()) {
+      if (Result<> allowed = check_targets(); !allowed) {
+        return allowed;
+      }
+      for (const VolumeState* peer : state_.list_epoch_peers(get_volume(targets_.front()))) {
+        if (peer->record.consistency_group_change() != proto::VolumeRecord::UNCHANGED) {
+          return wait_or_fail(is_expired, [&] {
+            return "the consistency group is changing: " + describe_pending_fence(state_, *peer);
+          });
+        }
+      }
+      record_pending_snapshots();
+    }
+    if (!is_ready_) {
+      Outcome committed = wait_for_groups(is_expired);
+      if (!committed) {
+        return committed;
+      }
+      if (!*committed) {
+        abandon_snapshots();
+        return committed;
+      }
+      record_ready_snapshots();
+    }
+    return finish_after(gateway_wait_, is_expired);
+  }
+
+  void fill_reply(proto::AdminReply& reply) const override {
+    for (const SnapshotTarget& target : targets_) {
+      if (const proto::SnapshotRecord* snapshot = target.find_by_id(state_)) {
+        *reply.add_snapshots() = make_snapshot_info(get_volume(target), *snapshot);
+      }
+    }
+  }
+
+ private:
+  VolumeState& get_volume(const SnapshotTarget& target) const {
+    return *state_.find_volume(target.volume_id);
+  }
+
+  Result<> check_targets() const {
+    for (const SnapshotTarget& target : targets_) {
+      if (state_.find_volume(target.volume_id) == nullptr) {
+        return make_error(ErrorCode::kNotFound, "volume '{}' does not exist", target.volume_name);
+      }
+      if (const auto* existing = target.find_by_name(state_); existing && existing->is_ready()) {
+        return make_error(ErrorCode::kAlreadyExists, "snapshot '{}' already exists",
+                          target.format_name());
+      }
+      if (get_volume(target).record.consistency_group_id() !=
+          get_volume(targets_.front()).record.consistency_group_id()) {
+        return make_error(ErrorCode::kFailedPrecondition,
+                          "volume '{}' has just left its consistency group", target.volume_name);
+      }
+      if (Result<> allowed = check_writer(target).and_then(
+              [&] { return check_space(state_, get_volume(target)); });
+          !allowed) {
+        return allowed;
+      }
+    }
+    return {};
+  }
+
+  // Only the import's own client knows that the volume has its stream's contents.
+  Result<> check_writer(const SnapshotTarget& target) const {
+    return import_grant_ != 0 ? check_import_grant(get_volume(target), import_grant_)
+                              : check_volume_is_idle(get_volume(target));
+  }
+
+  std::string make_identity(const SnapshotTarget& target) const {
+    if (import_grant_ != 0) {
+      return get_volume(target).record.import_state().identity();
+    }
+    const uint64_t high_bits = context_.runtime.random.draw_bits();
+    return fmt::format("{:016x}{:016x}", high_bits, context_.runtime.random.draw_bits());
+  }
+
+  void record_pending_snapshots() {
+    for (SnapshotTarget& target : targets_) {
+      // A pending epoch may have been cut before this request began, so it cannot be reused.
+      if (target.find_by_name(state_) != nullptr) {
+        count_rare_path<"manager.pending_snapshot_superseded">();
+        state_.erase_snapshot(get_volume(target), target.name);
+      }
+      target.snapshot_id = state_.allocate_id();
+    }
+    // Peers without a snapshot get the update too: the gateway stamps their writes with the epoch,
+    // and their groups retain it until they are told that it is not live.
+    const std::vector<VolumeState*> peers = state_.list_epoch_peers(get_volume(targets_.front()));
+    const SnapshotEpoch epoch = peers.front()->record.snapshot_epoch() + 1;
+    state_.get_writer().reserve_changes(peers.size() + targets_.size());
+    for (VolumeState* peer : peers) {
+      peer->record.set_snapshot_epoch(epoch);
+      state_.request_snapshot_update(*peer);
+    }
+    for (const SnapshotTarget& target : targets_) {
+      proto::SnapshotRecord snapshot;
+      snapshot.set_id(target.snapshot_id);
+      snapshot.set_volume_id(target.volume_id);
+      snapshot.set_name(target.name);
+      snapshot.set_epoch(epoch);
+      snapshot.set_size_bytes(get_volume(target).record.size_bytes());
+      snapshot.set_create_request_id(request_id_);
+      snapshot.set_created_unix_seconds(context_.get_unix_seconds());
+      snapshot.set_identity(make_identity(target));
+      snapshot.set_schedule(schedule_);
+      state_.put_snapshot(get_volume(target), snapshot);
+      revisions_.push_back(get_volume(target).snapshot_revision);
+    }
+  }
+
+  Outcome wait_for_groups(bool is_expired) const {
+    for (const SnapshotTarget& target : targets_) {
+      if (target.find_by_id(state_) == nullptr) {
+        return make_error(ErrorCode::kFailedPrecondition,
+                          "snapshot '{}' was abandoned for another request", target.format_name());
+      }
+      if (Result<> allowed = check_writer(target); !allowed) {
+        return allowed;
+      }
+    }
+    for (size_t index = 0; index < targets_.size(); ++index) {
+      const VolumeState& volume = get_volume(targets_[index]);
+      if (!volume.have_groups_committed(GroupEntry::kSnapshots, revisions_[index])) {
+        return wait_or_fail(is_expired, [&] {
+          return fmt::format("volume '{}' was not snapshotted: {}", volume.record.name(),
+                             describe_stalled_volume(state_, volume));
+        });
+      }
+    }
+    return Result<>{};
+  }
+
+  void abandon_snapshots() {
+    for (const SnapshotTarget& target : targets_) {
+      if (target.find_by_id(state_) != nullptr) {
+        state_.erase_snapshot(get_volume(target), target.name);
+      }
+    }
+  }
+
+  void record_ready_snapshots() {
+    is_ready_ = true;
+    state_.get_writer().reserve_changes(targets_.size() * (import_grant_ != 0 ? 2 : 1));
+    for (const SnapshotTarget& target : targets_) {
+      proto::SnapshotRecord snapshot = *target.find_by_id(state_);
+      snapshot.set_is_ready(true);
+      state_.put_snapshot(get_volume(target), snapshot);
+      gateway_wait_.add_gateways(context_, get_volume(target).gateway_names);
+      if (import_grant_ != 0) {
+        get_volume(target).record.clear_import_state();
+        state_.save_volume(get_volume(target));
+      }
+    }
+  }
+
+  SnapshotTargets targets_;
+  std::string schedule_;
+  uint64_t import_grant_;
+  uint64_t request_id_;
+  std::vector<uint64_t> revisions_;  // That the groups of each target must commit.
+  bool is_ready_ = false;
+  GatewayWait gateway_wait_;
+};
+
+// Waits until the gateways export a snapshot that an earlier attempt of the request has taken.
+class ConfirmSnapshotTask final : public AdminTask {
+ public:
+  ConfirmSnapshotTask(const AdminContext& context, const SnapshotTarget& target)
+      : AdminTask(context, target.format_name()) {
+    const VolumeState& volume = *state_.find_volume(target.volume_id);
+    info_ = make_snapshot_info(volume, *target.find_by_name(state_));
+    gateway_wait_.add_gateways(context_, volume.gateway_names);
+  }
+
+  Outcome advance_task(bool is_expired) override { return finish_after(gateway_wait_, is_expired); }
+  void fill_reply(proto::AdminReply& reply) const override { *reply.add_snapshots() = info_; }
+
+ private:
+  proto::SnapshotInfo info_;
+  GatewayWait gateway_wait_;
+};
+
+// Shared by the tasks of one deletion, so that a reader of one snapshot refuses them all.
+class ReaderCheck {
+ public:
+  explicit ReaderCheck(const AdminContext& context)
+      : context_(context), end_time_(context.get_time() + kReaderGracePeriod) {}
+
+  void add_target(const SnapshotTarget& target) { unchecked_targets_.push_back(target); }
+  void skip_check() { unchecked_targets_.clear(); }
+
+  // None while a reader may be about to end. The first outcome is final.
+  AdminTask::Outcome poll_readers(bool is_expired) {
+    while (result_ && !unchecked_targets_.empty()) {
+      const SnapshotTarget& target = unchecked_targets_.back();
+      const proto::SnapshotRecord* snapshot = target.find_by_id(context_.state);
+      const Result<> deletable =
+          snapshot == nullptr
+              ? Result<>()
+              : check_snapshot_deletable(context_, *context_.state.find_volume(target.volume_id),
+                                         *snapshot, /*ignores_readers=*/false);
+      if (!deletable && !is_expired && context_.get_time() < end_time_) {
+        return std::nullopt;
+      }
+      result_ = deletable;
+      unchecked_targets_.pop_back();
+    }
+    return result_;
+  }
+
+ private:
+  const AdminContext& context_;
+  Instant end_time_;
+  SnapshotTargets unchecked_targets_;
+  Result<> result_;
+};
+
+class DeleteSnapshotTask final : public AdminTask {
+ public:
+  DeleteSnapshotTask(const AdminContext& context, SnapshotTarget target,
+                     std::shared_ptr<ReaderCheck> readers)
+      : AdminTask(context, target.format_name()),
+        target_(std::move(target)),
+        readers_(std::move(readers)) {}
+
+  Outcome advance_task(bool is_expired) override {
+    if (Outcome unread = readers_->poll_readers(is_expired); !unread || !*unread) {
+      return unread;
+    }
+    if (const proto::SnapshotRecord* snapshot = target_.find_by_id(state_)) {
+      VolumeState& volume = *state_.find_volume(target_.volume_id);
+      if (Result<> deletable =
+              check_snapshot_deletable(context_, volume, *snapshot, /*ignores_readers=*/true);
+          !deletable) {
+        return deletable;
+      }
+      state_.erase_snapshot(volume, target_.name);
+      gateway_wait_.add_gateways(context_, volume.gateway_names);
+    }
+    return finish_after(gateway_wait_, is_expired);
+  }
+
+  void fill_reply(proto::AdminReply& reply) const override {
+    proto::SnapshotInfo& info = *reply.add_snapshots();
+    info.set_volume(target_.volume_name);
+    info.set_name(target_.name);
+  }
+
+ private:
+  SnapshotTarget target_;
+  std::shared_ptr<ReaderCheck> readers_;
+  GatewayWait gateway_wait_;
+};
+
+}  // namespace
+
+Result<AdminTasks> plan_snapshot_creation(const AdminContext& context,
+                                          const proto::SnapshotSelection& request,
+                                          uint64_t request_id) {
+  ClusterState& state = context.state;
+  Result<SnapshotTargets> targets = select_targets(state, request);
+  if (!targets) {
+    return tl::unexpected(targets.error());
+  }
+  const bool is_for_all = request.names().empty() && request.consistency_group().empty();
+  AdminTasks tasks;
+  // By consistency group, and then by the number of the volume's earlier names in the request.
+  std::map<std::pair<uint64_t, int>, SnapshotTargets> cuts;
+  std::map<VolumeId, int> name_counts;
+  for (SnapshotTarget& target : *targets) {
+    const Result<VolumeState*> volume = find_ready_volume(state, target.volume_name);
+    if (!volume) {
+      return tl::unexpected(volume.error());
+    }
+    const proto::SnapshotRecord* existing = target.find_by_name(state);
+    if (existing == nullptr || !existing->is_ready()) {
+      cuts[{(*volume)->record.consistency_group_id(), name_counts[target.volume_id]++}].push_back(
+          std::move(target));
+    } else if (request_id != 0 && existing->create_request_id() == request_id) {
+      tasks.push_back(std::make_unique<ConfirmSnapshotTask>(context, target));
+    } else if (!is_for_all) {
+      return make_error(ErrorCode::kAlreadyExists, "snapshot '{}' already exists",
+                        target.format_name());
+    }
+  }
+  for (auto& [key, cut] : cuts) {
+    tasks.push_back(
+        std::make_unique<CreateSnapshotsTask>(context, std::move(cut), request, request_id));
+  }
+  return tasks;
+}
+
+Result<AdminTasks> plan_snapshot_deletion(const AdminContext& context,
+                                          const proto::SnapshotSelection& request,
+                                          uint64_t request_id) {
+  ClusterState& state = context.state;
+  Result<SnapshotTargets> targets = select_targets(state, request);
+  if (!targets) {
+    return tl::unexpected(targets.error());
+  }
+  const proto::DeletionRecord* first_attempt = state.find_deletion(request_id);
+  const auto readers = std::make_shared<ReaderCheck>(context);
+  AdminTasks tasks;
+  for (SnapshotTarget& target : *targets) {
+    const proto::SnapshotRecord* snapshot = target.find_by_name(state);
+    if (snapshot == nullptr && first_attempt == nullptr && !request.names().empty()) {
+      return make_error(ErrorCode::kNotFound, "snapshot '{}' does not exist", target.format_name());
+    }
+    if (snapshot == nullptr ||
+        (first_attempt != nullptr && snapshot->id() >= first_attempt->next_id())) {
+      continue;
+    }
+    if (Result<> deletable = check_snapshot_deletable(context, *state.find_volume(target.volume_id),
+                                                      *snapshot, /*ignores_readers=*/true);
+        !deletable) {
+      return tl::unexpected(deletable.error());
+    }
+    target.snapshot_id = snapshot->id();
+    readers->add_target(target);
+    tasks.push_back(std::make_unique<DeleteSnapshotTask>(context, std::move(target), readers));
+  }
+  // A repeated request that has already deleted one of its names has passed the check.
+  if (request.force() || tasks.size() < static_cast<size_t>(request.names_size())) {
+    readers->skip_check();
+  }
+  if (first_attempt == nullptr) {
+    if (tasks.empty()) {
+      return make_error(ErrorCode::kNotFound, "no selected volume has a snapshot '{}'",
+                        request.snapshot());
+    }
+    state.add_deletion(request_id);
+  }
+  return tasks;
+}
+
+}  // namespace steadydisk

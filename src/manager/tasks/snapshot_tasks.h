@@ -1,0 +1,15 @@
+#pragma once
+
+#include "manager/tasks/admin_task.h"
+
+namespace steadydisk {
+
+// Both validate the whole request before anything changes.
+Result<AdminTasks> plan_snapshot_creation(const AdminContext& context,
+                                          const proto::SnapshotSelection& request,
+                                          uint64_t request_id);
+Result<AdminTasks> plan_snapshot_deletion(const AdminContext& context,
+                                          const proto::SnapshotSelection& request,
+                                          uint64_t request_id);
+
+}  // namespace steadydisk

@@ -1,0 +1,273 @@
+#include "manager/tasks/volume_tasks.h"
+
+#include "manager/state/attachment_state.h"
+#include "manager/state/names.h"
+#include "manager/state/volume_copy.h"
+#include "manager/tasks/listing.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr uint64_t kSectorSize = 512;
+
+void erase_volume(const AdminContext& context, VolumeState& volume) {
+  for (const Member member : context.state.erase_volume(volume)) {
+    context.nodes.delete_replica(member);
+  }
+}
+
+// A volume that this request has already created is no conflict.
+Result<> check_name_is_free(const VolumeState* volume, uint64_t request_id) {
+  if (volume != nullptr && (request_id == 0 || volume->record.create_request_id() != request_id)) {
+    return make_error(ErrorCode::kAlreadyExists, "volume '{}' already exists",
+                      volume->record.name());
+  }
+  return {};
+}
+
+// The record of a new volume, without its name. A clone is at least as large as its origin.
+Result<proto::VolumeRecord> make_volume_record(ClusterState& state,
+                                               const proto::CreateVolumes& request) {
+  proto::VolumeRecord record;
+  record.set_size_bytes(request.size_bytes());
+  record.set_consistency_group(request.consistency_group());
+  if (request.has_origin()) {
+    const proto::SnapshotName& name = request.origin();
+    const auto origin = find_ready_snapshot(state, name.volume(), name.snapshot());
+    if (!origin) {
+      return tl::unexpected(origin.error());
+    }
+    const uint64_t origin_size = (*origin)->size_bytes();
+    if (request.size_bytes() != 0 && request.size_bytes() < origin_size) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "size_bytes={} is below the size_bytes={} of snapshot '{}@{}'",
+                        request.size_bytes(), origin_size, name.volume(), name.snapshot());
+    }
+    record.set_size_bytes(std::max(request.size_bytes(), origin_size));
+    record.mutable_origin()->set_volume_id((*origin)->volume_id());
+    record.mutable_origin()->set_name(name.snapshot());
+  }
+  return validate_volume_size(record.size_bytes()).map([&] { return std::move(record); });
+}
+
+Result<> check_deletable(const VolumeState& volume) {
+  if (!volume.record.gateway().empty()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "volume '{}' is attached to gateway '{}'; detach it first",
+                      volume.record.name(), volume.record.gateway());
+  }
+  std::vector<std::string> snapshot_names;
+  snapshot_names.reserve(volume.snapshots.size());
+  for (const auto& [name, snapshot] : volume.snapshots) {
+    snapshot_names.push_back(name);
+  }
+  if (!snapshot_names.empty()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "volume '{}' has snapshots; delete them first: {}", volume.record.name(),
+                      format_name_list(snapshot_names));
+  }
+  return {};
+}
+
+class CreateVolumeTask final : public AdminTask {
+ public:
+  CreateVolumeTask(const AdminContext& context, proto::VolumeRecord record)
+      : AdminTask(context, record.name()), record_(std::move(record)) {
+    if (record_.has_origin()) {
+      origin_id_ = get_referenced_snapshot(state_, record_.origin()).id();
+    }
+  }
+
+  Outcome advance_task(bool is_expired) override {
+    if (record_.id() == 0) {
+      if (!is_expired && state_.has_unreported_node()) {
+        return std::nullopt;
+      }
+      if (Outcome usable = wait_for_origin(is_expired); !usable || !*usable) {
+        return usable;
+      }
+      if (Result<> added = add_volume(); !added) {
+        return added;
+      }
+    }
+    VolumeState* volume = state_.find_volume(record_.id());
+    if (volume == nullptr) {
+      return fail_as_deleted();
+    }
+    if (volume->record.is_ready()) {
+      return Result<>{};
+    }
+    return wait_or_fail(is_expired, [&] {
+      const Result<> capacity = context_.planner.check_capacity();
+      std::string cause =
+          capacity ? describe_stalled_volume(state_, *volume) : capacity.error().message;
+      erase_volume(context_, *volume);
+      return fmt::format("volume '{}' was not created: {}", record_.name(), cause);
+    });
+  }
+
+  void fill_reply(proto::AdminReply& reply) const override {
+    *reply.add_volumes() =
+        make_volume_info(state_, *state_.find_volume(record_.id()), /*with_groups=*/false);
+  }
+
+ private:
+  // A gateway reads through one origin at most, so the clone of a clone waits for the copy.
+  Outcome wait_for_origin(bool is_expired) const {
+    if (!record_.has_origin()) {
+      return Result<>{};
+    }
+    const std::string& name = record_.origin().name();
+    const VolumeState* origin = state_.find_volume(record_.origin().volume_id());
+    if (origin == nullptr || !origin->snapshots.contains(name) ||
+        origin->snapshots.at(name).id() != origin_id_) {
+      return make_error(ErrorCode::kNotFound, "snapshot '{}' was deleted by another request", name);
+    }
+    if (!origin->record.has_origin()) {
+      return Result<>{};
+    }
+    return wait_or_fail(is_expired, [&] {
+      return fmt::format("volume '{}' is itself a clone, whose copy has not ended",
+                         origin->record.name());
+    });
+  }
+
+  Result<> add_volume() {
+    if (const VolumeState* existing = state_.find_volume(record_.name())) {
+      record_.set_id(existing->record.id());
+      return check_name_is_free(existing, record_.create_request_id());
+    }
+    Result<> allowed =
+        check_consistency_group_size(state_, record_.consistency_group(), 1).and_then([&] {
+          return context_.planner.check_capacity();
+        });
+    if (!allowed) {
+      return allowed;
+    }
+    record_.set_id(state_.allocate_id());
+    record_.set_consistency_group_id(record_.id());
+    if (const auto peers = state_.list_consistency_group(record_.consistency_group());
+        !peers.empty()) {
+      record_.set_consistency_group_id(find_consistency_group_id(peers).value_or(record_.id()));
+      record_.set_snapshot_epoch(peers.front()->record.snapshot_epoch());
+      record_.set_initial_snapshot_epoch(record_.snapshot_epoch());
+    }
+    state_.add_volume(record_, [&] { return context_.planner.plan_new_group().value(); });
+    return {};
+  }
+
+  proto::VolumeRecord record_;
+  uint64_t origin_id_ = 0;
+};
+
+class DeleteVolumeTask final : public AdminTask {
+ public:
+  DeleteVolumeTask(const AdminContext& context, const VolumeState& volume)
+      : AdminTask(context, volume.record.name()), volume_id_(volume.record.id()) {}
+
+  Outcome advance_task(bool /*is_expired*/) override {
+    VolumeState* volume = state_.find_volume(volume_id_);
+    if (volume == nullptr) {
+      return Result<>{};
+    }
+    return check_deletable(*volume).map([&] { erase_volume(context_, *volume); });
+  }
+
+ private:
+  VolumeId volume_id_;
+};
+
+Result<> validate_creation(ClusterState& state, const proto::CreateVolumes& request,
+                           uint64_t request_id) {
+  size_t new_count = 0;
+  for (const std::string& name : request.names()) {
+    const VolumeState* existing = state.find_volume(name);
+    Result<> valid = validate_name("volume", name).and_then([&] {
+      return check_name_is_free(existing, request_id);
+    });
+    if (!valid) {
+      return valid;
+    }
+    new_count += existing == nullptr ? 1 : 0;
+  }
+  if (const std::string& group = request.consistency_group(); !group.empty()) {
+    return validate_name("consistency group", group).and_then([&] {
+      return check_consistency_group_size(state, group, new_count);
+    });
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> validate_volume_size(uint64_t size_bytes) {
+  if (size_bytes == 0 || size_bytes % kSectorSize != 0 || size_bytes > kMaxVolumeSize) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "size_bytes={} is not a positive multiple of {} up to {} TiB", size_bytes,
+                      kSectorSize, kMaxVolumeSize >> 40);
+  }
+  return {};
+}
+
+Result<> check_consistency_group_size(ClusterState& state, const std::string& name,
+                                      size_t new_count) {
+  const size_t count = state.list_consistency_group(name).size() + new_count;
+  if (!name.empty() && count > kMaxConsistencyGroupSize) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "consistency group '{}' would have {} volumes, and the maximum is {}", name,
+                      count, kMaxConsistencyGroupSize);
+  }
+  return {};
+}
+
+Result<AdminTasks> plan_volume_creation(const AdminContext& context,
+                                        const proto::CreateVolumes& request, uint64_t request_id) {
+  return validate_name_list({request.names().begin(), request.names().end()})
+      .and_then([&] { return validate_creation(context.state, request, request_id); })
+      .and_then([&]() -> Result<AdminTasks> {
+        AdminTasks tasks;
+        for (const std::string& name : request.names()) {
+          // If an earlier attempt has created the volume, its origin may be gone by now.
+          const VolumeState* existing = context.state.find_volume(name);
+          Result<proto::VolumeRecord> record =
+              existing != nullptr ? existing->record : make_volume_record(context.state, request);
+          if (!record) {
+            return tl::unexpected(record.error());
+          }
+          record->set_name(name);
+          record->set_create_request_id(request_id);
+          tasks.push_back(std::make_unique<CreateVolumeTask>(context, std::move(*record)));
+        }
+        return tasks;
+      });
+}
+
+Result<AdminTasks> plan_volume_deletion(const AdminContext& context,
+                                        const proto::DeleteVolumes& request, uint64_t request_id) {
+  if (Result<> valid = validate_name_list({request.names().begin(), request.names().end()});
+      !valid) {
+    return tl::unexpected(valid.error());
+  }
+  const proto::DeletionRecord* first_attempt = context.state.find_deletion(request_id);
+  AdminTasks tasks;
+  for (const std::string& name : request.names()) {
+    const VolumeState* volume = context.state.find_volume(name);
+    if (first_attempt != nullptr &&
+        (volume == nullptr || volume->record.id() >= first_attempt->next_id())) {
+      continue;
+    }
+    if (volume == nullptr) {
+      return make_error(ErrorCode::kNotFound, "volume '{}' does not exist", name);
+    }
+    if (Result<> deletable = check_deletable(*volume); !deletable) {
+      return tl::unexpected(deletable.error());
+    }
+    tasks.push_back(std::make_unique<DeleteVolumeTask>(context, *volume));
+  }
+  if (first_attempt == nullptr) {
+    context.state.add_deletion(request_id);
+  }
+  return tasks;
+}
+
+}  // namespace steadydisk
