@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kStepTimeout = 5s;
 // A new node starts its first pass when it has data, not a whole interval later.
 constexpr Duration kEmptyStoreInterval = 5s;
+// A pause is computed from the store's present size, which may grow much during it.
+constexpr Duration kMaxPause = 1min;
 
 }  // namespace
 
@@ -61,7 +63,8 @@ void Scrubber::finish_step(VersionCursor next, size_t data_bytes) {
   const uint64_t used_bytes = std::max<uint64_t>(context_.store.get_statistics().used_bytes, 1);
   const double share =
       std::min(1.0, static_cast<double>(data_bytes) / static_cast<double>(used_bytes));
-  timer_.start(std::chrono::duration_cast<Duration>(interval_ * share), [this] { run_step(); });
+  timer_.start(std::min(kMaxPause, std::chrono::duration_cast<Duration>(interval_ * share)),
+               [this] { run_step(); });
 }
 
 }  // namespace steadydisk

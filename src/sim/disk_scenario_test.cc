@@ -117,6 +117,20 @@ TEST_P(CorruptionTest, CorruptLiveAndSnapshotBlocksAreNeverReturnedAndAreRepaire
 
 INSTANTIATE_TEST_SUITE_P(Voters, CorruptionTest, testing::Values(0, 1, 2));
 
+class ScrubTest : public ClusterFixture {
+ protected:
+  ScrubTest() : ClusterFixture(3) {}
+  uint64_t get_scrubbed_bytes() { return get_status().nodes(0).statistics().scrubbed_bytes(); }
+};
+
+TEST_F(ScrubTest, SmallStoreDoesNotSleepThroughTheInterval) {
+  world.run_for(10s);
+  const uint64_t initial_bytes = get_scrubbed_bytes();
+  ASSERT_GT(initial_bytes, 0);
+  world.run_for(70s);
+  EXPECT_GT(get_scrubbed_bytes(), initial_bytes);
+}
+
 // The parameters are the index of the affected voter, and whether flushes fail or writes.
 class DeviceErrorTest : public ClusterFixture,
                         public testing::WithParamInterface<std::tuple<size_t, bool>> {
