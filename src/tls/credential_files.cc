@@ -20,11 +20,11 @@ Result<CredentialFiles> read_credential_files(const std::filesystem::path& direc
   const Result<std::string> certificate = read_text_file(directory / kCertificateFile);
   const Result<std::string> key = read_secret_file(directory / kKeyFile);
   const Result<std::string> authorities = read_text_file(directory / kAuthorityFile);
-  Result<std::string> revocations = read_text_file(directory / kRevocationFile);
-  if (!revocations && revocations.error().code == ErrorCode::kNotFound) {
-    revocations = "";
-  }
-  for (const auto* contents : {&certificate, &key, &authorities, &std::as_const(revocations)}) {
+  // Required, or an incomplete copy would readmit revoked peers. etcd's authority revokes nothing.
+  const Result<std::string> revocations = directory.filename() == kEtcdDirectory
+                                              ? Result<std::string>()
+                                              : read_text_file(directory / kRevocationFile);
+  for (const auto* contents : {&certificate, &key, &authorities, &revocations}) {
     if (!*contents) {
       return tl::unexpected(contents->error());
     }

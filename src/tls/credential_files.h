@@ -12,9 +12,9 @@ namespace steadydisk::tls {
 inline constexpr const char* kAuthorityFile = "ca-cert.pem";
 inline constexpr const char* kCertificateFile = "cert.pem";
 inline constexpr const char* kKeyFile = "key.pem";
-inline constexpr const char* kRevocationFile = "revoked.txt";  // Optional.
-inline constexpr const char* kTicketKeyFile = "ticket.key";    // Managers and nodes only.
-inline constexpr const char* kEtcdDirectory = "etcd";          // Managers only.
+inline constexpr const char* kRevocationFile = "revoked.txt";
+inline constexpr const char* kTicketKeyFile = "ticket.key";  // Managers and nodes only.
+inline constexpr const char* kEtcdDirectory = "etcd";        // Managers only.
 
 struct CredentialFiles {
   std::filesystem::path directory;

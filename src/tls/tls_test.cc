@@ -180,6 +180,9 @@ TEST_F(TlsTest, RefusesAnUnusableDirectory) {
   const auto get_error = [&] {
     return Credential::load_directory(directory / "client").error().message;
   };
+  fs::remove(directory / "client" / kRevocationFile);
+  EXPECT_THAT(get_error(), HasSubstr(kRevocationFile));
+  fs::copy(directory / "server" / kRevocationFile, directory / "client");
   fs::permissions(directory / "client" / kKeyFile, fs::perms::others_read, fs::perm_options::add);
   EXPECT_THAT(get_error(), HasSubstr("chmod 600"));
   fs::copy(directory / "server" / kKeyFile, directory / "client",
