@@ -167,6 +167,32 @@ Result<> check_unique(const fs::path& directory, const std::string& host, const 
   return {};
 }
 
+// One machine under two host labels could hold two copies of a group.
+Result<> check_host_label(const fs::path& directory, const NodeDescription& node) {
+  std::error_code error;
+  for (const auto& entry : fs::recursive_directory_iterator(directory / "hosts", error)) {
+    const fs::path& path = entry.path();
+    if (path.extension() != ".toml" || !path.filename().string().starts_with("node-")) {
+      continue;
+    }
+    try {
+      const toml::table config = toml::parse_file(path.string());
+      const std::string host = config["host"].value_or(node.host);
+      const std::string address = config["listen"].value_or("");
+      if (host != node.host &&
+          format_address(node.address, 0) == address.substr(0, address.rfind(':')) + ":0") {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "address {} belongs to host '{}' in {}: pass --host {}", node.address,
+                          host, path.string(), host);
+      }
+    } catch (const toml::parse_error& parse_error) {
+      return make_error(ErrorCode::kInvalidArgument, "cannot parse {}: {}", path.string(),
+                        parse_error.description());
+    }
+  }
+  return {};
+}
+
 Result<HostSetup> add_daemon(const fs::path& directory, const std::string& host,
                              const std::string& stem, const tls::CredentialRequest& request,
                              toml::table config, std::vector<std::string> units) {
@@ -228,9 +254,11 @@ Result<HostSetup> add_node(const fs::path& directory, const NodeDescription& nod
     }
     config.insert("rack", node.rack);
   }
-  return add_daemon(directory, node.host, "node-" + node.name,
-                    {PeerRole::kNode, node.name, {node.address}}, config,
-                    {"steadydisk-node@" + node.name});
+  return check_host_label(directory, node).and_then([&] {
+    return add_daemon(directory, node.host, "node-" + node.name,
+                      {PeerRole::kNode, node.name, {node.address}}, config,
+                      {"steadydisk-node@" + node.name});
+  });
 }
 
 Result<HostSetup> add_gateway(const fs::path& directory, const GatewayDescription& gateway) {

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
@@ -120,6 +121,9 @@ Result<std::unique_ptr<FileDevice>> FileDevice::open(UringEventLoop& loop,
     return make_system_error(errno, "get the size of", path);
   }
   const bool is_memory_backed = is_on_tmpfs(*file);
+  if (is_memory_backed) {
+    spdlog::warn("{} is on tmpfs, so its data does not survive a reboot", path);
+  }
   return std::unique_ptr<FileDevice>(
       new FileDevice(loop, path, std::make_shared<FileDescriptor>(std::move(*file)),
                      size - size % kDeviceBlockSize, is_memory_backed));

@@ -146,6 +146,10 @@ def test_init_and_join_refuse_bad_input(tmp_path):
     assert_failure(run_failing(*join_node, "relative"), "absolute")
     run_steadydisk(*join_node, "/dev/example", "--host", "b")
     assert_failure(run_failing(*join_node, "/dev/example", "--host", "c"), "node-first.toml exists")
+    join_second = ["join", "node", deployment, "second", "--device", "/dev/other", "--address", "b",
+                   "--port", 7102]
+    assert_failure(run_failing(*join_second), "belongs to host 'b'", "--host b")
+    run_steadydisk(*join_second, "--host", "b")
 
 
 @pytest.mark.parametrize("offset", [1080, 64 * MIB - 8192])
