@@ -28,6 +28,9 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
     "skip_flush": [
         Edit("store/store_device.cc", "Durability::kDurable", "Durability::kVolatile"),
     ],
+    "skip_shared_flush": [
+        Edit("store/store_device.cc", "flush_writes(std::move(finish_flush));", "finish_flush();"),
+    ],
     "skip_recovery_flush": [
         Edit("store/recovery.cc", "core_->device.flush_writes(", "core_->device.defer_callback("),
     ],

@@ -8,8 +8,8 @@ namespace steadydisk {
 namespace {
 
 // Larger writes would delay the reads queued behind them, and gain little.
-constexpr size_t kMaxWriteBytes = size_t{256} << 10;
-static_assert(kMaxWriteBytes / kBlockSize <= Device::kMaxBuffersPerWrite);
+constexpr size_t kMaxWriteBlocks = 64;
+static_assert(kMaxWriteBlocks <= Device::kMaxBuffersPerWrite);
 
 }  // namespace
 
@@ -21,7 +21,7 @@ struct DataArea::Read {
   Callback<SlotData> on_done;
 };
 
-void append_slot_writes(std::span<const Slot> slots, Buffer data, std::vector<SlotWrite>& writes) {
+void append_slot_writes(std::span<const Slot> slots, Buffer data, std::vector<BlockWrite>& writes) {
   if (reinterpret_cast<uintptr_t>(data.data()) % Buffer::kAlignment != 0) {
     data = Buffer::copy_from(data.get_bytes());
   }
@@ -29,8 +29,12 @@ void append_slot_writes(std::span<const Slot> slots, Buffer data, std::vector<Sl
     while (end < slots.size() && slots[end] == slots[end - 1] + 1) {
       ++end;
     }
-    writes.push_back(
-        {slots[first], data.get_slice(first * kBlockSize, (end - first) * kBlockSize)});
+    if (writes.empty() || writes.back().first_block + writes.back().block_count != slots[first] ||
+        writes.back().block_count + (end - first) > kMaxWriteBlocks) {
+      writes.push_back({.first_block = slots[first]});
+    }
+    writes.back().block_count += end - first;
+    writes.back().buffers.push_back(data.get_slice(first * kBlockSize, (end - first) * kBlockSize));
   }
 }
 
@@ -69,30 +73,6 @@ void DataArea::read_slots(VersionList versions, IoClass io_class, Callback<SlotD
   }
 }
 
-void DataArea::write_slots(std::vector<SlotWrite> writes, IoClass io_class, Callback<> on_done) {
-  struct Progress {
-    size_t pending_count;
-    Callback<> on_done;
-  };
-  const auto progress = std::make_shared<Progress>(Progress{0, std::move(on_done)});
-  for (auto write = writes.begin(); write != writes.end();) {
-    const Slot first_slot = write->first_slot;
-    BufferList buffers;
-    size_t size = 0;
-    do {
-      size += write->data.size();
-      buffers.push_back(std::move(write->data));
-    } while (++write != writes.end() && write->first_slot == first_slot + size / kBlockSize &&
-             size + write->data.size() <= kMaxWriteBytes);
-    ++progress->pending_count;
-    device_.write_blocks(first_slot, std::move(buffers), io_class, [progress] {
-      if (--progress->pending_count == 0) {
-        progress->on_done();
-      }
-    });
-  }
-}
-
 void DataArea::free_slots(std::vector<Slot> slots) {
   if (!slots.empty()) {
     pending_frees_.push_back({reads_.get_next_id(), std::move(slots)});
@@ -117,9 +97,7 @@ void DataArea::finish_read(Read& read) {
 
 void DataArea::free_unused_slots() {
   while (!pending_frees_.empty() && pending_frees_.front().next_read_id <= reads_.get_oldest_id()) {
-    for (const Slot slot : pending_frees_.front().slots) {
-      allocator_.free_slot(slot);
-    }
+    allocator_.free_slots(pending_frees_.front().slots);
     pending_frees_.pop_front();
   }
 }

@@ -10,21 +10,16 @@
 
 namespace steadydisk {
 
-// Data for consecutive slots.
-struct SlotWrite {
-  Slot first_slot = kNoSlot;
-  Buffer data;
-};
-
-// Appends the writes that store the blocks of `data` in `slots`.
-void append_slot_writes(std::span<const Slot> slots, Buffer data, std::vector<SlotWrite>& writes);
+// Appends the device writes that store the blocks of `data` in `slots`. It extends the last one
+// while the slots are adjacent.
+void append_slot_writes(std::span<const Slot> slots, Buffer data, std::vector<BlockWrite>& writes);
 
 struct SlotData {
   Buffer data;  // One block for each version. A version without data reads as zero.
   std::bitset<kMaxTransferBlocks> is_corrupt;
 };
 
-// The data slots: their allocation, and their device operations, which join adjacent slots.
+// The data slots: their allocation, and their reads, which join adjacent slots.
 class DataArea {
  public:
   using VersionList = absl::InlinedVector<StoredVersion, 4>;
@@ -37,8 +32,6 @@ class DataArea {
 
   // Reads and verifies up to kMaxTransferBlocks. `on_done` never runs inside the call.
   void read_slots(VersionList versions, IoClass io_class, Callback<SlotData> on_done);
-  // `writes` is not empty. They are durable at `on_done`.
-  void write_slots(std::vector<SlotWrite> writes, IoClass io_class, Callback<> on_done);
   // Frees `slots` once the reads now in flight have finished.
   void free_slots(std::vector<Slot> slots);
   void collect_pending_slots(std::vector<Slot>& slots) const;

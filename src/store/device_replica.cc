@@ -74,7 +74,7 @@ Result<> DeviceReplica::append_entry(LogEntry entry) {
         !space) {
       return space;
     }
-    slots = core_.data_area->get_allocator().allocate_slots(slot_count);
+    slots = core_.journal->allocate_slots(slot_count);
   }
   core_.commit_change(change::AppendEntry{get_member_id(), std::move(entry), std::move(slots)},
                       Journal::Commit::kAtOnce);
@@ -174,7 +174,8 @@ void DeviceReplica::merge_versions(VersionBatch batch, bool is_repair, Callback<
 
   const SlotList slots = core_.data_area->get_allocator().allocate_slots(slot_count);
   std::vector<change::MergedVersion> versions;
-  std::vector<SlotWrite> writes;
+  std::vector<BlockWrite> writes;
+  const Slot* next_slot = slots.data();
   size_t data_offset = 0;
   for (const BlockVersion& version : batch.versions) {
     if (version.is_tombstone) {
@@ -182,7 +183,7 @@ void DeviceReplica::merge_versions(VersionBatch batch, bool is_repair, Callback<
       continue;
     }
     if (is_written(version)) {
-      const Slot slot = slots[writes.size()];
+      const Slot slot = *next_slot++;
       append_slot_writes({&slot, 1}, batch.data.get_slice(data_offset, kBlockSize), writes);
       versions.push_back({version.blocks, {version.index, slot, version.checksum}});
     }
@@ -201,7 +202,7 @@ void DeviceReplica::merge_versions(VersionBatch batch, bool is_repair, Callback<
   // The data is durable before any record names it, so no foreground batch waits for it.
   core_.merging_slots[slots.front()] = slots;
   auto adopt_slots = lifetime_.bind([](bool& is_adopted) { is_adopted = true; });
-  core_.data_area->write_slots(
+  core_.device.write_scattered_blocks(
       std::move(writes), IoClass::kBackground,
       [&core = core_, slots, adopt_slots, finish_merge = std::move(finish_merge)]() mutable {
         core.merging_slots.erase(slots.front());

@@ -34,6 +34,16 @@ Journal::Journal(EventLoop& loop, StoreDevice& device, DataArea& data_area, Stor
   checkpointer_.set_checkpoint_handler([this] { submit_batches(); });
 }
 
+SlotList Journal::allocate_slots(size_t count) {
+  AllocationHint hint{.expected_count =
+                          std::max(previous_slot_count_, open_batch_.slot_count + count)};
+  if (!open_batch_.data_writes.empty()) {
+    const BlockWrite& last_write = open_batch_.data_writes.back();
+    hint.next_slot = last_write.first_block + last_write.block_count;
+  }
+  return data_area_.get_allocator().allocate_slots(count, hint);
+}
+
 void Journal::commit_change(Change change, Commit commit) {
   Batch& batch = open_batch_;
   const size_t old_size = batch.payload.size();
@@ -43,6 +53,7 @@ void Journal::commit_change(Change change, Commit commit) {
   if (const auto* append = std::get_if<change::AppendEntry>(&change);
       append != nullptr && !append->slots.empty()) {
     append_slot_writes(append->slots, *encoder.get_payload(), batch.data_writes);
+    batch.slot_count += append->slots.size();
     size += append->slots.size() * kBlockSize;
   }
   STEADYDISK_CHECK(state_.apply_change(change, batch.released_slots), "change_type={}",
@@ -122,6 +133,9 @@ void Journal::seal_batch() {
   }
   const uint64_t end_position = open_batch_.position + block_count;
   open_batch_.end_position = end_position;
+  if (open_batch_.slot_count > 0) {
+    previous_slot_count_ = open_batch_.slot_count;
+  }
   checkpointer_.add_payload(open_batch_.payload, end_position);
   sealed_batches_.push_back(std::exchange(open_batch_, {.position = end_position}));
   open_batch_.payload.reserve(512);
@@ -165,34 +179,30 @@ void Journal::submit_batches() {
 
 void Journal::write_batch(Batch& batch) {
   batch.submit_time = loop_.get_time();
-  // A deque keeps `batch` at its address until it is popped, after its last write.
-  const auto start_write = [this, &batch] {
-    ++batch.pending_write_count;
-    return [this, &batch] { finish_write(batch); };
-  };
   const IoClass io_class = batch.data_writes.empty() ? IoClass::kMetadata : IoClass::kForeground;
-  if (!batch.data_writes.empty()) {
-    data_area_.write_slots(std::move(batch.data_writes), IoClass::kForeground, start_write());
-  }
+  std::vector<BlockWrite> writes = std::move(batch.data_writes);
   const Buffer record =
       encode_journal_record(identity_, batch.position, durable_position_, batch.payload);
   for (uint64_t position = batch.position; position < batch.end_position;) {
     const uint64_t count =
         std::min(batch.end_position - position, ring_.count_blocks_before_wrap(position));
-    device_.write_blocks(
-        ring_.get_block(position),
-        {record.get_slice((position - batch.position) * kBlockSize, count * kBlockSize)}, io_class,
-        start_write());
+    writes.push_back(
+        {ring_.get_block(position),
+         count,
+         {record.get_slice((position - batch.position) * kBlockSize, count * kBlockSize)}});
     position += count;
   }
+  // A deque keeps `batch` at its address until it is popped, after its last write.
+  device_.write_scattered_blocks(std::move(writes), io_class,
+                                 [this, &batch] { finish_batch(batch); });
 }
 
-void Journal::finish_write(Batch& batch) {
-  if (--batch.pending_write_count > 0 || &batch != &sealed_batches_.front()) {
+void Journal::finish_batch(Batch& batch) {
+  batch.is_written = true;
+  if (&batch != &sealed_batches_.front()) {
     return;
   }
-  for (; submitted_count_ > 0 && sealed_batches_.front().pending_write_count == 0;
-       --submitted_count_) {
+  for (; submitted_count_ > 0 && sealed_batches_.front().is_written; --submitted_count_) {
     Batch& durable_batch = sealed_batches_.front();
     durable_position_ = durable_batch.end_position;
     pending_bytes_ -= durable_batch.pending_bytes;

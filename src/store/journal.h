@@ -23,6 +23,8 @@ class Journal {
   Journal(EventLoop& loop, StoreDevice& device, DataArea& data_area, StoreState& state,
           Checkpointer& checkpointer);
 
+  // Slots for the data of the next change, if possible adjacent to the open batch's other data.
+  SlotList allocate_slots(size_t count);
   // `change` must be valid. The slots that it releases are freed once it is durable.
   void commit_change(Change change, Commit commit);
   // Frees `slots` once every change so far is durable.
@@ -40,12 +42,13 @@ class Journal {
  private:
   struct Batch {
     std::vector<std::byte> payload;
-    std::vector<SlotWrite> data_writes;
+    std::vector<BlockWrite> data_writes;
+    size_t slot_count = 0;  // Of `data_writes`.
     std::vector<Slot> released_slots;
     size_t pending_bytes = 0;
     uint64_t position = 0;
     uint64_t end_position = 0;
-    size_t pending_write_count = 0;
+    bool is_written = false;
     Instant submit_time;
   };
   struct Waiter {
@@ -57,7 +60,7 @@ class Journal {
   bool should_hold_open_batch() const;
   void submit_batches();
   void write_batch(Batch& batch);
-  void finish_write(Batch& batch);
+  void finish_batch(Batch& batch);
   void notify_waiters();
 
   EventLoop& loop_;
@@ -71,6 +74,7 @@ class Journal {
 
   Batch open_batch_;
   bool is_open_batch_requested_ = false;
+  size_t previous_slot_count_ = 0;  // Of the last sealed batch with data.
   std::deque<Batch> sealed_batches_;
   size_t submitted_count_ = 0;  // A prefix of `sealed_batches_`. The others wait for space.
   uint64_t durable_position_;

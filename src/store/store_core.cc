@@ -109,11 +109,12 @@ Result<> StoreCore::check_consistency() const {
   const SlotAllocator& allocator = data_area->get_allocator();
   SlotAllocator expected(geometry->first_slot, geometry->slot_count);
   for (const Slot slot : slots) {
-    if (!expected.claim_slot(slot) || allocator.is_free(slot)) {
+    if (expected.claim_slots_concurrently({&slot, 1}) || allocator.is_free(slot)) {
       return make_error(ErrorCode::kCorruption, "slot={} has two owners, or is owned and free",
                         slot);
     }
   }
+  expected.finish_concurrent_claims();
   if (expected.get_free_count() != allocator.get_free_count()) {
     return make_error(ErrorCode::kCorruption, "slots have leaked: free_count={} expected={}",
                       allocator.get_free_count(), expected.get_free_count());

@@ -9,6 +9,18 @@ namespace {
 
 // Older samples are ignored, or a device that lost its load for being slow would stay suspect.
 constexpr Duration kLatencySampleLifetime = 1s;
+// From this many writes on, one flush after all of them is no slower than the slowest durable
+// write, and doubles the throughput of a device without FUA. See journal/slot-allocation.md.
+constexpr size_t kMinWritesPerFlush = 10;
+
+// Returns a function that calls `on_done` on its `count`-th call, over all of its copies.
+auto make_countdown(size_t count, Callback<> on_done) {
+  return [state = std::make_shared<std::pair<size_t, Callback<>>>(count, std::move(on_done))] {
+    if (--state->first == 0) {
+      state->second();
+    }
+  };
+}
 
 }  // namespace
 
@@ -40,19 +52,38 @@ void StoreDevice::read_blocks(uint64_t first_block, Buffer destination, IoClass 
 
 void StoreDevice::write_blocks(uint64_t first_block, BufferList buffers, IoClass io_class,
                                Callback<> on_done) {
-  if (has_failed_) {
+  start_write(
+      first_block, std::move(buffers), Device::Durability::kDurable,
+      [this, io_class, id = start_operation(io_class), on_done = std::move(on_done)]() mutable {
+        finish_operation(id, io_class, DeviceOperation::kWrite);
+        on_done();
+      });
+}
+
+void StoreDevice::write_scattered_blocks(std::vector<BlockWrite> writes, IoClass io_class,
+                                         Callback<> on_done) {
+  if (writes.size() < kMinWritesPerFlush) {
+    const auto finish_write = make_countdown(writes.size(), std::move(on_done));
+    for (BlockWrite& write : writes) {
+      write_blocks(write.first_block, std::move(write.buffers), io_class, finish_write);
+    }
     return;
   }
-  for (const Buffer& buffer : buffers) {
-    written_bytes_ += buffer.size();
+  count_rare_path<"store.shared_flush">();
+  auto finish_flush = [this, io_class, id = start_operation(io_class),
+                       on_done = std::move(on_done)]() mutable {
+    finish_operation(id, io_class, DeviceOperation::kWrite);
+    on_done();
+  };
+  // A flush covers only the writes that have completed.
+  const auto finish_write =
+      make_countdown(writes.size(), [this, finish_flush = std::move(finish_flush)]() mutable {
+        flush_writes(std::move(finish_flush));
+      });
+  for (BlockWrite& write : writes) {
+    start_write(write.first_block, std::move(write.buffers), Device::Durability::kVolatile,
+                finish_write);
   }
-  device_.write(first_block * Device::kDeviceBlockSize, std::move(buffers),
-                Device::Durability::kDurable,
-                bind_callback([this, io_class, id = start_operation(io_class),
-                               on_done = std::move(on_done)](const Result<>& result) mutable {
-                  finish_operation(id, io_class, DeviceOperation::kWrite);
-                  result ? on_done() : report_failure(result.error());
-                }));
 }
 
 void StoreDevice::flush_writes(Callback<> on_done) {
@@ -68,6 +99,20 @@ Duration StoreDevice::get_delay() const {
   const Instant now = loop_.get_time();
   return std::max(now - last_completion_time_ < kLatencySampleLifetime ? median_latency_ : 0ns,
                   foreground_operations_.get_oldest_age(now));
+}
+
+void StoreDevice::start_write(uint64_t first_block, BufferList buffers,
+                              Device::Durability durability, Callback<> on_done) {
+  if (has_failed_) {
+    return;
+  }
+  for (const Buffer& buffer : buffers) {
+    written_bytes_ += buffer.size();
+  }
+  device_.write(first_block * Device::kDeviceBlockSize, std::move(buffers), durability,
+                bind_callback([this, on_done = std::move(on_done)](const Result<>& result) mutable {
+                  result ? on_done() : report_failure(result.error());
+                }));
 }
 
 std::optional<uint64_t> StoreDevice::start_operation(IoClass io_class) {

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <vector>
 
 #include "io/device.h"
 #include "io/event_loop.h"
@@ -16,6 +17,13 @@ enum class IoClass : uint8_t {
   // the scheduler: background work writes such records itself.
   kMetadata,
   kBackground,
+};
+
+// One device operation.
+struct BlockWrite {
+  uint64_t first_block = 0;
+  uint64_t block_count = 0;  // Of `buffers`.
+  BufferList buffers;
 };
 
 // The store's only access to its device. It measures foreground latency, and enforces that no
@@ -33,8 +41,10 @@ class StoreDevice {
 
   void read_blocks(uint64_t first_block, Buffer destination, IoClass io_class,
                    Device::Completion on_done);
-  // The write is durable at `on_done`. An error in these two methods is a failure of the store.
+  // The write is durable at `on_done`. An error in these methods is a failure of the store.
   void write_blocks(uint64_t first_block, BufferList buffers, IoClass io_class, Callback<> on_done);
+  // `writes` is not empty. They start at once, and all are durable at `on_done`.
+  void write_scattered_blocks(std::vector<BlockWrite> writes, IoClass io_class, Callback<> on_done);
   void flush_writes(Callback<> on_done);
 
   // Wraps a callback of the store, so that it is cancelled like the device's.
@@ -57,6 +67,8 @@ class StoreDevice {
   uint64_t get_written_bytes() const { return written_bytes_; }
 
  private:
+  void start_write(uint64_t first_block, BufferList buffers, Device::Durability durability,
+                   Callback<> on_done);
   std::optional<uint64_t> start_operation(IoClass io_class);
   void finish_operation(std::optional<uint64_t> id, IoClass io_class, DeviceOperation operation);
 
