@@ -3,7 +3,6 @@
 
 #include "bench/scenarios.h"
 #include "bench/storm.h"
-#include "sched/background_scheduler.h"
 
 namespace steadydisk::bench {
 namespace {
@@ -12,8 +11,8 @@ namespace {
 constexpr double kDeviceMegabytesPerSecond = 1000;
 // A rebuilt byte is read from one survivor's device and written to another's.
 constexpr double kDeviceBytesPerRebuiltByte = 2;
-// The scheduler's default floor for rebuilds, as cost per node.
-constexpr double kFloorMegabytesPerSecond = 40;
+// The documented floor, in rebuilt data per survivor.
+constexpr double kFloorMegabytesPerSecond = 20;
 constexpr Duration kStepDuration = 2500ms;
 
 struct LoadStep {
@@ -67,9 +66,6 @@ class RebuildRate {
 };
 
 void report_steps(Report& report, const RebuildRate& rate) {
-  // A lower bound of the scheduler's cost, since it assumes the largest steps.
-  constexpr double kCostPerRebuiltByte =
-      kDeviceBytesPerRebuiltByte * (1 + BackgroundScheduler::kOperationCostBytes / 131072.0);
   for (const LoadStep& step : kLoadSteps) {
     const Interval interval = report.get_phase(step.name).interval;
     const double mean_rate = rate.compute_mean(interval);
@@ -83,10 +79,9 @@ void report_steps(Report& report, const RebuildRate& rate) {
     }
     report.add_target(fmt::format("{}_settling_seconds", step.name),
                       rate.compute_settling_seconds(interval), Bound::kAtMost, 1);
-    report.add_target(
-        fmt::format("{}_lowest_rate_to_floor_ratio", step.name),
-        kCostPerRebuiltByte * rate.compute_minimum(interval) / kFloorMegabytesPerSecond,
-        Bound::kAtLeast, 1);
+    report.add_target(fmt::format("{}_lowest_rate_to_floor_ratio", step.name),
+                      rate.compute_minimum(interval) / kFloorMegabytesPerSecond, Bound::kAtLeast,
+                      1);
   }
 }
 

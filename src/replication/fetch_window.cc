@@ -9,6 +9,9 @@ namespace steadydisk {
 namespace {
 
 constexpr Duration kMaxQueueingDelay = 1ms;
+// A fetch and its reply each wait for a busy thread, about as long as a device completion does.
+// That wait is no network queue, and a smaller window would not shorten it.
+constexpr int kToleratedForegroundDelays = 2;
 // After this long without a fetch the path may have changed, so it is measured again.
 constexpr Duration kBaseLifetime = 10s;
 constexpr Duration kLimitingPeriod = 1s;
@@ -34,7 +37,7 @@ FetchWindow::Slot::~Slot() {
   }
 }
 
-void FetchWindow::record_reply(Duration transit_time, Instant now) {
+void FetchWindow::record_reply(Duration transit_time, Duration foreground_delay, Instant now) {
   if (now - std::exchange(last_reply_time_, now) > kBaseLifetime) {
     base_transit_time_ = Duration::max();
     limit_ = 1;
@@ -49,7 +52,7 @@ void FetchWindow::record_reply(Duration transit_time, Instant now) {
   }
   round_reply_count_ = 0;
   const Duration delay = std::exchange(round_transit_time_, Duration::max()) - base_transit_time_;
-  if (delay > kMaxQueueingDelay) {
+  if (delay > std::max(kMaxQueueingDelay, kToleratedForegroundDelays * foreground_delay)) {
     count_rare_path<"replication.fetch_window_cut">();
     limit_ = std::max<size_t>(1, limit_ * 3 / 4);
     if (has_waiting_slots()) {

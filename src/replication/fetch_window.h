@@ -37,7 +37,8 @@ class FetchWindow {
   };
 
   // `transit_time` is a fetch's round trip, less the time for which the source held it.
-  void record_reply(Duration transit_time, Instant now);
+  // `foreground_delay` is the sum of the two nodes' device delays.
+  void record_reply(Duration transit_time, Duration foreground_delay, Instant now);
   // Whether network delay has recently kept a fetch waiting.
   bool is_limiting(Instant now) const { return now < limiting_end_time_; }
   size_t get_limit() const { return limit_; }

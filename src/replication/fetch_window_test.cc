@@ -24,6 +24,8 @@ class LinkModel {
 
   double get_utilization() const { return 1.0 * reply_count_ * reply_duration_ / 5s; }
 
+  Instant get_time() const { return process_.get_time(); }
+
   FetchWindow window;
   Duration max_queueing_delay{};
 
@@ -43,7 +45,7 @@ class LinkModel {
     link_idle_time_ = std::max(link_idle_time_, now) + reply_duration_;
     timers_.emplace_back(process_).start(link_idle_time_ + round_trip_ - now, [&, now] {
       ++reply_count_;
-      window.record_reply(process_.get_time() - now, process_.get_time());
+      window.record_reply(process_.get_time() - now, 400us, process_.get_time());
       request_slot(slot);
     });
   }
@@ -71,6 +73,17 @@ TEST(FetchWindowTest, FillsALinkWithoutFillingItsBuffer) {
 TEST(FetchWindowTest, OpensOnALongFastLink) {
   const LinkModel link(50us, 10ms);
   EXPECT_GE(link.window.get_limit(), 16);
+}
+
+TEST(FetchWindowTest, DoesNotTakeBusyThreadsForANetworkQueue) {
+  for (const Duration foreground_delay : {600us, 2700us}) {
+    LinkModel link(20us, 100us);
+    const size_t initial_limit = link.window.get_limit();
+    for (int reply = 0; reply < 200; ++reply) {
+      link.window.record_reply(3400us, foreground_delay, link.get_time());
+    }
+    EXPECT_EQ(link.window.get_limit(), foreground_delay < 1ms ? 1 : initial_limit);
+  }
 }
 
 TEST(FetchWindowTest, GrantsCriticalSlotsFirst) {

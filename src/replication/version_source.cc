@@ -62,6 +62,7 @@ void VersionSource::handle_fetch(ChannelId channel, FetchRequest&& request) {
                     }
                     reply.service_time_us =
                         static_cast<uint32_t>((context_.node.get_time() - arrival_time) / 1us);
+                    reply.device_delay_us = context_.node.get_device_delay_us();
                     context_.node.transport.send_reply(channel, std::move(reply));
                   });
       }));
@@ -131,6 +132,7 @@ void VersionSource::read_step(VersionQuery query, std::unique_ptr<Permit> permit
   shared_permit->set_cost(context_.stored.read_versions(
       query, lifetime_.bind(
                  [this, shared_permit, on_done = std::move(on_done)](VersionData versions) mutable {
+                   shared_permit->set_data_bytes(versions.batch.data.size());
                    repairer_.repair_versions(versions.corrupt_versions);
                    on_done(std::move(versions));
                  })));

@@ -11,8 +11,11 @@ void VersionTransfer::start_step(Step step, Callback<std::optional<Outcome>> on_
   step_ = std::move(step);
   on_done_ = std::move(on_done);
   nonce_ = 0;
-  window_slot_.emplace(get_window(), step_.work_class == WorkClass::kCriticalRebuild,
-                       [this] { timer_.start(0s, [this] { send_fetch(); }); });
+  window_slot_.emplace(get_window(), step_.work_class == WorkClass::kCriticalRebuild, [this] {
+    // A saturated loop runs its timers late, and the slot would be unused until then.
+    timer_.cancel();
+    context_.node.runtime.loop.defer(lifetime_.bind([this] { send_fetch(); }));
+  });
   if (window_slot_->is_granted()) {
     send_fetch();
   } else {
@@ -56,7 +59,7 @@ void VersionTransfer::handle_reply(FetchReply& reply) {
     const Instant now = context_.node.get_time();
     get_window().record_reply(
         std::max<Duration>(0s, now - send_time_ - std::chrono::microseconds(reply.service_time_us)),
-        now);
+        1us * reply.device_delay_us + context_.node.store.get_device_delay(), now);
   }
   window_slot_.reset();
   context_.log.learn_commit(reply.applied_position);
@@ -87,6 +90,7 @@ void VersionTransfer::merge_batch(VersionBatch batch, Outcome outcome) {
       step_.work_class, cost_bytes,
       lifetime_.bind([this, batch = std::move(batch),
                       outcome](std::unique_ptr<BackgroundScheduler::Permit> permit) mutable {
+        permit->set_data_bytes(batch.data.size());
         context_.stored.merge_versions(
             std::move(batch), step_.is_repair,
             lifetime_.bind([this, outcome, permit = std::move(permit)](const Result<>& result) {

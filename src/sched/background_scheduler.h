@@ -39,6 +39,9 @@ class BackgroundScheduler {
     virtual ~Permit() = default;
     // Replaces the estimated cost once the step knows its actual cost.
     virtual void set_cost(size_t cost_bytes) = 0;
+    // Only `data_bytes` then count against the class's floor, so that fragmented data moves as
+    // fast as contiguous data. A step with little or no data counts a fixed share of its cost.
+    virtual void set_data_bytes(size_t data_bytes) = 0;
   };
   using Step = Callback<std::unique_ptr<Permit>>;
 
@@ -54,6 +57,8 @@ class BackgroundScheduler {
 
   // How many bytes a step should transfer now: a multiple of 4 KiB, at most 128 KiB.
   virtual size_t get_step_bytes() const = 0;
+  // How many device reads a step may make now to gather those bytes.
+  virtual size_t get_step_read_count() const = 0;
 
   // The store reports the latency of every foreground device operation.
   virtual void record_foreground_latency(DeviceOperation operation, Duration latency) = 0;

@@ -9,6 +9,8 @@ namespace {
 
 constexpr size_t kIdleStepBytes = 128 << 10;
 constexpr size_t kLoadedStepBytes = 64 << 10;
+constexpr size_t kStepBytesPerRead = 16 << 10;
+constexpr size_t kSaturatedStepBytesPerRead = 4 << 10;
 constexpr size_t kIdleInFlightBytes = 2 << 20;
 // Under load, the bytes in flight are what the rate delivers during a typical step, doubled.
 constexpr size_t kMinLoadedInFlightBytes = 128 << 10;
@@ -16,6 +18,11 @@ constexpr size_t kMaxLoadedInFlightBytes = 1 << 20;
 
 // Unused credit expires after this time, which only needs to cover a late timer.
 constexpr Duration kMaxBurstDuration = 200us;
+// A floor keeps this much credit for steps that were waiting, since a saturated thread starts
+// them milliseconds late.
+constexpr Duration kMaxFloorCatchUpDuration = 10ms;
+// A read of one block costs three times its data.
+constexpr size_t kMaxCostPerDataByte = 3;
 // A foreground operation counts as load for this long.
 constexpr Duration kForegroundLoadDuration = 100ms;
 // Bounds the time for which one dispatch holds the thread.
@@ -23,7 +30,7 @@ constexpr size_t kMaxCostPerDispatch = 256 << 10;
 
 constexpr size_t kMaxBusyPeriodCount = 16;
 
-// Above the rebuild floor, because a saturated thread starts steps late and so loses part of it.
+// The cost of the rebuild floor on contiguous data.
 constexpr double kMinRate = 60e6;
 constexpr double kInitialRate = 120e6;
 constexpr double kMaxRate = 4e9;
@@ -53,13 +60,24 @@ class PacedScheduler::StepPermit final : public Permit {
 
   void set_cost(size_t cost_bytes) override {
     if (PacedScheduler* scheduler = get_scheduler()) {
-      scheduler->charge_cost(class_index_, cost_bytes_, cost_bytes);
+      scheduler->charge_shared_limit(cost_bytes_, cost_bytes);
       set_in_flight_bytes(*scheduler, cost_bytes);
+      set_floor_bytes(cost_bytes);
+    }
+  }
+
+  void set_data_bytes(size_t data_bytes) override {
+    set_floor_bytes(std::max(data_bytes, cost_bytes_ / kMaxCostPerDataByte));
+  }
+
+ private:
+  void set_floor_bytes(size_t floor_bytes) {
+    if (PacedScheduler* scheduler = get_scheduler()) {
+      scheduler->charge_floor(class_index_, std::exchange(floor_bytes_, floor_bytes), floor_bytes);
       scheduler->schedule_dispatch();
     }
   }
 
- private:
   PacedScheduler* get_scheduler() const {
     const auto scheduler = scheduler_.lock();
     return scheduler ? *scheduler : nullptr;
@@ -75,6 +93,7 @@ class PacedScheduler::StepPermit final : public Permit {
   size_t class_index_;
   Instant start_time_;
   size_t cost_bytes_ = 0;
+  size_t floor_bytes_ = 0;
 };
 
 void PacedScheduler::TokenBucket::charge_cost(size_t old_cost, size_t new_cost, double rate,
@@ -85,7 +104,6 @@ void PacedScheduler::TokenBucket::charge_cost(size_t old_cost, size_t new_cost, 
   // The debt is capped, because steps that the other bucket admits would otherwise block this one
   // long after they have ended.
   const Instant max_ready_time = std::max(ready_time, now + 2 * get_duration(new_cost));
-  ready_time = std::max(ready_time, now - kMaxBurstDuration);
   ready_time =
       std::min(ready_time + get_duration(new_cost) - get_duration(old_cost), max_ready_time);
 }
@@ -101,14 +119,26 @@ PacedScheduler::PacedScheduler(EventLoop& loop, PacedSchedulerOptions options,
 PacedScheduler::~PacedScheduler() { self_.reset(); }
 
 void PacedScheduler::submit_step(WorkClass work_class, size_t cost_bytes, Step step) {
-  classes_.at(static_cast<size_t>(work_class)).queue.push_back({cost_bytes, std::move(step)});
+  classes_.at(static_cast<size_t>(work_class))
+      .queue.push_back({cost_bytes, loop_.get_time(), std::move(step)});
   schedule_dispatch();
 }
 
 size_t PacedScheduler::get_step_bytes() const {
   const bool is_loaded =
       options_.mode != PacingMode::kUnpaced && has_foreground_load(loop_.get_time());
-  return is_loaded ? kLoadedStepBytes : kIdleStepBytes;
+  return is_loaded && !is_thread_saturated() ? kLoadedStepBytes : kIdleStepBytes;
+}
+
+size_t PacedScheduler::get_step_read_count() const {
+  return get_step_bytes() /
+         (is_thread_saturated() ? kSaturatedStepBytesPerRead : kStepBytesPerRead);
+}
+
+// Each stage of a step then waits for the thread, so only large steps reach the floors. Requests
+// wait for it too, for longer than such a step holds the device.
+bool PacedScheduler::is_thread_saturated() const {
+  return 2 * late_dispatches_.count() > late_dispatches_.size();
 }
 
 void PacedScheduler::record_foreground_latency(DeviceOperation operation, Duration latency) {
@@ -120,6 +150,15 @@ void PacedScheduler::record_foreground_latency(DeviceOperation operation, Durati
       .latency = latency,
       .overlaps_background = was_step_in_flight(now - latency),
   });
+  // A saturated loop postpones its timers for several iterations.
+  if (dispatch_timer_.is_pending() && dispatch_time_ + kMaxBurstDuration < now) {
+    dispatch_timer_.cancel();
+    loop_.defer([this, self = std::weak_ptr(self_), due_time = dispatch_time_] {
+      if (!self.expired()) {
+        dispatch_steps(due_time);
+      }
+    });
+  }
 }
 
 void PacedScheduler::set_in_flight_bytes(size_t in_flight_bytes) {
@@ -164,7 +203,8 @@ bool PacedScheduler::is_rate_limited(Instant now) const {
 // The floor ignores the steps of other classes, so that those cannot starve it.
 Instant PacedScheduler::get_floor_start_time(size_t class_index) const {
   const ClassState& state = classes_[class_index];
-  return state.in_flight_bytes < get_in_flight_limit(options_.floor_rates[class_index])
+  return state.in_flight_bytes <
+                 get_in_flight_limit(kMaxCostPerDataByte * options_.floor_rates[class_index])
              ? state.floor_bucket.ready_time
              : Instant::max();
 }
@@ -198,13 +238,15 @@ void PacedScheduler::schedule_dispatch() {
   if (start_time != Instant::max() &&
       (!dispatch_timer_.is_pending() || start_time < dispatch_time_)) {
     dispatch_time_ = start_time;
-    dispatch_timer_.start(start_time - now, [this] { dispatch_steps(); });
+    dispatch_timer_.start(start_time - now, [this] { dispatch_steps(dispatch_time_); });
   }
 }
 
-void PacedScheduler::dispatch_steps() {
+void PacedScheduler::dispatch_steps(Instant due_time) {
   const std::weak_ptr<PacedScheduler*> self = self_;
   const Instant now = loop_.get_time();
+  late_dispatches_ <<= 1;
+  late_dispatches_[0] = now > due_time + kMaxBurstDuration;
   size_t total_cost = 0;
   while (total_cost < kMaxCostPerDispatch) {
     const std::optional<size_t> class_index = select_class(now);
@@ -237,20 +279,27 @@ std::optional<size_t> PacedScheduler::select_class(Instant now) const {
 }
 
 void PacedScheduler::start_step(size_t class_index, Instant now) {
-  auto& queue = classes_[class_index].queue;
-  QueuedStep queued = std::move(queue.front());
-  queue.pop_front();
+  ClassState& state = classes_[class_index];
+  QueuedStep queued = std::move(state.queue.front());
+  state.queue.pop_front();
+  state.floor_bucket.expire_credit(
+      std::max(queued.submit_time - kMaxBurstDuration, now - kMaxFloorCatchUpDuration));
   auto permit = std::make_unique<StepPermit>(*this, class_index, now);
   permit->set_cost(queued.cost_bytes);
   queued.step(std::move(permit));
 }
 
 // Every step counts against both its class's floor and the shared limit, whichever admitted it.
-void PacedScheduler::charge_cost(size_t class_index, size_t old_cost, size_t new_cost) {
-  const Instant now = loop_.get_time();
+void PacedScheduler::charge_floor(size_t class_index, size_t old_bytes, size_t new_bytes) {
   classes_[class_index].floor_bucket.charge_cost(
-      old_cost, new_cost, static_cast<double>(options_.floor_rates[class_index]), now);
+      old_bytes, new_bytes, static_cast<double>(options_.floor_rates[class_index]),
+      loop_.get_time());
+}
+
+void PacedScheduler::charge_shared_limit(size_t old_cost, size_t new_cost) {
+  const Instant now = loop_.get_time();
   if (is_rate_limited(now)) {
+    shared_bucket_.expire_credit(now - kMaxBurstDuration);
     controller_->record_usage(static_cast<double>(new_cost) - static_cast<double>(old_cost));
     shared_bucket_.charge_cost(old_cost, new_cost, controller_->get_rate(), now);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <deque>
 #include <memory>
 #include <optional>
@@ -27,8 +28,10 @@ enum class PacingMode : uint8_t {
 struct PacedSchedulerOptions {
   PacingMode mode = PacingMode::kFeedback;
   uint64_t fixed_rate = 100'000'000;
-  // What each WorkClass gets under any load, even if their sum exceeds the rate limit.
-  std::array<uint64_t, kWorkClassCount> floor_rates = {100'000'000, 40'000'000, 10'000'000,
+  // What each WorkClass gets under any load, even if their sum exceeds the rate limit. A rebuild's
+  // is in data bytes, read plus written. It is 25% above twice the documented rate per survivor,
+  // because the reads fall unevenly on the nodes.
+  std::array<uint64_t, kWorkClassCount> floor_rates = {125'000'000, 50'000'000, 10'000'000,
                                                        10'000'000, 500'000};
 };
 
@@ -44,6 +47,7 @@ class PacedScheduler final : public BackgroundScheduler {
 
   void submit_step(WorkClass work_class, size_t cost_bytes, Step step) override;
   size_t get_step_bytes() const override;
+  size_t get_step_read_count() const override;
   void record_foreground_latency(DeviceOperation operation, Duration latency) override;
   uint64_t get_rate_limit() const override;
   LimitReason get_limit_reason() const override;
@@ -55,12 +59,15 @@ class PacedScheduler final : public BackgroundScheduler {
   struct TokenBucket {
     Instant ready_time;
 
+    // Drops the credit that was earned before `time`.
+    void expire_credit(Instant time) { ready_time = std::max(ready_time, time); }
     // Charges or refunds the change in one step's cost.
     void charge_cost(size_t old_cost, size_t new_cost, double rate, Instant now);
   };
 
   struct QueuedStep {
     size_t cost_bytes;
+    Instant submit_time;
     Step step;
   };
 
@@ -71,6 +78,7 @@ class PacedScheduler final : public BackgroundScheduler {
   };
 
   bool has_foreground_load(Instant now) const { return now < foreground_load_end_time_; }
+  bool is_thread_saturated() const;
   void set_in_flight_bytes(size_t in_flight_bytes);
   bool was_step_in_flight(Instant time) const;
   bool is_rate_limited(Instant now) const;
@@ -79,9 +87,10 @@ class PacedScheduler final : public BackgroundScheduler {
   size_t get_in_flight_limit(double rate) const;
   std::optional<size_t> select_class(Instant now) const;
   void schedule_dispatch();
-  void dispatch_steps();
+  void dispatch_steps(Instant due_time);
   void start_step(size_t class_index, Instant now);
-  void charge_cost(size_t class_index, size_t old_cost, size_t new_cost);
+  void charge_floor(size_t class_index, size_t old_bytes, size_t new_bytes);
+  void charge_shared_limit(size_t old_cost, size_t new_cost);
 
   EventLoop& loop_;
   PacedSchedulerOptions options_;
@@ -95,6 +104,7 @@ class PacedScheduler final : public BackgroundScheduler {
   Instant foreground_load_end_time_;
   Timer dispatch_timer_;
   Instant dispatch_time_;
+  std::bitset<32> late_dispatches_;  // The most recent is bit 0.
   // Permits and running steps hold it weakly, to learn whether the scheduler still exists.
   std::shared_ptr<PacedScheduler*> self_ = std::make_shared<PacedScheduler*>(this);
 };

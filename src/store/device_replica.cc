@@ -9,8 +9,6 @@ namespace steadydisk {
 namespace {
 
 constexpr size_t kNanosecondsPerVisit = 10;
-// A scan step makes at most one device read for this many of the scheduler's step bytes.
-constexpr size_t kStepBytesPerRead = size_t{16} << 10;
 constexpr size_t kMaxVersionsPerChange = 128;
 
 Checksum get_zero_block_checksum() {
@@ -144,7 +142,7 @@ size_t DeviceReplica::read_versions(const VersionQuery& query, Callback<VersionD
   const size_t step_bytes = core_.scheduler.get_step_bytes();
   const ScanLimits limits{.data_block_count = std::min<size_t>(
                               {query.max_data_blocks, kMaxTransferBlocks, step_bytes / kBlockSize}),
-                          .read_count = step_bytes / kStepBytesPerRead};
+                          .read_count = core_.scheduler.get_step_read_count()};
   VersionScan scan = state_.get_versions().scan_versions(query, limits, get_applied_state());
   const size_t cost_bytes = scan.data_versions.size() * kBlockSize +
                             scan.read_count * BackgroundScheduler::kOperationCostBytes +

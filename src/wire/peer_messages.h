@@ -145,10 +145,11 @@ struct FetchReply {
   uint64_t nonce = 0;
   LogPosition applied_position;
   uint32_t service_time_us = 0;  // From the request's arrival until a batch was sent.
+  uint32_t device_delay_us = 0;
   // Absent if the source does not hold every queried index, or its copy is damaged.
   std::optional<VersionBatch> batch;
 
-  STEADYDISK_FIELDS(header, nonce, applied_position, service_time_us, batch)
+  STEADYDISK_FIELDS(header, nonce, applied_position, service_time_us, device_delay_us, batch)
 };
 
 // Sent to a peer on connecting and on every change.
