@@ -1,1 +1,1 @@
-add_component(admin DEPENDS steadydisk_control TEST_DEPENDS steadydisk_simio)
+add_component(admin DEPENDS steadydisk_control steadydisk_tls TEST_DEPENDS steadydisk_simio)

@@ -1,11 +1,11 @@
 #include <cmath>
 #include <csignal>
 
+#include "admin/blocking_admin.h"
 #include "bench/emulation/emulated_fleet.h"
 #include "bench/harness/cluster_run.h"
 #include "bench/harness/host.h"
 #include "bench/scenarios.h"
-#include "cluster/blocking_admin.h"
 
 namespace steadydisk::bench {
 namespace {

@@ -167,10 +167,7 @@ Result<> run_usage(const CommandContext& context, const BackupArguments& argumen
 
 void add_backup_commands(CLI::App& group, CommandContext& context) {
   const auto arguments = std::make_shared<BackupArguments>();
-  const auto add_command = [&](const char* name, const char* description, auto run) -> CLI::App& {
-    return context.add_command(group, name, description,
-                               [&context, arguments, run] { return run(context, *arguments); });
-  };
+  const auto add_command = context.bind_command_group(group, arguments);
   const auto add_name = [&](CLI::App& command, const char* name, const char* description = "") {
     command.add_option(name, arguments->name, description)
         ->required()

@@ -9,7 +9,7 @@
 #include "bench/harness/host.h"
 #include "bench/scenarios.h"
 #include "cli/command.h"
-#include "config/units.h"
+#include "cli/unit_options.h"
 
 namespace steadydisk {
 namespace {
@@ -21,15 +21,6 @@ struct BenchArguments {
   bench::BenchOptions scenario;
   bench::ExternalLoadOptions load;
 };
-
-// Reports a parser's error as a usage error of `option_name`.
-template <typename Value>
-Value unwrap_value(const std::string& option_name, Result<Value> result) {
-  if (!result) {
-    throw CLI::ValidationError(option_name, result.error().message);
-  }
-  return *result;
-}
 
 Assignment split_assignment(const std::string& option_name, const std::string& text) {
   Assignment assignment = absl::StrSplit(text, absl::MaxSplits('=', 1));
@@ -150,7 +141,7 @@ void add_timing_options(CLI::App& command, bench::ExternalLoadOptions& options) 
   CLI::Option* duration_option = command.add_option_function<std::string>(
       "--duration",
       [&options](const std::string& text) {
-        options.phases = {{"load", unwrap_value("--duration", parse_duration(text))}};
+        options.phases = {{"load", get_option_value("--duration", parse_duration(text))}};
       },
       "How long to measure (default: 30s)");
   command
@@ -164,18 +155,15 @@ void add_timing_options(CLI::App& command, bench::ExternalLoadOptions& options) 
               if (!names.insert(name).second) {
                 throw CLI::ValidationError("--phase", fmt::format("\"{}\" is repeated", name));
               }
-              options.phases.push_back({name, unwrap_value("--phase", parse_duration(duration))});
+              options.phases.push_back(
+                  {name, get_option_value("--phase", parse_duration(duration))});
             }
           },
           "Measure consecutive phases, such as idle=30s storm=30s")
       ->type_name("NAME=DURATION")
       ->excludes(duration_option);
-  command.add_option_function<std::string>(
-      "--warm-up",
-      [&options](const std::string& text) {
-        options.warm_up_duration = unwrap_value("--warm-up", parse_duration(text));
-      },
-      "How long to send load before measuring");
+  add_duration_option(command, "--warm-up", options.warm_up_duration,
+                      "How long to send load before measuring");
 }
 
 void add_traffic_options(CLI::App& command, bench::ExternalLoadOptions& options) {
@@ -192,7 +180,7 @@ void add_traffic_options(CLI::App& command, bench::ExternalLoadOptions& options)
   command.add_option_function<std::string>(
       "--request-size",
       [&options](const std::string& text) {
-        const uint64_t size_bytes = unwrap_value("--request-size", parse_size(text));
+        const uint64_t size_bytes = get_option_value("--request-size", parse_size(text));
         if (size_bytes == 0 || size_bytes % bench::kSectorBytes != 0 || size_bytes > 32 << 20) {
           throw CLI::ValidationError("--request-size",
                                      text + " is not a positive multiple of 512 B up to 32 MiB");
@@ -200,12 +188,8 @@ void add_traffic_options(CLI::App& command, bench::ExternalLoadOptions& options)
         options.request_bytes = size_bytes;
       },
       "Size of each request (default: 8KiB)");
-  command.add_option_function<std::string>(
-      "--size",
-      [&options](const std::string& text) {
-        options.maximum_size_bytes = unwrap_value("--size", parse_size(text));
-      },
-      "Use only this much of each export");
+  add_size_option(command, "--size", options.maximum_size_bytes,
+                  "Use only this much of each export");
 }
 
 void add_load_command(CLI::App& parent, CommandContext& context,

@@ -3,8 +3,8 @@
 
 #include "cli/command.h"
 #include "cli/output.h"
+#include "cli/unit_options.h"
 #include "cluster/local_cluster.h"
-#include "config/units.h"
 
 namespace steadydisk {
 namespace {
@@ -12,7 +12,6 @@ namespace {
 struct ClusterArguments {
   std::string directory;
   std::string process_name;
-  std::optional<std::string> capacity;
   ClusterOptions options;
 };
 
@@ -41,15 +40,7 @@ void print_processes(const CommandContext& context, const LocalCluster& cluster)
   context.is_json ? print_json(array) : print_table(rows);
 }
 
-Result<> run_up(const CommandContext& context, ClusterArguments& arguments) {
-  if (arguments.capacity) {
-    const Result<uint64_t> capacity_bytes = parse_size(*arguments.capacity);
-    if (!capacity_bytes) {
-      return make_error(ErrorCode::kInvalidArgument, "--capacity: {}",
-                        capacity_bytes.error().message);
-    }
-    arguments.options.capacity_bytes = *capacity_bytes;
-  }
+Result<> run_up(const CommandContext& context, const ClusterArguments& arguments) {
   return LocalCluster::start_cluster(arguments.directory, arguments.options)
       .map([&](const LocalCluster& cluster) {
         print_processes(context, cluster);
@@ -107,8 +98,7 @@ void add_cluster_commands(CLI::App& app, CommandContext& context) {
   up.add_option("--nodes", options.node_count, "Default: 6");
   up.add_option("--gateways", options.gateway_count, "Default: 1");
   up.add_option("--managers", options.manager_count, "Default: 1");
-  up.add_option("--capacity", arguments->capacity, "Of each node. Default: 2GiB")
-      ->type_name("SIZE");
+  add_size_option(up, "--capacity", options.capacity_bytes, "Of each node. Default: 2GiB");
   up.add_option("--device-profile", options.device_profile, "none (default), nvme or fiora");
   up.add_flag_callback(
       "--tls", [&options] { options.has_tls = true; },

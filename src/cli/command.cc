@@ -4,7 +4,7 @@
 
 #include <cstdlib>
 
-#include "cluster/blocking_admin.h"
+#include "admin/blocking_admin.h"
 
 namespace steadydisk {
 
@@ -33,6 +33,11 @@ Result<ClientConfig> CommandContext::load_config() const {
 Result<proto::AdminReply> CommandContext::send_request(proto::AdminRequest request) const {
   return load_config().and_then(
       [&](const ClientConfig& config) { return send_admin_request(config, std::move(request)); });
+}
+
+Result<proto::ClusterStatus> CommandContext::fetch_status() const {
+  return load_config().and_then(
+      [](const ClientConfig& config) { return get_cluster_status(config); });
 }
 
 CLI::App& add_command_group(CLI::App& parent, const std::string& name,

@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -22,9 +23,21 @@ struct CommandContext {
   CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& description,
                         std::function<Result<>()> action);
 
-  // Both use the cluster that --config or STEADYDISK_CONFIG names.
+  // Returns a function (name, description, run) that adds a subcommand of `parent`, whose action is
+  // run(context, *arguments).
+  template <typename Arguments>
+  auto bind_command_group(CLI::App& parent, std::shared_ptr<Arguments> arguments) {
+    return [this, &parent, arguments](const char* name, const char* description,
+                                      auto run) -> CLI::App& {
+      return add_command(parent, name, description,
+                         [this, arguments, run] { return run(*this, *arguments); });
+    };
+  }
+
+  // These use the cluster that --config or STEADYDISK_CONFIG names.
   Result<ClientConfig> load_config() const;
   Result<proto::AdminReply> send_request(proto::AdminRequest request) const;
+  Result<proto::ClusterStatus> fetch_status() const;
 };
 
 // Adds a subcommand that only groups others.
@@ -38,16 +51,17 @@ CLI::Validator make_name_validator();
 void add_bench_commands(CLI::App& app, CommandContext& context);
 void add_cluster_commands(CLI::App& app, CommandContext& context);
 void add_daemon_commands(CLI::App& app, CommandContext& context);
-// Extends the daemon's command, which must exist.
-void add_node_commands(CLI::App& app, CommandContext& context);
-// Extends `volume`, which must exist.
-void add_salvage_command(CLI::App& app, CommandContext& context);
+// The commands that move volumes between gateways: `volume migrate` and `gateway fence`.
+void add_handover_commands(CLI::App& volume_group, CLI::App& gateway_group,
+                           CommandContext& context);
+void add_node_commands(CLI::App& group, CommandContext& context);
+void add_salvage_command(CLI::App& volume_group, CommandContext& context);
 void add_snapshot_commands(CLI::App& app, CommandContext& context);
 void add_status_command(CLI::App& app, CommandContext& context);
 void add_deploy_commands(CLI::App& app, CommandContext& context);
 void add_generate_commands(CLI::App& app, CommandContext& context);
 void add_tls_commands(CLI::App& app, CommandContext& context);
 void add_top_command(CLI::App& app, CommandContext& context);
-void add_volume_commands(CLI::App& app, CommandContext& context);
+void add_volume_commands(CLI::App& group, CommandContext& context);
 
 }  // namespace steadydisk

@@ -6,7 +6,6 @@
 #include <cstring>
 
 #include "cli/command.h"
-#include "cli/volume_operations.h"
 
 namespace steadydisk {
 namespace {
@@ -45,8 +44,9 @@ int run_command_line(int argc, const char* const* argv) {
   app.add_flag("--json", context.is_json, "Print JSON");
 
   add_cluster_commands(app, context);
-  add_volume_commands(app, context);
-  add_salvage_command(app, context);
+  CLI::App& volume_group = add_command_group(app, "volume", "Manage volumes");
+  add_volume_commands(volume_group, context);
+  add_salvage_command(volume_group, context);
   add_snapshot_commands(app, context);
   add_status_command(app, context);
   add_top_command(app, context);
@@ -55,8 +55,8 @@ int run_command_line(int argc, const char* const* argv) {
   add_generate_commands(app, context);
   add_bench_commands(app, context);
   add_daemon_commands(app, context);
-  add_node_commands(app, context);
-  add_volume_operation_commands(app, context);
+  add_node_commands(*app.get_subcommand("node"), context);
+  add_handover_commands(volume_group, *app.get_subcommand("gateway"), context);
 
   try {
     app.parse(argc, argv);

@@ -2,7 +2,7 @@
 
 #include "cli/command.h"
 #include "cli/output.h"
-#include "config/units.h"
+#include "cli/unit_options.h"
 #include "deploy/deployment.h"
 #include "deploy/device_format.h"
 
@@ -14,8 +14,7 @@ struct DeployArguments {
   std::vector<std::string> control_hosts;
   NodeDescription node;
   GatewayDescription gateway;
-  std::optional<std::string> size;
-  bool is_erase_permitted = false;
+  FormatOptions format;
 };
 
 void print_setups(const CommandContext& context, const std::vector<HostSetup>& setups) {
@@ -58,15 +57,7 @@ Result<> run_join_gateway(const CommandContext& context, DeployArguments& argume
 }
 
 Result<> run_format(const CommandContext& context, const DeployArguments& arguments) {
-  FormatOptions options{.is_erase_permitted = arguments.is_erase_permitted};
-  if (arguments.size) {
-    const Result<uint64_t> size = parse_size(*arguments.size);
-    if (!size) {
-      return make_error(size.error().code, "--size: {}", size.error().message);
-    }
-    options.size_bytes = *size;
-  }
-  return format_device(arguments.path, options).map([&](uint64_t size) {
+  return format_device(arguments.path, arguments.format).map([&](uint64_t size) {
     context.is_json ? print_json({{"formatted", arguments.path}, {"size_bytes", size}})
                     : fmt::print("formatted {} with {}\n", arguments.path, format_size(size));
   });
@@ -78,8 +69,7 @@ void add_deploy_commands(CLI::App& app, CommandContext& context) {
   const auto arguments = std::make_shared<DeployArguments>();
   const auto add_command = [&](CLI::App& parent, const char* name, const char* description,
                                auto run_command) {
-    return &context.add_command(parent, name, description,
-                                [=, &context] { return run_command(context, *arguments); });
+    return &context.bind_command_group(parent, arguments)(name, description, run_command);
   };
   CLI::App* init = add_command(
       app, "init", "Create the certificates and configuration of a new cluster", run_init);
@@ -121,10 +111,11 @@ void add_deploy_commands(CLI::App& app, CommandContext& context) {
   format->add_option("PATH", arguments->path, "The file or block device")
       ->required()
       ->check(make_name_validator());
-  CLI::Option* size =
-      format->add_option("--size", arguments->size, "Create PATH as a file of this size")
-          ->type_name("SIZE");
-  format->add_flag("--erase", arguments->is_erase_permitted, "Destroy the data that PATH holds")
+  CLI::Option* size = add_size_option(*format, "--size", arguments->format.size_bytes,
+                                      "Create PATH as a file of this size");
+  format
+      ->add_flag("--erase", arguments->format.is_erase_permitted,
+                 "Destroy the data that PATH holds")
       ->excludes(size);
 }
 

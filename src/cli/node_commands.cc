@@ -3,7 +3,7 @@
 
 #include "cli/command.h"
 #include "cli/node_table.h"
-#include "config/units.h"
+#include "cli/unit_options.h"
 
 namespace steadydisk {
 namespace {
@@ -13,17 +13,9 @@ constexpr int kPollsPerProgressLine = 10;
 
 struct NodeArguments {
   std::vector<std::string> names;
-  std::string duration = "1h";
+  Duration duration = 1h;
   bool is_wait_skipped = false;
 };
-
-Result<proto::ClusterStatus> fetch_status(const CommandContext& context) {
-  proto::AdminRequest request;
-  request.mutable_get_status();
-  return context.send_request(std::move(request)).map([](proto::AdminReply reply) {
-    return std::move(*reply.mutable_status());
-  });
-}
 
 Result<> change_nodes(const CommandContext& context, const std::vector<std::string>& names,
                       proto::ChangeNodes::Action action, Duration maintenance_duration = {}) {
@@ -38,7 +30,7 @@ Result<> change_nodes(const CommandContext& context, const std::vector<std::stri
 
 Result<> wait_until_drained(const CommandContext& context, const std::vector<std::string>& names) {
   for (int poll_count = 1;; ++poll_count) {
-    const Result<proto::ClusterStatus> status = fetch_status(context);
+    const Result<proto::ClusterStatus> status = context.fetch_status();
     if (!status) {
       return tl::unexpected(status.error());
     }
@@ -66,7 +58,7 @@ Result<> wait_until_drained(const CommandContext& context, const std::vector<std
 }
 
 Result<> run_list(const CommandContext& context, const NodeArguments& /*arguments*/) {
-  return fetch_status(context).map([&](proto::ClusterStatus status) {
+  return context.fetch_status().map([&](proto::ClusterStatus status) {
     sort_by_name(*status.mutable_nodes());
     if (context.is_json) {
       print_json(convert_to_json(status.nodes()));
@@ -89,11 +81,8 @@ Result<> run_drain(const CommandContext& context, const NodeArguments& arguments
 }
 
 Result<> run_maintenance(const CommandContext& context, const NodeArguments& arguments) {
-  return parse_duration(arguments.duration)
-      .and_then([&](Duration duration) {
-        return change_nodes(context, arguments.names, proto::ChangeNodes::START_MAINTENANCE,
-                            duration);
-      })
+  return change_nodes(context, arguments.names, proto::ChangeNodes::START_MAINTENANCE,
+                      arguments.duration)
       .map([&] { print_changed_names(context.is_json, "prepared", arguments.names, "node"); });
 }
 
@@ -124,16 +113,11 @@ Result<> run_ok_to_stop(const CommandContext& context, const NodeArguments& argu
 
 }  // namespace
 
-void add_node_commands(CLI::App& app, CommandContext& context) {
-  CLI::App& group = *app.get_subcommand("node");
+void add_node_commands(CLI::App& group, CommandContext& context) {
   const auto arguments = std::make_shared<NodeArguments>();
-  const auto add_command = [&](const char* name, const char* description, auto run) -> CLI::App& {
-    CLI::App& command = context.add_command(
-        group, name, description, [&context, arguments, run] { return run(context, *arguments); });
-    return *command.footer("");
-  };
+  const auto add_command = context.bind_command_group(group, arguments);
 
-  add_command("list", "List the nodes", run_list);
+  add_command("list", "List the nodes", run_list).footer("");
   CLI::App& drain = add_command("drain", "Move every copy off nodes", run_drain);
   CLI::App& maintenance = add_command(
       "maintenance", "Prepare nodes for a short stop that starts no rebuild", run_maintenance);
@@ -143,13 +127,12 @@ void add_node_commands(CLI::App& app, CommandContext& context) {
       "ok-to-stop", "Fail unless every group keeps two copies without these nodes", run_ok_to_stop);
 
   for (CLI::App* command : {&drain, &maintenance, &resume, &remove, &ok_to_stop}) {
+    command->footer("");
     command->add_option("NAME", arguments->names)->required()->check(make_name_validator());
   }
   drain.add_flag("--no-wait", arguments->is_wait_skipped, "Return once the drain has started");
-  maintenance
-      .add_option("--duration", arguments->duration,
-                  "Time after which an absent node is rebuilt (default: 1h)")
-      ->type_name("DURATION");
+  add_duration_option(maintenance, "--duration", arguments->duration,
+                      "Time after which an absent node is rebuilt (default: 1h)");
 }
 
 }  // namespace steadydisk

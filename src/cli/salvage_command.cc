@@ -1,10 +1,10 @@
 #include <memory>
 
+#include "admin/blocking_admin.h"
 #include "cli/command.h"
 #include "cli/output.h"
 #include "config/units.h"
 #include "salvage/volume_salvage.h"
-#include "tls/secure_runtime.h"
 
 namespace steadydisk {
 namespace {
@@ -53,20 +53,20 @@ void print_report(const SalvageReport& report) {
 
 Result<SalvageReport> write_image(const ClientConfig& config, const proto::VolumeLocation& location,
                                   const std::string& path) {
-  const auto credential = load_credential(config.tls_directory, config.manager_addresses);
-  const auto loop = credential.and_then([](const auto&) { return UringEventLoop::create(); });
-  if (!loop) {
-    return tl::unexpected(loop.error());
-  }
-  SecureRuntime process(**loop, *credential);
-  Instant progress_time = (*loop)->get_time();
-  return salvage_volume(**loop, process.get_runtime(), location, path, [&](uint64_t scanned_bytes) {
-    if ((*loop)->get_time() - progress_time >= kProgressInterval) {
-      progress_time = (*loop)->get_time();
-      fmt::print(stderr, "{} of {}\n", format_size(scanned_bytes),
-                 format_size(location.size_bytes()));
-    }
-  });
+  SalvageReport report;
+  const auto run_salvager = [&](UringEventLoop& loop, Runtime runtime) {
+    Instant progress_time = loop.get_time();
+    const auto print_progress = [&](uint64_t scanned_bytes) {
+      if (loop.get_time() - progress_time >= kProgressInterval) {
+        progress_time = loop.get_time();
+        fmt::print(stderr, "{} of {}\n", format_size(scanned_bytes),
+                   format_size(location.size_bytes()));
+      }
+    };
+    return salvage_volume(loop, runtime, location, path, print_progress)
+        .map([&](SalvageReport result) { report = std::move(result); });
+  };
+  return run_with_runtime(config, run_salvager).map([&] { return report; });
 }
 
 Result<> run_salvage(const CommandContext& context, const SalvageArguments& arguments) {
@@ -83,10 +83,10 @@ Result<> run_salvage(const CommandContext& context, const SalvageArguments& argu
 
 }  // namespace
 
-void add_salvage_command(CLI::App& app, CommandContext& context) {
+void add_salvage_command(CLI::App& volume_group, CommandContext& context) {
   const auto arguments = std::make_shared<SalvageArguments>();
   CLI::App& command = context.add_command(
-      *app.get_subcommand("volume"), "salvage",
+      volume_group, "salvage",
       "Copy a volume that has lost its quorum to an image, and say what may be missing",
       [&context, arguments] { return run_salvage(context, *arguments); });
   command.add_option("NAME", arguments->name)->required()->check(make_name_validator());

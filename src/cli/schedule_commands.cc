@@ -4,7 +4,7 @@
 
 #include "cli/output.h"
 #include "cli/snapshot_commands.h"
-#include "config/units.h"
+#include "cli/unit_options.h"
 
 namespace steadydisk {
 namespace {
@@ -14,7 +14,7 @@ struct ScheduleArguments {
   bool selects_all = false;
   std::vector<std::string> volumes;
   std::string consistency_group;
-  std::string interval;
+  Duration interval{};
   std::string time_of_day = "00:00";
   uint32_t keep_count = 0;
 };
@@ -53,13 +53,9 @@ Result<> send_change(const CommandContext& context, const proto::ChangeSchedules
 }
 
 Result<> run_set(const CommandContext& context, const ScheduleArguments& arguments) {
-  const Result<Duration> interval = parse_duration(arguments.interval);
-  if (!interval) {
-    return tl::unexpected(interval.error());
-  }
-  if (*interval % 1s != 0s) {
-    return make_error(ErrorCode::kInvalidArgument, "--every {} is not a whole number of seconds",
-                      arguments.interval);
+  if (arguments.interval % 1s != 0s) {
+    return make_error(ErrorCode::kInvalidArgument, "--every {}s is not a whole number of seconds",
+                      arguments.interval / 1.0s);
   }
   absl::Time first_time;
   if (!absl::ParseTime("%H:%M", arguments.time_of_day, &first_time, nullptr) ||
@@ -72,8 +68,8 @@ Result<> run_set(const CommandContext& context, const ScheduleArguments& argumen
   schedule.set_name(arguments.name);
   schedule.mutable_volumes()->Assign(arguments.volumes.begin(), arguments.volumes.end());
   schedule.set_consistency_group(arguments.consistency_group);
-  schedule.set_interval_seconds(*interval / 1s);
-  schedule.set_offset_seconds(absl::ToUnixSeconds(first_time) % (*interval / 1s));
+  schedule.set_interval_seconds(arguments.interval / 1s);
+  schedule.set_offset_seconds(absl::ToUnixSeconds(first_time) % (arguments.interval / 1s));
   schedule.set_keep_count(arguments.keep_count);
   return send_change(context, change);
 }
@@ -99,7 +95,8 @@ void add_schedule_commands(CLI::App& snapshot_group, CommandContext& context) {
       .add_option("--consistency-group", arguments->consistency_group, "Every volume in this group")
       ->check(name_validator);
   scope.require_option(1);
-  set.add_option("--every", arguments->interval, "The interval, such as 15m or 1d")->required();
+  add_duration_option(set, "--every", arguments->interval, "The interval, such as 15m or 1d")
+      ->required();
   set.add_option("--at", arguments->time_of_day, "The time of one of the runs, in UTC")
       ->type_name("HH:MM")
       ->capture_default_str();

@@ -2,8 +2,8 @@
 
 #include <memory>
 
+#include "cli/copy_progress.h"
 #include "cli/output.h"
-#include "cli/volume_operations.h"
 #include "config/units.h"
 
 namespace steadydisk {
@@ -138,10 +138,7 @@ Result<proto::SnapshotName> parse_snapshot_name(const std::string& name) {
 void add_snapshot_commands(CLI::App& app, CommandContext& context) {
   CLI::App& group = add_command_group(app, "snapshot", "Manage snapshots");
   const auto arguments = std::make_shared<SnapshotArguments>();
-  const auto add_command = [&](const char* name, const char* description, auto run) -> CLI::App& {
-    return context.add_command(group, name, description,
-                               [&context, arguments, run] { return run(context, *arguments); });
-  };
+  const auto add_command = context.bind_command_group(group, arguments);
   const CLI::Validator name_validator = make_name_validator();
 
   for (CLI::App* command : {&add_command("create", "Take crash-consistent snapshots", run_create),

@@ -52,10 +52,7 @@ std::vector<TableRow> make_gateway_rows(const proto::ClusterStatus& status) {
 }
 
 Result<> run_status(const CommandContext& context) {
-  proto::AdminRequest request;
-  request.mutable_get_status();
-  return context.send_request(std::move(request)).map([&](proto::AdminReply reply) {
-    proto::ClusterStatus& status = *reply.mutable_status();
+  return context.fetch_status().map([&](proto::ClusterStatus status) {
     sort_by_name(*status.mutable_nodes());
     sort_by_name(*status.mutable_gateways());
     if (context.is_json) {

@@ -2,7 +2,7 @@
 
 #include "cli/command.h"
 #include "cli/output.h"
-#include "config/units.h"
+#include "cli/unit_options.h"
 #include "tls/certificate_authority.h"
 #include "tls/credential_files.h"
 
@@ -15,7 +15,7 @@ struct TlsArguments {
   std::string role;
   std::string name;
   std::vector<std::string> addresses;
-  std::string validity = "365d";
+  Duration validity = 365 * 24h;
 };
 
 void print_certificates(const CommandContext& context,
@@ -53,14 +53,10 @@ Result<> run_init(const CommandContext& context, const TlsArguments& arguments) 
 Result<> issue_credentials(
     const CommandContext& context, const TlsArguments& arguments,
     const std::function<Result<tls::CredentialRequest>(const std::string&)>& make_request) {
-  const Result<Duration> validity = parse_duration(arguments.validity);
-  if (!validity) {
-    return make_error(validity.error().code, "--validity: {}", validity.error().message);
-  }
   std::vector<tls::IssuedCertificate> certificates;
   for (const std::string& directory : arguments.directories) {
     const auto info = make_request(directory).and_then([&](tls::CredentialRequest request) {
-      request.validity = *validity;
+      request.validity = arguments.validity;
       return tls::issue_credential(arguments.authority_directory, request, directory);
     });
     if (!info) {
@@ -126,8 +122,8 @@ void add_tls_commands(CLI::App& app, CommandContext& context) {
   CLI::App& group = add_command_group(app, "tls", "Issue, renew and revoke certificates");
   const auto arguments = std::make_shared<TlsArguments>();
   const auto add_command = [&](const char* name, const char* description, auto run_command) {
-    CLI::App& command = context.add_command(
-        group, name, description, [=, &context] { return run_command(context, *arguments); });
+    CLI::App& command =
+        context.bind_command_group(group, arguments)(name, description, run_command);
     command.add_option("CA_DIR", arguments->authority_directory, "The certificate authority")
         ->required()
         ->check(make_name_validator());
@@ -147,7 +143,7 @@ void add_tls_commands(CLI::App& app, CommandContext& context) {
         ->check(make_name_validator())
         ->expected(1, command == issue ? 1 : -1)
         ->allow_extra_args(command == renew);
-    command->add_option("--validity", arguments->validity, "Default: 365d")->type_name("DURATION");
+    add_duration_option(*command, "--validity", arguments->validity, "Default: 365d");
   }
   revoke->add_option("DIR", arguments->directories, "Credentials that get the new revocation file");
   for (CLI::App* command : {issue, revoke}) {

@@ -155,21 +155,18 @@ void print_frame(const CommandContext& context, const Json& frame) {
 }
 
 Result<> run_top(const CommandContext& context, const TopArguments& arguments) {
-  proto::AdminRequest request;
-  request.mutable_get_status();
-  Result<proto::AdminReply> earlier = context.send_request(request);
+  Result<proto::ClusterStatus> earlier = context.fetch_status();
   Instant earlier_time = std::chrono::steady_clock::now();
   for (uint32_t count = 0; earlier && (arguments.frame_count == 0 || count < arguments.frame_count);
        ++count) {
     std::this_thread::sleep_for(1s * arguments.interval_seconds);
-    Result<proto::AdminReply> reply = context.send_request(request);
+    Result<proto::ClusterStatus> status = context.fetch_status();
     const Instant now = std::chrono::steady_clock::now();
     const std::chrono::duration<double> interval = now - std::exchange(earlier_time, now);
-    if (reply) {
-      print_frame(context, make_frame(earlier->status(), reply->status(), interval.count(),
-                                      arguments.row_count));
+    if (status) {
+      print_frame(context, make_frame(*earlier, *status, interval.count(), arguments.row_count));
     }
-    earlier = std::move(reply);
+    earlier = std::move(status);
   }
   return earlier.map([](const auto&) {});
 }

@@ -4,10 +4,10 @@
 #include <memory>
 
 #include "cli/command.h"
+#include "cli/copy_progress.h"
 #include "cli/output.h"
 #include "cli/snapshot_commands.h"
-#include "cli/volume_operations.h"
-#include "config/units.h"
+#include "cli/unit_options.h"
 
 namespace steadydisk {
 namespace {
@@ -15,13 +15,13 @@ namespace {
 struct VolumeArguments {
   std::vector<std::string> names;
   std::string name;
-  std::optional<std::string> size;
+  std::optional<uint64_t> size_bytes;
   std::string origin;
   std::string consistency_group;
   std::string gateway;
   bool is_forced = false;
   std::optional<std::string> iops;
-  std::optional<std::string> bandwidth;
+  std::optional<uint64_t> bandwidth;
 };
 
 // Sends a request that changes the volumes `names`, and reports `action` as done.
@@ -33,7 +33,7 @@ Result<> change_volumes(const CommandContext& context, proto::AdminRequest reque
 }
 
 Result<> run_create(const CommandContext& context, const VolumeArguments& arguments) {
-  if (!arguments.size && arguments.origin.empty()) {
+  if (!arguments.size_bytes && arguments.origin.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "--size is required without --from");
   }
   proto::AdminRequest request;
@@ -47,10 +47,8 @@ Result<> run_create(const CommandContext& context, const VolumeArguments& argume
     }
     *body.mutable_origin() = std::move(*origin);
   }
-  return parse_size(arguments.size.value_or("0")).and_then([&](uint64_t size_bytes) {
-    body.set_size_bytes(size_bytes);
-    return change_volumes(context, std::move(request), arguments.names, "created");
-  });
+  body.set_size_bytes(arguments.size_bytes.value_or(0));
+  return change_volumes(context, std::move(request), arguments.names, "created");
 }
 
 Result<> run_attach(const CommandContext& context, const VolumeArguments& arguments) {
@@ -76,6 +74,28 @@ Result<> run_delete(const CommandContext& context, const VolumeArguments& argume
   return change_volumes(context, std::move(request), arguments.names, "deleted");
 }
 
+Result<> run_resize(const CommandContext& context, const VolumeArguments& arguments) {
+  proto::AdminRequest request;
+  request.mutable_resize_volume()->set_name(arguments.name);
+  request.mutable_resize_volume()->set_size_bytes(*arguments.size_bytes);
+  return change_volumes(context, std::move(request), {arguments.name}, "resized");
+}
+
+Result<> run_regroup(const CommandContext& context, const VolumeArguments& arguments) {
+  proto::AdminRequest request;
+  proto::SetConsistencyGroup& body = *request.mutable_set_consistency_group();
+  body.mutable_names()->Add(arguments.names.begin(), arguments.names.end());
+  body.set_consistency_group(arguments.consistency_group);
+  return change_volumes(context, std::move(request), arguments.names,
+                        arguments.consistency_group.empty() ? "ungrouped" : "grouped");
+}
+
+Result<> run_wait(const CommandContext& context, const VolumeArguments& arguments) {
+  return wait_for_copies(context, arguments.names).map([&] {
+    print_changed_names(context.is_json, "finished", arguments.names, "volume");
+  });
+}
+
 Result<> run_limit(const CommandContext& context, const VolumeArguments& arguments) {
   if (!arguments.iops && !arguments.bandwidth) {
     return make_error(ErrorCode::kInvalidArgument, "--iops or --bandwidth is required");
@@ -93,11 +113,7 @@ Result<> run_limit(const CommandContext& context, const VolumeArguments& argumen
     body.set_iops(iops);
   }
   if (arguments.bandwidth) {
-    const Result<uint64_t> bytes_per_second = parse_size(*arguments.bandwidth);
-    if (!bytes_per_second) {
-      return tl::unexpected(bytes_per_second.error());
-    }
-    body.set_bytes_per_second(*bytes_per_second);
+    body.set_bytes_per_second(*arguments.bandwidth);
   }
   return change_volumes(context, std::move(request), arguments.names, "limited");
 }
@@ -168,13 +184,9 @@ Result<> run_show(const CommandContext& context, const VolumeArguments& argument
 
 }  // namespace
 
-void add_volume_commands(CLI::App& app, CommandContext& context) {
-  CLI::App& group = add_command_group(app, "volume", "Manage volumes");
+void add_volume_commands(CLI::App& group, CommandContext& context) {
   const auto arguments = std::make_shared<VolumeArguments>();
-  const auto add_command = [&](const char* name, const char* description, auto run) -> CLI::App& {
-    return context.add_command(group, name, description,
-                               [&context, arguments, run] { return run(context, *arguments); });
-  };
+  const auto add_command = context.bind_command_group(group, arguments);
   const CLI::Validator name_validator = make_name_validator();
 
   CLI::App& create = add_command("create", "Create thin volumes or clones", run_create);
@@ -184,13 +196,24 @@ void add_volume_commands(CLI::App& app, CommandContext& context) {
   add_command("list", "List the volumes", run_list);
   CLI::App& show = add_command("show", "Show a volume and its replica groups", run_show);
   CLI::App& remove = add_command("delete", "Delete volumes and their data", run_delete);
+  CLI::App& resize = add_command("resize", "Grow a volume", run_resize);
+  CLI::App& join = add_command("join", "Add volumes to a consistency group", run_regroup);
+  CLI::App& leave =
+      add_command("leave", "Remove volumes from their consistency groups", run_regroup);
+  CLI::App& wait = add_command("wait", "Wait until clone copies and reverts have ended", run_wait);
 
-  for (CLI::App* command : {&create, &attach, &detach, &limit, &remove}) {
+  for (CLI::App* command : {&create, &attach, &detach, &limit, &remove, &join, &leave, &wait}) {
     command->add_option("NAME", arguments->names)->required()->check(name_validator);
   }
-  show.add_option("NAME", arguments->name)->required()->check(name_validator);
-  create.add_option("--size", arguments->size, "Such as 1073741824, 1G or 1.5GiB")
-      ->type_name("SIZE");
+  for (CLI::App* command : {&show, &resize}) {
+    command->add_option("NAME", arguments->name)->required()->check(name_validator);
+  }
+  add_size_option(resize, "--size", arguments->size_bytes, "The new size")->required();
+  join.add_option("--consistency-group", arguments->consistency_group, "It need not exist yet")
+      ->type_name("GROUP")
+      ->required()
+      ->check(name_validator);
+  add_size_option(create, "--size", arguments->size_bytes, "Such as 1073741824, 1G or 1.5GiB");
   create.add_option("--from", arguments->origin, "Start with this snapshot's contents and size")
       ->type_name("VOLUME@SNAPSHOT")
       ->check(name_validator);
@@ -203,10 +226,8 @@ void add_volume_commands(CLI::App& app, CommandContext& context) {
       ->check(name_validator);
   limit.add_option("--iops", arguments->iops, "Requests per second, or 0 for no limit")
       ->type_name("COUNT");
-  limit
-      .add_option("--bandwidth", arguments->bandwidth,
-                  "Bytes read and written per second, such as 200MiB, or 0 for no limit")
-      ->type_name("SIZE");
+  add_size_option(limit, "--bandwidth", arguments->bandwidth,
+                  "Bytes read and written per second, such as 200MiB, or 0 for no limit");
   detach.add_flag("--force", arguments->is_forced, "Fence a gateway that is busy or silent");
 }
 

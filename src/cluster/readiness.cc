@@ -9,7 +9,7 @@
 #include <set>
 #include <thread>
 
-#include "cluster/blocking_admin.h"
+#include "admin/blocking_admin.h"
 #include "cluster/detached_process.h"
 #include "cluster/socket_probe.h"
 

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "admin/blocking_admin.h"
 #include "bench/report/statistics.h"
-#include "cluster/blocking_admin.h"
 
 namespace steadydisk::bench {
 

@@ -4,8 +4,8 @@
 #include <cctype>
 #include <csignal>
 
+#include "admin/blocking_admin.h"
 #include "bench/harness/host.h"
-#include "cluster/blocking_admin.h"
 #include "config/units.h"
 
 namespace steadydisk::bench {

@@ -13,7 +13,4 @@ std::string format_copy_progress(const proto::CopyProgress& progress);
 // Returns once none of the volumes has an unfinished clone copy or revert, and shows the progress.
 Result<> wait_for_copies(const CommandContext& context, const std::vector<std::string>& names);
 
-// Extends `volume` and `gateway`, which must exist.
-void add_volume_operation_commands(CLI::App& app, CommandContext& context);
-
 }  // namespace steadydisk

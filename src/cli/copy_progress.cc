@@ -1,0 +1,52 @@
+#include "cli/copy_progress.h"
+
+#include <thread>
+
+#include "base/time.h"
+#include "cli/progress_line.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr Duration kMinPollInterval = 5ms;
+constexpr Duration kMaxPollInterval = 250ms;
+
+}  // namespace
+
+std::string format_copy_progress(const proto::CopyProgress& progress) {
+  return fmt::format("{} from {}, {}% done{}{}", progress.operation(), progress.snapshot(),
+                     100 * progress.done_bytes() / progress.total_bytes(),
+                     progress.stall_cause().empty() ? "" : ", waiting because ",
+                     progress.stall_cause());
+}
+
+Result<> wait_for_copies(const CommandContext& context, const std::vector<std::string>& names) {
+  ProgressLine show_progress;
+  Duration interval = kMinPollInterval;
+  for (size_t index = 0; index < names.size();) {
+    proto::AdminRequest request;
+    request.mutable_list_volumes()->set_name(names[index]);
+    const auto start_time = std::chrono::steady_clock::now();
+    const Result<proto::AdminReply> reply = context.send_request(std::move(request));
+    if (!reply) {
+      return make_error(reply.error().code, "cannot follow the progress of volume '{}': {}",
+                        names[index], reply.error().message);
+    }
+    if (!reply->volumes(0).has_copy()) {
+      ++index;
+      continue;
+    }
+    const proto::CopyProgress& progress = reply->volumes(0).copy();
+    const std::string& cause = progress.stall_cause();
+    show_progress(fmt::format("{} of {} ({} of {}){}{}", progress.operation(), names[index],
+                              index + 1, names.size(), cause.empty() ? "" : ": ", cause),
+                  progress.done_bytes(), progress.total_bytes());
+    // A reply lists every group, so for a large volume it occupies the manager for milliseconds.
+    const Duration request_time = std::chrono::steady_clock::now() - start_time;
+    std::this_thread::sleep_for(std::max(interval, std::min(4 * request_time, kMaxPollInterval)));
+    interval = std::min(interval * 5 / 4, kMaxPollInterval);
+  }
+  return {};
+}
+
+}  // namespace steadydisk

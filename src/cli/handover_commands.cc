@@ -1,0 +1,80 @@
+#include <memory>
+
+#include "cli/command.h"
+#include "cli/output.h"
+
+namespace steadydisk {
+namespace {
+
+using Migration = proto::MigrateVolumes;
+
+struct HandoverArguments {
+  std::vector<std::string> names;
+  std::string name;
+  std::string gateway;
+  bool is_aborted = false;
+  bool is_finished = false;
+  bool is_removed = false;
+};
+
+// Shows where each volume of the reply is attached now.
+void print_attachments(const CommandContext& context, const proto::AdminReply& reply) {
+  Json volumes = Json::array();
+  std::vector<TableRow> rows = {{"NAME", "STATE", "GATEWAY", "DESTINATION"}};
+  for (const proto::VolumeInfo& volume : reply.volumes()) {
+    volumes.push_back(convert_to_json(volume));
+    volumes.back().erase("groups");
+    rows.push_back({volume.name(), volume.state(), volume.gateway(), volume.standby_gateway()});
+  }
+  context.is_json ? print_json(volumes) : print_table(rows);
+}
+
+Result<> run_migrate(const CommandContext& context, const HandoverArguments& arguments) {
+  proto::AdminRequest request;
+  Migration& body = *request.mutable_migrate_volumes();
+  body.mutable_names()->Add(arguments.names.begin(), arguments.names.end());
+  body.set_gateway(arguments.gateway);
+  if (arguments.gateway.empty()) {
+    body.set_action(arguments.is_aborted ? Migration::ABORT : Migration::FINISH);
+  }
+  return context.send_request(std::move(request)).map([&](const proto::AdminReply& reply) {
+    print_attachments(context, reply);
+  });
+}
+
+Result<> run_fence(const CommandContext& context, const HandoverArguments& arguments) {
+  proto::AdminRequest request;
+  request.mutable_fence_gateway()->set_name(arguments.name);
+  request.mutable_fence_gateway()->set_remove(arguments.is_removed);
+  return context.send_request(std::move(request)).map([&](const proto::AdminReply& reply) {
+    print_attachments(context, reply);
+  });
+}
+
+}  // namespace
+
+void add_handover_commands(CLI::App& volume_group, CLI::App& gateway_group,
+                           CommandContext& context) {
+  const auto arguments = std::make_shared<HandoverArguments>();
+  const CLI::Validator name_validator = make_name_validator();
+  CLI::App& migrate = context.bind_command_group(volume_group, arguments)(
+      "migrate", "Prepare a live migration", run_migrate);
+  CLI::App& fence = context.bind_command_group(gateway_group, arguments)(
+      "fence", "Take every volume from a gateway by force", run_fence);
+
+  migrate.add_option("NAME", arguments->names)->required()->check(name_validator);
+  fence.add_option("NAME", arguments->name)->required()->check(name_validator);
+  CLI::App& action = *migrate.add_option_group("Action")->require_option(1);
+  action
+      .add_option("--to", arguments->gateway,
+                  "The destination, which takes over at its first write")
+      ->type_name("GATEWAY")
+      ->check(name_validator);
+  action.add_flag("--abort", arguments->is_aborted, "Fence the destination, unless it has written");
+  action.add_flag("--finish", arguments->is_finished,
+                  "Fence the source without waiting for a write");
+  fence.footer("");
+  fence.add_flag("--remove", arguments->is_removed, "Also remove the stopped gateway's record");
+}
+
+}  // namespace steadydisk

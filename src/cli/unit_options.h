@@ -1,0 +1,40 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include <string>
+
+#include "config/units.h"
+
+// Options whose values have a unit. A value that does not parse is a usage error.
+namespace steadydisk {
+
+template <typename Value>
+Value get_option_value(const std::string& option_name, Result<Value> parsed) {
+  if (!parsed) {
+    throw CLI::ValidationError(option_name, parsed.error().message);
+  }
+  return *parsed;
+}
+
+// `variable` is a uint64_t, or an optional one.
+template <typename Variable>
+CLI::Option* add_size_option(CLI::App& command, const std::string& name, Variable& variable,
+                             const std::string& description) {
+  const auto assign_value = [name, &variable](const std::string& text) {
+    variable = get_option_value(name, parse_size(text));
+  };
+  return command.add_option_function<std::string>(name, assign_value, description)
+      ->type_name("SIZE");
+}
+
+inline CLI::Option* add_duration_option(CLI::App& command, const std::string& name,
+                                        Duration& variable, const std::string& description) {
+  const auto assign_value = [name, &variable](const std::string& text) {
+    variable = get_option_value(name, parse_duration(text));
+  };
+  return command.add_option_function<std::string>(name, assign_value, description)
+      ->type_name("DURATION");
+}
+
+}  // namespace steadydisk
