@@ -20,8 +20,10 @@ class FakeServer {
  public:
   using Handler = std::function<void(Channel&, Message&&)>;
 
-  FakeServer(SimulatedWorld& world, const std::string& name, Handler handler)
-      : process_(world, name), handler_(std::move(handler)) {
+  // Each new connection gets `greeting`, if it is set.
+  FakeServer(SimulatedWorld& world, const std::string& name, Handler handler,
+             std::optional<Message> greeting = std::nullopt)
+      : process_(world, name), handler_(std::move(handler)), greeting_(std::move(greeting)) {
     listener_ = *process_.listen(name + ":1", [this](std::unique_ptr<Connection> connection) {
       auto& channel = channels_.emplace_back();
       channel = std::make_unique<Channel>(
@@ -29,6 +31,9 @@ class FakeServer {
                                                      handler_(*channel, std::move(message));
                                                    },
                                                    [](const Error&) {}});
+      if (greeting_) {
+        channel->send(*greeting_);
+      }
     });
   }
 
@@ -37,6 +42,7 @@ class FakeServer {
  private:
   SimulatedProcess process_;
   Handler handler_;
+  std::optional<Message> greeting_;
   std::unique_ptr<Listener> listener_;
   std::list<std::unique_ptr<Channel>> channels_;
 };

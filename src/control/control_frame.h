@@ -3,6 +3,7 @@
 #include <google/protobuf/message_lite.h>
 
 #include "base/result.h"
+#include "control/control.pb.h"
 #include "wire/message.h"
 
 namespace steadydisk {
@@ -13,6 +14,12 @@ inline ControlFrame make_control_frame(const google::protobuf::MessageLite& mess
     message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(bytes.data()));
   }
   return {std::move(bytes)};
+}
+
+inline ControlFrame make_keep_alive_frame() {
+  proto::FromManager message;
+  message.mutable_keep_alive();
+  return make_control_frame(message);
 }
 
 // Fails unless `message` is a ControlFrame that holds a valid `Protobuf`.

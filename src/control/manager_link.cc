@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "control/control_frame.h"
 
 namespace steadydisk {
@@ -9,84 +11,117 @@ namespace {
 
 // It starts with the connect, so it also ends a connect that hangs.
 constexpr Duration kSilenceTimeout = 1s;
-constexpr Duration kMinRoundDelay = 50ms;
-constexpr Duration kMaxRoundDelay = 100ms;
+// Saves the other connections when the first address is the leader's.
+constexpr Duration kFallbackDelay = 100ms;
+constexpr Duration kRetryDelay = 50ms;
+// A standby will take over, so the failed manager is unlikely to be the next leader.
+constexpr Duration kRetryDelayWithStandby = 200ms;
 constexpr Duration kWarningInterval = 10s;
+constexpr std::string_view kNotLeaderReason = "the manager is not the leader";
 
 }  // namespace
 
-ManagerLink::ManagerLink(Runtime runtime, std::vector<std::string> addresses, Handlers handlers)
-    : runtime_(runtime),
-      addresses_(std::move(addresses)),
-      handlers_(std::move(handlers)),
-      timer_(runtime.loop) {
-  if (!addresses_.empty()) {
-    timer_.start(0s, [this] { open_channel(); });
+ManagerLink::ManagerLink(Runtime runtime, const std::vector<std::string>& addresses,
+                         Handlers handlers)
+    : runtime_(runtime), handlers_(std::move(handlers)) {
+  for (const std::string& address : addresses) {
+    const Duration delay = endpoints_.empty() ? 0s : kFallbackDelay;
+    Endpoint& endpoint = endpoints_.emplace_back(runtime.loop, address);
+    endpoint.timer.start(delay, [this, &endpoint] { open_channel(endpoint); });
   }
 }
 
 ManagerLink::~ManagerLink() = default;
 
 void ManagerLink::send(const proto::ToManager& message) {
-  if (!channel_) {
+  if (leader_ == nullptr) {
     return;
   }
-  if (channel_->get_queued_bytes() > kMaxControlPayloadBytes) {
-    advance_address("the manager does not read its connection");
+  if (leader_->channel->get_queued_bytes() > kMaxControlPayloadBytes) {
+    reopen_channel(*leader_, "the manager does not read its connection");
     return;
   }
-  channel_->send(make_control_frame(message));
+  leader_->channel->send(make_control_frame(message));
 }
 
-void ManagerLink::open_channel() {
-  channel_ = std::make_unique<Channel>(
-      runtime_.network.connect_to_manager(addresses_[address_index_]),
+void ManagerLink::open_channel(Endpoint& endpoint) {
+  endpoint.channel = std::make_unique<Channel>(
+      runtime_.network.connect_to_manager(endpoint.address),
       Channel::Handlers{
-          .on_message = [this](Message&& message) { handle_message(message); },
-          .on_close = [this](const Error& error) { advance_address(error.message); },
+          .on_message = [this, &endpoint](Message&& message) { handle_message(endpoint, message); },
+          .on_close = [this,
+                       &endpoint](const Error& error) { reopen_channel(endpoint, error.message); },
       });
-  restart_silence_timer();
-  handlers_.on_connect();
+  restart_silence_timer(endpoint);
 }
 
-void ManagerLink::handle_message(const Message& message) {
+void ManagerLink::handle_message(Endpoint& endpoint, const Message& message) {
   const auto parsed = parse_control_frame<proto::FromManager>(message);
   if (!parsed) {
-    advance_address(parsed.error().message);
+    reopen_channel(endpoint, parsed.error().message);
+  } else if (parsed->has_not_leader() && leader_ != nullptr) {
+    reopen_channel(endpoint, kNotLeaderReason);
   } else if (parsed->has_not_leader()) {
-    advance_address("the manager is not the leader");
+    endpoint.is_standby = true;
+    restart_silence_timer(endpoint);
+    record_error(endpoint, kNotLeaderReason);
   } else {
     last_leader_time_ = runtime_.loop.get_time();
-    restart_silence_timer();
+    restart_silence_timer(endpoint);
+    if (leader_ == nullptr) {
+      select_leader(endpoint);
+    }
     if (!parsed->has_keep_alive()) {
       handlers_.on_message(*parsed);
     }
   }
 }
 
-void ManagerLink::restart_silence_timer() {
-  timer_.start(kSilenceTimeout, [this] { advance_address("no message within the timeout"); });
-}
-
-void ManagerLink::advance_address(std::string_view reason) {
-  last_error_ = fmt::format("manager {}: {}", addresses_[address_index_], reason);
-  channel_.reset();
-  address_index_ = (address_index_ + 1) % addresses_.size();
-  round_errors_ += "; " + last_error_;
-  if (address_index_ == 0) {
-    warn_if_leaderless();
-    round_errors_.clear();
+void ManagerLink::select_leader(Endpoint& leader) {
+  leader_ = &leader;
+  for (Endpoint& endpoint : endpoints_) {
+    endpoint.is_standby = false;
+    endpoint.last_error.clear();
+    if (&endpoint != leader_) {
+      endpoint.timer.cancel();
+      endpoint.channel.reset();
+    }
   }
-  const Duration delay =
-      address_index_ == 0 ? runtime_.random.draw_duration(kMinRoundDelay, kMaxRoundDelay) : 0s;
-  timer_.start(delay, [this] { open_channel(); });
+  handlers_.on_connect();
 }
 
-void ManagerLink::warn_if_leaderless() {
+void ManagerLink::restart_silence_timer(Endpoint& endpoint) {
+  endpoint.timer.start(kSilenceTimeout, [this, &endpoint] {
+    reopen_channel(endpoint, "no message within the timeout");
+  });
+}
+
+void ManagerLink::reopen_channel(Endpoint& endpoint, std::string_view reason) {
+  leader_ = nullptr;
+  record_error(endpoint, reason);
+  endpoint.channel.reset();
+  endpoint.is_standby = false;
+  const Duration delay =
+      std::ranges::any_of(endpoints_, &Endpoint::is_standby) ? kRetryDelayWithStandby : kRetryDelay;
+  endpoint.timer.start(runtime_.random.draw_duration(delay, 2 * delay),
+                       [this, &endpoint] { open_channel(endpoint); });
+}
+
+void ManagerLink::record_error(Endpoint& endpoint, std::string_view reason) {
+  last_error_ = endpoint.last_error = fmt::format("manager {}: {}", endpoint.address, reason);
+  for (Endpoint& other : endpoints_) {
+    if (!other.channel && other.last_error.empty()) {  // This search has not tried it.
+      other.timer.start(0s, [this, &other] { open_channel(other); });
+    }
+  }
   const Instant now = runtime_.loop.get_time();
   if (now - std::max(last_warning_time_, last_leader_time_) >= kWarningInterval) {
     last_warning_time_ = now;
-    spdlog::warn("no leading manager is reachable{}", round_errors_);
+    std::string errors;
+    for (const Endpoint& other : endpoints_) {
+      errors += "; " + other.last_error;
+    }
+    spdlog::warn("no leading manager is reachable{}", errors);
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <string>
 #include <vector>
 
@@ -9,47 +10,58 @@
 
 namespace steadydisk {
 
-// Keeps a connection to the leading manager. It moves to the next address when a connection fails,
-// when a manager answers NotLeader, and when it hears nothing for a second. Handlers never run
-// inside the constructor or send(), and must not destroy the link.
+// Keeps a connection to the leading manager. While it has none, it connects to every manager and
+// waits for one to announce itself with KeepAlive, so that a failover needs no further connection.
+// A connection ends when it is silent for a second. Handlers never run inside the constructor or
+// send(), and must not destroy the link.
 class ManagerLink {
  public:
   struct Handlers {
-    // A new connection has begun: send the registration or repeat the request. Messages sent
-    // before may have been lost.
+    // A connection to a leader has begun: send the registration or repeat the request. Messages
+    // sent before may have been lost.
     Callback<> on_connect;
     // Everything except NotLeader and KeepAlive.
     Callback<const proto::FromManager&> on_message;
   };
 
-  ManagerLink(Runtime runtime, std::vector<std::string> addresses, Handlers handlers);
+  ManagerLink(Runtime runtime, const std::vector<std::string>& addresses, Handlers handlers);
   ~ManagerLink();
 
-  // Drops the message if there is no connection.
+  // Drops the message if there is no connection to a leader.
   void send(const proto::ToManager& message);
 
-  // Why the latest connection ended, with its address. Empty if none has.
+  // The latest failure or NotLeader, with its address. Empty if there was none.
   const std::string& get_last_error() const { return last_error_; }
   // When a leading manager last sent anything, KeepAlive included. Instant::min() if none has.
   Instant get_last_leader_time() const { return last_leader_time_; }
 
  private:
-  void open_channel();
-  void handle_message(const Message& message);
-  void restart_silence_timer();
-  void advance_address(std::string_view reason);
-  void warn_if_leaderless();
+  struct Endpoint {
+    Endpoint(EventLoop& loop, std::string endpoint_address)
+        : address(std::move(endpoint_address)), timer(loop) {}
+
+    std::string address;
+    Timer timer;  // The silence timeout while there is a channel, otherwise the connect delay.
+    std::unique_ptr<Channel> channel;
+    bool is_standby = false;  // It has sent NotLeader on `channel`.
+    std::string last_error;
+  };
+
+  void open_channel(Endpoint& endpoint);
+  void handle_message(Endpoint& endpoint, const Message& message);
+  void select_leader(Endpoint& leader);
+  void restart_silence_timer(Endpoint& endpoint);
+  void reopen_channel(Endpoint& endpoint, std::string_view reason);
+  // Also extends the search to every endpoint.
+  void record_error(Endpoint& endpoint, std::string_view reason);
 
   Runtime runtime_;
-  std::vector<std::string> addresses_;
   Handlers handlers_;
-  size_t address_index_ = 0;
+  std::deque<Endpoint> endpoints_;
+  Endpoint* leader_ = nullptr;  // If set, no other endpoint has a channel or a timer.
   std::string last_error_;
-  std::string round_errors_;  // Of each address in the current round.
   Instant last_warning_time_ = runtime_.loop.get_time();
   Instant last_leader_time_ = Instant::min();
-  Timer timer_;  // The silence timeout while there is a channel, otherwise the connect delay.
-  std::unique_ptr<Channel> channel_;
 };
 
 }  // namespace steadydisk

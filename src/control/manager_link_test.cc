@@ -8,39 +8,88 @@
 namespace steadydisk {
 namespace {
 
-TEST(ManagerLinkTest, SkipsSilentManagerAndPollsSlowlyUntilOneLeads) {
-  SimulatedWorld world;
-  SimulatedProcess client(world, "client");
-  SimulatedProcess server(world, "server");
-  proto::FromManager reply;
-  reply.mutable_not_leader();
-  std::unique_ptr<Channel> channel;
-  const auto listener = server.listen("server:1", [&](auto connection) {
-    channel = std::make_unique<Channel>(std::move(connection),
-                                        Channel::Handlers{[](Message&&) {}, [](const Error&) {}});
-    channel->send(make_control_frame(reply));
-  });
-  int connect_count = 0;
-  int message_count = 0;
-  const auto make_link = [&](std::vector<std::string> addresses) {
-    return std::make_unique<ManagerLink>(
-        client.get_runtime(), std::move(addresses),
-        ManagerLink::Handlers{[&] { ++connect_count; }, [&](const auto&) { ++message_count; }});
-  };
-  auto link = make_link({"server:1"});
-  world.run_for(1s);
-  EXPECT_NEAR(connect_count, 15, 5);
-  EXPECT_EQ(message_count, 0);
+// Announces its role on its newest connection, at once and then periodically.
+struct FakeManager {
+  FakeManager(SimulatedWorld& world, const std::string& name) : process(world, name) {
+    listener = *process.listen(name + ":1", [this](auto connection) {
+      ++connection_count;
+      channel.emplace(std::move(connection),
+                      Channel::Handlers{[this](Message&&) { ++message_count; },
+                                        [this](const Error&) { ++close_count; }});
+      announce_role();
+    });
+  }
 
-  SimulatedProcess silent_server(world, "silent");
-  const auto silent_listener = silent_server.listen("silent:1", [](auto) {});
-  silent_server.set_paused(true);
-  reply.mutable_gateway_registered();
-  link = make_link({"silent:1", "server:1"});
-  world.run_for(900ms);
-  EXPECT_EQ(message_count, 0);
-  world.run_for(200ms);
-  EXPECT_EQ(message_count, 1);
+  void announce_role() {
+    proto::FromManager message;
+    if (is_leader) {
+      message.mutable_keep_alive();
+    } else {
+      message.mutable_not_leader();
+    }
+    channel->send(make_control_frame(message));
+    timer.start(250ms, [this] { announce_role(); });
+  }
+
+  SimulatedProcess process;
+  Timer timer{process};
+  std::unique_ptr<Listener> listener;
+  std::optional<Channel> channel;
+  bool is_leader = false;
+  int connection_count = 0;
+  int close_count = 0;
+  int message_count = 0;
+};
+
+class ManagerLinkTest : public testing::Test {
+ protected:
+  SimulatedWorld world_;
+  FakeManager first_{world_, "first"};
+  FakeManager second_{world_, "second"};
+  SimulatedProcess client_{world_, "client"};
+  ManagerLink link_{client_.get_runtime(),
+                    {"first:1", "second:1"},
+                    {[this] { link_.send({}); }, [](const auto&) { ADD_FAILURE(); }}};
+};
+
+TEST_F(ManagerLinkTest, OpensOneConnectionIfTheFirstManagerLeads) {
+  first_.is_leader = true;
+  world_.run_for(5s);
+  EXPECT_EQ(first_.message_count, 1);
+  EXPECT_EQ(second_.connection_count, 0);
+}
+
+TEST_F(ManagerLinkTest, SkipsSilentManagerBeforeItsTimeout) {
+  first_.process.set_paused(true);
+  second_.is_leader = true;
+  world_.run_for(200ms);
+  EXPECT_EQ(second_.message_count, 1);
+}
+
+TEST_F(ManagerLinkTest, WaitsOnEveryStandbyAndKeepsOnlyTheLeader) {
+  world_.run_for(5s);
+  EXPECT_EQ(first_.message_count + second_.message_count, 0);
+  EXPECT_EQ(link_.get_last_leader_time(), Instant::min());
+
+  second_.is_leader = true;
+  second_.announce_role();
+  world_.run_for(20ms);
+  EXPECT_EQ(second_.message_count, 1);
+  EXPECT_EQ(first_.connection_count + second_.connection_count, 2);
+  EXPECT_EQ(first_.close_count, 1);
+}
+
+TEST_F(ManagerLinkTest, ReconnectsWhenTheLeaderStepsDownOrFallsSilent) {
+  first_.is_leader = true;
+  world_.run_for(1s);
+  std::swap(first_.is_leader, second_.is_leader);
+  world_.run_for(300ms);
+  EXPECT_EQ(second_.message_count, 1);
+
+  second_.process.set_paused(true);
+  first_.is_leader = true;
+  world_.run_for(1100ms);
+  EXPECT_EQ(first_.message_count, 2);
 }
 
 }  // namespace

@@ -131,9 +131,10 @@ class GatewayTest : public testing::Test {
   proto::AssignmentUpdate assignments;
   proto::GatewayHeartbeat heartbeat;
   proto::ReleaseReply release_reply;
-  FakeServer manager{world, "manager", [this](Channel& channel, Message&& message) {
-                       handle_control_message(channel, message);
-                     }};
+  FakeServer manager{
+      world, "manager",
+      [this](Channel& channel, Message&& message) { handle_control_message(channel, message); },
+      make_keep_alive_frame()};
   SimulatedProcess process{world, "gateway"};
   SimulatedStateFile state_file{process};
   std::optional<Error> fatal_error;

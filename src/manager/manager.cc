@@ -47,8 +47,6 @@ void Manager::start_campaign() {
         contents_.reset();
         if (is_leader_silent) {
           read_catalog();
-        } else {
-          server_->release_deferred_connections();
         }
       });
 }

@@ -26,6 +26,7 @@ class NodeTest : public testing::Test {
                                   Channel::Handlers{
                                       [this](Message&& message) { handle_node_message(message); },
                                       [](const Error&) {}});
+                              manager_channel_->send(make_keep_alive_frame());
                             })
                     .value();
     restart_node();

@@ -14,11 +14,6 @@ namespace {
 constexpr Duration kKeepAliveInterval = 250ms;
 // A rejected peer normally closes first. Closing earlier would discard the unsent NotLeader.
 constexpr Duration kRejectionLinger = 1s;
-// Without a leader, prompt rejections would make a fleet reconnect tens of thousands of times a
-// second, to the managers that are trying to take over. Beyond this rate a connection gets no
-// answer until there is a leader, and its peer gives up after a second.
-constexpr int kMaxRejectionsPerInterval = 64;
-constexpr size_t kMaxDeferredMessages = 4;
 constexpr size_t kMaxQueuedBytes = size_t{128} << 20;
 
 }  // namespace
@@ -32,42 +27,36 @@ Result<> ControlServer::listen_on(const std::string& address) {
 void ControlServer::set_observer(Observer* observer) {
   observer_ = observer;
   auditor_.discard_requests();
-  for (const auto& [id, peer] : peers_) {
-    if (!peer.is_deferred) {
-      reject_connection(id);
+  for (auto& [id, peer] : peers_) {
+    if (!peer.is_waiting && !peer.rejection_time) {
+      peer.rejection_time = runtime_.loop.get_time();
     }
+    announce_role(peer);
   }
-  release_deferred_connections();
 }
 
-void ControlServer::release_deferred_connections() {
-  std::vector<ConnectionId> ids;
-  for (const auto& [id, peer] : peers_) {
-    if (peer.is_deferred) {
-      ids.push_back(id);
-    }
+void ControlServer::announce_role(Peer& peer) {
+  if (observer_ != nullptr && !peer.rejection_time) {
+    peer.is_waiting = false;
+    peer.channel->send(make_keep_alive_frame());
+    return;
   }
-  for (const ConnectionId id : ids) {
-    if (observer_ == nullptr) {
-      reject_connection(id);
-      continue;
-    }
-    peers_.at(id).is_deferred = false;
-    for (const Message& message : std::exchange(peers_.at(id).deferred_messages, {})) {
-      if (peers_.contains(id)) {
-        handle_message(id, message);
-      }
-    }
-  }
+  proto::FromManager message;
+  message.mutable_not_leader();
+  peer.channel->send(make_control_frame(message));
 }
 
 void ControlServer::send_message(ConnectionId id, const proto::FromManager& message) {
   if (message.has_admin_reply()) {
     auditor_.record_reply(message.admin_reply());
   }
+  send_frame(id, make_control_frame(message));
+}
+
+void ControlServer::send_frame(ConnectionId id, const ControlFrame& frame) {
   const auto peer = peers_.find(id);
   if (peer != peers_.end() && !peer->second.rejection_time) {
-    peer->second.channel->send(make_control_frame(message));
+    peer->second.channel->send(frame);
   }
 }
 
@@ -79,11 +68,7 @@ void ControlServer::accept_connection(std::unique_ptr<Connection> connection) {
       Channel::Handlers{
           .on_message = [this, id](Message&& message) { handle_message(id, message); },
           .on_close = [this, id](const Error&) { drop_connection(id); }});
-  if (observer_ == nullptr && ++rejection_count_ > kMaxRejectionsPerInterval) {
-    peers_[id].is_deferred = true;
-  } else if (observer_ == nullptr) {
-    reject_connection(id);
-  }
+  announce_role(peers_[id]);
   if (!timer_.is_pending()) {
     timer_.start(kKeepAliveInterval, [this] { send_keep_alives(); });
   }
@@ -94,15 +79,8 @@ void ControlServer::handle_message(ConnectionId id, const Message& message) {
   if (peer.rejection_time) {
     return;
   }
-  if (peer.is_deferred) {
-    peer.deferred_messages.push_back(message);
-    if (peer.deferred_messages.size() > kMaxDeferredMessages) {
-      reject_connection(id);
-    }
-    return;
-  }
   const auto request = parse_control_frame<proto::ToManager>(message);
-  if (!request) {
+  if (!request || peer.is_waiting) {
     drop_connection(id);
     return;
   }
@@ -151,39 +129,26 @@ void ControlServer::send_failure(ConnectionId id, const proto::ToManager& reques
 }
 
 void ControlServer::drop_connection(ConnectionId id) {
-  const bool is_observed = !peers_.at(id).rejection_time && !peers_.at(id).is_deferred;
+  const bool is_observed = !peers_.at(id).rejection_time && !peers_.at(id).is_waiting;
   peers_.erase(id);
   if (is_observed) {
     observer_->handle_close(id);
   }
 }
 
-void ControlServer::reject_connection(ConnectionId id) {
-  proto::FromManager message;
-  message.mutable_not_leader();
-  send_message(id, message);
-  Peer& peer = peers_.at(id);
-  peer.is_deferred = false;
-  peer.deferred_messages.clear();
-  peer.rejection_time = peer.rejection_time.value_or(runtime_.loop.get_time());
-}
-
 void ControlServer::send_keep_alives() {
-  proto::FromManager message;
-  message.mutable_keep_alive();
   std::vector<ConnectionId> expired_ids;
-  for (const auto& [id, peer] : peers_) {
+  for (auto& [id, peer] : peers_) {
     if (peer.rejection_time ? runtime_.loop.get_time() - *peer.rejection_time > kRejectionLinger
                             : peer.channel->get_queued_bytes() > kMaxQueuedBytes) {
       expired_ids.push_back(id);
-    } else if (!peer.is_deferred) {
-      send_message(id, message);
+    } else if (!peer.rejection_time) {
+      announce_role(peer);
     }
   }
   for (const ConnectionId id : expired_ids) {
     drop_connection(id);
   }
-  rejection_count_ = 0;
   if (!peers_.empty()) {
     timer_.start(kKeepAliveInterval, [this] { send_keep_alives(); });
   }

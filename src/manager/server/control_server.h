@@ -3,7 +3,6 @@
 #include <map>
 #include <memory>
 #include <string>
-#include <vector>
 
 #include "manager/server/request_auditor.h"
 #include "manager/state/cluster_model.h"
@@ -11,8 +10,9 @@
 
 namespace steadydisk {
 
-// The manager's listener and its connections. Without an observer it answers NotLeader. The
-// observer gets only messages that their sender is permitted to send.
+// The manager's listener and its connections. A connection gets NotLeader until there is an
+// observer, and then KeepAlive, after which its peer may send. The observer gets only messages that
+// their sender is permitted to send.
 class ControlServer {
  public:
   class Observer {
@@ -30,13 +30,11 @@ class ControlServer {
       : runtime_(runtime), auditor_(audit_log), timer_(runtime.loop) {}
 
   Result<> listen_on(const std::string& address);
-  // Every connection that is not deferred gets NotLeader, so an observer sees whole connections
-  // only.
+  // Rejects the connections of the former observer, so an observer sees whole connections only.
   void set_observer(Observer* observer);
-  // Answers the connections that a standby has left waiting. Call it when a leader has appeared.
-  void release_deferred_connections();
 
-  // Both do nothing if the connection is closed.
+  // These do nothing if the connection is closed.
+  void send_frame(ConnectionId id, const ControlFrame& frame);
   void send_message(ConnectionId id, const proto::FromManager& message);
   void close_connection(ConnectionId id) { peers_.erase(id); }
 
@@ -45,8 +43,7 @@ class ControlServer {
     std::unique_ptr<Channel> channel;
     std::optional<Instant> rejection_time;
     const PeerIdentity* identity = nullptr;  // The channel owns it. Null without TLS.
-    bool is_deferred = false;
-    std::vector<Message> deferred_messages;
+    bool is_waiting = true;                  // For an observer.
   };
 
   void accept_connection(std::unique_ptr<Connection> connection);
@@ -55,7 +52,7 @@ class ControlServer {
                            const Result<>& result);
   void send_failure(ConnectionId id, const proto::ToManager& request, const Error& error);
   void drop_connection(ConnectionId id);
-  void reject_connection(ConnectionId id);
+  void announce_role(Peer& peer);
   void send_keep_alives();
 
   Runtime runtime_;
@@ -63,7 +60,6 @@ class ControlServer {
   Observer* observer_ = nullptr;
   std::unique_ptr<Listener> listener_;
   std::map<ConnectionId, Peer> peers_;
-  int rejection_count_ = 0;  // Since the last keep-alive.
   ConnectionId next_id_ = 1;
   Timer timer_;
   Lifetime lifetime_;
