@@ -31,6 +31,31 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
     "skip_shared_flush": [
         Edit("store/store_device.cc", "flush_writes(std::move(finish_flush));", "finish_flush();"),
     ],
+    "checkpoint_without_flush": [
+        disable_condition("store/checkpointer.cc", "superblock_.journal_start < flush_position_"),
+    ],
+    "checkpoint_before_write_back": [
+        Edit("store/journal.cc", "write_back_positions_.insert(batch.position);", ""),
+    ],
+    "read_before_write_back": [
+        Edit("store/data_area.cc",
+             "unwritten_blocks_[slot] = buffer.get_slice(offset, kBlockSize);", ""),
+    ],
+    "reuse_slot_during_write_back": [
+        Edit("store/data_area.cc", "operations_.finish_operation(operation_id);", ""),
+        Edit("store/data_area.cc",
+             "device_.write_volatile_blocks(",
+             "operations_.finish_operation(operation_id); device_.write_volatile_blocks("),
+    ],
+    "skip_inline_replay": [
+        Edit("store/recovery.cc", "inline_replay_.take_writes();", "{};"),
+    ],
+    "inline_replay_overwrites_entry": [
+        Edit("store/inline_replay.cc", "blocks_.erase(slot);", ""),
+    ],
+    "inline_replay_overwrites_merge": [
+        Edit("store/inline_replay.cc", "blocks_.erase(merged.version.slot);", "(void)merged;"),
+    ],
     "skip_recovery_flush": [
         Edit("store/recovery.cc", "core_->device.flush_writes(", "core_->device.defer_callback("),
     ],
@@ -73,7 +98,7 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
     ],
     "reuse_slot_during_read": [
         Edit("store/data_area.cc",
-             "pending_frees_.push_back({reads_.get_next_id(),",
+             "pending_frees_.push_back({operations_.get_next_id(),",
              "pending_frees_.push_back({0,"),
     ],
     "reuse_snapshot_slot": [
@@ -176,6 +201,14 @@ UNIT_TESTS: dict[str, UnitTest] = {
         "sim_test", "VolumeScenarioTest.AbortAfterAnUnreportedPromotionEndsTheSourcesClients"),
     "changes_ignore_gaps": UnitTest(
         "sim_test", "BackupTest.MemberWithAGapDoesNotAnswerAChangeQuery"),
+    "skip_shared_flush": UnitTest(
+        "store_test", "RecoveryTest.ScatteredBatchIsDurableAfterOneFlush"),
+    "checkpoint_before_write_back": UnitTest(
+        "store_test", "InlineDataTest.CheckpointWaitsForWriteBack"),
+    "reuse_slot_during_write_back": UnitTest(
+        "store_test", "InlineDataTest.SlotIsNotReusedDuringItsWriteBack"),
+    "inline_replay_overwrites_merge": UnitTest(
+        "store_test", "InlineDataTest.ReplayKeepsLaterMergeInTheSameSlots"),
     "free_slot_before_record_is_durable": UnitTest(
         "store_test", "RecoveryTest.ReplacedVersionSurvivesLossOfTheRecordThatReleasesIt"),
 }

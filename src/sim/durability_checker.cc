@@ -16,11 +16,14 @@ constexpr uint64_t kSectorsPerBlock = kBlockSize / kSectorSize;
 }  // namespace
 
 void DurabilityChecker::record_durable_block(size_t host_index, std::span<const std::byte> block) {
-  WriteId previous_value = kCorruptValue;
-  for (size_t offset = 0; offset < block.size(); offset += kSectorSize) {
+  std::pair<WriteId, uint64_t> previous_key{kCorruptValue, 0};
+  // The sectors of a journal record's inline data start at any multiple of eight bytes.
+  const size_t step = decode_label(block).value == kCorruptValue ? sizeof(uint64_t) : kSectorSize;
+  for (size_t offset = 0; offset + 2 * sizeof(uint64_t) <= block.size(); offset += step) {
     const SectorLabel label = decode_label(block.subspan(offset));
-    if (label.value != kCorruptValue && std::exchange(previous_value, label.value) != label.value) {
-      host_masks_[{label.value, label.sector / kSectorsPerBlock}] |= 1U << host_index;
+    const std::pair key{label.value, label.sector / kSectorsPerBlock};
+    if (label.value != kCorruptValue && std::exchange(previous_key, key) != key) {
+      host_masks_[key] |= 1U << host_index;
     }
   }
 }

@@ -162,11 +162,7 @@ void Checkpointer::run_step(std::unique_ptr<BackgroundScheduler::Permit> permit)
   device_.write_blocks(block, {pages}, IoClass::kBackground,
                        [this, is_last, permit = std::move(permit)]() mutable {
                          if (is_last) {
-                           write_superblocks(device_, checkpoint_->superblock,
-                                             [this, permit = std::move(permit)]() mutable {
-                                               permit.reset();
-                                               finish_checkpoint();
-                                             });
+                           commit_checkpoint(std::move(permit));
                            return;
                          }
                          permit.reset();
@@ -214,6 +210,22 @@ void Checkpointer::take_frame() {
   queued_bytes_ -= frame.bytes.size();
   --checkpoint_->remaining_frame_count;
   frames_.pop_front();
+}
+
+void Checkpointer::commit_checkpoint(std::unique_ptr<BackgroundScheduler::Permit> permit) {
+  auto write_copies = [this, permit = std::move(permit)]() mutable {
+    write_superblocks(device_, checkpoint_->superblock,
+                      [this, permit = std::move(permit)]() mutable {
+                        permit.reset();
+                        finish_checkpoint();
+                      });
+  };
+  // The superblock releases the records, which hold the only durable copy of their inline data.
+  if (superblock_.journal_start < flush_position_) {
+    device_.flush_writes(std::move(write_copies));
+  } else {
+    write_copies();
+  }
 }
 
 void Checkpointer::finish_checkpoint() {

@@ -32,6 +32,8 @@ class Checkpointer {
   // Payloads up to `durable_position` may be checkpointed. With `is_blocking`, foreground work
   // waits for that, so it is not paced.
   void set_journal_progress(uint64_t durable_position, bool is_blocking);
+  // The data of the record that ends at `journal_end` is written to its slots without a flush.
+  void require_flush(uint64_t journal_end) { flush_position_ = journal_end; }
   // The next payload continues the pass even if the ratio does not require that, unless enough
   // frames are queued.
   void request_images();
@@ -65,6 +67,7 @@ class Checkpointer {
   void run_step(std::unique_ptr<BackgroundScheduler::Permit> permit);
   bool start_checkpoint();
   void take_frame();
+  void commit_checkpoint(std::unique_ptr<BackgroundScheduler::Permit> permit);
   void finish_checkpoint();
 
   StoreDevice& device_;
@@ -82,6 +85,7 @@ class Checkpointer {
   int64_t image_debt_bytes_;  // A pass continues while this is positive.
 
   uint64_t durable_position_;
+  uint64_t flush_position_ = 0;  // A checkpoint of records below it needs a flush.
   bool is_blocking_ = false;
   bool is_checkpoint_requested_ = false;
   std::optional<Checkpoint> checkpoint_;

@@ -40,7 +40,7 @@ void append_slot_writes(std::span<const Slot> slots, Buffer data, std::vector<Bl
 
 void DataArea::read_slots(VersionList versions, IoClass io_class, Callback<SlotData> on_done) {
   const size_t count = versions.size();
-  const auto read = std::make_shared<Read>(Read{.id = reads_.start_operation({}),
+  const auto read = std::make_shared<Read>(Read{.id = operations_.start_operation({}),
                                                 .versions = std::move(versions),
                                                 .result = {Buffer::allocate(count * kBlockSize)},
                                                 .on_done = std::move(on_done)});
@@ -50,7 +50,13 @@ void DataArea::read_slots(VersionList versions, IoClass io_class, Callback<SlotD
       std::memset(read->result.data.data() + first * kBlockSize, 0, kBlockSize);
       continue;
     }
-    while (end < count && read->versions[end].slot == slot + (end - first)) {
+    if (const auto block = unwritten_blocks_.find(slot); block != unwritten_blocks_.end()) {
+      count_rare_path<"store.read_during_write_back">();
+      std::memcpy(read->result.data.data() + first * kBlockSize, block->second.data(), kBlockSize);
+      continue;
+    }
+    while (end < count && read->versions[end].slot == slot + (end - first) &&
+           !unwritten_blocks_.contains(read->versions[end].slot)) {
       ++end;
     }
     ++read->pending_count;
@@ -73,9 +79,33 @@ void DataArea::read_slots(VersionList versions, IoClass io_class, Callback<SlotD
   }
 }
 
+void DataArea::write_back_slots(std::vector<BlockWrite> writes, Callback<> on_done) {
+  SlotList slots;
+  for (const BlockWrite& write : writes) {
+    Slot slot = write.first_block;
+    for (const Buffer& buffer : write.buffers) {
+      for (size_t offset = 0; offset < buffer.size(); offset += kBlockSize, ++slot) {
+        unwritten_blocks_[slot] = buffer.get_slice(offset, kBlockSize);
+        slots.push_back(slot);
+      }
+    }
+  }
+  // A slot that was reused meanwhile could be overwritten by this older data.
+  const uint64_t operation_id = operations_.start_operation({});
+  device_.write_volatile_blocks(
+      std::move(writes), [this, slots, operation_id, on_done = std::move(on_done)]() mutable {
+        for (const Slot slot : slots) {
+          unwritten_blocks_.erase(slot);
+        }
+        operations_.finish_operation(operation_id);
+        free_unused_slots();
+        on_done();
+      });
+}
+
 void DataArea::free_slots(std::vector<Slot> slots) {
   if (!slots.empty()) {
-    pending_frees_.push_back({reads_.get_next_id(), std::move(slots)});
+    pending_frees_.push_back({operations_.get_next_id(), std::move(slots)});
     free_unused_slots();
   }
 }
@@ -87,7 +117,7 @@ void DataArea::collect_pending_slots(std::vector<Slot>& slots) const {
 }
 
 void DataArea::finish_read(Read& read) {
-  reads_.finish_operation(read.id);
+  operations_.finish_operation(read.id);
   free_unused_slots();
   if (read.result.is_corrupt.any()) {
     count_rare_path<"store.corrupt_slot">();
@@ -96,7 +126,8 @@ void DataArea::finish_read(Read& read) {
 }
 
 void DataArea::free_unused_slots() {
-  while (!pending_frees_.empty() && pending_frees_.front().next_read_id <= reads_.get_oldest_id()) {
+  while (!pending_frees_.empty() &&
+         pending_frees_.front().next_operation_id <= operations_.get_oldest_id()) {
     allocator_.free_slots(pending_frees_.front().slots);
     pending_frees_.pop_front();
   }

@@ -2,6 +2,7 @@
 
 #include <bitset>
 #include <deque>
+#include <map>
 #include <span>
 #include <vector>
 
@@ -32,14 +33,17 @@ class DataArea {
 
   // Reads and verifies up to kMaxTransferBlocks. `on_done` never runs inside the call.
   void read_slots(VersionList versions, IoClass io_class, Callback<SlotData> on_done);
-  // Frees `slots` once the reads now in flight have finished.
+  // Writes data that is already durable in the journal, without a flush. Until `on_done`, reads of
+  // its slots are served from memory.
+  void write_back_slots(std::vector<BlockWrite> writes, Callback<> on_done);
+  // Frees `slots` once the reads and write-backs now in flight have finished.
   void free_slots(std::vector<Slot> slots);
   void collect_pending_slots(std::vector<Slot>& slots) const;
 
  private:
   struct Read;
   struct PendingFree {
-    uint64_t next_read_id;
+    uint64_t next_operation_id;
     std::vector<Slot> slots;
   };
 
@@ -48,7 +52,8 @@ class DataArea {
 
   StoreDevice& device_;
   SlotAllocator allocator_;
-  InFlightQueue reads_;
+  InFlightQueue operations_;
+  std::map<Slot, Buffer> unwritten_blocks_;
   std::deque<PendingFree> pending_frees_;
 };
 

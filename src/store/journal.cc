@@ -15,6 +15,16 @@ constexpr size_t kMaxBatchBytes = size_t{15} << 10;
 constexpr size_t kCongestedBatchCount = 4;
 constexpr Duration kUncongestedLatency = 500us;
 
+std::vector<std::byte> concatenate_data(const std::vector<BlockWrite>& writes) {
+  std::vector<std::byte> data;
+  for (const BlockWrite& write : writes) {
+    for (const Buffer& buffer : write.buffers) {
+      data.insert(data.end(), buffer.data(), buffer.data() + buffer.size());
+    }
+  }
+  return data;
+}
+
 }  // namespace
 
 Journal::Journal(EventLoop& loop, StoreDevice& device, DataArea& data_area, StoreState& state,
@@ -123,7 +133,18 @@ void Journal::collect_pending_slots(std::vector<Slot>& slots) const {
 }
 
 void Journal::seal_batch() {
-  const uint64_t block_count = count_journal_blocks(open_batch_.payload.size());
+  if (open_batch_.slot_count > 0) {
+    previous_slot_count_ = open_batch_.slot_count;
+    // Inline records fill the journal three times faster, which must not make a batch wait.
+    const bool has_spare_blocks =
+        open_batch_.position + ring_.block_count * 3 / 8 <= checkpointer_.get_journal_limit();
+    open_batch_.is_inline =
+        inline_policy_.decide_batch(loop_.get_time(), open_batch_.payload.size(),
+                                    open_batch_.slot_count) &&
+        has_spare_blocks;
+  }
+  const uint64_t block_count = count_journal_blocks(
+      open_batch_.payload.size(), open_batch_.is_inline ? open_batch_.slot_count : 0);
   if (block_count > ring_.block_count) {
     device_.report_failure(make_error(ErrorCode::kNoSpace,
                                       "a change of size_bytes={} exceeds journal_bytes={}",
@@ -133,8 +154,8 @@ void Journal::seal_batch() {
   }
   const uint64_t end_position = open_batch_.position + block_count;
   open_batch_.end_position = end_position;
-  if (open_batch_.slot_count > 0) {
-    previous_slot_count_ = open_batch_.slot_count;
+  if (open_batch_.is_inline) {
+    checkpointer_.require_flush(end_position);
   }
   checkpointer_.add_payload(open_batch_.payload, end_position);
   sealed_batches_.push_back(std::exchange(open_batch_, {.position = end_position}));
@@ -174,15 +195,21 @@ void Journal::submit_batches() {
       write_batch(sealed_batches_[submitted_count_++]);
     }
   }
-  checkpointer_.set_journal_progress(durable_position_, is_blocked);
+  report_progress(is_blocked);
 }
 
 void Journal::write_batch(Batch& batch) {
   batch.submit_time = loop_.get_time();
   const IoClass io_class = batch.data_writes.empty() ? IoClass::kMetadata : IoClass::kForeground;
-  std::vector<BlockWrite> writes = std::move(batch.data_writes);
-  const Buffer record =
-      encode_journal_record(identity_, batch.position, durable_position_, batch.payload);
+  std::vector<BlockWrite> writes;
+  std::vector<std::byte> inline_data;
+  if (batch.is_inline) {
+    inline_data = concatenate_data(batch.data_writes);
+  } else {
+    writes = std::move(batch.data_writes);
+  }
+  const Buffer record = encode_journal_record(identity_, batch.position, durable_position_,
+                                              batch.payload, inline_data);
   for (uint64_t position = batch.position; position < batch.end_position;) {
     const uint64_t count =
         std::min(batch.end_position - position, ring_.count_blocks_before_wrap(position));
@@ -199,6 +226,12 @@ void Journal::write_batch(Batch& batch) {
 
 void Journal::finish_batch(Batch& batch) {
   batch.is_written = true;
+  if (batch.slot_count > 0) {
+    inline_policy_.record_latency(loop_.get_time() - batch.submit_time);
+  }
+  if (batch.is_inline) {
+    write_back_data(batch);
+  }
   if (&batch != &sealed_batches_.front()) {
     return;
   }
@@ -209,12 +242,27 @@ void Journal::finish_batch(Batch& batch) {
     data_area_.free_slots(std::move(durable_batch.released_slots));
     sealed_batches_.pop_front();
   }
-  const bool is_blocked = !is_submission_deferred_ && submitted_count_ < sealed_batches_.size();
-  checkpointer_.set_journal_progress(durable_position_, is_blocked);
+  report_progress(is_waiting_for_space());
   if (is_open_batch_requested_) {
     request_submission();
   }
   notify_waiters();
+}
+
+// It starts after the record's write, which it would otherwise delay.
+void Journal::write_back_data(Batch& batch) {
+  write_back_positions_.insert(batch.position);
+  data_area_.write_back_slots(std::move(batch.data_writes), [this, position = batch.position] {
+    write_back_positions_.erase(position);
+    report_progress(is_waiting_for_space());
+  });
+}
+
+void Journal::report_progress(bool is_blocked) {
+  checkpointer_.set_journal_progress(
+      write_back_positions_.empty() ? durable_position_
+                                    : std::min(durable_position_, *write_back_positions_.begin()),
+      is_blocked);
 }
 
 void Journal::notify_waiters() {

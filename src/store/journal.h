@@ -1,16 +1,19 @@
 #pragma once
 
 #include <deque>
+#include <set>
 #include <vector>
 
 #include "store/checkpointer.h"
 #include "store/data_area.h"
+#include "store/inline_policy.h"
 #include "store/journal_format.h"
 
 namespace steadydisk {
 
 // Applies changes to the state and makes them durable in batches. A batch is one journal record,
-// written in parallel with its data. Batches overlap on the device, and complete in order.
+// written in parallel with its data. An inline batch instead copies its data into the record, and
+// writes the slots afterwards. Batches overlap on the device, and complete in order.
 class Journal {
  public:
   enum class Commit : uint8_t {
@@ -48,6 +51,7 @@ class Journal {
     size_t pending_bytes = 0;
     uint64_t position = 0;
     uint64_t end_position = 0;
+    bool is_inline = false;
     bool is_written = false;
     Instant submit_time;
   };
@@ -61,6 +65,11 @@ class Journal {
   void submit_batches();
   void write_batch(Batch& batch);
   void finish_batch(Batch& batch);
+  void write_back_data(Batch& batch);
+  bool is_waiting_for_space() const {
+    return !is_submission_deferred_ && submitted_count_ < sealed_batches_.size();
+  }
+  void report_progress(bool is_blocked);
   void notify_waiters();
 
   EventLoop& loop_;
@@ -78,6 +87,9 @@ class Journal {
   std::deque<Batch> sealed_batches_;
   size_t submitted_count_ = 0;  // A prefix of `sealed_batches_`. The others wait for space.
   uint64_t durable_position_;
+  InlinePolicy inline_policy_;
+  // Of the inline batches whose slots are being written. No checkpoint may release those records.
+  std::set<uint64_t> write_back_positions_;
   uint64_t sync_position_;  // What sync() waits for.
   size_t pending_bytes_ = 0;
   std::deque<Waiter> waiters_;

@@ -16,7 +16,8 @@ struct SectorHeader {
   uint64_t record_position;
   uint64_t durable_position;
   uint32_t payload_size;
-  uint32_t number;  // Within the record.
+  uint32_t number : 24;  // Within the record.
+  uint32_t inline_block_count : 8;
 };
 
 constexpr size_t kSectorSize = 512;
@@ -25,6 +26,16 @@ constexpr size_t kPieceSize = kSectorSize - sizeof(SectorHeader);
 
 size_t count_pieces(size_t payload_size) {
   return std::max<size_t>(1, (payload_size + kPieceSize - 1) / kPieceSize);
+}
+
+size_t count_data_pieces(size_t inline_block_count) {
+  return inline_block_count == 0 ? 0 : count_pieces(inline_block_count * kBlockSize);
+}
+
+// The sectors before the inline data.
+size_t count_payload_sectors(size_t payload_size, size_t inline_block_count) {
+  return count_journal_blocks(payload_size, inline_block_count) * kSectorsPerBlock -
+         count_data_pieces(inline_block_count);
 }
 
 uint64_t hash_sector(std::span<const std::byte> sector, uint64_t store_id) {
@@ -56,19 +67,31 @@ SectorKind classify_sector(std::span<const std::byte> sector, JournalIdentity id
 
 }  // namespace
 
-uint64_t count_journal_blocks(size_t payload_size) {
-  return (count_pieces(payload_size) + kSectorsPerBlock - 1) / kSectorsPerBlock;
+uint64_t count_journal_blocks(size_t payload_size, size_t inline_block_count) {
+  // Inline data takes the padding, in which a small payload would otherwise have its copies.
+  const size_t min_copy_count = inline_block_count == 0 ? 1 : 2;
+  const size_t sector_count =
+      min_copy_count * count_pieces(payload_size) + count_data_pieces(inline_block_count);
+  return (sector_count + kSectorsPerBlock - 1) / kSectorsPerBlock;
 }
 
 Buffer encode_journal_record(JournalIdentity identity, uint64_t position, uint64_t durable_position,
-                             std::span<const std::byte> payload) {
-  Buffer record = Buffer::allocate_zeroed(count_journal_blocks(payload.size()) * kBlockSize);
+                             std::span<const std::byte> payload,
+                             std::span<const std::byte> inline_data) {
+  const auto inline_block_count = static_cast<uint32_t>(inline_data.size() / kBlockSize);
+  Buffer record = Buffer::allocate_zeroed(count_journal_blocks(payload.size(), inline_block_count) *
+                                          kBlockSize);
   const size_t piece_count = count_pieces(payload.size());
-  SectorHeader header{0, identity.generation, position, durable_position,
-                      static_cast<uint32_t>(payload.size())};
+  const size_t payload_sector_count = count_payload_sectors(payload.size(), inline_block_count);
+  SectorHeader header{
+      0, identity.generation, position, durable_position, static_cast<uint32_t>(payload.size()),
+      0, inline_block_count};
   for (; header.number < record.size() / kSectorSize; ++header.number) {
     const auto sector = record.get_bytes().subspan(header.number * kSectorSize, kSectorSize);
-    const auto rest = payload.subspan(header.number % piece_count * kPieceSize);
+    const auto rest =
+        header.number < payload_sector_count
+            ? payload.subspan(header.number % piece_count * kPieceSize)
+            : inline_data.subspan((header.number - payload_sector_count) * kPieceSize);
     std::memcpy(sector.data(), &header, sizeof(header));
     std::copy_n(rest.begin(), std::min(rest.size(), kPieceSize), &sector[sizeof(header)]);
     const uint64_t hash = hash_sector(sector, identity.store_id);
@@ -96,26 +119,33 @@ struct JournalReader::Sector {
   const std::byte* piece;
 };
 
+struct JournalReader::RecordSize {
+  size_t payload_size = 0;
+  size_t inline_block_count = 0;
+
+  uint64_t count_blocks() const { return count_journal_blocks(payload_size, inline_block_count); }
+};
+
 JournalReader::JournalReader(Buffer journal, JournalIdentity identity, uint64_t start_position)
     : journal_(std::move(journal)),
       identity_(identity),
       position_(start_position),
       end_position_(start_position + journal_.size() / kBlockSize) {}
 
-std::optional<std::vector<std::byte>> JournalReader::read_record() {
-  const std::optional<uint32_t> payload_size = find_payload_size();
-  if (!payload_size) {
+std::optional<JournalRecord> JournalReader::read_record() {
+  const std::optional<RecordSize> size = find_record_size();
+  if (!size) {
     return std::nullopt;
   }
-  const size_t piece_count = count_pieces(*payload_size);
-  const uint64_t block_count = count_journal_blocks(*payload_size);
+  const size_t piece_count = count_pieces(size->payload_size);
+  const size_t sector_count = count_payload_sectors(size->payload_size, size->inline_block_count);
   std::vector<std::byte> payload;
   for (size_t piece = 0; piece < piece_count; ++piece) {
     size_t number = piece;
     Sector sector = read_sector(number);
     while (sector.kind != SectorKind::kCurrent) {
       number += piece_count;
-      if (number >= block_count * kSectorsPerBlock) {
+      if (number >= sector_count) {
         count_rare_path<"store.incomplete_record">();
         return std::nullopt;
       }
@@ -123,15 +153,16 @@ std::optional<std::vector<std::byte>> JournalReader::read_record() {
     }
     payload.insert(payload.end(), sector.piece, sector.piece + kPieceSize);
   }
-  payload.resize(*payload_size);
-  position_ += block_count;
-  return payload;
+  payload.resize(size->payload_size);
+  JournalRecord record{std::move(payload), read_inline_data(*size)};
+  position_ += size->count_blocks();
+  return record;
 }
 
 Result<JournalReader::End> JournalReader::classify_end() const {
   const uint64_t sector_count = (end_position_ - position_) * kSectorsPerBlock;
   const uint64_t record_sector_count =
-      count_journal_blocks(find_payload_size().value_or(0)) * kSectorsPerBlock;
+      find_record_size().value_or(RecordSize{}).count_blocks() * kSectorsPerBlock;
   // No record starts at the end of the ring until a checkpoint has moved that end.
   bool is_unacknowledged = sector_count == 0;
   for (uint64_t number = 0; number < sector_count; ++number) {
@@ -158,15 +189,32 @@ JournalReader::Sector JournalReader::read_sector(uint64_t number) const {
   return sector;
 }
 
-std::optional<uint32_t> JournalReader::find_payload_size() const {
+std::optional<JournalReader::RecordSize> JournalReader::find_record_size() const {
   for (uint64_t number = 0; number < kSectorsPerBlock; ++number) {
     const Sector sector = read_sector(number);
-    if (sector.kind == SectorKind::kCurrent &&
-        count_journal_blocks(sector.header.payload_size) <= end_position_ - position_) {
-      return sector.header.payload_size;
+    const RecordSize size{sector.header.payload_size, sector.header.inline_block_count};
+    if (sector.kind == SectorKind::kCurrent && size.count_blocks() <= end_position_ - position_) {
+      return size;
     }
   }
   return std::nullopt;
+}
+
+Buffer JournalReader::read_inline_data(const RecordSize& size) const {
+  if (size.inline_block_count == 0) {
+    return {};
+  }
+  Buffer data = Buffer::allocate(size.inline_block_count * kBlockSize);
+  uint64_t number = count_payload_sectors(size.payload_size, size.inline_block_count);
+  for (size_t offset = 0; offset < data.size(); offset += kPieceSize) {
+    const Sector sector = read_sector(number++);
+    if (sector.kind != SectorKind::kCurrent) {
+      count_rare_path<"store.incomplete_inline_data">();
+      return {};
+    }
+    std::memcpy(data.data() + offset, sector.piece, std::min(kPieceSize, data.size() - offset));
+  }
+  return data;
 }
 
 }  // namespace steadydisk

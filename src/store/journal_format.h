@@ -9,7 +9,8 @@
 #include "base/result.h"
 
 // A journal record is whole blocks, and every sector of it validates itself. The payload is cut
-// into pieces of one sector, which repeat until the blocks are full. A position counts blocks.
+// into pieces of one sector, which repeat until the blocks are full. The pieces of any inline data
+// come last, once each. A position counts blocks.
 namespace steadydisk {
 
 struct JournalIdentity {
@@ -17,11 +18,21 @@ struct JournalIdentity {
   uint64_t generation = 0;  // Zero in the sectors that formatting writes.
 };
 
-uint64_t count_journal_blocks(size_t payload_size);
+struct JournalRecord {
+  std::vector<std::byte> payload;
+  // A copy of the blocks that the payload's entries write. Empty if the record has none, or if a
+  // piece of it is missing.
+  Buffer inline_data;
+};
+
+inline constexpr size_t kMaxInlineBlockCount = 4;
+
+uint64_t count_journal_blocks(size_t payload_size, size_t inline_block_count);
 
 // Every record that starts below `durable_position` had been durable when this one was written.
 Buffer encode_journal_record(JournalIdentity identity, uint64_t position, uint64_t durable_position,
-                             std::span<const std::byte> payload);
+                             std::span<const std::byte> payload,
+                             std::span<const std::byte> inline_data = {});
 
 // Checks the block that `position` maps to in a ring of `ring_block_count`. With `is_live` it must
 // belong to a record at that position, and otherwise it may be of any earlier cycle.
@@ -38,8 +49,8 @@ class JournalReader {
 
   JournalReader(Buffer journal, JournalIdentity identity, uint64_t start_position);
 
-  // The next payload, unless a piece of it is missing.
-  std::optional<std::vector<std::byte>> read_record();
+  // The next record, unless a piece of its payload is missing.
+  std::optional<JournalRecord> read_record();
   uint64_t get_position() const { return position_; }
   // Call after read_record() has failed. Fails with kCorruption if a later record proves that the
   // next one was durable.
@@ -47,10 +58,12 @@ class JournalReader {
 
  private:
   struct Sector;
+  struct RecordSize;
 
   // `number` counts sectors from the start of the record at `position_`.
   Sector read_sector(uint64_t number) const;
-  std::optional<uint32_t> find_payload_size() const;
+  std::optional<RecordSize> find_record_size() const;
+  Buffer read_inline_data(const RecordSize& size) const;
 
   Buffer journal_;
   JournalIdentity identity_;

@@ -7,6 +7,7 @@
 #include "base/rare_path.h"
 #include "store/checkpoint_replay.h"
 #include "store/device_block_store.h"
+#include "store/inline_replay.h"
 #include "store/superblock_loader.h"
 
 namespace steadydisk {
@@ -79,18 +80,18 @@ class Recovery {
 
   void replay_journal() {
     for (size_t count = 0; count < kRecordsPerStep; ++count) {
-      const auto payload = journal_reader_->read_record();
-      if (!payload) {
+      const auto record = journal_reader_->read_record();
+      if (!record) {
         finish_journal_replay();
         return;
       }
-      if (!core_->state.replay_changes(*payload)) {
+      if (!core_->state.replay_changes(record->payload) || !inline_replay_.add_record(*record)) {
         check_result<void>(make_error(ErrorCode::kCorruption,
                                       "the journal has a malformed change before position={}",
                                       journal_reader_->get_position()));
         return;
       }
-      core_->checkpointer->add_payload(*payload, journal_reader_->get_position());
+      core_->checkpointer->add_payload(record->payload, journal_reader_->get_position());
     }
     step_timer_.start(0ns, [this] { replay_journal(); });
   }
@@ -111,7 +112,28 @@ class Recovery {
         }
       }
     }
-    read_tails();
+    write_inline_data();
+  }
+
+  // It is durable before the checkpoint that releases its records.
+  void write_inline_data() {
+    std::vector<BlockWrite> writes = inline_replay_.take_writes();
+    if (writes.empty()) {
+      read_tails();
+      return;
+    }
+    const SlotAllocator& allocator = core_->data_area->get_allocator();
+    for (const BlockWrite& write : writes) {
+      const auto first_slot = static_cast<Slot>(write.first_block);
+      if (!check_slot(allocator.is_free(first_slot) &&
+                          allocator.is_free(first_slot + write.block_count - 1),
+                      first_slot)) {
+        return;
+      }
+    }
+    count_rare_path<"store.inline_data_replayed">();
+    core_->device.write_scattered_blocks(std::move(writes), IoClass::kBackground,
+                                         [this] { write_inline_data(); });
   }
 
   void read_tails() {
@@ -242,6 +264,7 @@ class Recovery {
   std::optional<CheckpointReplay> checkpoint_replay_;
 
   std::optional<JournalReader> journal_reader_;
+  InlineReplay inline_replay_;
   uint64_t journal_end_ = 0;
   bool is_journal_damaged_ = false;
 

@@ -19,6 +19,7 @@ void recover_input(std::span<const std::byte> input) {
   struct Parameters {
     uint16_t frame_size;
     uint16_t damaged_sector;
+    uint16_t inline_block_count;
   } parameters{};
   if (input.size() < sizeof(parameters) || input.size() > 16384) {
     return;
@@ -34,12 +35,14 @@ void recover_input(std::span<const std::byte> input) {
   Encoder(frame).encode(std::vector(changes.begin(), changes.end()));
   superblock.log_end = count_pages(frame.size());
 
+  const std::vector<std::byte> inline_data(parameters.inline_block_count %
+                                           (kMaxInlineBlockCount + 1) * kBlockSize);
   SimulatedDisk::Image image;
   store_blocks(image, geometry.checkpoint_log.first_block,
                encode_pages(frame, PassMark{}, superblock.last_page_hash));
   store_blocks(image, geometry.journal.first_block,
                encode_journal_record({superblock.store_id, superblock.generation}, 0, 0,
-                                     input.subspan(changes.size())));
+                                     input.subspan(changes.size()), inline_data));
   image[0] = image[kBlocksPerSuperblockCopy] = encode_superblock(superblock);
   harness.disk.restore_image(std::move(image));
   if (parameters.damaged_sector / 8 < geometry.first_slot) {

@@ -130,6 +130,29 @@ TEST_F(RecoveryTest, ReplacedVersionSurvivesLossOfTheRecordThatReleasesIt) {
   EXPECT_TRUE(has_data({0, 1}, 1));
 }
 
+TEST_F(RecoveryTest, ScatteredBatchIsDurableAfterOneFlush) {
+  BlockNumber block = 0;
+  while (append_operation(make_write({block, 1}, 1))) {
+    apply_tail();
+    ++block;
+  }
+  // Each round frees 32 isolated slots, which are then the only free ones.
+  for (uint64_t seed = 2; seed < 22; ++seed) {
+    for (int count = 0; count < 32; ++count) {
+      commit_operation(make_trim({block -= 2, 1}));
+    }
+    store->set_node_metadata("frees the slots");
+    sync_store();
+    const uint64_t flush_count = disk.get_statistics().flush_count;
+    const BlockRange blocks{static_cast<BlockNumber>(4096 + 32 * seed), 32};
+    commit_operation(make_write(blocks, seed));
+    EXPECT_GT(disk.get_statistics().flush_count, flush_count);
+    ASSERT_TRUE(restart_store());
+    apply_tail();
+    ASSERT_TRUE(has_data(blocks, seed));
+  }
+}
+
 TEST_F(RecoveryTest, LogHoldsOnePassAndOneReplica) {
   constexpr MemberId kReplicaCount = 20;
   std::vector<StoredReplica*> replicas{&get_replica()};

@@ -76,10 +76,14 @@ void StoreDevice::write_scattered_blocks(std::vector<BlockWrite> writes, IoClass
     on_done();
   };
   // A flush covers only the writes that have completed.
-  const auto finish_write =
-      make_countdown(writes.size(), [this, finish_flush = std::move(finish_flush)]() mutable {
-        flush_writes(std::move(finish_flush));
-      });
+  write_volatile_blocks(std::move(writes),
+                        [this, finish_flush = std::move(finish_flush)]() mutable {
+                          flush_writes(std::move(finish_flush));
+                        });
+}
+
+void StoreDevice::write_volatile_blocks(std::vector<BlockWrite> writes, Callback<> on_done) {
+  const auto finish_write = make_countdown(writes.size(), std::move(on_done));
   for (BlockWrite& write : writes) {
     start_write(write.first_block, std::move(write.buffers), Device::Durability::kVolatile,
                 finish_write);

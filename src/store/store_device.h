@@ -45,6 +45,8 @@ class StoreDevice {
   void write_blocks(uint64_t first_block, BufferList buffers, IoClass io_class, Callback<> on_done);
   // `writes` is not empty. They start at once, and all are durable at `on_done`.
   void write_scattered_blocks(std::vector<BlockWrite> writes, IoClass io_class, Callback<> on_done);
+  // The same, but they are durable only after a flush that starts after `on_done`.
+  void write_volatile_blocks(std::vector<BlockWrite> writes, Callback<> on_done);
   void flush_writes(Callback<> on_done);
 
   // Wraps a callback of the store, so that it is cancelled like the device's.

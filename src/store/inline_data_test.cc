@@ -1,0 +1,180 @@
+#include "store/inline_policy.h"
+#include "store/store_fixture.h"
+
+namespace steadydisk {
+namespace {
+
+// The journal holds 40 inline records before a checkpoint is due.
+class InlineDataTest : public StoreFixture {
+ protected:
+  // A power loss keeps some volatile writes at random, so the tests of it repeat.
+  static constexpr uint64_t kRoundCount = 20;
+
+  InlineDataTest() : StoreFixture(uint64_t{256} << 20) {
+    disk.get_options().latency = {1ms, 1ms};
+    measure_device();
+  }
+
+  // After a restart, the first write is not inline.
+  void measure_device() { commit_operation(make_write({1000, 1}, 1)); }
+  // Commits an inline write whose write-back takes `delay`.
+  void commit_with_slow_write_back(Mutation write, Duration delay) {
+    world.run_for(10ms);
+    ASSERT_TRUE(append_operation(std::move(write)));
+    world.run_for(500us);
+    disk.get_options().latency = {delay, delay};
+    apply_tail();
+    disk.get_options().latency = {1ms, 1ms};
+  }
+  void persist_applied_entries() {
+    store->set_node_metadata("");
+    sync_store();
+  }
+  void run_checkpoint() {
+    const uint64_t checkpoint_count = store->get_statistics().checkpoint_count;
+    for (int count = 0; count < 130; ++count) {
+      persist_applied_entries();
+    }
+    world.run_for(1s);
+    has_checkpointed = store->get_statistics().checkpoint_count > checkpoint_count;
+  }
+  // Leaves a free run of two slots, for which the journal has inline data.
+  uint64_t release_inline_slots() {
+    commit_operation(make_write({0, 2}, 1));
+    commit_operation(make_write({2, 1}, 1));
+    const uint64_t slot = find_slot(0, 1);
+    commit_operation(make_trim({0, 2}));
+    persist_applied_entries();
+    return slot;
+  }
+
+  bool has_checkpointed = false;
+};
+
+TEST_F(InlineDataTest, LoneWriteIsDurableAfterOneDeviceWrite) {
+  for (uint64_t seed = 1; seed <= kRoundCount; ++seed) {
+    world.run_for(1s);
+    const uint64_t write_count = disk.get_statistics().write_count;
+    commit_with_slow_write_back(make_write({0, 2}, seed), 1h);
+    EXPECT_EQ(disk.get_statistics().write_count, write_count + 1);
+    ASSERT_TRUE(restart_store());
+    ASSERT_EQ(get_damaged_position(), LogPosition{});
+    // The second restart no longer has the record.
+    ASSERT_TRUE(restart_store());
+    measure_device();
+    ASSERT_TRUE(has_data({0, 2}, seed));
+  }
+}
+
+TEST_F(InlineDataTest, ReadDuringWriteBackReturnsTheData) {
+  commit_operation(make_write({0, 1}, 1));
+  commit_with_slow_write_back(make_write({1, 2}, 1), 1h);
+  commit_operation(make_write({3, 1}, 1));
+  world.run_for(10ms);
+  EXPECT_TRUE(has_data({0, 4}, 1));
+}
+
+TEST_F(InlineDataTest, CheckpointWaitsForWriteBack) {
+  for (uint64_t seed = 1; seed <= kRoundCount; ++seed) {
+    commit_with_slow_write_back(make_write({0, 2}, seed), 1h);
+    run_checkpoint();
+    ASSERT_TRUE(restart_store());
+    ASSERT_TRUE(has_data({0, 2}, seed));
+    measure_device();
+  }
+}
+
+TEST_F(InlineDataTest, CheckpointFlushesWrittenSlots) {
+  for (uint64_t seed = 1; seed <= kRoundCount; ++seed) {
+    commit_operation(make_write({0, 2}, seed));
+    run_checkpoint();
+    ASSERT_TRUE(has_checkpointed);
+    ASSERT_TRUE(restart_store());
+    ASSERT_TRUE(has_data({0, 2}, seed));
+    measure_device();
+  }
+}
+
+TEST_F(InlineDataTest, SlotIsNotReusedDuringItsWriteBack) {
+  commit_with_slow_write_back(make_write({0, 2}, 1), 1s);
+  commit_operation(make_trim({0, 2}));
+  persist_applied_entries();
+  commit_operation(make_write({0, 2}, 2));
+  world.run_for(2s);
+  EXPECT_TRUE(has_data({0, 2}, 2));
+}
+
+TEST_F(InlineDataTest, ReplayKeepsLaterEntryInTheSameSlots) {
+  const uint64_t slot = release_inline_slots();
+  // This payload is too large for an inline record.
+  store->set_node_metadata(std::string(2000, 'x'));
+  commit_operation(make_write({0, 2}, 2));
+  ASSERT_EQ(find_slot(0, 2), slot);
+  persist_applied_entries();
+  ASSERT_TRUE(restart_store());
+  EXPECT_TRUE(has_data({0, 2}, 2));
+}
+
+TEST_F(InlineDataTest, ReplayKeepsLaterMergeInTheSameSlots) {
+  const uint64_t slot = release_inline_slots();
+  const Mutation write = make_write({500, 2}, 2);
+  ASSERT_TRUE(merge_versions(get_replica(),
+                             {.versions = {{{500, 1}, 1, false, write.checksums[0]},
+                                           {{501, 1}, 1, false, write.checksums[1]}},
+                              .data = write.data},
+                             false));
+  ASSERT_EQ(find_slot(500, 2), slot);
+  sync_store();
+  ASSERT_TRUE(restart_store());
+  EXPECT_TRUE(has_data({500, 2}, 2));
+}
+
+TEST_F(InlineDataTest, AnyDamagedSectorOfTheRecordLosesNothing) {
+  for (size_t sector = 0; sector < 24; ++sector) {
+    const uint64_t position = store->get_journal_sequence();
+    commit_operation(make_write({0, 2}, sector + 1));
+    ASSERT_EQ(store->get_journal_sequence(), position + 3);
+    persist_applied_entries();
+    overwrite_sector(geometry.journal.get_block(position + sector / 8), sector % 8);
+    ASSERT_TRUE(restart_store());
+    ASSERT_TRUE(has_data({0, 2}, sector + 1));
+    measure_device();
+  }
+}
+
+TEST_F(InlineDataTest, EntryWithTornInlineDataIsRemoved) {
+  const SimulatedDisk::Image old_image = disk.get_image();
+  const uint64_t position = store->get_journal_sequence();
+  ASSERT_TRUE(append_operation(make_write({0, 2}, 1)));
+  sync_store();
+  const SimulatedDisk::Image new_image = disk.get_image();
+  crash_store();
+  disk.restore_image(new_image);
+  restore_block(old_image, geometry.journal.get_block(position + 2));
+  ASSERT_TRUE(open_store());
+  EXPECT_TRUE(get_replica().get_log_tail().empty());
+  EXPECT_EQ(get_damaged_position(), (LogPosition{1, 2}));
+}
+
+// The share of 10,000 evenly spaced 8 KiB batches that are inline, in percent.
+int measure_inline_percent(InlinePolicy& policy, Instant& now, Duration interval,
+                           Duration latency) {
+  int inline_count = 0;
+  for (int count = 0; count < 10'000; ++count, now += interval) {
+    inline_count += policy.decide_batch(now, 100, 2) ? 1 : 0;
+    policy.record_latency(latency);
+  }
+  return inline_count / 100;
+}
+
+TEST(InlinePolicyTest, NeedsLightLoadAndSlowDurableWrites) {
+  InlinePolicy policy;
+  Instant now;
+  EXPECT_GE(measure_inline_percent(policy, now, 400us, 200us), 99);
+  EXPECT_EQ(measure_inline_percent(policy, now, 133us, 200us), 0);
+  EXPECT_GE(measure_inline_percent(policy, now, 1ms, 200us), 95);
+  EXPECT_EQ(measure_inline_percent(policy, now, 1ms, 30us), 0);
+}
+
+}  // namespace
+}  // namespace steadydisk
