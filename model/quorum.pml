@@ -1,5 +1,7 @@
 /* Member sets as bit masks, and the configurations of one membership change. */
 
+#include "rules.pml"
+
 #define BIT(member) (1 << (member))
 #define HAS_BIT(mask, member) (((mask) & BIT(member)) != 0)
 #define HAS_TWO_BITS(mask) (((mask) & ((mask) - 1)) != 0)
@@ -31,10 +33,3 @@
 #define FOR_EACH_MEMBER(action) :: action(0) :: action(1) :: action(2)
 #endif
 #define FOR_EACH_INDEX(action) :: action(1) :: action(2) :: action(3) :: action(4)
-
-/* Every safety rule is written as RULE(switch, condition). -DREMOVED_RULE=switch removes it. */
-#ifndef REMOVED_RULE
-#define REMOVED_RULE 0
-#endif
-#define IS_REMOVED(rule) (REMOVED_RULE == (rule))
-#define RULE(rule, condition) (IS_REMOVED(rule) || (condition))

@@ -22,6 +22,8 @@ CONFIGURATIONS = {
     ),
     "gaps": "blocks.pml MAX_INDEX=4 BLOCK_COUNT=2 MAX_SKIP_COUNT=2",
     "deletion": "blocks.pml MAX_INDEX=3 BLOCK_COUNT=1 MAX_SKIP_COUNT=2 REPLACED_MEMBER=2",
+    "migration": "migration.pml",
+    "clone": "clone.pml MAX_GENERATION=4",
 }
 
 # Each rule, and a configuration that must have a counterexample without it.
@@ -57,11 +59,26 @@ RULE_CONFIGURATIONS = {
     "FILL_KEEPS_NEWER_VERSION": "gaps",
     "DELETE_AWAITS_COMPLETE_VOTERS": "deletion",
     "DELETE_AWAITS_FINAL_APPLY": "deletion",
+    "MUTATION_CHECKS_FENCE": "migration",
+    "PROMOTION_FENCES_ALL_GROUPS": "migration",
+    "RENEWAL_IS_CONDITIONAL": "migration",
+    "RENEWAL_EXCEEDS_STANDBY_GRANT": "migration",
+    "ABORT_AWAITS_RENEWAL": "migration",
+    "FINISH_AWAITS_FENCE": "migration",
+    "STANDBY_READ_COMMITS_BARRIER": "migration",
+    "REPORT_NEEDS_DURABLE_COPY": "clone",
+    "END_AWAITS_ALL_COPIES": "clone",
+    "END_NAMES_GENERATION": "clone",
+    "ORIGIN_AWAITS_END": "clone",
+    "MISSING_BASE_BECOMES_GAP": "clone",
+    "BASE_SORTS_BELOW_WRITES": "clone",
+    "READ_LISTS_UNCOPIED_BLOCKS": "clone",
 }
 
 PROPERTY_VIOLATION = re.compile(
     r"assertion violated "
-    r"(committed_entries_survive|one_primary_per_term|two_copies|no_stale_read)\b"
+    r"(committed_entries_survive|one_primary_per_term|two_copies|no_stale_read"
+    r"|writers_do_not_interleave|fenced_writer_is_silent)\b"
 )
 
 
