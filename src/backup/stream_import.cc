@@ -38,9 +38,10 @@ class ImportSession {
       }
     }
     const uint64_t resumed_offset = state_.applied_offset();
-    const Result<> result = record_progress(resumed_offset)
-                                .and_then([&] { return apply_records(reader); })
-                                .and_then([&] { return create_snapshot(); });
+    const Result<> result =
+        start_writes(resumed_offset).and_then([&] { return apply_records(reader); }).and_then([&] {
+          return create_snapshot();
+        });
     if (result) {
       return StreamSummary{header, reader.get_position(), resumed_offset};
     }
@@ -56,9 +57,9 @@ class ImportSession {
     client_.stop_renewals();
     return take_grant(make_request(proto::ChangeImport::TAKE_OVER))
         .and_then([&] {
-          return !state_.is_started() ? Result<>() : record_progress(0).and_then([&] {
-            return restore_base(client_, get_pair());
-          });
+          return !state_.is_started()
+                     ? Result<>()
+                     : start_writes(0).and_then([&] { return restore_base(client_, get_pair()); });
         })
         .and_then([&] { return cancel_import(); });
   }
@@ -137,9 +138,9 @@ class ImportSession {
     });
   }
 
-  Result<> record_progress(uint64_t applied_offset) {
+  Result<> start_writes(uint64_t applied_offset) {
     state_.set_applied_offset(applied_offset);
-    return send_request(make_request(proto::ChangeImport::RECORD_PROGRESS));
+    return send_request(make_request(proto::ChangeImport::START_WRITES));
   }
 
   Result<> apply_records(StreamReader& reader) {

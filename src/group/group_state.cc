@@ -9,18 +9,22 @@
 namespace steadydisk {
 namespace {
 
-void delete_dead_snapshots(std::vector<SnapshotCut>& snapshots, const SnapshotUpdate& update) {
+void update_snapshots(std::vector<SnapshotCut>& snapshots, const SnapshotUpdate& update) {
   IntervalSet live_epochs = update.live_epochs;
   live_epochs.insert({update.epoch + 1, std::numeric_limits<SnapshotEpoch>::max()});
   const std::vector<Interval>& intervals = live_epochs.get_intervals();
 
   std::vector<SnapshotCut> survivors;
-  for (const SnapshotCut& cut : snapshots) {
+  for (SnapshotCut& cut : snapshots) {
+    if (cut.volume_size_bytes == 0 && cut.epochs.begin <= update.epoch) {
+      cut.volume_size_bytes = update.volume_size_bytes;
+    }
     for (auto live = std::ranges::upper_bound(intervals, cut.epochs.begin, {}, &Interval::end);
          live != intervals.end() && live->begin < cut.epochs.end; ++live) {
       survivors.push_back(
           {{std::max(cut.epochs.begin, live->begin), std::min(cut.epochs.end, live->end)},
-           cut.index});
+           cut.index,
+           cut.volume_size_bytes});
     }
   }
   snapshots = std::move(survivors);
@@ -63,6 +67,9 @@ void GroupHead::apply_entry(const LogEntry& entry) {
                         [&](const SnapshotUpdate& update) {
                           snapshot_epoch = std::max(snapshot_epoch, update.epoch);
                           volume_size_bytes = std::max(volume_size_bytes, update.volume_size_bytes);
+                          if (update.import_mark.version > import_mark.version) {
+                            import_mark = update.import_mark;
+                          }
                         },
                         [&](const Membership& new_membership) { membership = new_membership; }},
              entry.operation);
@@ -92,7 +99,7 @@ void GroupState::apply_entry(const LogEntry& entry) {
     snapshots.push_back({{previous_epoch + 1, head.snapshot_epoch + 1}, entry.position.index - 1});
   }
   if (const auto* update = std::get_if<SnapshotUpdate>(&entry.operation)) {
-    delete_dead_snapshots(snapshots, *update);
+    update_snapshots(snapshots, *update);
   }
 }
 

@@ -29,9 +29,10 @@ struct GroupHead {
   // The fence's revert has restored the blocks below this one. An empty mutation ends it.
   BlockNumber revert_cursor = 0;
   uint64_t volume_size_bytes = 0;  // The largest of any SnapshotUpdate.
+  ImportMark import_mark;          // The newest of any SnapshotUpdate.
 
   STEADYDISK_FIELDS(position, fence, last_sequence, snapshot_epoch, membership, base_state,
-                    revert_cursor, volume_size_bytes)
+                    revert_cursor, volume_size_bytes, import_mark)
 
   bool is_reverting() const { return fence.revert_epoch && revert_cursor < kBlocksPerGroup; }
 
@@ -44,8 +45,10 @@ struct GroupHead {
 struct SnapshotCut {
   Interval epochs;
   LogIndex index = 0;
+  // Of the first SnapshotUpdate that covered the cut. Only kept for a catalog restore.
+  uint64_t volume_size_bytes = 0;
 
-  STEADYDISK_FIELDS(epochs, index)
+  STEADYDISK_FIELDS(epochs, index, volume_size_bytes)
   bool operator==(const SnapshotCut&) const = default;
 };
 

@@ -53,8 +53,10 @@ struct Fence {
   // If set, the primary restores this snapshot with ordinary mutations. Zero restores an empty
   // group, for one that is newer than the snapshot.
   std::optional<SnapshotEpoch> revert_epoch;
+  // The reverted snapshot, also in a group that is newer. Only kept for a catalog restore.
+  SnapshotEpoch volume_revert_epoch = 0;
 
-  STEADYDISK_FIELDS(attachment, session_id, revert_epoch)
+  STEADYDISK_FIELDS(attachment, session_id, revert_epoch, volume_revert_epoch)
 };
 
 // The voters of `generation` have copied the clone's origin, which may be deleted from here on.
@@ -65,15 +67,28 @@ struct BaseCopyEnd {
   STEADYDISK_FIELDS(generation)
 };
 
+// Tells a restored catalog whether the volume holds part of a backup stream.
+struct ImportMark {
+  // Becomes odd in every group before an import writes, and even in every group before it ends.
+  uint64_t version = 0;
+  SnapshotEpoch base_epoch = 0;  // Zero for a full stream.
+
+  STEADYDISK_FIELDS(version, base_epoch)
+
+  static bool is_unfinished(uint64_t version) { return version % 2 == 1; }
+};
+
 // Takes the snapshots up to `epoch` that the group has not yet taken, then deletes those up to
 // `epoch` that are not in `live_epochs`. A deleted epoch never becomes live again, so a repeated
 // or delayed update is harmless.
 struct SnapshotUpdate {
   SnapshotEpoch epoch = 0;
   IntervalSet live_epochs;
-  uint64_t volume_size_bytes = 0;  // Only kept for a catalog restore.
+  // These are only kept for a catalog restore.
+  uint64_t volume_size_bytes = 0;
+  ImportMark import_mark;
 
-  STEADYDISK_FIELDS(epoch, live_epochs, volume_size_bytes)
+  STEADYDISK_FIELDS(epoch, live_epochs, volume_size_bytes, import_mark)
 };
 
 // A Membership takes effect when it is appended, and the other operations when they are applied.

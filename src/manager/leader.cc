@@ -52,10 +52,7 @@ void Leader::load_catalog(CatalogContents contents, Callback<Result<>> on_done) 
 
 void Leader::handle_message(ConnectionId id, const proto::ToManager& message) {
   if (const std::optional<std::string> evidence = find_rollback_evidence(state_, message)) {
-    spdlog::warn("the catalog is older than the cluster: {}", *evidence);
-    context_.server.set_observer(nullptr);
-    state_.request_restore();
-    state_.get_writer().run_when_durable(std::move(on_rollback_));
+    start_restore(*evidence);
     return;
   }
   switch (message.body_case()) {
@@ -67,7 +64,7 @@ void Leader::handle_message(ConnectionId id, const proto::ToManager& message) {
       decide_registrations();
       break;
     case proto::ToManager::kNodeHeartbeat:
-      nodes_.handle_heartbeat(id, message.node_heartbeat());
+      handle_node_heartbeat(id, message.node_heartbeat());
       break;
     case proto::ToManager::kGatewayHeartbeat:
       gateways_.handle_heartbeat(id, message.gateway_heartbeat());
@@ -83,6 +80,22 @@ void Leader::handle_message(ConnectionId id, const proto::ToManager& message) {
     case proto::ToManager::BODY_NOT_SET:
       break;
   }
+}
+
+void Leader::handle_node_heartbeat(ConnectionId id, const proto::NodeHeartbeat& heartbeat) {
+  nodes_.handle_heartbeat(id, heartbeat);
+  if (const NodeState* node = nodes_.find_node(id)) {
+    if (const auto evidence = find_mergeable_volume(state_, node->record.id(), heartbeat)) {
+      start_restore(*evidence);
+    }
+  }
+}
+
+void Leader::start_restore(const std::string& evidence) {
+  spdlog::warn("the catalog is older than the cluster: {}", evidence);
+  context_.server.set_observer(nullptr);
+  state_.request_restore();
+  state_.get_writer().run_when_durable(std::move(on_rollback_));
 }
 
 void Leader::handle_close(ConnectionId id) {

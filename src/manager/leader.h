@@ -36,6 +36,8 @@ class Leader final : public ControlServer::Observer {
   // Returns false while the registration is undecided.
   bool decide_registration(ConnectionId id, const Registration& registration);
   void decide_registrations();
+  void handle_node_heartbeat(ConnectionId id, const proto::NodeHeartbeat& heartbeat);
+  void start_restore(const std::string& evidence);
 
   Callback<> on_rollback_;
   NodePool pool_;  // Outlives the commands in `state_`.

@@ -11,12 +11,17 @@ void add_member(Member member, google::protobuf::RepeatedPtrField<proto::Member>
   entry.set_node_id(member.node_id);
 }
 
-void describe_replica(const StoredReplica& stored, proto::ReplicaInventory& replica) {
-  // An entry of the tail may have committed, and its effects must not be issued again.
+// An entry of the tail may have committed, and its effects must not be issued again.
+GroupState make_latest_state(const StoredReplica& stored) {
   GroupState state = stored.get_applied_state();
   for (const LogEntry& entry : stored.get_log_tail()) {
     state.apply_entry(entry);
   }
+  return state;
+}
+
+void describe_replica(const StoredReplica& stored, proto::ReplicaInventory& replica) {
+  const GroupState state = make_latest_state(stored);
   const GroupHead& head = state.head;
   const ReplicaLabel& label = stored.get_metadata().label;
   replica.set_group_id(stored.get_group_id());
@@ -37,17 +42,33 @@ void describe_replica(const StoredReplica& stored, proto::ReplicaInventory& repl
     add_member(member, *replica.mutable_retired());
   }
   replica.set_grant(head.fence.attachment.grant);
-  replica.set_revert_epoch(head.is_reverting() ? head.fence.revert_epoch.value_or(0) : 0);
+  replica.set_revert_epoch(head.fence.volume_revert_epoch);
+  replica.set_is_reverting(head.is_reverting());
+  replica.set_import_version(head.import_mark.version);
+  replica.set_import_base_epoch(head.import_mark.base_epoch);
   replica.set_is_copying(head.base_state == BaseState::kCopying);
   replica.set_snapshot_epoch(head.snapshot_epoch);
   for (const SnapshotCut& cut : state.snapshots) {
     for (SnapshotEpoch epoch = cut.epochs.begin; epoch < cut.epochs.end; ++epoch) {
       replica.add_live_epochs(epoch);
+      replica.add_live_sizes(cut.volume_size_bytes);
     }
   }
 }
 
 }  // namespace
+
+void add_catalog_versions(const StoredReplica& stored, proto::ReplicaReport& report) {
+  const GroupState state = make_latest_state(stored);
+  report.set_snapshot_epoch(state.head.snapshot_epoch);
+  report.set_grant(state.head.fence.attachment.grant);
+  report.set_volume_size_bytes(state.head.volume_size_bytes);
+  report.set_import_version(state.head.import_mark.version);
+  for (const SnapshotCut& cut : state.snapshots) {
+    report.set_live_snapshot_count(report.live_snapshot_count() + cut.epochs.end -
+                                   cut.epochs.begin);
+  }
+}
 
 proto::NodeInventory collect_inventory(BlockStore& store, const NodeIdentity& identity) {
   proto::NodeInventory inventory;

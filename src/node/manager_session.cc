@@ -30,16 +30,6 @@ void fill_report(const Replica& replica, proto::ReplicaReport& report) {
                                            status.lagging_member_ids.end());
 }
 
-void add_catalog_versions(const GroupState& state, proto::ReplicaReport& report) {
-  report.set_snapshot_epoch(state.head.snapshot_epoch);
-  report.set_grant(state.head.fence.attachment.grant);
-  report.set_volume_size_bytes(state.head.volume_size_bytes);
-  for (const SnapshotCut& cut : state.snapshots) {
-    report.set_live_snapshot_count(report.live_snapshot_count() + cut.epochs.end -
-                                   cut.epochs.begin);
-  }
-}
-
 GroupState make_group_state(const proto::CreateReplica& creation) {
   if (creation.initial_voters().empty()) {
     return {};
@@ -252,7 +242,7 @@ void ManagerSession::send_reports(bool is_full_report) {
     if (const Replica* replica = parts_.replicas.find_replica(member_id)) {
       fill_report(*replica, report);
       if (is_full_report) {
-        add_catalog_versions(replica->get_applied_state(), report);
+        add_catalog_versions(replica->get_stored_replica(), report);
       }
       reported_sizes_[member_id] = {report.used_bytes(), report.retained_bytes()};
     } else {

@@ -44,6 +44,7 @@ class Replica {
   GroupId get_group_id() const { return context_.group_id; }
   MemberId get_member_id() const { return context_.self.id; }
   const GroupState& get_applied_state() const { return context_.log.get_applied_state(); }
+  const StoredReplica& get_stored_replica() const { return context_.stored; }
   uint64_t get_used_bytes() const { return context_.stored.get_used_bytes(); }
   uint64_t get_retained_bytes() const { return context_.stored.get_retained_bytes(); }
   const ReplicaStatus& get_status() const { return status_; }

@@ -36,6 +36,10 @@ class CatalogMerge {
     merge_consistency_groups();
     skip_unknown_ids();
     pack_volumes();
+    // The keep count may have been raised since, or a snapshot protected.
+    for (proto::Schedule& schedule : catalog_.schedules) {
+      schedule.set_is_retention_paused(true);
+    }
     catalog_.cluster->clear_is_restoring();
     return std::move(catalog_);
   }
@@ -92,16 +96,19 @@ class CatalogMerge {
       volumes_[label.volume_id()].volume.set_id(label.volume_id());
       volumes_[label.volume_id()].volume.set_consistency_group_id(label.volume_id());
     }
+    std::set<uint64_t> snapshot_sizes(replica.live_sizes().begin(), replica.live_sizes().end());
+    snapshot_sizes.erase(0);
     VolumeEvidence& evidence = evidence_[label.volume_id()];
     evidence.sizes.push_back(label.volume_size_bytes());
     evidence.sizes.push_back(std::max(label.volume_size_bytes(), replica.volume_size_bytes()));
+    evidence.sizes.insert(evidence.sizes.end(), snapshot_sizes.begin(), snapshot_sizes.end());
     VolumeEvidence::Group& group = evidence.groups[label.group_index()];
     // A group that was placed again, before it was ready, has a higher id.
     if (group.newest == nullptr || replica.group_id() > group.newest->group_id()) {
       group = {&replica};
     }
     if (replica.group_id() == group.newest->group_id()) {
-      ++group.member_count;
+      group.member_ids.insert(replica.member_id());
       const auto get_position = [](const proto::ReplicaInventory& each) {
         return std::pair(each.last_term(), each.last_index());
       };
@@ -135,8 +142,13 @@ class CatalogMerge {
         record.set_host(request.host());
         record.set_address(request.address());
       }
-      if (record.store_id() == store_id) {
-        answering_node_ids_.insert(record.id());
+    }
+    catalog_.cluster->clear_silent_node_ids();
+    for (const proto::NodeRecord& node : nodes) {
+      if (inventory_.nodes.contains(node.store_id())) {
+        answering_node_ids_.insert(node.id());
+      } else if (!node.is_replaced()) {
+        catalog_.cluster->add_silent_node_ids(node.id());
       }
     }
   }
@@ -149,9 +161,10 @@ class CatalogMerge {
     }
   }
 
-  // Only if no group remains, and no silent node may hold one.
+  // Only if nothing of it remains. Its groups may have moved to any silent node.
   bool was_deleted(const VolumeRecords& records, const VolumeEvidence& evidence) const {
-    return evidence.groups.empty() &&
+    return evidence.groups.empty() && evidence.assignments.empty() &&
+           catalog_.cluster->silent_node_ids().empty() &&
            std::ranges::all_of(records.groups, [&](const proto::GroupRecord& group) {
              return std::ranges::all_of(group.voters(), [&](const proto::MemberRecord& voter) {
                return answering_node_ids_.contains(voter.node_id());
@@ -173,8 +186,8 @@ class CatalogMerge {
     return reference;
   }
 
-  // A clone that is still copying pins its origin. Without that it cannot be served, and is left
-  // out.
+  // A clone that is still copying pins its origin. Without that a new one cannot be served, and is
+  // left out. A known one has finished, and only a stale member says otherwise.
   void merge_origins() {
     for (auto entry = volumes_.begin(); entry != volumes_.end();) {
       proto::VolumeRecord& volume = entry->second.volume;
@@ -191,8 +204,9 @@ class CatalogMerge {
       if (volume.has_revert() && !has_snapshot(volume.revert())) {
         volume.clear_revert();
       }
-      entry = copying != groups.end() && !volume.has_origin() ? volumes_.erase(entry)
-                                                              : std::next(entry);
+      const bool is_dropped =
+          copying != groups.end() && !volume.has_origin() && volume.name().empty();
+      entry = is_dropped ? volumes_.erase(entry) : std::next(entry);
     }
   }
 

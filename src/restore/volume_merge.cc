@@ -6,6 +6,7 @@
 #include <set>
 
 #include "group/layout.h"
+#include "group/log_entry.h"
 
 namespace steadydisk {
 namespace {
@@ -18,7 +19,7 @@ uint64_t find_size(const VolumeRecords& records, const VolumeEvidence& evidence)
   const uint64_t known_size = records.volume.is_ready() ? records.volume.size_bytes() : 0;
   uint32_t group_count = get_group_count(known_size);
   while (evidence.groups.contains(group_count) &&
-         evidence.groups.at(group_count).member_count >= 2) {
+         evidence.groups.at(group_count).member_ids.size() >= 2) {
     ++group_count;
   }
   uint64_t size_bytes = known_size;
@@ -39,16 +40,25 @@ void copy_members(const google::protobuf::RepeatedPtrField<proto::Member>& membe
   }
 }
 
-// The reported membership may be joint or uncommitted, so the manager commits it again.
-void merge_group(proto::GroupRecord& group, const proto::ReplicaInventory& replica) {
+// Returns true if a quorum of the voters has answered. One of them then has every committed entry.
+bool has_quorum(const proto::GroupRecord& group, const VolumeEvidence::Group& evidence) {
+  return std::ranges::count_if(group.voters(), [&](const proto::MemberRecord& voter) {
+           return evidence.member_ids.contains(voter.id());
+         }) >= 2;
+}
+
+void merge_group(proto::GroupRecord& group, const VolumeEvidence::Group& evidence) {
+  const proto::ReplicaInventory& replica = *evidence.newest;
   if (group.id() == replica.group_id() && group.generation() >= replica.generation()) {
     return;
   }
   group.Clear();
   group.set_id(replica.group_id());
-  group.set_generation(replica.generation() + 1);
   copy_members(replica.voters(), *group.mutable_voters());
   copy_members(replica.retired(), *group.mutable_retired());
+  // The reported membership may be joint or uncommitted, so the manager commits it again. Without
+  // a quorum, the silent members may have that next generation.
+  group.set_generation(replica.generation() + (has_quorum(group, evidence) ? 1 : 0));
 }
 
 // A group that has not reached `epoch` will still take that snapshot, consistently.
@@ -79,27 +89,35 @@ proto::SnapshotRecord& add_snapshot(VolumeRecords& records, const VolumeEvidence
   return snapshot;
 }
 
-void merge_snapshots(VolumeRecords& records, const VolumeEvidence& evidence, int64_t unix_seconds) {
+// Every snapshot up to `recorded_epoch` has a record, or has been deleted.
+void merge_snapshots(VolumeRecords& records, const VolumeEvidence& evidence,
+                     uint64_t recorded_epoch, int64_t unix_seconds) {
   std::erase_if(records.snapshots, [&](const auto& entry) {
     return is_deleted(evidence, entry.first, entry.second.size_bytes());
   });
-  const uint64_t recorded_epoch = records.volume.snapshot_epoch();
-  uint64_t highest_epoch = recorded_epoch;
-  std::set<uint64_t> live_epochs;
+  uint64_t highest_epoch = records.volume.snapshot_epoch();
+  std::map<uint64_t, uint64_t> live_sizes;  // By epoch. Zero if no group has recorded one.
   for (const auto& [index, group] : evidence.groups) {
-    highest_epoch = std::max(highest_epoch, group.newest->snapshot_epoch());
-    live_epochs.insert(group.newest->live_epochs().begin(), group.newest->live_epochs().end());
+    const proto::ReplicaInventory& replica = *group.newest;
+    highest_epoch = std::max(highest_epoch, replica.snapshot_epoch());
+    for (int position = 0; position < replica.live_sizes_size(); ++position) {
+      uint64_t& size_bytes = live_sizes[replica.live_epochs(position)];
+      size_bytes = size_bytes != 0 ? size_bytes : replica.live_sizes(position);
+    }
   }
   std::set<uint64_t, std::greater<>> sizes(evidence.sizes.begin(), evidence.sizes.end());
   sizes.insert(records.volume.size_bytes());
-  for (const uint64_t epoch : live_epochs) {
+  for (const auto& entry : live_sizes) {
+    const uint64_t epoch = entry.first;
+    const uint64_t max_size_bytes = entry.second != 0 ? entry.second : records.volume.size_bytes();
     // Groups that a later resize added lack the snapshot.
     const auto size = std::ranges::find_if(sizes, [&](uint64_t size_bytes) {
-      return size_bytes <= records.volume.size_bytes() && !is_deleted(evidence, epoch, size_bytes);
+      return size_bytes <= max_size_bytes && !is_deleted(evidence, epoch, size_bytes);
     });
     if (records.snapshots.contains(epoch)) {
       records.snapshots[epoch].set_is_ready(true);
-    } else if (epoch > recorded_epoch && size != sizes.end()) {
+    } else if (epoch > recorded_epoch && size != sizes.end() &&
+               *size <= records.volume.size_bytes()) {
       proto::SnapshotRecord& snapshot = add_snapshot(records, evidence, epoch, *size);
       snapshot.set_is_ready(true);
       snapshot.set_created_unix_seconds(unix_seconds);
@@ -120,16 +138,58 @@ void end_operations(proto::VolumeRecord& volume) {
   volume.clear_is_renewal_pending();
   volume.clear_consistency_group_change();
   volume.clear_revert();
-  volume.clear_import_state();
+  if (!volume.import_state().is_started()) {
+    volume.clear_import_state();
+  }
+  // Another client may have begun to undo the import.
+  if (volume.has_import_state()) {
+    volume.mutable_import_state()->clear_applied_offset();
+    volume.mutable_import_state()->clear_grant();
+  }
+}
+
+// The groups' mark decides. It is set before an import's first write, and reset only when the
+// volume equals the stream's snapshot or its base.
+void merge_import(VolumeRecords& records, const VolumeEvidence& evidence) {
+  proto::VolumeRecord& volume = records.volume;
+  for (const auto& [index, group] : evidence.groups) {
+    if (group.newest->import_version() > volume.import_version()) {
+      volume.set_import_version(group.newest->import_version());
+      volume.set_is_snapshot_update_pending(true);
+      // The catalog's import may have been for another stream.
+      proto::ImportState& import_state = *volume.mutable_import_state() = {};
+      import_state.set_is_started(true);
+      if (const auto base = records.snapshots.find(group.newest->import_base_epoch());
+          base != records.snapshots.end()) {
+        import_state.set_base_snapshot(base->second.name());
+      }
+    }
+  }
+  if (volume.import_state().is_started() && !ImportMark::is_unfinished(volume.import_version())) {
+    volume.clear_import_state();
+  }
+}
+
+// The snapshot of a revert that began with `grant`, and that some group has not finished.
+const proto::SnapshotRecord* find_unfinished_revert(const VolumeRecords& records,
+                                                    const VolumeEvidence& evidence,
+                                                    uint64_t grant) {
+  uint64_t revert_epoch = 0;
+  bool is_unfinished = records.volume.has_incomplete_merge();
+  for (const auto& [index, group] : evidence.groups) {
+    const proto::ReplicaInventory& replica = *group.newest;
+    revert_epoch = std::max(revert_epoch, replica.grant() == grant ? replica.revert_epoch() : 0);
+    is_unfinished |= replica.grant() < grant || replica.is_reverting();
+  }
+  const auto snapshot = records.snapshots.find(revert_epoch);
+  return is_unfinished && snapshot != records.snapshots.end() ? &snapshot->second : nullptr;
 }
 
 void merge_attachment(VolumeRecords& records, const VolumeEvidence& evidence) {
   proto::VolumeRecord& volume = records.volume;
   uint64_t fenced_grant = 0;
-  uint64_t revert_epoch = 0;
   for (const auto& [index, group] : evidence.groups) {
     fenced_grant = std::max(fenced_grant, group.newest->grant());
-    revert_epoch = std::max(revert_epoch, group.newest->revert_epoch());
   }
   uint64_t highest_grant = fenced_grant;
   const std::pair<const std::string, const proto::VolumeAssignment*>* owner = nullptr;
@@ -148,12 +208,15 @@ void merge_attachment(VolumeRecords& records, const VolumeEvidence& evidence) {
   }
   end_operations(volume);
   if (owner == nullptr) {
-    // A higher fence would abandon a revert half-way, unless it repeats the revert.
-    volume.set_grant(highest_grant + kGrantMargin);
+    // A revert continues under its own grant, so it cannot undo a later writer's data. Without a
+    // quorum, a higher grant could abandon a revert that only the silent members know.
+    const proto::SnapshotRecord* revert = find_unfinished_revert(records, evidence, highest_grant);
+    const bool keeps_grant = revert != nullptr || volume.has_incomplete_merge();
+    volume.set_grant(highest_grant + (keeps_grant ? 0 : kGrantMargin));
     volume.set_is_fence_pending(true);
-    if (records.snapshots.contains(revert_epoch)) {
+    if (revert != nullptr) {
       volume.mutable_revert()->set_volume_id(volume.id());
-      volume.mutable_revert()->set_name(records.snapshots[revert_epoch].name());
+      volume.mutable_revert()->set_name(revert->name());
     }
     return;
   }
@@ -180,18 +243,31 @@ bool merge_volume(VolumeRecords& records, const VolumeEvidence& evidence, int64_
   if (size_bytes == 0) {
     return !volume.name().empty();
   }
+  const uint64_t recorded_epoch = volume.has_incomplete_merge()
+                                      ? volume.incomplete_merge().snapshot_epoch()
+                                      : volume.snapshot_epoch();
   if (!volume.is_ready() || size_bytes > volume.size_bytes()) {
     volume.set_is_ready(true);
     volume.set_size_bytes(size_bytes);
     volume.clear_target_size_bytes();
     records.groups.resize(get_group_count(size_bytes));
   }
+  size_t quorum_count = 0;
+  bool lacks_groups = false;
   for (const auto& [index, group] : evidence.groups) {
+    lacks_groups |= group.newest->volume_size_bytes() > size_bytes;
     if (index < get_group_count(size_bytes)) {
-      merge_group(records.groups[index], *group.newest);
+      merge_group(records.groups[index], group);
+      quorum_count += has_quorum(records.groups[index], group) ? 1 : 0;
     }
   }
-  merge_snapshots(records, evidence, unix_seconds);
+  volume.clear_incomplete_merge();
+  if (lacks_groups || quorum_count < get_group_count(size_bytes)) {
+    volume.mutable_incomplete_merge()->set_snapshot_epoch(recorded_epoch);
+    volume.mutable_incomplete_merge()->set_lacks_groups(lacks_groups);
+  }
+  merge_snapshots(records, evidence, recorded_epoch, unix_seconds);
+  merge_import(records, evidence);
   merge_attachment(records, evidence);
   return true;
 }

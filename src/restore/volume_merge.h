@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "catalog/catalog.pb.h"
@@ -18,7 +19,7 @@ struct VolumeRecords {
 struct VolumeEvidence {
   struct Group {
     const proto::ReplicaInventory* newest = nullptr;  // The member with the longest log.
-    size_t member_count = 0;
+    std::set<uint64_t> member_ids;
   };
 
   std::map<uint32_t, Group> groups;  // By group index.
@@ -27,7 +28,8 @@ struct VolumeEvidence {
 };
 
 // Updates `records`, which has only an id for a volume that the catalog does not know. Returns
-// false if such a volume lacks a group.
+// false if such a volume lacks a group. Sets incomplete_merge unless two voters of each group have
+// answered.
 bool merge_volume(VolumeRecords& records, const VolumeEvidence& evidence, int64_t unix_seconds);
 
 }  // namespace steadydisk

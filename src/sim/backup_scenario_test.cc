@@ -1,15 +1,13 @@
-#include "backup/memory_stream.h"
-#include "backup/stream_import.h"
 #include "base/rare_path.h"
-#include "sim/cluster_fixture.h"
+#include "sim/backup_fixture.h"
 
 namespace steadydisk::sim {
 namespace {
 
 // Between the snapshots "a" and "b", every second chunk is written or trimmed.
-class BackupTest : public ClusterFixture {
+class BackupTest : public BackupFixture {
  protected:
-  BackupTest() : ClusterFixture(4, 64 << 20) {}
+  BackupTest() : BackupFixture(4, 64 << 20) {}
 
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(ClusterFixture::SetUp());
@@ -24,33 +22,9 @@ class BackupTest : public ClusterFixture {
     ASSERT_TRUE(write_all_chunks(9));
   }
 
-  std::string export_stream(const std::string& snapshot, const std::string& base) {
-    return backup::write_to_string([&](std::FILE* file) {
-      backup::StreamWriter writer(file);
-      EXPECT_TRUE(backup::SnapshotReader::open_snapshot(environment, "v", snapshot, base)
-                      .and_then([&](const auto& reader) { return reader->write_stream(writer); }));
-    });
-  }
-  Result<backup::StreamSummary> import_stream(std::string stream) {
-    return backup::import_stream(environment, backup::open_string(stream).get(), "copy");
-  }
-
   Seeds seeds_a{};
   Seeds seeds_b{};
   IntervalSet changed_bytes;
-  SimulatedProcess process{world, "backup"};
-  backup::Environment environment{
-      process.get_runtime(),
-      {cluster.get_managers().front()->get_address()},
-      [this] {
-        STEADYDISK_CHECK(world.run_until([this] { return is_stopped_; }));
-        is_stopped_ = false;
-      },
-      [this] { is_stopped_ = true; },
-      [](auto&&...) {}};
-
- private:
-  bool is_stopped_ = false;
 };
 
 TEST_F(BackupTest, MemberWithAGapDoesNotAnswerAChangeQuery) {

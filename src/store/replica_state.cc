@@ -8,7 +8,7 @@ namespace steadydisk {
 namespace {
 
 // Upper bounds on the fixed parts of encoded records.
-constexpr size_t kReplicaImageBytes = 272;
+constexpr size_t kReplicaImageBytes = 296;
 constexpr size_t kEntryImageBytes = 80;
 
 size_t get_image_bytes(const Membership& membership) {

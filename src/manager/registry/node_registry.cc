@@ -306,8 +306,11 @@ void NodeRegistry::record_report(NodeState& node, const proto::ReplicaReport& re
   stored.clear_grant();
   stored.clear_live_snapshot_count();
   stored.clear_volume_size_bytes();
+  stored.clear_import_version();
   GroupEntry* group = state.find_group(report.group_id());
   if (group != nullptr) {
+    group->reported_snapshot_epoch =
+        std::max(group->reported_snapshot_epoch, report.snapshot_epoch());
     state.mark_group_dirty(*group, group->record.retired().empty() ? kRoutine : kUrgent);
   }
   if (report.is_deleted()) {

@@ -33,8 +33,9 @@ class NodeRegistry {
   // Sends FillDeferral. Call it after create_replica() for a new member.
   void defer_fill(Member member, Duration duration);
 
- private:
   NodeState* find_node(ConnectionId id);
+
+ private:
   Result<> validate_registration(const proto::RegisterNode& request) const;
   Result<> validate_host_change(const NodeState& node, const std::string& host) const;
   void retire_node(NodeState& node);

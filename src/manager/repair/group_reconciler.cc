@@ -5,6 +5,7 @@
 
 #include "base/rare_path.h"
 #include "manager/state/attachment_state.h"
+#include "manager/state/inherited_snapshots.h"
 #include "manager/state/volume_copy.h"
 
 namespace steadydisk {
@@ -23,6 +24,15 @@ constexpr int kMaxGroupsPerSweep = 8192;
 constexpr Duration kBarrierInterval = 1s;
 // The sweep renews it, so a backfill starts this long after its reason or the manager has gone.
 constexpr Duration kFillDeferralLease = 2s;
+
+SnapshotUpdate make_snapshot_update(const VolumeState& volume) {
+  const proto::VolumeRecord& record = volume.record;
+  const auto base = volume.snapshots.find(record.import_state().base_snapshot());
+  return {record.snapshot_epoch(),
+          volume.live_epochs,
+          record.size_bytes(),
+          {record.import_version(), base == volume.snapshots.end() ? 0 : base->second.epoch()}};
+}
 
 }  // namespace
 
@@ -121,6 +131,7 @@ void GroupReconciler::reconcile_group(GroupEntry& group) {
   create_members(group, health);
   defer_backfills(group, health);
   commit_membership(group, health);
+  settle_inherited_snapshots(state_, *group.volume);
   commit_volume_operations(group);
   advance_copy(group, health);
   if (!health.has_primary()) {
@@ -242,15 +253,16 @@ void GroupReconciler::commit_volume_operations(GroupEntry& group) {
   const auto is_due = [&](GroupEntry::CommitKind kind, uint64_t number) {
     return !group.commits[kind].is_in_flight() && group.commits[kind].committed < number;
   };
+  // The update would delete the snapshots that have no record yet.
+  const bool may_update_snapshots = !volume.record.has_incomplete_merge();
   if (volume.record.is_fence_pending() && is_due(GroupEntry::kFence, volume.record.grant())) {
     start_commit(group, GroupEntry::kFence, volume.record.grant(),
                  make_manager_fence(state_, group));
   }
-  if (volume.record.is_snapshot_update_pending() &&
+  if (volume.record.is_snapshot_update_pending() && may_update_snapshots &&
       is_due(GroupEntry::kSnapshots, volume.snapshot_revision)) {
     start_commit(group, GroupEntry::kSnapshots, volume.snapshot_revision,
-                 SnapshotUpdate{volume.record.snapshot_epoch(), volume.live_epochs,
-                                volume.record.size_bytes()});
+                 make_snapshot_update(volume));
   }
 }
 

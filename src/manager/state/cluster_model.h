@@ -131,6 +131,7 @@ struct GroupEntry {
   uint32_t index = 0;  // In the volume.
   std::array<CommitProgress, kCommitKindCount> commits;
   Instant next_barrier_time;
+  SnapshotEpoch reported_snapshot_epoch = 0;  // The highest in a full report.
   Impairment impairment;
   std::array<uint64_t, kReplicaCount> incoming_bytes{};  // Of each voter.
   std::vector<Member> dropped_members;                   // To delete once the group is complete.
@@ -146,6 +147,8 @@ struct VolumeState {
   absl::btree_set<VolumeId> clone_ids;  // The volumes that still copy one of its snapshots.
   std::map<std::string, proto::SnapshotRecord> snapshots;
   IntervalSet live_epochs;
+  // The snapshots that a former leader left pending, by epoch.
+  absl::btree_map<SnapshotEpoch, std::string> inherited_snapshot_names;
   uint64_t snapshot_revision = 1;          // Raised when the groups need a new SnapshotUpdate.
   std::vector<std::string> gateway_names;  // Those that list it in GatewayState::volume_ids.
 

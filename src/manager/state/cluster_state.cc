@@ -145,10 +145,9 @@ Result<> ClusterState::finish_loading_volume(VolumeState& volume) {
   if (volume.record.has_origin()) {
     find_volume(volume.record.origin().volume_id())->clone_ids.insert(volume.record.id());
   }
-  for (auto next = volume.snapshots.begin(); next != volume.snapshots.end();) {
-    if (const proto::SnapshotRecord& snapshot = next++->second; !snapshot.is_ready()) {
-      count_rare_path<"manager.snapshot_abandoned_at_failover">();
-      erase_snapshot(volume, snapshot.name());
+  for (const auto& [name, snapshot] : volume.snapshots) {
+    if (!snapshot.is_ready()) {
+      volume.inherited_snapshot_names[snapshot.epoch()] = name;
     }
   }
   publish_volume(volume);
@@ -345,6 +344,7 @@ void ClusterState::put_snapshot(VolumeState& volume, const proto::SnapshotRecord
 
 void ClusterState::erase_snapshot(VolumeState& volume, const std::string& name) {
   const auto snapshot = volume.snapshots.find(name);
+  volume.inherited_snapshot_names.erase(snapshot->second.epoch());
   volume.live_epochs.erase({snapshot->second.epoch(), snapshot->second.epoch() + 1});
   // The flag is saved first, so that no crash can lose the groups' part of the deletion.
   request_snapshot_update(volume);

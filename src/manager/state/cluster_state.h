@@ -30,12 +30,13 @@ class ClusterState {
   ClusterState(CatalogWriter& writer, Handlers handlers);
 
   // Moves a bounded part of `contents` into memory, and returns true once all is loaded. It also
-  // abandons pending snapshots, and erases the stripes that have no volume. The groups start
-  // unsettled, and become dirty when their nodes report or time out.
+  // erases the stripes that have no volume. The groups start unsettled, and become dirty when
+  // their nodes report or time out.
   Result<bool> load_next_records(CatalogContents& contents);
 
   CatalogWriter& get_writer() { return writer_; }
   ClusterId get_cluster_id() const { return cluster_.cluster_id(); }
+  const proto::ClusterRecord& get_cluster_record() const { return cluster_; }
   uint64_t allocate_id();
   uint64_t get_next_id() const { return cluster_.next_id(); }
   bool was_id_issued(uint64_t id) const { return steadydisk::was_id_issued(cluster_, id); }

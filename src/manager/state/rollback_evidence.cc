@@ -38,6 +38,7 @@ bool is_newer_replica(const ClusterState& state, const proto::ReplicaReport& rep
   return report.membership_version() > 2 * group->record.generation() ||
          report.snapshot_epoch() > volume.snapshot_epoch() ||
          report.grant() > get_highest_grant(*group->volume) || lacks_snapshot(*group, report) ||
+         report.import_version() > volume.import_version() ||
          // The merge cannot always adopt a size that needs more groups, and their ids reveal it.
          (report.volume_size_bytes() > volume.size_bytes() &&
           get_group_count(report.volume_size_bytes()) == get_group_count(volume.size_bytes()));
@@ -51,7 +52,44 @@ bool is_newer_assignment(ClusterState& state,
                                 version.snapshot_epoch() > volume->record.snapshot_epoch()));
 }
 
+bool has_reported_quorum(const ClusterState& state, const VolumeState& volume) {
+  const auto has_reported = [&](const proto::MemberRecord& voter) {
+    const auto& replicas = state.get_node(voter.node_id()).replicas;
+    const auto report = replicas.find(voter.id());
+    return report != replicas.end() && report->second.membership_version() != 0;
+  };
+  return std::ranges::all_of(volume.groups, [&](const GroupEntry& group) {
+    return !group.is_ready() || std::ranges::count_if(group.record.voters(), has_reported) >= 2;
+  });
+}
+
 }  // namespace
+
+bool is_record_confirmed(const ClusterState& state, const VolumeState& volume) {
+  return !volume.record.has_incomplete_merge() && has_reported_quorum(state, volume);
+}
+
+std::optional<std::string> find_mergeable_volume(const ClusterState& state, NodeId node_id,
+                                                 const proto::NodeHeartbeat& heartbeat) {
+  const proto::ClusterRecord& cluster = state.get_cluster_record();
+  if (cluster.unknown_ids().empty()) {
+    return std::nullopt;
+  }
+  if (std::ranges::binary_search(cluster.silent_node_ids(), node_id) &&
+      !state.get_node(node_id).unknown_member_ids.empty()) {
+    return fmt::format("node '{}' missed the last merge, and holds unknown replicas",
+                       state.get_node(node_id).record.name());
+  }
+  for (const proto::ReplicaReport& report : heartbeat.replicas()) {
+    const GroupEntry* group = state.find_group(report.group_id());
+    if (group != nullptr && group->volume->record.has_incomplete_merge() &&
+        !group->volume->record.incomplete_merge().lacks_groups() &&
+        has_reported_quorum(state, *group->volume)) {
+      return fmt::format("the copies of volume '{}' have returned", group->volume->record.name());
+    }
+  }
+  return std::nullopt;
+}
 
 std::optional<std::string> find_rollback_evidence(ClusterState& state,
                                                   const proto::ToManager& message) {

@@ -86,6 +86,7 @@ Fence make_manager_fence(const ClusterState& state, const GroupEntry& group) {
   Fence fence{.attachment = {.grant = record.grant()}};
   if (record.has_revert()) {
     const proto::SnapshotRecord& snapshot = get_referenced_snapshot(state, record.revert());
+    fence.volume_revert_epoch = snapshot.epoch();
     fence.revert_epoch =
         group.index < get_group_count(snapshot.size_bytes()) ? snapshot.epoch() : 0;
   }

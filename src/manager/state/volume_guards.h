@@ -8,6 +8,12 @@ namespace steadydisk {
 // which no client may see and no snapshot may keep.
 inline Result<> check_volume_is_idle(const VolumeState& volume) {
   const proto::VolumeRecord& record = volume.record;
+  if (record.has_import_state() && record.import_state().identity().empty()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "volume '{0}' has an unfinished import from before a catalog restore; run "
+                      "`steadydisk snapshot abort-import {0}`",
+                      record.name());
+  }
   if (record.has_import_state()) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "volume '{0}' has an unfinished import of the snapshot '{1}'; resume it, or "

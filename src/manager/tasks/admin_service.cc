@@ -119,7 +119,7 @@ Result<AdminTasks> AdminService::plan_request(const proto::AdminRequest& request
     case proto::AdminRequest::kProtectSnapshots:
       return protect_snapshots(context_, request.protect_snapshots()).map(make_no_tasks);
     case proto::AdminRequest::kChangeImport:
-      return change_import(context_, request.change_import(), reply).map(make_no_tasks);
+      return plan_import_change(context_, request.change_import());
     case proto::AdminRequest::kChangeSchedules:
       return scheduler_.change_schedules(request.change_schedules(), reply).map(make_no_tasks);
     case proto::AdminRequest::kListVolumes:

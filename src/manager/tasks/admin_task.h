@@ -8,6 +8,7 @@
 
 #include "manager/placement/membership_planner.h"
 #include "manager/registry/node_registry.h"
+#include "manager/state/rollback_evidence.h"
 
 namespace steadydisk {
 
@@ -92,6 +93,16 @@ class AdminTask {
       return std::nullopt;
     }
     return make_error(ErrorCode::kUnavailable, "timed out: {}", describe_cause());
+  }
+  // Precedes a new snapshot epoch or grant, which an old catalog would issue a second time.
+  Outcome wait_for_confirmation(const VolumeState& volume, bool is_expired) const {
+    if (is_record_confirmed(state_, volume)) {
+      return Result<>{};
+    }
+    return wait_or_fail(is_expired, [&] {
+      return fmt::format("too few copies of volume '{}' have reported to this manager: {}",
+                         volume.record.name(), describe_stalled_volume(state_, volume));
+    });
   }
   Outcome finish_after(const GatewayWait& wait, bool is_expired) const {
     return is_expired || wait.is_done(context_.get_time()) ? Outcome(Result<>{}) : std::nullopt;

@@ -124,6 +124,10 @@ class AttachTask final : public AdminTask {
       return attachable;
     }
     if (volume.record.gateway().empty()) {
+      if (Outcome confirmed = wait_for_confirmation(volume, is_expired);
+          !confirmed || !*confirmed) {
+        return confirmed;
+      }
       // An unfenced writer of a peer would not share this gateway's snapshot epoch.
       for (const VolumeState* peer : state_.list_epoch_peers(volume)) {
         if (peer->record.is_fence_pending()) {

@@ -117,7 +117,7 @@ Result<> check_import_target(const VolumeState& volume, const proto::ChangeImpor
 Result<> begin_import(VolumeState& volume, const proto::ChangeImport& request) {
   return find_base(volume, request).and_then([&](const std::string& base_name) {
     const proto::ImportState& unfinished = volume.record.import_state();
-    if (volume.record.has_import_state() && unfinished.identity() == request.identity() &&
+    if (!unfinished.identity().empty() && unfinished.identity() == request.identity() &&
         unfinished.base_snapshot() == base_name) {
       return Result<>();
     }
@@ -133,7 +133,8 @@ Result<> begin_import(VolumeState& volume, const proto::ChangeImport& request) {
   });
 }
 
-Result<> apply_import_action(VolumeState& volume, const proto::ChangeImport& request) {
+Result<> apply_import_action(ClusterState& state, VolumeState& volume,
+                             const proto::ChangeImport& request) {
   proto::VolumeRecord& record = volume.record;
   const auto issue_grant = [&] {
     record.set_grant(record.grant() + 1);
@@ -147,24 +148,99 @@ Result<> apply_import_action(VolumeState& volume, const proto::ChangeImport& req
       return check_import_grant(
                  volume, request.grant() != 0 ? request.grant() : record.import_state().grant())
           .map(issue_grant);
-    case proto::ChangeImport::RECORD_PROGRESS:
+    case proto::ChangeImport::START_WRITES:
       return check_import_grant(volume, request.grant()).map([&] {
         record.mutable_import_state()->set_is_started(true);
+        record.mutable_import_state()->set_applied_offset(request.applied_offset());
+        set_import_mark(state, volume, /*is_unfinished=*/true);
+      });
+    case proto::ChangeImport::RECORD_PROGRESS:
+      return check_import_grant(volume, request.grant()).map([&] {
         record.mutable_import_state()->set_applied_offset(request.applied_offset());
       });
     case proto::ChangeImport::REFRESH:
       return check_import_grant(volume, request.grant());
     case proto::ChangeImport::CANCEL:
-      // Repeating it succeeds.
-      return !record.has_import_state() ? Result<>()
-                                        : check_import_grant(volume, request.grant()).map([&] {
-                                            record.clear_import_state();
-                                          });
+      return check_import_grant(volume, request.grant()).map([&] {
+        set_import_mark(state, volume, /*is_unfinished=*/false);
+      });
     default:
       return make_error(ErrorCode::kUnsupportedVersion, "this manager does not know action={}",
                         static_cast<int>(request.action()));
   }
 }
+
+class ImportTask final : public AdminTask {
+ public:
+  ImportTask(const AdminContext& context, const VolumeState& volume, proto::ChangeImport request)
+      : AdminTask(context, volume.record.name()),
+        volume_id_(volume.record.id()),
+        request_(std::move(request)) {}
+
+  Outcome advance_task(bool is_expired) override {
+    VolumeState* volume = state_.find_volume(volume_id_);
+    if (volume == nullptr) {
+      return fail_as_deleted();
+    }
+    const proto::ChangeImport::Action action = request_.action();
+    // Repeating it succeeds.
+    if (action == proto::ChangeImport::CANCEL && !volume->record.has_import_state()) {
+      return Result<>{};
+    }
+    if (!is_applied_) {
+      if (action == proto::ChangeImport::BEGIN || action == proto::ChangeImport::TAKE_OVER) {
+        if (Outcome confirmed = wait_for_confirmation(*volume, is_expired);
+            !confirmed || !*confirmed) {
+          return confirmed;
+        }
+      }
+      if (Result<> applied = apply_import_action(state_, *volume, request_); !applied) {
+        return applied;
+      }
+      if (action != proto::ChangeImport::REFRESH) {
+        state_.save_volume(*volume);
+      }
+      is_applied_ = true;
+      import_version_ = volume->record.import_version();
+    }
+    if (action != proto::ChangeImport::START_WRITES && action != proto::ChangeImport::CANCEL) {
+      return Result<>{};
+    }
+    const Outcome marked = wait_for_mark(*volume, is_expired);
+    if (marked && *marked && action == proto::ChangeImport::CANCEL) {
+      volume->record.clear_import_state();
+      state_.save_volume(*volume);
+    }
+    return marked;
+  }
+
+  void fill_reply(proto::AdminReply& reply) const override {
+    const VolumeState& volume = state_.get_volume(volume_id_);
+    const proto::ImportState& import_state = volume.record.import_state();
+    *reply.mutable_import_state() = import_state;
+    const auto base = volume.snapshots.find(import_state.base_snapshot());
+    fill_access(state_, volume,
+                base == volume.snapshots.end() ? Snapshots() : Snapshots{&base->second},
+                import_state.grant(), reply);
+  }
+
+ private:
+  Outcome wait_for_mark(const VolumeState& volume, bool is_expired) const {
+    if (volume.record.import_version() != import_version_) {
+      return make_error(ErrorCode::kFenced, "another request has changed the import of volume '{}'",
+                        get_subject());
+    }
+    if (!volume.record.is_snapshot_update_pending()) {
+      return check_import_grant(volume, request_.grant());
+    }
+    return wait_or_fail(is_expired, [&] { return describe_stalled_volume(state_, volume); });
+  }
+
+  VolumeId volume_id_;
+  proto::ChangeImport request_;
+  bool is_applied_ = false;
+  uint64_t import_version_ = 0;
+};
 
 }  // namespace
 
@@ -185,21 +261,20 @@ Result<> access_snapshots(const LeaderContext& context, const proto::AccessSnaps
   });
 }
 
-Result<> change_import(const LeaderContext& context, const proto::ChangeImport& request,
-                       proto::AdminReply& reply) {
-  return find_ready_volume(context.state, request.volume()).and_then([&](VolumeState* volume) {
-    return apply_import_action(*volume, request).map([&] {
-      if (request.action() != proto::ChangeImport::REFRESH) {
-        context.state.save_volume(*volume);
-      }
-      const proto::ImportState& import_state = volume->record.import_state();
-      *reply.mutable_import_state() = import_state;
-      const auto base = volume->snapshots.find(import_state.base_snapshot());
-      fill_access(context.state, *volume,
-                  base == volume->snapshots.end() ? Snapshots() : Snapshots{&base->second},
-                  import_state.grant(), reply);
-    });
+Result<AdminTasks> plan_import_change(const AdminContext& context,
+                                      const proto::ChangeImport& request) {
+  return find_ready_volume(context.state, request.volume()).map([&](const VolumeState* volume) {
+    AdminTasks tasks;
+    tasks.push_back(std::make_unique<ImportTask>(context, *volume, request));
+    return tasks;
   });
+}
+
+void set_import_mark(ClusterState& state, VolumeState& volume, bool is_unfinished) {
+  if (ImportMark::is_unfinished(volume.record.import_version()) != is_unfinished) {
+    volume.record.set_import_version(volume.record.import_version() + 1);
+    state.request_snapshot_update(volume);
+  }
 }
 
 Result<> check_import_grant(const VolumeState& volume, uint64_t grant) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "manager/server/leader_context.h"
+#include "manager/tasks/admin_task.h"
 
 // Lets a backup client read snapshots and write an import without a gateway.
 namespace steadydisk {
@@ -8,8 +8,11 @@ namespace steadydisk {
 Result<> access_snapshots(const LeaderContext& context, const proto::AccessSnapshots& request,
                           proto::AdminReply& reply);
 
-Result<> change_import(const LeaderContext& context, const proto::ChangeImport& request,
-                       proto::AdminReply& reply);
+Result<AdminTasks> plan_import_change(const AdminContext& context,
+                                      const proto::ChangeImport& request);
+
+// Has the volume's groups commit a new ImportMark, unless the latest one says the same.
+void set_import_mark(ClusterState& state, VolumeState& volume, bool is_unfinished);
 
 // Fails unless the volume has an unfinished import whose latest grant is `grant`.
 Result<> check_import_grant(const VolumeState& volume, uint64_t grant);

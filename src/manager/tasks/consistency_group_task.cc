@@ -145,6 +145,10 @@ class ConsistencyGroupTask final : public AdminTask {
     }
     // An unfenced former writer would go on with the former clocks.
     for (const VolumeState* volume : list_involved_volumes(state_, volumes, group_)) {
+      if (Outcome confirmed = wait_for_confirmation(*volume, is_expired);
+          !confirmed || !*confirmed) {
+        return confirmed;
+      }
       if (volume->record.is_fence_pending() ||
           volume->record.consistency_group_change() != proto::VolumeRecord::UNCHANGED) {
         return wait_or_fail(is_expired, [&] { return describe_pending_fence(state_, *volume); });

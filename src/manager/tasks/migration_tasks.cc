@@ -116,6 +116,10 @@ class MigrationTask final : public AdminTask {
       if (Outcome fenced = wait_for_fences(volume, is_expired); !fenced || !*fenced) {
         return fenced;
       }
+      if (Outcome confirmed = wait_for_confirmation(volume, is_expired);
+          !confirmed || !*confirmed) {
+        return confirmed;
+      }
       start_migration(state_, volume, standby.name);
     }
     standby_revision_ = standby.get_pending_revision();

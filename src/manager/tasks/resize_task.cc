@@ -70,6 +70,9 @@ class ResizeTask final : public AdminTask {
     if (volume.record.is_fence_pending()) {
       return wait_or_fail(is_expired, [&] { return describe_pending_fence(state_, volume); });
     }
+    if (Outcome confirmed = wait_for_confirmation(volume, is_expired); !confirmed || !*confirmed) {
+      return confirmed;
+    }
     const bool needs_groups = get_group_count(size_bytes_) > volume.groups.size();
     if (needs_groups) {
       if (!is_expired && state_.has_unreported_node()) {

@@ -48,6 +48,10 @@ class RevertTask final : public AdminTask {
       if (Result<> revertible = check_revertible(*volume); !revertible) {
         return revertible;
       }
+      if (Outcome confirmed = wait_for_confirmation(*volume, is_expired);
+          !confirmed || !*confirmed) {
+        return confirmed;
+      }
       // A group that has yet to cut a snapshot would cut it in the middle of the revert.
       for (const auto& [name, other] : volume->snapshots) {
         if (!other.is_ready()) {

@@ -95,9 +95,7 @@ SnapshotScheduler::SnapshotScheduler(const LeaderContext& context, Executor exec
 void SnapshotScheduler::load_schedules(const std::vector<proto::Schedule>& schedules) {
   for (const proto::Schedule& schedule : schedules) {
     entries_[schedule.name()].record = schedule;
-    if (!schedule.last_error().empty()) {
-      context_.state.get_failed_schedules().insert(schedule.name());
-    }
+    update_status(schedule);
   }
   timer_.start(kCheckInterval, [this] { check_schedules(); });
 }
@@ -118,7 +116,12 @@ Result<> SnapshotScheduler::change_schedules(const proto::ChangeSchedules& reque
     context_.state.get_failed_schedules().erase(node.key());
   }
   for (const auto& [name, entry] : entries_) {
-    *reply.add_schedules() = entry.record;
+    proto::Schedule& schedule = *reply.add_schedules() = entry.record;
+    if (schedule.is_retention_paused() && schedule.last_error().empty()) {
+      schedule.set_last_error(
+          "it deletes nothing since a catalog restore; check its keep count and the protected "
+          "snapshots, then set it again");
+    }
   }
   return {};
 }
@@ -140,6 +143,8 @@ Result<> SnapshotScheduler::set_schedule(const proto::Schedule& schedule) {
                              static_cast<int64_t>(schedule.interval_seconds()));
     entry.record.set_last_run_unix_seconds(previous.last_run_unix_seconds());
     entry.record.set_last_error(previous.last_error());
+    entry.record.clear_is_retention_paused();
+    update_status(entry.record);
     entry.retry_time = {};
     context_.state.get_writer().put_record(entry.record);
     timer_.start(kCheckInterval, [this] { check_schedules(); });
@@ -190,16 +195,23 @@ void SnapshotScheduler::finish_run(Entry& entry, int64_t due_time, const Result<
     record.set_next_run_unix_seconds(find_due_time(record, due_time) +
                                      static_cast<int64_t>(record.interval_seconds()));
     record.clear_last_error();
-    context_.state.get_failed_schedules().erase(record.name());
   } else {
-    context_.state.get_failed_schedules().insert(record.name());
     record.set_last_error(result.error().message.substr(0, kMaxErrorLength));
     spdlog::warn("schedule '{}' failed: {}", record.name(), record.last_error());
     entry.retry_time =
         context_.get_time() +
         std::min<Duration>(kRetryDelay, std::chrono::seconds(record.interval_seconds()));
   }
+  update_status(record);
   context_.state.get_writer().put_record(record);
+}
+
+void SnapshotScheduler::update_status(const proto::Schedule& schedule) {
+  if (schedule.last_error().empty() && !schedule.is_retention_paused()) {
+    context_.state.get_failed_schedules().erase(schedule.name());
+  } else {
+    context_.state.get_failed_schedules().insert(schedule.name());
+  }
 }
 
 proto::AdminRequest SnapshotScheduler::make_creation(const proto::Schedule& schedule,
@@ -221,6 +233,9 @@ proto::AdminRequest SnapshotScheduler::make_creation(const proto::Schedule& sche
 // A snapshot that cannot be deleted now is left for a later run.
 proto::AdminRequest SnapshotScheduler::make_deletion(const proto::Schedule& schedule) const {
   proto::AdminRequest request;
+  if (schedule.is_retention_paused()) {
+    return request;
+  }
   std::vector<const proto::SnapshotRecord*> snapshots;
   for (const VolumeState* volume : list_scheduled_volumes(context_.state, schedule)) {
     snapshots.clear();

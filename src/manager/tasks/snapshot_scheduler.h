@@ -32,6 +32,7 @@ class SnapshotScheduler {
 
   Result<> set_schedule(const proto::Schedule& schedule);
   void check_schedules();
+  void update_status(const proto::Schedule& schedule);
   void start_run(Entry& entry, int64_t due_time);
   void finish_run(Entry& entry, int64_t due_time, const Result<>& result);
   proto::AdminRequest make_creation(const proto::Schedule& schedule, int64_t due_time) const;

@@ -108,11 +108,15 @@ class CreateSnapshotsTask final : public AdminTask {
         request_id_(request_id) {}
 
   Outcome advance_task(bool is_expired) override {
-    if (revisions_.empty()) {
+    if (revisions_.empty() && !is_ready_ && !adopt_finished_snapshots()) {
       if (Result<> allowed = check_targets(); !allowed) {
         return allowed;
       }
       for (const VolumeState* peer : state_.list_epoch_peers(get_volume(targets_.front()))) {
+        if (Outcome confirmed = wait_for_confirmation(*peer, is_expired);
+            !confirmed || !*confirmed) {
+          return confirmed;
+        }
         if (peer->record.consistency_group_change() != proto::VolumeRecord::UNCHANGED) {
           return wait_or_fail(is_expired, [&] {
             return "the consistency group is changing: " + describe_pending_fence(state_, *peer);
@@ -146,6 +150,21 @@ class CreateSnapshotsTask final : public AdminTask {
  private:
   VolumeState& get_volume(const SnapshotTarget& target) const {
     return *state_.find_volume(target.volume_id);
+  }
+
+  // An attempt under a former leader may have become ready since this task was planned.
+  bool adopt_finished_snapshots() {
+    is_ready_ = std::ranges::all_of(targets_, [&](const SnapshotTarget& target) {
+      const proto::SnapshotRecord* snapshot = target.find_by_name(state_);
+      return snapshot != nullptr && snapshot->is_ready() &&
+             (schedule_.empty() ? request_id_ != 0 && snapshot->create_request_id() == request_id_
+                                : snapshot->schedule() == schedule_);
+    });
+    for (size_t index = 0; is_ready_ && index < targets_.size(); ++index) {
+      targets_[index].snapshot_id = targets_[index].find_by_name(state_)->id();
+      gateway_wait_.add_gateways(context_, get_volume(targets_[index]).gateway_names);
+    }
+    return is_ready_;
   }
 
   Result<> check_targets() const {
@@ -201,6 +220,9 @@ class CreateSnapshotsTask final : public AdminTask {
     state_.get_writer().reserve_changes(peers.size() + targets_.size());
     for (VolumeState* peer : peers) {
       peer->record.set_snapshot_epoch(epoch);
+      if (import_grant_ != 0 && peer->record.id() == targets_.front().volume_id) {
+        set_import_mark(state_, *peer, /*is_unfinished=*/false);
+      }
       state_.request_snapshot_update(*peer);
     }
     for (const SnapshotTarget& target : targets_) {
@@ -227,6 +249,10 @@ class CreateSnapshotsTask final : public AdminTask {
       }
       if (Result<> allowed = check_writer(target); !allowed) {
         return allowed;
+      }
+      if (ImportMark::is_unfinished(get_volume(target).record.import_version())) {
+        return make_error(ErrorCode::kFailedPrecondition, "the import of '{}' has restarted",
+                          target.format_name());
       }
     }
     for (size_t index = 0; index < targets_.size(); ++index) {
