@@ -159,3 +159,12 @@ runs passed.
 Six concurrent runs on one saturated disk had failed 5 times before the fix. They also showed groups
 degraded with no fault injected, so overload can probably cause needless replacements, whose extra
 copies a nearly full cluster cannot afford. That was not examined further.
+
+## Found by reading
+
+### A catalog restore forgot what only the catalog knew
+
+A half-imported volume could be attached after a restore. The manual stated it as a caveat, and no
+test asserted otherwise. An audit of every catalog field found eight related faults, of which four
+deleted a snapshot or a volume. [catalog-restore.md](catalog-restore.md#state-that-only-the-catalog-held)
+lists them. The random simulator could not have found them: it never restores etcd.

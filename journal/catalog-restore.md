@@ -52,5 +52,52 @@ committed. For the same reason an adopted membership gets the next generation, a
 again.
 
 Absence is evidence only when it is explicit. A snapshot record goes only if a group has passed its
-epoch and lacks it, and a volume only if all its recorded nodes answered without it. The allocator
+epoch and lacks it, and a volume only if every node answered without it. The allocator
 skips 2^32 ids, and members in that range are never deleted as garbage.
+
+## State that only the catalog held
+
+The first version documented that a restore forgets an unfinished import. That is a wrong answer: the
+half-written volume could be attached. Going through every field of the catalog for the same kind of
+fault found eight more. Each has a test in `restore_operations_test.cc` or `catalog_merge_test.cc`.
+
+| State | What an old catalog did | Fix |
+| --- | --- | --- |
+| An import begun since | The volume could be attached half-written | The groups hold an import mark |
+| An import that the backup has as not started | Same grant, so no rollback was noticed. `abort-import` then restored nothing | The mark's version is rollback evidence |
+| An import that ended since | It was reopened, and a resume skipped records that had been undone | The same. Import requests now wait for the first reports, like other requests |
+| A revert that reached only some groups | Groups that had finished, or were newer than the snapshot, reported no revert, so the rest kept their later data | The fence names the snapshot in every group, and a group with an older grant counts as unfinished |
+| A snapshot that was pending in the backup | A new leader abandoned every pending snapshot, and so deleted an acknowledged one. A nightly etcd backup beside a nightly schedule makes this likely | It is kept if every group had already cut it |
+| A snapshot whose copies missed the merge | The gateway's report raised the epoch without a record, and the next update deleted the snapshot | `incomplete_merge` holds back updates until a second merge |
+| An epoch issued while all that is ahead is down | The new snapshot showed older data | A volume needs reports from two voters of each group first |
+| A clone with one stale member, or a volume that had moved to silent nodes | The record was erased, and in the first case the copies too | A known volume is erased only if every node has answered |
+| A protection or a higher keep count | The restored schedule deleted the snapshot | Retention pauses until the schedule is set again |
+
+A recovered snapshot also had the volume's later size, so each cut now keeps the size of its first
+update. A migration that ended, a fenced gateway and an unfinished clone were right already, and got tests.
+
+### The import mark
+
+| Option | Verdict |
+| --- | --- |
+| The importer's own fence says "import" | It precedes the comparison with the base. A restore at that moment would offer an abort that overwrites a volume which the import was about to refuse. The end would still need a second mechanism. |
+| Treat a newest grant without a gateway as an import | A detach looks the same. |
+| The manager commits a version in `SnapshotUpdate`: odd before the first write, even before the end | Chosen. Every group has it, so any quorum decides, and the gateway's code is unchanged. |
+
+The end of a successful import travels in the update that takes its snapshot, so an import costs one
+more commit in each group. The mark has the base's epoch but not the stream's identity, which would put
+strings into every group's head. So a recovered import can be aborted but not resumed.
+
+### Silent nodes
+
+| Option | Verdict |
+| --- | --- |
+| The merge waits for every node, with an override | A node removed since the backup would block it, and the override would bring the faults back. It also does nothing for a rollback that no running process reveals. |
+| Decide for each volume, by quorum | Chosen. Any committed entry is on one of two voters, if reports include the uncommitted tail. |
+
+The rule holds after every failover, because a leader cannot know that its catalog is current. It
+delays only requests that needed the same quorum to finish. An interrupted revert now continues under
+its own grant, not one 1,000 higher: with a stale member's report, the higher grant would have reverted
+a volume that had been written since.
+
+Not fixed: a consistency group's revert that reached no group of one volume is lost for that volume.

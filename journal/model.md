@@ -58,3 +58,11 @@ stopped after 400 s and 5 GiB, incomplete and without a violation.
 
 The model makes a promise durable in the same step as the answer. Comparing it with the code showed
 that a probe's answer was sent before the raised term was durable. It now waits for the sync.
+
+## Migration and clones
+
+Both were modelled after they were built, over a log that commits in one step. That keeps each search
+under 40,000 states, and neither found a flaw. All 14 rules have a counterexample when removed. Among
+them are the two that the simulator is worst at: `RENEWAL_IS_CONDITIONAL`, whose seeded bug survived
+1,500 seeds, fails after 17 states, and `END_NAMES_GENERATION`, which only reading had found, after
+4,856. A restart of either gateway during a migration is not modelled.
