@@ -12,6 +12,9 @@ constexpr Duration kSpacePollInterval = 100ms;
 constexpr Duration kHelloTimeout = 10s;
 constexpr Duration kMaxBulkOpenDelay = 3s;
 constexpr Duration kSilentLinkTimeout = 3s;
+// An acknowledgement is not piggybacked behind a large entry, or on a link that may be broken.
+constexpr size_t kMaxPiggybackQueuedBytes = 96 << 10;
+constexpr Duration kMaxPiggybackReplyAge = 2ms;
 
 bool expects_reply(const Message& message) {
   const auto* append = std::get_if<AppendRequest>(&message);
@@ -89,7 +92,31 @@ void NodeTransport::send_reply(ChannelId channel, const Message& message) {
     close_channel(channel);
     return;
   }
-  accepted->second.channel->send(message);
+  if (!piggyback_reply(accepted->second.peer_node_id, message)) {
+    accepted->second.channel->send(message);
+  }
+}
+
+// Under load, a send costs more than the messages in it; see journal/data-path.md. The reply can
+// overtake earlier ones, which is harmless because its stream_id and index identify it.
+bool NodeTransport::piggyback_reply(NodeId node_id, const Message& message) {
+  const Peer* peer = std::holds_alternative<AppendReply>(message) ? find_peer(node_id) : nullptr;
+  if (peer == nullptr || !peer->foreground.dialer) {
+    return false;
+  }
+  const Link& link = peer->foreground;
+  const size_t queued_bytes = link.dialer->get_queued_bytes();
+  if (queued_bytes == 0 || queued_bytes > kMaxPiggybackQueuedBytes ||
+      link.last_reply_time < runtime_.loop.get_time() - kMaxPiggybackReplyAge) {
+    return false;
+  }
+  count_rare_path<"node.reply_piggybacked">();
+  return link.dialer->send(message);
+}
+
+void NodeTransport::record_reply(Link& link) const {
+  link.unanswered_since.reset();
+  link.last_reply_time = runtime_.loop.get_time();
 }
 
 bool NodeTransport::has_send_capacity(NodeId node_id) const {
@@ -152,7 +179,7 @@ void NodeTransport::schedule_bulk_link(NodeId node_id, Peer& peer) {
 
 void NodeTransport::create_dialer(Link& link, const std::string& address) {
   const auto handle_message = [this, &link](Message&& message) {
-    link.unanswered_since.reset();
+    record_reply(link);
     if (const auto* notice = std::get_if<SpaceNotice>(&message)) {
       link.peer_space_level = notice->level;
     } else {
@@ -194,6 +221,10 @@ void NodeTransport::handle_accepted_message(ChannelId channel, Message&& message
     }
   }
   if (!accepted.hello_timer) {
+    if (Peer* peer = std::holds_alternative<AppendReply>(message) ? find_peer(accepted.peer_node_id)
+                                                                  : nullptr) {
+      record_reply(peer->foreground);
+    }
     deliver_message(channel, std::move(message));
     return;
   }
@@ -204,6 +235,7 @@ void NodeTransport::handle_accepted_message(ChannelId channel, Message&& message
     return;
   }
   accepted.hello_timer.reset();
+  accepted.peer_node_id = hello->sender_node_id;
   if (hello->sender_node_id != 0) {
     announce_space_level();
     peer_channels_.insert(channel);

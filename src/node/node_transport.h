@@ -15,10 +15,12 @@
 namespace steadydisk {
 
 // A node's data connections. Requests leave on connections that the node dials, and replies on the
-// accepted connection that carried the request.
+// accepted connection that carried the request. An AppendReply may instead be piggybacked on
+// requests that are about to leave for the same node.
 class NodeTransport final : public Transport {
  public:
-  // `on_message` receives channel 0 for a reply. `identity` and `store` must outlive the transport.
+  // `on_message` receives channel 0 for a message on a dialed connection. `identity` and `store`
+  // must outlive the transport.
   NodeTransport(Runtime runtime, const NodeIdentity& identity, const BlockStore& store,
                 TicketKeys ticket_keys, Callback<ChannelId, Message&&> on_message);
 
@@ -37,6 +39,7 @@ class NodeTransport final : public Transport {
   struct Link {
     std::unique_ptr<Dialer> dialer;  // Created on first use.
     std::optional<Instant> unanswered_since;
+    Instant last_reply_time = Instant::min();
     SpaceLevel peer_space_level = SpaceLevel::kAvailable;
   };
   struct Peer {
@@ -49,11 +52,15 @@ class NodeTransport final : public Transport {
     std::unique_ptr<Channel> channel;
     std::unique_ptr<Timer> hello_timer;  // Null once the Hello has arrived.
     std::unique_ptr<NodePolicy> policy;  // Null without TLS.
+    NodeId peer_node_id = 0;             // Zero for a client.
   };
 
   Peer* find_peer(NodeId node_id) const;
   bool is_link_silent(const Link& link) const;
   bool send_on_link(NodeId node_id, Link Peer::*link_member, const Message& message);
+  // Returns false if `message` must go on the connection that carried its request.
+  bool piggyback_reply(NodeId node_id, const Message& message);
+  void record_reply(Link& link) const;
   void schedule_bulk_link(NodeId node_id, Peer& peer);
   void create_dialer(Link& link, const std::string& address);
   void deliver_message(ChannelId channel, Message&& message);

@@ -1,0 +1,105 @@
+#include "node/node_transport.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "store/store_fixture.h"
+
+namespace steadydisk {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr NodeId kPrimaryId = 1;
+constexpr NodeId kBackupId = 2;
+
+// Two transports. The backup answers each AppendRequest, and is also a primary of another group.
+class NodeTransportTest : public StoreFixture {
+ protected:
+  enum class Route : uint8_t { kRequestConnection, kPiggybacked };
+
+  NodeTransportTest() {
+    EXPECT_TRUE(primary_.start_listening("primary:1"));
+    EXPECT_TRUE(backup_.start_listening("backup:1"));
+  }
+
+  // The backup sends `backup_request`, if any, in the iteration in which it replies.
+  void exchange_append(std::optional<AppendRequest> backup_request) {
+    backup_request_ = std::move(backup_request);
+    const size_t reply_count = routes.size();
+    primary_.send_to_peer(kBackupId, AppendRequest{});
+    ASSERT_TRUE(world.run_until([&] { return routes.size() > reply_count; }, 1s));
+  }
+  void confirm_backup_link() {
+    has_pong_ = false;
+    backup_.send_to_peer(kPrimaryId, Ping{});
+    ASSERT_TRUE(world.run_until([&] { return has_pong_; }, 1s));
+  }
+
+  std::vector<Route> routes;
+
+ private:
+  void handle_primary_message(ChannelId channel, const Message& message) {
+    if (std::holds_alternative<AppendReply>(message)) {
+      routes.push_back(channel == 0 ? Route::kRequestConnection : Route::kPiggybacked);
+    } else if (std::holds_alternative<Ping>(message)) {
+      primary_.send_reply(channel, Pong{});
+    }
+  }
+  void handle_backup_message(ChannelId channel, const Message& message) {
+    has_pong_ |= std::holds_alternative<Pong>(message);
+    if (std::holds_alternative<AppendRequest>(message)) {
+      if (backup_request_) {
+        backup_.send_to_peer(kPrimaryId, *backup_request_);
+      }
+      backup_.send_reply(channel, AppendReply{});
+    }
+  }
+
+  std::optional<AppendRequest> backup_request_;
+  bool has_pong_ = false;
+  SimulatedProcess primary_process_{world, "primary"};
+  SimulatedProcess backup_process_{world, "backup"};
+  NodeIdentity primary_identity_{
+      .cluster_id = 1, .node_id = kPrimaryId, .peers = {{kBackupId, "backup:1"}}};
+  NodeIdentity backup_identity_{
+      .cluster_id = 1, .node_id = kBackupId, .peers = {{kPrimaryId, "primary:1"}}};
+  NodeTransport primary_{primary_process_.get_runtime(),
+                         primary_identity_,
+                         *store,
+                         {},
+                         std::bind_front(&NodeTransportTest::handle_primary_message, this)};
+  NodeTransport backup_{backup_process_.get_runtime(),
+                        backup_identity_,
+                        *store,
+                        {},
+                        std::bind_front(&NodeTransportTest::handle_backup_message, this)};
+};
+
+TEST_F(NodeTransportTest, PiggybacksAReplyOnlyOnUnsentRequests) {
+  exchange_append(std::nullopt);
+  confirm_backup_link();
+  exchange_append(AppendRequest{});
+  confirm_backup_link();
+  exchange_append(std::nullopt);
+  EXPECT_THAT(routes, ElementsAre(Route::kRequestConnection, Route::kPiggybacked,
+                                  Route::kRequestConnection));
+}
+
+TEST_F(NodeTransportTest, DoesNotPiggybackOnALinkWithoutARecentReply) {
+  exchange_append(AppendRequest{});
+  confirm_backup_link();
+  world.run_for(10ms);
+  exchange_append(AppendRequest{});
+  EXPECT_THAT(routes, ElementsAre(Route::kRequestConnection, Route::kRequestConnection));
+}
+
+TEST_F(NodeTransportTest, DoesNotPiggybackBehindALargeEntry) {
+  exchange_append(std::nullopt);
+  confirm_backup_link();
+  exchange_append(AppendRequest{.entry = LogEntry{.operation = make_write({0, 32}, 1)}});
+  EXPECT_THAT(routes, ElementsAre(Route::kRequestConnection, Route::kRequestConnection));
+}
+
+}  // namespace
+}  // namespace steadydisk
