@@ -109,6 +109,11 @@ void UringEventLoop::run() {
     ring_->deliver_completions();
     run_callbacks(completions_);
     run_expired_timers(start_time);
+    while (!deferred_.empty()) {
+      run_callbacks(deferred_);
+    }
+    // Only once, so that a chain of operations cannot starve the sockets.
+    run_callbacks(completions_);
     while (!deferred_.empty() || !submissions_.empty()) {
       run_callbacks(deferred_.empty() ? submissions_ : deferred_);
     }

@@ -53,7 +53,7 @@ class UringEventLoop final : public EventLoop {
   Ring& get_ring() { return *ring_; }
   // Runs `callback` after the deferred callbacks, so that it submits everything they queued.
   void defer_submission(Callback<> callback) { submissions_.push_back(std::move(callback)); }
-  // Delivers the result of an operation that needed no waiting, in the next iteration.
+  // Delivers the result of an operation that needed no waiting, in this iteration or the next.
   void post_completion(Callback<> callback) { completions_.push_back(std::move(callback)); }
 
  private:

@@ -112,6 +112,19 @@ TEST_P(UringTest, StopsFromAnotherThreadAndOnSignalAndCountsStalls) {
   std::signal(SIGINT, SIG_DFL);
 }
 
+TEST_P(UringTest, DeliversACompletionBeforeTheSubmissionsButNotAChainOfThem) {
+  std::vector<std::string> order;
+  loop_->defer([&] {
+    loop_->defer_submission([&] { order.emplace_back("submission"); });
+    loop_->post_completion([&] {
+      order.emplace_back("first completion");
+      loop_->post_completion([&] { order.emplace_back("second completion"); });
+    });
+  });
+  ASSERT_TRUE(run_until([&] { return order.size() == 3; }));
+  EXPECT_THAT(order, ElementsAre("first completion", "submission", "second completion"));
+}
+
 TEST_P(UringTest, ServesEverySocketWhenReceiveBuffersAreScarce) {
   constexpr size_t kClientCount = 32;
   const auto loop = UringEventLoop::create({.receive_buffer_count = 2}).value();
