@@ -192,7 +192,9 @@ void GroupRead::hedge_requests() {
     deadline_.start(2 * get_hedge_delay().get_delay());
   } else {
     phase_ = Phase::kAwaitingReplies;
-    deadline_.start(compute_backoff(kInitialRoundTimeout, round_count_, kMaxRoundTimeout));
+    // A new round discards the replies that are on their way, which would add to an overload.
+    const Duration timeout = std::max(kInitialRoundTimeout, 4 * get_hedge_delay().get_delay());
+    deadline_.start(compute_backoff(timeout, round_count_, kMaxRoundTimeout));
   }
 }
 

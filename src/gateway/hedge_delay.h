@@ -24,7 +24,7 @@ class HedgeDelay {
 
  private:
   Duration minimum_ = 200us;
-  Duration maximum_ = 100ms;
+  Duration maximum_ = 2s;
   Duration percentile_ = 600us;
 };
 

@@ -165,8 +165,9 @@ void RequestQueue::report_if_idle() {
 // Paced ones do not: they would all end together, and their successors would arrive as one burst.
 void RequestQueue::fill_window(Window& window) {
   const auto has_capacity = [&] {
-    return window.piece_count < window.contended_capacity ||
-           (window.piece_count < window.capacity && !context_.bulk_limiter.is_contended());
+    return window.piece_count < window.limit.get_depth() &&
+           (window.piece_count < window.contended_capacity ||
+            !context_.bulk_limiter.is_contended());
   };
   while (is_serving_ && !window.requests.empty() && has_capacity()) {
     const auto end =
@@ -198,6 +199,7 @@ void RequestQueue::start_piece(std::list<Request>::iterator request) {
 
   const auto piece = request->pieces.emplace(request->pieces.end());
   piece->request = request;
+  piece->start_time = context_.pool.get_time();
   piece->offset = offset;
   if (is_paced(*request)) {
     piece->group_piece_count = &++paced_piece_counts_[location.group_index];
@@ -284,6 +286,10 @@ void RequestQueue::finish_piece(std::list<Piece>::iterator piece, Result<> resul
   }
   Window& window = *request->window;
   --window.piece_count;
+  // Bulk pieces wait for permits, and background reads for a node's scheduler, without overload.
+  if (&window == &small_window_ && !request->is_background) {
+    window.limit.record_latency(context_.pool.get_time() - piece->start_time);
+  }
   request->pieces.erase(piece);
   if (request->pieces.empty() && request->next_offset == request->end_offset) {
     complete_request(*request);

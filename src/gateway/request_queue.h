@@ -9,6 +9,7 @@
 #include <variant>
 #include <vector>
 
+#include "gateway/depth_limit.h"
 #include "gateway/group_read.h"
 #include "gateway/group_write.h"
 #include "gateway/rate_limiter.h"
@@ -66,6 +67,7 @@ class RequestQueue {
     }
 
     std::list<Request>::iterator request;
+    Instant start_time;
     uint64_t offset = 0;
     ByteRange range;
     size_t buffer_index = 0;
@@ -74,7 +76,7 @@ class RequestQueue {
     std::variant<std::monostate, GroupRead, GroupWrite> operation;
   };
   struct Window {
-    size_t capacity;
+    DepthLimit limit;
     size_t contended_capacity;
     size_t piece_count = 0;
     std::deque<std::list<Request>::iterator> requests;  // Not yet split to their end.
@@ -116,9 +118,9 @@ class RequestQueue {
   RateLimiter iops_limiter_;
   RateLimiter bandwidth_limiter_;
   Deadline throttle_deadline_;
-  Window throttled_window_{.capacity = 0, .contended_capacity = 0};
-  Window small_window_{.capacity = 256, .contended_capacity = 64};
-  Window bulk_window_{.capacity = 32, .contended_capacity = 32};
+  Window throttled_window_{.limit = DepthLimit(0), .contended_capacity = 0};
+  Window small_window_{.limit = DepthLimit(256), .contended_capacity = 64};
+  Window bulk_window_{.limit = DepthLimit(32), .contended_capacity = 32};
   // Until then the volume's queue counts as deep: it wants throughput, not latency.
   Instant deep_queue_end_time_;
   // When the large requests so far would end at the rate that counts as occasional.

@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kPreVoteTimeout = 100ms;
 constexpr Duration kVoteTimeout = 400ms;
+constexpr Duration kMaxAnswerDelay = 2s;
 constexpr Duration kRefusalGracePeriod = 1ms;
 constexpr size_t kMaxHeldRequestCount = 1024;
 
@@ -53,6 +54,7 @@ void Candidate::hold_request(ChannelId channel, CommitRequest&& request) {
 
 std::optional<Term> Candidate::handle_probe_reply(const ProbeReply& reply) {
   if (nonce_ == 0 || reply.nonce != nonce_) {
+    record_late_answer();
     return std::nullopt;
   }
   const Member& voter = reply.header.sender;
@@ -180,9 +182,19 @@ void Candidate::reject_held_requests(Member hint, Term term) {
   }
 }
 
+// A dead voter never answers, so only a slow one delays the client's move to another member.
+void Candidate::record_late_answer() {
+  if (const auto start_time = std::exchange(expired_start_time_, std::nullopt)) {
+    count_rare_path<"replication.takeover_timeout_extended">();
+    answer_delay_ =
+        std::clamp(context_.node.get_time() - *start_time, answer_delay_, kMaxAnswerDelay);
+  }
+}
+
 void Candidate::start_timeout(Duration timeout) {
-  timeout_timer_.start(timeout, [this] {
+  timeout_timer_.start(timeout + 2 * answer_delay_, [this] {
     count_rare_path<"replication.takeover_timed_out">();
+    expired_start_time_ = expired_start_time_.value_or(start_time_);
     end_attempt(best_hint_);
   });
 }

@@ -9,7 +9,8 @@ namespace steadydisk {
 
 // The role of a member that a client has asked to take over: a pre-vote, then a vote. It holds the
 // client's requests meanwhile. A timeout releases them but keeps the votes, so an election still
-// succeeds when every flush is slower than the timeout.
+// succeeds when every flush is slower than the timeout. A voter that answers after a timeout
+// lengthens the later ones, so an election also succeeds when every message is slower.
 class Candidate {
  public:
   struct HeldRequest {
@@ -44,6 +45,7 @@ class Candidate {
   void send_vote_requests(bool is_confirmation);
   bool has_quorum(const std::map<MemberId, bool>& answers, bool is_promise_durable) const;
   void start_timeout(Duration timeout);
+  void record_late_answer();
   void release_requests_soon();
   void reject_held_requests(Member hint, Term term);
   bool have_all_answered(const std::map<MemberId, bool>& answers) const;
@@ -54,6 +56,9 @@ class Candidate {
   Instant start_time_;
   Member replaced_primary_;
   Member best_hint_;
+  // The start of the first attempt that has timed out since the last late answer.
+  std::optional<Instant> expired_start_time_;
+  Duration answer_delay_{};
 
   // The pre-vote. The nonce is zero outside it.
   uint64_t nonce_ = 0;
