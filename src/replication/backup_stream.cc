@@ -8,6 +8,7 @@ namespace steadydisk {
 namespace {
 
 constexpr LogIndex kWindowEntryCount = 256;
+constexpr Duration kTickInterval = 10ms;
 constexpr Duration kMinProbeInterval = 30ms;
 constexpr Duration kMaxProbeInterval = 250ms;
 constexpr Duration kPauseTimeout = 250ms;
@@ -107,12 +108,23 @@ void BackupStream::reset_after_restart(uint64_t nonce) {
   }
 }
 
-bool BackupStream::handle_tick() {
+bool BackupStream::awaits_reply() const {
+  return !is_idle_ || is_paused_ || confirmed_commit_index_ < context_->log.get_commit_index();
+}
+
+// All streams between two nodes tick together, so that their notices share a packet. Other pairs
+// have other phases, or the loop would stall for all of them at once. See journal/tls.md.
+Instant BackupStream::get_tick_time_after(Instant time) const {
+  constexpr uint32_t kGoldenRatio = 0x9e3779b9;  // Spreads consecutive integers evenly.
+  const auto fraction =
+      static_cast<uint32_t>((context_->self.node_id * 1021 + backup_.node_id) * kGoldenRatio);
+  const Duration phase = kTickInterval * fraction / (int64_t{1} << 32);
+  return time + kTickInterval - (time.time_since_epoch() + phase) % kTickInterval;
+}
+
+void BackupStream::handle_tick() {
   const Instant now = context_->node.get_time();
-  const auto has_work = [this] {
-    return !is_idle_ || is_paused_ || confirmed_commit_index_ < context_->log.get_commit_index();
-  };
-  if (has_work()) {
+  if (awaits_reply()) {
     is_lagging_ = !is_idle_ && now - progress_time_ > kLagTimeout;
     if (now >= probe_time_) {
       is_paused_ = is_paused_ || now - progress_time_ > kPauseTimeout;
@@ -123,7 +135,6 @@ bool BackupStream::handle_tick() {
     send_entries();
   }
   announce_commit();
-  return has_work();
 }
 
 AppendRequest BackupStream::make_request() {

@@ -28,10 +28,15 @@ class BackupStream {
   // restart probe's `nonce` is a repetition.
   void reset_after_restart(uint64_t nonce);
 
-  // Retries and announces. Returns false once the backup knows everything.
-  bool handle_tick();
+  // False once the backup knows everything.
+  bool needs_tick() const { return awaits_reply() || announced_release_index_ < release_index_; }
+  // The first instant after `time` at which this stream ticks.
+  Instant get_tick_time_after(Instant time) const;
+  // Retries and announces.
+  void handle_tick();
 
  private:
+  bool awaits_reply() const;
   AppendRequest make_request();
   void send_message(const Message& message);
   void send_probe();

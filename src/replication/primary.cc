@@ -13,7 +13,6 @@ using Reason = Rejection::Reason;
 constexpr size_t kMaxWaiterCount = 8192;
 // Retries of control operations each append an entry, so a group without a quorum limits them.
 constexpr size_t kMaxControlWaiterCount = 16;
-constexpr Duration kTickInterval = 10ms;
 
 size_t get_data_size(const LogEntry& entry) {
   const Mutation* mutation = entry.get_mutation();
@@ -167,7 +166,7 @@ Result<> Primary::append_operation(Operation operation) {
   for (BackupStream& stream : streams_) {
     stream.send_entries();
   }
-  schedule_tick();
+  update_tick_timer();
   return result;
 }
 
@@ -197,7 +196,7 @@ void Primary::handle_reply(const AppendReply& reply) {
     last_node_id_ = reply.header.sender.node_id;
     last_device_us_ = reply.device_us;
     advance_commit_index();
-    schedule_tick();
+    update_tick_timer();
   }
 }
 
@@ -205,12 +204,13 @@ void Primary::handle_local_sync() {
   last_node_id_ = context_.self.node_id;
   last_device_us_ = context_.log.get_device_us();
   advance_commit_index();
+  update_tick_timer();
 }
 
 void Primary::handle_backup_restart(MemberId member_id, uint64_t nonce) {
   if (BackupStream* stream = find_stream(member_id)) {
     stream->reset_after_restart(nonce);
-    schedule_tick();
+    update_tick_timer();
   }
 }
 
@@ -333,21 +333,34 @@ void Primary::release_cached_entries() {
   }
 }
 
-void Primary::schedule_tick() {
+void Primary::update_tick_timer() {
+  if (std::ranges::none_of(streams_, &BackupStream::needs_tick)) {
+    tick_timer_.cancel();
+    return;
+  }
   if (tick_timer_.is_pending()) {
     return;
   }
-  // All groups tick at the same instants, so that their notices share packets.
-  const Duration phase = context_.node.get_time().time_since_epoch() % kTickInterval;
-  tick_timer_.start(kTickInterval - phase, [this] {
-    advance_commit_index();
-    for (BackupStream& stream : streams_) {
-      if (stream.handle_tick()) {
-        schedule_tick();
-      }
+  const Instant start_time = context_.node.get_time();
+  Instant tick_time = Instant::max();
+  for (const BackupStream& stream : streams_) {
+    if (stream.needs_tick()) {
+      tick_time = std::min(tick_time, stream.get_tick_time_after(start_time));
     }
-    context_.on_change();
-  });
+  }
+  tick_timer_.start(tick_time - start_time, [this, start_time] { handle_tick(start_time); });
+}
+
+void Primary::handle_tick(Instant start_time) {
+  advance_commit_index();
+  const Instant now = context_.node.get_time();
+  for (BackupStream& stream : streams_) {
+    if (stream.get_tick_time_after(start_time) <= now) {
+      stream.handle_tick();
+    }
+  }
+  update_tick_timer();
+  context_.on_change();
 }
 
 bool Primary::is_removed() const {

@@ -55,7 +55,9 @@ class Primary {
   void send_commit_reply(const Waiter& waiter);
   void advance_membership();
   void release_cached_entries();
-  void schedule_tick();
+  void update_tick_timer();
+  // Ticks the streams whose instant has come since `start_time`.
+  void handle_tick(Instant start_time);
 
   MemberContext& context_;
   const Term term_;
