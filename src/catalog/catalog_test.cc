@@ -18,15 +18,20 @@ struct Candidate {
         election(process.get_runtime(), *store, name, timeout) {
     election.start_campaign(
         [this, timeout](Leadership leadership) {
-          writer = std::make_unique<CatalogWriter>(process, *store, std::move(leadership), timeout,
-                                                   [this] { writer.reset(); });
+          writer =
+              std::make_unique<CatalogWriter>(process, *store, timeout, [this] { writer.reset(); });
+          writer->start_committing(std::move(leadership));
         },
-        [this](bool is_silent) { is_leader_silent = is_silent; });
+        [this](const KeyValueStore::Item& leader_key, bool is_silent) {
+          is_leader_silent = is_silent;
+          mirror.expect_revision(leader_key.revision);
+        });
   }
 
   SimulatedProcess process;
   std::unique_ptr<KeyValueStore> store;
   LeaderElection election;
+  CatalogMirror mirror{process, *store, [](bool) {}};
   std::unique_ptr<CatalogWriter> writer;
   bool is_leader_silent = false;
 };
@@ -49,14 +54,29 @@ class CatalogTest : public testing::Test {
     return world_.run_until([&] { return candidate.writer != nullptr; }, timeout);
   }
 
+  EncodedCatalog list_stored_records() const {
+    EncodedCatalog records;
+    for (const auto& [key, item] : etcd_.get_items()) {
+      records[key] = item.value;
+    }
+    records.erase(kLeaderKey);
+    return records;
+  }
+
+  bool is_current(const CatalogMirror& mirror) const {
+    const KeyValueStore::Item* leader_key = mirror.get_leader_key();
+    return leader_key != nullptr && leader_key->value == etcd_.get_items().at(kLeaderKey).value;
+  }
+
   Result<CatalogContents> flush_and_load(Candidate& candidate) {
     bool is_durable = false;
     candidate.writer->run_when_durable([&] { is_durable = true; });
     EXPECT_TRUE(world_.run_until([&] { return is_durable; }, 600s));
     std::optional<Result<CatalogContents>> contents;
-    const CatalogLoader loader(
-        candidate.process, *candidate.store,
-        [&](Result<CatalogContents> result) { contents = std::move(result); });
+    const EncodedCatalog records = list_stored_records();
+    const CatalogLoader loader(candidate.process, records, [&](Result<CatalogContents> result) {
+      contents = std::move(result);
+    });
     EXPECT_TRUE(world_.run_until([&] { return contents.has_value(); }));
     return contents.value();
   }
@@ -136,6 +156,53 @@ TEST_F(CatalogTest, ReservedChangesShareOneTransaction) {
   ASSERT_TRUE(flush_and_load(leader));
   EXPECT_EQ(etcd_.get_items().at(make_key(make_volume(101))).revision,
             etcd_.get_items().at(make_key(make_volume(200))).revision);
+}
+
+TEST_F(CatalogTest, WriterHoldsChangesAndCallbacksUntilItLeads) {
+  Candidate candidate(world_, etcd_, "a", "a");
+  CatalogWriter writer(candidate.process, *candidate.store, kLeaderTimeout, [] { FAIL(); });
+  writer.run_when_durable([] { FAIL(); });
+  writer.put_record(make_volume(1));
+  world_.run_for(10s);
+  EXPECT_TRUE(list_stored_records().empty());
+}
+
+TEST_F(CatalogTest, MirrorWithTheStoredLeaderKeyHasTheStoredRecords) {
+  Candidate leader(world_, etcd_, "a", "a", /*timeout=*/100s);
+  ASSERT_TRUE(wait_until_elected(leader));
+  for (uint64_t id = 1; id <= 9000; ++id) {  // Several pages.
+    leader.writer->put_record(make_volume(id));
+  }
+  world_.run_for(1s);
+  etcd_.get_options().lost_reply_probability = 0.01;
+  const Candidate standby(world_, etcd_, "b", "b");
+  int current_count = 0;
+  for (int round = 0; round < 2000; ++round) {
+    leader.writer->erase_record(make_volume(1 + world_.get_random().draw_below(9000)));
+    leader.writer->put_record(make_volume(1 + world_.get_random().draw_below(9000)));
+    world_.run_for(world_.get_random().draw_duration(0ms, 20ms));
+    if (round % 20 == 0 && is_current(standby.mirror)) {
+      ++current_count;
+      ASSERT_TRUE(standby.mirror.get_records() == list_stored_records()) << "round=" << round;
+    }
+  }
+  EXPECT_GT(current_count, 10);
+  EXPECT_LT(current_count, 90);
+}
+
+TEST_F(CatalogTest, MirrorStartsOverWhenARestoreHasStalledItsWatch) {
+  Candidate leader(world_, etcd_, "a", "a");
+  ASSERT_TRUE(wait_until_elected(leader));
+  const Candidate standby(world_, etcd_, "b", "b", /*timeout=*/10s);
+  const SimulatedEtcd::Items backup = etcd_.get_items();
+  leader.writer->put_record(make_volume(1));
+  world_.run_for(1s);
+  ASSERT_EQ(standby.mirror.get_records().size(), 1);
+
+  etcd_.set_items(backup);
+  EXPECT_FALSE(is_current(standby.mirror));
+  ASSERT_TRUE(world_.run_until([&] { return is_current(standby.mirror); }, 5s));
+  EXPECT_TRUE(standby.mirror.get_records().empty());
 }
 
 TEST_F(CatalogTest, LoaderRefusesAnotherFormatVersion) {

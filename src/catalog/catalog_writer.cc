@@ -17,17 +17,23 @@ constexpr size_t kFullTransactionBytes = KeyValueStore::kMaxTransactionBytes / 2
 
 }  // namespace
 
-CatalogWriter::CatalogWriter(EventLoop& loop, KeyValueStore& store, Leadership leadership,
-                             Duration leader_timeout, Callback<> on_deposed)
+CatalogWriter::CatalogWriter(EventLoop& loop, KeyValueStore& store, Duration leader_timeout,
+                             Callback<> on_deposed)
     : loop_(loop),
       store_(store),
-      leadership_(std::move(leadership)),
       leader_timeout_(leader_timeout),
       on_deposed_(std::move(on_deposed)),
-      compaction_time_(loop.get_time()),
-      compaction_revision_(leadership_.revision),
+      transactions_(1),
       send_timer_(loop),
-      expiry_timer_(loop) {
+      expiry_timer_(loop) {}
+
+void CatalogWriter::start_committing(Leadership leadership) {
+  leadership_ = std::move(leadership);
+  compaction_time_ = loop_.get_time();
+  compaction_revision_ = leadership_.revision;
+  if (transactions_.front().changes.empty() && transactions_.front().callbacks.empty()) {
+    transactions_.pop_front();
+  }
   start_timers();
 }
 
@@ -55,8 +61,7 @@ void CatalogWriter::add_change(std::string key, std::optional<std::string> value
 }
 
 void CatalogWriter::run_when_durable(Callback<> callback) {
-  // Only a renewal has no changes, and it is always first.
-  if (transactions_.empty() || transactions_.back().changes.empty()) {
+  if (transactions_.empty() || transactions_.back().is_renewal) {
     callback();
   } else {
     transactions_.back().callbacks.push_back(std::move(callback));
@@ -65,7 +70,7 @@ void CatalogWriter::run_when_durable(Callback<> callback) {
 
 void CatalogWriter::send_next_transaction() {
   if (transactions_.empty()) {
-    transactions_.emplace_back();
+    transactions_.push_back({.is_renewal = true});
   }
   reserved_change_count_ = 0;
   transactions_.front().is_sent = true;

@@ -21,8 +21,11 @@ class CatalogWriter {
 
   // `on_deposed` is called once, when another manager leads or no transaction has committed for
   // `leader_timeout`. It may destroy the writer. No other callback runs after it.
-  CatalogWriter(EventLoop& loop, KeyValueStore& store, Leadership leadership,
-                Duration leader_timeout, Callback<> on_deposed);
+  CatalogWriter(EventLoop& loop, KeyValueStore& store, Duration leader_timeout,
+                Callback<> on_deposed);
+
+  // Until this call every change and every callback waits, so a standby can prepare to lead.
+  void start_committing(Leadership leadership);
 
   template <typename Record>
   void put_record(const Record& record) {
@@ -47,6 +50,7 @@ class CatalogWriter {
     std::map<std::string, std::optional<std::string>> changes;
     size_t size_bytes = 0;
     std::vector<Callback<>> callbacks;
+    bool is_renewal = false;  // It has no changes, and nothing waits for it.
     bool is_sent = false;
     bool is_ambiguous = false;  // A copy of it has failed with kUnavailable.
   };
@@ -64,11 +68,11 @@ class CatalogWriter {
   Leadership leadership_;
   Duration leader_timeout_;
   Callback<> on_deposed_;
-  std::deque<Transaction> transactions_;
+  std::deque<Transaction> transactions_;  // The first holds what precedes start_committing().
   size_t reserved_change_count_ = 0;
   size_t uncompacted_change_count_ = 0;
   Instant compaction_time_;
-  KeyValueStore::Revision compaction_revision_;
+  KeyValueStore::Revision compaction_revision_ = 0;
   Timer send_timer_;
   Timer expiry_timer_;
   Lifetime lifetime_;

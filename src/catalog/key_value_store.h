@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -11,8 +12,8 @@
 
 namespace steadydisk {
 
-// The linearizable subset of etcd that the catalog uses. Every operation calls back on the event
-// loop within a bounded time, unless the store is destroyed first. After kUnavailable, a
+// The linearizable subset of etcd that the catalog uses. Every read and transaction calls back on
+// the event loop within a bounded time, unless the store is destroyed first. After kUnavailable, a
 // transaction may have committed, or may still commit later.
 class KeyValueStore {
  public:
@@ -29,6 +30,7 @@ class KeyValueStore {
   struct Page {
     std::vector<Item> items;
     bool has_more = false;
+    Revision revision = 0;  // Of the store.
   };
   struct Condition {
     std::string key;
@@ -37,6 +39,11 @@ class KeyValueStore {
   struct Change {
     std::string key;
     std::optional<std::string> value;  // None deletes the key.
+  };
+  // The changes of one or more whole transactions, in order.
+  struct Update {
+    std::vector<Change> changes;
+    Revision revision = 0;  // Of the last.
   };
 
   virtual ~KeyValueStore() = default;
@@ -48,6 +55,12 @@ class KeyValueStore {
   // revision. Fails with kFailedPrecondition if one does not hold.
   virtual void commit_transaction(std::vector<Condition> conditions, std::vector<Change> changes,
                                   Callback<Result<Revision>> on_done) = 0;
+  // Reports every change in [begin_key, end_key) from `first_revision` on, until it reports a
+  // failure or the handle is destroyed. A watch can also stall without a failure.
+  [[nodiscard]] virtual std::shared_ptr<void> watch_range(std::string begin_key,
+                                                          std::string end_key,
+                                                          Revision first_revision,
+                                                          Callback<Result<Update>> on_update) = 0;
   // Discards the history below `revision`.
   virtual void compact_history(Revision revision) = 0;
 };

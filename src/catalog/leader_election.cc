@@ -21,10 +21,10 @@ LeaderElection::LeaderElection(Runtime runtime, KeyValueStore& store, std::strin
   record_.set_name(std::move(name));
 }
 
-void LeaderElection::start_campaign(Callback<Leadership> on_elected, Callback<bool> on_silence) {
+void LeaderElection::start_campaign(Callback<Leadership> on_elected,
+                                    Callback<const KeyValueStore::Item&, bool> on_poll) {
   on_elected_ = std::move(on_elected);
-  on_silence_ = std::move(on_silence);
-  is_silent_ = false;
+  on_poll_ = std::move(on_poll);
   observed_revision_ = 0;
   poll_leader_key();
 }
@@ -32,7 +32,14 @@ void LeaderElection::start_campaign(Callback<Leadership> on_elected, Callback<bo
 void LeaderElection::poll_leader_key() {
   read_leader_key(store_, lifetime_.bind([this](const Result<KeyValueStore::Item>& item) {
     // The leader cannot renew during an outage either, so the timeout then starts again.
-    observe_revision(item ? item->revision : 0);
+    const KeyValueStore::Revision revision = item ? item->revision : 0;
+    const Instant now = runtime_.loop.get_time();
+    if (std::exchange(observed_revision_, revision) != revision) {
+      observed_time_ = now;
+    }
+    if (item) {
+      on_poll_(*item, now - observed_time_ >= get_silence_threshold());
+    }
     if (item && is_vacant(*item)) {
       claim_leader_key(item->revision);
     } else {
@@ -45,15 +52,12 @@ void LeaderElection::schedule_poll() {
   timer_.start(leader_timeout_ / 20, [this] { poll_leader_key(); });
 }
 
-void LeaderElection::observe_revision(KeyValueStore::Revision revision) {
-  const Instant now = runtime_.loop.get_time();
-  if (std::exchange(observed_revision_, revision) != revision) {
-    observed_time_ = now;
-  }
-  // The leader renews five times in each timeout.
-  const bool is_silent = revision != 0 && now - observed_time_ > leader_timeout_ * 3 / 10;
-  if (std::exchange(is_silent_, is_silent) != is_silent) {
-    on_silence_(is_silent);
+void LeaderElection::record_renewal(KeyValueStore::Revision revision) {
+  // The first poll decides whether the key is this manager's own.
+  if (observed_revision_ != 0 && revision > observed_revision_ && timer_.is_pending()) {
+    observed_revision_ = revision;
+    observed_time_ = runtime_.loop.get_time();
+    timer_.start(get_silence_threshold(), [this] { poll_leader_key(); });
   }
 }
 

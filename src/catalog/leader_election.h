@@ -25,14 +25,18 @@ class LeaderElection {
   LeaderElection(Runtime runtime, KeyValueStore& store, std::string name, Duration leader_timeout);
 
   // Polls until it has won. Call it again after losing leadership.
-  // `on_silence` is called with true when the leader has missed a renewal. Unless it is called with
-  // false before `on_elected`, nothing was committed in between, so the catalog can be read early.
-  void start_campaign(Callback<Leadership> on_elected, Callback<bool> on_silence);
+  // `on_poll` gets the leader key each time it has been read, and whether the leader has missed a
+  // renewal.
+  void start_campaign(Callback<Leadership> on_elected,
+                      Callback<const KeyValueStore::Item&, bool> on_poll);
+  // Reports a revision of the leader key that a watch has delivered, which saves polls.
+  void record_renewal(KeyValueStore::Revision revision);
 
  private:
   void poll_leader_key();
   void schedule_poll();
-  void observe_revision(KeyValueStore::Revision revision);
+  // The leader renews five times in each timeout.
+  Duration get_silence_threshold() const { return leader_timeout_ * 3 / 10; }
   bool is_vacant(const KeyValueStore::Item& item);
   void claim_leader_key(KeyValueStore::Revision expected_revision);
 
@@ -41,8 +45,7 @@ class LeaderElection {
   Duration leader_timeout_;
   proto::LeaderRecord record_;  // Of the latest claim.
   Callback<Leadership> on_elected_;
-  Callback<bool> on_silence_;
-  bool is_silent_ = false;
+  Callback<const KeyValueStore::Item&, bool> on_poll_;
   bool has_led_ = false;
   KeyValueStore::Revision observed_revision_ = 0;
   Instant observed_time_;

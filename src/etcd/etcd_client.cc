@@ -66,6 +66,22 @@ struct EtcdClient::Call {
   std::optional<grpc::ClientContext> context;
   std::unique_ptr<grpc::ClientAsyncResponseReader<Message>> reader;  // Allocated in `context`.
   grpc::Status status;
+  Completion completion;
+};
+
+// It has one operation in the completion queue at a time.
+struct EtcdClient::Stream {
+  enum class Operation : uint8_t { kStart, kWrite, kRead, kFinish };
+
+  std::unique_ptr<Message> request;
+  std::unique_ptr<Message> response;
+  Callback<Result<Message*>> on_response;
+  std::weak_ptr<void> handle;
+  std::shared_ptr<grpc::ClientContext> context = std::make_shared<grpc::ClientContext>();
+  std::unique_ptr<grpc::ClientAsyncReaderWriter<Message, Message>> channel;
+  Operation operation = Operation::kStart;
+  grpc::Status status;
+  Completion completion;
 };
 
 EtcdClient::EtcdClient(UringEventLoop& loop, const std::vector<EtcdAddress>& addresses,
@@ -80,6 +96,9 @@ EtcdClient::~EtcdClient() {
   for (const auto& [key, call] : calls_) {
     call->context->TryCancel();
   }
+  for (const auto& [key, stream] : streams_) {
+    stream->context->TryCancel();
+  }
   completion_queue_.Shutdown();
   completion_thread_.join();
 }
@@ -92,6 +111,7 @@ void EtcdClient::start_call(Method method, std::unique_ptr<Message> request,
   call->response = std::move(response);
   call->on_done = std::move(on_done);
   Call* key = call.get();
+  call->completion = [this, key](bool /*is_ok*/) { finish_attempt(*key); };
   calls_.emplace(key, std::move(call));
   start_attempt(*key, endpoint_index_);
 }
@@ -109,7 +129,7 @@ void EtcdClient::start_attempt(Call& call, size_t endpoint_index) {
   call.reader = stub.PrepareUnaryCall(&context, std::string(call.method.name), *call.request,
                                       &completion_queue_);
   call.reader->StartCall();
-  call.reader->Finish(call.response.get(), &call.status, &call);
+  call.reader->Finish(call.response.get(), &call.status, &call.completion);
 }
 
 void EtcdClient::finish_attempt(Call& call) {
@@ -137,11 +157,56 @@ void EtcdClient::finish_attempt(Call& call) {
   call.on_done(error);
 }
 
+std::shared_ptr<void> EtcdClient::open_stream(std::string_view method_name,
+                                              std::unique_ptr<Message> request,
+                                              std::unique_ptr<Message> response,
+                                              Callback<Result<Message*>> on_response) {
+  auto owner = std::make_unique<Stream>();
+  Stream* stream = owner.get();
+  streams_.emplace(stream, std::move(owner));
+  stream->request = std::move(request);
+  stream->response = std::move(response);
+  stream->on_response = std::move(on_response);
+  stream->completion = [this, stream](bool is_ok) { advance_stream(*stream, is_ok); };
+  // A member that is cut off from its leader then ends the stream.
+  stream->context->AddMetadata("hasleader", "true");
+  grpc::TemplatedGenericStub<Message, Message> stub(endpoints_[endpoint_index_].channel);
+  stream->channel =
+      stub.PrepareCall(stream->context.get(), std::string(method_name), &completion_queue_);
+  stream->channel->StartCall(&stream->completion);
+  std::shared_ptr<void> handle(stream,
+                               [context = stream->context](void*) { context->TryCancel(); });
+  stream->handle = handle;
+  return handle;
+}
+
+void EtcdClient::advance_stream(Stream& stream, bool is_ok) {
+  using Operation = Stream::Operation;
+  if (stream.operation == Operation::kFinish) {
+    const auto finished_stream = streams_.extract(&stream);
+    if (!stream.handle.expired()) {
+      stream.on_response(make_error(ErrorCode::kUnavailable, "etcd stream has ended: {}",
+                                    stream.status.error_message()));
+    }
+  } else if (!is_ok || stream.handle.expired()) {
+    stream.operation = Operation::kFinish;
+    stream.channel->Finish(&stream.status, &stream.completion);
+  } else if (stream.operation == Operation::kStart) {
+    stream.operation = Operation::kWrite;
+    stream.channel->Write(*stream.request, &stream.completion);
+  } else {
+    if (std::exchange(stream.operation, Operation::kRead) == Operation::kRead) {
+      stream.on_response(stream.response.get());
+    }
+    stream.channel->Read(stream.response.get(), &stream.completion);
+  }
+}
+
 void EtcdClient::forward_completions() {
   void* tag = nullptr;
   bool is_ok = false;
   while (completion_queue_.Next(&tag, &is_ok)) {
-    loop_.post(lifetime_.bind([this, tag] { finish_attempt(*static_cast<Call*>(tag)); }));
+    loop_.post(lifetime_.bind([tag, is_ok] { (*static_cast<Completion*>(tag))(is_ok); }));
   }
 }
 

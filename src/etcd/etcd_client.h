@@ -26,7 +26,7 @@ struct EtcdAddress {
   std::filesystem::path tls_directory;  // Empty for no TLS.
 };
 
-// Calls the KV service on one endpoint at a time, and moves to the next when it is unavailable.
+// Calls etcd on one endpoint at a time, and moves to the next when it is unavailable.
 // Use and destroy it on the loop's thread. Destruction cancels the calls and their callbacks.
 class EtcdClient {
  public:
@@ -51,17 +51,28 @@ class EtcdClient {
                });
   }
 
+  // Sends `request`, and parses each reply into `response`, until the stream fails or the handle is
+  // destroyed. `on_response` may destroy the handle, but not the client.
+  [[nodiscard]] std::shared_ptr<void> open_stream(std::string_view method_name,
+                                                  std::unique_ptr<Message> request,
+                                                  std::unique_ptr<Message> response,
+                                                  Callback<Result<Message*>> on_response);
+
  private:
   struct Endpoint {
     std::string address;
     std::shared_ptr<grpc::Channel> channel;
   };
   struct Call;
+  struct Stream;
+  // The tag of an operation in the completion queue. Its argument is false after a failure.
+  using Completion = Callback<bool>;
 
   void start_call(Method method, std::unique_ptr<Message> request,
                   std::unique_ptr<Message> response, Callback<Result<Message*>> on_done);
   void start_attempt(Call& call, size_t endpoint_index);
   void finish_attempt(Call& call);
+  void advance_stream(Stream& stream, bool is_ok);
   void forward_completions();
 
   UringEventLoop& loop_;
@@ -70,6 +81,7 @@ class EtcdClient {
   std::vector<Endpoint> endpoints_;
   size_t endpoint_index_ = 0;
   std::map<Call*, std::unique_ptr<Call>> calls_;
+  std::map<Stream*, std::unique_ptr<Stream>> streams_;
   ThrottledWarning warning_;
   Lifetime lifetime_;
   std::thread completion_thread_;

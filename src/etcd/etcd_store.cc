@@ -21,6 +21,7 @@ constexpr EtcdClient::Method kRange{"/etcdserverpb.KV/Range", /*is_idempotent=*/
 constexpr EtcdClient::Method kCompact{"/etcdserverpb.KV/Compact", /*is_idempotent=*/true};
 // A repeated transaction could report a failed condition although its first attempt committed.
 constexpr EtcdClient::Method kTransaction{"/etcdserverpb.KV/Txn", /*is_idempotent=*/false};
+constexpr std::string_view kWatch = "/etcdserverpb.Watch/Watch";
 
 Result<EtcdAddress> parse_endpoint(const std::string& endpoint,
                                    const std::filesystem::path& tls_directory) {
@@ -51,7 +52,7 @@ Result<EtcdAddress> parse_endpoint(const std::string& endpoint,
 }
 
 KeyValueStore::Page convert_page(RangeResponse&& response) {
-  KeyValueStore::Page page{.has_more = response.more()};
+  KeyValueStore::Page page{.has_more = response.more(), .revision = response.header().revision()};
   for (KeyValue& item : *response.mutable_kvs()) {
     page.items.push_back(
         {std::move(*item.mutable_key()), std::move(*item.mutable_value()), item.mod_revision()});
@@ -66,6 +67,25 @@ Result<KeyValueStore::Revision> convert_outcome(const TxnResponse& response) {
                       response.header().revision());
   }
   return response.header().revision();
+}
+
+Result<KeyValueStore::Update> convert_update(EtcdClient::Message* message) {
+  auto& response = static_cast<WatchResponse&>(*message);
+  if (response.canceled()) {
+    return make_error(ErrorCode::kUnavailable,
+                      "etcd has cancelled the watch (compact_revision={} reason='{}')",
+                      response.compact_revision(), response.cancel_reason());
+  }
+  KeyValueStore::Update update;
+  for (Event& event : *response.mutable_events()) {
+    update.revision = event.kv().mod_revision();
+    KeyValueStore::Change& change = update.changes.emplace_back();
+    change.key = std::move(*event.mutable_kv()->mutable_key());
+    if (event.type() == Event::PUT) {
+      change.value = std::move(*event.mutable_kv()->mutable_value());
+    }
+  }
+  return update;
 }
 
 class EtcdStore final : public KeyValueStore {
@@ -91,7 +111,7 @@ class EtcdStore final : public KeyValueStore {
         [limit, on_done = std::move(on_done)](Result<RangeResponse> response) mutable {
           Result<Page> page = std::move(response).map(convert_page);
           if (page && page->items.size() > limit) {
-            page = Page{.has_more = true};
+            page = Page{.has_more = true, .revision = page->revision};
           }
           on_done(std::move(page));
         });
@@ -119,6 +139,25 @@ class EtcdStore final : public KeyValueStore {
         kTransaction, std::move(request),
         [on_done = std::move(on_done)](Result<TxnResponse> response) mutable {
           on_done(response.and_then(convert_outcome));
+        });
+  }
+
+  std::shared_ptr<void> watch_range(std::string begin_key, std::string end_key,
+                                    Revision first_revision,
+                                    Callback<Result<Update>> on_update) override {
+    auto request = std::make_unique<WatchRequest>();
+    request->mutable_create_request()->set_key(std::move(begin_key));
+    request->mutable_create_request()->set_range_end(std::move(end_key));
+    request->mutable_create_request()->set_start_revision(first_revision);
+    return client_.open_stream(
+        kWatch, std::move(request), std::make_unique<WatchResponse>(),
+        [on_update = std::move(on_update)](Result<EtcdClient::Message*> response) mutable {
+          Result<Update> update = response.and_then(convert_update);
+          if (update && !update->changes.empty()) {
+            on_update(std::move(update));
+          } else if (!update && on_update) {
+            std::exchange(on_update, nullptr)(std::move(update));
+          }
         });
   }
 

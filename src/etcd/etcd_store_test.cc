@@ -136,6 +136,41 @@ TEST_F(EtcdStoreTest, ReadsPagesAboveTheDefaultMessageLimit) {
   EXPECT_TRUE(read_range("a", "z", 0).value().items.empty());
 }
 
+TEST_F(EtcdStoreTest, WatchReplaysHistoryAndReportsCompactionAndDisconnection) {
+  using Update = KeyValueStore::Update;
+  const Revision created = commit_transaction({}, {{"a", "1"}, {"z", "2"}}).value();
+  EXPECT_EQ(read_range("b", "c").value().revision, created);
+  std::vector<Result<Update>> updates;
+  const auto start_watch = [&] {
+    updates.clear();
+    return store->watch_range("a", "b", created,
+                              [&](Result<Update> update) { updates.push_back(std::move(update)); });
+  };
+  const auto wait_for_update = [&](size_t index) {
+    for (const Instant deadline = loop->get_time() + 60s;
+         updates.size() <= index && loop->get_time() < deadline;) {
+      run_for(5ms);
+    }
+    return updates.at(index);
+  };
+  auto watch = start_watch();
+  EXPECT_THAT(wait_for_update(0).value().changes,
+              testing::ElementsAre(testing::FieldsAre("a", "1")));
+  const Revision deleted = commit_transaction({}, {{"a", std::nullopt}}).value();
+  EXPECT_THAT(
+      wait_for_update(1).value(),
+      testing::FieldsAre(testing::ElementsAre(testing::FieldsAre("a", std::nullopt)), deleted));
+  kill_etcd();
+  EXPECT_FALSE(wait_for_update(2));
+
+  start_etcd();
+  store->compact_history(deleted);
+  do {  // Until the compaction has taken effect.
+    watch = start_watch();
+  } while (wait_for_update(0));
+  EXPECT_THAT(updates[0].error().message, testing::HasSubstr("compact_revision"));
+}
+
 TEST_F(EtcdStoreTest, RefusalIsNotUnavailability) {
   const auto result = commit_transaction({}, {{"a", "1"}, {"a", "2"}});
   ASSERT_FALSE(result);

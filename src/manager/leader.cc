@@ -44,10 +44,13 @@ void Leader::load_catalog(CatalogContents contents, Callback<Result<>> on_done) 
     });
     return;
   }
-  on_done(is_loaded.map([&](bool) {
-    detector_.start_detection();
-    admin_.load_schedules(contents.schedules);
-  }));
+  loaded_schedules_ = std::move(contents.schedules);
+  on_done(is_loaded.map([](bool) {}));
+}
+
+void Leader::start_leading() {
+  detector_.start_detection();
+  admin_.load_schedules(std::exchange(loaded_schedules_, {}));
 }
 
 void Leader::handle_message(ConnectionId id, const proto::ToManager& message) {
@@ -100,7 +103,10 @@ void Leader::start_restore(const std::string& evidence) {
 
 void Leader::handle_close(ConnectionId id) {
   undecided_registrations_.erase(id);
-  nodes_.handle_close(id);
+  if (nodes_.find_node(id) != nullptr) {
+    nodes_.handle_close(id);
+    detector_.advance_tick();
+  }
   gateways_.handle_close(id);
 }
 

@@ -20,9 +20,11 @@ class Leader final : public ControlServer::Observer {
   Leader(Runtime runtime, const ManagerOptions& options, ControlServer& server,
          CatalogWriter& writer, ClusterId cluster_id, Callback<> on_rollback);
 
-  // Call once, and pass no message before `on_done`, which may run inside this call. After a
-  // failure it must destroy the leader.
+  // Call once. It has no effect outside this object and `writer`, so it may precede the election.
+  // `on_done` may run inside this call, and may destroy the leader.
   void load_catalog(CatalogContents contents, Callback<Result<>> on_done);
+  // Call after the election and a successful load, before the first message.
+  void start_leading();
 
   void handle_message(ConnectionId id, const proto::ToManager& message) override;
   void handle_close(ConnectionId id) override;
@@ -52,6 +54,7 @@ class Leader final : public ControlServer::Observer {
   PrimaryBalancer primary_balancer_;
   AdminService admin_;
   std::map<ConnectionId, Registration> undecided_registrations_;
+  std::vector<proto::Schedule> loaded_schedules_;
   int admission_count_ = 0;  // In the current interval.
   Timer load_timer_;
   Timer registration_timer_;

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "base/rare_path.h"
 #include "manager/catalog_restorer.h"
 #include "manager/leader.h"
 
@@ -28,43 +29,86 @@ Manager::Manager(Runtime runtime, KeyValueStore& store, ManagerOptions options,
 Manager::~Manager() = default;
 
 void Manager::start_campaign() {
+  create_writer();
+  mirror_ = std::make_unique<CatalogMirror>(
+      runtime_.loop, store_,
+      [this](bool are_records_changed) { handle_mirror_update(are_records_changed); });
   election_->start_campaign(
-      [this](Leadership leadership) {
-        writer_ = std::make_unique<CatalogWriter>(
-            runtime_.loop, store_, std::move(leadership), options_.leader_timeout, [this] {
-              spdlog::warn("manager '{}' has lost leadership", options_.name);
-              stop_leading();
-              start_campaign();
-            });
-        if (!loader_) {
-          read_catalog();
-        } else if (contents_) {
-          start_leading();
-        }
-      },
-      [this](bool is_leader_silent) {
-        loader_.reset();
-        contents_.reset();
-        if (is_leader_silent) {
-          read_catalog();
-        }
-      });
+      [this](const Leadership& leadership) { handle_election(leadership); },
+      [this](const KeyValueStore::Item& key, bool is_silent) { handle_poll(key, is_silent); });
 }
 
-void Manager::read_catalog() {
-  loader_ = std::make_unique<CatalogLoader>(
-      runtime_.loop, store_, [this](Result<CatalogContents> contents) {
-        contents_ = std::make_unique<Result<CatalogContents>>(std::move(contents));
-        if (writer_) {
-          start_leading();
-        }
-      });
+void Manager::create_writer() {
+  writer_ = std::make_unique<CatalogWriter>(runtime_.loop, store_, options_.leader_timeout, [this] {
+    spdlog::warn("manager '{}' has lost leadership", options_.name);
+    stop_leading();
+    start_campaign();
+  });
 }
 
-void Manager::start_leading() {
+void Manager::handle_election(const Leadership& leadership) {
+  spdlog::info("manager '{}' has won the election", options_.name);
+  session_id_ = leadership.record.session_id();
+  writer_->start_committing(leadership);
+  if (leader_) {
+    mirror_.reset();
+    finish_takeover();
+  } else if (contents_) {
+    load_catalog();
+  } else {
+    mirror_->expect_revision(leadership.revision);
+    start_preparation();
+  }
+}
+
+void Manager::handle_poll(const KeyValueStore::Item& leader_key, bool is_leader_silent) {
+  const auto value = is_leader_silent ? std::optional(leader_key.value) : std::nullopt;
+  if (std::exchange(silent_leader_value_, value) != value) {
+    discard_preparation();
+  }
+  mirror_->expect_revision(leader_key.revision);
+  start_preparation();
+}
+
+void Manager::handle_mirror_update(bool are_records_changed) {
+  if (are_records_changed) {
+    discard_preparation();
+  }
+  if (const KeyValueStore::Item* leader_key = mirror_->get_leader_key()) {
+    election_->record_renewal(leader_key->revision);
+  }
+  start_preparation();
+}
+
+void Manager::start_preparation() {
+  const KeyValueStore::Item* leader_key = mirror_->get_leader_key();
+  if (loader_ || leader_key == nullptr) {
+    return;
+  }
+  proto::LeaderRecord holder;
+  const bool is_current =
+      session_id_ ? holder.ParseFromString(leader_key->value) && holder.session_id() == session_id_
+                  : leader_key->value == silent_leader_value_;
+  if (is_current) {
+    loader_ = std::make_unique<CatalogLoader>(
+        runtime_.loop, mirror_->get_records(), [this](Result<CatalogContents> contents) {
+          contents_ = std::make_unique<Result<CatalogContents>>(std::move(contents));
+          const Result<CatalogContents>& catalog = *contents_;
+          if (session_id_ || (catalog && catalog->cluster && !catalog->cluster->is_restoring())) {
+            load_catalog();
+          }
+        });
+  }
+}
+
+void Manager::load_catalog() {
+  if (session_id_) {
+    mirror_.reset();
+  }
   Result<CatalogContents> catalog = std::move(*std::exchange(contents_, nullptr));
   if (!catalog) {
-    finish_loading(tl::unexpected(catalog.error()));
+    load_result_ = tl::unexpected(catalog.error());
+    finish_takeover();
     return;
   }
   if (!catalog->cluster) {
@@ -90,28 +134,49 @@ void Manager::start_leading() {
   }
   leader_ = std::make_unique<Leader>(runtime_, options_, *server_, *writer_,
                                      catalog->cluster->cluster_id(), restart_leading);
-  leader_->load_catalog(std::move(*catalog),
-                        [this](const Result<>& result) { finish_loading(result); });
+  leader_->load_catalog(std::move(*catalog), [this](const Result<>& result) {
+    load_result_ = result;
+    finish_takeover();
+  });
 }
 
-void Manager::finish_loading(const Result<>& result) {
-  if (!result) {
+// An elected manager gets here only while it decodes, because it then destroys the mirror.
+void Manager::discard_preparation() {
+  loader_.reset();
+  contents_.reset();
+  load_result_.reset();
+  if (leader_) {
+    count_rare_path<"manager.preparation_discarded">();
+    leader_.reset();
+    create_writer();
+  }
+}
+
+void Manager::finish_takeover() {
+  if (!session_id_ || !load_result_) {
+    return;
+  }
+  if (!*load_result_) {
+    report_fatal_error(load_result_->error());
     stop_leading();
-    report_fatal_error(result.error());
     return;
   }
   spdlog::info("manager '{}' is the leader", options_.name);
   is_leader_ = true;
+  leader_->start_leading();
   server_->set_observer(leader_.get());
 }
 
 void Manager::stop_leading() {
   server_->set_observer(nullptr);
   is_leader_ = false;
+  session_id_.reset();
+  silent_leader_value_.reset();
   restart_timer_.cancel();
   leader_.reset();
   restorer_.reset();
-  loader_.reset();
+  discard_preparation();
+  mirror_.reset();
   writer_.reset();
 }
 

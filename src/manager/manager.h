@@ -1,6 +1,8 @@
 #pragma once
 
 #include <memory>
+#include <optional>
+#include <string>
 
 #include "catalog/key_value_store.h"
 #include "io/runtime.h"
@@ -9,7 +11,9 @@
 namespace steadydisk {
 
 struct CatalogContents;
+struct Leadership;
 class CatalogLoader;
+class CatalogMirror;
 class CatalogRestorer;
 class CatalogWriter;
 class ControlServer;
@@ -17,7 +21,8 @@ class Leader;
 class LeaderElection;
 
 // A manager daemon. It competes for leadership, and while it leads it serves nodes, gateways and
-// administrators. Destroying it is a crash.
+// administrators. A standby mirrors the catalog, and prepares to lead as soon as the leader has
+// missed a renewal. Destroying it is a crash.
 class Manager {
  public:
   // `on_fatal_error` is called at most once, from the event loop, if the manager cannot listen or
@@ -32,9 +37,14 @@ class Manager {
 
  private:
   void start_campaign();
-  void read_catalog();
-  void start_leading();
-  void finish_loading(const Result<>& result);
+  void create_writer();
+  void handle_election(const Leadership& leadership);
+  void handle_poll(const KeyValueStore::Item& leader_key, bool is_leader_silent);
+  void handle_mirror_update(bool are_records_changed);
+  void start_preparation();
+  void load_catalog();
+  void discard_preparation();
+  void finish_takeover();
   void stop_leading();
   void report_fatal_error(const Error& error);
 
@@ -44,11 +54,16 @@ class Manager {
   Callback<const Error&> on_fatal_error_;
   std::unique_ptr<ControlServer> server_;
   std::unique_ptr<LeaderElection> election_;
+  std::optional<uint64_t> session_id_;  // Once elected.
+  std::optional<std::string> silent_leader_value_;
+  std::unique_ptr<CatalogMirror> mirror_;
   std::unique_ptr<CatalogWriter> writer_;
+  // A preparation decodes the mirror and loads it into `leader_`. Before the election it is valid
+  // only while the leader key, which the election replaces, has `silent_leader_value_`.
   std::unique_ptr<CatalogLoader> loader_;
-  // Of `loader_`, if it has finished before the election.
-  std::unique_ptr<Result<CatalogContents>> contents_;
+  std::unique_ptr<Result<CatalogContents>> contents_;  // If they have to wait for the election.
   std::unique_ptr<Leader> leader_;
+  std::optional<Result<>> load_result_;
   std::unique_ptr<CatalogRestorer> restorer_;  // Instead of `leader_`.
   Timer restart_timer_{runtime_.loop};
   bool is_leader_ = false;

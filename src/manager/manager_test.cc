@@ -164,6 +164,17 @@ TEST_F(ManagerTest, HostsThatBootOneByOneAreNotReplaced) {
     EXPECT_EQ(groups_.created_member_ids.size(), 240);
     start_node(index);
   }
+  world_.run_for(25s);
+  EXPECT_EQ(groups_.created_member_ids.size(), 240);
+  world_.run_for(10s);
+  EXPECT_GT(groups_.created_member_ids.size(), 240);
+}
+
+TEST_F(ManagerTest, HostThatDiesWithTheManagerIsReplacedPromptly) {
+  start_cluster(30);
+  create_volumes(10);
+  kill_node(0);
+  restart_manager();
   world_.run_for(5s);
   EXPECT_GT(groups_.created_member_ids.size(), 240);
 }

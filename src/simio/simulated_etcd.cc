@@ -1,7 +1,9 @@
 #include "simio/simulated_etcd.h"
 
 #include <algorithm>
+#include <limits>
 #include <set>
+#include <utility>
 
 #include "simio/simulated_network.h"
 
@@ -29,6 +31,15 @@ Result<> validate_transaction(const std::vector<KeyValueStore::Condition>& condi
 
 }  // namespace
 
+struct SimulatedEtcd::Watch {
+  SimulatedProcess& process;
+  std::string begin_key;
+  std::string end_key;
+  Revision next_revision = 0;
+  Callback<Result<KeyValueStore::Update>> on_update;
+  bool is_ready = true;  // It has no reply in flight, and has not ended.
+};
+
 class SimulatedEtcd::Client final : public KeyValueStore {
  public:
   Client(SimulatedEtcd& server, SimulatedProcess& process) : server_(server), process_(process) {}
@@ -49,7 +60,18 @@ class SimulatedEtcd::Client final : public KeyValueStore {
         },
         std::move(on_done));
   }
+  std::shared_ptr<void> watch_range(std::string begin_key, std::string end_key,
+                                    Revision first_revision,
+                                    Callback<Result<Update>> on_update) override {
+    auto watch = std::make_shared<Watch>(Watch{process_, std::move(begin_key), std::move(end_key),
+                                               first_revision, std::move(on_update)});
+    std::erase_if(server_.watches_, [](const auto& other) { return other.expired(); });
+    server_.watches_.push_back(watch);
+    server_.send_history(watch);
+    return watch;
+  }
   void compact_history(Revision revision) override {
+    server_.history_.erase(server_.history_.begin(), server_.history_.lower_bound(revision));
     server_.compacted_revision_ = std::max(server_.compacted_revision_, revision);
   }
 
@@ -99,9 +121,59 @@ std::unique_ptr<KeyValueStore> SimulatedEtcd::create_client(SimulatedProcess& pr
   return std::make_unique<Client>(*this, process);
 }
 
+void SimulatedEtcd::set_items(Items items) {
+  items_ = std::move(items);
+  history_.clear();
+  compacted_revision_ = ++revision_;
+  for (const std::weak_ptr<Watch>& entry : std::exchange(watches_, {})) {
+    if (const std::shared_ptr<Watch> watch = entry.lock()) {
+      watch->next_revision = std::numeric_limits<Revision>::max();
+    }
+  }
+}
+
+void SimulatedEtcd::send_history(const std::shared_ptr<Watch>& watch) {
+  if (!watch->is_ready || watch->next_revision > revision_ || watch->process.is_crashed()) {
+    return;
+  }
+  Result<KeyValueStore::Update> update;
+  for (auto entry = history_.lower_bound(watch->next_revision); entry != history_.end(); ++entry) {
+    for (const KeyValueStore::Change& change : entry->second) {
+      if (change.key >= watch->begin_key && change.key < watch->end_key) {
+        update->changes.push_back(change);
+        update->revision = entry->first;
+      }
+    }
+  }
+  Random& random = world_.get_random();
+  if (std::exchange(watch->next_revision, revision_ + 1) < compacted_revision_) {
+    update = make_error(ErrorCode::kUnavailable, "simulated etcd has compacted the revision");
+  } else if (update->changes.empty()) {
+    return;
+  } else if (!is_available_ ||
+             !world_.get_network().is_reachable(kHost, watch->process.get_name()) ||
+             random.draw_chance(options_.lost_reply_probability)) {
+    update = make_error(ErrorCode::kUnavailable, "simulated etcd watch was interrupted");
+    if (random.draw_chance(0.5)) {
+      watch->is_ready = false;
+      return;
+    }
+  }
+  watch->is_ready = false;
+  watch->process.post_completion(
+      options_.latency.draw_latency(random),
+      lifetime_.bind([this, entry = std::weak_ptr(watch), update = std::move(update)]() mutable {
+        if (const std::shared_ptr<Watch> current = entry.lock()) {
+          current->is_ready = update.has_value();
+          send_history(current);
+          current->on_update(std::move(update));
+        }
+      }));
+}
+
 KeyValueStore::Page SimulatedEtcd::read_range(const std::string& begin_key,
                                               const std::string& end_key, size_t limit) const {
-  KeyValueStore::Page page;
+  KeyValueStore::Page page{.revision = revision_};
   for (auto entry = items_.lower_bound(begin_key); entry != items_.end() && entry->first < end_key;
        ++entry) {
     if (page.items.size() == limit) {
@@ -134,7 +206,15 @@ Result<SimulatedEtcd::Revision> SimulatedEtcd::commit_transaction(
     }
     is_modified |= change.value || items_.erase(change.key) > 0;
   }
-  return is_modified ? ++revision_ : revision_;
+  if (is_modified) {
+    history_[++revision_] = changes;
+    for (const std::weak_ptr<Watch>& entry : watches_) {
+      if (const std::shared_ptr<Watch> watch = entry.lock()) {
+        send_history(watch);
+      }
+    }
+  }
+  return revision_;
 }
 
 }  // namespace steadydisk

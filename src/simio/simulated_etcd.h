@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "catalog/key_value_store.h"
 #include "simio/simulated_process.h"
@@ -18,7 +19,8 @@ class SimulatedEtcd {
   using Revision = KeyValueStore::Revision;
   using Items = std::map<std::string, KeyValueStore::Item>;
 
-  // Each probability applies to one request, which fails with kUnavailable after `timeout`.
+  // Each probability applies to one request, which fails with kUnavailable after `timeout`. A lost
+  // reply fails or stalls a watch.
   struct Options {
     LatencyModel latency{200us, 2ms};  // One way.
     Duration timeout = 1s;
@@ -37,18 +39,21 @@ class SimulatedEtcd {
   void set_available(bool is_available) { is_available_ = is_available; }
 
   const Items& get_items() const { return items_; }
-  // Stands for a restore from a backup.
-  void set_items(Items items) { items_ = std::move(items); }
+  // Stands for a restore from a backup, which stalls every watch.
+  void set_items(Items items);
   Revision get_revision() const { return revision_; }
   Revision get_compacted_revision() const { return compacted_revision_; }
 
  private:
   class Client;
+  struct Watch;
 
   KeyValueStore::Page read_range(const std::string& begin_key, const std::string& end_key,
                                  size_t limit) const;
   Result<Revision> commit_transaction(const std::vector<KeyValueStore::Condition>& conditions,
                                       const std::vector<KeyValueStore::Change>& changes);
+
+  void send_history(const std::shared_ptr<Watch>& watch);
 
   SimulatedWorld& world_;
   Options options_;
@@ -56,6 +61,8 @@ class SimulatedEtcd {
   Items items_;
   Revision revision_ = 1;
   Revision compacted_revision_ = 0;
+  std::map<Revision, std::vector<KeyValueStore::Change>> history_;
+  std::vector<std::weak_ptr<Watch>> watches_;
   Lifetime lifetime_;
 };
 

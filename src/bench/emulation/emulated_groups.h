@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
 
 #include <vector>
 
@@ -12,15 +12,17 @@ class EmulatedNode;
 
 // The committed state of one group, which its emulated members share instead of replicating it.
 struct EmulatedGroup {
+  GroupId id = 0;
   Membership membership;
   LogPosition position{.term = 1};
   SnapshotEpoch snapshot_epoch = 0;
+  uint64_t live_snapshot_count = 0;
   MemberId primary_id = 0;
 };
 
 // What the nodes of one emulated fleet share.
 struct EmulatedGroups {
-  absl::flat_hash_map<GroupId, EmulatedGroup> groups;
+  absl::node_hash_map<GroupId, EmulatedGroup> groups;
   std::vector<EmulatedNode*> nodes;  // By NodeId. Null until the node has registered.
   uint64_t replacement_count = 0;    // Of members that were created for existing groups.
 };

@@ -39,9 +39,9 @@ void EmulatedNode::kill_process() {
   pause_process();
   link_.reset();
   channels_.clear();
-  for (const auto& [member_id, group_id] : replicas_) {
-    if (EmulatedGroup& group = shared_.groups[group_id]; group.primary_id == member_id) {
-      group.primary_id = 0;
+  for (const auto& [member_id, group] : replicas_) {
+    if (group->primary_id == member_id) {
+      group->primary_id = 0;
     }
   }
 }
@@ -54,7 +54,7 @@ void EmulatedNode::pause_process() {
 
 uint64_t EmulatedNode::count_voters() const {
   return std::ranges::count_if(replicas_, [&](const auto& replica) {
-    return contains_member(shared_.groups.at(replica.second).membership.voters, replica.first);
+    return contains_member(replica.second->membership.voters, replica.first);
   });
 }
 
@@ -93,10 +93,12 @@ void EmulatedNode::handle_command(const proto::FromManager& message) {
 
 void EmulatedNode::create_replica(const proto::CreateReplica& creation) {
   report_replica(creation.member_id());
-  if (!replicas_.emplace(creation.member_id(), creation.group_id()).second) {
+  EmulatedGroup& group = shared_.groups[creation.group_id()];
+  group.id = creation.group_id();
+  if (!replicas_.emplace(creation.member_id(), &group).second) {
     return;
   }
-  Membership& membership = shared_.groups[creation.group_id()].membership;
+  Membership& membership = group.membership;
   if (creation.initial_voters().empty()) {
     ++replacement_count_;
     ++shared_.replacement_count;
@@ -146,32 +148,40 @@ void EmulatedNode::send_heartbeat(bool is_full_report) {
   heartbeat.set_is_full_report(is_full_report);
   if (is_full_report) {
     changed_member_ids_.clear();
-    for (const auto& [member_id, group_id] : replicas_) {
+    // One thread emulates every host, so the cache misses have to overlap.
+    for (const auto& [member_id, group] : replicas_) {
       changed_member_ids_.push_back(member_id);
+      __builtin_prefetch(&group->primary_id);
+      __builtin_prefetch(group->membership.voters.data());
     }
   }
   for (const MemberId member_id : std::exchange(changed_member_ids_, {})) {
-    fill_report(member_id, *heartbeat.add_replicas());
+    fill_report(member_id, is_full_report, *heartbeat.add_replicas());
   }
   link_->send(message);
 }
 
-void EmulatedNode::fill_report(MemberId member_id, proto::ReplicaReport& report) const {
+void EmulatedNode::fill_report(MemberId member_id, bool is_full_report,
+                               proto::ReplicaReport& report) const {
   report.set_member_id(member_id);
   const auto replica = replicas_.find(member_id);
   if (replica == replicas_.end()) {
     report.set_is_deleted(true);
     return;
   }
-  const EmulatedGroup& group = shared_.groups.at(replica->second);
+  const EmulatedGroup& group = *replica->second;
   const bool is_voter = contains_member(group.membership.voters, member_id);
-  report.set_group_id(replica->second);
+  report.set_group_id(group.id);
   report.set_is_verified(true);
   report.set_is_complete(is_voter);
   report.set_is_primary(is_voter && group.primary_id == member_id);
   report.set_term(group.position.term);
   report.set_membership_version(is_voter ? group.membership.get_version() : 0);
   report.set_used_bytes(is_voter ? kReplicaBytes + heartbeat_count_ : 0);
+  if (is_full_report) {
+    report.set_snapshot_epoch(group.snapshot_epoch);
+    report.set_live_snapshot_count(group.live_snapshot_count);
+  }
 }
 
 void EmulatedNode::accept_connection(std::unique_ptr<Connection> connection) {
@@ -210,6 +220,10 @@ Message EmulatedNode::commit_request(const CommitRequest& request) {
   ++group.position.index;
   if (const auto* update = std::get_if<SnapshotUpdate>(&request.operation)) {
     group.snapshot_epoch = std::max(group.snapshot_epoch, update->epoch);
+    group.live_snapshot_count = 0;
+    for (const Interval epochs : update->live_epochs.get_intervals()) {
+      group.live_snapshot_count += epochs.end - epochs.begin;
+    }
   } else if (const auto* membership = std::get_if<Membership>(&request.operation);
              membership != nullptr && membership->generation > group.membership.generation) {
     group.membership = *membership;

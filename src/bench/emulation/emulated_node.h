@@ -35,14 +35,14 @@ class EmulatedNode {
   void report_replica(MemberId member_id);
   void send_periodic_heartbeat();
   void send_heartbeat(bool is_full_report);
-  void fill_report(MemberId member_id, proto::ReplicaReport& report) const;
+  void fill_report(MemberId member_id, bool is_full_report, proto::ReplicaReport& report) const;
   void accept_connection(std::unique_ptr<Connection> connection);
   Message commit_request(const CommitRequest& request);
 
   Runtime runtime_;
   EmulatedGroups& shared_;
   proto::RegisterNode registration_;
-  absl::btree_map<MemberId, GroupId> replicas_;
+  absl::btree_map<MemberId, EmulatedGroup*> replicas_;
   std::vector<MemberId> changed_member_ids_;
   MemberId next_refreshed_member_id_ = 0;
   uint64_t heartbeat_count_ = 0;

@@ -14,9 +14,11 @@
 namespace steadydisk {
 namespace {
 
-constexpr Duration kTickInterval = 25ms;
-constexpr uint64_t kTicksPerSample = 40;
-constexpr uint64_t kTicksPerMarkSave = 120;
+// Ticks are frequent only while a node is about to be late, or is late.
+constexpr Duration kMinTickInterval = 25ms;
+constexpr Duration kMaxTickInterval = 100ms;
+constexpr Duration kSampleInterval = 1s;
+constexpr uint64_t kSamplesPerMarkSave = 3;
 // A node spends a second on each silent manager before it finds the leader.
 constexpr Duration kMaxGracePeriod = 3s;
 constexpr Duration kMaxRegistrationPeriod = 10s;
@@ -27,7 +29,7 @@ constexpr size_t kMinGatheredNodeCount = 32;
 constexpr Duration kMassFailureHoldTime = 30s;
 // A timeout grows by this multiple of the heartbeats' jitter, which halves in about 4 s.
 constexpr int kJitterRatio = 4;
-constexpr int kJitterDecayDivisor = 256;
+constexpr Duration kJitterDecayTime = 6400ms;
 constexpr Duration kIdleAllowance = 20ms;  // The most that a cluster without overload shows.
 // A slow node's mean device delay exceeds both this floor and a multiple of the median.
 constexpr double kMinSlowDelayUs = 3000;
@@ -71,6 +73,7 @@ FailureDetector::FailureDetector(const LeaderContext& context)
 
 void FailureDetector::start_detection() {
   start_time_ = last_tick_time_ = last_sample_time_ = context_.get_time();
+  gathering_end_time_ = Instant::min();
   for (NodeState& node : context_.state.get_nodes()) {
     context_.pool.set_node_address(node.record.id(), node.record.address());
     node.deadline = context_.get_time() + kMaxGracePeriod;
@@ -82,30 +85,51 @@ void FailureDetector::start_detection() {
   for (auto& [name, gateway] : context_.state.get_gateways()) {
     gateway.presence.last_message_time = context_.get_time();
   }
-  timer_.start(kTickInterval, [this] { run_tick(); });
+  start_timer(kMinTickInterval);
+}
+
+void FailureDetector::start_timer(Duration delay) {
+  next_tick_time_ = context_.get_time() + delay;
+  timer_.start(delay, [this] { run_tick(); });
+}
+
+void FailureDetector::advance_tick() {
+  if (next_tick_time_ > context_.get_time() + kMinTickInterval) {
+    start_timer(kMinTickInterval);
+  }
 }
 
 void FailureDetector::run_tick() {
   const Instant now = context_.get_time();
-  const Duration pause = now - std::exchange(last_tick_time_, now) - kTickInterval;
+  const Duration pause = now - next_tick_time_;
   if (pause > context_.options.node_timeout / 4) {
     count_rare_path<"manager.paused">();
     extend_deadlines(std::min(kMaxGracePeriod, context_.options.node_timeout + 2 * pause));
   }
-  update_overload_allowance();
+  update_overload_allowance(now - std::exchange(last_tick_time_, now));
   // Heartbeats queue behind the full reports.
   if (now >= gathering_end_time_ + context_.options.node_timeout) {
     detect_silence();
   }
   detect_mass_failure();
-  if (++tick_count_ % kTicksPerSample == 0) {
+  if (now - last_sample_time_ >= kSampleInterval) {
     sample_statistics();
     end_expired_maintenance();
+    if (++sample_count_ % kSamplesPerMarkSave == 0) {
+      save_marks();
+    }
   }
-  if (tick_count_ % kTicksPerMarkSave == 0) {
-    save_marks();
+  Duration delay = kMaxTickInterval;
+  for (const NodeState& node : context_.state.get_nodes()) {
+    if (!node.is_down()) {
+      delay = std::min(delay, get_earliest_late_time(node) - now);
+    }
   }
-  timer_.start(kTickInterval, [this] { run_tick(); });
+  start_timer(std::max(delay, kMinTickInterval));
+}
+
+Instant FailureDetector::get_earliest_late_time(const NodeState& node) const {
+  return node.deadline - context_.options.node_timeout * 2 / 3;
 }
 
 void FailureDetector::extend_deadlines(Duration grace_period) {
@@ -133,10 +157,12 @@ void FailureDetector::wait_for_registrations() {
 }
 
 // The median, so that a few erratic nodes do not delay the detection of the others' failures.
-void FailureDetector::update_overload_allowance() {
+void FailureDetector::update_overload_allowance(Duration elapsed) {
   std::vector<Duration> jitters;
   for (NodeState& node : context_.state.get_nodes()) {
-    node.heartbeat_jitter -= node.heartbeat_jitter / kJitterDecayDivisor;
+    node.heartbeat_jitter -=
+        node.heartbeat_jitter /
+        (kJitterDecayTime / std::clamp(elapsed, kMinTickInterval, kMaxTickInterval));
     if (node.is_up()) {
       jitters.push_back(node.heartbeat_jitter);
     }
@@ -151,8 +177,8 @@ void FailureDetector::detect_silence() {
   for (NodeState& node : context_.state.get_nodes()) {
     // A node's own jitter delays only the early replacement, which then cannot flap.
     const Duration allowance = std::max(cluster_allowance, kJitterRatio * node.heartbeat_jitter);
-    const Instant late_time = std::min(
-        get_down_time(node), node.deadline + allowance - context_.options.node_timeout * 2 / 3);
+    const Instant late_time =
+        std::min(get_down_time(node), get_earliest_late_time(node) + allowance);
     const bool was_late = std::exchange(node.is_late, now > late_time);
     if (node.is_late && !was_late) {
       spdlog::info("node '{}' is late", node.record.name());
@@ -186,11 +212,12 @@ void FailureDetector::detect_mass_failure() {
   if (silent_hosts.size() < std::exchange(silent_host_count_, silent_hosts.size())) {
     last_return_time_ = context_.get_time();
   }
-  if (silent_hosts.size() <= 2) {
-    is_mass_failure_ = false;
+  if (is_mass_failure_ && silent_hosts.size() > (track_outage() ? 0 : 2) &&
+      context_.get_time() - last_return_time_ < kMassFailureHoldTime) {
     return;
   }
-  if (is_mass_failure_ && context_.get_time() - last_return_time_ < kMassFailureHoldTime) {
+  if (silent_hosts.size() <= 2) {
+    is_mass_failure_ = false;
     return;
   }
   absl::flat_hash_set<std::string_view> hosts;
@@ -199,7 +226,32 @@ void FailureDetector::detect_mass_failure() {
       hosts.insert(node.record.host());
     }
   }
-  is_mass_failure_ = 3 * silent_hosts.size() > hosts.size();
+  const bool is_mass_failure = 3 * silent_hosts.size() > hosts.size();
+  if (!std::exchange(is_mass_failure_, is_mass_failure) && is_mass_failure) {
+    initial_start_counts_.clear();
+    for (const NodeState& node : context_.state.get_nodes()) {
+      initial_start_counts_.emplace_back(node.record.start_count());
+    }
+  }
+}
+
+// A new leader always starts in a mass failure, but if its nodes have only reconnected, the last
+// silent hosts are ordinary failures.
+bool FailureDetector::track_outage() {
+  size_t node_count = 0;
+  size_t affected_count = 0;
+  for (size_t index = 0; index < initial_start_counts_.size(); ++index) {
+    const NodeState& node = context_.state.get_nodes()[index];
+    std::optional<uint64_t>& start_count = initial_start_counts_[index];
+    if (node.is_down() || start_count != node.record.start_count()) {
+      start_count.reset();
+    }
+    if (node.voter_count > 0 && !node.record.is_replaced()) {
+      ++node_count;
+      affected_count += start_count ? 0 : 1;
+    }
+  }
+  return affected_count > 2 && 3 * affected_count > node_count;
 }
 
 void FailureDetector::sample_statistics() {
@@ -209,7 +261,7 @@ void FailureDetector::sample_statistics() {
   for (NodeState& node : context_.state.get_nodes()) {
     const uint64_t total = node.statistics.rebuild_received_bytes();
     const uint64_t previous = std::exchange(node.sampled_rebuild_bytes, total);
-    const bool has_interval = total >= previous && tick_count_ > kTicksPerSample;
+    const bool has_interval = total >= previous && sample_count_ > 0;
     node.rebuild_bytes_per_second =
         has_interval
             ? static_cast<uint64_t>(static_cast<double>(total - previous) / elapsed.count())

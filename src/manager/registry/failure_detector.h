@@ -1,5 +1,8 @@
 #pragma once
 
+#include <optional>
+#include <vector>
+
 #include "manager/server/leader_context.h"
 
 namespace steadydisk {
@@ -19,10 +22,12 @@ class FailureDetector {
   // Call once the catalog is loaded. Every node then has a grace period.
   void start_detection();
 
+  // Call when a node's deadline has moved closer.
+  void advance_tick();
   // Call after an admission. A new leader waits for its remaining nodes while others still arrive.
   void wait_for_registrations();
-  // True while a new leader's nodes arrive in quick succession. A group that is reconciled now
-  // would be reconciled again for each of its other nodes.
+  // True before start_detection(), and while a new leader's nodes arrive in quick succession. A
+  // group that is reconciled now would be reconciled again for each of its other nodes.
   bool is_gathering_reports() const { return context_.get_time() < gathering_end_time_; }
 
   // True while so many hosts are silent that a partition or a power loss is the likely cause, and
@@ -32,25 +37,32 @@ class FailureDetector {
   Instant get_down_time(const NodeState& node) const { return node.deadline + overload_allowance_; }
 
  private:
+  void start_timer(Duration delay);
   void run_tick();
+  Instant get_earliest_late_time(const NodeState& node) const;
   void extend_deadlines(Duration grace_period);
-  void update_overload_allowance();
+  void update_overload_allowance(Duration elapsed);
   void detect_silence();
   void detect_mass_failure();
+  // Returns true if the mass failure has restarted over a third of the nodes, or timed them out.
+  bool track_outage();
   void sample_statistics();
   void end_expired_maintenance();
   void save_marks();
 
   const LeaderContext& context_;
   Instant start_time_;
-  Instant gathering_end_time_ = Instant::min();
+  Instant gathering_end_time_ = Instant::max();
   Instant last_tick_time_;
+  Instant next_tick_time_;
   Instant last_sample_time_;
-  uint64_t tick_count_ = 0;
+  uint64_t sample_count_ = 0;
   Duration overload_allowance_{};
   size_t silent_host_count_ = 0;
   Instant last_return_time_;
   bool is_mass_failure_ = false;
+  // Of each node when the mass failure began. None once it has restarted or timed out.
+  std::vector<std::optional<uint64_t>> initial_start_counts_;
   Timer timer_;
 };
 

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+#include <memory>
+#include <string>
+
+#include "catalog/key_value_store.h"
+#include "io/event_loop.h"
+
+namespace steadydisk {
+
+using EncodedCatalog = absl::btree_map<std::string, std::string>;
+
+// A standby's copy of the catalog and the leader key. It reads both once, and then follows a watch.
+// It starts over after any interruption, because the store may have been restored meanwhile.
+//
+// The copy can be arbitrarily old. Every transaction rewrites the leader key with a unique value,
+// so it is current exactly if its leader key equals the store's.
+class CatalogMirror {
+ public:
+  // `on_update` is called after each update of a consistent copy, and when the copy is discarded.
+  // Its argument is false if only the leader key has changed. It may destroy the mirror.
+  CatalogMirror(EventLoop& loop, KeyValueStore& store, Callback<bool> on_update);
+
+  // Null unless the records are those of the moment at which the leader key had this value.
+  const KeyValueStore::Item* get_leader_key() const;
+  const EncodedCatalog& get_records() const { return records_; }
+
+  // Reports the leader key's revision in the store, which reveals a watch that has stalled.
+  void expect_revision(KeyValueStore::Revision revision);
+
+ private:
+  struct KeyRange {
+    std::string begin_key;
+    std::string end_key;
+  };
+
+  void read_pages();
+  void handle_page(KeyRange range, KeyValueStore::Page page);
+  void split_range(KeyRange range);
+  void handle_update(Result<KeyValueStore::Update> update);
+  // Returns true if `change` concerns a record.
+  bool apply_change(KeyValueStore::Change change, KeyValueStore::Revision revision);
+  void start_stall_timer();
+  void restart_copy();
+
+  KeyValueStore& store_;
+  Callback<bool> on_update_;
+  EncodedCatalog records_;
+  KeyValueStore::Item leader_key_;
+  std::deque<KeyRange> unread_ranges_;
+  size_t pending_read_count_ = 0;
+  // The pages have different revisions. The watch replays every change after the lowest, so the
+  // copy is consistent once `revision_` has reached the highest.
+  KeyValueStore::Revision revision_ = 0;
+  KeyValueStore::Revision highest_page_revision_ = 0;
+  KeyValueStore::Revision expected_revision_ = 0;
+  std::shared_ptr<void> watch_;
+  Timer retry_timer_;
+  Timer stall_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace steadydisk
