@@ -109,8 +109,8 @@ void CopyBalancer::compute_loads() {
     }
   }
   std::ranges::stable_sort(targets_, {}, &NodeLoad::used_fraction);
-  const double mean_fraction = total_fraction / std::max(1.0, static_cast<double>(targets_.size()));
-  tolerance_ = std::max(kMinTolerance, kToleranceOfMean * mean_fraction);
+  mean_fraction_ = total_fraction / std::max(1.0, static_cast<double>(targets_.size()));
+  tolerance_ = std::max(kMinTolerance, kToleranceOfMean * mean_fraction_);
 }
 
 void CopyBalancer::account_move(const Move& move) {
@@ -135,7 +135,19 @@ bool CopyBalancer::start_moves(NodeLoad& source, Reason reason) {
   }
   bool has_target = false;
   remaining_check_count_ -= kChecksPerSource;
-  for (const GroupId id : sample_groups(*source.node, kGroupSampleSize, context_.runtime.random)) {
+  // A source that loses too large a copy is refilled with many small ones, so those come first.
+  const auto is_small = [&](GroupId id) {
+    const GroupHealth health = assess_group(context_.state, context_.state.find_group(id)->record);
+    return reason != Reason::kImbalance ||
+           source.get_fraction(health.used_bytes) <=
+               std::max(tolerance_, source.used_fraction - mean_fraction_);
+  };
+  std::vector<GroupId> ids = sample_groups(*source.node, kGroupSampleSize, context_.runtime.random);
+  std::ranges::stable_partition(ids, is_small);
+  for (const GroupId id : ids) {
+    if (has_target && !is_small(id)) {
+      continue;
+    }
     remaining_check_count_ -= kChecksPerGroup;
     GroupEntry& group = *context_.state.find_group(id);
     const int voter_index = find_voter_index(group.record, *source.node);

@@ -58,6 +58,7 @@ class CopyBalancer {
   // Valid during one tick.
   std::vector<NodeLoad> loads_;     // By node id - 1.
   std::vector<NodeLoad*> targets_;  // Ascending by used_fraction at the start of the tick.
+  double mean_fraction_ = 0;
   double tolerance_ = 0;
   int remaining_check_count_ = 0;
 };
