@@ -105,6 +105,21 @@ TEST_F(SnapshotSchedulerTest, FailedRunsAreReportedAndDeleteNothing) {
   EXPECT_THAT(list_snapshots("v1"), AllOf(SizeIs(1), Not(Contains(names.front()))));
 }
 
+TEST_F(SnapshotSchedulerTest, RunWithoutAnyOfItsVolumesFails) {
+  set_schedule("volumes: 'v1' interval_seconds: 100 keep_count: 1");
+  ASSERT_EQ(get_failure("delete_volumes { names: 'v1' }"), "");
+  world_.run_for(101s);
+  EXPECT_THAT(get_schedule().last_error(), HasSubstr("none of its volumes exists"));
+  EXPECT_THAT(get_status().failed_schedules(), Contains("auto"));
+}
+
+TEST_F(SnapshotSchedulerTest, OldSnapshotDoesNotPassForARetriedOne) {
+  ASSERT_EQ(get_failure("create_snapshots { names { volume: 'v0' snapshot: 's' } }"), "");
+  EXPECT_EQ(run_request("create_snapshots { snapshot: 's' }").snapshots_size(), 1);
+  world_.run_for(61min);
+  EXPECT_THAT(get_failure("create_snapshots { snapshot: 's' }"), HasSubstr("already exists"));
+}
+
 TEST_F(SnapshotSchedulerTest, ReaderOfOneSnapshotRefusesTheWholeDeletion) {
   ASSERT_EQ(get_failure("create_snapshots { snapshot: 's' }"), "");
   ASSERT_EQ(get_failure("access_snapshots { volume: 'v0' snapshots: 's' holder_id: 1 }"), "");

@@ -171,6 +171,14 @@ void SnapshotScheduler::check_schedules() {
 // Retention also follows a failed creation. It counts only ready snapshots, so a volume that gets
 // no new one loses no old one.
 void SnapshotScheduler::start_run(Entry& entry, int64_t due_time) {
+  const proto::Schedule& record = entry.record;
+  if ((!record.consistency_group().empty() || !record.volumes().empty()) &&
+      list_scheduled_volumes(context_.state, record).empty()) {
+    finish_run(entry, due_time,
+               make_error(ErrorCode::kNotFound,
+                          "none of its volumes exists, or its consistency group is empty"));
+    return;
+  }
   entry.is_running = true;
   const auto execute_request = [this, &entry](const proto::AdminRequest& request, auto on_done) {
     if (request.create_snapshots().names().empty() && request.delete_snapshots().names().empty()) {

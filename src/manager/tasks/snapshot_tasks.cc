@@ -17,6 +17,8 @@ namespace {
 constexpr double kMaxUsedFraction = 0.9;
 // A gateway reports within this time that its client has closed a snapshot.
 constexpr Duration kReaderGracePeriod = 1s;
+// A request for all volumes completes an attempt of at most this age. An older name is in reuse.
+constexpr int64_t kRetryWindowSeconds = 3600;
 
 struct SnapshotTarget {
   std::string volume_name;
@@ -415,7 +417,8 @@ Result<AdminTasks> plan_snapshot_creation(const AdminContext& context,
           std::move(target));
     } else if (request_id != 0 && existing->create_request_id() == request_id) {
       tasks.push_back(std::make_unique<ConfirmSnapshotTask>(context, target));
-    } else if (!is_for_all) {
+    } else if (!is_for_all || context.get_unix_seconds() - existing->created_unix_seconds() >
+                                  kRetryWindowSeconds) {
       return make_error(ErrorCode::kAlreadyExists, "snapshot '{}' already exists",
                         target.format_name());
     }
