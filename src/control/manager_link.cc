@@ -11,6 +11,8 @@ namespace {
 
 // It starts with the connect, so it also ends a connect that hangs.
 constexpr Duration kSilenceTimeout = 1s;
+constexpr Duration kSaturatedBusyTime = kSilenceTimeout * 2 / 3;
+constexpr int kMaxExtensionCount = 2;
 // Saves the other connections when the first address is the leader's.
 constexpr Duration kFallbackDelay = 100ms;
 constexpr Duration kRetryDelay = 50ms;
@@ -90,9 +92,18 @@ void ManagerLink::select_leader(Endpoint& leader) {
   handlers_.on_connect();
 }
 
-void ManagerLink::restart_silence_timer(Endpoint& endpoint) {
-  endpoint.timer.start(kSilenceTimeout, [this, &endpoint] {
-    reopen_channel(endpoint, "no message within the timeout");
+// A saturated loop may not have read the manager's messages yet. A new connection would then take
+// longer than the node timeout, while heartbeats still leave on this one.
+void ManagerLink::restart_silence_timer(Endpoint& endpoint, int extension_count) {
+  const LatencyHistogram& iterations = runtime_.loop.get_stall_detector().get_iteration_latency();
+  const Duration busy_time = iterations.get_sum();
+  endpoint.timer.start(kSilenceTimeout, [=, this, &endpoint, &iterations] {
+    if (iterations.get_sum() - busy_time > kSaturatedBusyTime &&
+        extension_count < kMaxExtensionCount) {
+      restart_silence_timer(endpoint, extension_count + 1);
+    } else {
+      reopen_channel(endpoint, "no message within the timeout");
+    }
   });
 }
 

@@ -50,7 +50,7 @@ class ManagerLink {
   void open_channel(Endpoint& endpoint);
   void handle_message(Endpoint& endpoint, const Message& message);
   void select_leader(Endpoint& leader);
-  void restart_silence_timer(Endpoint& endpoint);
+  void restart_silence_timer(Endpoint& endpoint, int extension_count = 0);
   void reopen_channel(Endpoint& endpoint, std::string_view reason);
   // Also extends the search to every endpoint.
   void record_error(Endpoint& endpoint, std::string_view reason);

@@ -59,6 +59,22 @@ TEST_F(ManagerLinkTest, OpensOneConnectionIfTheFirstManagerLeads) {
   EXPECT_EQ(second_.connection_count, 0);
 }
 
+TEST_F(ManagerLinkTest, SaturatedClientWaitsLongerForItsLeader) {
+  first_.is_leader = true;
+  world_.run_for(1s);
+  world_.get_network().set_link_blocked("first", "client", true);
+  const auto run_saturated = [&](Duration duration) {
+    for (int count = 0; count < duration / 50ms; ++count) {
+      world_.run_for(50ms);
+      client_.get_stall_detector().record_iteration(client_.get_time() - 45ms, client_.get_time());
+    }
+  };
+  run_saturated(2500ms);
+  EXPECT_EQ(first_.close_count + second_.connection_count, 0);
+  run_saturated(1s);
+  EXPECT_EQ(second_.connection_count, 1);
+}
+
 TEST_F(ManagerLinkTest, SkipsSilentManagerBeforeItsTimeout) {
   first_.process.set_paused(true);
   second_.is_leader = true;
