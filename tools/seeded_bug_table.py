@@ -180,7 +180,15 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
                           "entry.snapshot_clock_id != assignment.consistency_group_id()"),
     ],
     "stale_partial_block": [
-        Edit("gateway/group_write.cc", "group_.get_cache().erase_blocks(range_.blocks);", ""),
+        Edit("gateway/group_write.cc", "group_.get_cache().erase_blocks(entry_blocks_);", ""),
+    ],
+    "coalesced_write_overtakes": [
+        Edit("gateway/group_write.cc", "write.count_earlier_locks(blocks) > member_count",
+             "member_count < 0"),
+    ],
+    "prefetch_of_locked_block": [
+        Edit("gateway/group_write.cc", "count_earlier_locks({range_.blocks.get_end() - 1, 1}) == 0",
+             "range_.blocks.count > 1"),
     ],
     "leak_deleted_slots": [
         Edit("store/reclaimer.cc", "journal_.release_slots(std::move(slots));", ""),

@@ -1,12 +1,18 @@
 #include "gateway/bulk_limiter.h"
 
+#include <algorithm>
+
 #include "base/rare_path.h"
 
 namespace steadydisk {
 namespace {
 
-// Under contention, one piece of this size is in flight to each primary.
 constexpr size_t kContendedPieceBytes = size_t{32} << 10;
+// Under contention, one piece is in flight for each such share of the base latency. That uses 7% of
+// a device of 1 GB/s, whose tail would otherwise rise long before it had a standing queue.
+constexpr Duration kLatencyPerPiece = 500us;
+// The standing queue that is allowed on a link or device that is slower than that.
+constexpr Duration kMaxQueueingDelay = 500us;
 constexpr size_t kUncontendedLimitBytes = size_t{1} << 20;
 // Writes to a group without a quorum must not hold up the node's other groups.
 constexpr Duration kPermitLifetime = 25ms;
@@ -17,8 +23,13 @@ BulkLimiter::NodeBudget::NodeBudget(BulkLimiter& limiter)
     : deadline(limiter.pool_.get_deadlines(),
                [this, &limiter] { limiter.grant_queued_permits(*this); }) {}
 
-BulkLimiter::Permit::Permit(BulkLimiter& limiter, NodeId node_id, size_t size, Callback<> on_grant)
-    : budget_(limiter.budgets_.try_emplace(node_id, limiter).first->second),
+size_t BulkLimiter::NodeBudget::get_piece_limit() const {
+  return std::clamp<size_t>(window.get_base_latency() / kLatencyPerPiece, 1, window.get_limit());
+}
+
+BulkLimiter::Permit::Permit(BulkLimiter& limiter, Path path, size_t size, Callback<> on_grant)
+    : limiter_(limiter),
+      budget_(limiter.budgets_.try_emplace(path, limiter).first->second),
       size_(size),
       on_grant_(std::move(on_grant)) {
   if (budget_.queue.empty() && limiter.try_grant(*this)) {
@@ -27,7 +38,7 @@ BulkLimiter::Permit::Permit(BulkLimiter& limiter, NodeId node_id, size_t size, C
   count_rare_path<"gateway.bulk_permit_queued">();
   queue_position_ = budget_.queue.insert(budget_.queue.end(), this);
   if (!budget_.deadline.is_pending()) {
-    budget_.deadline.start(kPermitLifetime);
+    budget_.deadline.start(limiter.get_next_grant_time(budget_) - limiter.pool_.get_time());
   }
 }
 
@@ -42,8 +53,45 @@ BulkLimiter::Permit::~Permit() {
   }
 }
 
+void BulkLimiter::Permit::record_completion() {
+  if (size_ != kContendedPieceBytes) {
+    return;
+  }
+  const Instant now = limiter_.pool_.get_time();
+  CongestionWindow& window = budget_.window;
+  // A long path also has more jitter, and its small requests notice a queue less.
+  const Duration max_queueing_delay = std::max(kMaxQueueingDelay, window.get_base_latency() / 8);
+  const bool has_demand = !budget_.queue.empty() && budget_.get_piece_limit() == window.get_limit();
+  if (window.record_sample({now - grant_time_, max_queueing_delay, has_demand}, now)) {
+    count_rare_path<"gateway.bulk_window_cut">();
+  }
+}
+
+uint32_t BulkLimiter::get_group_piece_limit(Path path) const {
+  if (!is_contended()) {
+    return 16;
+  }
+  const auto budget = budgets_.find(path);
+  return 1 + (budget == budgets_.end() ? 1 : budget->second.get_piece_limit());
+}
+
 size_t BulkLimiter::get_piece_bytes() const {
   return is_contended() ? kContendedPieceBytes : kMaxPieceBytes;
+}
+
+// Unless a permit is released first.
+Instant BulkLimiter::get_next_grant_time(const NodeBudget& budget) const {
+  const Instant expiry_time = budget.last_grant_time + kPermitLifetime;
+  if (!is_contended()) {
+    return budget.used_bytes < kUncontendedLimitBytes ? budget.last_grant_time : expiry_time;
+  }
+  const size_t piece_limit = budget.get_piece_limit();
+  if (budget.used_bytes >= piece_limit * kContendedPieceBytes) {
+    return expiry_time;
+  }
+  const Duration spacing = budget.window.get_base_latency() / static_cast<int64_t>(piece_limit);
+  return budget.last_grant_time +
+         (budget.used_bytes > 0 ? std::min(spacing, kPermitLifetime) : 0ns);
 }
 
 bool BulkLimiter::try_grant(Permit& permit) {
@@ -54,11 +102,11 @@ bool BulkLimiter::try_grant(Permit& permit) {
     ++budget.generation;
     budget.used_bytes = 0;
   }
-  if (budget.used_bytes >= (is_contended() ? kContendedPieceBytes : kUncontendedLimitBytes)) {
+  if (now < get_next_grant_time(budget)) {
     return false;
   }
   budget.used_bytes += permit.size_;
-  budget.last_grant_time = now;
+  budget.last_grant_time = permit.grant_time_ = now;
   permit.generation_ = budget.generation;
   return true;
 }
@@ -70,7 +118,7 @@ void BulkLimiter::grant_queued_permits(NodeBudget& budget) {
     permit.on_grant_();
   }
   if (!budget.queue.empty()) {
-    budget.deadline.start(budget.last_grant_time + kPermitLifetime - pool_.get_time());
+    budget.deadline.start(get_next_grant_time(budget) - pool_.get_time());
   }
 }
 

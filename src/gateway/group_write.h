@@ -15,13 +15,17 @@ struct ByteRange {
   uint32_t offset = 0;  // In the first block.
   uint32_t size = 0;
 
+  // In the group.
+  uint64_t get_first_byte() const { return uint64_t{blocks.first} * kBlockSize + offset; }
+  uint64_t get_end_byte() const { return get_first_byte() + size; }
   bool is_aligned() const { return size == blocks.count * kBlockSize; }
 };
 
-// One log entry of a write or trim. It locks its blocks, completes partial ones with their current
+// One piece of a write or trim. It locks its blocks, completes partial ones with their current
 // contents, takes a sequence number and commits. The lock is held until destruction, so that no
-// merge can overlook a write that is in flight.
-class GroupWrite {
+// merge can overlook a write that is in flight. Waiting writes that continue it within a block
+// become part of its log entry, and share its result.
+class GroupWrite : private RangeLock {
  public:
   // Empty `data` zeroes the range, which must then be aligned or inside one block. `on_done` never
   // runs inside the constructor, and must destroy the write.
@@ -42,10 +46,15 @@ class GroupWrite {
   };
 
   void handle_lock_grant();
+  // Does nothing if the block is fetched, or being fetched.
   void fetch_partial_block(PartialBlock& partial_block);
   void merge_if_fetched();
+  bool can_follow(const GroupWrite& predecessor) const;
+  void collect_followers();
+  Buffer merge_blocks() const;
   void sequence_mutation();
-  void handle_commit(Result<> result);
+  void handle_commit(const Result<>& result);
+  void cache_partial_blocks();
 
   GroupClient& group_;
   ByteRange range_;
@@ -55,7 +64,8 @@ class GroupWrite {
   bool is_abandoned_ = false;
   bool is_sequenced_ = false;
   WriteTrace trace_;
-  RangeLock lock_;
+  BlockRange entry_blocks_;             // `range_.blocks`, extended over the followers.
+  std::vector<GroupWrite*> followers_;  // In ascending order.
   absl::InlinedVector<PartialBlock, 2> partial_blocks_;
   std::optional<BulkLimiter::Permit> permit_;
 };

@@ -22,6 +22,8 @@ class RangeLock {
   ~RangeLock();
 
   bool is_granted() const { return blocker_count_ == 0; }
+  // How many earlier locks overlap `blocks`.
+  uint32_t count_earlier_locks(BlockRange blocks) const;
 
  private:
   Table& table_;

@@ -138,9 +138,14 @@ bool RequestQueue::is_paced(const Request& request) const {
 }
 
 bool RequestQueue::can_start_piece(const Request& request) {
-  return !is_paced(request) ||
-         paced_piece_counts_[locate_block(request.next_offset / kBlockSize).group_index] <
-             context_.bulk_limiter.get_group_piece_limit();
+  if (!is_paced(request)) {
+    return true;
+  }
+  const uint32_t group_index = locate_block(request.next_offset / kBlockSize).group_index;
+  return paced_piece_counts_[group_index] <
+         context_.bulk_limiter.get_group_piece_limit(
+             {groups_[group_index]->get_stream().get_locator().get_likely_primary().node_id,
+              has_kind<VolumeRequest::WriteCallback>(request)});
 }
 
 void RequestQueue::start_serving() {
@@ -165,9 +170,13 @@ void RequestQueue::report_if_idle() {
 // Paced ones do not: they would all end together, and their successors would arrive as one burst.
 void RequestQueue::fill_window(Window& window) {
   const auto has_capacity = [&] {
-    return window.piece_count < window.limit.get_depth() &&
-           (window.piece_count < window.contended_capacity ||
-            !context_.bulk_limiter.is_contended());
+    // Smaller pieces must not shrink the bytes in flight, which a long path needs.
+    const size_t piece_count =
+        is_paced(*window.requests.front())
+            ? window.piece_count * context_.bulk_limiter.get_piece_bytes() / kMaxPieceBytes
+            : window.piece_count;
+    return piece_count < window.limit.get_depth() &&
+           (piece_count < window.contended_capacity || !context_.bulk_limiter.is_contended());
   };
   while (is_serving_ && !window.requests.empty() && has_capacity()) {
     const auto end =
@@ -221,9 +230,10 @@ void RequestQueue::start_piece(std::list<Request>::iterator request) {
     request->buffers.emplace_back();
     if (is_paced(*request)) {
       // The member that will answer is not yet known, so the primary stands for the group.
-      piece->read_permit.emplace(context_.bulk_limiter,
-                                 group.get_stream().get_locator().get_likely_primary().node_id,
-                                 piece->range.size, [this, piece] { start_read(piece); });
+      piece->read_permit.emplace(
+          context_.bulk_limiter,
+          BulkLimiter::Path{group.get_stream().get_locator().get_likely_primary().node_id, false},
+          piece->range.size, [this, piece] { start_read(piece); });
     }
   }
   if (!piece->read_permit || piece->read_permit->is_granted()) {
@@ -245,6 +255,9 @@ void RequestQueue::handle_read(std::list<Piece>::iterator piece, Result<ReadRepl
   if (!reply) {
     finish_piece(piece, tl::unexpected(std::move(reply.error())));
     return;
+  }
+  if (piece->read_permit) {
+    piece->read_permit->record_completion();
   }
   Request& request = *piece->request;
   const ByteRange& range = piece->range;

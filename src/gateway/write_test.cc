@@ -49,6 +49,75 @@ TEST_F(WriteTest, ConcurrentSectorWritesNeedOneRead) {
   EXPECT_EQ(read_sectors(0, 4096), "abcdefgh");
 }
 
+TEST_F(WriteTest, QueuedUnalignedSequentialWritesShareEntries) {
+  ASSERT_TRUE(write_bytes(0, 64 * kBlockSize, 'z'));
+  const size_t initial_count = group.mutations.size();
+  nodes.device_delays[1] = 1ms;
+  std::string expected(size_t{64} * 8, 'z');
+  std::vector<Future<void>> writes;
+  for (size_t index = 0; index < 48; ++index) {
+    const auto fill = static_cast<char>('a' + index % 25);
+    expected.replace(1 + 8 * index, 8, 8, fill);
+    writes.push_back(start_write(*volume, kSectorSize + index * kBlockSize, kBlockSize, fill));
+  }
+  for (const Future<void>& write : writes) {
+    ASSERT_TRUE(wait_for(write));
+  }
+  EXPECT_LE(group.mutations.size() - initial_count, 4);
+  EXPECT_EQ(read_sectors(0, 64 * kBlockSize), expected);
+}
+
+TEST_F(WriteTest, QueuedRunsOfWritesTakeEffectInOrder) {
+  constexpr uint64_t kSectorCount = 400;
+  constexpr uint64_t kBase = kExtentSize - kSectorCount / 2 * kSectorSize;
+  std::string expected(kSectorCount, '.');
+  Random& random = world.get_random();
+  for (int round = 0; round < 200; ++round) {
+    std::vector<Future<void>> writes;
+    uint64_t first = random.draw_below(kSectorCount);
+    for (int index = 0; index < 24; ++index) {
+      // Most writes continue the previous one, and the others overlap the run.
+      if (first == kSectorCount || random.draw_chance(0.2)) {
+        first = (first + kSectorCount + 4 - random.draw_below(24)) % kSectorCount;
+      }
+      const uint64_t count = std::min(1 + random.draw_below(20), kSectorCount - first);
+      const auto fill = static_cast<char>('a' + random.draw_below(26));
+      expected.replace(first, count, count, fill);
+      writes.push_back(
+          start_write(*volume, kBase + first * kSectorSize, count * kSectorSize, fill));
+      first += count;
+      world.run_for(random.draw_duration(0us, 100us));
+    }
+    for (const Future<void>& write : writes) {
+      ASSERT_TRUE(wait_for(write));
+    }
+    ASSERT_EQ(read_sectors(kBase, kSectorCount * kSectorSize), expected) << "round=" << round;
+  }
+}
+
+TEST_F(WriteTest, WritesThatShareARefusedEntryAllFail) {
+  ASSERT_TRUE(write_bytes(0, 4096, 'a'));
+  refuse_requests<CommitRequest>(Reason::kNoSpace, is_data_write);
+  const auto first_write = start_write(*volume, 512, 512, 'x');
+  const auto second_write = start_write(*volume, 1024, 512, 'y');
+  EXPECT_EQ(wait_for(first_write).error().code, ErrorCode::kNoSpace);
+  EXPECT_EQ(wait_for(second_write).error().code, ErrorCode::kNoSpace);
+  EXPECT_EQ(group.mutations.size(), 2);
+  nodes.find_refusal = nullptr;
+  ASSERT_TRUE(write_bytes(1536, 512, 'b'));
+  EXPECT_EQ(read_sectors(0, 2560), "aaaba");
+}
+
+TEST_F(WriteTest, AClosedHandlesWaitingWriteJoinsNoEntry) {
+  std::unique_ptr<Volume> other_handle = open_volume("v1");
+  start_write(*other_handle, 0, 512, 'x');
+  const auto write = start_write(*volume, 512, 512, 'a');
+  start_write(*other_handle, 1024, 512, 'y');
+  other_handle.reset();
+  ASSERT_TRUE(wait_for(write));
+  EXPECT_EQ(read_sectors(0, 1536), ".a.");
+}
+
 TEST_F(WriteTest, AMergeSeesAWholeBlockWriteInFlight) {
   ASSERT_TRUE(write_bytes(0, 512, 'a'));
   start_write(*volume, 0, 4096, 'b');

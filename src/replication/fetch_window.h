@@ -5,14 +5,12 @@
 #include <list>
 
 #include "base/callback.h"
-#include "base/time.h"
+#include "sched/congestion_window.h"
 
 namespace steadydisk {
 
 // Limits the fetches in flight to one source, so that their replies build no queue in the network.
 // The schedulers at both ends see only their devices, and TCP would fill every buffer on the path.
-// In each round of two round trips the limit rises by one, or falls if even the fastest reply has
-// been queued. See journal/pacing.md.
 class FetchWindow {
  public:
   // The right to have one fetch in flight, or a position in the queue. Released on destruction.
@@ -41,19 +39,15 @@ class FetchWindow {
   void record_reply(Duration transit_time, Duration foreground_delay, Instant now);
   // Whether network delay has recently kept a fetch waiting.
   bool is_limiting(Instant now) const { return now < limiting_end_time_; }
-  size_t get_limit() const { return limit_; }
+  size_t get_limit() const { return window_.get_limit(); }
 
  private:
   bool has_waiting_slots() const { return !queues_[0].empty() || !queues_[1].empty(); }
   void grant_slots();
 
-  size_t limit_ = 1;
+  CongestionWindow window_;
   size_t granted_count_ = 0;
   std::array<std::list<Slot*>, 2> queues_;  // Critical, then ordinary.
-  Duration base_transit_time_ = Duration::max();
-  Duration round_transit_time_ = Duration::max();  // The lowest of this round.
-  size_t round_reply_count_ = 0;
-  Instant last_reply_time_;
   Instant limiting_end_time_;
 };
 

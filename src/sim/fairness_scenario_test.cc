@@ -7,17 +7,23 @@ namespace {
 // node leads one of its groups.
 class FairnessTest : public ClusterFixture, public testing::WithParamInterface<bool> {
  protected:
-  FairnessTest() : ClusterFixture(3) {}
+  FairnessTest() : ClusterFixture(3, uint64_t{4} << 30) {}
 
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(ClusterFixture::SetUp());
     ASSERT_TRUE(execute_request("create_volumes { names: 'bulk' size_bytes: 20971520 }"));
     ASSERT_TRUE(execute_request("attach_volumes { names: 'bulk' gateway: 'gateway1' }"));
+    restart_bulk_requests(0s);
+    world.run_for(300ms);
+  }
+
+  void restart_bulk_requests(Duration pause) {
+    bulk_volume_.reset();
+    world.run_for(pause);
     bulk_volume_ = open_export("bulk", 1);
     for (uint64_t index = 0; index < 5; ++index) {
       start_bulk_request(index * kExtentSize);
     }
-    world.run_for(300ms);
   }
 
   // Returns the bulk requests that complete in 50 ms.
@@ -58,6 +64,24 @@ TEST_P(FairnessTest, BulkVolumeYieldsOnlyWhileAnotherGatewayHasSmallRequests) {
   EXPECT_LT(contended_count, initial_count / 4);
   world.run_for(650ms);
   EXPECT_GT(count_bulk_requests(), initial_count * 3 / 4);
+}
+
+TEST_P(FairnessTest, ContendedRateDoesNotFallWithTheRoundTrip) {
+  for (const Duration round_trip : {500us, 2000us, 6000us}) {
+    world.get_network().get_options().latency = {round_trip / 2, round_trip / 2 + 50us};
+    size_t request_count = 0;
+    // The base latency is measured again after 10 s without a sample.
+    restart_bulk_requests(11s);
+    for (int interval = 0; interval < 14; ++interval) {
+      start_write(0, 2);
+      const size_t count = count_bulk_requests();
+      request_count += interval >= 10 ? count : 0;
+    }
+    const double megabytes_per_second = static_cast<double>(request_count) * 1.048576 / 0.2;
+    // Each of the three primaries takes up to 66 MB/s.
+    EXPECT_GT(megabytes_per_second, 100) << "round_trip_us=" << round_trip / 1us;
+    EXPECT_LT(megabytes_per_second, 220) << "round_trip_us=" << round_trip / 1us;
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(IsWrite, FairnessTest, testing::Bool());

@@ -99,12 +99,18 @@ Interval IoClient::draw_sectors() {
   if (random_.draw_chance(0.03)) {
     return region;
   }
-  const SectorAddress first = draw_between(random_, region.begin, region.end - 1);
+  // The gateway coalesces queued writes that continue one another within a block.
+  const bool is_sequential = region.begin < previous_end_ && previous_end_ < region.end &&
+                             previous_end_ % kSectorsPerBlock != 0 && random_.draw_chance(0.5);
+  const SectorAddress first =
+      is_sequential ? previous_end_ : draw_between(random_, region.begin, region.end - 1);
   const uint64_t max_count = draw_one_of(random_, {1, 4, 8, 16, 16, 32, 128});
   const Interval sectors{first, std::min(region.end, first + draw_between(random_, 1, max_count))};
-  return random_.draw_chance(scenario_.unaligned_probability)
-             ? sectors
-             : round_outward(sectors, kSectorsPerBlock);
+  if (!is_sequential && !random_.draw_chance(scenario_.unaligned_probability)) {
+    return round_outward(sectors, kSectorsPerBlock);
+  }
+  previous_end_ = sectors.end;
+  return sectors;
 }
 
 Interval IoClient::draw_trim_sectors() {

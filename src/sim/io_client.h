@@ -34,6 +34,7 @@ class IoClient {
   size_t gateway_index_;
   Random& random_;
   std::unique_ptr<RecordedHandle> handle_;
+  SectorAddress previous_end_ = 0;  // Of the last unaligned request.
   size_t remaining_request_count_ = 0;
   bool is_read_only_ = false;
 };
