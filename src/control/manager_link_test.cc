@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "control/control_frame.h"
+#include "simio/simulated_network.h"
 #include "simio/simulated_process.h"
 
 namespace steadydisk {
