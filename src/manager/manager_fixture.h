@@ -119,7 +119,7 @@ class ManagerTest : public testing::Test {
     });
   }
 
-  const std::vector<std::string> addresses_{"manager:1"};
+  const std::vector<std::string> addresses_{"manager:1", "standby:1"};
   SimulatedWorld world_;
   SimulatedEtcd etcd_{world_};
   FakeGroups groups_;

@@ -125,6 +125,10 @@ void SimulatedEtcd::set_items(Items items) {
   items_ = std::move(items);
   history_.clear();
   compacted_revision_ = ++revision_;
+  stall_watches();
+}
+
+void SimulatedEtcd::stall_watches() {
   for (const std::weak_ptr<Watch>& entry : std::exchange(watches_, {})) {
     if (const std::shared_ptr<Watch> watch = entry.lock()) {
       watch->next_revision = std::numeric_limits<Revision>::max();

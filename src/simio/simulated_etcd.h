@@ -38,6 +38,9 @@ class SimulatedEtcd {
   // During an outage every request is lost.
   void set_available(bool is_available) { is_available_ = is_available; }
 
+  // The existing watches deliver nothing more, and report no failure.
+  void stall_watches();
+
   const Items& get_items() const { return items_; }
   // Stands for a restore from a backup, which stalls every watch.
   void set_items(Items items);

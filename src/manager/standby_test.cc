@@ -1,0 +1,68 @@
+#include "base/rare_path.h"
+#include "manager/manager_fixture.h"
+
+namespace steadydisk {
+namespace {
+
+class StandbyTest : public ManagerTest {
+ protected:
+  void SetUp() override {
+    start_cluster(4);
+    create_volumes(1);
+    // The election then ends before the mirror has noticed a stalled watch.
+    standby_.emplace(
+        standby_process_.get_runtime(), *standby_store_,
+        ManagerOptions{
+            .name = "standby", .listen_address = addresses_.back(), .leader_timeout = 1s},
+        [](const Error& error) { ADD_FAILURE() << error.message; });
+    world_.run_for(1s);
+  }
+
+  void create_second_volume() {
+    ASSERT_EQ(get_failure("create_volumes { names: 'second' size_bytes: 8388608 }"), "");
+  }
+
+  // An old catalog would lack the second volume until a merge had found it.
+  void fail_over_and_check_catalog(Duration timeout) {
+    const uint64_t merge_count = rare_path_counter<"manager.catalog_restored">;
+    manager_process_.crash();
+    manager_.reset();
+    ASSERT_TRUE(world_.run_until([&] { return standby_->is_leader(); }, timeout));
+    EXPECT_EQ(get_failure("list_volumes { name: 'second' }"), "");
+    EXPECT_TRUE(wait_for_health("ok"));
+    EXPECT_EQ(rare_path_counter<"manager.catalog_restored">, merge_count);
+  }
+
+  SimulatedProcess standby_process_{world_, "standby"};
+  std::unique_ptr<KeyValueStore> standby_store_ = etcd_.create_client(standby_process_);
+  std::optional<Manager> standby_;
+};
+
+TEST_F(StandbyTest, LeadsWithTheChangesThatItHasWatched) {
+  const uint64_t restart_count = rare_path_counter<"catalog.mirror_restarted">;
+  create_second_volume();
+  fail_over_and_check_catalog(1200ms);
+  EXPECT_EQ(rare_path_counter<"catalog.mirror_restarted">, restart_count);
+}
+
+TEST_F(StandbyTest, NeverLeadsWithAMirrorThatIsBehind) {
+  etcd_.stall_watches();
+  create_second_volume();
+  fail_over_and_check_catalog(5s);
+}
+
+TEST_F(StandbyTest, DiscardsItsPreparationWhenTheLeaderResumes) {
+  const SimulatedEtcd::Revision revision = etcd_.get_revision();
+  ASSERT_TRUE(world_.run_until([&] { return etcd_.get_revision() > revision; }));
+  manager_process_.set_paused(true);
+  world_.run_for(500ms);
+  const uint64_t discard_count = rare_path_counter<"manager.preparation_discarded">;
+  etcd_.stall_watches();  // Only the polls reveal the leader's return.
+  manager_process_.set_paused(false);
+  create_second_volume();
+  fail_over_and_check_catalog(5s);
+  EXPECT_GT(rare_path_counter<"manager.preparation_discarded">, discard_count);
+}
+
+}  // namespace
+}  // namespace steadydisk
