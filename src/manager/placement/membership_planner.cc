@@ -99,8 +99,9 @@ std::optional<proto::GroupRecord> MembershipPlanner::plan_repair(const proto::Gr
         (is_mass_failure && voter.condition != MemberCondition::kLost)) {
       continue;
     }
+    // A member on a late node would be replaced at once, so two late nodes would alternate.
     if (const NodeId node_id = placement_.choose_node(make_placement_request(group, health, index));
-        node_id != 0) {
+        node_id != 0 && (voter.is_gone() || !state_.get_node(node_id).is_late)) {
       return swap_voter(group, index, make_new_member(node_id), returnable_id);
     }
   }
