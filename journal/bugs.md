@@ -168,3 +168,39 @@ A half-imported volume could be attached after a restore. The manual stated it a
 test asserted otherwise. An audit of every catalog field found eight related faults, of which four
 deleted a snapshot or a volume. [catalog-restore.md](catalog-restore.md#state-that-only-the-catalog-held)
 lists them. The random simulator could not have found them: it never restores etcd.
+
+### Salvage called a rolled-back image exact
+
+Exactness counted only silent members. With all three disks rolled back, all answered, and the
+command printed "every acknowledged write" and exited with 0. A member now reports up to where it
+may have lost entries, and counts as silent unless the best log reaches that position. The last
+clause keeps the ordinary torn tail of a power loss from making an image inexact. Salvage also read
+the empty groups of an unfinished resize, with a size that underflowed.
+
+### One corrupt block stopped a rebuild, clone or revert for good
+
+See [lost-blocks.md](lost-blocks.md).
+
+### An abort or a detach succeeded although a client was at work
+
+- `migrate --abort` fenced a silent destination, which may run the guest, and exited with 0. It now
+  needs `--force`.
+- A gateway's release ended with any assignment, such as a change of voters, while the manager could
+  still act on its answer. Each assignment now says whether a query is still open, and a reply names
+  its request.
+- After a completed migration, `--abort` succeeded while a resize or join renewed the attachment. The
+  catalog now records the grant that the abort issued. A request id would not have served the operator
+  who repeats the command after a timeout, and a flag would be stale after a catalog restore.
+- An unforced detach of a volume or a snapshot ended the snapshot's readers.
+
+### An empty etcd stopped every daemon that restarted
+
+The manager founded a new cluster, and a refusal was fatal at start-up. A node or gateway of another
+cluster now serves as it does with no manager. Adopting the old cluster id was rejected: a catalog
+without records would be merged from whichever nodes answered first, and could issue an id twice.
+
+### Two late nodes replaced each other's members thousands of times
+
+One of 2,000 simulator seeds hung, with a group at generation 3,626 and two stores whose metadata
+was full of empty members. A late voter was replaced early by a member on the only spare nodes, which
+were late too, so each step replaced the last. An early replacement now needs a node that is not late.

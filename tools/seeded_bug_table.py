@@ -148,8 +148,8 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
     ],
     "clone_copies_replaced_versions": [
         Edit("replication/version_source.cc",
-             "get_oldest_version_index(version.blocks, *index) == version.index",
-             "get_oldest_version_index(version.blocks, *index) >= version.index"),
+             "get_oldest_version_index(version.blocks, snapshot_index) == version.index",
+             "get_oldest_version_index(version.blocks, snapshot_index) >= version.index"),
     ],
     "standby_reads_without_barrier": [
         Edit("gateway/standby_gate.cc",

@@ -13,6 +13,7 @@ struct HandoverArguments {
   std::string name;
   std::string gateway;
   bool is_aborted = false;
+  bool is_forced = false;
   bool is_finished = false;
   bool is_removed = false;
 };
@@ -34,6 +35,7 @@ Result<> run_migrate(const CommandContext& context, const HandoverArguments& arg
   Migration& body = *request.mutable_migrate_volumes();
   body.mutable_names()->Add(arguments.names.begin(), arguments.names.end());
   body.set_gateway(arguments.gateway);
+  body.set_force(arguments.is_forced);
   if (arguments.gateway.empty()) {
     body.set_action(arguments.is_aborted ? Migration::ABORT : Migration::FINISH);
   }
@@ -70,9 +72,14 @@ void add_handover_commands(CLI::App& volume_group, CLI::App& gateway_group,
                   "The destination, which takes over at its first write")
       ->type_name("GATEWAY")
       ->check(name_validator);
-  action.add_flag("--abort", arguments->is_aborted, "Fence the destination, unless it has written");
+  CLI::Option* abort_flag = action.add_flag("--abort", arguments->is_aborted,
+                                            "Fence the destination, unless it has written");
   action.add_flag("--finish", arguments->is_finished,
                   "Fence the source without waiting for a write");
+  migrate
+      .add_flag("--force", arguments->is_forced,
+                "Also fence a destination that does not answer, and may have written")
+      ->needs(abort_flag);
   fence.footer("");
   fence.add_flag("--remove", arguments->is_removed, "Also remove the stopped gateway's record");
 }

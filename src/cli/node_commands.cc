@@ -15,16 +15,17 @@ struct NodeArguments {
   std::vector<std::string> names;
   Duration duration = 1h;
   bool is_wait_skipped = false;
+  bool is_forced = false;
 };
 
-Result<> change_nodes(const CommandContext& context, const std::vector<std::string>& names,
-                      proto::ChangeNodes::Action action, Duration maintenance_duration = {}) {
+Result<> change_nodes(const CommandContext& context, const NodeArguments& arguments,
+                      proto::ChangeNodes::Action action) {
   proto::AdminRequest request;
   proto::ChangeNodes& body = *request.mutable_change_nodes();
-  body.mutable_names()->Add(names.begin(), names.end());
+  body.mutable_names()->Add(arguments.names.begin(), arguments.names.end());
   body.set_action(action);
-  body.set_maintenance_seconds(
-      std::chrono::ceil<std::chrono::seconds>(maintenance_duration).count());
+  body.set_force(arguments.is_forced);
+  body.set_maintenance_seconds(std::chrono::ceil<std::chrono::seconds>(arguments.duration).count());
   return context.send_request(std::move(request)).map([](const proto::AdminReply& /*reply*/) {});
 }
 
@@ -69,7 +70,7 @@ Result<> run_list(const CommandContext& context, const NodeArguments& /*argument
 }
 
 Result<> run_drain(const CommandContext& context, const NodeArguments& arguments) {
-  return change_nodes(context, arguments.names, proto::ChangeNodes::DRAIN)
+  return change_nodes(context, arguments, proto::ChangeNodes::DRAIN)
       .and_then([&] {
         return arguments.is_wait_skipped ? Result<>{}
                                          : wait_until_drained(context, arguments.names);
@@ -81,19 +82,19 @@ Result<> run_drain(const CommandContext& context, const NodeArguments& arguments
 }
 
 Result<> run_maintenance(const CommandContext& context, const NodeArguments& arguments) {
-  return change_nodes(context, arguments.names, proto::ChangeNodes::START_MAINTENANCE,
-                      arguments.duration)
-      .map([&] { print_changed_names(context.is_json, "prepared", arguments.names, "node"); });
+  return change_nodes(context, arguments, proto::ChangeNodes::START_MAINTENANCE).map([&] {
+    print_changed_names(context.is_json, "prepared", arguments.names, "node");
+  });
 }
 
 Result<> run_resume(const CommandContext& context, const NodeArguments& arguments) {
-  return change_nodes(context, arguments.names, proto::ChangeNodes::RESUME).map([&] {
+  return change_nodes(context, arguments, proto::ChangeNodes::RESUME).map([&] {
     print_changed_names(context.is_json, "resumed", arguments.names, "node");
   });
 }
 
 Result<> run_remove(const CommandContext& context, const NodeArguments& arguments) {
-  return change_nodes(context, arguments.names, proto::ChangeNodes::REMOVE).map([&] {
+  return change_nodes(context, arguments, proto::ChangeNodes::REMOVE).map([&] {
     print_changed_names(context.is_json, "removed", arguments.names, "node");
   });
 }
@@ -133,6 +134,8 @@ void add_node_commands(CLI::App& group, CommandContext& context) {
   drain.add_flag("--no-wait", arguments->is_wait_skipped, "Return once the drain has started");
   add_duration_option(maintenance, "--duration", arguments->duration,
                       "Time after which an absent node is rebuilt (default: 1h)");
+  remove.add_flag("--force", arguments->is_forced,
+                  "Declare the copies on a node that is down as lost for good");
 }
 
 }  // namespace steadydisk

@@ -14,19 +14,21 @@ constexpr Duration kProgressInterval = 2s;
 struct SalvageArguments {
   std::string name;
   std::string output_path;
+  bool allows_inexact = false;
 };
 
 void print_report_as_json(const SalvageReport& report) {
   Json json = {{"is_exact", report.is_exact()},
-               {"doubtful_groups", Json::array()},
+               {"inexact_groups", Json::array()},
                {"damaged_ranges", Json::array()}};
-  for (const SalvageReport::DoubtfulGroup& group : report.doubtful_groups) {
-    json["doubtful_groups"].push_back(
+  for (const SalvageReport::InexactGroup& group : report.inexact_groups) {
+    json["inexact_groups"].push_back(
         {{"group_id", group.group_id},
          {"first_offset", group.first_offset},
          {"size_bytes", group.size_bytes},
          {"source_node", group.source_node.empty() ? Json() : Json(group.source_node)},
-         {"silent_nodes", group.silent_nodes}});
+         {"silent_nodes", group.silent_nodes},
+         {"damaged_nodes", group.damaged_nodes}});
   }
   for (const auto [begin, end] : report.damaged_bytes.get_intervals()) {
     json["damaged_ranges"].push_back({{"offset", begin}, {"size_bytes", end - begin}});
@@ -34,17 +36,28 @@ void print_report_as_json(const SalvageReport& report) {
   print_json(json);
 }
 
+std::string describe_cause(const SalvageReport::InexactGroup& group) {
+  std::vector<std::string> causes;
+  if (!group.silent_nodes.empty()) {
+    causes.push_back(fmt::format("{} did not answer", fmt::join(group.silent_nodes, " and ")));
+  }
+  if (!group.damaged_nodes.empty()) {
+    causes.push_back(fmt::format("{} may have lost writes to a rollback or a damaged journal",
+                                 fmt::join(group.damaged_nodes, " and ")));
+  }
+  return fmt::format("{}", fmt::join(causes, ", and "));
+}
+
 void print_report(const SalvageReport& report) {
   if (report.is_exact()) {
     fmt::print("The image has every acknowledged write.\n");
   }
-  for (const SalvageReport::DoubtfulGroup& group : report.doubtful_groups) {
-    fmt::print("Group {} ({}, every eighth 4 MiB from offset {}): {} did not answer, so {}.\n",
-               group.group_id, format_size(group.size_bytes), group.first_offset,
-               fmt::join(group.silent_nodes, " and "),
+  for (const SalvageReport::InexactGroup& group : report.inexact_groups) {
+    fmt::print("Group {} ({}, every eighth 4 MiB from offset {}): {}, so {}.\n", group.group_id,
+               format_size(group.size_bytes), group.first_offset, describe_cause(group),
                group.source_node.empty()
                    ? "its data is missing"
-                   : fmt::format("writes that {} never received are missing", group.source_node));
+                   : fmt::format("writes that {} does not hold are missing", group.source_node));
   }
   for (const auto [begin, end] : report.damaged_bytes.get_intervals()) {
     fmt::print("Bytes {} to {} may have old data or zeros.\n", begin, end - 1);
@@ -78,7 +91,16 @@ Result<> run_salvage(const CommandContext& context, const SalvageArguments& argu
           return write_image(config, reply.location(), arguments.output_path);
         });
       })
-      .map(context.is_json ? print_report_as_json : print_report);
+      .and_then([&](const SalvageReport& report) -> Result<> {
+        context.is_json ? print_report_as_json(report) : print_report(report);
+        if (report.is_exact() || arguments.allows_inexact) {
+          return {};
+        }
+        return make_error(ErrorCode::kCorruption,
+                          "{} was written, but may lack acknowledged writes; --allow-inexact "
+                          "accepts such an image",
+                          arguments.output_path);
+      });
 }
 
 }  // namespace
@@ -93,6 +115,8 @@ void add_salvage_command(CLI::App& volume_group, CommandContext& context) {
   command.add_option("--output", arguments->output_path, "The raw image, which must not exist")
       ->type_name("FILE")
       ->required();
+  command.add_flag("--allow-inexact", arguments->allows_inexact,
+                   "Exit with 0 even if acknowledged writes may be missing");
 }
 
 }  // namespace steadydisk

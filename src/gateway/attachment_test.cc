@@ -87,8 +87,11 @@ TEST_F(AttachmentTest, ReleasesOnlyAVolumeWithoutClients) {
     EXPECT_EQ(gateway->open_volume("v1").has_value(), is_open);
     volume.reset();
   }
-  publish_assignments();
-  EXPECT_TRUE(gateway->open_volume("v1"));
+  for (const bool is_release_pending : {true, false}) {
+    assignments.mutable_volumes(0)->set_is_release_pending(is_release_pending);
+    publish_assignments();
+    EXPECT_EQ(gateway->open_volume("v1").has_value(), !is_release_pending);
+  }
 }
 
 TEST_F(AttachmentTest, SharesTheSnapshotClockInAConsistencyGroup) {

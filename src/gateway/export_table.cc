@@ -56,8 +56,8 @@ void ExportTable::assign_volume(const proto::VolumeAssignment& assignment) {
     return;  // From a former leader.
   }
   entry.assignment = assignment;
-  entry.is_released = false;
   update_sessions(entry);
+  entry.is_released &= assignment.is_release_pending() && entry.session != nullptr;
   if (assignment.grant() != 0) {
     starting_volume_ids_.insert(assignment.volume_id());
     start_session(entry);
@@ -234,10 +234,24 @@ bool ExportTable::try_release(uint64_t volume_id, uint64_t grant) {
       (entry.assignment.first_grant() == 0 || entry.assignment.first_grant() > grant)) {
     return true;
   }
-  entry.is_released =
-      entry.session->has_ended() ||
-      (entry.assignment.is_standby() ? entry.session->is_standby() : !entry.session->has_handles());
+  if (entry.assignment.is_standby()) {
+    entry.is_released = entry.session->has_ended() || entry.session->is_standby();
+  } else {
+    entry.is_released = (entry.session->has_ended() || !entry.session->has_handles()) &&
+                        !entry.has_dependent_snapshot_client();
+  }
   return entry.is_released;
+}
+
+bool ExportTable::Entry::has_dependent_snapshot_client() const {
+  return std::ranges::any_of(assignment.snapshots(), [&](const proto::SnapshotExport& snapshot) {
+    const auto element = snapshot_sessions.find(snapshot.epoch());
+    if (snapshot.is_attached() || element == snapshot_sessions.end()) {
+      return false;
+    }
+    const std::shared_ptr<VolumeSession> snapshot_session = element->second.lock();
+    return snapshot_session && snapshot_session->has_handles();
+  });
 }
 
 std::vector<std::string> ExportTable::list_names() const {
@@ -268,7 +282,7 @@ Result<std::unique_ptr<Volume>> ExportTable::open_volume(const std::string& name
     const auto& snapshots = entry.assignment.snapshots();
     const auto snapshot =
         std::ranges::find(snapshots, name.substr(separator + 1), &proto::SnapshotExport::name);
-    if (snapshot != snapshots.end()) {
+    if (snapshot != snapshots.end() && (snapshot->is_attached() || !entry.is_released)) {
       std::shared_ptr<VolumeSession> session = entry.snapshot_sessions[snapshot->epoch()].lock();
       if (!session) {
         session = std::make_shared<VolumeSession>(context_, entry.assignment, *snapshot);

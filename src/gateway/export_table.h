@@ -28,7 +28,7 @@ class ExportTable {
   // fences have all committed. Returns the restart count that the remaining fences need.
   uint64_t advance_attachments(uint64_t durable_restart_count);
   // Refuses new clients of the grant, unless it has one. For a standby, it refuses the promotion,
-  // unless that has begun.
+  // unless that has begun. An assignment without is_release_pending undoes both.
   bool try_release(uint64_t volume_id, uint64_t grant);
 
   std::vector<std::string> list_names() const;
@@ -41,6 +41,8 @@ class ExportTable {
  private:
   struct Entry {
     bool is_openable() const { return session && !session->has_ended() && !is_released; }
+    // True if a client reads a snapshot that is exported only because the volume is attached.
+    bool has_dependent_snapshot_client() const;
 
     proto::VolumeAssignment assignment;
     std::string encoded_assignment;          // A GatewayState that holds nothing else.

@@ -153,10 +153,10 @@ class Gateway::Implementation {
     exports_->apply_update(update);
   }
 
-  // Managers that have lost their catalog must not stop a gateway that is serving.
+  // Managers that have lost their catalog must not stop a gateway, nor prevent its restart.
   void handle_refusal(const proto::Failure& failure) {
     if (const auto code = static_cast<ErrorCode>(failure.code());
-        was_registered_ && code == ErrorCode::kFailedPrecondition) {
+        code == ErrorCode::kFailedPrecondition) {
       spdlog::error("serving without a manager, which refuses this gateway: {}", failure.message());
     } else {
       report_fatal_error({code, failure.message()});
@@ -172,7 +172,7 @@ class Gateway::Implementation {
                                       cluster_id, cluster_id_)});
       return;
     }
-    is_registered_ = was_registered_ = true;
+    is_registered_ = true;
     schedule_advance();
   }
 
@@ -190,6 +190,7 @@ class Gateway::Implementation {
     proto::ReleaseReply& reply = *message.mutable_release_reply();
     reply.set_volume_id(request.volume_id());
     reply.set_grant(request.grant());
+    reply.set_request_id(request.request_id());
     reply.set_is_released(exports_->try_release(request.volume_id(), request.grant()));
     manager_link_->send(message);
   }
@@ -314,7 +315,6 @@ class Gateway::Implementation {
 
   std::optional<ManagerLink> manager_link_;
   bool is_registered_ = false;
-  bool was_registered_ = false;  // On any connection of this process.
   std::vector<std::string> alarms_;
   // Of the current connection.
   uint64_t received_revision_ = 0;

@@ -1,5 +1,7 @@
 #include "group/block_version.h"
 
+#include <algorithm>
+
 namespace steadydisk {
 
 bool VersionBatch::is_valid() const {
@@ -18,6 +20,21 @@ bool VersionBatch::is_valid() const {
     }
   }
   return offset == data.size() && offset <= size_t{kMaxTransferBlocks} * kBlockSize;
+}
+
+void VersionBatch::append_placeholders(std::span<const BlockVersion> corrupt_versions) {
+  size_t offset = data.size();
+  Buffer extended = Buffer::allocate_zeroed(offset + corrupt_versions.size() * kBlockSize);
+  std::ranges::copy(data.get_bytes(), extended.data());
+  for (const BlockVersion& version : corrupt_versions) {
+    const auto bytes = extended.get_bytes().subspan(offset, kBlockSize);
+    if (compute_checksum(bytes) == version.checksum) {
+      bytes.front() = std::byte{1};
+    }
+    versions.push_back(version);
+    offset += kBlockSize;
+  }
+  data = std::move(extended);
 }
 
 }  // namespace steadydisk

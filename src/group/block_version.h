@@ -1,6 +1,7 @@
 #pragma once
 
 #include <compare>
+#include <span>
 #include <vector>
 
 #include "base/buffer.h"
@@ -41,6 +42,10 @@ struct VersionQuery {
   uint32_t max_data_blocks = kMaxTransferBlocks;  // From 1 to kMaxTransferBlocks.
 
   STEADYDISK_FIELDS(indexes, start, end_block, max_data_blocks)
+
+  static VersionQuery make_single(VersionCursor version) {
+    return {{{version.index, version.index + 1}}, version, version.block + 1};
+  }
 };
 
 struct VersionBatch {
@@ -55,6 +60,9 @@ struct VersionBatch {
 
   // Checks a batch received from the network, including its data against its checksums.
   bool is_valid() const;
+  // Appends each of `corrupt_versions` with data that fails its checksum. A store that merges such
+  // a placeholder holds the version as a corrupt one, so it never returns an older version instead.
+  void append_placeholders(std::span<const BlockVersion> corrupt_versions);
 };
 
 }  // namespace steadydisk

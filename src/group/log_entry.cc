@@ -1,11 +1,16 @@
 #include "group/log_entry.h"
 
+#include <bit>
+
 #include "base/callback.h"
 
 namespace steadydisk {
 namespace {
 
 bool is_valid_mutation(const Mutation& mutation) {
+  if (std::bit_width(mutation.uncorrectable_mask) > mutation.checksums.size()) {
+    return false;
+  }
   switch (mutation.kind) {
     case Mutation::Kind::kWrite:
       return mutation.blocks.is_valid(kMaxTransferBlocks) &&

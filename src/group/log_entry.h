@@ -40,8 +40,17 @@ struct Mutation {
   BlockRange blocks;
   ChecksumList checksums;  // kWrite only.
   Buffer data;             // kWrite only.
+  // kWrite only, one bit for each block. Reads of these blocks fail until they are overwritten, as
+  // after NVMe's Write Uncorrectable. A revert restores a lost version this way.
+  uint32_t uncorrectable_mask = 0;
 
-  STEADYDISK_FIELDS(kind, sequence, snapshot_epoch, blocks, checksums, data)
+  STEADYDISK_FIELDS(kind, sequence, snapshot_epoch, blocks, checksums, data, uncorrectable_mask)
+
+  bool is_uncorrectable(uint32_t offset) const { return (uncorrectable_mask >> offset & 1) != 0; }
+  // The data of an uncorrectable block fails it.
+  Checksum get_version_checksum(uint32_t offset) const {
+    return is_uncorrectable(offset) ? ~checksums[offset] : checksums[offset];
+  }
 };
 
 // Makes `attachment` the group's only writer, and restarts the sequence numbers.

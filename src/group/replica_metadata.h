@@ -66,8 +66,9 @@ struct ReplicaMetadata {
   // In a clone, how far the member has copied its origin.
   VersionCursor base_cursor;
   ReplicaLabel label;
+  IntervalSet unrepaired_blocks;  // See UnrepairedBlocks.
 
-  STEADYDISK_FIELDS(promised_term, gaps, fill, restart, base_cursor, label)
+  STEADYDISK_FIELDS(promised_term, gaps, fill, restart, base_cursor, label, unrepaired_blocks)
 };
 
 }  // namespace steadydisk

@@ -208,6 +208,7 @@ class FakeGateway {
       proto::ToManager reply;
       reply.mutable_release_reply()->set_volume_id(message.release_request().volume_id());
       reply.mutable_release_reply()->set_grant(message.release_request().grant());
+      reply.mutable_release_reply()->set_request_id(message.release_request().request_id());
       reply.mutable_release_reply()->set_is_released(!is_busy);
       link_.send(reply);
     }

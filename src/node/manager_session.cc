@@ -12,6 +12,14 @@ namespace {
 constexpr size_t kHeartbeatsPerRefresh = 20;
 constexpr uint64_t kLargeChangeDivisor = 16;
 
+void fill_repair_report(const RepairStatus& status, proto::RepairReport& report) {
+  report.set_is_pending(status.is_pending);
+  report.set_version_count(status.version_count);
+  report.mutable_first_blocks()->Add(status.first_blocks.begin(), status.first_blocks.end());
+  report.mutable_awaited_member_ids()->Add(status.awaited_member_ids.begin(),
+                                           status.awaited_member_ids.end());
+}
+
 void fill_report(const Replica& replica, proto::ReplicaReport& report) {
   const ReplicaStatus& status = replica.get_status();
   report.set_group_id(replica.get_group_id());
@@ -28,6 +36,9 @@ void fill_report(const Replica& replica, proto::ReplicaReport& report) {
   report.set_revert_cursor(status.revert_cursor);
   report.mutable_lagging_member_ids()->Add(status.lagging_member_ids.begin(),
                                            status.lagging_member_ids.end());
+  if (status.repair != RepairStatus{}) {
+    fill_repair_report(status.repair, *report.mutable_repair());
+  }
 }
 
 GroupState make_group_state(const proto::CreateReplica& creation) {
@@ -107,9 +118,9 @@ void ManagerSession::send_registration() {
 void ManagerSession::handle_message(const proto::FromManager& message) {
   if (message.has_registration_failure()) {
     const proto::Failure& failure = message.registration_failure();
-    // Managers that have lost their catalog must not stop a node that is serving.
+    // Managers that have lost their catalog must not stop a node, nor prevent its restart.
     if (const auto code = static_cast<ErrorCode>(failure.code());
-        has_compared_record_ && code == ErrorCode::kFailedPrecondition) {
+        code == ErrorCode::kFailedPrecondition) {
       spdlog::error("serving without a manager, which refuses this node: {}", failure.message());
     } else {
       on_refused_({code, failure.message()});

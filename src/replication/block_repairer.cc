@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <array>
+
 #include "base/rare_path.h"
 
 namespace steadydisk {
@@ -15,8 +17,12 @@ constexpr Duration kFetchTimeout = 500ms;
 void BlockRepairer::repair_versions(std::span<const BlockVersion> versions) {
   const bool was_idle = corrupt_versions_.empty();
   for (const BlockVersion& version : versions) {
-    if (corrupt_versions_.size() < kMaxQueuedVersionCount &&
-        corrupt_versions_.insert({version.blocks.first, version.index}).second) {
+    const BlockNumber block = version.blocks.first;
+    // A block that was listed may have held a placeholder, which is no fault of this device.
+    if (!context_.unrepaired.get_blocks().contains(block) &&
+        corrupt_versions_.size() < kMaxQueuedVersionCount &&
+        corrupt_versions_.insert({block, version.index}).second &&
+        !context_.unrepaired.was_listed(block)) {
       ++context_.node.statistics.corrupt_block_count;
     }
   }
@@ -37,29 +43,34 @@ void BlockRepairer::repair_next_version() {
   }
   const VersionCursor version = *corrupt_versions_.begin();
   transfer_.start_step({.source = sources[source_index_ % sources.size()],
-                        .query = {.indexes = {{version.index, version.index + 1}},
-                                  .start = version,
-                                  .end_block = version.block + 1},
+                        .query = VersionQuery::make_single(version),
                         .work_class = WorkClass::kCriticalRebuild,
                         .is_repair = true,
                         .timeout = kFetchTimeout},
-                       [this, version, source_count = sources.size()](auto outcome) {
-                         // An empty batch means that the source has replaced the version, as this
-                         // member soon will.
-                         if (outcome && outcome->data_bytes > 0) {
-                           count_rare_path<"replication.block_repaired">();
-                           ++context_.node.statistics.repaired_block_count;
-                         }
-                         if (!outcome) {
-                           ++source_index_;
-                           ++failure_count_;
-                         }
-                         if (outcome || failure_count_ >= source_count) {
-                           failure_count_ = 0;
-                           corrupt_versions_.erase(version);
-                         }
-                         repair_next_version();
-                       });
+                       [this, version](const auto& outcome) { record_fetch(version, outcome); });
+}
+
+void BlockRepairer::record_fetch(VersionCursor version,
+                                 const std::optional<VersionTransfer::Outcome>& outcome) {
+  // An empty batch means that the source has replaced the version, as this member soon will.
+  const bool has_failed = !outcome || outcome->is_corrupt || outcome->is_missing;
+  if (has_failed) {
+    ++source_index_;
+    if (++failure_count_ < context_.list_version_sources().size()) {
+      repair_next_version();
+      return;
+    }
+    context_.unrepaired.add_versions(std::array{BlockVersion{{version.block, 1}, version.index}});
+  } else if (outcome->data_bytes > 0) {
+    count_rare_path<"replication.block_repaired">();
+    ++context_.node.statistics.repaired_block_count;
+  }
+  failure_count_ = 0;
+  corrupt_versions_.erase(version);
+  repair_next_version();
+  if (has_failed) {
+    context_.on_change();
+  }
 }
 
 }  // namespace steadydisk

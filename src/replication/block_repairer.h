@@ -8,7 +8,7 @@
 namespace steadydisk {
 
 // Replaces corrupt versions with copies from other members, one at a time. A version that no member
-// can supply is dropped from the queue; the next read or scrub reports it again.
+// can supply moves to the UnrepairedBlocks.
 class BlockRepairer {
  public:
   explicit BlockRepairer(MemberContext& context) : context_(context), transfer_(context) {}
@@ -18,6 +18,7 @@ class BlockRepairer {
 
  private:
   void repair_next_version();
+  void record_fetch(VersionCursor version, const std::optional<VersionTransfer::Outcome>& outcome);
 
   MemberContext& context_;
   VersionTransfer transfer_;

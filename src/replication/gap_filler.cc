@@ -33,15 +33,11 @@ GapFiller::GapFiller(MemberContext& context)
 GapFiller::~GapFiller() { context_.node.fill_queue.remove(context_.self.id); }
 
 void GapFiller::send_probes() {
-  const GroupState& state = context_.log.get_applied_state();
   nonce_ = context_.node.runtime.random.draw_bits() | 1;
   sources_.clear();
   expected_reply_count_ = 0;
   for (const Member& member : context_.list_version_sources()) {
-    const bool is_sent = context_.node.transport.send_to_peer(
-        member.node_id, ProbeRequest{context_.make_header(member.id), ProbeRequest::Purpose::kFill,
-                                     nonce_, state.head.position.index, state.term_starts});
-    expected_reply_count_ += is_sent ? 1 : 0;
+    expected_reply_count_ += context_.send_fill_probe(member, nonce_) ? 1 : 0;
   }
 }
 
@@ -96,6 +92,7 @@ void GapFiller::choose_source() {
     progress_ = {.indexes = source.indexes};
   }
   source_ = source.member;
+  has_other_source_ = sources_.size() > 1;
   is_critical_ = has_single_copy();
   priority_timer_.start(kPriorityInterval, [this] { review_priority(); });
   context_.node.fill_queue.enqueue(context_.self.id, is_critical_,
@@ -138,6 +135,8 @@ void GapFiller::fetch_next_step() {
                  .start = progress_.cursor,
                  .max_data_blocks = step_blocks},
        .work_class = is_critical_ ? WorkClass::kCriticalRebuild : WorkClass::kRebuild,
+       // A retry has preferred the other source.
+       .accepts_placeholders = !has_other_source_ || retry_delay_ > kMinRetryDelay,
        .timeout = kFetchTimeout},
       [this](const std::optional<VersionTransfer::Outcome>& outcome) {
         if (outcome) {

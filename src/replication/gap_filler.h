@@ -45,6 +45,7 @@ class GapFiller {
   size_t expected_reply_count_ = 0;
   std::vector<Source> sources_;
   Member source_;
+  bool has_other_source_ = false;
   bool is_critical_ = false;
   Duration retry_delay_;
   Timer timer_;

@@ -6,7 +6,8 @@ MemberContext::MemberContext(NodeContext& node_context, StoredReplica& stored_re
                              Callback<> on_durable)
     : node(node_context),
       stored(stored_replica),
-      log(node, stored, std::move(on_durable)),
+      unrepaired(stored),
+      log(node, stored, unrepaired, std::move(on_durable)),
       group_id(stored.get_group_id()),
       self{stored.get_member_id(), node.node_id} {}
 
@@ -24,6 +25,13 @@ std::vector<Member> MemberContext::list_version_sources() const {
     }
   }
   return members;
+}
+
+bool MemberContext::send_fill_probe(const Member& member, uint64_t nonce) const {
+  const GroupState& state = log.get_applied_state();
+  return node.transport.send_to_peer(
+      member.node_id, ProbeRequest{make_header(member.id), ProbeRequest::Purpose::kFill, nonce,
+                                   state.head.position.index, state.term_starts});
 }
 
 Rejection MemberContext::make_rejection(uint64_t request_id, Rejection::Reason reason) const {

@@ -13,6 +13,7 @@ struct MemberContext {
 
   NodeContext& node;
   StoredReplica& stored;
+  UnrepairedBlocks unrepaired;
   ReplicaLog log;
   const GroupId group_id;
   const Member self;
@@ -35,6 +36,8 @@ struct MemberContext {
   std::vector<Member> list_other_voters() const;
   // The other voters and the retired members.
   std::vector<Member> list_version_sources() const;
+  // Returns false if `member` is unreachable.
+  bool send_fill_probe(const Member& member, uint64_t nonce) const;
 
   Rejection make_rejection(uint64_t request_id, Rejection::Reason reason) const;
   void reject_request(ChannelId channel, uint64_t request_id, Rejection::Reason reason) const;

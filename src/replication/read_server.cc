@@ -151,7 +151,10 @@ void ReadServer::read_as_of(ChannelId channel, const ReadRequest& request, LogIn
         --device_read_count_;
         if (!blocks.corrupt_versions.empty()) {
           repairer_.repair_versions(blocks.corrupt_versions);
-          context_.reject_request(channel, reply.request_id, Reason::kCorrupt);
+          context_.reject_request(channel, reply.request_id,
+                                  context_.unrepaired.may_await_repair(blocks.corrupt_versions)
+                                      ? Reason::kIncomplete
+                                      : Reason::kCorrupt);
           return;
         }
         reply.device_delay_us = context_.node.get_device_delay_us();

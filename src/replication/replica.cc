@@ -49,6 +49,9 @@ void Replica::compare_with_record(StoreMark recorded_mark) {
 }
 
 void Replica::record_lost_member(MemberId member_id) {
+  if (repair_retrier_) {
+    repair_retrier_->record_lost_member(member_id);
+  }
   if (restart_check_) {
     restart_check_->record_lost_member(member_id);
     update_roles();
@@ -233,6 +236,9 @@ void Replica::handle_message(ChannelId /*channel*/, const ProbeReply& reply) {
   } else if (reply.purpose == Purpose::kFill && gap_filler_) {
     gap_filler_->handle_probe_reply(reply);
   }
+  if (reply.purpose == Purpose::kFill && repair_retrier_) {
+    repair_retrier_->handle_probe_reply(reply);
+  }
 }
 
 void Replica::handle_message(ChannelId channel, const VoteRequest& request) {
@@ -270,6 +276,9 @@ void Replica::handle_message(ChannelId channel, FetchRequest&& request) {
 
 void Replica::handle_message(ChannelId /*channel*/, FetchReply&& reply) {
   repairer_.handle_fetch_reply(reply);
+  if (repair_retrier_) {
+    repair_retrier_->handle_fetch_reply(reply);
+  }
   if (base_copier_) {
     base_copier_->handle_fetch_reply(reply);
   }
@@ -330,6 +339,7 @@ void Replica::update_roles() {
   update_base_copier();
   update_gap_filler();
   update_reverter();
+  update_repair_retrier();
   update_status();
 }
 
@@ -391,6 +401,14 @@ void Replica::update_reverter() {
   }
 }
 
+void Replica::update_repair_retrier() {
+  if (context_.unrepaired.get_blocks().empty()) {
+    repair_retrier_.reset();
+  } else if (!repair_retrier_) {
+    repair_retrier_ = std::make_unique<RepairRetrier>(context_);
+  }
+}
+
 void Replica::update_status() {
   const ReplicaMetadata& metadata = context_.get_metadata();
   const uint64_t version = context_.log.get_applied_state().head.membership.get_version();
@@ -401,7 +419,8 @@ void Replica::update_status() {
       .is_primary = primary_ != nullptr,
       .term = metadata.promised_term,
       .membership_version = version,
-      .lagging_member_ids = primary_ ? primary_->list_lagging_members() : std::vector<MemberId>{}};
+      .lagging_member_ids = primary_ ? primary_->list_lagging_members() : std::vector<MemberId>{},
+      .repair = context_.unrepaired.get_status()};
   const GroupHead& head = context_.log.get_applied_state().head;
   if (head.base_state != BaseState::kNone) {
     status.base_cursor = get_base_end(context_);

@@ -11,6 +11,7 @@
 #include "replication/member_context.h"
 #include "replication/primary.h"
 #include "replication/read_server.h"
+#include "replication/repair_retrier.h"
 #include "replication/restart_check.h"
 #include "replication/reverter.h"
 #include "replication/version_source.h"
@@ -30,6 +31,7 @@ struct ReplicaStatus {
   bool needs_origin = false;
   uint64_t revert_grant = 0;
   BlockNumber revert_cursor = 0;
+  RepairStatus repair;
 
   bool operator==(const ReplicaStatus&) const = default;
 };
@@ -96,6 +98,7 @@ class Replica {
   void update_gap_filler();
   void update_base_copier();
   void update_reverter();
+  void update_repair_retrier();
   void update_status();
 
   MemberContext context_;
@@ -109,6 +112,7 @@ class Replica {
   std::unique_ptr<GapFiller> gap_filler_;
   std::unique_ptr<BaseCopier> base_copier_;
   std::unique_ptr<Reverter> reverter_;
+  std::unique_ptr<RepairRetrier> repair_retrier_;
   Timer fill_delay_timer_{context_.node.runtime.loop};
   Term durable_term_;
   ReplicaStatus status_;

@@ -14,11 +14,23 @@ size_t estimate_entry_bytes(const LogEntry& entry) {
   return sizeof(entry) + (mutation != nullptr ? mutation->data.size() : 0);
 }
 
+std::vector<BlockVersion> list_uncorrectable_versions(const Mutation& mutation, LogIndex index) {
+  std::vector<BlockVersion> versions;
+  for (uint32_t offset = 0; offset < mutation.blocks.count; ++offset) {
+    if (mutation.is_uncorrectable(offset)) {
+      versions.push_back({{mutation.blocks.first + offset, 1}, index});
+    }
+  }
+  return versions;
+}
+
 }  // namespace
 
-ReplicaLog::ReplicaLog(NodeContext& node, StoredReplica& stored, Callback<> on_durable)
+ReplicaLog::ReplicaLog(NodeContext& node, StoredReplica& stored, UnrepairedBlocks& unrepaired,
+                       Callback<> on_durable)
     : node_(node),
       stored_(stored),
+      unrepaired_(unrepaired),
       on_durable_(std::move(on_durable)),
       commit_index_(get_applied_index()),
       durable_index_(get_applied_index() + stored.get_log_tail().size()) {
@@ -161,6 +173,10 @@ void ReplicaLog::apply_entries() {
   while (get_applied_index() < std::min(commit_index_, durable_index_)) {
     if (cache_.empty()) {
       base_term_ = get_applied_state().head.position.term;
+    }
+    if (const Mutation* mutation = stored_.get_log_tail().front().get_mutation();
+        mutation != nullptr && mutation->uncorrectable_mask != 0) {
+      unrepaired_.add_versions(list_uncorrectable_versions(*mutation, get_applied_index() + 1));
     }
     cache_.push_back(stored_.apply_next_entry());
     node_.log_cache_used_bytes += estimate_entry_bytes(cache_.back());

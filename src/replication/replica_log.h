@@ -5,6 +5,7 @@
 #include <span>
 
 #include "replication/node_context.h"
+#include "replication/unrepaired_blocks.h"
 
 namespace steadydisk {
 
@@ -15,7 +16,8 @@ namespace steadydisk {
 class ReplicaLog {
  public:
   // `on_durable` runs, from the event loop, after the durable index has advanced.
-  ReplicaLog(NodeContext& node, StoredReplica& stored, Callback<> on_durable);
+  ReplicaLog(NodeContext& node, StoredReplica& stored, UnrepairedBlocks& unrepaired,
+             Callback<> on_durable);
   ~ReplicaLog();
 
   // The state after the last entry, committed or not.
@@ -65,6 +67,7 @@ class ReplicaLog {
 
   NodeContext& node_;
   StoredReplica& stored_;
+  UnrepairedBlocks& unrepaired_;
   Callback<> on_durable_;
   GroupHead head_;
   LogIndex membership_index_ = 0;  // Of the last membership entry in the tail, or lower.

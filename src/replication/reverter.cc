@@ -14,6 +14,17 @@ constexpr Duration kRetryDelay = 20ms;
 constexpr size_t kMaxMutationsPerStep = 16;
 constexpr size_t kScanCostBytes = 32 << 10;
 
+// The unverified bytes may belong to another volume, so they are erased.
+void mark_uncorrectable(Mutation& mutation, std::span<const BlockVersion> corrupt_versions) {
+  for (const BlockVersion& version : corrupt_versions) {
+    const uint32_t offset = version.blocks.first - mutation.blocks.first;
+    const auto bytes = mutation.data.get_bytes().subspan(size_t{offset} * kBlockSize, kBlockSize);
+    std::ranges::fill(bytes, std::byte{0});
+    mutation.checksums[offset] = compute_checksum(bytes);
+    mutation.uncorrectable_mask |= uint32_t{1} << offset;
+  }
+}
+
 }  // namespace
 
 Reverter::Reverter(MemberContext& context, BlockRepairer& repairer,
@@ -135,9 +146,10 @@ void Reverter::read_mutation_data(LogIndex snapshot_index, std::unique_ptr<Permi
         mutation.blocks, snapshot_index,
         lifetime_.bind([this, &mutation, shared_permit](BlockData blocks) {
           repairer_.repair_versions(blocks.corrupt_versions);
-          has_read_failed_ |= !blocks.corrupt_versions.empty();
+          has_read_failed_ |= !context_.unrepaired.are_all_lost(blocks.corrupt_versions);
           mutation.checksums = std::move(blocks.checksums);
           mutation.data = std::move(blocks.data);
+          mark_uncorrectable(mutation, blocks.corrupt_versions);
           if (--pending_read_count_ == 0) {
             has_read_failed_ ? retry_later() : append_mutations();
           }

@@ -22,6 +22,26 @@ void apply_mutation(const Mutation& mutation, BlockRange blocks, const Buffer& d
   }
 }
 
+bool has_uncorrectable_block(const Mutation& mutation, BlockRange blocks) {
+  const Interval overlap = get_overlap(mutation.blocks, blocks);
+  for (uint64_t block = overlap.begin; mutation.uncorrectable_mask != 0 && block < overlap.end;
+       ++block) {
+    if (mutation.is_uncorrectable(block - mutation.blocks.first)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+std::optional<LogPosition> find_lost_position(const std::optional<RestartRecord>& restart) {
+  if (!restart) {
+    return std::nullopt;
+  }
+  // The mark is cleared once the manager's record has been compared with it.
+  const bool may_be_rolled_back = restart->is_rolled_back || restart->mark != StoreMark{};
+  return may_be_rolled_back ? kUnknownPosition : restart->damaged_position;
+}
+
 }  // namespace
 
 void SalvageServer::handle_request(ChannelId channel, const ReadRequest& request) {
@@ -29,7 +49,8 @@ void SalvageServer::handle_request(ChannelId channel, const ReadRequest& request
                   .member_id = context_.self.id,
                   .request_id = request.header.request_id,
                   .kind = request.kind,
-                  .position = context_.log.get_last_position()};
+                  .position = context_.log.get_last_position(),
+                  .lost_position = find_lost_position(context_.get_metadata().restart)};
   if (request.kind == ReadRequest::Kind::kSalvageData) {
     send_data(channel, request.blocks, std::move(reply));
     return;
@@ -85,7 +106,10 @@ void SalvageServer::send_data(ChannelId channel, BlockRange blocks, ReadReply re
       blocks, context_.log.get_applied_index(),
       lifetime_.bind([this, channel, blocks, mutations = list_unapplied_mutations(blocks),
                       reply = std::move(reply)](const BlockData& stored) mutable {
-        if (!stored.corrupt_versions.empty()) {
+        if (!stored.corrupt_versions.empty() ||
+            std::ranges::any_of(mutations, [&](const Mutation& mutation) {
+              return has_uncorrectable_block(mutation, blocks);
+            })) {
           context_.reject_request(channel, reply.request_id, Rejection::Reason::kCorrupt);
           return;
         }

@@ -50,16 +50,14 @@ void VersionSource::handle_fetch(ChannelId channel, FetchRequest&& request) {
           reply.applied_position = context_.log.get_applied_state().head.position;
         }
         if (!resolve_query(query, origin)) {
+          reply.is_missing = true;
           context_.node.transport.send_reply(channel, reply);
           return;
         }
         read_step(std::move(query), std::move(permit),
                   [this, channel, arrival_time, origin,
                    reply = std::move(reply)](VersionData versions) mutable {
-                    if (versions.corrupt_versions.empty()) {
-                      reply.batch = origin ? make_base_batch(versions.batch, origin->snapshot_epoch)
-                                           : std::move(versions.batch);
-                    }
+                    fill_reply(std::move(versions), origin, reply);
                     reply.service_time_us =
                         static_cast<uint32_t>((context_.node.get_time() - arrival_time) / 1us);
                     reply.device_delay_us = context_.node.get_device_delay_us();
@@ -96,19 +94,39 @@ bool VersionSource::resolve_query(VersionQuery& query,
          (!query.indexes.contains(kBaseIndex) || query.end_block <= get_base_end(context_));
 }
 
-std::optional<VersionBatch> VersionSource::make_base_batch(const VersionBatch& batch,
-                                                           SnapshotEpoch epoch) const {
-  const std::optional<LogIndex> index = context_.log.get_applied_state().find_snapshot(epoch);
-  if (!index) {
-    return std::nullopt;
+void VersionSource::fill_reply(VersionData versions, const std::optional<OriginFetch>& origin,
+                               FetchReply& reply) const {
+  if (origin) {
+    const std::optional<LogIndex> index =
+        context_.log.get_applied_state().find_snapshot(origin->snapshot_epoch);
+    if (!index) {
+      return;
+    }
+    versions.batch = make_base_batch(versions.batch, *index);
+    std::erase_if(versions.corrupt_versions,
+                  [&](const BlockVersion& version) { return !is_in_snapshot(version, *index); });
   }
+  reply.batch = std::move(versions.batch);
+  reply.are_all_lost = context_.unrepaired.are_all_lost(versions.corrupt_versions);
+  for (const BlockVersion& version : versions.corrupt_versions) {
+    reply.corrupt_versions.push_back(
+        {version.blocks, origin ? kBaseIndex : version.index, false, version.checksum});
+  }
+}
+
+bool VersionSource::is_in_snapshot(const BlockVersion& version, LogIndex snapshot_index) const {
+  return context_.stored.get_oldest_version_index(version.blocks, snapshot_index) == version.index;
+}
+
+VersionBatch VersionSource::make_base_batch(const VersionBatch& batch,
+                                            LogIndex snapshot_index) const {
   VersionBatch base{.next = batch.next};
   size_t offset = 0;
   for (const BlockVersion& version : batch.versions) {
     if (version.is_tombstone) {
       continue;
     }
-    if (context_.stored.get_oldest_version_index(version.blocks, *index) == version.index) {
+    if (is_in_snapshot(version, snapshot_index)) {
       std::memmove(batch.data.data() + base.versions.size() * kBlockSize,
                    batch.data.data() + offset, kBlockSize);
       base.versions.push_back({version.blocks, kBaseIndex, false, version.checksum});

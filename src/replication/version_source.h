@@ -24,9 +24,12 @@ class VersionSource {
   // member lacks a version that the query could match.
   bool resolve_query(VersionQuery& query, const std::optional<OriginFetch>& origin) const;
   bool holds_indexes(const IntervalSet& indexes) const;
-  // Keeps the versions that the snapshot resolves to, as base versions. None if it was deleted.
+  void fill_reply(VersionData versions, const std::optional<OriginFetch>& origin,
+                  FetchReply& reply) const;
+  bool is_in_snapshot(const BlockVersion& version, LogIndex snapshot_index) const;
+  // Keeps the versions that the snapshot resolves to, as base versions.
   // It rearranges the bytes of `batch.data`, which the result shares.
-  std::optional<VersionBatch> make_base_batch(const VersionBatch& batch, SnapshotEpoch epoch) const;
+  VersionBatch make_base_batch(const VersionBatch& batch, LogIndex snapshot_index) const;
   // Starts the repair of the corrupt versions that it finds.
   void read_step(VersionQuery query, std::unique_ptr<BackgroundScheduler::Permit> permit,
                  Callback<VersionData> on_done);

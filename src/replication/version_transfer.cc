@@ -63,39 +63,57 @@ void VersionTransfer::handle_reply(FetchReply& reply) {
   }
   window_slot_.reset();
   context_.log.learn_commit(reply.applied_position);
-  if (!reply.batch || !is_expected_batch(*reply.batch)) {
+  const bool is_corrupt = !reply.corrupt_versions.empty();
+  if (step_.is_repair && (is_corrupt || reply.is_missing)) {
+    finish_step(Outcome{.is_corrupt = is_corrupt, .is_missing = reply.is_missing});
+    return;
+  }
+  if (!is_expected_reply(reply) ||
+      (is_corrupt && !step_.accepts_placeholders && !reply.are_all_lost)) {
     count_rare_path<"replication.fetch_refused">();
     finish_step(std::nullopt);
     return;
   }
   const Outcome outcome{reply.batch->next, reply.applied_position.index, reply.batch->data.size()};
+  UnrepairedBlocks::Pin pin;
+  if (is_corrupt) {
+    count_rare_path<"replication.placeholder_stored">();
+    pin = context_.unrepaired.add_versions(reply.corrupt_versions);
+    reply.batch->append_placeholders(reply.corrupt_versions);
+  }
   if (reply.batch->versions.empty()) {
     finish_step(outcome);
   } else {
-    merge_batch(std::move(*reply.batch), outcome);
+    merge_batch(std::move(*reply.batch), outcome, std::move(pin));
   }
 }
 
-bool VersionTransfer::is_expected_batch(const VersionBatch& batch) const {
-  return batch.next > step_.query.start && batch.is_valid() &&
-         std::ranges::all_of(batch.versions, [&](const BlockVersion& version) {
-           return step_.query.indexes.contains(version.index);
+bool VersionTransfer::is_expected_reply(const FetchReply& reply) const {
+  const auto is_queried = [&](const BlockVersion& version) {
+    return step_.query.indexes.contains(version.index);
+  };
+  return reply.batch && reply.batch->next > step_.query.start && reply.batch->is_valid() &&
+         std::ranges::all_of(reply.batch->versions, is_queried) &&
+         reply.corrupt_versions.size() <= kMaxTransferBlocks &&
+         std::ranges::all_of(reply.corrupt_versions, [&](const BlockVersion& version) {
+           return is_queried(version) && !version.is_tombstone && version.blocks.is_valid(1);
          });
 }
 
-void VersionTransfer::merge_batch(VersionBatch batch, Outcome outcome) {
+void VersionTransfer::merge_batch(VersionBatch batch, Outcome outcome, UnrepairedBlocks::Pin pin) {
   // One operation for the data, and one for its journal record.
   const size_t cost_bytes = batch.data.size() + 2 * BackgroundScheduler::kOperationCostBytes;
   context_.node.scheduler.submit_step(
       step_.work_class, cost_bytes,
-      lifetime_.bind([this, batch = std::move(batch),
+      lifetime_.bind([this, batch = std::move(batch), pin = std::move(pin),
                       outcome](std::unique_ptr<BackgroundScheduler::Permit> permit) mutable {
         permit->set_data_bytes(batch.data.size());
         context_.stored.merge_versions(
             std::move(batch), step_.is_repair,
-            lifetime_.bind([this, outcome, permit = std::move(permit)](const Result<>& result) {
-              finish_step(result ? std::optional(outcome) : std::nullopt);
-            }));
+            lifetime_.bind(
+                [this, outcome, pin, permit = std::move(permit)](const Result<>& result) {
+                  finish_step(result ? std::optional(outcome) : std::nullopt);
+                }));
       }));
 }
 

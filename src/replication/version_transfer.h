@@ -15,6 +15,9 @@ class VersionTransfer {
     VersionQuery query;
     WorkClass work_class = WorkClass::kRebuild;
     bool is_repair = false;
+    // Stores a placeholder for each version that is corrupt at the source. Otherwise such a step
+    // fails, unless the source reports them all as lost.
+    bool accepts_placeholders = false;
     Duration timeout{};  // For the wait in the source's FetchWindow, and again for the reply.
     // If set, `source` is a member of this group, of whose snapshot the member is a clone.
     GroupId origin_group_id = 0;
@@ -24,6 +27,9 @@ class VersionTransfer {
     VersionCursor next;
     LogIndex source_applied_index = 0;
     size_t data_bytes = 0;
+    // Only for a repair, which has then stored nothing.
+    bool is_corrupt = false;
+    bool is_missing = false;  // The source does not hold the index.
   };
 
   explicit VersionTransfer(MemberContext& context)
@@ -39,8 +45,8 @@ class VersionTransfer {
   void start_timeout(Duration timeout);
   void send_fetch();
   FetchWindow& get_window() const;
-  bool is_expected_batch(const VersionBatch& batch) const;
-  void merge_batch(VersionBatch batch, Outcome outcome);
+  bool is_expected_reply(const FetchReply& reply) const;
+  void merge_batch(VersionBatch batch, Outcome outcome, UnrepairedBlocks::Pin pin);
   void finish_step(std::optional<Outcome> outcome);
 
   MemberContext& context_;

@@ -25,23 +25,23 @@ IntervalSet subtract_blocks(IntervalSet blocks, const IntervalSet& other) {
 
 }  // namespace
 
-bool GroupSalvager::probe_member(Member member) {
+Result<LogPosition> GroupSalvager::probe_member(Member member) {
   const auto replies = reader_.read_ranges(group_id_, member, Kind::kSalvageAllocation,
                                            std::array{BlockRange{0, 1}});
   if (!replies) {
-    return false;
+    return tl::unexpected(replies.error());
   }
-  if (const LogPosition position = replies->front().value_or(ReadReply{}).position;
-      position.index > 0) {
-    sources_.push_back({member, position});
+  const ReadReply reply = replies->front().value_or(ReadReply{});
+  if (reply.position.index > 0) {
+    sources_.push_back({member, reply.position});
     std::ranges::stable_sort(sources_, std::greater(), &Source::last_position);
   }
-  return true;
+  return reply.lost_position.value_or(LogPosition{});
 }
 
 Result<IntervalSet> GroupSalvager::salvage_extent(BlockRange extent, Sink sink) {
-  IntervalSet missing{{extent.first, extent.get_end()}};  // No source has had a sure version.
-  IntervalSet filled;                                     // Of those, given an unsure version.
+  IntervalSet missing{{extent.first, extent.get_end()}};  // No source has had the current version.
+  IntervalSet filled;  // Of those, given a possibly stale version.
   IntervalSet uncertain = missing;
   for (const auto& [member, last_position] : sources_) {
     if (missing.empty()) {

@@ -20,8 +20,9 @@ class GroupSalvager {
 
   GroupSalvager(MemberReader& reader, GroupId group_id) : reader_(reader), group_id_(group_id) {}
 
-  // Returns false if `member` does not answer. A member that holds nothing yet is no source.
-  bool probe_member(Member member);
+  // Returns the position up to which `member` may have lost acknowledged entries, which is zero if
+  // it has lost none. Fails if it does not answer. A member that holds nothing yet is no source.
+  Result<LogPosition> probe_member(Member member);
   // Descending by last_position.
   const std::vector<Source>& get_sources() const { return sources_; }
 

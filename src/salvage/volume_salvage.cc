@@ -59,21 +59,33 @@ class VolumeSalvager {
 
   void probe_members(const proto::VolumeLocation::Group& group, GroupSalvager& salvager,
                      uint64_t first_offset, uint64_t size_bytes) {
-    SalvageReport::DoubtfulGroup doubt{group.id(), first_offset, size_bytes};
+    SalvageReport::InexactGroup inexact{group.id(), first_offset, size_bytes};
     std::map<MemberId, std::string> node_names;
+    std::map<MemberId, LogPosition> lost_positions;
     for (const proto::VolumeLocation::Member& member : group.members()) {
       node_names[member.id()] = member.node_name();
       pool_.set_node_address(member.node_id(), member.address());
-      if (member.is_down() || !salvager.probe_member({member.id(), member.node_id()})) {
-        doubt.silent_nodes.push_back(member.node_name());
+      if (member.is_down() ||
+          !salvager.probe_member({member.id(), member.node_id()}).map([&](LogPosition position) {
+            lost_positions[member.id()] = position;
+          })) {
+        inexact.silent_nodes.push_back(member.node_name());
+      }
+    }
+    LogPosition best_position;
+    if (!salvager.get_sources().empty()) {
+      inexact.source_node = node_names[salvager.get_sources().front().member.id];
+      best_position = salvager.get_sources().front().last_position;
+    }
+    // A log contains every committed entry at or below its last position.
+    for (const auto& [member_id, lost_position] : lost_positions) {
+      if (lost_position > best_position) {
+        inexact.damaged_nodes.push_back(node_names[member_id]);
       }
     }
     // Any two members may have been a quorum.
-    if (doubt.silent_nodes.size() >= 2) {
-      if (!salvager.get_sources().empty()) {
-        doubt.source_node = node_names[salvager.get_sources().front().member.id];
-      }
-      report_.doubtful_groups.push_back(std::move(doubt));
+    if (inexact.silent_nodes.size() + inexact.damaged_nodes.size() >= 2) {
+      report_.inexact_groups.push_back(std::move(inexact));
     }
   }
 

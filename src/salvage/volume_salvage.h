@@ -11,19 +11,21 @@
 namespace steadydisk {
 
 struct SalvageReport {
-  // A group of which too few members answered to show that one holds every acknowledged write.
-  struct DoubtfulGroup {
+  // A group in which two members are silent or may have lost entries. They may have been the only
+  // holders of an acknowledged write.
+  struct InexactGroup {
     uint64_t group_id = 0;
     uint64_t first_offset = 0;  // It holds every eighth extent of a stripe from here.
     uint64_t size_bytes = 0;
     std::string source_node;  // Empty if no member answered.
     std::vector<std::string> silent_nodes;
+    std::vector<std::string> damaged_nodes;  // Rolled back, or with an unreadable log tail.
   };
 
-  std::vector<DoubtfulGroup> doubtful_groups;
+  std::vector<InexactGroup> inexact_groups;
   IntervalSet damaged_bytes;  // These have an old version, or zeros.
 
-  bool is_exact() const { return doubtful_groups.empty() && damaged_bytes.empty(); }
+  bool is_exact() const { return inexact_groups.empty() && damaged_bytes.empty(); }
 };
 
 // Copies a volume into the new, sparse file `path` from whichever members answer. It needs no

@@ -140,6 +140,17 @@ TEST_F(RestoreScenarioTest, EmptyEtcdStopsNoNodeOrGateway) {
   cluster.get_managers().front()->start();
   world.run_for(10s);
   EXPECT_TRUE(write_all_chunks(2));
+
+  volume.reset();
+  for (Host* host : cluster.get_hosts()) {
+    host->crash(CrashKind::kPowerLoss);
+    host->start();
+  }
+  world.run_for(10s);
+  ASSERT_TRUE(std::ranges::all_of(cluster.get_hosts(), &Host::is_running));
+  volume = open_export("v");
+  EXPECT_TRUE(verify_volume());
+  EXPECT_TRUE(write_all_chunks(3));
   restore_backup();
   EXPECT_TRUE(verify_volume());
 }

@@ -63,7 +63,7 @@ TEST_F(VolumeScenarioTest, AbortAfterAnUnreportedPromotionEndsTheSourcesClients)
   ASSERT_TRUE(write_chunk(0, 2));
 
   // The source has sent nothing since, so only its renewal can find the other writer.
-  ASSERT_TRUE(execute_request("migrate_volumes { names: 'v' action: ABORT }"));
+  ASSERT_TRUE(execute_request("migrate_volumes { names: 'v' action: ABORT force: true }"));
   for (int handle_count = 0; handle_count < 2; ++handle_count) {
     EXPECT_FALSE(write_chunk(1, 3));
     EXPECT_THAT(last_errors, ElementsAre(ErrorCode::kFenced));

@@ -8,8 +8,8 @@ namespace steadydisk {
 namespace {
 
 // Upper bounds on the fixed parts of encoded records.
-constexpr size_t kReplicaImageBytes = 296;
-constexpr size_t kEntryImageBytes = 80;
+constexpr size_t kReplicaImageBytes = 300;
+constexpr size_t kEntryImageBytes = 84;
 
 size_t get_image_bytes(const Membership& membership) {
   return sizeof(Member) *
@@ -59,7 +59,8 @@ VersionUsage ReplicaState::get_usage() const {
   usage.image_bytes += kReplicaImageBytes + get_image_bytes(applied_state_.head.membership) +
                        applied_state_.snapshots.size() * sizeof(SnapshotCut) +
                        applied_state_.term_starts.size() * sizeof(LogPosition) +
-                       get_image_bytes(metadata_.gaps) + get_image_bytes(metadata_.fill.indexes);
+                       get_image_bytes(metadata_.gaps) + get_image_bytes(metadata_.fill.indexes) +
+                       get_image_bytes(metadata_.unrepaired_blocks);
   return usage;
 }
 
@@ -136,8 +137,8 @@ bool ReplicaState::apply_change(change::ApplyEntry& /*change*/, Effects& effects
     }
     for (uint32_t block = 0; block < slots.size(); ++block) {
       insert_versions({mutation->blocks.first + block, 1},
-                      {entry.position.index, slots[block], mutation->checksums[block]}, false,
-                      effects);
+                      {entry.position.index, slots[block], mutation->get_version_checksum(block)},
+                      false, effects);
     }
   }
   tail_usage_.replace_part(get_entry_usage(entry, slots), {});

@@ -149,12 +149,15 @@ struct ReadReply {
   std::optional<BlockChanges> changes;  // For a change query.
   // In a clone, the blocks to read from the origin. The other fields show them as holes.
   IntervalSet uncopied_blocks;
+  // Salvage only: the member may have acknowledged entries up to here, and lost them.
+  std::optional<LogPosition> lost_position;
   // kData only. Both are empty if every block reads as zero.
   ChecksumList checksums;
   Buffer data;
 
   STEADYDISK_FIELDS(group_id, member_id, request_id, kind, position, snapshot_epoch,
-                    device_delay_us, allocated_blocks, changes, uncopied_blocks, checksums, data)
+                    device_delay_us, allocated_blocks, changes, uncopied_blocks, lost_position,
+                    checksums, data)
 };
 
 // The negative answer to a CommitRequest or ReadRequest. A rejected operation can still commit,

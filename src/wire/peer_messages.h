@@ -146,10 +146,14 @@ struct FetchReply {
   LogPosition applied_position;
   uint32_t service_time_us = 0;  // From the request's arrival until a batch was sent.
   uint32_t device_delay_us = 0;
-  // Absent if the source does not hold every queried index, or its copy is damaged.
+  // Absent if the source is busy or `is_missing`. It omits the corrupt versions.
   std::optional<VersionBatch> batch;
+  bool is_missing = false;  // The source does not hold every queried index.
+  std::vector<BlockVersion> corrupt_versions;
+  bool are_all_lost = false;  // No member that still exists holds a corrupt version intact.
 
-  STEADYDISK_FIELDS(header, nonce, applied_position, service_time_us, device_delay_us, batch)
+  STEADYDISK_FIELDS(header, nonce, applied_position, service_time_us, device_delay_us, batch,
+                    is_missing, corrupt_versions, are_all_lost)
 };
 
 // Sent to a peer on connecting and on every change.

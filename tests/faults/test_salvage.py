@@ -35,7 +35,7 @@ def filled_cluster(make_cluster):
 def salvage_disk(cluster):
     """Returns the report and the image."""
     path = cluster.directory / "salvaged.raw"
-    report = cluster.query_json("volume", "salvage", "disk", "--output", path)
+    report = cluster.query_json("volume", "salvage", "disk", "--output", path, "--allow-inexact")
     return report, path.read_bytes()
 
 
@@ -53,8 +53,8 @@ def test_one_copy_restores_the_volume_on_new_disks(filled_cluster):
     report, image = salvage_disk(cluster)
     assert list_wrong_offsets(image, make_image(2)) == []
     assert not report["is_exact"] and report["damaged_ranges"] == []
-    assert {group["source_node"] for group in report["doubtful_groups"]} == {"node-0"}
-    assert sum(group["size_bytes"] for group in report["doubtful_groups"]) == VOLUME_BYTES
+    assert {group["source_node"] for group in report["inexact_groups"]} == {"node-0"}
+    assert sum(group["size_bytes"] for group in report["inexact_groups"]) == VOLUME_BYTES
 
     for name in ("node-1", "node-2"):
         run_program("rm", "-r", cluster.directory / name)
@@ -101,7 +101,34 @@ def test_second_copy_replaces_corrupt_blocks(filled_cluster):
     corrupt_data_blocks(cluster.directory / "node-0/store.data", 50, random.Random(1))
     report, image = salvage_disk(cluster)
     assert list_wrong_offsets(image, make_image(1)) == []
-    assert report["doubtful_groups"] == []
+    assert report["inexact_groups"] == []
+
+
+def test_rolled_back_disks_give_an_inexact_image_and_exit_code_1(filled_cluster):
+    cluster = filled_cluster
+    names = ("node-0", "node-1", "node-2")
+    cluster.kill_processes(*names)
+    for name in names:
+        run_program("cp", "--sparse=always", cluster.directory / name / "store.data",
+                    cluster.directory / f"{name}.old")
+        cluster.start_process(name)
+    cluster.wait_until_healthy()
+    cluster.write_export("disk", make_image(2))
+    cluster.kill_processes(*names)
+    for name in names:
+        (cluster.directory / f"{name}.old").replace(cluster.directory / name / "store.data")
+        cluster.start_process(name)
+    wait_until(lambda: all(cluster.get_node_state(name) == "up" for name in names), "all are up")
+
+    path = cluster.directory / "first.raw"
+    result = cluster.run_command("volume", "salvage", "disk", "--output", path, check=False)
+    assert "every acknowledged write" not in result.stdout
+    assert result.returncode == 1 and "--allow-inexact" in result.stderr
+    assert list_wrong_offsets(path.read_bytes(), make_image(1)) == []
+    report, _ = salvage_disk(cluster)
+    assert not report["is_exact"]
+    assert [sorted(group["damaged_nodes"]) for group in report["inexact_groups"]] == [
+        list(names)] * 8
 
 
 def test_no_copy_is_reported_and_no_file_is_overwritten(filled_cluster):

@@ -40,9 +40,10 @@ void fill_assignment(const ClusterState& state, const VolumeState& volume,
                    count_origin_groups(state, volume), *assignment.mutable_origin_groups());
   }
   for (const auto& [name, snapshot] : volume.snapshots) {
-    if (snapshot.is_ready() &&
-        (is_attached || std::ranges::count(snapshot.gateways(), gateway_name) > 0)) {
+    const bool is_snapshot_attached = std::ranges::count(snapshot.gateways(), gateway_name) > 0;
+    if (snapshot.is_ready() && (is_attached || is_snapshot_attached)) {
       add_snapshot_export(snapshot, assignment);
+      assignment.mutable_snapshots()->rbegin()->set_is_attached(is_snapshot_attached);
     }
   }
 }
@@ -103,7 +104,6 @@ Result<Admission> GatewayRegistry::register_gateway(ConnectionId id,
   gateway.presence = {id, request.session_id(), context_.get_time()};
   gateway.is_down = false;
   gateway.heartbeat.Clear();
-  gateway.release_replies.clear();
 
   proto::FromManager message;
   message.mutable_gateway_registered()->set_cluster_id(state.get_cluster_id());
@@ -153,8 +153,8 @@ void GatewayRegistry::record_attachment_progress(GatewayState& gateway) {
 
 void GatewayRegistry::handle_release_reply(ConnectionId id, const proto::ReleaseReply& reply) {
   GatewayState* gateway = find_gateway(id);
-  if (gateway != nullptr && gateway->volume_ids.contains(reply.volume_id())) {
-    gateway->release_replies[reply.volume_id()] = reply;
+  if (gateway != nullptr && gateway->releases.contains(reply.volume_id())) {
+    gateway->releases[reply.volume_id()].last_reply = reply;
   }
 }
 
@@ -191,6 +191,7 @@ void GatewayRegistry::send_update(GatewayState& gateway, bool is_full) {
       proto::VolumeAssignment& assignment = *update.add_volumes();
       const VolumeState& volume = context_.state.get_volume(id);
       fill_assignment(context_.state, volume, gateway.name, assignment);
+      assignment.set_is_release_pending(gateway.releases.contains(id));
       if (volume.record.is_renewal_pending() && volume.record.gateway() == gateway.name) {
         gateway.renewal_revisions[id] = gateway.sent_revision;
       }

@@ -109,7 +109,7 @@ Result<> NodeRegistry::validate_host_change(const NodeState& node, const std::st
     for (const proto::MemberRecord& voter : context_.state.find_group(group_id)->record.voters()) {
       const NodeState& peer = context_.state.get_node(voter.node_id());
       if (peer.record.host() == host) {
-        return make_error(ErrorCode::kFailedPrecondition,
+        return make_error(ErrorCode::kInvalidArgument,
                           "node '{}' cannot move from host '{}' to host '{}', where node '{}' "
                           "holds another copy of group_id={}",
                           node.record.name(), node.record.host(), host, peer.record.name(),

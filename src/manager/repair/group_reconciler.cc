@@ -6,6 +6,7 @@
 #include "base/rare_path.h"
 #include "manager/state/attachment_state.h"
 #include "manager/state/inherited_snapshots.h"
+#include "manager/state/unrepaired_groups.h"
 #include "manager/state/volume_copy.h"
 
 namespace steadydisk {
@@ -154,9 +155,12 @@ void GroupReconciler::reconcile_group(GroupEntry& group) {
     start_commit(group, GroupEntry::kBarrier, group.commits[GroupEntry::kBarrier].requested + 1,
                  Barrier{});
   }
-  if (health.is_complete()) {
+  if (is_repair_pending(health)) {
+    answer_repair_reports(group, health);
+  } else if (health.is_complete()) {
     delete_retired_members(group);
-    if (health.has_primary()) {
+    // Status examines only unsettled groups.
+    if (health.has_primary() && !has_unrepaired_versions(health)) {
       state_.mark_group_settled(group);
     }
   }
@@ -302,6 +306,27 @@ void GroupReconciler::announce_lost_members(const GroupEntry& group) {
   for (const MemberId lost_id : lost_ids) {
     for (const Member survivor : survivors) {
       nodes_.announce_loss(survivor, lost_id);
+    }
+  }
+}
+
+// A group's log still lists its retired members after they have been deleted.
+void GroupReconciler::answer_repair_reports(const GroupEntry& group, const GroupHealth& health) {
+  std::vector<MemberId> existing_ids;
+  for (const auto* members : {&group.record.voters(), &group.record.retired()}) {
+    for (const proto::MemberRecord& member : *members) {
+      if (assess_member(state_, group.record, member).condition != MemberCondition::kLost) {
+        existing_ids.push_back(member.id());
+      }
+    }
+  }
+  for (int index = 0; index < group.record.voters_size(); ++index) {
+    if (const proto::ReplicaReport* report = health.voters[index].report) {
+      for (const MemberId member_id : report->repair().awaited_member_ids()) {
+        if (std::ranges::count(existing_ids, member_id) == 0) {
+          nodes_.announce_loss(make_member(group.record.voters(index)), member_id);
+        }
+      }
     }
   }
 }

@@ -31,6 +31,7 @@ class GroupReconciler {
   void commit_volume_operations(GroupEntry& group);
   void advance_copy(GroupEntry& group, const GroupHealth& health);
   void announce_lost_members(const GroupEntry& group);
+  void answer_repair_reports(const GroupEntry& group, const GroupHealth& health);
   void delete_retired_members(GroupEntry& group);
   void start_commit(GroupEntry& group, GroupEntry::CommitKind kind, uint64_t number,
                     Operation operation);

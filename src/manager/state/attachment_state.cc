@@ -57,7 +57,6 @@ void revoke_attachment(ClusterState& state, VolumeState& volume) {
   if (is_migrating(volume)) {
     abort_migration(state, volume);
   }
-  state.find_gateway(volume.record.gateway())->release_replies.erase(volume.record.id());
   volume.record.clear_gateway();
   volume.record.set_grant(volume.record.grant() + 1);
   request_fence(state, volume);
@@ -90,9 +89,12 @@ void start_migration(ClusterState& state, VolumeState& volume, const std::string
 }
 
 // A fence by the manager would end the source's attachment too, so the source fences the standby.
-void abort_migration(ClusterState& state, VolumeState& volume) {
+void abort_migration(ClusterState& state, VolumeState& volume, bool is_requested) {
   count_rare_path<"manager.migration_aborted">();
   for (VolumeState* peer : reserve_attached_peers(state, volume)) {
+    if (is_requested) {
+      peer->record.set_abort_grant(get_standby_grant(*peer) + 1);
+    }
     start_renewal(state, *peer);
   }
 }

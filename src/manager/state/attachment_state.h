@@ -30,7 +30,8 @@ void finish_renewal(ClusterState& state, VolumeState& volume);
 
 // These apply to all attached volumes of the volume's consistency group, in one transaction.
 void start_migration(ClusterState& state, VolumeState& volume, const std::string& gateway_name);
-void abort_migration(ClusterState& state, VolumeState& volume);
+// `is_requested` records that `migrate --abort` is the cause, so that repeating it succeeds.
+void abort_migration(ClusterState& state, VolumeState& volume, bool is_requested = false);
 void finish_migration(ClusterState& state, VolumeState& volume);
 
 // Call once every group of the target size has started.

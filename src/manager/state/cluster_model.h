@@ -79,6 +79,12 @@ struct NodeState {
   }
 };
 
+// Exists while a ReleaseQuery does.
+struct PendingRelease {
+  int query_count = 0;
+  proto::ReleaseReply last_reply;
+};
+
 struct GatewayState {
   std::string name;
   Presence presence;
@@ -87,7 +93,8 @@ struct GatewayState {
   absl::btree_set<VolumeId> dirty_volume_ids;
   uint64_t sent_revision = 0;
   proto::GatewayHeartbeat heartbeat;
-  absl::btree_map<VolumeId, proto::ReleaseReply> release_replies;
+  absl::btree_map<VolumeId, PendingRelease> releases;
+  uint64_t last_release_request_id = 0;
   // The update that announced each renewal which is still pending.
   absl::btree_map<VolumeId, uint64_t> renewal_revisions;
   bool is_removed = false;  // It has no record, and is listed again once it registers.

@@ -5,6 +5,7 @@
 #include "group/layout.h"
 #include "group/space_level.h"
 #include "manager/state/names.h"
+#include "manager/state/unrepaired_groups.h"
 #include "manager/state/volume_guards.h"
 
 namespace steadydisk {
@@ -29,6 +30,11 @@ std::string describe_stalled_copy(const ClusterState& state, const GroupEntry& g
     }
     if (is_clone && node.is_down()) {
       return fmt::format("node '{}' is down", node.record.name());
+    }
+  }
+  if (const GroupEntry* source = is_clone ? find_origin_group(state, group) : &group) {
+    if (const GroupHealth health = assess_group(state, source->record); is_repair_pending(health)) {
+      return describe_unrepaired_versions(state, *source, health);
     }
   }
   return assess_group(state, group.record).may_have_quorum()

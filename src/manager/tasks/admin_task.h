@@ -41,31 +41,6 @@ class GatewayWait {
   Instant deadline_;
 };
 
-// Sends one ReleaseRequest on each connection of a gateway.
-class ReleaseQuery {
- public:
-  // Returns ReleaseReply::is_released once the gateway has answered for `grant`.
-  std::optional<bool> poll_gateway(const LeaderContext& context, GatewayState& gateway,
-                                   VolumeId volume_id, uint64_t grant) {
-    if (const std::pair question(gateway.presence.connection_id, grant);
-        std::exchange(question_, question) != question) {
-      gateway.release_replies.erase(volume_id);
-      proto::FromManager message;
-      message.mutable_release_request()->set_volume_id(volume_id);
-      message.mutable_release_request()->set_grant(grant);
-      context.send_when_durable(gateway.presence.connection_id, std::move(message));
-    }
-    const auto reply = gateway.release_replies.find(volume_id);
-    if (reply == gateway.release_replies.end() || reply->second.grant() != grant) {
-      return std::nullopt;
-    }
-    return reply->second.is_released();
-  }
-
- private:
-  std::pair<ConnectionId, uint64_t> question_;
-};
-
 // The part of an administrative request that concerns one volume, snapshot or consistency group.
 // A task changes the catalog, and is polled until the reconciler and the gateways have followed.
 // Other requests run between polls, so it holds ids and checks them again each time.

@@ -4,6 +4,8 @@
 #include "manager/state/names.h"
 #include "manager/state/volume_guards.h"
 #include "manager/tasks/listing.h"
+#include "manager/tasks/release_query.h"
+#include "manager/tasks/snapshot_protection.h"
 
 namespace steadydisk {
 namespace {
@@ -183,6 +185,9 @@ class DetachTask final : public AdminTask {
       return Result<>{};
     }
     if (export_.snapshot_id != 0) {
+      if (Result<> unused = check_snapshot_is_unused(*volume); !unused) {
+        return unused;
+      }
       detach_snapshot(*volume);
     } else if (!volume->record.gateway().empty() && volume->record.first_grant() == first_grant_) {
       if (!is_forced_) {
@@ -204,6 +209,24 @@ class DetachTask final : public AdminTask {
   }
 
  private:
+  Result<> check_snapshot_is_unused(const VolumeState& volume) const {
+    if (is_forced_ || is_snapshot_detached_) {
+      return {};
+    }
+    const proto::SnapshotRecord& snapshot = volume.snapshots.at(export_.snapshot_name);
+    for (const std::string& name : snapshot.gateways()) {
+      // The volume's own gateway continues to export it.
+      if (name != volume.record.gateway() &&
+          has_snapshot_client(*state_.find_gateway(name), snapshot)) {
+        return make_error(ErrorCode::kFailedPrecondition,
+                          "snapshot '{}' is in use on gateway '{}'; disconnect its client, or use "
+                          "--force",
+                          export_.name, name);
+      }
+    }
+    return {};
+  }
+
   void detach_snapshot(VolumeState& volume) {
     proto::SnapshotRecord snapshot = volume.snapshots.at(export_.snapshot_name);
     const std::vector<std::string> names(snapshot.gateways().begin(), snapshot.gateways().end());
@@ -220,21 +243,22 @@ class DetachTask final : public AdminTask {
     }
     GatewayState& gateway = *state_.find_gateway(volume.record.gateway());
     if (gateway.is_down || is_expired) {
-      // The gateway may still obey the request. Listing the volume again undoes that.
-      state_.publish_volume(volume);
       return make_error(ErrorCode::kUnavailable,
                         "gateway '{}' does not answer, so volume '{}' may be in use; use --force "
                         "to fence the gateway",
                         gateway.name, export_.name);
     }
-    const std::optional<bool> is_released =
-        release_query_.poll_gateway(context_, gateway, export_.volume_id, volume.record.grant());
+    if (!release_query_ || &release_query_->get_gateway() != &gateway) {
+      release_query_.emplace(context_, gateway, export_.volume_id);
+    }
+    const std::optional<bool> is_released = release_query_->poll_gateway(volume.record.grant());
     if (!is_released) {
       return std::nullopt;
     }
     if (!*is_released) {
       return make_error(ErrorCode::kFailedPrecondition,
-                        "volume '{}' is in use on gateway '{}'; disconnect its client, or use "
+                        "volume '{}' is in use on gateway '{}'; disconnect its clients and those "
+                        "of its snapshots, or use "
                         "--force",
                         export_.name, gateway.name);
     }
@@ -245,7 +269,7 @@ class DetachTask final : public AdminTask {
   bool is_forced_;
   uint64_t first_grant_;  // Of the attachment to end. A later one is not this request's concern.
   bool is_snapshot_detached_ = false;
-  ReleaseQuery release_query_;
+  std::optional<ReleaseQuery> release_query_;
   GatewayWait gateway_wait_;
 };
 

@@ -6,6 +6,7 @@
 
 #include "manager/state/group_health.h"
 #include "manager/state/names.h"
+#include "manager/state/unrepaired_groups.h"
 #include "manager/tasks/node_tasks.h"
 
 namespace steadydisk {
@@ -13,6 +14,7 @@ namespace {
 
 constexpr int kMaxGroupsPerStep = 1024;
 constexpr Duration kStepInterval = 1ms;
+constexpr size_t kMaxUnrepairedGroupCauses = 16;
 
 std::string format_name_set(const std::set<std::string>& names) {
   return format_name_list({names.begin(), names.end()});
@@ -32,6 +34,9 @@ class StatusService::StatusBuilder {
       last_group_id_ = *next++;
       const GroupEntry& group = *state_.find_group(last_group_id_);
       const GroupHealth health = assess_group(state_, group.record);
+      if (has_unrepaired_versions(health)) {
+        add_unrepaired_group(group, health);
+      }
       // Without a primary, nothing shows whether a member has missed entries.
       if (!group.volume->record.is_ready() || (health.is_complete() && health.has_primary())) {
         continue;
@@ -53,6 +58,10 @@ class StatusService::StatusBuilder {
   }
 
   void add_group_causes() {
+    if (status_.unrepaired_group_count() > 0) {
+      add_cause("{} groups have corrupt blocks that no copy has repaired",
+                status_.unrepaired_group_count());
+    }
     if (status_.unavailable_group_count() > 0) {
       add_cause("{} groups have fewer than two reachable copies, so I/O stalls on volumes {}",
                 status_.unavailable_group_count(), format_name_set(unavailable_volume_names_));
@@ -152,6 +161,16 @@ class StatusService::StatusBuilder {
   template <typename... Arguments>
   void add_cause(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
     status_.add_causes(fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+
+  void add_unrepaired_group(const GroupEntry& group, const GroupHealth& health) {
+    is_degraded_ = true;
+    status_.set_unrepaired_group_count(status_.unrepaired_group_count() + 1);
+    if (status_.unrepaired_group_count() <= kMaxUnrepairedGroupCauses) {
+      if (std::string cause = describe_unrepaired_versions(state_, group, health); !cause.empty()) {
+        status_.add_causes(std::move(cause));
+      }
+    }
   }
 
   void add_degraded_group(const GroupHealth& health, const std::string& volume_name) {

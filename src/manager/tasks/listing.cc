@@ -197,7 +197,9 @@ Result<> locate_volume(ClusterState& state, const proto::LocateVolume& request,
     proto::VolumeLocation& location = *reply.mutable_location();
     location.set_cluster_id(state.get_cluster_id());
     location.set_size_bytes(volume->record.size_bytes());
-    for (const GroupEntry& group : volume->groups) {
+    // The groups of an unfinished resize lie beyond size_bytes, and hold nothing.
+    for (size_t index = 0; index < volume->get_ready_group_count(); ++index) {
+      const GroupEntry& group = volume->groups[index];
       proto::VolumeLocation::Group& entry = *location.add_groups();
       entry.set_id(group.record.id());
       for (const auto* records : {&group.record.voters(), &group.record.retired()}) {

@@ -4,6 +4,7 @@
 
 #include "manager/state/attachment_state.h"
 #include "manager/tasks/listing.h"
+#include "manager/tasks/release_query.h"
 
 namespace steadydisk {
 namespace {
@@ -43,6 +44,7 @@ class MigrationTask final : public AdminTask {
       : AdminTask(context, volume.record.name()), volume_id_(volume.record.id()) {
     request_.set_action(request.action());
     request_.set_gateway(request.gateway());
+    request_.set_force(request.force());
   }
 
   Outcome advance_task(bool is_expired) override {
@@ -83,7 +85,8 @@ class MigrationTask final : public AdminTask {
     }
     if (!is_migrating(volume)) {
       // After a success the caller resumes the guest on the source, so that needs a real abort.
-      if (request_.action() == Request::ABORT && !volume.record.is_renewal_pending()) {
+      if (request_.action() == Request::ABORT &&
+          volume.record.abort_grant() != volume.record.grant()) {
         return make_error(ErrorCode::kFailedPrecondition,
                           "volume '{}' is not migrating; it is attached to gateway '{}'",
                           get_subject(), volume.record.gateway());
@@ -97,8 +100,9 @@ class MigrationTask final : public AdminTask {
     } else if (Outcome released = release_standby(volume, is_expired); !released || !*released) {
       return released;
     } else {
-      abort_migration(state_, volume);
+      abort_migration(state_, volume, /*is_requested=*/true);
     }
+    release_query_.reset();
     gateway_wait_.add_gateways(context_, {source_name, standby_name});
     return Result<>{};
   }
@@ -126,14 +130,22 @@ class MigrationTask final : public AdminTask {
     return Result<>{};
   }
 
-  // A standby that has written runs the guest. One that does not answer is fenced all the same.
+  // A standby that has written runs the guest, and so may one that does not answer.
   Outcome release_standby(const VolumeState& volume, bool is_expired) {
     GatewayState& standby = *state_.find_gateway(volume.record.standby_gateway());
     if (standby.is_down || is_expired) {
-      return Result<>{};
+      if (request_.force()) {
+        return Result<>{};
+      }
+      return make_error(ErrorCode::kUnavailable,
+                        "gateway '{}' does not answer, so a client may have written to volume '{}' "
+                        "through it; use --force to fence it",
+                        standby.name, get_subject());
     }
-    const std::optional<bool> is_released =
-        release_query_.poll_gateway(context_, standby, volume_id_, get_standby_grant(volume));
+    if (!release_query_ || &release_query_->get_gateway() != &standby) {
+      release_query_.emplace(context_, standby, volume_id_);
+    }
+    const std::optional<bool> is_released = release_query_->poll_gateway(get_standby_grant(volume));
     if (!is_released) {
       return std::nullopt;
     }
@@ -170,7 +182,7 @@ class MigrationTask final : public AdminTask {
   Request request_;
   bool is_changed_ = false;
   uint64_t standby_revision_ = 0;
-  ReleaseQuery release_query_;
+  std::optional<ReleaseQuery> release_query_;
   GatewayWait gateway_wait_;
 };
 

@@ -73,12 +73,40 @@ Result<> check_drain(const ClusterState& state, const Nodes& nodes) {
   return {};
 }
 
-Result<> check_removal(const NodeState& node) {
-  if (!node.group_ids.empty()) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "node '{}' still holds copies of {} groups; {}", node.record.name(),
-                      node.group_ids.size(),
-                      node.is_up() ? "drain it first" : "wait until they are rebuilt elsewhere");
+// A removed store can never return, so each of its groups must be able to recover without it.
+Result<> check_forced_removal(const ClusterState& state, const NodeState& node) {
+  for (const GroupId id : node.group_ids) {
+    const GroupEntry& group = *state.find_group(id);
+    const GroupHealth health = assess_group(state, group.record);
+    // Until the catalog's membership has committed, a retired member may still be needed to vote.
+    const auto is_current = [&](const MemberHealth& voter) {
+      return voter.report != nullptr &&
+             voter.report->membership_version() == 2 * group.record.generation();
+    };
+    if (std::ranges::count_if(health.voters, is_current) < 2 ||
+        std::ranges::none_of(health.voters, [&](const MemberHealth& voter) {
+          return is_current(voter) && voter.report->is_complete();
+        })) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "without node '{}', group {} of volume '{}' has fewer than two reachable "
+                        "copies or no complete one; salvage and delete the volume first",
+                        node.record.name(), id, group.volume->record.name());
+    }
+  }
+  return {};
+}
+
+Result<> check_removal(const ClusterState& state, const NodeState& node, bool is_forced) {
+  if (is_forced && node.is_down()) {
+    if (Result<> allowed = check_forced_removal(state, node); !allowed) {
+      return allowed;
+    }
+  } else if (!node.group_ids.empty()) {
+    return make_error(
+        ErrorCode::kFailedPrecondition, "node '{}' still holds copies of {} groups; {}",
+        node.record.name(), node.group_ids.size(),
+        node.is_up() ? "drain it first"
+                     : "wait until they are rebuilt elsewhere, or use --force if its disk is lost");
   }
   if (!node.unknown_member_ids.empty()) {
     return make_error(ErrorCode::kFailedPrecondition,
@@ -104,7 +132,7 @@ Result<> check_change(const ClusterState& state, const Nodes& nodes,
       return {};
     case proto::ChangeNodes::REMOVE:
       for (const NodeState* node : nodes) {
-        if (Result<> allowed = check_removal(*node); !allowed) {
+        if (Result<> allowed = check_removal(state, *node, request.force()); !allowed) {
           return allowed;
         }
       }
@@ -121,11 +149,14 @@ class ChangeNodeTask final : public AdminTask {
       : AdminTask(context, node.record.name()),
         node_(node),
         action_(request.action()),
+        is_forced_(request.force()),
         maintenance_seconds_(static_cast<int64_t>(request.maintenance_seconds())) {}
 
   Outcome advance_task(bool is_expired) override {
     if (action_ == proto::ChangeNodes::REMOVE) {
-      return check_removal(node_).map([&] { context_.nodes.remove_node(node_); });
+      return check_removal(state_, node_, is_forced_).map([&] {
+        context_.nodes.remove_node(node_);
+      });
     }
     if (!std::exchange(is_recorded_, true)) {
       record_mode();
@@ -157,6 +188,7 @@ class ChangeNodeTask final : public AdminTask {
 
   NodeState& node_;  // Nodes are never erased.
   Action action_;
+  bool is_forced_;
   int64_t maintenance_seconds_;
   bool is_recorded_ = false;
 };

@@ -22,18 +22,21 @@ std::string describe_reader(const LeaderContext& context, const VolumeState& vol
     return "an export or a diff";
   }
   for (const std::string& name : volume.gateway_names) {
-    const GatewayState& gateway = *context.state.find_gateway(name);
-    for (const proto::OpenSnapshot& open : gateway.heartbeat.open_snapshots()) {
-      if (gateway.is_up() && open.volume_id() == snapshot.volume_id() &&
-          open.epoch() == snapshot.epoch()) {
-        return fmt::format("an NBD client of gateway '{}'", name);
-      }
+    if (has_snapshot_client(*context.state.find_gateway(name), snapshot)) {
+      return fmt::format("an NBD client of gateway '{}'", name);
     }
   }
   return "";
 }
 
 }  // namespace
+
+bool has_snapshot_client(const GatewayState& gateway, const proto::SnapshotRecord& snapshot) {
+  return gateway.is_up() &&
+         std::ranges::any_of(gateway.heartbeat.open_snapshots(), [&](const auto& open) {
+           return open.volume_id() == snapshot.volume_id() && open.epoch() == snapshot.epoch();
+         });
+}
 
 Result<> check_snapshot_deletable(const LeaderContext& context, const VolumeState& volume,
                                   const proto::SnapshotRecord& snapshot, bool ignores_readers) {

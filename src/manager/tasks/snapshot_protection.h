@@ -4,6 +4,9 @@
 
 namespace steadydisk {
 
+// By the gateway's last heartbeat.
+bool has_snapshot_client(const GatewayState& gateway, const proto::SnapshotRecord& snapshot);
+
 // Fails with the reason if the snapshot is protected, attached, the base of an import or, unless
 // `ignores_readers`, being read. A reader whose snapshot is deleted all the same gets an error, so
 // this check may depend on clocks and heartbeats.

@@ -1,0 +1,68 @@
+#include "manager/state/unrepaired_groups.h"
+
+#include <algorithm>
+#include <set>
+
+#include "group/layout.h"
+#include "manager/state/names.h"
+
+namespace steadydisk {
+namespace {
+
+const proto::RepairReport& get_repair_report(const MemberHealth& voter) {
+  return voter.report != nullptr ? voter.report->repair() : proto::RepairReport::default_instance();
+}
+
+}  // namespace
+
+bool has_unrepaired_versions(const GroupHealth& health) {
+  return std::ranges::any_of(health.voters, [](const MemberHealth& voter) {
+    return voter.report != nullptr && voter.report->has_repair();
+  });
+}
+
+bool is_repair_pending(const GroupHealth& health) {
+  return std::ranges::any_of(health.voters, [](const MemberHealth& voter) {
+    return get_repair_report(voter).is_pending();
+  });
+}
+
+std::string describe_unrepaired_versions(const ClusterState& state, const GroupEntry& group,
+                                         const GroupHealth& health) {
+  uint32_t version_count = 0;
+  std::set<uint64_t> offsets;
+  std::set<MemberId> awaited_ids;
+  for (const MemberHealth& voter : health.voters) {
+    const proto::RepairReport& report = get_repair_report(voter);
+    version_count = std::max(version_count, report.version_count());
+    for (const BlockNumber block : report.first_blocks()) {
+      offsets.insert(get_volume_block({group.index, block}) * kBlockSize);
+    }
+    awaited_ids.insert(report.awaited_member_ids().begin(), report.awaited_member_ids().end());
+  }
+  if (version_count == 0) {
+    return "";
+  }
+  const std::string blocks =
+      fmt::format("{} blocks of volume {} or its snapshots, first at byte offsets {},",
+                  version_count, group.volume->record.name(), fmt::join(offsets, ", "));
+  if (!is_repair_pending(health)) {
+    return blocks + " have no intact copy; reads fail until they are overwritten";
+  }
+  std::vector<std::string> node_names;
+  for (const auto* members : {&group.record.voters(), &group.record.retired()}) {
+    for (const proto::MemberRecord& member : *members) {
+      if (awaited_ids.contains(member.id())) {
+        node_names.push_back(state.get_node(member.node_id()).record.name());
+      }
+    }
+  }
+  if (node_names.empty()) {
+    return blocks + " are corrupt and being repaired";
+  }
+  return fmt::format(
+      "{} are corrupt and wait for {}; start it, or use `node remove --force` if its disk is lost",
+      blocks, format_name_list(node_names));
+}
+
+}  // namespace steadydisk
