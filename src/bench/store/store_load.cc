@@ -4,6 +4,7 @@ namespace steadydisk::store_bench {
 namespace {
 
 constexpr size_t kQueueDepth = 128;
+constexpr size_t kLargeWriteQueueDepth = 32;
 
 }  // namespace
 
@@ -37,8 +38,23 @@ StoreLoad::StoreLoad(UringEventLoop& loop, StoreTarget& target, StoreShape shape
 void StoreLoad::fill_replicas() {
   run_requests([this, unit = Unit{}]() mutable {
     while (in_flight_count_ < kQueueDepth && unit.replica_index < shape_.replica_count) {
-      start_write(unit, loop_.get_time());
+      start_write(unit, 1, loop_.get_time());
       if (++unit.number == shape_.unit_count) {
+        unit = {unit.replica_index + 1, 0};
+      }
+    }
+  });
+}
+
+LoadResult StoreLoad::overwrite_replicas(uint32_t first_replica_index, uint32_t replica_count) {
+  return run_requests([=, this, unit = Unit{first_replica_index, 0}]() mutable {
+    while (in_flight_count_ < kLargeWriteQueueDepth &&
+           unit.replica_index < first_replica_index + replica_count) {
+      const uint32_t unit_count =
+          std::min(kMaxTransferBlocks / kBlocksPerUnit, shape_.unit_count - unit.number);
+      start_write(unit, unit_count, loop_.get_time());
+      unit.number += unit_count;
+      if (unit.number == shape_.unit_count) {
         unit = {unit.replica_index + 1, 0};
       }
     }
@@ -90,20 +106,23 @@ void StoreLoad::start_random_request(double write_fraction, Instant start_time) 
   if (!random_.draw_chance(bench::kHotRequestFraction)) {
     unit.number += 1 + random_.draw_below(kUnitsPerHotUnit - 1);
   }
-  random_.draw_chance(write_fraction) ? start_write(unit, start_time)
+  random_.draw_chance(write_fraction) ? start_write(unit, 1, start_time)
                                       : start_read(unit, start_time);
 }
 
-void StoreLoad::start_write(Unit unit, Instant start_time) {
+void StoreLoad::start_write(Unit first_unit, uint32_t unit_count, Instant start_time) {
   ++in_flight_count_;
-  const uint64_t stamp = ++write_count_;
-  Mutation mutation{
-      .kind = Mutation::Kind::kWrite, .blocks = unit.get_blocks(), .data = make_data(stamp)};
+  const uint64_t first_stamp = write_count_ + 1;
+  write_count_ += unit_count;
+  Mutation mutation{.kind = Mutation::Kind::kWrite,
+                    .blocks = {first_unit.get_blocks().first, unit_count * kBlocksPerUnit},
+                    .data = make_data(first_stamp, unit_count)};
   mutation.checksums =
       shape_.has_constant_data ? constant_checksums_ : compute_block_checksums(mutation.data);
-  target_.commit_operation(unit.replica_index, std::move(mutation), [=, this] {
+  target_.commit_operation(first_unit.replica_index, std::move(mutation), [=, this] {
     if (!shape_.has_constant_data) {
-      stamps_[unit.replica_index][unit.number] = stamp;
+      const auto stamps = stamps_[first_unit.replica_index].begin() + first_unit.number;
+      std::iota(stamps, stamps + unit_count, first_stamp);
     }
     finish_request(result_.writes, start_time);
   });
@@ -129,13 +148,14 @@ void StoreLoad::finish_request(LatencyHistogram& latencies, Instant start_time) 
   }
 }
 
-Buffer StoreLoad::make_data(uint64_t stamp) const {
+Buffer StoreLoad::make_data(uint64_t first_stamp, uint32_t unit_count) const {
   if (shape_.has_constant_data) {
     return constant_data_;
   }
-  Buffer data = Buffer::allocate(kUnitBytes);
+  constexpr size_t kWordsPerUnit = kUnitBytes / sizeof(uint64_t);
+  Buffer data = Buffer::allocate(size_t{unit_count} * kUnitBytes);
   auto* const words = reinterpret_cast<uint64_t*>(data.data());
-  std::iota(words, words + kUnitBytes / sizeof(uint64_t), stamp << 16);
+  std::iota(words, words + unit_count * kWordsPerUnit, first_stamp * kWordsPerUnit);
   return data;
 }
 

@@ -25,7 +25,7 @@ inline constexpr std::byte kConstantDataByte{0x5a};
 struct StoreShape {
   uint32_t replica_count = 0;
   uint32_t unit_count = 0;  // Of each replica.
-  // Every block is all kConstantDataByte, so the device need not keep it.
+  // Every block is all kConstantDataByte, so the device need not keep it. Writes are of one unit.
   bool has_constant_data = false;
 };
 
@@ -46,6 +46,9 @@ class StoreLoad {
 
   // Writes every unit once, in order.
   void fill_replicas();
+  // Overwrites `replica_count` replicas from `first_replica_index` on, in order, with entries of
+  // the largest size.
+  LoadResult overwrite_replicas(uint32_t first_replica_index, uint32_t replica_count);
   // Poisson arrivals, with latency from the intended start.
   LoadResult run_open_loop(double requests_per_second, Duration duration);
   // Each completion starts the next request, while `should_continue` returns true.
@@ -63,10 +66,10 @@ class StoreLoad {
 
   LoadResult run_requests(Callback<> start_due_requests);
   void start_random_request(double write_fraction, Instant start_time);
-  void start_write(Unit unit, Instant start_time);
+  void start_write(Unit first_unit, uint32_t unit_count, Instant start_time);
   void start_read(Unit unit, Instant start_time);
   void finish_request(LatencyHistogram& latencies, Instant start_time);
-  Buffer make_data(uint64_t stamp) const;
+  Buffer make_data(uint64_t first_stamp, uint32_t unit_count = 1) const;
 
   UringEventLoop& loop_;
   StoreTarget& target_;

@@ -89,6 +89,19 @@ void run_traffic_scenario(const StoreBenchmarkOptions& options, const AgingOptio
   fmt::print("closed loop: iops={:.0f} resident_mib={}\n{}",
              (peak.writes.get_count() + peak.reads.get_count()) / to_seconds(peak.duration),
              read_resident_bytes() >> 20, format_device_traffic(counters, peak));
+
+  // The first replicas get the long free runs, and the others mostly what those have freed.
+  constexpr uint32_t kFirstReplicaCount = 2;
+  for (const auto& [name, first_index, count] :
+       {std::tuple{"first replicas", 0U, kFirstReplicaCount},
+        {"other replicas", kFirstReplicaCount, kReplicaCount - kFirstReplicaCount},
+        {"all replicas again", 0U, kReplicaCount}}) {
+    counters = {};
+    const LoadResult result = load.overwrite_replicas(first_index, count);
+    fmt::print("large writes, {}: mb_per_second={:.0f} kib_per_device_write={}\n", name,
+               1e-6 * count * shape.unit_count * kUnitBytes / to_seconds(result.duration),
+               counters.written_bytes / counters.write_count >> 10);
+  }
 }
 
 }  // namespace steadydisk::store_bench
