@@ -203,6 +203,8 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
 
 # Bugs whose interleaving the simulator rarely reaches, with the unit test that must fail instead.
 UNIT_TESTS: dict[str, UnitTest] = {
+    "coalesced_write_overtakes": UnitTest(
+        "gateway_test", "WriteTest.QueuedRunsOfWritesTakeEffectInOrder"),
     "join_keeps_separate_clocks": UnitTest(
         "gateway_test", "AttachmentTest.MergesAndSplitsSnapshotClocksWithoutClosingHandles"),
     "renewal_ignores_other_writer": UnitTest(

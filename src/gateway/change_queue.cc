@@ -1,5 +1,7 @@
 #include "gateway/change_queue.h"
 
+#include <algorithm>
+
 #include "group/layout.h"
 
 namespace steadydisk {
@@ -8,7 +10,7 @@ void ChangeQueue::update_bases(const proto::VolumeAssignment& assignment) {
   bases_.clear();
   for (const proto::SnapshotExport& snapshot : assignment.snapshots()) {
     if (snapshot_epoch_ == 0 || snapshot.epoch() < snapshot_epoch_) {
-      bases_[snapshot.name()] = snapshot;
+      bases_.push_back({snapshot.name(), snapshot.epoch(), snapshot.size_bytes()});
     }
   }
 }
@@ -16,15 +18,21 @@ void ChangeQueue::update_bases(const proto::VolumeAssignment& assignment) {
 std::vector<std::string> ChangeQueue::list_base_names() const {
   std::vector<std::string> names;
   names.reserve(bases_.size());
-  for (const auto& [name, snapshot] : bases_) {
-    names.push_back(name);
+  for (const Base& base : bases_) {
+    names.push_back(base.name);
   }
+  std::ranges::sort(names);
   return names;
 }
 
+const ChangeQueue::Base* ChangeQueue::find_base(const std::string& name) const {
+  const auto base = std::ranges::find(bases_, name, &Base::name);
+  return base != bases_.end() ? &*base : nullptr;
+}
+
 SnapshotEpoch ChangeQueue::find_base_epoch(const std::string& base_name) const {
-  const auto base = bases_.find(base_name);
-  return base != bases_.end() ? base->second.epoch() : 0;
+  const Base* base = find_base(base_name);
+  return base != nullptr ? base->epoch : 0;
 }
 
 void ChangeQueue::submit(const Lifetime& client, ReadRequest::Kind kind,
@@ -38,10 +46,9 @@ void ChangeQueue::submit(const Lifetime& client, ReadRequest::Kind kind,
     complete_request(entry, tl::unexpected(*failure_));
     return;
   }
-  if (const auto base = bases_.find(base_name);
-      base != bases_.end() && base->second.epoch() == base_epoch) {
+  if (const Base* base = find_base(base_name); base != nullptr && base->epoch == base_epoch) {
     entry->query.base_epoch = base_epoch;
-    entry->query.base_group_count = get_group_count(base->second.size_bytes());
+    entry->query.base_group_count = get_group_count(base->size_bytes);
   } else if (!base_name.empty()) {
     complete_request(
         entry, make_error(ErrorCode::kNotFound,

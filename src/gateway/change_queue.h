@@ -1,7 +1,6 @@
 #pragma once
 
 #include <list>
-#include <map>
 #include <optional>
 #include <string>
 
@@ -34,6 +33,11 @@ class ChangeQueue {
   void fail_requests(const Error& error);
 
  private:
+  struct Base {
+    std::string name;
+    SnapshotEpoch epoch;
+    uint64_t size_bytes;
+  };
   struct Entry {
     const Lifetime* client = nullptr;
     ChangeRequest::Query query;
@@ -42,13 +46,16 @@ class ChangeQueue {
   };
   using EntryIterator = std::list<Entry>::iterator;
 
+  // Null if there is none.
+  const Base* find_base(const std::string& name) const;
   void start_request(EntryIterator entry);
   void complete_request(EntryIterator entry, Result<Volume::Changes> result);
 
   EventLoop& loop_;
   const std::vector<std::unique_ptr<GroupClient>>& groups_;
   SnapshotEpoch snapshot_epoch_;
-  std::map<std::string, proto::SnapshotExport> bases_;
+  // Unsorted, because each new snapshot replaces all of them while the loop serves requests.
+  std::vector<Base> bases_;
   bool is_serving_ = false;
   std::optional<Error> failure_;
   std::list<Entry> entries_;

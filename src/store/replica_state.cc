@@ -46,9 +46,16 @@ bool has_valid_layout(const LogEntry& entry, const SlotList& slots) {
 
 bool is_any_cut_removed(const std::vector<SnapshotCut>& old_cuts,
                         const std::vector<SnapshotCut>& new_cuts) {
-  return std::ranges::any_of(old_cuts, [&](const SnapshotCut& cut) {
-    return !std::ranges::binary_search(new_cuts, cut.index, {}, &SnapshotCut::index);
-  });
+  auto survivor = new_cuts.begin();
+  for (const SnapshotCut& cut : old_cuts) {
+    while (survivor != new_cuts.end() && survivor->index < cut.index) {
+      ++survivor;
+    }
+    if (survivor == new_cuts.end() || survivor->index != cut.index) {
+      return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace
