@@ -174,6 +174,12 @@ void Stream::decrypt_backlog() {
 
 void Stream::start(Connection::Handlers handlers) { handlers_ = std::move(handlers); }
 
+void Stream::set_receiving_throttled(bool is_throttled) {
+  if (state_ == State::kOpen) {
+    transport_->set_receiving_throttled(is_throttled);
+  }
+}
+
 void Stream::set_receiving_paused(bool is_paused) {
   is_paused_ = is_paused;
   if (state_ == State::kOpen) {

@@ -211,7 +211,11 @@ void Socket::submit_receive() {
       loop_.get_ring().add_operation([self = shared_from_this()](const io_uring_cqe& completion) {
         self->handle_receive(completion);
       });
-  io_uring_prep_recv_multishot(entry, descriptor_.get(), nullptr, 0, 0);
+  if (is_throttled_) {
+    io_uring_prep_recv(entry, descriptor_.get(), nullptr, 0, 0);
+  } else {
+    io_uring_prep_recv_multishot(entry, descriptor_.get(), nullptr, 0, 0);
+  }
   entry->flags |= IOSQE_BUFFER_SELECT;
   entry->buf_group = Ring::kReceiveBufferGroup;
   receive_operation_ = entry->user_data;
@@ -263,6 +267,12 @@ void Socket::set_receiving_paused(bool is_paused) {
   if (!is_paused) {
     loop_.post_completion([self = shared_from_this()] { self->deliver_backlog(); });
   } else if (receive_operation_) {
+    loop_.get_ring().cancel_operation(*receive_operation_);
+  }
+}
+
+void Socket::set_receiving_throttled(bool is_throttled) {
+  if (!std::exchange(is_throttled_, is_throttled) && is_throttled && receive_operation_) {
     loop_.get_ring().cancel_operation(*receive_operation_);
   }
 }

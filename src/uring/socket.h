@@ -31,6 +31,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   void send_buffer(Buffer buffer);
   size_t get_queued_bytes() const { return state_ == State::kClosed ? 0 : send_queue_.get_size(); }
   void set_receiving_paused(bool is_paused);
+  void set_receiving_throttled(bool is_throttled);
   bool is_closed_by_peer() const;
   // No handler is called afterwards.
   void close_silently();
@@ -68,6 +69,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   std::optional<uint64_t> receive_operation_;
   bool is_waiting_for_buffer_ = false;
   bool is_paused_ = false;
+  bool is_throttled_ = false;
   // What the kernel had received before a pause took effect.
   std::deque<Buffer> backlog_;
   std::optional<Error> receive_error_;  // Reported after the backlog.

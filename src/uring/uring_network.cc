@@ -29,6 +29,9 @@ class UringConnection final : public Connection {
   void send(Buffer buffer) override { socket_->send_buffer(std::move(buffer)); }
   size_t get_queued_bytes() const override { return socket_->get_queued_bytes(); }
   void set_receiving_paused(bool is_paused) override { socket_->set_receiving_paused(is_paused); }
+  void set_receiving_throttled(bool is_throttled) override {
+    socket_->set_receiving_throttled(is_throttled);
+  }
   bool is_closed_by_peer() const override { return socket_->is_closed_by_peer(); }
 
  private:

@@ -125,6 +125,36 @@ TEST_P(UringTest, DeliversACompletionBeforeTheSubmissionsButNotAChainOfThem) {
   EXPECT_THAT(order, ElementsAre("first completion", "submission", "second completion"));
 }
 
+TEST_P(UringTest, ThrottledConnectionReceivesOneBufferInEachIteration) {
+  UringNetwork network(*loop_);
+  const Buffer data = make_pattern(4 << 20);
+  std::unique_ptr<Connection> server;
+  std::vector<std::byte> received;
+  size_t iteration_bytes = 0;
+  size_t max_throttled_bytes = 0;
+  const auto receive_bytes = [&](std::span<const std::byte> bytes) {
+    received.insert(received.end(), bytes.begin(), bytes.end());
+    iteration_bytes += bytes.size();
+    loop_->defer([&] { iteration_bytes = 0; });
+    // It is throttled from 1 MiB on, and what the kernel had already received ends before 2.5 MiB.
+    server->set_receiving_throttled(received.size() >= 1 << 20 && received.size() < 7 << 19);
+    if (received.size() >= 5 << 19 && received.size() < 7 << 19) {
+      max_throttled_bytes = std::max(max_throttled_bytes, iteration_bytes);
+    }
+  };
+  const auto accept_connection = [&](std::unique_ptr<Connection> connection) {
+    server = std::move(connection);
+    server->start({.on_data = receive_bytes});
+  };
+  const auto listener = network.listen("unix:" + get_path(), accept_connection).value();
+  const std::unique_ptr<Connection> client = network.connect(listener->get_address());
+  client->start({.on_data = [](auto) {}});
+  client->send(data);
+  ASSERT_TRUE(run_until([&] { return received.size() == data.size(); }));
+  EXPECT_TRUE(std::ranges::equal(received, data.get_bytes()));
+  EXPECT_LE(max_throttled_bytes, 32 << 10);
+}
+
 TEST_P(UringTest, ServesEverySocketWhenReceiveBuffersAreScarce) {
   constexpr size_t kClientCount = 32;
   const auto loop = UringEventLoop::create({.receive_buffer_count = 2}).value();
