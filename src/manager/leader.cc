@@ -15,6 +15,14 @@ constexpr Duration kAdmissionInterval = 10ms;
 constexpr int kMaxAdmissionsPerInterval = 32;
 constexpr Duration kLoadStepInterval = 1us;
 
+void prefetch_reported_groups(const ClusterState& state, const proto::NodeHeartbeat& heartbeat) {
+  absl::InlinedVector<GroupId, 8> ids;
+  for (const proto::ReplicaReport& report : heartbeat.replicas()) {
+    ids.push_back(report.group_id());
+  }
+  state.prefetch_groups(ids);
+}
+
 }  // namespace
 
 Leader::Leader(Runtime runtime, const ManagerOptions& options, ControlServer& server,
@@ -25,7 +33,7 @@ Leader::Leader(Runtime runtime, const ManagerOptions& options, ControlServer& se
                       .on_dirty_gateway = [this] { gateways_.schedule_updates(); }}),
       context_{runtime, options, state_, server, pool_},
       nodes_(context_),
-      gateways_(context_),
+      gateways_(context_, nodes_),
       planner_(state_, runtime.random),
       detector_(context_),
       reconciler_(context_, nodes_, planner_, detector_),
@@ -54,6 +62,7 @@ void Leader::start_leading() {
 }
 
 void Leader::handle_message(ConnectionId id, const proto::ToManager& message) {
+  prefetch_reported_groups(state_, message.node_heartbeat());
   if (const std::optional<std::string> evidence = find_rollback_evidence(state_, message)) {
     start_restore(*evidence);
     return;

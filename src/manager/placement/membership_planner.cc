@@ -76,10 +76,11 @@ proto::MemberRecord MembershipPlanner::make_new_member(NodeId node_id) {
   return member;
 }
 
-std::optional<proto::GroupRecord> MembershipPlanner::plan_repair(const proto::GroupRecord& group,
+std::optional<proto::GroupRecord> MembershipPlanner::plan_repair(const GroupEntry& entry,
                                                                  const GroupHealth& health,
                                                                  MemberId expired_member_id,
                                                                  bool is_mass_failure) {
+  const proto::GroupRecord& group = entry.record;
   for (int index = 0; index < group.voters_size(); ++index) {
     const MemberHealth& voter = health.voters[index];
     const bool is_absent = voter.is_gone() || needs_early_replacement(state_, group, index);
@@ -90,7 +91,7 @@ std::optional<proto::GroupRecord> MembershipPlanner::plan_repair(const proto::Gr
     // Reinstating needs no quorum of the catalog's voters: their generation may never have
     // committed, and then the retired member still votes.
     for (const proto::MemberRecord& retired : group.retired()) {
-      if (can_reinstate(group, index, retired)) {
+      if (can_reinstate(entry, index, retired)) {
         count_rare_path<"manager.retired_member_reinstated">();
         return swap_voter(group, index, retired, retired.id() == returnable_id ? 0 : returnable_id);
       }
@@ -111,9 +112,9 @@ std::optional<proto::GroupRecord> MembershipPlanner::plan_repair(const proto::Gr
         group.retired(), group.voters(index).replaced_member_id(), &proto::MemberRecord::id);
     const bool is_rebuilding = voter.report == nullptr
                                    ? voter.condition == MemberCondition::kUncreated
-                                   : !voter.report->is_complete();
+                                   : !voter.report->is_complete;
     if (original != group.retired().end() && is_rebuilding &&
-        are_other_voters_voting(health, index) && can_reinstate(group, index, *original)) {
+        are_other_voters_voting(health, index) && can_reinstate(entry, index, *original)) {
       count_rare_path<"manager.replacement_cancelled">();
       return swap_voter(group, index, *original, 0);
     }
@@ -128,8 +129,9 @@ proto::GroupRecord MembershipPlanner::plan_move(const proto::GroupRecord& group,
   return swap_voter(group, voter_index, std::move(successor), /*replaced_member_id=*/0);
 }
 
-bool MembershipPlanner::can_reinstate(const proto::GroupRecord& group, int voter_index,
+bool MembershipPlanner::can_reinstate(const GroupEntry& entry, int voter_index,
                                       const proto::MemberRecord& retired) const {
+  const proto::GroupRecord& group = entry.record;
   const NodeState& node = state_.get_node(retired.node_id());
   for (int index = 0; index < group.voters_size(); ++index) {
     if (index != voter_index &&
@@ -137,7 +139,7 @@ bool MembershipPlanner::can_reinstate(const proto::GroupRecord& group, int voter
       return false;
     }
   }
-  return assess_member(state_, group, retired).is_voting() && !node.is_late;
+  return assess_member(state_, entry, retired).is_voting() && !node.is_late;
 }
 
 PlacementRequest MembershipPlanner::make_placement_request(const proto::GroupRecord& group,

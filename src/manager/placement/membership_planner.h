@@ -19,8 +19,7 @@ class MembershipPlanner {
 
   // Returns the next generation, in which one voter has changed, if that helps the group.
   // `expired_member_id` is a voter to replace although its node is up, or zero.
-  std::optional<proto::GroupRecord> plan_repair(const proto::GroupRecord& group,
-                                                const GroupHealth& health,
+  std::optional<proto::GroupRecord> plan_repair(const GroupEntry& entry, const GroupHealth& health,
                                                 MemberId expired_member_id, bool is_mass_failure);
   // Returns the next generation, in which a new member on `target_id` takes over a healthy voter.
   proto::GroupRecord plan_move(const proto::GroupRecord& group, int voter_index, NodeId target_id);
@@ -32,7 +31,7 @@ class MembershipPlanner {
  private:
   proto::MemberRecord make_new_member(NodeId node_id);
   // True if the retired member can vote, and shares a host with no voter but `voter_index`.
-  bool can_reinstate(const proto::GroupRecord& group, int voter_index,
+  bool can_reinstate(const GroupEntry& entry, int voter_index,
                      const proto::MemberRecord& retired) const;
 
   ClusterState& state_;

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "access/tickets.h"
-#include "manager/registry/node_registry.h"
 #include "manager/state/attachment_state.h"
 #include "manager/state/names.h"
 #include "manager/state/volume_copy.h"
@@ -69,8 +68,8 @@ void add_snapshot_export(const proto::SnapshotRecord& snapshot,
   snapshot_export.set_size_bytes(snapshot.size_bytes());
 }
 
-GatewayRegistry::GatewayRegistry(const LeaderContext& context)
-    : context_(context), update_timer_(context.runtime.loop) {}
+GatewayRegistry::GatewayRegistry(const LeaderContext& context, NodeRegistry& nodes)
+    : context_(context), nodes_(nodes), update_timer_(context.runtime.loop) {}
 
 GatewayState* GatewayRegistry::find_gateway(ConnectionId id) {
   const auto found = gateways_.find(id);
@@ -108,7 +107,7 @@ Result<Admission> GatewayRegistry::register_gateway(ConnectionId id,
   proto::FromManager message;
   message.mutable_gateway_registered()->set_cluster_id(state.get_cluster_id());
   context_.send_when_durable(id, std::move(message));
-  context_.send_when_durable(id, make_directory(state));
+  nodes_.send_directory(id);
   send_update(gateway, /*is_full=*/true);
   return Admission::kAdmitted;
 }

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "manager/registry/node_registry.h"
 #include "manager/registry/registration.h"
 #include "manager/server/leader_context.h"
 
@@ -15,7 +16,7 @@ void add_snapshot_export(const proto::SnapshotRecord& snapshot,
 // Registers gateways, and sends each the changes to its volumes.
 class GatewayRegistry {
  public:
-  explicit GatewayRegistry(const LeaderContext& context);
+  GatewayRegistry(const LeaderContext& context, NodeRegistry& nodes);
 
   Result<Admission> register_gateway(ConnectionId id, const proto::RegisterGateway& request,
                                      Instant arrival_time);
@@ -32,6 +33,7 @@ class GatewayRegistry {
   void record_attachment_progress(GatewayState& gateway);
 
   const LeaderContext& context_;
+  NodeRegistry& nodes_;
   absl::flat_hash_map<ConnectionId, GatewayState*> gateways_;
   Timer update_timer_;
 };

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/rare_path.h"
+#include "control/control_frame.h"
 #include "manager/registry/failure_detector.h"
 #include "manager/state/volume_copy.h"
 
@@ -65,15 +66,45 @@ proto::ReplicaLabel make_label(const ClusterState& state, const GroupEntry& grou
   return label;
 }
 
-bool has_member(const proto::GroupRecord& group, MemberId id) {
-  return std::ranges::count(group.voters(), id, &proto::MemberRecord::id) > 0 ||
-         std::ranges::count(group.retired(), id, &proto::MemberRecord::id) > 0;
+// Returns false if only the sizes have changed, which settle nothing. The reconciler's sweep
+// revisits the groups that rebuild.
+bool store_report(GroupEntry& group, Member member, const proto::ReplicaReport& report) {
+  MemberReport latest{.member = member,
+                      .is_complete = report.is_complete(),
+                      .is_verified = report.is_verified(),
+                      .is_primary = report.is_primary(),
+                      .needs_origin = report.needs_origin(),
+                      .term = report.term(),
+                      .membership_version = report.membership_version(),
+                      .used_bytes = report.used_bytes(),
+                      .retained_bytes = report.retained_bytes(),
+                      .revert_grant = report.revert_grant(),
+                      .revert_cursor = report.revert_cursor(),
+                      .base_cursor = report.base_cursor(),
+                      .lagging_member_ids = {report.lagging_member_ids().begin(),
+                                             report.lagging_member_ids().end()}};
+  if (report.has_repair()) {
+    latest.repair = std::make_shared<proto::RepairReport>(report.repair());
+  }
+  auto* stored = std::ranges::find(group.reports, member, &MemberReport::member);
+  if (stored == group.reports.end()) {
+    group.reports.push_back(std::move(latest));
+    return true;
+  }
+  stored->used_bytes = latest.used_bytes;
+  stored->retained_bytes = latest.retained_bytes;
+  return std::exchange(*stored, latest) != latest;
+}
+
+void mark_reported_group(ClusterState& state, GroupEntry& group) {
+  state.mark_group_dirty(group, group.record.retired().empty() ? kRoutine : kUrgent);
 }
 
 }  // namespace
 
 NodeRegistry::NodeRegistry(const LeaderContext& context)
     : context_(context),
+      batcher_(context),
       flush_timer_(context.runtime.loop),
       directory_timer_(context.runtime.loop) {}
 
@@ -213,13 +244,24 @@ void NodeRegistry::admit_node(NodeState& node, ConnectionId id,
   reply.set_start_count(record.start_count());
   *reply.mutable_recorded_mark() = record.mark();
   context_.send_when_durable(id, std::move(message));
-  context_.send_when_durable(id, make_directory(context_.state));
+  if (is_address_changed) {
+    directory_frame_.reset();
+  }
+  send_directory(id);
   if (is_address_changed) {
     add_address(node, directory_update_);
     if (!directory_timer_.is_pending()) {
       broadcast_directory_update();
     }
   }
+}
+
+void NodeRegistry::send_directory(ConnectionId id) {
+  if (!directory_frame_) {
+    directory_frame_ = make_control_frame(make_directory(context_.state));
+  }
+  context_.state.get_writer().run_when_durable(
+      [&server = context_.server, id, frame = *directory_frame_] { server.send_frame(id, frame); });
 }
 
 void NodeRegistry::broadcast_directory_update() {
@@ -234,12 +276,13 @@ void NodeRegistry::broadcast_directory_update() {
   for (const auto& [name, gateway] : context_.state.get_gateways()) {
     ids.push_back(gateway.presence.connection_id);
   }
-  context_.state.get_writer().run_when_durable([&server = context_.server, ids = std::move(ids),
-                                                update = std::exchange(directory_update_, {})] {
-    for (const ConnectionId id : ids) {
-      server.send_message(id, update);
-    }
-  });
+  context_.state.get_writer().run_when_durable(
+      [&server = context_.server, ids = std::move(ids),
+       frame = make_control_frame(std::exchange(directory_update_, {}))] {
+        for (const ConnectionId id : ids) {
+          server.send_frame(id, frame);
+        }
+      });
 }
 
 proto::FromManager make_directory(const ClusterState& state) {
@@ -271,15 +314,15 @@ void NodeRegistry::handle_heartbeat(ConnectionId id, const proto::NodeHeartbeat&
 
   if (heartbeat.is_full_report()) {
     node->has_full_report = true;
-    node->replicas.clear();
+    context_.state.clear_reports(*node);
     node->replicas.reserve(heartbeat.replicas_size());
-    node->unknown_member_ids.clear();
-    node->requested_member_ids.clear();
-    node->primary_count = 0;
-    context_.state.mark_node_dirty(*node);
   }
   for (const proto::ReplicaReport& report : heartbeat.replicas()) {
-    record_report(*node, report);
+    if (report.is_deleted()) {
+      record_deletion(*node, report.member_id());
+    } else {
+      record_report(*node, report);
+    }
   }
   if (!node->failure.empty()) {
     set_liveness(context_, *node, NodeState::Liveness::kFailed);
@@ -291,42 +334,44 @@ void NodeRegistry::handle_heartbeat(ConnectionId id, const proto::NodeHeartbeat&
 void NodeRegistry::record_report(NodeState& node, const proto::ReplicaReport& report) {
   ClusterState& state = context_.state;
   const Member member{report.member_id(), node.record.id()};
-  const auto [entry, is_new] = node.replicas.try_emplace(member.id);
-  proto::ReplicaReport& stored = entry->second;
-  // A size alone settles nothing, and the reconciler's sweep revisits the groups that rebuild.
-  stored.set_used_bytes(report.used_bytes());
-  stored.set_retained_bytes(report.retained_bytes());
-  if (!is_new && stored.SerializeAsString() == report.SerializeAsString()) {
-    return;
-  }
-  node.primary_count += (report.is_primary() ? 1 : 0) - (stored.is_primary() ? 1 : 0);
-  stored = report;
-  // Later reports omit these, and must compare equal.
-  stored.clear_snapshot_epoch();
-  stored.clear_grant();
-  stored.clear_live_snapshot_count();
-  stored.clear_volume_size_bytes();
-  stored.clear_import_version();
-  GroupEntry* group = state.find_group(report.group_id());
-  if (group != nullptr) {
-    group->reported_snapshot_epoch =
-        std::max(group->reported_snapshot_epoch, report.snapshot_epoch());
-    state.mark_group_dirty(*group, group->record.retired().empty() ? kRoutine : kUrgent);
-  }
-  if (report.is_deleted()) {
-    node.replicas.erase(member.id);
-    return;
-  }
+  const ReportedReplica previous =
+      std::exchange(node.replicas[member.id], {report.group_id(), report.is_primary()});
+  node.primary_count += int{report.is_primary()} - int{previous.is_primary};
   node.requested_member_ids.erase(member.id);
 
+  GroupEntry* group = state.find_group(report.group_id());
   if (group == nullptr && !state.was_id_issued(member.id)) {
     count_rare_path<"manager.unknown_member">();
     node.unknown_member_ids.insert(member.id);
-  } else if (group == nullptr) {
+    return;
+  }
+  if (group == nullptr) {
     delete_replica(member);
-  } else if (!has_member(group->record, member.id) &&
-             !contains_member(group->dropped_members, member.id)) {
+    return;
+  }
+  group->reported_snapshot_epoch =
+      std::max(group->reported_snapshot_epoch, report.snapshot_epoch());
+  if (group->has_member(member)) {
+    if (store_report(*group, member, report)) {
+      mark_reported_group(state, *group);
+    }
+  } else if (!contains_member(group->dropped_members, member.id)) {
     group->dropped_members.push_back(member);
+    mark_reported_group(state, *group);
+  }
+}
+
+void NodeRegistry::record_deletion(NodeState& node, MemberId member_id) {
+  const auto replica = node.replicas.extract(member_id);
+  if (replica.empty()) {
+    return;
+  }
+  node.primary_count -= int{replica.mapped().is_primary};
+  const Member member{member_id, node.record.id()};
+  if (GroupEntry* group = context_.state.find_group(replica.mapped().group_id);
+      group != nullptr && group->has_member(member)) {
+    group->erase_reports([&](Member other) { return other == member; });
+    mark_reported_group(context_.state, *group);
   }
 }
 
@@ -343,7 +388,8 @@ void NodeRegistry::create_replica(const GroupEntry& group, const proto::MemberRe
   if (!node.has_full_report || !node.requested_member_ids.insert(member.id()).second) {
     return;
   }
-  proto::CreateReplica& creation = *get_commands(node).add_creations();
+  proto::CreateReplica& creation =
+      *get_commands(node, group.is_ready() ? kUrgent : kRoutine).add_creations();
   creation.set_group_id(group.record.id());
   creation.set_member_id(member.id());
   creation.set_start_count(member.start_count());
@@ -393,17 +439,28 @@ void NodeRegistry::announce_origin(Member member, const proto::GroupRecord& orig
   }
 }
 
-proto::NodeCommands& NodeRegistry::get_commands(const NodeState& node) {
-  if (!flush_timer_.is_pending()) {
-    flush_timer_.start(0ns, [this] { flush_commands(); });
+proto::NodeCommands& NodeRegistry::get_commands(const NodeState& node, Urgency urgency) {
+  const ConnectionId id = node.presence.connection_id;
+  auto schedule_flush = [this, id] {
+    due_connection_ids_.insert(id);
+    if (!flush_timer_.is_pending()) {
+      flush_timer_.start(0ns, [this] { flush_commands(); });
+    }
+  };
+  if (urgency == kUrgent) {
+    schedule_flush();
+  } else {
+    batcher_.add_work(node.record.id(), schedule_flush);
   }
-  return *commands_[node.presence.connection_id].mutable_node_commands();
+  return *commands_[id].mutable_node_commands();
 }
 
 void NodeRegistry::flush_commands() {
   broadcast_directory_update();  // A new member needs the addresses of its peers.
-  for (auto& [id, message] : std::exchange(commands_, {})) {
-    context_.send_when_durable(id, std::move(message));
+  for (const ConnectionId id : std::exchange(due_connection_ids_, {})) {
+    if (auto commands = commands_.extract(id)) {
+      context_.send_when_durable(id, std::move(commands.mapped()));
+    }
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "manager/registry/node_batcher.h"
 #include "manager/registry/registration.h"
 #include "manager/server/leader_context.h"
 
@@ -22,6 +23,8 @@ class NodeRegistry {
   // Refuses the store of `node` from now on. No group may have a member there.
   void remove_node(NodeState& node);
 
+  // Sends the address of every node to a node or gateway.
+  void send_directory(ConnectionId id);
   // Sends CreateReplica, once for each connection.
   void create_replica(const GroupEntry& group, const proto::MemberRecord& member);
   // Sends DeleteReplica for a member that the catalog has dropped, if its node has reported it.
@@ -43,14 +46,18 @@ class NodeRegistry {
   void admit_node(NodeState& node, ConnectionId id, const proto::RegisterNode& request);
   void broadcast_directory_update();
   void record_report(NodeState& node, const proto::ReplicaReport& report);
-  proto::NodeCommands& get_commands(const NodeState& node);
+  void record_deletion(NodeState& node, MemberId member_id);
+  proto::NodeCommands& get_commands(const NodeState& node, Urgency urgency = kUrgent);
   void flush_commands();
 
   const LeaderContext& context_;
   absl::flat_hash_map<ConnectionId, NodeId> node_ids_;
-  std::map<ConnectionId, proto::FromManager> commands_;
+  absl::flat_hash_map<ConnectionId, proto::FromManager> commands_;
+  absl::btree_set<ConnectionId> due_connection_ids_;
+  NodeBatcher batcher_;
   Timer flush_timer_;
-  proto::FromManager directory_update_;  // The changes since the last broadcast.
+  proto::FromManager directory_update_;          // The changes since the last broadcast.
+  std::optional<ControlFrame> directory_frame_;  // Of every node.
   Timer directory_timer_;
 };
 

@@ -137,7 +137,7 @@ bool CopyBalancer::start_moves(NodeLoad& source, Reason reason) {
   remaining_check_count_ -= kChecksPerSource;
   // A source that loses too large a copy is refilled with many small ones, so those come first.
   const auto is_small = [&](GroupId id) {
-    const GroupHealth health = assess_group(context_.state, context_.state.find_group(id)->record);
+    const GroupHealth health = assess_group(context_.state, *context_.state.find_group(id));
     return reason != Reason::kImbalance ||
            source.get_fraction(health.used_bytes) <=
                std::max(tolerance_, source.used_fraction - mean_fraction_);
@@ -156,7 +156,7 @@ bool CopyBalancer::start_moves(NodeLoad& source, Reason reason) {
       continue;
     }
     // Removing a primary would make the gateway find a new one while its writes wait.
-    const GroupHealth health = assess_group(context_.state, group.record);
+    const GroupHealth health = assess_group(context_.state, group);
     if (!health.is_complete() || !health.has_primary() || health.primary_index == voter_index) {
       continue;
     }

@@ -44,6 +44,7 @@ GroupReconciler::GroupReconciler(const LeaderContext& context, NodeRegistry& nod
       nodes_(nodes),
       planner_(planner),
       detector_(detector),
+      batcher_(context),
       next_step_time_(context.get_time()),
       step_timer_(context.runtime.loop),
       sweep_timer_(context.runtime.loop) {}
@@ -57,8 +58,12 @@ void GroupReconciler::schedule_step() {
 void GroupReconciler::run_step() {
   next_step_time_ = context_.get_time() + kStepInterval;
   if (detector_.is_gathering_reports()) {
+    has_waited_for_reports_ = true;
     schedule_step();
     return;
+  }
+  if (std::exchange(has_waited_for_reports_, false)) {
+    state_.sort_dirty_groups();
   }
   action_count_ = 0;
   const int action_limit =
@@ -99,7 +104,7 @@ void GroupReconciler::run_sweep() {
 // Until it is ready a group holds no data, so one that has lost a member is placed anew.
 // Hence first members are created only while the record still lists the first voters.
 void GroupReconciler::reconcile_new_group(GroupEntry& group) {
-  const GroupHealth health = assess_group(state_, group.record);
+  const GroupHealth health = assess_group(state_, group);
   if (std::ranges::any_of(health.voters, &MemberHealth::is_gone)) {
     if (Result<proto::GroupRecord> record = planner_.plan_new_group()) {
       count_rare_path<"manager.new_group_placed_again">();
@@ -121,11 +126,11 @@ void GroupReconciler::reconcile_new_group(GroupEntry& group) {
 }
 
 void GroupReconciler::reconcile_group(GroupEntry& group) {
-  GroupHealth health = assess_group(state_, group.record);
-  if (auto record = planner_.plan_repair(group.record, health, track_impairment(group, health),
+  GroupHealth health = assess_group(state_, group);
+  if (auto record = planner_.plan_repair(group, health, track_impairment(group, health),
                                          detector_.is_mass_failure())) {
     change_voters(group, std::move(*record));
-    health = assess_group(state_, group.record);
+    health = assess_group(state_, group);
   }
   state_.set_incoming_bytes(group, {health.get_missing_bytes(0), health.get_missing_bytes(1),
                                     health.get_missing_bytes(2)});
@@ -146,7 +151,7 @@ void GroupReconciler::reconcile_group(GroupEntry& group) {
   const bool has_empty_voter =
       health.membership_version == 2 * group.record.generation() &&
       std::ranges::any_of(health.voters, [](const MemberHealth& voter) {
-        return voter.report != nullptr && voter.report->membership_version() == 0;
+        return voter.report != nullptr && voter.report->membership_version == 0;
       });
   if ((!health.has_primary() || has_empty_voter) && !is_busy &&
       context_.get_time() >= group.next_barrier_time &&
@@ -185,6 +190,10 @@ MemberId GroupReconciler::track_impairment(GroupEntry& group, const GroupHealth&
 void GroupReconciler::change_voters(GroupEntry& group, proto::GroupRecord record) {
   ++action_count_;
   state_.update_group(group, std::move(record));
+  update_candidates(group);
+}
+
+void GroupReconciler::update_candidates(const GroupEntry& group) {
   state_.get_writer().run_when_durable(
       [this, id = group.record.id(), candidates = list_candidates(group)] {
         if (GroupEntry* current = state_.find_group(id)) {
@@ -219,7 +228,7 @@ void GroupReconciler::defer_backfills(const GroupEntry& group, const GroupHealth
   const auto replaced =
       std::ranges::find(record.retired(), voter.replaced_member_id(), &proto::MemberRecord::id);
   if (replaced == record.retired().end() ||
-      assess_member(state_, record, *replaced).condition == MemberCondition::kLost) {
+      assess_member(state_, group, *replaced).condition == MemberCondition::kLost) {
     return;
   }
   const NodeState& node = state_.get_node(replaced->node_id());
@@ -274,7 +283,7 @@ void GroupReconciler::advance_copy(GroupEntry& group, const GroupHealth& health)
   VolumeState& volume = *group.volume;
   if (const GroupEntry* origin = find_origin_group(state_, group)) {
     for (int index = 0; index < group.record.voters_size(); ++index) {
-      if (const auto* report = health.voters[index].report; report && report->needs_origin()) {
+      if (const auto* report = health.voters[index].report; report && report->needs_origin) {
         nodes_.announce_origin(make_member(group.record.voters(index)), origin->record,
                                get_referenced_snapshot(state_, volume.record.origin()).epoch());
       }
@@ -296,7 +305,7 @@ void GroupReconciler::announce_lost_members(const GroupEntry& group) {
   std::vector<MemberId> lost_ids;
   for (const auto* members : {&group.record.voters(), &group.record.retired()}) {
     for (const proto::MemberRecord& member : *members) {
-      if (assess_member(state_, group.record, member).condition == MemberCondition::kLost) {
+      if (assess_member(state_, group, member).condition == MemberCondition::kLost) {
         lost_ids.push_back(member.id());
       } else {
         survivors.push_back(make_member(member));
@@ -315,14 +324,14 @@ void GroupReconciler::answer_repair_reports(const GroupEntry& group, const Group
   std::vector<MemberId> existing_ids;
   for (const auto* members : {&group.record.voters(), &group.record.retired()}) {
     for (const proto::MemberRecord& member : *members) {
-      if (assess_member(state_, group.record, member).condition != MemberCondition::kLost) {
+      if (assess_member(state_, group, member).condition != MemberCondition::kLost) {
         existing_ids.push_back(member.id());
       }
     }
   }
   for (int index = 0; index < group.record.voters_size(); ++index) {
-    if (const proto::ReplicaReport* report = health.voters[index].report) {
-      for (const MemberId member_id : report->repair().awaited_member_ids()) {
+    if (const MemberReport* report = health.voters[index].report; report && report->repair) {
+      for (const MemberId member_id : report->repair->awaited_member_ids()) {
         if (std::ranges::count(existing_ids, member_id) == 0) {
           nodes_.announce_loss(make_member(group.record.voters(index)), member_id);
         }
@@ -349,9 +358,11 @@ void GroupReconciler::start_commit(GroupEntry& group, GroupEntry::CommitKind kin
                                    Operation operation) {
   ++action_count_;
   group.commits[kind].requested = number;
-  state_.get_writer().run_when_durable([this, id = group.record.id(), kind, number,
-                                        candidates = list_candidates(group),
-                                        operation = std::move(operation)]() mutable {
+  std::vector<Member> candidates = list_candidates(group);
+  const NodeId node_id = candidates.front().node_id;
+  auto send_command = [this, id = group.record.id(), kind, number,
+                       candidates = std::move(candidates), generation = group.record.generation(),
+                       operation = std::move(operation)]() mutable {
     GroupEntry* current = state_.find_group(id);
     if (current == nullptr) {
       return;
@@ -362,6 +373,16 @@ void GroupReconciler::start_commit(GroupEntry& group, GroupEntry::CommitKind kin
         [this, current, kind, number](const Result<CommitReply>&) {
           finish_commit(*current, kind, number);
         });
+    if (current->record.generation() != generation) {
+      update_candidates(*current);
+    }
+  };
+  if (kind != GroupEntry::kSnapshots && kind != GroupEntry::kBarrier) {
+    state_.get_writer().run_when_durable(std::move(send_command));
+    return;
+  }
+  state_.get_writer().run_when_durable([this, node_id, work = std::move(send_command)]() mutable {
+    batcher_.add_work(node_id, std::move(work));
   });
 }
 
@@ -374,7 +395,12 @@ void GroupReconciler::finish_commit(GroupEntry& group, GroupEntry::CommitKind ki
     group.commits[kind] = {};  // The entry may have followed the change of voters.
   }
   group.next_barrier_time = context_.get_time() + kBarrierInterval;
-  state_.mark_group_dirty(group, kRoutine);
+  // A snapshot update is by far the most frequent commit, and usually leaves nothing to do.
+  if (kind != GroupEntry::kSnapshots || !group.is_settled ||
+      number != group.volume->snapshot_revision ||
+      !group.volume->inherited_snapshot_names.empty()) {
+    state_.mark_group_dirty(group, kRoutine);
+  }
   finish_volume_operations(*group.volume);
 }
 
@@ -420,7 +446,7 @@ void GroupReconciler::finish_volume_operations(VolumeState& volume) {
 }
 
 std::vector<Member> GroupReconciler::list_candidates(const GroupEntry& group) const {
-  const GroupHealth health = assess_group(state_, group.record);
+  const GroupHealth health = assess_group(state_, group);
   std::vector<Member> members = make_members(group.record.voters());
   if (health.has_primary()) {
     std::swap(members.front(), members[health.primary_index]);

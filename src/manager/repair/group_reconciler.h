@@ -25,6 +25,8 @@ class GroupReconciler {
   void reconcile_group(GroupEntry& group);
   // Returns a voter that has been unusable on a live node for the member timeout, or zero.
   MemberId track_impairment(GroupEntry& group, const GroupHealth& health);
+  // Gives the current voters to the commands in flight, once they are durable.
+  void update_candidates(const GroupEntry& group);
   void create_members(GroupEntry& group, const GroupHealth& health);
   void defer_backfills(const GroupEntry& group, const GroupHealth& health);
   void commit_membership(GroupEntry& group, const GroupHealth& health);
@@ -44,6 +46,8 @@ class GroupReconciler {
   NodeRegistry& nodes_;
   MembershipPlanner& planner_;
   const FailureDetector& detector_;
+  NodeBatcher batcher_;
+  bool has_waited_for_reports_ = false;
   int action_count_ = 0;  // In the current step.
   Instant next_step_time_;
   GroupId sweep_cursor_ = 0;

@@ -94,17 +94,17 @@ void PrimaryBalancer::start_transfers(const NodeState& source, size_t max_count)
     if (transfers_.size() >= final_count) {
       return;
     }
-    const proto::MemberRecord* successor =
-        choose_successor(context_.state.find_group(id)->record, source);
+    const proto::MemberRecord* successor = choose_successor(*context_.state.find_group(id), source);
     if (successor != nullptr && !transfers_.contains(id)) {
       start_transfer(id, source, make_member(*successor));
     }
   }
 }
 
-const proto::MemberRecord* PrimaryBalancer::choose_successor(const proto::GroupRecord& group,
+const proto::MemberRecord* PrimaryBalancer::choose_successor(const GroupEntry& entry,
                                                              const NodeState& source) const {
-  const GroupHealth health = assess_group(context_.state, group);
+  const proto::GroupRecord& group = entry.record;
+  const GroupHealth health = assess_group(context_.state, entry);
   if (!health.has_primary() || health.primary_index != find_voter_index(group, source)) {
     return nullptr;
   }

@@ -29,7 +29,7 @@ class PrimaryBalancer {
   double get_primary_fraction(const NodeState& node, int change = 0) const;
   void start_transfers(const NodeState& source, size_t max_count);
   // Returns null if no voter should take over from `source`.
-  const proto::MemberRecord* choose_successor(const proto::GroupRecord& group,
+  const proto::MemberRecord* choose_successor(const GroupEntry& entry,
                                               const NodeState& source) const;
   void start_transfer(GroupId group_id, const NodeState& source, Member successor);
   void record_preference(GroupId group_id, MemberId member_id);

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <algorithm>
 #include <array>
@@ -25,10 +26,15 @@ using VolumeId = uint64_t;
 using ConnectionId = uint64_t;  // Of a connection to this manager. Zero means none.
 
 // The process that is registered as a node or gateway.
-struct Presence {
+struct ProcessPresence {
   ConnectionId connection_id = 0;
   uint64_t session_id = 0;
   Instant last_message_time;
+};
+
+struct ReportedReplica {
+  GroupId group_id = 0;
+  bool is_primary = false;
 };
 
 struct NodeState {
@@ -40,7 +46,7 @@ struct NodeState {
   };
 
   proto::NodeRecord record;
-  Presence presence;
+  ProcessPresence presence;
   Liveness liveness = Liveness::kUnknown;
   Instant deadline;                // It is down if it stays silent until then.
   Instant last_absence_time;       // When it was last late, or changed its liveness.
@@ -57,7 +63,7 @@ struct NodeState {
   uint64_t rebuild_bytes_per_second = 0;
 
   // For lookups only: the order of iteration is not deterministic.
-  absl::flat_hash_map<MemberId, proto::ReplicaReport> replicas;
+  absl::flat_hash_map<MemberId, ReportedReplica> replicas;
   absl::btree_set<MemberId> unknown_member_ids;    // Reported, but never issued by the catalog.
   absl::btree_set<MemberId> requested_member_ids;  // CreateReplica is sent but unanswered.
   uint32_t primary_count = 0;
@@ -87,7 +93,7 @@ struct PendingRelease {
 
 struct GatewayState {
   std::string name;
-  Presence presence;
+  ProcessPresence presence;
   bool is_down = false;                  // False also while a new leader waits for it to register.
   absl::btree_set<VolumeId> volume_ids;  // With the volume or one of its snapshots attached here.
   absl::btree_set<VolumeId> dirty_volume_ids;
@@ -115,6 +121,26 @@ struct CommitProgress {
   bool is_in_flight() const { return requested > committed; }
 };
 
+// The latest ReplicaReport of a member.
+struct MemberReport {
+  Member member;
+  bool is_complete = false;
+  bool is_verified = false;
+  bool is_primary = false;
+  bool needs_origin = false;
+  Term term = 0;
+  uint64_t membership_version = 0;
+  uint64_t used_bytes = 0;
+  uint64_t retained_bytes = 0;
+  uint64_t revert_grant = 0;
+  BlockNumber revert_cursor = 0;
+  BlockNumber base_cursor = 0;
+  std::vector<MemberId> lagging_member_ids;
+  std::shared_ptr<const proto::RepairReport> repair;  // Usually null.
+
+  bool operator==(const MemberReport&) const = default;
+};
+
 struct VolumeState;
 
 struct GroupEntry {
@@ -135,17 +161,27 @@ struct GroupEntry {
 
   proto::GroupRecord record;
   VolumeState* volume = nullptr;
-  uint32_t index = 0;  // In the volume.
+  uint32_t index = 0;               // In the volume.
+  std::array<bool, 2> is_queued{};  // By Urgency.
+  bool is_settled = false;
+  // Of the members in `record`. In a large cluster, each separate object costs a cache miss.
+  absl::InlinedVector<MemberReport, kReplicaCount> reports;
   std::array<CommitProgress, kCommitKindCount> commits;
   Instant next_barrier_time;
   SnapshotEpoch reported_snapshot_epoch = 0;  // The highest in a full report.
   Impairment impairment;
   std::array<uint64_t, kReplicaCount> incoming_bytes{};  // Of each voter.
   std::vector<Member> dropped_members;                   // To delete once the group is complete.
-  std::array<bool, 2> is_queued{};                       // By Urgency.
 
   // False while the group is being created, with its volume or by a resize.
   bool is_ready() const;
+  bool has_member(Member member) const;
+  const MemberReport* find_report(const proto::MemberRecord& member) const;
+  template <typename Predicate>
+  void erase_reports(Predicate is_selected) {
+    reports.erase(std::ranges::remove_if(reports, is_selected, &MemberReport::member).begin(),
+                  reports.end());
+  }
 };
 
 struct VolumeState {
@@ -185,6 +221,16 @@ inline bool GroupEntry::is_ready() const { return index < volume->get_ready_grou
 
 inline Member make_member(const proto::MemberRecord& record) {
   return {record.id(), record.node_id()};
+}
+
+inline bool GroupEntry::has_member(Member member) const {
+  return std::ranges::count(record.voters(), member, make_member) > 0 ||
+         std::ranges::count(record.retired(), member, make_member) > 0;
+}
+
+inline const MemberReport* GroupEntry::find_report(const proto::MemberRecord& member) const {
+  const auto* report = std::ranges::find(reports, make_member(member), &MemberReport::member);
+  return report == reports.end() ? nullptr : report;
 }
 
 inline std::vector<Member> make_members(

@@ -11,6 +11,16 @@ namespace steadydisk {
 namespace {
 
 constexpr int kMaxRecordsPerLoadStep = 2000;
+constexpr size_t kPrefetchCount = 32;
+
+template <typename Object>
+void prefetch_object(const Object& object) {
+  constexpr size_t kCacheLineBytes = 64;
+  const auto* bytes = reinterpret_cast<const char*>(&object);
+  for (size_t offset = 0; offset < sizeof(Object); offset += kCacheLineBytes) {
+    __builtin_prefetch(bytes + offset);
+  }
+}
 
 template <typename Record>
 Record take_last_record(std::vector<Record>& records) {
@@ -63,10 +73,10 @@ Result<bool> ClusterState::load_next_records(CatalogContents& contents) {
       result = load_stripe(take_last_record(contents.stripes));
     } else if (!contents.snapshots.empty()) {
       result = load_snapshot(take_last_record(contents.snapshots));
-    } else if (const auto next = volumes_.upper_bound(last_loaded_volume_id_);
-               next != volumes_.end()) {
-      last_loaded_volume_id_ = next->first;
-      result = finish_loading_volume(next->second);
+    } else if (const auto next = volumes_by_name_.upper_bound(last_loaded_volume_name_);
+               next != volumes_by_name_.end()) {
+      last_loaded_volume_name_ = next->first;
+      result = finish_loading_volume(*next->second);
     } else {
       return true;
     }
@@ -77,6 +87,7 @@ Result<bool> ClusterState::load_next_records(CatalogContents& contents) {
 Result<> ClusterState::load_processes(CatalogContents& contents) {
   cluster_ = *std::exchange(contents.cluster, std::nullopt);
   groups_.reserve(contents.stripes.size() * kGroupsPerStripe);
+  volumes_.reserve(contents.volumes.size());
   std::ranges::sort(contents.nodes, {}, &proto::NodeRecord::id);
   for (proto::NodeRecord& record : contents.nodes) {
     if (record.id() != nodes_.size() + 1) {
@@ -374,11 +385,20 @@ void ClusterState::prefetch_groups(std::span<const GroupId> ids) const {
   for (const GroupId id : ids) {
     groups_.prefetch(id);
   }
+  // Each pass follows the pointers that the one before has fetched.
+  absl::InlinedVector<const GroupEntry*, kPrefetchCount> groups;
   for (const GroupId id : ids) {
     if (const GroupEntry* group = find_group(id)) {
-      __builtin_prefetch(&group->record);
-      __builtin_prefetch(&group->is_queued);
+      prefetch_object(*group);
+      groups.push_back(group);
     }
+  }
+  for (const GroupEntry* group : groups) {
+    prefetch_object(*group->volume);
+    __builtin_prefetch(group->record.voters().data());
+  }
+  for (const GroupEntry* group : groups) {
+    std::ranges::for_each(group->record.voters(), prefetch_object<proto::MemberRecord>);
   }
 }
 
@@ -390,6 +410,7 @@ void ClusterState::update_group(GroupEntry& group, proto::GroupRecord record) {
   const bool are_voters_changed =
       make_members(record.voters()) != make_members(group.record.voters());
   group.record = std::move(record);
+  group.erase_reports([&](Member member) { return !group.has_member(member); });
   index_group(group);
   mark_group_dirty(group, group.is_ready() ? kUrgent : kRoutine);
   save_stripe(*group.volume, group.index / kGroupsPerStripe);
@@ -426,6 +447,7 @@ void ClusterState::index_group(GroupEntry& group) {
     get_node(member.node_id()).group_ids.insert(group.record.id());
   }
   ++get_node(group.record.voters(0).node_id()).preferred_primary_count;
+  group.is_settled = false;
   unsettled_group_ids_.insert(group.record.id());
 }
 
@@ -460,7 +482,9 @@ void ClusterState::mark_group_dirty(GroupEntry& group, Urgency urgency) {
   if (group.is_queued[kUrgent] || std::exchange(group.is_queued[urgency], true)) {
     return;
   }
-  unsettled_group_ids_.insert(group.record.id());
+  if (std::exchange(group.is_settled, false)) {
+    unsettled_group_ids_.insert(group.record.id());
+  }
   dirty_group_ids_[urgency].push_back(group.record.id());
   handlers_.on_dirty_group();
 }
@@ -472,16 +496,40 @@ void ClusterState::mark_volume_dirty(VolumeState& volume) {
 }
 
 void ClusterState::mark_node_dirty(const NodeState& node) {
-  const std::vector<GroupId> ids(node.group_ids.begin(), node.group_ids.end());
-  prefetch_groups(ids);
-  for (const GroupId id : ids) {
-    mark_group_dirty(*find_group(id), kUrgent);
+  for (const GroupId id : node.group_ids) {
+    groups_.prefetch(id);
   }
+  std::vector<GroupEntry*> groups;
+  for (const GroupId id : node.group_ids) {
+    __builtin_prefetch(&groups.emplace_back(find_group(id))->is_queued);
+  }
+  for (GroupEntry* group : groups) {
+    mark_group_dirty(*group, kUrgent);
+  }
+}
+
+void ClusterState::clear_reports(NodeState& node) {
+  for (const GroupId id : node.group_ids) {
+    GroupEntry& group = *find_group(id);
+    group.erase_reports([&](Member member) { return member.node_id == node.record.id(); });
+    mark_group_dirty(group, kUrgent);
+  }
+  node.replicas.clear();
+  node.unknown_member_ids.clear();
+  node.requested_member_ids.clear();
+  node.primary_count = 0;
 }
 
 GroupEntry* ClusterState::take_dirty_group() {
   for (const Urgency urgency : {kUrgent, kRoutine}) {
     for (std::deque<GroupId>& queue = dirty_group_ids_[urgency]; !queue.empty();) {
+      if (prefetched_count_ == 0) {
+        std::array<GroupId, kPrefetchCount> ids{};
+        prefetched_count_ = std::min(queue.size(), ids.size());
+        std::copy_n(queue.begin(), prefetched_count_, ids.begin());
+        prefetch_groups(std::span(ids).first(prefetched_count_));
+      }
+      --prefetched_count_;
       GroupEntry* group = find_group(queue.front());
       queue.pop_front();
       if (group != nullptr) {
@@ -493,12 +541,19 @@ GroupEntry* ClusterState::take_dirty_group() {
   return nullptr;
 }
 
+void ClusterState::sort_dirty_groups() {
+  for (std::deque<GroupId>& queue : dirty_group_ids_) {
+    std::ranges::sort(queue);
+  }
+}
+
 bool ClusterState::has_dirty_groups() const {
   return !dirty_group_ids_[kUrgent].empty() || !dirty_group_ids_[kRoutine].empty();
 }
 
-void ClusterState::mark_group_settled(const GroupEntry& group) {
-  if (!group.is_queued[kUrgent] && !group.is_queued[kRoutine]) {
+void ClusterState::mark_group_settled(GroupEntry& group) {
+  if (!group.is_queued[kUrgent] && !group.is_queued[kRoutine] &&
+      !std::exchange(group.is_settled, true)) {
     unsettled_group_ids_.erase(group.record.id());
   }
 }

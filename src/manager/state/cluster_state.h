@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <deque>
@@ -101,9 +102,13 @@ class ClusterState {
   void mark_group_dirty(GroupEntry& group, Urgency urgency);
   void mark_volume_dirty(VolumeState& volume);
   void mark_node_dirty(const NodeState& node);
+  // Precedes a full report, and marks the node's groups.
+  void clear_reports(NodeState& node);
   GroupEntry* take_dirty_group();
+  // Orders the queues by id, in which the groups are also close in memory.
+  void sort_dirty_groups();
   bool has_dirty_groups() const;
-  void mark_group_settled(const GroupEntry& group);
+  void mark_group_settled(GroupEntry& group);
   const absl::btree_set<GroupId>& get_unsettled_group_ids() const { return unsettled_group_ids_; }
 
   // By name. SnapshotScheduler maintains it for the status.
@@ -130,12 +135,13 @@ class ClusterState {
   std::map<std::string, GatewayState> gateways_;
   absl::btree_set<std::string> dirty_gateway_names_;
   absl::btree_set<std::string> failed_schedules_;
-  std::map<VolumeId, VolumeState> volumes_;
-  VolumeId last_loaded_volume_id_ = 0;
+  absl::node_hash_map<VolumeId, VolumeState> volumes_;
+  std::string last_loaded_volume_name_;
   std::map<std::string, VolumeState*> volumes_by_name_;
   std::map<std::string, std::vector<VolumeState*>> consistency_groups_;
   absl::flat_hash_map<GroupId, GroupEntry*> groups_;
   std::array<std::deque<GroupId>, 2> dirty_group_ids_;  // By Urgency.
+  size_t prefetched_count_ = 0;  // Of the groups that take_dirty_group() returns next.
   absl::btree_set<GroupId> unsettled_group_ids_;
   std::deque<proto::DeletionRecord> deletions_;  // Ascending by sequence.
 };

@@ -21,12 +21,12 @@ uint64_t GroupHealth::get_missing_bytes(int voter_index) const {
   if (voter.condition == MemberCondition::kUncreated) {
     return used_bytes;
   }
-  return voter.report == nullptr || voter.report->is_complete()
+  return voter.report == nullptr || voter.report->is_complete
              ? 0
-             : used_bytes - voter.report->used_bytes();
+             : used_bytes - voter.report->used_bytes;
 }
 
-MemberHealth assess_member(const ClusterState& state, const proto::GroupRecord& group,
+MemberHealth assess_member(const ClusterState& state, const GroupEntry& group,
                            const proto::MemberRecord& member) {
   const NodeState& node = state.get_node(member.node_id());
   if (node.record.is_replaced()) {
@@ -35,73 +35,62 @@ MemberHealth assess_member(const ClusterState& state, const proto::GroupRecord& 
   if (!node.is_up()) {
     return {node.is_down() ? MemberCondition::kDown : MemberCondition::kUnreported};
   }
-  const auto found = node.replicas.find(member.id());
-  if (found == node.replicas.end()) {
+  const MemberReport* report = group.find_report(member);
+  if (report == nullptr) {
     return {member.start_count() == node.record.start_count() ? MemberCondition::kUncreated
                                                               : MemberCondition::kLost};
   }
-  const proto::ReplicaReport& report = found->second;
-  if (!report.is_verified()) {
-    return {MemberCondition::kUnverified, &report};
+  if (!report->is_verified) {
+    return {MemberCondition::kUnverified, report};
   }
   const bool is_complete =
-      report.is_complete() && report.membership_version() == 2 * group.generation();
-  return {is_complete ? MemberCondition::kComplete : MemberCondition::kIncomplete, &report};
+      report->is_complete && report->membership_version == 2 * group.record.generation();
+  return {is_complete ? MemberCondition::kComplete : MemberCondition::kIncomplete, report};
 }
 
-GroupHealth assess_group(const ClusterState& state, const proto::GroupRecord& group) {
+GroupHealth assess_group(const ClusterState& state, const GroupEntry& group) {
   GroupHealth health;
   Term newest_term = 0;
-  // In a large cluster each lookup misses the CPU cache. This overlaps the misses.
-  for (const proto::MemberRecord& voter : group.voters()) {
-    state.get_node(voter.node_id()).replicas.prefetch(voter.id());
-  }
-  for (int index = 0; index < group.voters_size(); ++index) {
-    health.voters[index] = assess_member(state, group, group.voters(index));
-    if (const proto::ReplicaReport* report = health.voters[index].report) {
-      newest_term = std::max(newest_term, report->term());
-      health.membership_version = std::max(health.membership_version, report->membership_version());
+  for (int index = 0; index < group.record.voters_size(); ++index) {
+    health.voters[index] = assess_member(state, group, group.record.voters(index));
+    if (const MemberReport* report = health.voters[index].report) {
+      newest_term = std::max(newest_term, report->term);
+      health.membership_version = std::max(health.membership_version, report->membership_version);
     }
   }
-  for (int index = 0; index < group.voters_size(); ++index) {
-    const proto::ReplicaReport* report = health.voters[index].report;
-    if (report != nullptr && report->is_primary() && report->term() == newest_term) {
+  for (int index = 0; index < group.record.voters_size(); ++index) {
+    const MemberReport* report = health.voters[index].report;
+    if (report != nullptr && report->is_primary && report->term == newest_term) {
       health.primary_index = index;
     }
   }
-  for (int index = 0; health.has_primary() && index < group.voters_size(); ++index) {
-    const auto& lagging_ids = health.voters[health.primary_index].report->lagging_member_ids();
+  for (int index = 0; health.has_primary() && index < group.record.voters_size(); ++index) {
+    const auto& lagging_ids = health.voters[health.primary_index].report->lagging_member_ids;
     if (health.voters[index].is_voting() &&
-        std::ranges::count(lagging_ids, group.voters(index).id()) > 0) {
+        std::ranges::count(lagging_ids, group.record.voters(index).id()) > 0) {
       health.voters[index].condition = MemberCondition::kLagging;
     }
   }
-  for (const auto* members : {&group.voters(), &group.retired()}) {
-    for (const proto::MemberRecord& member : *members) {
-      const auto& replicas = state.get_node(member.node_id()).replicas;
-      if (const auto found = replicas.find(member.id()); found != replicas.end()) {
-        if (found->second.used_bytes() > health.used_bytes) {
-          health.used_bytes = found->second.used_bytes();
-          health.retained_bytes = found->second.retained_bytes();
-        }
-      }
+  for (const MemberReport& report : group.reports) {
+    if (report.used_bytes > health.used_bytes) {
+      health.used_bytes = report.used_bytes;
+      health.retained_bytes = report.retained_bytes;
     }
   }
   return health;
 }
 
-bool is_moving(const ClusterState& state, const proto::GroupRecord& group,
-               const GroupHealth& health) {
-  if (group.retired_size() != 1) {
+bool is_moving(const ClusterState& state, const GroupEntry& group, const GroupHealth& health) {
+  if (group.record.retired_size() != 1) {
     return false;
   }
-  const proto::MemberRecord& original = group.retired(0);
-  const auto successor =
-      std::ranges::find(group.voters(), original.id(), &proto::MemberRecord::moved_member_id);
-  if (successor == group.voters().end()) {
+  const proto::MemberRecord& original = group.record.retired(0);
+  const auto successor = std::ranges::find(group.record.voters(), original.id(),
+                                           &proto::MemberRecord::moved_member_id);
+  if (successor == group.record.voters().end()) {
     return false;
   }
-  const MemberHealth& target = health.voters[successor - group.voters().begin()];
+  const MemberHealth& target = health.voters[successor - group.record.voters().begin()];
   const bool is_target_served =
       target.has_all_data() || (target.condition >= MemberCondition::kUncreated &&
                                 assess_member(state, group, original).has_all_data());
@@ -112,7 +101,7 @@ bool is_moving(const ClusterState& state, const proto::GroupRecord& group,
 
 std::string describe_stalled_volume(const ClusterState& state, const VolumeState& volume) {
   for (const GroupEntry& group : volume.groups) {
-    const GroupHealth health = assess_group(state, group.record);
+    const GroupHealth health = assess_group(state, group);
     std::vector<std::string> node_names;
     for (int index = 0; index < group.record.voters_size(); ++index) {
       if (!health.voters[index].is_voting()) {

@@ -21,12 +21,12 @@ enum class MemberCondition : uint8_t {
 struct MemberHealth {
   MemberCondition condition = MemberCondition::kLost;
   // Set from kUnverified up, and valid until the next report.
-  const proto::ReplicaReport* report = nullptr;
+  const MemberReport* report = nullptr;
 
   bool is_gone() const { return condition <= MemberCondition::kDown; }
   bool is_voting() const { return condition >= MemberCondition::kIncomplete; }
   // Unlike kComplete, this holds while it has only a membership change to apply.
-  bool has_all_data() const { return is_voting() && report->is_complete(); }
+  bool has_all_data() const { return is_voting() && report->is_complete; }
 };
 
 struct GroupHealth {
@@ -46,13 +46,12 @@ struct GroupHealth {
 };
 
 // Both judge by the latest reports alone.
-MemberHealth assess_member(const ClusterState& state, const proto::GroupRecord& group,
+MemberHealth assess_member(const ClusterState& state, const GroupEntry& group,
                            const proto::MemberRecord& member);
-GroupHealth assess_group(const ClusterState& state, const proto::GroupRecord& group);
+GroupHealth assess_group(const ClusterState& state, const GroupEntry& group);
 
 // True if the group is incomplete only because of a planned move, whose original copy is intact.
-bool is_moving(const ClusterState& state, const proto::GroupRecord& group,
-               const GroupHealth& health);
+bool is_moving(const ClusterState& state, const GroupEntry& group, const GroupHealth& health);
 
 // Names a group of the volume that has no quorum, and its unusable nodes, for an error message.
 std::string describe_stalled_volume(const ClusterState& state, const VolumeState& volume);

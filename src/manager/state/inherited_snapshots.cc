@@ -34,7 +34,7 @@ void settle_inherited_snapshots(ClusterState& state, VolumeState& volume) {
     std::erase_if(peers,
                   [&](auto* peer) { return !peer->inherited_snapshot_names.contains(epoch); });
     if (std::ranges::any_of(peers, [&](const VolumeState* peer) {
-          return peer->record.is_snapshot_update_pending() || !is_record_confirmed(state, *peer);
+          return peer->record.is_snapshot_update_pending() || !is_record_confirmed(*peer);
         })) {
       return;
     }

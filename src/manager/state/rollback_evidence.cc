@@ -1,5 +1,6 @@
 #include "manager/state/rollback_evidence.h"
 
+#include <functional>
 #include <utility>
 
 #include "group/layout.h"
@@ -20,6 +21,9 @@ bool is_unknown_node(const ClusterState& state, const proto::RegisterNode& reque
 
 // A snapshot leaves the catalog before it leaves any group.
 bool lacks_snapshot(const GroupEntry& group, const proto::ReplicaReport& report) {
+  if (report.live_snapshot_count() >= group.volume->snapshots.size()) {
+    return false;
+  }
   const auto expected_count =
       std::ranges::count_if(group.volume->snapshots, [&](const auto& entry) {
         const proto::SnapshotRecord& snapshot = entry.second;
@@ -52,21 +56,22 @@ bool is_newer_assignment(ClusterState& state,
                                 version.snapshot_epoch() > volume->record.snapshot_epoch()));
 }
 
-bool has_reported_quorum(const ClusterState& state, const VolumeState& volume) {
-  const auto has_reported = [&](const proto::MemberRecord& voter) {
-    const auto& replicas = state.get_node(voter.node_id()).replicas;
-    const auto report = replicas.find(voter.id());
-    return report != replicas.end() && report->second.membership_version() != 0;
+bool has_reported_quorum(const VolumeState& volume) {
+  const auto has_reported = [](const GroupEntry& group, const proto::MemberRecord& voter) {
+    const MemberReport* report = group.find_report(voter);
+    return report != nullptr && report->membership_version != 0;
   };
   return std::ranges::all_of(volume.groups, [&](const GroupEntry& group) {
-    return !group.is_ready() || std::ranges::count_if(group.record.voters(), has_reported) >= 2;
+    return !group.is_ready() || group.is_settled ||
+           std::ranges::count_if(group.record.voters(),
+                                 std::bind_front(has_reported, std::cref(group))) >= 2;
   });
 }
 
 }  // namespace
 
-bool is_record_confirmed(const ClusterState& state, const VolumeState& volume) {
-  return !volume.record.has_incomplete_merge() && has_reported_quorum(state, volume);
+bool is_record_confirmed(const VolumeState& volume) {
+  return !volume.record.has_incomplete_merge() && has_reported_quorum(volume);
 }
 
 std::optional<std::string> find_mergeable_volume(const ClusterState& state, NodeId node_id,
@@ -84,7 +89,7 @@ std::optional<std::string> find_mergeable_volume(const ClusterState& state, Node
     const GroupEntry* group = state.find_group(report.group_id());
     if (group != nullptr && group->volume->record.has_incomplete_merge() &&
         !group->volume->record.incomplete_merge().lacks_groups() &&
-        has_reported_quorum(state, *group->volume)) {
+        has_reported_quorum(*group->volume)) {
       return fmt::format("the copies of volume '{}' have returned", group->volume->record.name());
     }
   }

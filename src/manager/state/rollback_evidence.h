@@ -19,6 +19,6 @@ std::optional<std::string> find_mergeable_volume(const ClusterState& state, Node
 
 // True once two voters of each group have reported to this leader without rollback evidence. Every
 // committed entry is on one of them, so no epoch or grant above the record's has been committed.
-bool is_record_confirmed(const ClusterState& state, const VolumeState& volume);
+bool is_record_confirmed(const VolumeState& volume);
 
 }  // namespace steadydisk

@@ -10,14 +10,15 @@ namespace steadydisk {
 namespace {
 
 const proto::RepairReport& get_repair_report(const MemberHealth& voter) {
-  return voter.report != nullptr ? voter.report->repair() : proto::RepairReport::default_instance();
+  return voter.report != nullptr && voter.report->repair ? *voter.report->repair
+                                                         : proto::RepairReport::default_instance();
 }
 
 }  // namespace
 
 bool has_unrepaired_versions(const GroupHealth& health) {
   return std::ranges::any_of(health.voters, [](const MemberHealth& voter) {
-    return voter.report != nullptr && voter.report->has_repair();
+    return voter.report != nullptr && voter.report->repair;
   });
 }
 

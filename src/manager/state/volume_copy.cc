@@ -14,7 +14,7 @@ namespace {
 BlockNumber get_base_cursor(const GroupHealth& health) {
   BlockNumber cursor = kBlocksPerGroup;
   for (const MemberHealth& voter : health.voters) {
-    cursor = std::min(cursor, voter.report != nullptr ? voter.report->base_cursor() : 0);
+    cursor = std::min(cursor, voter.report != nullptr ? voter.report->base_cursor : 0);
   }
   return cursor;
 }
@@ -33,11 +33,11 @@ std::string describe_stalled_copy(const ClusterState& state, const GroupEntry& g
     }
   }
   if (const GroupEntry* source = is_clone ? find_origin_group(state, group) : &group) {
-    if (const GroupHealth health = assess_group(state, source->record); is_repair_pending(health)) {
+    if (const GroupHealth health = assess_group(state, *source); is_repair_pending(health)) {
       return describe_unrepaired_versions(state, *source, health);
     }
   }
-  return assess_group(state, group.record).may_have_quorum()
+  return assess_group(state, group).may_have_quorum()
              ? ""
              : describe_stalled_volume(state, *group.volume);
 }
@@ -102,8 +102,8 @@ Fence make_manager_fence(const ClusterState& state, const GroupEntry& group) {
 BlockNumber get_revert_cursor(const VolumeState& volume, const GroupHealth& health) {
   BlockNumber cursor = 0;
   for (const MemberHealth& voter : health.voters) {
-    if (voter.report != nullptr && voter.report->revert_grant() == volume.record.grant()) {
-      cursor = std::max(cursor, voter.report->revert_cursor());
+    if (voter.report != nullptr && voter.report->revert_grant == volume.record.grant()) {
+      cursor = std::max(cursor, voter.report->revert_cursor);
     }
   }
   return cursor;
@@ -121,7 +121,7 @@ proto::CopyProgress make_copy_progress(const ClusterState& state, const VolumeSt
   progress.set_total_bytes(is_clone ? snapshot.size_bytes() : record.size_bytes());
   for (uint32_t index = 0; index < get_group_count(progress.total_bytes()); ++index) {
     const GroupEntry& group = volume.groups[index];
-    const GroupHealth health = assess_group(state, group.record);
+    const GroupHealth health = assess_group(state, group);
     const BlockNumber cursor =
         is_clone ? get_base_cursor(health) : get_revert_cursor(volume, health);
     progress.set_done_bytes(

@@ -71,7 +71,7 @@ class AdminTask {
   }
   // Precedes a new snapshot epoch or grant, which an old catalog would issue a second time.
   Outcome wait_for_confirmation(const VolumeState& volume, bool is_expired) const {
-    if (is_record_confirmed(state_, volume)) {
+    if (is_record_confirmed(volume)) {
       return Result<>{};
     }
     return wait_or_fail(is_expired, [&] {

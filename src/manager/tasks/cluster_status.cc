@@ -33,7 +33,7 @@ class StatusService::StatusBuilder {
     for (int count = 0; count < kMaxGroupsPerStep && next != ids.end(); ++count) {
       last_group_id_ = *next++;
       const GroupEntry& group = *state_.find_group(last_group_id_);
-      const GroupHealth health = assess_group(state_, group.record);
+      const GroupHealth health = assess_group(state_, group);
       if (has_unrepaired_versions(health)) {
         add_unrepaired_group(group, health);
       }
@@ -41,7 +41,7 @@ class StatusService::StatusBuilder {
       if (!group.volume->record.is_ready() || (health.is_complete() && health.has_primary())) {
         continue;
       }
-      if (is_moving(state_, group.record, health)) {
+      if (is_moving(state_, group, health)) {
         status_.set_moving_group_count(status_.moving_group_count() + 1);
         continue;
       }

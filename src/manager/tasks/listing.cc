@@ -142,7 +142,7 @@ proto::VolumeInfo make_volume_info(const ClusterState& state, const VolumeState&
     *info.mutable_copy() = make_copy_progress(state, volume);
   }
   for (const GroupEntry& group : volume.groups) {
-    const GroupHealth health = assess_group(state, group.record);
+    const GroupHealth health = assess_group(state, group);
     info.set_used_bytes(info.used_bytes() + health.used_bytes);
     info.set_snapshot_bytes(info.snapshot_bytes() + health.retained_bytes);
     if (!with_groups) {

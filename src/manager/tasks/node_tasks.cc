@@ -77,15 +77,15 @@ Result<> check_drain(const ClusterState& state, const Nodes& nodes) {
 Result<> check_forced_removal(const ClusterState& state, const NodeState& node) {
   for (const GroupId id : node.group_ids) {
     const GroupEntry& group = *state.find_group(id);
-    const GroupHealth health = assess_group(state, group.record);
+    const GroupHealth health = assess_group(state, group);
     // Until the catalog's membership has committed, a retired member may still be needed to vote.
     const auto is_current = [&](const MemberHealth& voter) {
       return voter.report != nullptr &&
-             voter.report->membership_version() == 2 * group.record.generation();
+             voter.report->membership_version == 2 * group.record.generation();
     };
     if (std::ranges::count_if(health.voters, is_current) < 2 ||
         std::ranges::none_of(health.voters, [&](const MemberHealth& voter) {
-          return is_current(voter) && voter.report->is_complete();
+          return is_current(voter) && voter.report->is_complete;
         })) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "without node '{}', group {} of volume '{}' has fewer than two reachable "
@@ -194,11 +194,11 @@ class ChangeNodeTask final : public AdminTask {
 };
 
 // Without a primary, nothing shows whether a member has missed entries.
-bool survives_stop(const ClusterState& state, const proto::GroupRecord& group, const Nodes& nodes) {
+bool survives_stop(const ClusterState& state, const GroupEntry& group, const Nodes& nodes) {
   const GroupHealth health = assess_group(state, group);
   int remaining_count = 0;
-  for (int index = 0; index < group.voters_size(); ++index) {
-    const NodeState& node = state.get_node(group.voters(index).node_id());
+  for (int index = 0; index < group.record.voters_size(); ++index) {
+    const NodeState& node = state.get_node(group.record.voters(index).node_id());
     remaining_count +=
         static_cast<int>(health.voters[index].condition == MemberCondition::kComplete &&
                          !node.is_late && std::ranges::count(nodes, &node) == 0);
@@ -229,7 +229,7 @@ Result<> check_node_stop(ClusterState& state, const proto::CheckNodeStop& reques
     for (const NodeState* node : nodes) {
       for (const GroupId id : node->group_ids) {
         const GroupEntry& group = *state.find_group(id);
-        if (group.volume->record.is_ready() && !survives_stop(state, group.record, nodes)) {
+        if (group.volume->record.is_ready() && !survives_stop(state, group, nodes)) {
           group_ids.insert(id);
           volume_names.insert(group.volume->record.name());
         }

@@ -79,6 +79,10 @@ Result<SnapshotTargets> select_targets(ClusterState& state,
       targets.push_back({name, request.snapshot(), volume->record.id()});
     }
   }
+  // The changes for one gateway then share an update, and a write of its state file.
+  std::ranges::stable_sort(targets, {}, [&](const SnapshotTarget& target) -> const std::string& {
+    return state.get_volume(target.volume_id).record.gateway();
+  });
   return validate_name("snapshot", request.snapshot()).map([&] { return std::move(targets); });
 }
 
@@ -403,8 +407,9 @@ Result<AdminTasks> plan_snapshot_creation(const AdminContext& context,
   }
   const bool is_for_all = request.names().empty() && request.consistency_group().empty();
   AdminTasks tasks;
+  std::vector<SnapshotTargets> cuts;
   // By consistency group, and then by the number of the volume's earlier names in the request.
-  std::map<std::pair<uint64_t, int>, SnapshotTargets> cuts;
+  std::map<std::pair<uint64_t, int>, size_t> cut_indexes;
   std::map<VolumeId, int> name_counts;
   for (SnapshotTarget& target : *targets) {
     const Result<VolumeState*> volume = find_ready_volume(state, target.volume_name);
@@ -413,8 +418,9 @@ Result<AdminTasks> plan_snapshot_creation(const AdminContext& context,
     }
     const proto::SnapshotRecord* existing = target.find_by_name(state);
     if (existing == nullptr || !existing->is_ready()) {
-      cuts[{(*volume)->record.consistency_group_id(), name_counts[target.volume_id]++}].push_back(
-          std::move(target));
+      const auto [entry, is_new] = cut_indexes.try_emplace(
+          {(*volume)->record.consistency_group_id(), name_counts[target.volume_id]++}, cuts.size());
+      (is_new ? cuts.emplace_back() : cuts[entry->second]).push_back(std::move(target));
     } else if (request_id != 0 && existing->create_request_id() == request_id) {
       tasks.push_back(std::make_unique<ConfirmSnapshotTask>(context, target));
     } else if (!is_for_all || context.get_unix_seconds() - existing->created_unix_seconds() >
@@ -423,7 +429,7 @@ Result<AdminTasks> plan_snapshot_creation(const AdminContext& context,
                         target.format_name());
     }
   }
-  for (auto& [key, cut] : cuts) {
+  for (SnapshotTargets& cut : cuts) {
     tasks.push_back(
         std::make_unique<CreateSnapshotsTask>(context, std::move(cut), request, request_id));
   }
