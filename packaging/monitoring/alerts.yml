@@ -12,6 +12,11 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} groups have one complete copy"}
+      - alert: SteadydiskUnrepairedBlocks
+        expr: steadydisk_unrepaired_groups > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} groups have blocks without a reachable intact copy"}
       - alert: SteadydiskGatewayDown
         expr: steadydisk_gateway_up == 0 and steadydisk_gateway_volumes > 0
         for: 30s

@@ -93,6 +93,8 @@ void add_cluster(const proto::ClusterStatus& status, MetricSet& metrics) {
                     status.single_copy_group_count());
   metrics.add_value("unavailable_groups", "Groups whose I/O stalls.",
                     status.unavailable_group_count());
+  metrics.add_value("unrepaired_groups", "Groups with a corrupt block that no copy has repaired.",
+                    status.unrepaired_group_count());
   metrics.add_value("moving_groups", "Groups with a copy that is moving between live nodes.",
                     status.moving_group_count());
   metrics.add_value("failed_schedules", "Snapshot schedules whose latest attempt failed.",
