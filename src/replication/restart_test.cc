@@ -72,6 +72,22 @@ TEST_F(RestartTest, DamagedAcknowledgedEntryPreventsAnElectionWithoutIt) {
   expect_no_election_until_member_1_returns();
 }
 
+TEST_F(RestartTest, SalvageReplyAdmitsADamagedAcknowledgedEntry) {
+  const auto probe_member = [&](NodeId id) {
+    const ReadRequest request{.kind = ReadRequest::Kind::kSalvageAllocation, .blocks = {0, 1}};
+    return std::get<ReadReply>(wait_for_reply(send_request(id, request)).value());
+  };
+  isolated_ids = {3};
+  ASSERT_TRUE(write_block(1, 0, 1));
+  get_member(1).lose_power();
+  get_member(2).lose_power();
+  corrupt_write(2, 1);
+  get_member(2).restart();
+  EXPECT_LT(std::max(probe_member(2).position, probe_member(3).position), watermark);
+  EXPECT_EQ(probe_member(2).lost_position, watermark);
+  EXPECT_EQ(probe_member(3).lost_position, std::nullopt);
+}
+
 TEST_F(RestartTest, RolledBackStoreDoesNotVoteWhileAVoterIsSilent) {
   const SimulatedDisk::Image old_image = get_member(2).get_disk().get_image();
   isolated_ids = {3};

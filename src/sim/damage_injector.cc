@@ -16,7 +16,8 @@ constexpr uint64_t kProvingRecordCount = 16;
 }  // namespace
 
 DamageInjector::DamageInjector(Cluster& cluster, Damage damage)
-    : world_(cluster.get_world()),
+    : cluster_(cluster),
+      world_(cluster.get_world()),
       random_(world_.get_random()),
       damage_(damage),
       victim_(*draw_element(random_, cluster.get_nodes())),
@@ -35,7 +36,9 @@ void DamageInjector::inject_damage() {
   switch (damage_) {
     case Damage::kDataRot:
     case Damage::kBitRot:
-      return corrupt_blocks(damage_ == Damage::kDataRot);
+      return corrupt_blocks(damage_ == Damage::kDataRot, draw_one_of(random_, {1, 4, 32}));
+    case Damage::kSoleSourceRot:
+      return corrupt_sole_source();
     case Damage::kLostWrites:
       return enable_device_errors(&DiskOptions::lost_write_probability, 20ms);
     case Damage::kMisdirectedWrites:
@@ -92,18 +95,36 @@ void DamageInjector::restart_victim() {
   }
 }
 
-void DamageInjector::corrupt_blocks(bool is_data_only) {
+void DamageInjector::corrupt_blocks(bool is_data_only, int count) {
   std::vector<uint64_t> block_indexes;
   for (const auto& [index, block] : disk_.get_image()) {
     if (!is_data_only || decode_label(block.get_bytes()).value != kCorruptValue) {
       block_indexes.push_back(index);
     }
   }
-  for (int count = draw_one_of(random_, {1, 4, 32}); count > 0 && !block_indexes.empty(); --count) {
+  for (; count > 0 && !block_indexes.empty(); --count) {
     const uint64_t index = draw_element(random_, block_indexes);
     spdlog::debug("corrupt device block {}", index);
     disk_.corrupt_block(index * Device::kDeviceBlockSize);
   }
+}
+
+void DamageInjector::corrupt_sole_source() {
+  std::vector<NodeHost*> others;
+  for (const auto& node : cluster_.get_nodes()) {
+    if (&node->get_disk() != &disk_) {
+      others.push_back(node.get());
+    }
+  }
+  std::ranges::shuffle(others, random_.get_engine());
+  others[0]->crash(CrashKind::kKill);
+  schedule_event(draw_log_uniform(random_, 50ms, 1500ms),
+                 [this, lagging = others[0], intact = others[1]] {
+                   intact->crash(CrashKind::kKill);
+                   corrupt_blocks(/*is_data_only=*/true, draw_one_of(random_, {32, 512}));
+                   lagging->start();
+                   schedule_event(random_.draw_duration(100ms, 5s), [intact] { intact->start(); });
+                 });
 }
 
 void DamageInjector::enable_device_errors(double DiskOptions::*probability, Duration max_duration) {

@@ -24,11 +24,13 @@ class DamageInjector {
   void restart_victim();
 
  private:
-  void corrupt_blocks(bool is_data_only);
+  void corrupt_blocks(bool is_data_only, int count);
+  void corrupt_sole_source();
   void enable_device_errors(double SimulatedDisk::Options::*probability, Duration max_duration);
   void replace_image(SimulatedDisk::Image image);
   void schedule_event(Duration delay, Callback<> callback);
 
+  Cluster& cluster_;
   SimulatedWorld& world_;
   Random& random_;
   Damage damage_;

@@ -35,7 +35,7 @@ constexpr std::array<std::string_view, static_cast<size_t>(Fault::kCount)> kFaul
 constexpr std::array<std::string_view, static_cast<size_t>(Damage::kCount)> kDamageNames = {
     "none",        "data_rot",       "bit_rot",    "lost_writes",  "misdirected_writes",
     "read_errors", "device_failure", "empty_disk", "removed_disk", "old_disk",
-    "recent_disk"};
+    "recent_disk", "sole_source_rot"};
 
 Round draw_round(Random& random) {
   Round round;

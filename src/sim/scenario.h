@@ -48,6 +48,8 @@ enum class Damage : uint8_t {
   kRemovedDisk,  // Swaps the disk with a spare, which starts empty.
   kOldDisk,      // An image that is older than the manager's record.
   kRecentDisk,   // An image that the record may vouch for. No other fault runs in that round.
+  // Data rot while a second node is down, and a third catches up on the writes that it has missed.
+  kSoleSourceRot,
   kCount,
 };
 

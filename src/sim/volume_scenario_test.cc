@@ -73,6 +73,14 @@ TEST_F(VolumeScenarioTest, AbortAfterAnUnreportedPromotionEndsTheSourcesClients)
   EXPECT_TRUE(verify_volume());
 }
 
+TEST_F(VolumeScenarioTest, LocationOmitsTheGroupsOfAnUnfinishedResize) {
+  for (const auto& node : cluster.get_nodes()) {
+    node->get_disk().set_hanging(true);
+  }
+  ASSERT_FALSE(execute_request("resize_volume { name: 'v' size_bytes: 8388608 }"));
+  EXPECT_EQ(execute_request("locate_volume { name: 'v' }").value().location().groups_size(), 1);
+}
+
 TEST_F(VolumeScenarioTest, PromotionNeedsNoManagerAndIsReportedAfterARestart) {
   ASSERT_TRUE(execute_request("migrate_volumes { names: 'v' gateway: 'gateway1' }"));
   world.get_network().set_partitioned("gateway1", "manager0", true);
