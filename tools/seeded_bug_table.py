@@ -199,10 +199,26 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
              "data_area_.free_slots(std::exchange(batch.released_slots, {}));"
              " const Buffer record ="),
     ],
+    "fill_skips_corrupt_version": [
+        Edit("replication/version_transfer.cc",
+             "reply.batch->append_placeholders(reply.corrupt_versions);", ""),
+    ],
+    "silent_copy_counts_as_lost": [
+        Edit("replication/repair_retrier.cc", "has_asked_all && !may_have_intact_copy_",
+             "has_asked_all"),
+    ],
+    "revert_zeroes_lost_block": [
+        Edit("replication/reverter.cc", "mutation.uncorrectable_mask |= uint32_t{1} << offset;",
+             ""),
+    ],
 }
 
 # Bugs whose interleaving the simulator rarely reaches, with the unit test that must fail instead.
 UNIT_TESTS: dict[str, UnitTest] = {
+    "silent_copy_counts_as_lost": UnitTest(
+        "sim_test", "LostBlockTest.ReadWaitsForTheSilentCopyWhichThenRepairsEveryMember"),
+    "revert_zeroes_lost_block": UnitTest(
+        "sim_test", "LostBlockTest.RevertWaitsForTheSilentCopyAndThenRestoresTheLoss"),
     "coalesced_write_overtakes": UnitTest(
         "gateway_test", "WriteTest.QueuedRunsOfWritesTakeEffectInOrder"),
     "join_keeps_separate_clocks": UnitTest(

@@ -229,6 +229,17 @@ def test_aborted_migration_fences_the_destination_and_never_disturbs_the_source(
         assert read_counter(destination) == counter.result()
 
 
+def test_abort_fences_a_silent_destination_only_by_force(make_cluster):
+    cluster = make_cluster()
+    cluster.start_cluster(nodes=3, gateways=2)
+    cluster.create_attached_volume("disk", 8 * MIB)
+    cluster.run_command("volume", "migrate", "disk", "--to", "gateway-1")
+    cluster.kill_processes("gateway-1")
+    assert_refused(cluster, ["volume", "migrate", "disk", "--abort"], "does not answer", "--force")
+    cluster.run_command("volume", "migrate", "disk", "--abort", "--force")
+    cluster.write_export("disk", b"x" * 512)
+
+
 def test_gateway_fence_frees_the_volumes_of_a_silent_hypervisor(make_cluster):
     cluster = make_cluster()
     cluster.start_cluster(gateways=2)
