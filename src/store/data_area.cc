@@ -7,8 +7,7 @@
 namespace steadydisk {
 namespace {
 
-// Larger writes would delay the reads queued behind them, and gain little.
-constexpr size_t kMaxWriteBlocks = 64;
+constexpr size_t kMaxWriteBlocks = 256;
 static_assert(kMaxWriteBlocks <= Device::kMaxBuffersPerWrite);
 
 }  // namespace

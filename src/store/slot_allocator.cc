@@ -12,7 +12,7 @@ namespace steadydisk {
 namespace {
 
 constexpr uint64_t kWordBits = 64;
-constexpr int kMaxRunClass = 6;  // 256 KiB, the largest device write.
+constexpr int kMaxRunClass = 6;  // 256 KiB, a whole word.
 constexpr uint64_t kFreeWord = ~uint64_t{0};
 // Deep queues of small writes would otherwise use up every long run.
 constexpr uint64_t kPoolPercent = 3;
