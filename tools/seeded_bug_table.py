@@ -130,8 +130,8 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
                           "mutation.sequence <= log.get_head().last_sequence"),
     ],
     "skip_checksum": [
-        disable_condition("store/data_area.cc",
-                          "compute_checksum(bytes) != read->versions[block].checksum"),
+        Edit("store/data_area.cc", "compute_checksum(bytes) == versions[block].checksum",
+             "!bytes.empty()"),
         Edit("gateway/group_read.cc",
              "reply.checksums == compute_block_checksums(reply.data)",
              "true"),

@@ -18,6 +18,11 @@ struct DataArea::Read {
   SlotData result;
   size_t pending_count = 0;
   Callback<SlotData> on_done;
+
+  bool has_expected_checksum(size_t block) const {
+    const auto bytes = result.data.get_bytes().subspan(block * kBlockSize, kBlockSize);
+    return compute_checksum(bytes) == versions[block].checksum;
+  }
 };
 
 void append_slot_writes(std::span<const Slot> slots, Buffer data, std::vector<BlockWrite>& writes) {
@@ -52,6 +57,7 @@ void DataArea::read_slots(VersionList versions, IoClass io_class, Callback<SlotD
     if (const auto block = unwritten_blocks_.find(slot); block != unwritten_blocks_.end()) {
       count_rare_path<"store.read_during_write_back">();
       std::memcpy(read->result.data.data() + first * kBlockSize, block->second.data(), kBlockSize);
+      read->result.is_corrupt[first] = !read->has_expected_checksum(first);
       continue;
     }
     while (end < count && read->versions[end].slot == slot + (end - first) &&
@@ -63,10 +69,7 @@ void DataArea::read_slots(VersionList versions, IoClass io_class, Callback<SlotD
         slot, read->result.data.get_slice(first * kBlockSize, (end - first) * kBlockSize), io_class,
         [this, read, first, end](const Result<>& result) {
           for (size_t block = first; block < end; ++block) {
-            const auto bytes =
-                read->result.data.get_bytes().subspan(block * kBlockSize, kBlockSize);
-            read->result.is_corrupt[block] =
-                !result || compute_checksum(bytes) != read->versions[block].checksum;
+            read->result.is_corrupt[block] = !result || !read->has_expected_checksum(block);
           }
           if (--read->pending_count == 0) {
             finish_read(*read);

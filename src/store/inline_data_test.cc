@@ -74,6 +74,16 @@ TEST_F(InlineDataTest, ReadDuringWriteBackReturnsTheData) {
   EXPECT_TRUE(has_data({0, 4}, 1));
 }
 
+// A revert stores a block that no copy can read with a checksum that does not match.
+TEST_F(InlineDataTest, ReadDuringWriteBackReportsAWrongChecksum) {
+  Mutation write = make_write({0, 2}, 1);
+  ++write.checksums[1];
+  commit_with_slow_write_back(std::move(write), 1h);
+  const BlockData result = read_blocks(get_replica(), {0, 2}, get_applied_index());
+  ASSERT_EQ(result.corrupt_versions.size(), 1);
+  EXPECT_EQ(result.corrupt_versions.front().blocks.first, 1);
+}
+
 TEST_F(InlineDataTest, CheckpointWaitsForWriteBack) {
   for (uint64_t seed = 1; seed <= kRoundCount; ++seed) {
     commit_with_slow_write_back(make_write({0, 2}, seed), 1h);
