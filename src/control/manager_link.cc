@@ -15,9 +15,9 @@ constexpr Duration kSaturatedBusyTime = kSilenceTimeout * 2 / 3;
 constexpr int kMaxExtensionCount = 2;
 // Saves the other connections when the first address is the leader's.
 constexpr Duration kFallbackDelay = 100ms;
-constexpr Duration kRetryDelay = 50ms;
-// A standby will take over, so the failed manager is unlikely to be the next leader.
-constexpr Duration kRetryDelayWithStandby = 200ms;
+// It doubles with each failure of one address, and a random part of it is added.
+constexpr Duration kMinRetryDelay = 50ms;
+constexpr Duration kMaxRetryDelay = 200ms;
 constexpr Duration kWarningInterval = 10s;
 constexpr std::string_view kNotLeaderReason = "the manager is not the leader";
 
@@ -64,7 +64,7 @@ void ManagerLink::handle_message(Endpoint& endpoint, const Message& message) {
   } else if (parsed->has_not_leader() && leader_ != nullptr) {
     reopen_channel(endpoint, kNotLeaderReason);
   } else if (parsed->has_not_leader()) {
-    endpoint.is_standby = true;
+    endpoint.retry_delay = {};
     restart_silence_timer(endpoint);
     record_error(endpoint, kNotLeaderReason);
   } else {
@@ -82,7 +82,7 @@ void ManagerLink::handle_message(Endpoint& endpoint, const Message& message) {
 void ManagerLink::select_leader(Endpoint& leader) {
   leader_ = &leader;
   for (Endpoint& endpoint : endpoints_) {
-    endpoint.is_standby = false;
+    endpoint.retry_delay = {};
     endpoint.last_error.clear();
     if (&endpoint != leader_) {
       endpoint.timer.cancel();
@@ -111,9 +111,8 @@ void ManagerLink::reopen_channel(Endpoint& endpoint, std::string_view reason) {
   leader_ = nullptr;
   record_error(endpoint, reason);
   endpoint.channel.reset();
-  endpoint.is_standby = false;
-  const Duration delay =
-      std::ranges::any_of(endpoints_, &Endpoint::is_standby) ? kRetryDelayWithStandby : kRetryDelay;
+  const Duration delay = std::clamp(2 * endpoint.retry_delay, kMinRetryDelay, kMaxRetryDelay);
+  endpoint.retry_delay = delay;
   endpoint.timer.start(runtime_.random.draw_duration(delay, 2 * delay),
                        [this, &endpoint] { open_channel(endpoint); });
 }

@@ -43,7 +43,7 @@ class ManagerLink {
     std::string address;
     Timer timer;  // The silence timeout while there is a channel, otherwise the connect delay.
     std::unique_ptr<Channel> channel;
-    bool is_standby = false;  // It has sent NotLeader on `channel`.
+    Duration retry_delay{};
     std::string last_error;
   };
 

@@ -116,6 +116,7 @@ void Socket::handle_connect(size_t index, int error_number) {
   } else if (index + 1 < candidates_.size()) {
     connect_to_candidate(index + 1);
   } else {
+    descriptor_ = FileDescriptor();  // No operation remains to be cancelled.
     close_with_error(make_socket_error(error_number));
   }
 }

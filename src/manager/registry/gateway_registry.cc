@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "access/tickets.h"
+#include "control/control_frame.h"
 #include "manager/state/attachment_state.h"
 #include "manager/state/names.h"
 #include "manager/state/volume_copy.h"
@@ -181,7 +182,9 @@ void GatewayRegistry::send_update(GatewayState& gateway, bool is_full) {
   if (gateway.presence.connection_id == 0) {
     return;
   }
-  proto::FromManager message;
+  // An assignment consists of dozens of small objects.
+  google::protobuf::Arena arena;
+  auto& message = *google::protobuf::Arena::CreateMessage<proto::FromManager>(&arena);
   proto::AssignmentUpdate& update = *message.mutable_assignment_update();
   update.set_revision(gateway.sent_revision);
   update.set_is_full(is_full);
@@ -200,7 +203,7 @@ void GatewayRegistry::send_update(GatewayState& gateway, bool is_full) {
       update.add_removed_volume_ids(id);
     }
   }
-  context_.send_when_durable(gateway.presence.connection_id, std::move(message));
+  send_frame_when_durable(context_, gateway.presence.connection_id, make_control_frame(message));
 }
 
 }  // namespace steadydisk

@@ -260,8 +260,7 @@ void NodeRegistry::send_directory(ConnectionId id) {
   if (!directory_frame_) {
     directory_frame_ = make_control_frame(make_directory(context_.state));
   }
-  context_.state.get_writer().run_when_durable(
-      [&server = context_.server, id, frame = *directory_frame_] { server.send_frame(id, frame); });
+  send_frame_when_durable(context_, id, *directory_frame_);
 }
 
 void NodeRegistry::broadcast_directory_update() {
@@ -283,6 +282,11 @@ void NodeRegistry::broadcast_directory_update() {
           server.send_frame(id, frame);
         }
       });
+}
+
+void send_frame_when_durable(const LeaderContext& context, ConnectionId id, ControlFrame frame) {
+  context.state.get_writer().run_when_durable(
+      [&server = context.server, id, frame = std::move(frame)] { server.send_frame(id, frame); });
 }
 
 proto::FromManager make_directory(const ClusterState& state) {
@@ -459,7 +463,7 @@ void NodeRegistry::flush_commands() {
   broadcast_directory_update();  // A new member needs the addresses of its peers.
   for (const ConnectionId id : std::exchange(due_connection_ids_, {})) {
     if (auto commands = commands_.extract(id)) {
-      context_.send_when_durable(id, std::move(commands.mapped()));
+      send_frame_when_durable(context_, id, make_control_frame(commands.mapped()));
     }
   }
 }

@@ -8,6 +8,9 @@
 
 namespace steadydisk {
 
+// For a frequent message, which is cheapest to encode while it is in the CPU cache.
+void send_frame_when_durable(const LeaderContext& context, ConnectionId id, ControlFrame frame);
+
 // A DirectoryUpdate that lists every node.
 proto::FromManager make_directory(const ClusterState& state);
 

@@ -543,7 +543,9 @@ GroupEntry* ClusterState::take_dirty_group() {
 
 void ClusterState::sort_dirty_groups() {
   for (std::deque<GroupId>& queue : dirty_group_ids_) {
-    std::ranges::sort(queue);
+    std::vector<GroupId> ids(queue.begin(), queue.end());
+    std::ranges::stable_sort(ids);  // The queue consists of ascending runs.
+    std::ranges::copy(ids, queue.begin());
   }
 }
 
