@@ -1,5 +1,6 @@
 #include "daemon/manager_daemon.h"
 
+#include <absl/synchronization/mutex.h>
 #include <spdlog/spdlog.h>
 
 #include "daemon/file_audit_log.h"
@@ -40,6 +41,8 @@ Result<> ManagerDaemon::run_daemon() {
   if (security->credential) {
     etcd.tls_directory = daemon.tls_directory / tls::kEtcdDirectory;
   }
+  // Debian builds Abseil with this debugging aid, which slows every lock in gRPC.
+  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   const auto store = open_etcd_store((*process)->get_loop(), etcd);
   if (!store) {
     return tl::unexpected(store.error());
