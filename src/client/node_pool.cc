@@ -58,6 +58,9 @@ void NodePool::dispatch_reply(NodeId node_id, uint64_t request_id, Message&& mes
 }
 
 void NodePool::notify_exchanges(NodeId node_id, bool is_connection_lost) {
+  if (on_suspicion_) {
+    on_suspicion_(node_id);
+  }
   std::vector<uint64_t> exchange_ids;
   for (const auto& [id, exchange] : exchanges_) {
     if (exchange->link_->get_node_id() == node_id) {

@@ -56,6 +56,10 @@ class NodePool {
   std::optional<Duration> poll_maximum_delay(NodeId node_id);
   // Pings the suspects, so that a client without requests also learns of their recovery.
   void ping_suspects();
+  // `on_suspicion` runs when a node's exchanges are told that it is suspect.
+  void set_suspicion_handler(Callback<NodeId> on_suspicion) {
+    on_suspicion_ = std::move(on_suspicion);
+  }
 
   // Timeouts grow with the typical latency of commits, because a takeover only adds to an overload.
   void record_commit_latency(Duration latency) {
@@ -88,6 +92,7 @@ class NodePool {
   DeadlineQueue deadlines_;
   ContentionSignal contention_;
   TicketTable tickets_;
+  Callback<NodeId> on_suspicion_;
   absl::flat_hash_map<NodeId, std::string> addresses_;
   absl::flat_hash_map<NodeId, NodeLink*> links_by_node_id_;
   std::vector<std::unique_ptr<NodeLink>> links_;

@@ -2,6 +2,7 @@
 
 #include "client/node_pool.h"
 #include "gateway/bulk_limiter.h"
+#include "gateway/early_takeover.h"
 #include "gateway/gateway_metrics.h"
 #include "gateway/hedge_delay.h"
 #include "gateway/open_snapshots.h"
@@ -27,6 +28,7 @@ struct GatewayContext {
   NodePool pool;
   GatewayMetrics& metrics;
   BulkLimiter bulk_limiter{pool};
+  EarlyTakeover early_takeover{pool};
   HedgeDelay small_read_hedge;
   HedgeDelay large_read_hedge;
   HedgeDelay background_read_hedge{1s, 10s};

@@ -54,6 +54,8 @@ class GroupClient final : private CommitStream::Observer {
   void commit_mutation(Mutation mutation, Callback<Result<>> on_done);
   // Makes sure that the group has a primary, and learns its committed membership.
   void request_barrier();
+  // True if the client has written under its fence, and has no pending operation.
+  bool is_idle_writer() const { return last_sequence_ != 0 && pending_operations_.empty(); }
   // Drops the pending operations without calling back.
   void cancel_operations();
 
@@ -96,6 +98,7 @@ class GroupClient final : private CommitStream::Observer {
   PartialBlockCache cache_;
   std::vector<AvoidedMember> avoided_members_;
   bool is_watermark_missing_ = false;
+  EarlyTakeover::Registration registration_{context_.early_takeover, *this};
 };
 
 }  // namespace steadydisk
