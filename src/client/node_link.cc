@@ -215,7 +215,9 @@ void NodeLink::check_silence() {
 bool NodeLink::reset_if_silent() {
   // The last ping must have had time to return, in case the client itself was paused.
   const bool is_probed = is_suspect_ || probe_step_ > 3;
-  if (!is_reply_due_ || !is_probed || pool_.get_time() - silence_start_time_ < kConnectionTimeout) {
+  // Under overload a reset discards the queued requests, and adds a handshake.
+  if (!is_reply_due_ || !is_probed ||
+      pool_.get_time() - silence_start_time_ < kConnectionTimeout + 8 * get_pong_timeout()) {
     return false;
   }
   count_rare_path<"client.connection_timeout">();

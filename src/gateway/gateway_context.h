@@ -2,6 +2,7 @@
 
 #include "client/node_pool.h"
 #include "gateway/bulk_limiter.h"
+#include "gateway/congestion_limit.h"
 #include "gateway/early_takeover.h"
 #include "gateway/gateway_metrics.h"
 #include "gateway/hedge_delay.h"
@@ -28,6 +29,7 @@ struct GatewayContext {
   NodePool pool;
   GatewayMetrics& metrics;
   BulkLimiter bulk_limiter{pool};
+  CongestionLimit congestion_limit;
   EarlyTakeover early_takeover{pool};
   HedgeDelay small_read_hedge;
   HedgeDelay large_read_hedge;

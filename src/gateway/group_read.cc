@@ -89,6 +89,7 @@ void GroupRead::start_round() {
     source.has_confirmed = source.is_corrupt = false;
   }
   membership_version_ = group_.get_stream().get_locator().get_membership().get_version();
+  round_start_time_ = pool_.get_time();
   data_reply_.reset();
   needs_barrier_ = false;
   phase_ = Phase::kHedging;
@@ -317,9 +318,8 @@ void GroupRead::advance_round() {
   if (!is_snapshot()) {
     group_.record_read(*data_reply_);
   }
-  if (round_count_ == 0) {
-    get_hedge_delay().record_latency(pool_.get_time() - start_time_);
-  }
+  // Later rounds count too, because under overload no first round may succeed.
+  get_hedge_delay().record_latency(pool_.get_time() - round_start_time_);
   if (kind_ == Kind::kData && data_reply_->data.empty()) {
     data_reply_->data = group_.get_context().get_zeroes(size_t{blocks_.count} * kBlockSize);
   }

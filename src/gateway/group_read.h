@@ -73,6 +73,7 @@ class GroupRead {
   // Fixed at the start, so that a member that trails a stream of writes can still answer.
   LogPosition watermark_;
   Instant start_time_;
+  Instant round_start_time_;
   Deadline deadline_;
   uint32_t round_count_ = 0;
   std::optional<Instant> corruption_start_time_;

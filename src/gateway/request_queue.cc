@@ -175,7 +175,7 @@ void RequestQueue::fill_window(Window& window) {
         is_paced(*window.requests.front())
             ? window.piece_count * context_.bulk_limiter.get_piece_bytes() / kMaxPieceBytes
             : window.piece_count;
-    return piece_count < window.limit.get_depth() &&
+    return piece_count < window.capacity && window.flow.has_capacity() &&
            (piece_count < window.contended_capacity || !context_.bulk_limiter.is_contended());
   };
   while (is_serving_ && !window.requests.empty() && has_capacity()) {
@@ -208,7 +208,8 @@ void RequestQueue::start_piece(std::list<Request>::iterator request) {
 
   const auto piece = request->pieces.emplace(request->pieces.end());
   piece->request = request;
-  piece->start_time = context_.pool.get_time();
+  piece->charge.emplace(request->window->flow, transfers_data(*request) ? end - offset : 0,
+                        context_.pool.get_time());
   piece->offset = offset;
   if (is_paced(*request)) {
     piece->group_piece_count = &++paced_piece_counts_[location.group_index];
@@ -299,9 +300,9 @@ void RequestQueue::finish_piece(std::list<Piece>::iterator piece, Result<> resul
   }
   Window& window = *request->window;
   --window.piece_count;
-  // Bulk pieces wait for permits, and background reads for a node's scheduler, without overload.
-  if (&window == &small_window_ && !request->is_background) {
-    window.limit.record_latency(context_.pool.get_time() - piece->start_time);
+  // A background read waits for a node's scheduler without any overload.
+  if (!request->is_background) {
+    piece->charge->record_completion(context_.pool.get_time());
   }
   request->pieces.erase(piece);
   if (request->pieces.empty() && request->next_offset == request->end_offset) {

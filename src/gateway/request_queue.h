@@ -9,7 +9,6 @@
 #include <variant>
 #include <vector>
 
-#include "gateway/depth_limit.h"
 #include "gateway/group_read.h"
 #include "gateway/group_write.h"
 #include "gateway/rate_limiter.h"
@@ -67,17 +66,18 @@ class RequestQueue {
     }
 
     std::list<Request>::iterator request;
-    Instant start_time;
     uint64_t offset = 0;
     ByteRange range;
     size_t buffer_index = 0;
     uint32_t* group_piece_count = nullptr;  // In `paced_piece_counts_`, if the piece is paced.
+    std::optional<CongestionLimit::Charge> charge;
     std::optional<BulkLimiter::Permit> read_permit;
     std::variant<std::monostate, GroupRead, GroupWrite> operation;
   };
   struct Window {
-    DepthLimit limit;
+    size_t capacity;
     size_t contended_capacity;
+    CongestionLimit::Flow flow;
     size_t piece_count = 0;
     std::deque<std::list<Request>::iterator> requests;  // Not yet split to their end.
   };
@@ -118,9 +118,15 @@ class RequestQueue {
   RateLimiter iops_limiter_;
   RateLimiter bandwidth_limiter_;
   Deadline throttle_deadline_;
-  Window throttled_window_{.limit = DepthLimit(0), .contended_capacity = 0};
-  Window small_window_{.limit = DepthLimit(256), .contended_capacity = 64};
-  Window bulk_window_{.limit = DepthLimit(32), .contended_capacity = 32};
+  Window throttled_window_{.capacity = 0,
+                           .contended_capacity = 0,
+                           .flow = CongestionLimit::Flow(context_.congestion_limit)};
+  Window small_window_{.capacity = 256,
+                       .contended_capacity = 64,
+                       .flow = CongestionLimit::Flow(context_.congestion_limit)};
+  Window bulk_window_{.capacity = 32,
+                      .contended_capacity = 32,
+                      .flow = CongestionLimit::Flow(context_.congestion_limit)};
   // Until then the volume's queue counts as deep: it wants throughput, not latency.
   Instant deep_queue_end_time_;
   // When the large requests so far would end at the rate that counts as occasional.
