@@ -24,15 +24,20 @@ constexpr size_t kMaxOperations = 4096;
 constexpr size_t kMinTaskWindow = 256;
 constexpr size_t kWindowTasksPerNode = 2;
 // Each task costs its nodes and its gateway some work, so a large request starts them evenly:
-// 2,500 a second, or 6 for each node if that is more.
-constexpr int64_t kMinTasksPerSecond = 2500;
-constexpr int64_t kTasksPerSecondPerNode = 6;
-constexpr Duration kMaxStartBurst = 20ms;
+// 1,000 a second, or 4 for each node if that is more. See journal/fleet-scale.md.
+constexpr int64_t kMinTasksPerSecond = 1000;
+constexpr int64_t kTasksPerSecondPerNode = 4;
+// A deletion of snapshots is this much slower while another request has tasks to start.
+constexpr int kDeletionSlowdown = 8;
+constexpr Duration kMaxStartBurst = 50ms;
 constexpr size_t kMaxCatalogBacklog = 3;
 // Polling slows down while nothing ends.
 constexpr Duration kMinPollInterval = 1ms;
 constexpr Duration kPollIntervalPerTask = 10us;  // Keeps polling a small share of the CPU.
 constexpr Duration kMaxPollInterval = 50ms;
+// Each poll causes catalog transactions and updates of gateways, so a large request's tasks share
+// them. With polls every millisecond, the manager and etcd use a core at any rate.
+constexpr Duration kLargeRequestPollInterval = 25ms;
 
 }  // namespace
 
@@ -62,6 +67,7 @@ void AdminService::handle_request(ConnectionId id, const proto::AdminRequest& re
 
 void AdminService::start_operation(Operation operation, const proto::AdminRequest& request) {
   operation.reply.set_request_id(request.request_id());
+  operation.is_snapshot_deletion = request.has_delete_snapshots();
   if (Result<AdminTasks> tasks = plan_request(request, operation.reply)) {
     operation.tasks = std::move(*tasks);
   } else {
@@ -135,8 +141,12 @@ Result<AdminTasks> AdminService::plan_request(const proto::AdminRequest& request
 
 void AdminService::poll_operations() {
   int64_t running_count = 0;
+  const bool should_deletions_yield = std::ranges::any_of(operations_, [](const Operation& other) {
+    return !other.is_snapshot_deletion && other.started_count < other.tasks.size();
+  });
   for (auto operation = operations_.begin(); operation != operations_.end();) {
-    advance_operation(*operation);
+    const bool should_yield = should_deletions_yield && operation->is_snapshot_deletion;
+    advance_operation(*operation, should_yield ? kDeletionSlowdown : 1);
     running_count += std::ssize(operation->running);
     if (operation->running.empty() && operation->started_count == operation->tasks.size()) {
       send_reply(*operation);
@@ -149,20 +159,24 @@ void AdminService::poll_operations() {
     // Rotating shares the catalog's capacity between operations.
     operations_.splice(operations_.end(), operations_, operations_.begin());
     const Duration idle_time = context_.get_time() - last_progress_time_;
-    timer_.start(std::clamp(std::max(idle_time / 8, running_count * kPollIntervalPerTask),
-                            kMinPollInterval, kMaxPollInterval),
-                 [this] { poll_operations(); });
+    const bool are_all_large = std::ranges::all_of(operations_, [](const Operation& operation) {
+      return operation.tasks.size() > kMinTaskWindow;
+    });
+    timer_.start(
+        std::clamp(std::max(idle_time / 8, running_count * kPollIntervalPerTask),
+                   are_all_large ? kLargeRequestPollInterval : kMinPollInterval, kMaxPollInterval),
+        [this] { poll_operations(); });
   }
 }
 
-void AdminService::advance_operation(Operation& operation) {
+void AdminService::advance_operation(Operation& operation, int slowdown) {
   const Instant now = context_.get_time();
   operation.running.remove_if([&](const RunningTask& running) {
     return advance_task(operation, *running.task,
                         now - running.start_time >= context_.options.request_timeout);
   });
   const Duration start_interval =
-      Duration(1s) /
+      slowdown * Duration(1s) /
       std::max(kMinTasksPerSecond, kTasksPerSecondPerNode * std::ssize(context_.state.get_nodes()));
   operation.next_start_time = std::max(operation.next_start_time, now - kMaxStartBurst);
   have_nodes_reported_ = have_nodes_reported_ || !context_.state.has_unreported_node();

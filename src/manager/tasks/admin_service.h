@@ -28,6 +28,7 @@ class AdminService {
     ConnectionId connection_id = 0;
     proto::AdminReply reply;
     AdminTasks tasks;
+    bool is_snapshot_deletion = false;
     size_t started_count = 0;
     Instant next_start_time = Instant::min();
     std::list<RunningTask> running;
@@ -39,7 +40,8 @@ class AdminService {
   void start_operation(Operation operation, const proto::AdminRequest& request);
   Result<AdminTasks> plan_request(const proto::AdminRequest& request, proto::AdminReply& reply);
   void poll_operations();
-  void advance_operation(Operation& operation);
+  // `slowdown` divides the rate at which it starts tasks.
+  void advance_operation(Operation& operation, int slowdown);
   // Returns true if the task has ended.
   bool advance_task(Operation& operation, AdminTask& task, bool is_expired);
   void send_reply(Operation& operation);
