@@ -9,7 +9,6 @@
 #include <thread>
 
 #include "uring/ring.h"
-#include "uring/send_thread.h"
 
 namespace steadydisk {
 namespace {
@@ -158,13 +157,6 @@ const msghdr* Socket::prepare_send_header() {
 // The ring takes what remains and reports errors, so a socket sends directly once per iteration.
 void Socket::flush_send_queue() {
   if (state_ == State::kClosed) {
-    return;
-  }
-  if (SendThread* send_thread = loop_.select_send_thread()) {
-    send_thread->submit_send(descriptor_.get(), prepare_send_header(),
-                             [self = shared_from_this()](int result) {
-                               result == -EAGAIN ? self->submit_send() : self->handle_send(result);
-                             });
     return;
   }
   const ssize_t size =

@@ -9,7 +9,6 @@
 
 #include "uring/posix.h"
 #include "uring/ring.h"
-#include "uring/send_thread.h"
 
 namespace steadydisk {
 namespace {
@@ -19,8 +18,6 @@ constexpr Duration kMaxSleep = 1h;
 // kernel hands over a limited number for each system call, so timers wait for several iterations.
 constexpr Duration kLateTimerThreshold = 1ms;
 constexpr int kMaxTimerPostponements = 8;
-constexpr size_t kSaturatedSocketCount = 6;
-constexpr Duration kSaturationPeriod = 1ms;
 
 std::atomic<int> signal_wake_descriptor = -1;
 std::atomic<bool> has_termination_signal = false;
@@ -51,7 +48,6 @@ UringEventLoop::UringEventLoop(EventLoopOptions options, std::unique_ptr<Ring> r
                                int wake_descriptor)
     : poll_policy_(options.max_poll_duration),
       ring_(std::move(ring)),
-      uses_send_thread_(options.uses_send_thread),
       wake_descriptor_(wake_descriptor) {
   read_wake_descriptor();
 }
@@ -60,7 +56,6 @@ UringEventLoop::~UringEventLoop() {
   if (handles_signals_) {
     signal_wake_descriptor = -1;
   }
-  send_thread_.reset();
   // A callback may own an object whose destructor uses the loop.
   while (!posted_.empty() || !completions_.empty() || !deferred_.empty() || !submissions_.empty() ||
          timers_.get_next_deadline() != Instant::max()) {
@@ -86,23 +81,6 @@ void UringEventLoop::post(Callback<> callback) {
   if (posted_.size() == 1) {
     eventfd_write(wake_descriptor_, 1);
   }
-}
-
-SendThread* UringEventLoop::select_send_thread() {
-  if (!uses_send_thread_) {
-    return nullptr;
-  }
-  const Instant now = get_time();
-  if (running_batch_.size() >= kSaturatedSocketCount) {
-    saturation_end_time_ = now + kSaturationPeriod;
-  }
-  if (now >= saturation_end_time_) {
-    return nullptr;
-  }
-  if (!send_thread_) {
-    send_thread_ = std::make_unique<SendThread>(*this);
-  }
-  return send_thread_.get();
 }
 
 void UringEventLoop::read_wake_descriptor() {

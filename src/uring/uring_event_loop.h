@@ -12,7 +12,6 @@
 namespace steadydisk {
 
 class Ring;
-class SendThread;
 
 struct EventLoopOptions {
   // The longest time for which the loop polls for completions before it sleeps. Zero never polls.
@@ -21,9 +20,6 @@ struct EventLoopOptions {
   // A power of two. All sockets share the buffers, and one iteration fills each at most once. The
   // default fits in a core's L2 cache.
   uint16_t receive_buffer_count = 32;
-  // Moves the sends of a saturated loop, a third of its time, to a second thread. Off because it
-  // lowers the IOPS per core; turn it on only to measure that. See journal/data-path.md.
-  bool uses_send_thread = false;
 };
 
 // The production EventLoop. Create, use and destroy it on one thread; only post() may be called
@@ -55,8 +51,6 @@ class UringEventLoop final : public EventLoop {
 
   // For the I/O classes of this directory.
   Ring& get_ring() { return *ring_; }
-  // Null unless the loop is saturated. Call it from a submission.
-  SendThread* select_send_thread();
   // Runs `callback` after the deferred callbacks, so that it submits everything they queued.
   void defer_submission(Callback<> callback) { submissions_.push_back(std::move(callback)); }
   // Delivers the result of an operation that needed no waiting, in this iteration or the next.
@@ -73,9 +67,6 @@ class UringEventLoop final : public EventLoop {
 
   PollPolicy poll_policy_;
   std::unique_ptr<Ring> ring_;
-  bool uses_send_thread_;
-  std::unique_ptr<SendThread> send_thread_;  // Started on first use.
-  Instant saturation_end_time_;
   TimerQueue timers_;
   std::vector<Callback<>> completions_;
   std::vector<Callback<>> deferred_;
