@@ -8,7 +8,8 @@ namespace steadydisk {
 namespace {
 
 constexpr LogIndex kWindowEntryCount = 256;
-constexpr Duration kTickInterval = 10ms;
+// At 10 ms, notices and their replies were a ninth of a node's packets in the storm.
+constexpr Duration kTickInterval = 20ms;
 constexpr Duration kMinProbeInterval = 30ms;
 constexpr Duration kMaxProbeInterval = 250ms;
 constexpr Duration kPauseTimeout = 250ms;
