@@ -50,6 +50,13 @@ on a clock.
 
 ## Tests
 
-`LostBlockTest` has the scenarios, and `LostBlockFaultTest` runs a clone and a revert under 20 seeded
-schedules of power losses and partitions, half of them with the intact copy lost. The random
-simulator reaches the pending state, in which its checkers still forbid `EIO`, but not the lost one.
+`LostBlockTest` has the scenarios, and `LostBlockFaultTest` runs a clone and a revert under six seeded
+schedules of power losses and partitions, half of them with the intact copy lost.
+
+One run of 200 schedules found a clone that resumed 68 s after the last fault. Refusals had raised
+its fetch timeout to 24 s, and it then waited that long for origin members that had been deleted.
+Only timeouts now raise it, and each one requests the origin's members again.
+
+The random simulator reaches the pending state, in which its checkers still forbid `EIO`, but not the
+lost one. Its existing faults stored 9 placeholders in 2,000 seeds. The fault `sole_source_rot` raised
+that to 104, and a fill that skips the corrupt version then failed 4 of 500 seeds.

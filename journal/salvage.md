@@ -26,5 +26,6 @@ Only the last was built.
 - An ordinary read refuses a block that may have a version in a gap. For a survivor that once
   lagged, that is nearly every block, and nearly all of them are right. Salvage returns them, and
   lists them as damaged.
-- A group is exact if at most one of its voters and retired members is silent. Counting only the
+- A group is exact if at most one of its voters and retired members is silent or
+  [may have lost entries](bugs.md#salvage-called-a-rolled-back-image-exact). Counting only the
   catalog's voters would be wrong while a membership change is uncommitted.

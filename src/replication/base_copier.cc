@@ -11,7 +11,7 @@ namespace {
 constexpr Interval kBaseIndexes{kBaseIndex, kBaseIndex + 1};
 constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kSpaceRetryDelay = 1s;
-// Grows with the failures, because many clones can queue at one origin that runs at its floor rate.
+// Grows with the timeouts, because many clones can queue at one origin that runs at its floor rate.
 constexpr Duration kFetchTimeout = 3s;
 constexpr uint32_t kMaxBackoffFactor = 8;
 constexpr size_t kStepsPerSave = 64;
@@ -97,11 +97,12 @@ void BaseCopier::fetch_next_step() {
   }
   const auto step_blocks =
       static_cast<uint32_t>(context_.node.scheduler.get_step_bytes() / kBlockSize);
+  step_start_time_ = context_.node.get_time();
   transfer_.start_step(
       {.source = origin_->members[source_index_ % origin_->members.size()],
        .query = {.indexes = {kBaseIndexes}, .start = cursor_, .max_data_blocks = step_blocks},
        .work_class = WorkClass::kBackup,
-       .timeout = kFetchTimeout * std::min(1 + failure_count_ / kReplicaCount, kMaxBackoffFactor),
+       .timeout = kFetchTimeout * std::min(1 + timeout_count_ / kReplicaCount, kMaxBackoffFactor),
        .origin_group_id = origin_->group_id,
        .origin_epoch = origin_->snapshot_epoch},
       [this](const std::optional<VersionTransfer::Outcome>& outcome) {
@@ -111,7 +112,7 @@ void BaseCopier::fetch_next_step() {
 }
 
 void BaseCopier::record_step(const VersionTransfer::Outcome& outcome) {
-  failure_count_ = 0;
+  failure_count_ = timeout_count_ = 0;
   cursor_ = outcome.next;
   const bool is_done = cursor_.block >= kBlocksPerGroup;
   if (!is_done) {
@@ -128,7 +129,10 @@ void BaseCopier::record_failure() {
   count_rare_path<"replication.origin_fetch_failed">();
   ++source_index_;
   ++failure_count_;
-  needs_origin_ |= failure_count_ % kReplicaCount == 0;
+  // A member that has been deleted never answers.
+  const bool is_timeout = context_.node.get_time() - step_start_time_ >= kFetchTimeout;
+  timeout_count_ += is_timeout ? 1 : 0;
+  needs_origin_ |= is_timeout || failure_count_ % kReplicaCount == 0;
   retry_after(kRetryDelay * std::min(failure_count_, kMaxBackoffFactor));
   context_.on_change();
 }

@@ -35,7 +35,7 @@ class BaseCopier {
   explicit BaseCopier(MemberContext& context);
   ~BaseCopier();
 
-  // True at first, and again after every known member of the origin has failed.
+  // True at first, and again after a timeout or after every known member of the origin has failed.
   bool needs_origin() const { return needs_origin_; }
   void set_origin(OriginLocation origin);
   void handle_fetch_reply(FetchReply& reply) { transfer_.handle_reply(reply); }
@@ -53,7 +53,10 @@ class BaseCopier {
   bool needs_origin_ = true;
   VersionCursor cursor_;
   size_t source_index_ = 0;
-  uint32_t failure_count_ = 0;  // Since the last successful step.
+  Instant step_start_time_;
+  // Since the last successful step.
+  uint32_t failure_count_ = 0;
+  uint32_t timeout_count_ = 0;
   size_t unsaved_step_count_ = 0;
   Timer timer_;
 };

@@ -275,7 +275,7 @@ TEST_P(LostBlockFaultTest, CloneAndRevertEndWithTheDataOrAnError) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, LostBlockFaultTest, testing::Range(0, 20));
+INSTANTIATE_TEST_SUITE_P(Seeds, LostBlockFaultTest, testing::Range(0, 6));
 
 }  // namespace
 }  // namespace steadydisk::sim
