@@ -19,6 +19,16 @@ void fill_repair_report(const RepairStatus& status, proto::RepairReport& report)
   report.mutable_awaited_member_ids()->Add(status.awaited_member_ids.begin(),
                                            status.awaited_member_ids.end());
 }
+constexpr NodeId kNodesPerHeartbeatPhase = 16;
+constexpr Duration kHeartbeatPhaseStep = 7ms;
+
+// Idle nodes send their heartbeats together, which saves most of an idle manager's wake-ups. Busy
+// nodes do not, because the members of a group should not all pause at the same moment.
+Duration get_aligned_delay(const EventLoop& loop, NodeId node_id) {
+  const Duration phase = kHeartbeatPhaseStep * (node_id / kNodesPerHeartbeatPhase);
+  return kHeartbeatInterval -
+         (loop.get_wall_time().time_since_epoch() + phase) % kHeartbeatInterval;
+}
 
 void fill_report(const Replica& replica, proto::ReplicaReport& report) {
   const ReplicaStatus& status = replica.get_status();
@@ -286,7 +296,12 @@ void ManagerSession::send_heartbeat(proto::NodeHeartbeat heartbeat) {
   *message.mutable_node_heartbeat() = std::move(heartbeat);
   link_.send(message);
   if (!heartbeat_timer_.is_pending()) {
-    heartbeat_timer_.start(kHeartbeatInterval, [this] { handle_heartbeat_timer(); });
+    const uint64_t sequence = store.get_journal_sequence();
+    const bool is_idle = std::exchange(heartbeat_journal_sequence_, sequence) == sequence;
+    heartbeat_timer_.start(
+        is_idle ? get_aligned_delay(parts_.context.runtime.loop, parts_.identity.node_id)
+                : kHeartbeatInterval,
+        [this] { handle_heartbeat_timer(); });
   }
 }
 

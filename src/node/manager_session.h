@@ -56,6 +56,7 @@ class ManagerSession {
   std::map<MemberId, ReportedSizes> reported_sizes_;
   MemberId next_refreshed_member_id_ = 0;
   uint64_t refresh_pass_count_ = 0;
+  uint64_t heartbeat_journal_sequence_ = 0;  // At the last periodic heartbeat.
   Timer heartbeat_timer_;  // Pending once the full report has been sent on this connection.
   Timer report_timer_;
   Lifetime connection_lifetime_;
