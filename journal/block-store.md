@@ -64,6 +64,7 @@ by `insert_version`. That extrapolated to 100 s for 4 TB.
 
 In the same runs, a batch of eight 8 KiB writes was 2.0 device writes on fresh space and 8.5 on the
 aged store: the allocator keeps each write contiguous, but not the batch.
+[slot-allocation.md](slot-allocation.md) has its replacement.
 
 ## Latent damage
 

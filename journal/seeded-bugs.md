@@ -41,6 +41,16 @@ reshuffles the seeds, so read it as an order of magnitude. The first ten rows we
 | `stale_partial_block` | 1 | linearizability |
 | `leak_deleted_slots` | 1 | leak |
 
+The bugs of [inline data](inline-data.md) were measured just before e18c0de. Four others of the block
+store name a unit test, and were not tried in the simulator.
+
+| Bug | Seeds | Check |
+| --- | --- | --- |
+| `checkpoint_without_flush` | 3 | corruption |
+| `skip_inline_replay` | 5 | corruption |
+| `read_before_write_back` | 9 | corruption |
+| `inline_replay_overwrites_entry` | 237 | corruption |
+
 ## Bugs that survived at first
 
 | Bug | Seeds survived | Change to the simulator |

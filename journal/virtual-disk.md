@@ -53,3 +53,42 @@ writes overlap those phases, so the runs neither show nor exclude a regression.
 
 A third run had twice the product's own disk writes in every phase, and an idle p99 of 142 ms. The
 scenario needs a disk to itself.
+
+## A probe beside the run
+
+After [inline data](inline-data.md), `storm-disk` ran once on each of two idle machines. A separate
+process made about 230 durable 12 KiB writes a second to its own file. The table has its p99 in each
+window of 5 s, and the median over that window's 100 ms intervals of the product's write p99, in ms.
+The idle phase starts at 0 and the storm at 30.
+
+| Second | -10 | -5 | 0 | 5 | 10 | 15 | 20 | 25 | 30 | 35 | 40 | 45 | 50 | 55 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `e18c0de`, probe | 1.1 | 1.0 | 0.9 | 0.9 | 1.0 | 0.9 | 0.9 | 0.9 | 1.3 | 1.5 | 1.3 | 1.0 | **6.7** | 1.5 |
+| Product | 1.7 | 1.6 | 1.5 | 1.5 | 1.4 | 1.4 | 1.3 | 1.4 | 1.5 | 2.0 | 1.5 | 1.5 | **5.9** | 1.4 |
+| `2d7390f`, probe | **5.6** | **5.5** | **5.5** | **4.5** | 0.7 | 0.7 | 0.8 | 0.7 | 1.1 | 1.1 | 0.9 | 0.8 | 0.7 | 0.8 |
+| Product | **5.8** | **5.4** | **5.8** | **4.0** | 1.1 | 1.1 | 1.1 | 1.1 | 1.4 | 1.3 | 1.1 | 1.1 | 1.0 | 1.1 |
+
+| | Idle p50 / p99 | Storm p50 / p99 | p99 in the rebuild | Rebuild, MB/s |
+| --- | --- | --- | --- | --- |
+| Before, median of three | 0.82 / 2.56 | 0.84 / 2.26 | 2.70 | 224 |
+| `e18c0de` | 0.66 / 1.49 | 0.71 / **4.98** | 1.81 | 220 |
+| `2d7390f` | 0.59 / **4.27** | 0.62 / 1.26 | 1.40 | 341 |
+
+Each run missed a target, and each miss is a window in which the probe was as slow as the product. The
+product's load was the same in those windows as in the fast ones: the first came after the rebuild had
+ended, and the second is the 20 s after the fill. Otherwise the product is 0.2 to 0.7 ms above one bare
+write. The second run also has other changes, among them to the pacing of rebuilds.
+
+## The disk has a sustained rate
+
+The kernel's counters during a `bench speed` at `2d7390f` show a limit of about 520 MB/s after each burst:
+
+| Work | MB/s written to the disk |
+| --- | --- |
+| Zero-filling the files: the first 6 s, then 24 s | 2,060, then about 520 |
+| The volumes' first write: about 10 s, then 18 s | 1,000 to 1,840, then about 500 |
+| Sequential writes: 6 s, then 2 s | 1,440 to 2,070, then 590 |
+
+Zero-filling is plain writes of 4 MiB, so the limit is not the store's. The sequential phase averaged
+440 MB/s for the clients, and 570 before the limit. The target of 510 derives from the burst rate. At
+`e18c0de` the phase averaged 328 MB/s, with a similar drop, and at `--scale 0.01` 590.
