@@ -6,7 +6,8 @@ etcd fences a former leader, but nodes and gateways do not. So every message of 
 correct when it arrives after a failover, and none may describe state that a failover can lose. The
 manager must also replace 750 members in about 100 ms while it holds 400,000 groups.
 
-[fleet-scale.md](fleet-scale.md) has what changed when this met real CPU time at that size.
+[fleet-scale.md](fleet-scale.md) has what changed when this met real CPU time at that size, and
+[manager-failover.md](manager-failover.md) how a standby prepares to lead.
 
 The rejected options below were rejected by reasoning. Only the chosen design was built.
 

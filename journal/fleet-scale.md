@@ -42,8 +42,8 @@ kill. It needs 7 s more to take 1.2 million reports and assess 400,000 groups, s
 is missed**. Its first reply took 4.1 s in one run and 8.0 s in a later one; the cause of that
 difference is unknown. Holding the reconciler until the reports are in gained only 0.4 s of 5.8 at 400 hosts.
 
-What remains is the cache misses. The next step is to keep the three reports inside their group, so
-that an assessment touches one object and a new leader can walk the groups in memory order.
+[manager-failover.md](manager-failover.md) has the redesign that meets the target, and protects the
+last hosts of a cold start.
 
 ## Snapshots of a fleet
 

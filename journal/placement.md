@@ -77,6 +77,12 @@ The first balancer moved 60% more than the new node received. Every source gave 
 rate, so the small nodes emptied first, and were refilled from the large ones while the new node was
 busy. The two corrections were not measured apart.
 
+That result was one lucky seed. With six other random streams, 16% to 52% more copies moved than the
+new node received. A 1 TiB node gave away one huge copy, fell from 62% to 36% full, and was refilled
+with forty small ones. A source now prefers copies that leave it near the mean, and the excess is 3%
+to 7% with the same seeds. The new node ends with more copies, about 390 instead of 260, as they are
+smaller.
+
 A wrong guess: with sizes that varied only twelvefold, placement alone stayed within 2.9%. Imbalance
 comes from a few huge groups and from nodes that join, not from ordinary growth.
 
