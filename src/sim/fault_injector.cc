@@ -221,6 +221,8 @@ void FaultInjector::cut_off_gateway() {
   }
   if (random_.draw_chance(0.5)) {
     workload_.move_volumes(index);
+  } else if (random_.draw_chance(0.7)) {
+    workload_.fence_gateway(index);
   }
 }
 

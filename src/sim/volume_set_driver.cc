@@ -43,7 +43,7 @@ VolumeSetDriver::VolumeSetDriver(Cluster& cluster, Recorder& recorder, bool is_f
 }
 
 void VolumeSetDriver::force_move(size_t gateway_index) {
-  if ((state_ == State::kAttached || state_ == State::kMigrating) &&
+  if ((state_ == State::kAttached || state_ == State::kMigrating) && !fenced_gateway_index_ &&
       volumes_.front()->gateway_index == gateway_index) {
     state_ = State::kDetaching;
     detach_volumes(/*is_forced=*/true);
@@ -53,7 +53,7 @@ void VolumeSetDriver::force_move(size_t gateway_index) {
 bool VolumeSetDriver::is_settled() const {
   return state_ ==
              (mode_ == Mode::kDelete || volumes_.empty() ? State::kDeleted : State::kAttached) &&
-         !is_volume_request_pending_ && !is_limit_request_pending_ &&
+         !is_volume_request_pending_ && !is_limit_request_pending_ && !fenced_gateway_index_ &&
          !is_snapshot_request_pending_ && obsolete_snapshots_.empty();
 }
 
@@ -65,7 +65,7 @@ std::string VolumeSetDriver::describe_state() const {
 
 void VolumeSetDriver::schedule_step() {
   cluster_.get_world().schedule_event(random_.draw_duration(1ms, 60ms), [this] {
-    if (!is_volume_request_pending_) {
+    if (!is_volume_request_pending_ && !is_ready_for_gateway_fence()) {
       advance_volumes();
     }
     if (!is_snapshot_request_pending_) {
@@ -177,6 +177,9 @@ void VolumeSetDriver::create_volumes() {
 }
 
 void VolumeSetDriver::attach_volumes() {
+  if (is_ready_for_gateway_fence()) {
+    return;
+  }
   const size_t gateway_index =
       volumes_.front()->gateway_index.value_or(random_.draw_below(scenario_.gateway_count));
   for (VolumeModel* volume : volumes_) {

@@ -35,6 +35,12 @@ class VolumeSetDriver {
   void set_mode(Mode mode) { mode_ = mode; }
   // Does nothing unless the volumes are attached to that gateway.
   void force_move(size_t gateway_index);
+  // Sends no more volume requests, once those that involve the gateway have reached a stable state.
+  void prepare_gateway_fence(size_t gateway_index) { fenced_gateway_index_ = gateway_index; }
+  bool is_ready_for_gateway_fence() const;
+  // Call directly before the first request of the fence, and after its success.
+  void begin_gateway_fence();
+  void finish_gateway_fence();
   // True if the mode's goal has been reached and no request is in flight.
   bool is_settled() const;
   std::string describe_state() const;
@@ -116,6 +122,7 @@ class VolumeSetDriver {
   VolumeModel* resized_volume_ = nullptr;
   bool is_grouped_ = false;       // The volumes are known to be in one consistency group.
   uint64_t grouping_number_ = 0;  // Raised before each join and each leave.
+  std::optional<size_t> fenced_gateway_index_;
   bool is_revert_planned_ = false;
   std::string revert_snapshot_;  // Set from the first request of a revert until its success.
 };

@@ -105,6 +105,42 @@ void VolumeSetDriver::end_migration() {
   });
 }
 
+bool VolumeSetDriver::is_ready_for_gateway_fence() const {
+  if (!fenced_gateway_index_) {
+    return false;
+  }
+  const bool is_involved =
+      !volumes_.empty() && (volumes_.front()->gateway_index == fenced_gateway_index_ ||
+                            volumes_.front()->standby_gateway_index == fenced_gateway_index_);
+  return !is_involved || (!is_volume_request_pending_ &&
+                          (state_ == State::kAttached || state_ == State::kMigrating));
+}
+
+void VolumeSetDriver::begin_gateway_fence() {
+  for (VolumeModel* volume : volumes_) {
+    if (volume->standby_gateway_index == fenced_gateway_index_) {
+      recorder_.record_abort_request(*volume);
+    }
+  }
+}
+
+void VolumeSetDriver::finish_gateway_fence() {
+  const size_t gateway_index = std::exchange(fenced_gateway_index_, std::nullopt).value();
+  for (VolumeModel* volume : volumes_) {
+    if (volume->standby_gateway_index == gateway_index) {
+      // The source has kept the volume, unless the standby had written. Then it is detached.
+      recorder_.record_migration_end(*volume, *volume->gateway_index);
+      state_ = State::kDetaching;
+    } else if (volume->gateway_index == gateway_index && volume->standby_gateway_index) {
+      recorder_.record_migration_end(*volume, *volume->standby_gateway_index);
+      state_ = State::kAttached;
+    } else if (volume->gateway_index == gateway_index) {
+      recorder_.record_detach(*volume);
+      state_ = State::kAttaching;
+    }
+  }
+}
+
 void VolumeSetDriver::plan_resize() {
   VolumeModel& volume = *draw_element(random_, volumes_);
   const uint64_t size =

@@ -1,5 +1,6 @@
 #include "sim/workload.h"
 
+#include "base/rare_path.h"
 #include "sim/random_choice.h"
 
 namespace steadydisk::sim {
@@ -8,6 +9,7 @@ namespace {
 using Mode = VolumeSetDriver::Mode;
 
 constexpr Duration kRequestTimeout = 60s;
+constexpr Duration kFenceRetryDelay = 20ms;
 constexpr size_t kCloneDriverCount = 3;
 
 }  // namespace
@@ -85,6 +87,42 @@ void Workload::move_volumes(size_t gateway_index) {
   for (VolumeSetDriver& driver : drivers_) {
     driver.force_move(gateway_index);
   }
+}
+
+void Workload::fence_gateway(size_t gateway_index) {
+  if (!std::exchange(is_fencing_gateway_, true)) {
+    for (VolumeSetDriver& driver : drivers_) {
+      driver.prepare_gateway_fence(gateway_index);
+    }
+    await_gateway_fence(gateway_index);
+  }
+}
+
+void Workload::await_gateway_fence(size_t gateway_index) {
+  if (std::ranges::all_of(drivers_, &VolumeSetDriver::is_ready_for_gateway_fence)) {
+    std::ranges::for_each(drivers_, &VolumeSetDriver::begin_gateway_fence);
+    send_gateway_fence(gateway_index);
+  } else {
+    cluster_.get_world().schedule_event(kFenceRetryDelay,
+                                        [=, this] { await_gateway_fence(gateway_index); });
+  }
+}
+
+void Workload::send_gateway_fence(size_t gateway_index) {
+  proto::AdminRequest request;
+  request.mutable_fence_gateway()->set_name(cluster_.get_gateways()[gateway_index]->get_name());
+  start_burst();
+  cluster_.send_admin_request(request, [=, this](const Result<proto::AdminReply>& reply) {
+    if (!reply) {
+      cluster_.get_world().schedule_event(kFenceRetryDelay,
+                                          [=, this] { send_gateway_fence(gateway_index); });
+      return;
+    }
+    count_rare_path<"sim.gateway_fenced">();
+    is_fencing_gateway_ = false;
+    std::ranges::for_each(drivers_, &VolumeSetDriver::finish_gateway_fence);
+    start_burst();
+  });
 }
 
 Violation Workload::check_settled() const {

@@ -24,6 +24,8 @@ class Workload {
   void set_clients_read_only(size_t gateway_index, bool is_read_only);
   // Detaches the gateway's volumes by force, and attaches them anew.
   void move_volumes(size_t gateway_index);
+  // Runs `gateway fence` until it succeeds, unless one is running, and attaches the volumes anew.
+  void fence_gateway(size_t gateway_index);
 
   // None if no request is in flight and every volume is attached, or deleted if it should be.
   Violation check_settled() const;
@@ -33,6 +35,8 @@ class Workload {
 
  private:
   void schedule_burst();
+  void await_gateway_fence(size_t gateway_index);
+  void send_gateway_fence(size_t gateway_index);
   std::optional<VolumeSetDriver::CloneSource> draw_clone_source();
   Violation check_export_usable(const VolumeModel& volume, const std::string& name);
 
@@ -40,6 +44,7 @@ class Workload {
   Recorder& recorder_;
   Random& random_;
   bool is_running_ = false;
+  bool is_fencing_gateway_ = false;
   std::deque<IoClient> clients_;
   std::deque<VolumeSetDriver> drivers_;
   VolumeSetDriver* filler_ = nullptr;
