@@ -44,7 +44,7 @@ upgrade stop every copy of a group at once. It only suggests `etcd-server`, whos
 a service, and the generated members use other ports than that service.
 
 The units pass `systemd-analyze verify`, and the test passes the gateway its socket as systemd does.
-They have not been run under a real systemd.
+[Real systemd](#real-systemd) came later.
 
 ## The manual, followed on separate machines
 
@@ -92,3 +92,38 @@ Two findings are open:
   on the idle cluster, and at 4.4 MiB/s beside 100 IOPS on another volume of the gateway; a read fell
   from 110 to 13 MiB/s. The likely cause is the [contended limit](fairness.md) of one 32 KiB piece
   for each primary and round trip, which loopback hides.
+
+## Real systemd
+
+`tools/systemd/run.sh` boots Debian 12 in QEMU with software emulation, installs the package with apt and
+follows the manual: udev rules for three block devices, TLS, all five services and the socket. It verifies
+I/O as an unprivileged user, keeps one `qemu-io` client through a restart, a kill and a stop of the
+gateway, restarts the other daemons in turn, and reboots. Nothing in the units tripped: io_uring works
+under their hardening, and the socket's inode never changed. It took 5 minutes on a busy machine and needs
+root and a Debian mirror, so it is a tool and not a test.
+
+## CPU weight
+
+P5 had been missed when other processes competed for the cores. The experiment was `bench storm --scale
+0.15` on 18 cores of a shared machine, beside 18 busy loops. The load generator had nice -20 throughout.
+For nodes and gateways, nice -20 stood in for the slice: it is a weight of 87 to 1. All runs were cut off
+after the storm phase, and a second run with priority was lost to the same time limit.
+
+| Nodes and gateways | Idle write p50, ms | Idle write p99, ms | Storm write p99, ms |
+| --- | --- | --- | --- |
+| Equal weight, two runs | 4.6, 4.6 | 18.9, 25.6 | 20.0, 24.6 |
+| Weight 87, one run | 1.2 | 7.6 | 10.6 |
+
+| Option | Verdict |
+| --- | --- |
+| `Nice` or `CPUWeight` in the service | They rank a service only within `system.slice`, and the guests are in `machine.slice`. |
+| A real-time policy | Not tried. A loop that polls could starve the kernel threads that complete its I/O. |
+| A top-level slice with `CPUWeight=10000` | Chosen. It costs nothing while cores are free. |
+
+The weight does not restore the p99 of free cores, so the sizing page still asks for a core for each daemon.
+
+## Restarts under load
+
+Nothing had measured P5 during a rolling restart, so `bench restart` follows the manual's procedure under
+the storm's load. At scale 0.25 on 18 cores of a shared machine, all 12 nodes restarted in 39 s. Write p99
+was 2.81 ms against 2.09 ms idle, a ratio of 1.34, and the longest write took 20 ms.

@@ -7,7 +7,8 @@ install(FILES ${PROJECT_SOURCE_DIR}/README.md TYPE DOC)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs examples monitoring TYPE DOC)
 install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME steadydisk.conf)
 install(FILES tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME steadydisk.conf)
-install(FILES systemd/steadydisk-gateway.socket DESTINATION lib/systemd/system)
+install(FILES systemd/steadydisk-gateway.socket systemd/steadydisk.slice
+        DESTINATION lib/systemd/system)
 
 # These depend on the built program and on the prefix, which `cmake --install` and CPack override.
 install(CODE "
