@@ -18,6 +18,7 @@ void run_aged(Report& report, const BenchOptions& options);
 void run_commit(Report& report, const BenchOptions& options);
 void run_neighbor(Report& report, const BenchOptions& options);
 void run_backup(Report& report, const BenchOptions& options);
+void run_restart(Report& report, const BenchOptions& options);
 void run_pacing(Report& report, const BenchOptions& options);
 void run_rebuild(Report& report, const BenchOptions& options);
 void run_speed(Report& report, const BenchOptions& options);
@@ -31,7 +32,7 @@ struct Scenario {
   bool has_storm_fault;  // Whether is_victim_slow and pauses_second_node apply.
 };
 
-inline constexpr std::array<Scenario, 13> kScenarios = {{
+inline constexpr std::array<Scenario, 14> kScenarios = {{
     {"storm", "Lose a node, snapshot every disk and delete the older snapshots", run_storm, true},
     {"storm-disk", "The storm on the real disk, with 6 nodes", run_storm_disk, true},
     {"failover", "The longest write when a node dies, pauses or hangs", run_failover, false},
@@ -40,6 +41,7 @@ inline constexpr std::array<Scenario, 13> kScenarios = {{
     {"commit", "The storm with database log writes and checkpoints", run_commit, true},
     {"neighbor", "Latency beside two disks that write at full speed", run_neighbor, false},
     {"backup", "Latency while four exports run at full speed", run_backup, false},
+    {"restart", "Latency while the nodes restart one after another", run_restart, false},
     {"pacing", "The rebuild rate while the load changes in steps", run_pacing, false},
     {"rebuild", "What pacing trades: rebuild time against latency", run_rebuild, false},
     {"speed", "Latency at queue depth 1, peak IOPS and CPU cost", run_speed, false},

@@ -67,6 +67,7 @@ def assert_cluster_removed(directory):
     (["commit"], "rebuild", True),
     (["neighbor"], "with_neighbors", True),
     (["backup"], "with_exports", True),
+    (["restart"], "restarts", True),
     (["pacing"], "load_200", False),
     (["speed"], "one_disk", False),
     (["fleet"], "rebuild", True),

@@ -290,6 +290,19 @@ void ClusterRun::signal_node(const std::string& name, int signal_number) {
   }
 }
 
+void ClusterRun::stop_node(const std::string& name) {
+  killed_nodes_.insert(name);
+  signal_node(name, SIGTERM);
+  const auto has_exited = [&] {
+    return std::ranges::none_of(cluster_->list_processes(), [&](const ClusterProcess& process) {
+      return process.name == name && process.pid;
+    });
+  };
+  if (!is_aborted() && !wait_until(has_exited, get_time() + kAdminTimeout)) {
+    abort_run(fmt::format("{} did not exit after SIGTERM", name));
+  }
+}
+
 void ClusterRun::restart_node(const std::string& name) {
   if (!is_aborted() && check_result(cluster_->start_process(name))) {
     killed_nodes_.erase(name);

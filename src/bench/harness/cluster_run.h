@@ -49,12 +49,15 @@ class ClusterRun : public LoadRun {
   double snapshot_all_volumes(const std::string& name);
   double snapshot_volume(uint32_t disk_index, const std::string& name, bool is_verified);
   PendingRequest begin_deleting_snapshots(const std::string& name);
+  PendingRequest begin_request(proto::AdminRequest request);
   // Returns the request's seconds.
   double await_request(const PendingRequest& request);
   // Connects the snapshots that were selected for verification, and returns them as disks.
   DiskRange open_snapshots();
 
   void signal_node(const std::string& name, int signal_number);
+  // Sends SIGTERM, and waits for the exit.
+  void stop_node(const std::string& name);
   void restart_node(const std::string& name);
   // Waits until no group is degraded and `down_node_count` nodes are down, throughout `hold_time`.
   // Aborts the run if that takes minutes.
@@ -75,7 +78,6 @@ class ClusterRun : public LoadRun {
   void start_cluster();
   void check_processes();
   void destroy_cluster();
-  PendingRequest begin_request(proto::AdminRequest request);
   // Attaches the exports, keyed by their volume's disk index, and returns their URIs in order.
   std::vector<std::string> attach_exports(
       const std::vector<std::pair<uint32_t, std::string>>& exports);
