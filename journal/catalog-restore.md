@@ -98,6 +98,8 @@ strings into every group's head. So a recovered import can be aborted but not re
 The rule holds after every failover, because a leader cannot know that its catalog is current. It
 delays only requests that needed the same quorum to finish. An interrupted revert now continues under
 its own grant, not one 1,000 higher: with a stale member's report, the higher grant would have reverted
-a volume that had been written since.
+a volume that had been written since. An incomplete merge keeps the grant for the same reason. A review
+found that the margin was then never added, so a silent gateway stayed unfenced. The repeated merge now
+adds it.
 
 Not fixed: a consistency group's revert that reached no group of one volume is lost for that volume.

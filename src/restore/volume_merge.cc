@@ -185,7 +185,7 @@ const proto::SnapshotRecord* find_unfinished_revert(const VolumeRecords& records
   return is_unfinished && snapshot != records.snapshots.end() ? &snapshot->second : nullptr;
 }
 
-void merge_attachment(VolumeRecords& records, const VolumeEvidence& evidence) {
+void merge_attachment(VolumeRecords& records, const VolumeEvidence& evidence, bool was_incomplete) {
   proto::VolumeRecord& volume = records.volume;
   uint64_t fenced_grant = 0;
   for (const auto& [index, group] : evidence.groups) {
@@ -203,7 +203,11 @@ void merge_attachment(VolumeRecords& records, const VolumeEvidence& evidence) {
       role = &entry;
     }
   }
-  if (highest_grant <= volume.grant() + (volume.standby_gateway().empty() ? 0 : 1)) {
+  // An incomplete merge may have detached the volume without raising its grant.
+  const bool lacks_margin = was_incomplete && volume.gateway().empty() && highest_grant != 0 &&
+                            highest_grant == volume.grant();
+  if (!lacks_margin &&
+      highest_grant <= volume.grant() + (volume.standby_gateway().empty() ? 0 : 1)) {
     return;
   }
   end_operations(volume);
@@ -243,9 +247,9 @@ bool merge_volume(VolumeRecords& records, const VolumeEvidence& evidence, int64_
   if (size_bytes == 0) {
     return !volume.name().empty();
   }
-  const uint64_t recorded_epoch = volume.has_incomplete_merge()
-                                      ? volume.incomplete_merge().snapshot_epoch()
-                                      : volume.snapshot_epoch();
+  const bool was_incomplete = volume.has_incomplete_merge();
+  const uint64_t recorded_epoch =
+      was_incomplete ? volume.incomplete_merge().snapshot_epoch() : volume.snapshot_epoch();
   if (!volume.is_ready() || size_bytes > volume.size_bytes()) {
     volume.set_is_ready(true);
     volume.set_size_bytes(size_bytes);
@@ -268,7 +272,7 @@ bool merge_volume(VolumeRecords& records, const VolumeEvidence& evidence, int64_
   }
   merge_snapshots(records, evidence, recorded_epoch, unix_seconds);
   merge_import(records, evidence);
-  merge_attachment(records, evidence);
+  merge_attachment(records, evidence, was_incomplete);
   return true;
 }
 

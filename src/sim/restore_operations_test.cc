@@ -1,6 +1,7 @@
 // Catalog restores that meet an unfinished operation, or too few copies.
 #include <gmock/gmock.h>
 
+#include "catalog/catalog.pb.h"
 #include "sim/restore_fixture.h"
 
 namespace steadydisk::sim {
@@ -44,8 +45,8 @@ class RestoreImportTest : public RestoreOperationsTest {
   Result<backup::StreamSummary> import_with_interruption(const std::function<void()>& action) {
     bool is_interrupted = false;
     environment.on_progress = [&](std::string_view phase, uint64_t offset, uint64_t size) {
+      world.run_for(100ms);
       if (phase == "importing" && offset >= size / 2 && !std::exchange(is_interrupted, true)) {
-        world.run_for(100ms);
         action();
       }
     };
@@ -53,6 +54,18 @@ class RestoreImportTest : public RestoreOperationsTest {
     environment.on_progress = [](auto&&...) {};
     EXPECT_TRUE(is_interrupted);
     return summary;
+  }
+
+  void take_backup_once_import_is_recorded() {
+    for (const auto& [key, item] : cluster.get_etcd().get_items()) {
+      if (proto::VolumeRecord record; key.find("/volume/") != std::string::npos &&
+                                      record.ParseFromString(item.value) &&
+                                      record.has_import_state()) {
+        EXPECT_FALSE(record.import_state().is_started());
+        return take_backup();
+      }
+    }
+    world.schedule_event(100us, [this] { take_backup_once_import_is_recorded(); });
   }
 
   void verify_unfinished_import() {
@@ -78,19 +91,18 @@ TEST_F(RestoreImportTest, ImportSinceTheBackupStaysUnfinishedUntilItIsAborted) {
 }
 
 TEST_F(RestoreImportTest, AbortRestoresTheBaseIfTheBackupPrecedesTheFirstWrite) {
-  bool has_backup = false;
-  cluster.set_message_observer([&](Host&, MessageType type) {
-    if (type == get_message_type<ReadRequest>() && !std::exchange(has_backup, true)) {
-      take_backup();
-    }
-  });
+  take_backup_once_import_is_recorded();
+  SimulatedProcess other_process(world, "other");
   EXPECT_FALSE(import_with_interruption([&] {
-    ASSERT_TRUE(has_backup);
+    // Its renewals would tell the restored catalog of its progress.
+    process.set_paused(true);
     restore_backup();
-    backup::Environment other_environment = environment;
+    const backup::Environment other_environment{other_process.get_runtime(),
+                                                environment.manager_addresses, environment.run_loop,
+                                                environment.stop_loop, [](auto&&...) {}};
     EXPECT_TRUE(backup::abort_import(other_environment, "copy"));
+    process.set_paused(false);
   }));
-  cluster.set_message_observer(nullptr);
   ASSERT_TRUE(attach_volume("copy"));
   EXPECT_TRUE(verify_export("copy", 1));
 }
@@ -110,6 +122,10 @@ TEST_F(RestoreImportTest, ImportThatWasAbortedSinceTheBackupIsNotResumed) {
     EXPECT_TRUE(backup::abort_import(other_environment, "copy"));
   }));
   start_restore();
+  for (const auto& node : cluster.get_nodes()) {
+    world.get_network().set_partitioned(node->get_name(), "manager0", true);
+  }
+  world.schedule_event(2s, [&] { world.get_network().heal_partitions(); });
   // It arrives before any report, and must not skip the records that the backup calls applied.
   ASSERT_TRUE(import_stream(stream));
   ASSERT_TRUE(attach_volume("copy"));
@@ -268,6 +284,25 @@ TEST_F(RestoreOperationsTest, FencedGatewayDoesNotRegainItsVolume) {
   EXPECT_EQ(get_volume("v").gateway(), "");
   ASSERT_TRUE(attach_volume("v"));
   EXPECT_TRUE(verify_export("v", 1));
+}
+
+TEST_F(RestoreOperationsTest, SilentGatewayIsFencedOnceAnIncompleteMergeIsRepeated) {
+  take_backup();
+  ASSERT_TRUE(execute_request("detach_volumes { names: 'v' force: true }"));
+  ASSERT_TRUE(attach_volume("v"));
+  volume = open_export("v");
+  ASSERT_TRUE(write_all_chunks(2));
+  world.get_network().set_partitioned("gateway0", "manager0", true);
+  const std::vector<NodeHost*> voters = list_voters();
+  crash_nodes({voters[0], voters[1]});
+  start_restore();
+  wait_for_merge();
+  voters[0]->start();
+  voters[1]->start();
+  wait_for_merge();
+  ASSERT_EQ(wait_until_healthy(), std::nullopt);
+  ASSERT_EQ(get_volume("v").gateway(), "");
+  EXPECT_FALSE(write_chunk(0, 3));
 }
 
 TEST_F(RestoreOperationsTest, UnfinishedClonePinsItsRecoveredOrigin) {
