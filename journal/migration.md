@@ -78,3 +78,16 @@ The simulator catches `standby_reads_without_barrier` by seed 26, and `resize_re
   that sends nothing until the abort.
 - `join_keeps_separate_clocks` is probably hidden by the manager, which sends each pending epoch to
   the gateway for all volumes at once. The clocks then differ only while the gateway is cut off from it.
+
+## A repeated `gateway fence`
+
+Writing the simulator's model of `gateway fence` showed a false success. The first request detaches the
+volumes, and then waits for the groups. If it timed out, or the manager failed over, the repeated request
+found no volume on the gateway and succeeded at once, while that gateway could still write. The next
+attachment still waited for the fence, so no data was at risk. A volume now records the gateways that its
+pending fence excludes. 3,600 random seeds with 822 fences did not reach this, so it has a deterministic
+test.
+
+One of those seeds stalled in the workload itself. It held back all volume requests for the fence, among
+them the deletion that a revert on a full store was waiting for. A fence that has not been sent is now
+dropped when the load ends.

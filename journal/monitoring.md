@@ -34,3 +34,27 @@ The end-to-end test runs Debian's Prometheus with the shipped rules. It requires
 query of the dashboard, and four alerts to become active after the matching faults. The other rules
 are checked only for syntax and for the metrics that they name. The dashboard has not been opened in
 Grafana.
+
+## Control hosts
+
+With one control host dead, `status` said `ok` and no alert fired, although one more failure would stop
+rebuilds. The manual told the operator to build that check elsewhere.
+
+| Option for standby managers | Verdict |
+| --- | --- |
+| The client or exporter connects to each address in its configuration | Needs no state, but passes a standby that cannot reach etcd, and each client would judge differently. |
+| Standbys register with the leader | Managers do not know each other's addresses. It has the same blind spot. |
+| Each manager rewrites a key in etcd every 2 s | Chosen. It proves what a standby needs in order to lead, and the key outlives the manager, so a dead one stays listed. |
+
+etcd members are asked for their status one by one, with the header that makes a member without a
+leader fail. The reply also gives the database's size and the alarms, and the connection gives the
+member's certificate. Every manager runs these checks, so a new leader already knows its predecessor's
+state. Three missed checks mean down. Counting checks instead of time keeps an etcd outage from
+accusing the standbys.
+
+The same search for silent faults added: a control host whose manager never started, the certificates of
+standby managers and etcd members, etcd's quota, two host labels on one address, and gateways, which
+`health` had ignored. Still unmonitored are the age of the etcd backup, the certificates of
+administrators and of the exporter, and the authority's own expiry after 20 years.
+
+The three new rules have a `promtool` test with series on both sides of each threshold.

@@ -47,6 +47,21 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Node {{ $labels.node }} is {{ $labels.state }}"}
+      - alert: SteadydiskControlHostDown
+        expr: steadydisk_control_up == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.role }} {{ $labels.name }} is down"}
+      - alert: SteadydiskManagerMissing
+        expr: count without (name, role) (steadydisk_control_up{role="manager"}) < clamp_max(count without (name, role) (steadydisk_control_up{role="etcd"}), 3)
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Only {{ $value }} control hosts have ever run a manager"}
+      - alert: SteadydiskEtcdSpace
+        expr: steadydisk_etcd_database_bytes > 1.5 * 2^30 or steadydisk_etcd_alarms > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "etcd member {{ $labels.name }} is near its quota, or has an alarm"}
       - alert: SteadydiskDegradedTooLong
         expr: steadydisk_degraded_groups > 0
         for: 1h

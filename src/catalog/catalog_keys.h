@@ -14,6 +14,9 @@ inline constexpr uint32_t kCatalogFormatVersion = 1;
 inline constexpr uint64_t kDeletionRecordCount = 256;
 
 inline constexpr const char* kLeaderKey = "steadydisk/leader";
+// A ManagerRecord's key is kManagerKeyBegin and the manager's name.
+inline constexpr std::string_view kManagerKeyBegin = "steadydisk/manager/";
+inline constexpr const char* kManagerKeyEnd = "steadydisk/manager0";
 inline constexpr const char* kRecordKeyBegin = "steadydisk/catalog/";
 inline constexpr const char* kRecordKeyEnd = "steadydisk/catalog0";
 

@@ -45,6 +45,14 @@ class KeyValueStore {
     std::vector<Change> changes;
     Revision revision = 0;  // Of the last.
   };
+  // The remaining fields are unset unless the server is up, which needs its cluster's leader.
+  struct ServerStatus {
+    std::string endpoint;
+    bool is_up = false;
+    uint64_t database_bytes = 0;
+    std::vector<std::string> alarms;
+    int64_t certificate_expiry_unix_seconds = 0;  // Zero without TLS.
+  };
 
   virtual ~KeyValueStore() = default;
 
@@ -63,6 +71,8 @@ class KeyValueStore {
                                                           Callback<Result<Update>> on_update) = 0;
   // Discards the history below `revision`.
   virtual void compact_history(Revision revision) = 0;
+  // Asks each configured server for its own state. The order never changes.
+  virtual void probe_servers(Callback<std::vector<ServerStatus>> on_done) = 0;
 };
 
 }  // namespace steadydisk

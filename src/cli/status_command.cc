@@ -51,15 +51,28 @@ std::vector<TableRow> make_gateway_rows(const proto::ClusterStatus& status) {
   return rows;
 }
 
+std::vector<TableRow> make_control_rows(const proto::ClusterStatus& status) {
+  std::vector<TableRow> rows = {{"CONTROL", "ROLE", "STATE"}};
+  for (const proto::ManagerInfo& manager : status.managers()) {
+    rows.push_back({manager.name(), "manager", manager.state()});
+  }
+  for (const proto::EtcdMemberInfo& member : status.etcd_members()) {
+    rows.push_back({member.endpoint(), "etcd", member.state()});
+  }
+  return rows;
+}
+
 Result<> run_status(const CommandContext& context) {
   return context.fetch_status().map([&](proto::ClusterStatus status) {
     sort_by_name(*status.mutable_nodes());
     sort_by_name(*status.mutable_gateways());
+    sort_by_name(*status.mutable_managers());
     if (context.is_json) {
       print_json(convert_to_json(status));
     } else {
-      fmt::print("{}\n{}\n{}", format_table(make_summary_rows(status)),
-                 format_table(make_node_rows(status)), format_table(make_gateway_rows(status)));
+      fmt::print("{}\n{}\n{}\n{}", format_table(make_summary_rows(status)),
+                 format_table(make_node_rows(status)), format_table(make_gateway_rows(status)),
+                 format_table(make_control_rows(status)));
     }
   });
 }
@@ -67,7 +80,7 @@ Result<> run_status(const CommandContext& context) {
 }  // namespace
 
 void add_status_command(CLI::App& app, CommandContext& context) {
-  context.add_command(app, "status", "Show the cluster's health, nodes and gateways",
+  context.add_command(app, "status", "Show the cluster's health, nodes, gateways and control hosts",
                       [&context] { return run_status(context); });
 }
 

@@ -1,5 +1,6 @@
 #include "etcd/etcd_client.h"
 
+#include <grpc/grpc_security_constants.h>
 #include <grpcpp/create_channel.h>
 #include <grpcpp/generic/generic_stub.h>
 #include <grpcpp/impl/codegen/proto_utils.h>
@@ -113,7 +114,7 @@ void EtcdClient::start_call(Method method, std::unique_ptr<Message> request,
   Call* key = call.get();
   call->completion = [this, key](bool /*is_ok*/) { finish_attempt(*key); };
   calls_.emplace(key, std::move(call));
-  start_attempt(*key, endpoint_index_);
+  start_attempt(*key, method.endpoint_index.value_or(endpoint_index_));
 }
 
 void EtcdClient::start_attempt(Call& call, size_t endpoint_index) {
@@ -133,7 +134,12 @@ void EtcdClient::start_attempt(Call& call, size_t endpoint_index) {
 }
 
 void EtcdClient::finish_attempt(Call& call) {
-  if (!call.status.ok() && !is_refusal(call.status)) {
+  if (call.method.endpoint_index && call.status.ok()) {
+    for (const grpc::string_ref& certificate :
+         call.context->auth_context()->FindPropertyValues(GRPC_X509_PEM_CERT_PROPERTY_NAME)) {
+      endpoints_[call.endpoint_index].certificate.assign(certificate.data(), certificate.size());
+    }
+  } else if (!call.method.endpoint_index && !call.status.ok() && !is_refusal(call.status)) {
     const size_t next_index = (call.endpoint_index + 1) % endpoints_.size();
     if (endpoint_index_ == call.endpoint_index) {
       endpoint_index_ = next_index;

@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <thread>
@@ -35,6 +36,13 @@ class EtcdClient {
   struct Method {
     std::string_view name;
     bool is_idempotent = false;  // If so, a call tries each endpoint once before it fails.
+    std::optional<size_t> endpoint_index;  // If set, a call tries only this endpoint.
+  };
+
+  struct Endpoint {
+    std::string address;
+    std::shared_ptr<grpc::Channel> channel;
+    std::string certificate;  // In PEM, from the last successful call with Method::endpoint_index.
   };
 
   // `addresses` is not empty. `timeout` applies to each attempt.
@@ -58,11 +66,9 @@ class EtcdClient {
                                                   std::unique_ptr<Message> response,
                                                   Callback<Result<Message*>> on_response);
 
+  const std::vector<Endpoint>& get_endpoints() const { return endpoints_; }
+
  private:
-  struct Endpoint {
-    std::string address;
-    std::shared_ptr<grpc::Channel> channel;
-  };
   struct Call;
   struct Stream;
   // The tag of an operation in the completion queue. Its argument is false after a failure.

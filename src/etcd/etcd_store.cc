@@ -10,6 +10,7 @@
 
 #include "etcd/etcd_api.pb.h"
 #include "etcd/etcd_client.h"
+#include "tls/certificate.h"
 #include "tls/credential.h"
 #include "uring/uring_network.h"
 
@@ -21,6 +22,7 @@ constexpr EtcdClient::Method kRange{"/etcdserverpb.KV/Range", /*is_idempotent=*/
 constexpr EtcdClient::Method kCompact{"/etcdserverpb.KV/Compact", /*is_idempotent=*/true};
 // A repeated transaction could report a failed condition although its first attempt committed.
 constexpr EtcdClient::Method kTransaction{"/etcdserverpb.KV/Txn", /*is_idempotent=*/false};
+constexpr std::string_view kStatus = "/etcdserverpb.Maintenance/Status";
 constexpr std::string_view kWatch = "/etcdserverpb.Watch/Watch";
 
 Result<EtcdAddress> parse_endpoint(const std::string& endpoint,
@@ -86,6 +88,21 @@ Result<KeyValueStore::Update> convert_update(EtcdClient::Message* message) {
     }
   }
   return update;
+}
+
+KeyValueStore::ServerStatus convert_status(const EtcdClient::Endpoint& endpoint,
+                                           const Result<StatusResponse>& response) {
+  if (!response) {
+    return {.endpoint = endpoint.address};
+  }
+  const Result<tls::CertificateInfo> certificate =
+      tls::parse_certificates(endpoint.certificate, endpoint.address)
+          .and_then([](const auto& chain) { return tls::inspect_certificate(*chain.front()); });
+  return {endpoint.address,
+          true,
+          static_cast<uint64_t>(response->db_size()),
+          {response->errors().begin(), response->errors().end()},
+          certificate ? absl::ToUnixSeconds(certificate->expiry_time) : 0};
 }
 
 class EtcdStore final : public KeyValueStore {
@@ -167,6 +184,26 @@ class EtcdStore final : public KeyValueStore {
     // A refusal means that the revision is already compacted, and the client logs any other
     // failure.
     client_.call_method<CompactionResponse>(kCompact, std::move(request), [](const auto&) {});
+  }
+
+  void probe_servers(Callback<std::vector<ServerStatus>> on_done) override {
+    struct Probe {
+      std::vector<ServerStatus> statuses;
+      Callback<std::vector<ServerStatus>> on_done;
+      size_t finished_count = 0;
+    };
+    const auto probe = std::make_shared<Probe>(
+        Probe{std::vector<ServerStatus>(client_.get_endpoints().size()), std::move(on_done)});
+    for (size_t index = 0; index < probe->statuses.size(); ++index) {
+      client_.call_method<StatusResponse>(
+          {.name = kStatus, .endpoint_index = index}, StatusRequest(),
+          [this, probe, index](const Result<StatusResponse>& response) {
+            probe->statuses[index] = convert_status(client_.get_endpoints()[index], response);
+            if (++probe->finished_count == probe->statuses.size()) {
+              probe->on_done(std::move(probe->statuses));
+            }
+          });
+    }
   }
 
  private:

@@ -314,6 +314,12 @@ void ExportTable::add_promotions(proto::GatewayHeartbeat& heartbeat) const {
   }
 }
 
+bool ExportTable::has_stalled_volume() const {
+  return std::ranges::any_of(entries_, [](const auto& entry) {
+    return entry.second.session && entry.second.session->is_stalled();
+  });
+}
+
 std::vector<std::string> ExportTable::list_alarms() const {
   std::vector<std::string> alarms;
   for (const auto& [volume_id, entry] : entries_) {

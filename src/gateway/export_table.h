@@ -37,6 +37,7 @@ class ExportTable {
   // Lists the volumes that have been promoted, and are still assigned as standby.
   void add_promotions(proto::GatewayHeartbeat& heartbeat) const;
   std::vector<std::string> list_alarms() const;
+  bool has_stalled_volume() const;
 
  private:
   struct Entry {

@@ -286,6 +286,7 @@ class Gateway::Implementation {
       heartbeat.add_fencing_volume_ids(volume_id);
     }
     heartbeat.mutable_alarms()->Add(alarms_.begin(), alarms_.end());
+    heartbeat.set_has_stalled_volume(!alarms_.empty() && exports_->has_stalled_volume());
     context_->open_snapshots.copy_to(heartbeat);
     *heartbeat.mutable_statistics() = metrics_.get_statistics();
     heartbeat.mutable_statistics()->set_certificate_expiry_unix_seconds(

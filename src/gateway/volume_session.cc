@@ -319,6 +319,10 @@ void VolumeSession::cancel_group_operations() {
   }
 }
 
+bool VolumeSession::is_stalled() const {
+  return !has_ended() && std::ranges::any_of(groups_, &GroupClient::is_watermark_missing);
+}
+
 void VolumeSession::append_alarms(std::vector<std::string>& alarms) const {
   if (has_ended()) {
     alarms.push_back(requests_.get_failure()->message);

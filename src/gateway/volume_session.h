@@ -54,6 +54,8 @@ class VolumeSession final : private GroupClient::Owner {
   // Fails all present and future requests.
   void end_session(const Error& error);
   bool has_ended() const { return requests_.get_failure().has_value(); }
+  // True if a group has lost committed writes.
+  bool is_stalled() const;
   void append_alarms(std::vector<std::string>& alarms) const;
 
  private:

@@ -26,12 +26,13 @@ void prefetch_reported_groups(const ClusterState& state, const proto::NodeHeartb
 }  // namespace
 
 Leader::Leader(Runtime runtime, const ManagerOptions& options, ControlServer& server,
-               CatalogWriter& writer, ClusterId cluster_id, Callback<> on_rollback)
+               const ControlHostMonitor& control_hosts, CatalogWriter& writer, ClusterId cluster_id,
+               Callback<> on_rollback)
     : on_rollback_(std::move(on_rollback)),
       pool_(runtime, cluster_id),
       state_(writer, {.on_dirty_group = [this] { reconciler_.schedule_step(); },
                       .on_dirty_gateway = [this] { gateways_.schedule_updates(); }}),
-      context_{runtime, options, state_, server, pool_},
+      context_{runtime, options, state_, server, pool_, control_hosts},
       nodes_(context_),
       gateways_(context_, nodes_),
       planner_(state_, runtime.random),

@@ -18,7 +18,8 @@ class Leader final : public ControlServer::Observer {
   // `on_rollback` runs in a callback of `writer`, once the catalog is durably marked as old. The
   // leader then gets no further message, and must be destroyed.
   Leader(Runtime runtime, const ManagerOptions& options, ControlServer& server,
-         CatalogWriter& writer, ClusterId cluster_id, Callback<> on_rollback);
+         const ControlHostMonitor& control_hosts, CatalogWriter& writer, ClusterId cluster_id,
+         Callback<> on_rollback);
 
   // Call once. It has no effect outside this object and `writer`, so it may precede the election.
   // `on_done` may run inside this call, and may destroy the leader.

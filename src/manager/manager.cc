@@ -16,6 +16,7 @@ Manager::Manager(Runtime runtime, KeyValueStore& store, ManagerOptions options,
       store_(store),
       options_(std::move(options)),
       on_fatal_error_(std::move(on_fatal_error)),
+      control_hosts_(std::make_unique<ControlHostMonitor>(runtime, store, options_)),
       server_(std::make_unique<ControlServer>(runtime, options_.audit_log)),
       election_(std::make_unique<LeaderElection>(runtime, store, options_.name,
                                                  options_.leader_timeout)) {
@@ -132,7 +133,7 @@ void Manager::load_catalog() {
     server_->set_observer(restorer_.get());
     return;
   }
-  leader_ = std::make_unique<Leader>(runtime_, options_, *server_, *writer_,
+  leader_ = std::make_unique<Leader>(runtime_, options_, *server_, *control_hosts_, *writer_,
                                      catalog->cluster->cluster_id(), restart_leading);
   leader_->load_catalog(std::move(*catalog), [this](const Result<>& result) {
     load_result_ = result;

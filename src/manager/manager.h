@@ -16,6 +16,7 @@ class CatalogLoader;
 class CatalogMirror;
 class CatalogRestorer;
 class CatalogWriter;
+class ControlHostMonitor;
 class ControlServer;
 class Leader;
 class LeaderElection;
@@ -52,6 +53,7 @@ class Manager {
   KeyValueStore& store_;
   ManagerOptions options_;
   Callback<const Error&> on_fatal_error_;
+  std::unique_ptr<ControlHostMonitor> control_hosts_;
   std::unique_ptr<ControlServer> server_;
   std::unique_ptr<LeaderElection> election_;
   std::optional<uint64_t> session_id_;  // Once elected.

@@ -103,7 +103,25 @@ void add_cluster(const proto::ClusterStatus& status, MetricSet& metrics) {
   metrics.add_value("capacity_bytes", "Capacity of the live nodes.", status.capacity_bytes());
   metrics.add_value("rebuild_remaining_bytes", "Data that rebuilds have yet to copy.",
                     status.rebuild_remaining_bytes());
-  metrics.add_certificate_expiry(status.certificate_expiry_unix_seconds(), "manager", "leader");
+}
+
+void add_control_hosts(const proto::ClusterStatus& status, MetricSet& metrics) {
+  const auto add_process = [&](const char* role, const std::string& name, const auto& info) {
+    metrics.add_value("control_up", "0 if this manager or etcd member is down.",
+                      info.state() != "down", {{"role", role}, {"name", name}});
+    metrics.add_certificate_expiry(info.certificate_expiry_unix_seconds(), role, name);
+  };
+  for (const proto::ManagerInfo& manager : status.managers()) {
+    add_process("manager", manager.name(), manager);
+  }
+  for (const proto::EtcdMemberInfo& member : status.etcd_members()) {
+    add_process("etcd", member.endpoint(), member);
+    const Labels labels = {{"name", member.endpoint()}};
+    metrics.add_value("etcd_database_bytes", "Size of the member's database file.",
+                      member.database_bytes(), labels);
+    metrics.add_value("etcd_alarms", "Alarms, which `steadydisk status` spells out.",
+                      member.alarms_size(), labels);
+  }
 }
 
 void add_node(const proto::NodeInfo& node, MetricSet& metrics) {
@@ -196,6 +214,7 @@ std::string format_metrics(const proto::ClusterStatus* status) {
                     status != nullptr);
   if (status != nullptr) {
     add_cluster(*status, metrics);
+    add_control_hosts(*status, metrics);
     for (const proto::NodeInfo& node : status->nodes()) {
       add_node(node, metrics);
     }

@@ -49,6 +49,32 @@ TEST_F(GatewayScenarioTest, FencedGatewayChangesNothingHoweverOftenItRestarts) {
   EXPECT_TRUE(write_chunk(0, 3));
 }
 
+TEST_F(GatewayScenarioTest, RepeatedGatewayFenceSucceedsOnlyOnceTheGroupsHaveCommittedIt) {
+  for (const auto& node : cluster.get_nodes()) {
+    world.get_network().set_partitioned(node->get_name(), "manager0", true);
+  }
+  world.get_network().set_partitioned("gateway0", "manager0", true);
+  for (const uint64_t seed : {2, 3}) {
+    EXPECT_FALSE(execute_request("fence_gateway { name: 'gateway0' }"));
+    ASSERT_TRUE(write_chunk(0, seed));
+  }
+  for (const auto& node : cluster.get_nodes()) {
+    world.get_network().set_partitioned(node->get_name(), "manager0", false);
+  }
+  EXPECT_TRUE(execute_request("fence_gateway { name: 'gateway0' }"));
+  EXPECT_FALSE(write_chunk(0, 4));
+}
+
+TEST_F(GatewayScenarioTest, GatewayThatIsDownDegradesTheClusterOnlyIfItHasVolumes) {
+  get_gateway(1).crash(CrashKind::kKill);
+  world.run_for(5s);
+  EXPECT_EQ(get_status().health(), "ok");
+  volume.reset();
+  get_gateway(0).crash(CrashKind::kKill);
+  world.run_for(5s);
+  EXPECT_EQ(get_status().health(), "degraded");
+}
+
 TEST_F(GatewayScenarioTest, KillUnderLoadKeepsEveryAcknowledgedWrite) {
   for (uint64_t seed = 2; seed < 10; ++seed) {
     for (uint32_t chunk = 0; chunk < kChunkCount; ++chunk) {

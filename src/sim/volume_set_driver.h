@@ -38,6 +38,7 @@ class VolumeSetDriver {
   // Sends no more volume requests, once those that involve the gateway have reached a stable state.
   void prepare_gateway_fence(size_t gateway_index) { fenced_gateway_index_ = gateway_index; }
   bool is_ready_for_gateway_fence() const;
+  void cancel_gateway_fence() { fenced_gateway_index_.reset(); }
   // Call directly before the first request of the fence, and after its success.
   void begin_gateway_fence();
   void finish_gateway_fence();

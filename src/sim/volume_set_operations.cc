@@ -91,6 +91,7 @@ void VolumeSetDriver::end_migration() {
   add_volume_names(*request.mutable_migrate_volumes()->mutable_names());
   request.mutable_migrate_volumes()->set_action(is_abort_possible_ ? Migration::ABORT
                                                                    : Migration::FINISH);
+  request.mutable_migrate_volumes()->set_force(random_.draw_chance(0.5));
   send_request(request, is_volume_request_pending_, [this](const auto& reply) {
     is_abort_possible_ &= !has_error(reply, ErrorCode::kFailedPrecondition);
     if (!reply) {

@@ -102,6 +102,10 @@ void Workload::await_gateway_fence(size_t gateway_index) {
   if (std::ranges::all_of(drivers_, &VolumeSetDriver::is_ready_for_gateway_fence)) {
     std::ranges::for_each(drivers_, &VolumeSetDriver::begin_gateway_fence);
     send_gateway_fence(gateway_index);
+  } else if (!is_running_) {
+    // A driver may be waiting for the space that the filler's deletion frees.
+    is_fencing_gateway_ = false;
+    std::ranges::for_each(drivers_, &VolumeSetDriver::cancel_gateway_fence);
   } else {
     cluster_.get_world().schedule_event(kFenceRetryDelay,
                                         [=, this] { await_gateway_fence(gateway_index); });

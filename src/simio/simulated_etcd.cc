@@ -74,6 +74,11 @@ class SimulatedEtcd::Client final : public KeyValueStore {
     server_.history_.erase(server_.history_.begin(), server_.history_.lower_bound(revision));
     server_.compacted_revision_ = std::max(server_.compacted_revision_, revision);
   }
+  void probe_servers(Callback<std::vector<ServerStatus>> on_done) override {
+    process_.post_completion(1ms, lifetime_.bind([this, on_done = std::move(on_done)]() mutable {
+      on_done(server_.server_statuses_);
+    }));
+  }
 
  private:
   template <typename Value, typename Function>

@@ -40,6 +40,8 @@ class SimulatedEtcd {
 
   // The existing watches deliver nothing more, and report no failure.
   void stall_watches();
+  // What the clients' probes return. It has no effect on their other requests.
+  std::vector<KeyValueStore::ServerStatus>& get_server_statuses() { return server_statuses_; }
 
   const Items& get_items() const { return items_; }
   // Stands for a restore from a backup, which stalls every watch.
@@ -61,6 +63,7 @@ class SimulatedEtcd {
   SimulatedWorld& world_;
   Options options_;
   bool is_available_ = true;
+  std::vector<KeyValueStore::ServerStatus> server_statuses_;
   Items items_;
   Revision revision_ = 1;
   Revision compacted_revision_ = 0;

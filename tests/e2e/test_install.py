@@ -101,6 +101,16 @@ def test_deployment_survives_a_control_host_and_a_gateway_restart(tmp_path, star
             process.kill()
         wait_until(lambda: cluster.run_command("snapshot", "create", "--all", "later",
                                                check=False).returncode == 0, "a manager leads")
+        causes = {f"manager {leader} is down, or cannot reach etcd",
+                  f"etcd member {hosts[leader]}:7379 is down"}
+        wait_until(lambda: set(cluster.get_status()["causes"]) == causes, "status names the host")
+        status = cluster.get_status()
+        assert status["health"] == "degraded"
+        assert sorted(entry["state"] for entry in status["managers"]) == [
+            "down", "leader", "standby"]
+        assert [entry["database_bytes"] > 0 and entry["certificate_expiry_unix_seconds"] > 0
+                for entry in status["etcd_members"]] == [host != leader for host in hosts], (
+            status["etcd_members"])
 
         # Replaces that host's etcd member, which must then be part of every quorum.
         survivor = next(host for host in hosts if host != leader)
@@ -176,7 +186,8 @@ def test_node_never_formats_a_device(tmp_path):
 def test_installed_files_are_valid(tmp_path):
     run_program("cmake", "--install", Path(BINARY).parent, "--prefix", tmp_path)
     units = sorted((tmp_path / "lib/systemd/system").iterdir())
-    assert f"ExecStart={tmp_path}/bin/steadydisk node" in units[-1].read_text()
+    assert f"ExecStart={tmp_path}/bin/steadydisk node" in (
+        units[0].parent / "steadydisk-node@.service").read_text()
     verification = run_program("systemd-analyze", "verify", "--man=no", *units)
     assert "steadydisk" not in verification.stdout + verification.stderr
     assert os.access(tmp_path / "bin/steadydisk-etcdctl", os.X_OK)

@@ -12,7 +12,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from support.cluster import MIB, REPOSITORY, TIMEOUT_SECONDS, run_steadydisk, wait_until
+from support.cluster import (
+    MIB, REPOSITORY, TIMEOUT_SECONDS, run_program, run_steadydisk, wait_until)
 from support.tls import TlsCluster, can_connect
 
 MONITORING = REPOSITORY / "packaging/monitoring"
@@ -116,6 +117,33 @@ def test_prometheus_scrapes_the_exporter_and_raises_alerts(secure):
     cluster.kill_processes("manager-0")
     assert re.findall(r"^steadydisk.*", scrape_metrics(secure), re.MULTILINE) == [
         "steadydisk_manager_up 0"]
+
+
+def test_control_host_rules_fire_only_for_their_faults(tmp_path):
+    series = {
+        'steadydisk_control_up{role="manager",name="a"}': 1,
+        'steadydisk_control_up{role="manager",name="b"}': 0,
+        **{f'steadydisk_control_up{{role="etcd",name="{name}"}}': 1 for name in "abc"},
+        'steadydisk_etcd_database_bytes{name="a"}': 1600 * MIB,
+        'steadydisk_etcd_database_bytes{name="b"}': 1000 * MIB,
+        'steadydisk_etcd_alarms{name="b"}': 0,
+        'steadydisk_etcd_alarms{name="c"}': 1,
+        "steadydisk_manager_up": 1}
+    alerts = ['alertname="SteadydiskControlHostDown",name="b"',
+              'alertname="SteadydiskManagerMissing"',
+              'alertname="SteadydiskEtcdSpace",name="a"',
+              'alertname="SteadydiskEtcdSpace",name="c"']
+    (tmp_path / "test.yml").write_text(json.dumps({
+        "rule_files": [str(MONITORING / "alerts.yml")],
+        "tests": [{
+            "interval": "1m",
+            "input_series": [{"series": name, "values": f"{value}+0x20"}
+                             for name, value in series.items()],
+            "promql_expr_test": [{
+                "expr": 'count by (alertname, name) (ALERTS{alertstate="firing"})',
+                "eval_time": "20m",
+                "exp_samples": [{"labels": f"{{{labels}}}", "value": 1} for labels in alerts]}]}]}))
+    run_program("promtool", "test", "rules", tmp_path / "test.yml")
 
 
 def test_each_alert_has_a_runbook_entry():

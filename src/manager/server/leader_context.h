@@ -3,6 +3,7 @@
 #include <string_view>
 #include <utility>
 
+#include "manager/server/control_host_monitor.h"
 #include "manager/server/control_server.h"
 #include "manager/server/manager_options.h"
 #include "manager/state/cluster_state.h"
@@ -16,6 +17,7 @@ struct LeaderContext {
   ClusterState& state;
   ControlServer& server;
   NodePool& pool;
+  const ControlHostMonitor& control_hosts;
 
   Instant get_time() const { return runtime.loop.get_time(); }
   int64_t get_unix_seconds() const {

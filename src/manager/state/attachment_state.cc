@@ -57,6 +57,7 @@ void revoke_attachment(ClusterState& state, VolumeState& volume) {
   if (is_migrating(volume)) {
     abort_migration(state, volume);
   }
+  volume.record.add_former_gateways(volume.record.gateway());
   volume.record.clear_gateway();
   volume.record.set_grant(volume.record.grant() + 1);
   request_fence(state, volume);
@@ -77,6 +78,7 @@ void finish_renewal(ClusterState& state, VolumeState& volume) {
   }
   volume.record.clear_consistency_group_change();
   volume.record.set_is_renewal_pending(false);
+  volume.record.clear_former_gateways();
   state.save_volume(volume);
 }
 
@@ -95,6 +97,7 @@ void abort_migration(ClusterState& state, VolumeState& volume, bool is_requested
     if (is_requested) {
       peer->record.set_abort_grant(get_standby_grant(*peer) + 1);
     }
+    peer->record.add_former_gateways(peer->record.standby_gateway());
     start_renewal(state, *peer);
   }
 }
@@ -103,6 +106,7 @@ void finish_migration(ClusterState& state, VolumeState& volume) {
   count_rare_path<"manager.migration_finished">();
   for (VolumeState* peer : reserve_attached_peers(state, volume)) {
     peer->record.set_grant(get_standby_grant(*peer));
+    peer->record.add_former_gateways(peer->record.gateway());
     peer->record.set_gateway(peer->record.standby_gateway());
     peer->record.clear_standby_gateway();
     request_fence(state, *peer);

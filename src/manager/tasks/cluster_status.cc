@@ -8,6 +8,7 @@
 #include "manager/state/names.h"
 #include "manager/state/unrepaired_groups.h"
 #include "manager/tasks/node_tasks.h"
+#include "manager/tasks/redundancy_risks.h"
 
 namespace steadydisk {
 namespace {
@@ -125,8 +126,10 @@ class StatusService::StatusBuilder {
       *info.mutable_alarms() = gateway.heartbeat.alarms();
       *info.mutable_statistics() = gateway.heartbeat.statistics();
       if (gateway.is_down && !gateway.volume_ids.empty()) {
+        is_degraded_ = true;
         add_cause("gateway {} is down, with {} volumes attached", name, gateway.volume_ids.size());
       }
+      has_stalled_volume_ |= gateway.is_up() && gateway.heartbeat.has_stalled_volume();
       for (const std::string& alarm : gateway.heartbeat.alarms()) {
         add_cause("gateway {} reports: {}", name, alarm);
       }
@@ -141,7 +144,8 @@ class StatusService::StatusBuilder {
     for (const std::string& name : context_.state.get_failed_schedules()) {
       status_.add_failed_schedules(name);
     }
-    status_.set_certificate_expiry_unix_seconds(context_.runtime.network.get_certificate_expiry());
+    context_.control_hosts.add_control_hosts(status_);
+    is_degraded_ |= add_risk_causes(status_, context_.get_unix_seconds());
     status_.set_group_count(state_.get_group_count());
     status_.set_volume_count(state_.get_volumes().size());
     if (status_.rebuild_bytes_per_second() > 0) {
@@ -149,7 +153,7 @@ class StatusService::StatusBuilder {
           (status_.rebuild_remaining_bytes() + status_.rebuild_bytes_per_second() - 1) /
           status_.rebuild_bytes_per_second());
     }
-    if (status_.unavailable_group_count() > 0) {
+    if (status_.unavailable_group_count() > 0 || has_stalled_volume_) {
       status_.set_health("unavailable");
     } else {
       status_.set_health(is_degraded_ || status_.degraded_group_count() > 0 ? "degraded" : "ok");
@@ -244,6 +248,7 @@ class StatusService::StatusBuilder {
   uint64_t rebuilding_count_ = 0;
   uint64_t unreplaced_count_ = 0;
   bool is_degraded_ = false;  // For a reason other than a degraded group.
+  bool has_stalled_volume_ = false;
   uint64_t largest_incoming_bytes_ = 0;
   std::set<std::string> degraded_volume_names_;
   std::set<std::string> single_copy_volume_names_;

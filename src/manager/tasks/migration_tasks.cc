@@ -197,6 +197,13 @@ class FenceGatewayTask final : public AdminTask {
       for (const VolumeId id : volume_ids_) {
         free_volume(*state_.find_volume(id));
       }
+      // An earlier request has taken these from the gateway, which may still be writing to them.
+      for (const auto& [name, volume] : state_.get_volumes()) {
+        if (std::ranges::count(volume->record.former_gateways(), gateway_.name) > 0 &&
+            std::ranges::count(volume_ids_, volume->record.id()) == 0) {
+          volume_ids_.push_back(volume->record.id());
+        }
+      }
       if (is_removal_) {
         state_.remove_gateway(gateway_);
       }

@@ -1,0 +1,80 @@
+#include <gmock/gmock.h>
+
+#include "manager/manager_fixture.h"
+#include "simio/simulated_network.h"
+
+namespace steadydisk {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class ControlHostTest : public ManagerTest {
+ protected:
+  void SetUp() override {
+    start_cluster(3);
+    start_standby();
+    etcd_.get_server_statuses() = {{"first:1", true}, {"second:1", true}};
+    world_.run_for(10s);
+    ASSERT_THAT(read_status().causes(), IsEmpty());
+  }
+
+  void start_standby() {
+    standby_store_ = etcd_.create_client(standby_process_);
+    standby_ = std::make_unique<Manager>(
+        standby_process_.get_runtime(), *standby_store_, ManagerOptions{"other", "other:1"},
+        [](const Error& error) { ADD_FAILURE() << error.message; });
+  }
+  proto::ClusterStatus read_status() { return run_request("get_status {}").status(); }
+
+  SimulatedProcess standby_process_{world_, "other"};
+  std::unique_ptr<KeyValueStore> standby_store_;
+  std::unique_ptr<Manager> standby_;
+};
+
+TEST_F(ControlHostTest, StoppedStandbyDegradesTheClusterUntilItReturns) {
+  ASSERT_EQ(read_status().managers_size(), 2);
+  EXPECT_EQ(read_status().managers(1).state(), "standby");
+  standby_.reset();
+  world_.run_for(10s);
+  EXPECT_EQ(read_status().health(), "degraded");
+  EXPECT_THAT(read_status().causes(), ElementsAre(HasSubstr("manager other is down")));
+
+  restart_manager();
+  world_.run_for(10s);
+  EXPECT_THAT(read_status().causes(), ElementsAre(HasSubstr("manager other is down")));
+  start_standby();
+  world_.run_for(5s);
+  EXPECT_EQ(read_status().health(), "ok");
+}
+
+TEST_F(ControlHostTest, StandbyThatCannotReachEtcdCountsAsDown) {
+  world_.get_network().set_partitioned("other", SimulatedEtcd::kHost, true);
+  world_.run_for(10s);
+  EXPECT_EQ(read_status().managers(1).state(), "down");
+}
+
+TEST_F(ControlHostTest, StatusNamesEachFaultOfAnEtcdMember) {
+  KeyValueStore::ServerStatus& server = etcd_.get_server_statuses()[1];
+  const auto expect_status = [&](const char* health, const char* cause) {
+    world_.run_for(10s);
+    EXPECT_EQ(read_status().health(), health);
+    EXPECT_THAT(read_status().causes(), ElementsAre(HasSubstr(cause)));
+    server = {"second:1", true};
+  };
+  server.is_up = false;
+  expect_status("degraded", "etcd member second:1 is down");
+  server.alarms = {"alarm:CORRUPT"};
+  expect_status("degraded", "etcd member second:1 reports: alarm:CORRUPT");
+  server.database_bytes = 1600 << 20;
+  expect_status("ok", "etcd member second:1 uses 1600 MiB");
+  server.certificate_expiry_unix_seconds = 1;
+  expect_status("ok", "certificates expire within 30 days: etcd member second:1");
+  etcd_.get_server_statuses().push_back({"third:1", true});
+  world_.run_for(10s);
+  EXPECT_THAT(read_status().causes(), ElementsAre(HasSubstr("only 2 of the 3 control hosts")));
+}
+
+}  // namespace
+}  // namespace steadydisk

@@ -1,0 +1,104 @@
+#include "manager/server/control_host_monitor.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace steadydisk {
+namespace {
+
+constexpr int kMaxMissedChecks = 3;
+constexpr size_t kMaxManagerCount = 100;
+
+}  // namespace
+
+void ControlHostMonitor::Liveness::record_check(bool is_seen) {
+  was_seen |= is_seen;
+  missed_count = is_seen ? 0 : std::min(missed_count + 1, kMaxMissedChecks);
+}
+
+const char* ControlHostMonitor::Liveness::get_state(const char* live_state) const {
+  if (missed_count == kMaxMissedChecks) {
+    return "down";
+  }
+  return was_seen ? live_state : "unknown";
+}
+
+ControlHostMonitor::ControlHostMonitor(Runtime runtime, KeyValueStore& store,
+                                       const ManagerOptions& options)
+    : runtime_(runtime), store_(store), options_(options), timer_(runtime.loop) {
+  start_checks();
+}
+
+void ControlHostMonitor::start_checks() {
+  timer_.start(options_.leader_timeout, [this] { start_checks(); });
+  proto::ManagerRecord record;
+  record.set_certificate_expiry_unix_seconds(runtime_.network.get_certificate_expiry());
+  store_.commit_transaction(
+      {}, {{std::string(kManagerKeyBegin) + options_.name, record.SerializeAsString()}},
+      [](const auto&) {});
+  if (pending_check_count_ > 0) {
+    return;
+  }
+  pending_check_count_ = 2;
+  store_.read_range(std::string(kManagerKeyBegin), kManagerKeyEnd, kMaxManagerCount,
+                    lifetime_.bind([this](const Result<KeyValueStore::Page>& page) {
+                      --pending_check_count_;
+                      if (page) {
+                        record_managers(page->items);
+                      }
+                    }));
+  store_.probe_servers(lifetime_.bind([this](std::vector<KeyValueStore::ServerStatus> statuses) {
+    --pending_check_count_;
+    record_servers(std::move(statuses));
+  }));
+}
+
+// An operator retires a manager by deleting its key.
+void ControlHostMonitor::record_managers(const std::vector<KeyValueStore::Item>& items) {
+  std::map<std::string, ManagerEntry> previous = std::exchange(managers_, {});
+  for (const KeyValueStore::Item& item : items) {
+    const std::string name = item.key.substr(kManagerKeyBegin.size());
+    ManagerEntry& entry = managers_[name] = previous[name];
+    if (entry.revision != 0) {
+      entry.liveness.record_check(entry.revision != item.revision);
+    }
+    entry.revision = item.revision;
+    entry.record.ParseFromString(item.value);
+  }
+}
+
+void ControlHostMonitor::record_servers(std::vector<KeyValueStore::ServerStatus> statuses) {
+  if (std::ranges::none_of(statuses, &KeyValueStore::ServerStatus::is_up)) {
+    return;
+  }
+  servers_.resize(statuses.size());
+  for (size_t index = 0; index < statuses.size(); ++index) {
+    servers_[index].liveness.record_check(statuses[index].is_up);
+    servers_[index].status = std::move(statuses[index]);
+  }
+}
+
+void ControlHostMonitor::add_control_hosts(proto::ClusterStatus& status) const {
+  proto::ManagerInfo& leader = *status.add_managers();
+  leader.set_name(options_.name);
+  leader.set_state("leader");
+  leader.set_certificate_expiry_unix_seconds(runtime_.network.get_certificate_expiry());
+  for (const auto& [name, entry] : managers_) {
+    if (name != options_.name) {
+      proto::ManagerInfo& info = *status.add_managers();
+      info.set_name(name);
+      info.set_state(entry.liveness.get_state("standby"));
+      info.set_certificate_expiry_unix_seconds(entry.record.certificate_expiry_unix_seconds());
+    }
+  }
+  for (const ServerEntry& entry : servers_) {
+    proto::EtcdMemberInfo& info = *status.add_etcd_members();
+    info.set_endpoint(entry.status.endpoint);
+    info.set_state(entry.liveness.get_state("up"));
+    info.set_database_bytes(entry.status.database_bytes);
+    info.mutable_alarms()->Add(entry.status.alarms.begin(), entry.status.alarms.end());
+    info.set_certificate_expiry_unix_seconds(entry.status.certificate_expiry_unix_seconds);
+  }
+}
+
+}  // namespace steadydisk

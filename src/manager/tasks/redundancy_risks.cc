@@ -1,0 +1,103 @@
+#include "manager/tasks/redundancy_risks.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "manager/state/names.h"
+
+namespace steadydisk {
+namespace {
+
+// Three quarters of etcd's default quota, at which it refuses every write.
+constexpr uint64_t kMaxDatabaseBytes = uint64_t{1536} << 20;
+constexpr int64_t kCertificateWarningDays = 30;
+constexpr int kRecommendedManagerCount = 3;
+
+void add_control_host_causes(proto::ClusterStatus& status) {
+  for (const proto::ManagerInfo& manager : status.managers()) {
+    if (manager.state() == "down") {
+      status.add_causes(fmt::format("manager {} is down, or cannot reach etcd", manager.name()));
+    }
+  }
+  for (const proto::EtcdMemberInfo& member : status.etcd_members()) {
+    if (member.state() == "down") {
+      status.add_causes(fmt::format("etcd member {} is down", member.endpoint()));
+    }
+    for (const std::string& alarm : member.alarms()) {
+      status.add_causes(fmt::format("etcd member {} reports: {}", member.endpoint(), alarm));
+    }
+  }
+  if (status.managers_size() < std::min(kRecommendedManagerCount, status.etcd_members_size())) {
+    status.add_causes(fmt::format("only {} of the {} control hosts have ever run a manager",
+                                  status.managers_size(), status.etcd_members_size()));
+  }
+}
+
+// Placement trusts the host labels, so two copies may then share a machine.
+void add_shared_address_causes(proto::ClusterStatus& status) {
+  std::map<std::string, std::set<std::string>> hosts_by_address;
+  for (const proto::NodeInfo& node : status.nodes()) {
+    const size_t colon_index = node.address().rfind(':');
+    const std::string address = node.address().substr(0, colon_index);
+    const bool is_local = address.starts_with("127.") || address == "[::1]" ||
+                          address == "localhost" || address == "unix";
+    if (node.state() == "up" && colon_index != std::string::npos && !is_local) {
+      hosts_by_address[address].insert(node.host());
+    }
+  }
+  for (const auto& [address, hosts] : hosts_by_address) {
+    if (hosts.size() > 1) {
+      status.add_causes(
+          fmt::format("the hosts {} share the address {}; give their nodes one `host`",
+                      format_name_list({hosts.begin(), hosts.end()}), address));
+    }
+  }
+}
+
+void add_certificate_cause(proto::ClusterStatus& status, int64_t unix_seconds) {
+  std::vector<std::string> names;
+  const auto check_expiry = [&](const char* role, const std::string& name, const auto& info) {
+    const int64_t expiry = info.certificate_expiry_unix_seconds();
+    if (expiry != 0 && expiry - unix_seconds < kCertificateWarningDays * 24 * 3600) {
+      names.push_back(fmt::format("{} {}", role, name));
+    }
+  };
+  for (const proto::ManagerInfo& manager : status.managers()) {
+    check_expiry("manager", manager.name(), manager);
+  }
+  for (const proto::EtcdMemberInfo& member : status.etcd_members()) {
+    check_expiry("etcd member", member.endpoint(), member);
+  }
+  for (const proto::NodeInfo& node : status.nodes()) {
+    check_expiry("node", node.name(), node.statistics());
+  }
+  for (const proto::GatewayInfo& gateway : status.gateways()) {
+    check_expiry("gateway", gateway.name(), gateway.statistics());
+  }
+  if (!names.empty()) {
+    status.add_causes(fmt::format("certificates expire within {} days: {}", kCertificateWarningDays,
+                                  format_name_list(names)));
+  }
+}
+
+}  // namespace
+
+bool add_risk_causes(proto::ClusterStatus& status, int64_t unix_seconds) {
+  const int first_index = status.causes_size();
+  add_control_host_causes(status);
+  const bool is_degraded = status.causes_size() > first_index;
+  add_shared_address_causes(status);
+  add_certificate_cause(status, unix_seconds);
+  for (const proto::EtcdMemberInfo& member : status.etcd_members()) {
+    if (member.database_bytes() > kMaxDatabaseBytes) {
+      status.add_causes(fmt::format("etcd member {} uses {} MiB, and its default quota is 2048 MiB",
+                                    member.endpoint(), member.database_bytes() >> 20));
+    }
+  }
+  return is_degraded;
+}
+
+}  // namespace steadydisk

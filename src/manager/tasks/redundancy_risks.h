@@ -1,0 +1,13 @@
+#pragma once
+
+#include <cstdint>
+
+#include "control/admin.pb.h"
+
+namespace steadydisk {
+
+// Adds a cause for each risk that the groups' health does not show, judging by the processes that
+// `status` lists. Returns true if one of them is a loss of redundancy, and not only a warning.
+bool add_risk_causes(proto::ClusterStatus& status, int64_t unix_seconds);
+
+}  // namespace steadydisk
