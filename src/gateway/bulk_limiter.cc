@@ -8,9 +8,10 @@ namespace steadydisk {
 namespace {
 
 constexpr size_t kContendedPieceBytes = size_t{32} << 10;
-// Under contention, one piece is in flight for each such share of the base latency. That uses 7% of
-// a device of 1 GB/s, whose tail would otherwise rise long before it had a standing queue.
-constexpr Duration kLatencyPerPiece = 500us;
+// The least time between contended pieces. A device's tail rises long before it has a standing
+// queue, so each primary's writes use 6% of three devices of 1 GB/s, and its reads 11% of one.
+constexpr Duration kWritePieceInterval = 750us;
+constexpr Duration kReadPieceInterval = 375us;
 // The standing queue that is allowed on a link or device that is slower than that.
 constexpr Duration kMaxQueueingDelay = 500us;
 constexpr size_t kUncontendedLimitBytes = size_t{1} << 20;
@@ -19,17 +20,18 @@ constexpr Duration kPermitLifetime = 25ms;
 
 }  // namespace
 
-BulkLimiter::NodeBudget::NodeBudget(BulkLimiter& limiter)
-    : deadline(limiter.pool_.get_deadlines(),
+BulkLimiter::NodeBudget::NodeBudget(BulkLimiter& limiter, Path path)
+    : piece_interval(path.is_write ? kWritePieceInterval : kReadPieceInterval),
+      deadline(limiter.pool_.get_deadlines(),
                [this, &limiter] { limiter.grant_queued_permits(*this); }) {}
 
 size_t BulkLimiter::NodeBudget::get_piece_limit() const {
-  return std::clamp<size_t>(window.get_base_latency() / kLatencyPerPiece, 1, window.get_limit());
+  return std::min<size_t>(1 + window.get_base_latency() / piece_interval, window.get_limit());
 }
 
 BulkLimiter::Permit::Permit(BulkLimiter& limiter, Path path, size_t size, Callback<> on_grant)
     : limiter_(limiter),
-      budget_(limiter.budgets_.try_emplace(path, limiter).first->second),
+      budget_(limiter.budgets_.try_emplace(path, limiter, path).first->second),
       size_(size),
       on_grant_(std::move(on_grant)) {
   if (budget_.queue.empty() && limiter.try_grant(*this)) {
@@ -89,9 +91,11 @@ Instant BulkLimiter::get_next_grant_time(const NodeBudget& budget) const {
   if (budget.used_bytes >= piece_limit * kContendedPieceBytes) {
     return expiry_time;
   }
-  const Duration spacing = budget.window.get_base_latency() / static_cast<int64_t>(piece_limit);
-  return budget.last_grant_time +
-         (budget.used_bytes > 0 ? std::min(spacing, kPermitLifetime) : 0ns);
+  // A window that is not yet open is spread over the round trip too.
+  const Duration spacing =
+      budget.used_bytes > 0 ? budget.window.get_base_latency() / static_cast<int64_t>(piece_limit)
+                            : 0ns;
+  return budget.last_grant_time + std::clamp(spacing, budget.piece_interval, kPermitLifetime);
 }
 
 bool BulkLimiter::try_grant(Permit& permit) {

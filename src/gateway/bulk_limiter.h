@@ -63,11 +63,12 @@ class BulkLimiter {
 
  private:
   struct NodeBudget {
-    explicit NodeBudget(BulkLimiter& limiter);
+    NodeBudget(BulkLimiter& limiter, Path path);
 
     // How many pieces may be in flight under contention.
     size_t get_piece_limit() const;
 
+    Duration piece_interval;
     CongestionWindow window;
     size_t used_bytes = 0;
     uint64_t generation = 1;  // Only permits of this generation count in `used_bytes`.

@@ -8,6 +8,8 @@
 namespace steadydisk {
 namespace {
 
+constexpr double kMaxRate = 44e6;
+
 // One group's contended bulk writes, through a FIFO link with an unlimited buffer.
 class BulkFlow {
  public:
@@ -70,15 +72,15 @@ class BulkFlow {
 };
 
 TEST(BulkLimiterTest, RateIsIndependentOfLatencyAndQueueIsBounded) {
-  for (const double link_rate : {1250e6, 40e6, 12e6}) {
+  for (const double link_rate : {1250e6, 30e6, 12e6}) {
     for (const Duration latency : {400us, 1500us, 4500us, 20'000us}) {
       SCOPED_TRACE(fmt::format("link_rate={} latency_us={}", link_rate, latency / 1us));
       BulkFlow flow(link_rate, latency);
       const double rate = flow.measure_rate(2s);
-      EXPECT_GT(rate, 0.75 * std::min(link_rate, 66e6));
-      EXPECT_LT(rate, 67e6);
+      EXPECT_GT(rate, 0.75 * std::min(link_rate, kMaxRate));
+      EXPECT_LT(rate, kMaxRate);
       const Duration max_delay =
-          link_rate > 66e6 ? 0us : 1ms + latency / 2 + flow.get_piece_duration();
+          link_rate > kMaxRate ? 0us : 1ms + latency / 2 + flow.get_piece_duration();
       EXPECT_LE(flow.queueing_delays.get_quantile(0.99), max_delay + 10us);
     }
   }
@@ -86,9 +88,9 @@ TEST(BulkLimiterTest, RateIsIndependentOfLatencyAndQueueIsBounded) {
 
 TEST(BulkLimiterTest, RecoversWhenThePathBecomesLonger) {
   BulkFlow flow(1250e6, 400us);
-  EXPECT_GT(flow.measure_rate(1s), 50e6);
+  EXPECT_GT(flow.measure_rate(1s), 0.9 * kMaxRate);
   flow.set_latency(4500us);
-  EXPECT_GT(flow.measure_rate(11s), 50e6);
+  EXPECT_GT(flow.measure_rate(11s), 0.9 * kMaxRate);
 }
 
 }  // namespace

@@ -78,9 +78,10 @@ TEST_P(FairnessTest, ContendedRateDoesNotFallWithTheRoundTrip) {
       request_count += interval >= 10 ? count : 0;
     }
     const double megabytes_per_second = static_cast<double>(request_count) * 1.048576 / 0.2;
-    // Each of the three primaries takes up to 66 MB/s.
-    EXPECT_GT(megabytes_per_second, 100) << "round_trip_us=" << round_trip / 1us;
-    EXPECT_LT(megabytes_per_second, 220) << "round_trip_us=" << round_trip / 1us;
+    // The limit of each of the three primaries.
+    const double max_rate = 3 * (GetParam() ? 44 : 88);
+    EXPECT_GT(megabytes_per_second, 0.7 * max_rate) << "round_trip_us=" << round_trip / 1us;
+    EXPECT_LT(megabytes_per_second, 1.1 * max_rate) << "round_trip_us=" << round_trip / 1us;
   }
 }
 

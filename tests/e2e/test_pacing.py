@@ -9,6 +9,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Callable, Iterator
 
+import nbd
+
 from support.cluster import MIB, Cluster, assert_failure, wait_until
 
 BLOCK_BYTES = 8192
@@ -148,6 +150,24 @@ def test_bulk_writer_uses_small_pieces_only_beside_another_gateways_small_writes
     with write_serially(cluster, "quiet") as offsets:
         assert measure_piece_bytes(offsets, 1) < 80 << 10
     assert measure_piece_bytes([], 2) > 80 << 10
+
+
+def test_queued_unaligned_sequential_writes_share_log_entries(
+        make_cluster: Callable[[], Cluster]) -> None:
+    cluster = make_cluster()
+    cluster.start_cluster(nodes=3, profile="nvme")
+    cluster.create_attached_volume("log", 4 * MIB)
+    write_count = 512
+    data = random.Random(1).randbytes(write_count * 4096)
+    with cluster.open_export("log") as handle:
+        cookies = [handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(data[start:start + 4096])),
+                                     512 + start) for start in range(0, len(data), 4096)]
+        while handle.aio_in_flight() > 0:
+            handle.poll(-1)
+        assert all(handle.aio_command_completed(cookie) for cookie in cookies)
+    cluster.assert_contents("log", (bytes(512) + data).ljust(4 * MIB, b"\0"))
+    time.sleep(0.5)  # Heartbeats carry the counts.
+    assert 0 < count_commits(cluster) < write_count / 2
 
 
 def test_volume_limits_are_enforced_changed_while_attached_and_shown(
