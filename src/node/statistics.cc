@@ -19,6 +19,8 @@ const char* describe_limit_reason(LimitReason reason) {
       return "foreground latency";
     case LimitReason::kFloor:
       return "floor rate";
+    case LimitReason::kSaturatedThread:
+      return "saturated node thread";
     case LimitReason::kConfiguration:
       break;
   }

@@ -27,6 +27,7 @@ enum class LimitReason : uint8_t {
   kProbing,            // Foreground latency is near its baseline, so the limit is rising.
   kForegroundLatency,  // Background work delayed the foreground, so the limit was cut.
   kFloor,              // The limit is at its minimum.
+  kSaturatedThread,    // Steps start late, because the thread is busy with requests.
   kConfiguration,      // The options fix the rate or disable pacing.
 };
 

@@ -189,9 +189,13 @@ uint64_t PacedScheduler::get_rate_limit() const {
 }
 
 LimitReason PacedScheduler::get_limit_reason() const {
-  return options_.mode != PacingMode::kUnpaced && !is_rate_limited(loop_.get_time())
-             ? LimitReason::kNoForegroundLoad
-             : controller_->get_limit_reason();
+  if (options_.mode != PacingMode::kFeedback) {
+    return LimitReason::kConfiguration;
+  }
+  if (!has_foreground_load(loop_.get_time())) {
+    return LimitReason::kNoForegroundLoad;
+  }
+  return is_thread_saturated() ? LimitReason::kSaturatedThread : controller_->get_limit_reason();
 }
 
 bool PacedScheduler::is_rate_limited(Instant now) const {

@@ -60,6 +60,7 @@ TEST_P(SaturatedRebuildTest, RestoresTheFloorRateInDataBytes) {
   world.run_for(250ms);
   const double rate = (sum_used_bytes(survivors) - start_bytes) / 0.25 / 3;
   EXPECT_GT(rate, 20e6);
+  EXPECT_EQ(get_status().rebuild_limit(), "saturated node thread");
 }
 
 INSTANTIATE_TEST_SUITE_P(RunBlockCounts, SaturatedRebuildTest, testing::Values(1, 2, 16));

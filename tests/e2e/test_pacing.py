@@ -119,7 +119,8 @@ def test_rebuild_finishes_under_saturation_and_status_describes_it(
     assert progress
     assert all(sample["rebuild_remaining_seconds"] > 0 for sample in progress)
     assert {sample["rebuild_limit"] for sample in progress} & {
-        "floor rate", "foreground latency", "rising while foreground latency holds"}
+        "floor rate", "foreground latency", "rising while foreground latency holds",
+        "saturated node thread"}
     limits = {node["statistics"]["background_rate_bytes_per_second"]
               for sample in progress for node in sample["nodes"]}
     assert min(limits - {0}) >= REBUILD_FLOOR_BYTES_PER_SECOND
