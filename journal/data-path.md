@@ -99,10 +99,8 @@ fixes the batch size. That is why holding sends back gains nothing.
 
 Not built:
 
-- **Several threads per daemon.** The shared machine suggested that one thread reaches 300,000 IOPS.
-  It does not; see the last section. A node's store, journal and replica table would need sharding.
-- **One connection per pair of nodes**, which would cut a node's sends per iteration from 14 to 9,
-  about 10% of its time. Acknowledgements would then queue behind the other direction's data.
+- **Sharding a node over threads.** Its store, journal and replica table would all need it. A thread
+  for sending was built later; see the last section.
 - **Registered buffers and files.** They save page pinning and a reference count, neither of which is
   among the 45 largest entries of the profile. tmpfs does not use the ring at all.
 - **Receiving straight into the payload's buffer.** That copy is 2.4% of the profile for 8 KiB and 7%
@@ -160,3 +158,69 @@ Finally, `4ce8722` and `fe45386` were run alternately on the shared machine, at 
 96 MiB: 260,000, 221,000 and 242,000 IOPS before, and 242,000, 259,000 and 269,000 after. That is 7%
 between the medians, with overlapping ranges, and less than the single changes suggested. Other work
 added timing and accounting to each request in between, whose cost was not measured separately.
+
+## Fewer sends, and a second thread
+
+Tracepoints showed what a saturated node does: 2,900 iterations a second, with 11.5 sends of 10 us
+each. A write takes about 5.5 iterations from end to end, and a read 2.5. With N requests in flight and
+k iterations for each, the peak is N / (k F + v N / 6). F, about 110 us, is an iteration's fixed cost
+in sends and receives, and v, about 14 us, is the nodes' cost of one request.
+
+Several clusters with disks of 96 MiB ran side by side on the shared machine, and were loaded in turn
+for 1 to 1.5 s. Figures are medians of 3 to 8 turns, in thousands of IOPS. Two clusters of one binary
+differed by up to 10%, so only the kept changes, which were repeated, are more than hints.
+
+| Change | Without | With | Kept |
+| --- | --- | --- | --- |
+| One connection for each pair of nodes | 265 | 288 | No |
+| **Acknowledgements piggybacked on the node's own entries** (`e7ba520`) | 265 | 281 | Yes |
+| tmpfs completions in the iteration that wrote, alone | 288 | 289 | |
+| **The same on top of one connection** (`70ea5b0`) | 288 | 300 | Yes |
+| At most 5, or 3, sends in an iteration, so that input waits less | 321 | 315, 307 | No |
+| 128 receive buffers | 288 | 288 | No |
+| Link-time optimization, two clusters each | 286, 316 | 310, 315 | No |
+| Everything kept, with other work's changes to the store, two clusters each | 266, 276 | 289, 305 | |
+| The same with disks of 512 MiB, one cluster each | 273 | 281 | |
+
+Piggybacking saves the same five sends as one connection, but only when they are there to save. It
+needs no rule for who dials, and an acknowledgement never waits behind a large entry that was queued
+with it. It is used only on a link that answered in the last 2 ms, so a broken link loses few.
+
+**The send thread** (`13ecb90`, removed in `f99b7f0`) took over `sendmsg` while an iteration had six or
+more sockets to flush. The protocol and the store stayed on one thread. The model predicted 365,000.
+
+| Thousands of IOPS (cores of nodes + gateways) | Shared, 18 cores | The same with TLS | Idle machine, full size |
+| --- | --- | --- | --- |
+| One thread | 340 (6 + 4) | 181 (6 + 4) | 240 (6 + 4) |
+| Nodes, polling thread | 301 (11.1 + 3.6) | 171 (10.1 + 3.6) | 229 (11.1 + 4) |
+| Nodes, sleeping thread | 271 (8.3 + 3.8) | | |
+| Gateways, polling thread | 300 (6 + 7.7) | | |
+| Both | 200 (8.8 + 6.5) | 156 (8.9 + 6.8) | 217 (10.9 + 7.7) |
+
+io_uring's own worker (`IOSQE_ASYNC`) gave 264 against 288, on 8 node cores. On 18 cores the threads
+were short of cores, but the idle machine had 32 and gained nothing either. With that worker, the
+loop's iterations became 2.4 times as frequent, so batches shrank, and each receiver paid for more
+packets. Every sent byte also crosses to another core's cache. Which matters more was not measured.
+Encryption was not moved to the thread. The thread halves the IOPS per node core, so it would lose
+even with a higher peak.
+
+### The gap that is left
+
+The full-size peak on idle machines was 240,000, 208,000 and 225,000, so **the target of 292,000 is
+still missed**. Those builds compiled the command line without optimization, to save time, and the
+linker then takes its copies of shared templates too. That costs an estimated 5%. The earlier commit
+was not run on the same machines. The shared machine gave 241,000 while 1.2 cores were stolen.
+
+| A node's 20 us for each request, at 300,000 IOPS | us |
+| --- | --- |
+| Sending, which on loopback includes the receiver's TCP input | 5.9 |
+| Receiving | 2.0 |
+| tmpfs | 3.0 |
+| Copies and checksums in user space | 1.1 |
+| The rest of user space, in which no function exceeds 0.45 us | 6.5 |
+| Polling, and entering the kernel | 1.5 |
+
+The data alone would cost 8 us. The gateways are as near their limit as the nodes: they poll for only
+about 5% of the time, and spend 28% in TCP sends and 19% on waking the load generator. The generator
+uses 2 of its 6 threads' time. So the peak is now the kernel's cost for each packet on both sides, and
+relieving one side alone does not raise it.

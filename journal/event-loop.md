@@ -67,6 +67,28 @@ on 8 cores shared with 8 busy loops, alternating, with other load on the machine
 
 The busy loops ended during the last run, so its figure is the least comparable.
 
+### A short time slice
+
+"A sleeping loop would have preempted that thread" is not true of EEVDF, which lets a running thread
+finish its slice. Since Linux 6.12, a thread can ask for a slice of 100 us with `sched_setattr`. A
+throwaway program shared one core with a thread that computed for 3 ms in each 23:
+
+| Long gaps of the loop, p90, us | Default slice | 100 us |
+| --- | --- | --- |
+| Yielding; the other thread is in the same scheduling group | 2,840 | 104 |
+| Yielding; another group, as for another service | 3,050 | 2,120 |
+| Sleeping; another group | 3,190 | 283 |
+
+A cluster did not repeat that gain. At 2,000 IOPS on 8 cores, on a shared machine:
+
+| Write p50 / p99, ms | Default slice | 100 us |
+| --- | --- | --- |
+| 8 busy loops | 1.87 / 8.1 | 1.75 / 7.7 |
+| 2 busy loops | 0.63 / 1.10 | 0.65 / 1.04 |
+
+The reason was not found. It was not adopted, because 5% is within the noise and its effect on 400 nodes
+on one machine was not measured. It is worth trying again on a real hypervisor.
+
 ## The bound in a whole cluster
 
 The echo test had misled: in a cluster no wait is under 50 us, so the loops never polled, and a write

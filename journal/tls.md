@@ -71,6 +71,67 @@ first use.
 In a large cluster, a takeover can still need a first connection between two backups, and then waits
 for its handshake. That has not been measured.
 
+## The storm at full load
+
+At full scale on idle machines, the idle write p99 was 1.54 and 2.05 ms with TLS, against 1.11. The
+small runs above had hidden that. Ten nodes and three gateways on `nvme`, with the storm's load on each,
+gave this profile on the shared machine:
+
+| Share of one node's core | Without TLS | With TLS |
+| --- | --- | --- |
+| Busy, that is, not polling | 42% | 56% |
+| 17,000 sends a second, and the receives | 25% | 26% |
+| The cipher, for 13,500 records of 8 KiB | | 5.3% |
+| OpenSSL 3.0's other work, 1.8 us for each of 34,000 records | | 6% |
+
+A gateway is about 80% busy with TLS. Hardly any message shares a send at this load, so there is no
+batching left to lose, and copies are 1% of a core. OpenSSL 3.5 encrypts 8 KiB records at 13 GB/s on
+this processor, against 3.5 GB/s, since it uses VAES. No cluster was measured with it.
+
+**Commit notices set the p99.** Folding the profile's timestamps modulo 10 ms showed every node 91% busy
+at one moment and 23% otherwise. All groups ticked at the same instant so that notices would share
+packets, and on one machine all nodes share that instant. The burst lasted about 0.45 ms at a quarter of
+the load, and a write met it on every hop. Now each pair of nodes has its own phase (`b092224`), which
+keeps the sharing. Four clusters with TLS were loaded in turn, eight times for 1 s. The host's stolen
+time dominates most turns, so the table has each cluster's two best:
+
+| | Write p99, ms | Median turn | TCP segments for each request |
+| --- | --- | --- | --- |
+| Before | 1.62, 1.65 | 2.27 | 6.10 |
+| With the changes in [data-path.md](data-path.md#fewer-sends-and-a-second-thread) | 1.49, 1.53 | 2.00 | 6.08 |
+| And a phase for each pair | 1.11, 1.13 | 1.76 | 6.10 |
+| And notices every 20 ms, not 10 (`0122773`) | 1.13, 1.49 | 2.17 | 5.88 |
+
+The last change saves 4% of the packets, and its effect on latency is below the noise.
+
+**The idle machines did not confirm it, and the targets are still missed there.** Each row is one run at
+60,000 IOPS with shortened phases, from a build that was about 5% slower than a release
+([why](data-path.md#the-gap-that-is-left)):
+
+| Write p50 / p99, ms | Idle | Rebuild interval | Storm of 30 s |
+| --- | --- | --- | --- |
+| First machine, `13ecb90` with nodes of 4 GiB: TLS, one phase for all | 0.85 / 2.10 | 1.44 / 5.75 | |
+| TLS | 1.05 / 2.58 | 2.25 / 5.98 | |
+| TLS, status polled once a second | 1.10 / 2.36 | 1.72 / 4.83 | |
+| TLS, [short time slices](event-loop.md#a-short-time-slice) | 0.81 / 1.72 | 1.45 / 4.07 | |
+| Second machine, `babd7a4`: TLS | 0.98 / 2.36 | 1.97 / 6.29 | 0.96 / 3.89 |
+| Without TLS | 0.63 / 1.03 | 0.70 / 1.54 | 0.62 / 1.14 |
+
+There TLS adds 0.35 ms to the median, and on the shared machine 0.05 ms. The gateways' longest
+iterations (p99) grow from 0.10 to 0.26 ms, and the time between the nodes triples, so the loops are
+near saturation. The rebuild's encryption then comes on top. Why the same work costs so much more there
+is not known, because those runs were not profiled. The p99 drifts between 1.5 and 2.8 ms over seconds,
+which would fit 20 busy virtual processors that share physical cores. A profile of that run is the next
+step.
+
+Wrong guesses:
+
+- **The benchmark's own handshakes.** Its monitor connects anew for each status, ten times a second. A
+  tenth of that rate changed nothing.
+- **Waiting for a core.** On the shared machine, with short slices, a daemon waited on the run queue
+  for 0.05% of the time. The tail there followed the time that the host stole.
+- **Pure TCP acknowledgements.** They are 0.14% of a node's profile.
+
 ## Reloading
 
 A signal would need a unit file, a pid and an operator who remembers it. Each process reads its four
