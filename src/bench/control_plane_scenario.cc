@@ -224,7 +224,8 @@ class ControlPlaneRun : private LoadRun {
     const auto is_up = [](const auto& process) { return process.state() == "up"; };
     return poll_until(start_time, "the cluster did not become healthy", [&] {
       const auto status = get_cluster_status(cluster_->get_client_config(), kAdminTimeouts);
-      return status && status->health() == "ok" &&
+      // Not `health`, which stays degraded until the stopped manager has been started again.
+      return status && status->degraded_group_count() == 0 &&
              std::ranges::count_if(status->nodes(), is_up) == host_count_ - down_count &&
              std::ranges::count_if(status->gateways(), is_up) == host_count_;
     });

@@ -206,7 +206,7 @@ class ImportTask final : public AdminTask {
     if (action != proto::ChangeImport::START_WRITES && action != proto::ChangeImport::CANCEL) {
       return Result<>{};
     }
-    const Outcome marked = wait_for_mark(*volume, is_expired);
+    Outcome marked = wait_for_mark(*volume, is_expired);
     if (marked && *marked && action == proto::ChangeImport::CANCEL) {
       volume->record.clear_import_state();
       state_.save_volume(*volume);
