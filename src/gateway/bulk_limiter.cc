@@ -12,6 +12,11 @@ constexpr size_t kContendedPieceBytes = size_t{32} << 10;
 // queue, so each primary's writes use 6% of three devices of 1 GB/s, and its reads 11% of one.
 constexpr Duration kWritePieceInterval = 750us;
 constexpr Duration kReadPieceInterval = 375us;
+// Pieces for all primaries also share the gateway's thread with its own small requests, so their
+// interval grows with the rate of those: by 25 us for each 1,000 a second.
+constexpr Duration kCountingPeriod = 100ms;
+constexpr Duration kGatewayIntervalPerRequest = 250ns;
+constexpr Duration kMaxGatewayInterval = 375us;
 // The standing queue that is allowed on a link or device that is slower than that.
 constexpr Duration kMaxQueueingDelay = 500us;
 constexpr size_t kUncontendedLimitBytes = size_t{1} << 20;
@@ -39,7 +44,7 @@ BulkLimiter::Permit::Permit(BulkLimiter& limiter, Path path, size_t size, Callba
   }
   count_rare_path<"gateway.bulk_permit_queued">();
   queue_position_ = budget_.queue.insert(budget_.queue.end(), this);
-  if (!budget_.deadline.is_pending()) {
+  if (budget_.queue.size() == 1) {
     budget_.deadline.start(limiter.get_next_grant_time(budget_) - limiter.pool_.get_time());
   }
 }
@@ -77,6 +82,24 @@ uint32_t BulkLimiter::get_group_piece_limit(Path path) const {
   return 1 + (budget == budgets_.end() ? 1 : budget->second.get_piece_limit());
 }
 
+void BulkLimiter::record_sensitive_request(Instant now) {
+  pool_.get_contention().record_sensitive_request(now);
+  if (now >= period_end_time_) {
+    previous_request_count_ = now < period_end_time_ + kCountingPeriod ? request_count_ : 0;
+    request_count_ = 0;
+    period_end_time_ = now + kCountingPeriod;
+  }
+  ++request_count_;
+}
+
+Duration BulkLimiter::get_gateway_interval(Instant now) const {
+  if (now >= period_end_time_ + kCountingPeriod) {
+    return 0ns;
+  }
+  return std::min(kGatewayIntervalPerRequest * std::max(request_count_, previous_request_count_),
+                  kMaxGatewayInterval);
+}
+
 size_t BulkLimiter::get_piece_bytes() const {
   return is_contended() ? kContendedPieceBytes : kMaxPieceBytes;
 }
@@ -90,6 +113,9 @@ Instant BulkLimiter::get_next_grant_time(const NodeBudget& budget) const {
   const size_t piece_limit = budget.get_piece_limit();
   if (budget.used_bytes >= piece_limit * kContendedPieceBytes) {
     return expiry_time;
+  }
+  if (budget.reserved_time) {
+    return *budget.reserved_time;
   }
   // A window that is not yet open is spread over the round trip too.
   const Duration spacing =
@@ -109,6 +135,15 @@ bool BulkLimiter::try_grant(Permit& permit) {
   if (now < get_next_grant_time(budget)) {
     return false;
   }
+  // Reservations serve the primaries in FIFO order.
+  if (!budget.reserved_time && is_contended()) {
+    budget.reserved_time = std::max(next_reservation_time_, now);
+    next_reservation_time_ = *budget.reserved_time + get_gateway_interval(now);
+    if (now < *budget.reserved_time) {
+      return false;
+    }
+  }
+  budget.reserved_time.reset();
   budget.used_bytes += permit.size_;
   budget.last_grant_time = permit.grant_time_ = now;
   permit.generation_ = budget.generation;

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <list>
 #include <map>
+#include <optional>
 
 #include "client/node_pool.h"
 #include "sched/congestion_window.h"
@@ -55,6 +56,8 @@ class BulkLimiter {
 
   explicit BulkLimiter(NodePool& pool) : pool_(pool) {}
 
+  // Call for each latency-sensitive request of this gateway.
+  void record_sensitive_request(Instant now);
   bool is_contended() const { return pool_.get_contention().is_contended(pool_.get_time()); }
   // The most data that one piece of a large request should have now.
   size_t get_piece_bytes() const;
@@ -73,16 +76,23 @@ class BulkLimiter {
     size_t used_bytes = 0;
     uint64_t generation = 1;  // Only permits of this generation count in `used_bytes`.
     Instant last_grant_time;
+    std::optional<Instant> reserved_time;  // Of the next piece, in the gateway's own schedule.
     std::list<Permit*> queue;
     Deadline deadline;
   };
 
   Instant get_next_grant_time(const NodeBudget& budget) const;
+  Duration get_gateway_interval(Instant now) const;
   bool try_grant(Permit& permit);
   void grant_queued_permits(NodeBudget& budget);
 
   NodePool& pool_;
   std::map<Path, NodeBudget> budgets_;
+  Instant next_reservation_time_;
+  // Sensitive requests in the current and in the previous counting period.
+  Instant period_end_time_;
+  int64_t request_count_ = 0;
+  int64_t previous_request_count_ = 0;
 };
 
 }  // namespace steadydisk

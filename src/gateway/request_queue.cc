@@ -118,7 +118,7 @@ void RequestQueue::admit_request(std::list<Request>::iterator request) {
   if (is_small && window.piece_count >= window.contended_capacity) {
     deep_queue_end_time_ = now + kDeepQueuePeriod;
   } else if (is_small && !request->is_background && now >= deep_queue_end_time_) {
-    context_.pool.get_contention().record_sensitive_request(now);
+    context_.bulk_limiter.record_sensitive_request(now);
   }
   request->window = &window;
   window.requests.push_back(request);
