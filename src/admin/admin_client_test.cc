@@ -24,10 +24,11 @@ class AdminClientTest : public testing::Test {
           std::move(connection),
           Channel::Handlers{.on_message =
                                 [this](Message&& message) {
-                                  request_ids.push_back(
-                                      parse_control_frame<proto::ToManager>(message)
-                                          ->admin_request()
-                                          .request_id());
+                                  const auto request =
+                                      parse_control_frame<proto::ToManager>(message);
+                                  if (request->has_admin_request()) {
+                                    request_ids.push_back(request->admin_request().request_id());
+                                  }
                                 },
                             .on_close = [](const Error&) {}});
     });

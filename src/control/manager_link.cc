@@ -23,12 +23,11 @@ constexpr std::string_view kNotLeaderReason = "the manager is not the leader";
 
 }  // namespace
 
-ManagerLink::ManagerLink(Runtime runtime, const std::vector<std::string>& addresses,
-                         Handlers handlers)
+ManagerLink::ManagerLink(Runtime runtime, std::vector<std::string> addresses, Handlers handlers)
     : runtime_(runtime), handlers_(std::move(handlers)) {
-  for (const std::string& address : addresses) {
+  for (std::string& address : addresses) {
     const Duration delay = endpoints_.empty() ? 0s : kFallbackDelay;
-    Endpoint& endpoint = endpoints_.emplace_back(runtime.loop, address);
+    Endpoint& endpoint = endpoints_.emplace_back(runtime.loop, std::move(address));
     endpoint.timer.start(delay, [this, &endpoint] { open_channel(endpoint); });
   }
 }
@@ -54,6 +53,8 @@ void ManagerLink::open_channel(Endpoint& endpoint) {
           .on_close = [this,
                        &endpoint](const Error& error) { reopen_channel(endpoint, error.message); },
       });
+  // A manager that expects TLS reports the mismatch only in reply to some bytes.
+  endpoint.channel->send(make_control_frame(proto::ToManager()));
   restart_silence_timer(endpoint);
 }
 

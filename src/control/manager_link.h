@@ -24,7 +24,7 @@ class ManagerLink {
     Callback<const proto::FromManager&> on_message;
   };
 
-  ManagerLink(Runtime runtime, const std::vector<std::string>& addresses, Handlers handlers);
+  ManagerLink(Runtime runtime, std::vector<std::string> addresses, Handlers handlers);
   ~ManagerLink();
 
   // Drops the message if there is no connection to a leader.

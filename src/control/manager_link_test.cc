@@ -14,9 +14,14 @@ struct FakeManager {
   FakeManager(SimulatedWorld& world, const std::string& name) : process(world, name) {
     listener = *process.listen(name + ":1", [this](auto connection) {
       ++connection_count;
-      channel.emplace(std::move(connection),
-                      Channel::Handlers{[this](Message&&) { ++message_count; },
-                                        [this](const Error&) { ++close_count; }});
+      channel.emplace(
+          std::move(connection),
+          Channel::Handlers{
+              [this](Message&& message) {
+                message_count +=
+                    parse_control_frame<proto::ToManager>(message)->has_admin_request() ? 1 : 0;
+              },
+              [this](const Error&) { ++close_count; }});
       announce_role();
     });
   }
@@ -44,13 +49,19 @@ struct FakeManager {
 
 class ManagerLinkTest : public testing::Test {
  protected:
+  void send_request() {
+    proto::ToManager message;
+    message.mutable_admin_request();
+    link_.send(message);
+  }
+
   SimulatedWorld world_;
   FakeManager first_{world_, "first"};
   FakeManager second_{world_, "second"};
   SimulatedProcess client_{world_, "client"};
   ManagerLink link_{client_.get_runtime(),
                     {"first:1", "second:1"},
-                    {[this] { link_.send({}); }, [](const auto&) { ADD_FAILURE(); }}};
+                    {[this] { send_request(); }, [](const auto&) { ADD_FAILURE(); }}};
 };
 
 TEST_F(ManagerLinkTest, OpensOneConnectionIfTheFirstManagerLeads) {

@@ -80,6 +80,9 @@ void ControlServer::handle_message(ConnectionId id, const Message& message) {
     return;
   }
   const auto request = parse_control_frame<proto::ToManager>(message);
+  if (request && request->body_case() == proto::ToManager::BODY_NOT_SET) {
+    return;  // ManagerLink opens each connection with it.
+  }
   if (!request || peer.is_waiting) {
     drop_connection(id);
     return;
