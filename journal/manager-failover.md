@@ -20,7 +20,8 @@ disk were shared with builds. Each is one run. The old code took 7.4 and 8.5 s t
 After a pause, each client also spent a second on the paused manager in every round, and so did each
 `status` command that polled for the end.
 
-The changes were measured together. The profile shows what each one removed.
+With 350,000 snapshots and without `perf`, the final code took 4.3 s after a kill and 4.1 s after a
+pause. The changes were measured together. The profile shows what each one removed.
 
 ## Finding the leader
 
@@ -32,6 +33,9 @@ The connections and their TLS handshakes thus happen during the election timeout
 manager delays nobody. The standby's rate limit for rejections and its queue of deferred messages
 are gone. A pause cost 1.1 s more than a kill, and now costs no more. The price is one round trip
 for each new connection.
+
+A client that only waited for the greeting could not learn that the manager expects TLS, because
+the manager waited too. It now opens with an empty message.
 
 A leader's address in `NotLeader` was rejected: a standby knows only the dead leader's. A shorter
 connect timeout was rejected, because timeouts that close connections feed an overload.
@@ -123,6 +127,10 @@ The idle cost of 0.3 cores is included. The gain in user time comes from the rep
 revisiting a group after its snapshot update, and from a hash table of volumes. A request for all
 disks also runs in the order of their gateways, so that one update carries many. The benchmark's
 disks were already in that order, so this was not measured.
+
+A snapshot of all disks then took 16 s. After large requests began to poll every 25 ms
+([fleet-scale.md](fleet-scale.md)), it took 21 to 27 s on a busier machine. The suspect is the limit
+of three pending transactions, which now applies once in each poll; that was not isolated.
 
 A snapshot still takes four etcd operations, and a deletion three. The pending record cannot be
 dropped, because a new leader or a restore finishes a snapshot from it.
