@@ -11,18 +11,20 @@ from collections import Counter, defaultdict
 from pathlib import Path
 from typing import Iterator, NamedTuple, Sequence
 
-from faults.history import (CORRUPT, DISCONNECTED, OK, READ_BACK_COMPLETE, ZERO, CopyRead, Event,
-                            Note, QuorumLoss, Reattachment, Request, SnapshotRead, load_history)
+from faults.history import (CORRUPT, DISCONNECTED, EXTENT_BLOCK_COUNT, OK, READ_BACK_COMPLETE, ZERO,
+                            CopyRead, Event, Note, QuorumLoss, Reattachment, Request, SnapshotRead,
+                            load_history)
 
 Address = tuple[int, int]  # (volume, block)
+MAX_ATOMIC_BLOCK_COUNT = 16
 
 
 class Write(NamedTuple):
-    """Takes effect between `start` and `end`, or possibly never if not acknowledged."""
+    """Takes effect between `start` and `end`, or possibly never unless `is_certain`."""
     start: float
     end: float
     value: int
-    is_acknowledged: bool
+    is_certain: bool
 
 
 class BlockWrites:
@@ -31,7 +33,7 @@ class BlockWrites:
     def __init__(self, writes: Sequence[Write] = ()) -> None:
         self.writes = sorted([Write(-2, -1, ZERO, True), *writes])
         self.by_value = {write.value: write for write in self.writes if write.value != ZERO}
-        acknowledged = [write for write in self.writes if write.is_acknowledged]
+        acknowledged = [write for write in self.writes if write.is_certain]
         self.starts = [write.start for write in acknowledged]
         self.earliest_ends = [*itertools.accumulate(
             (write.end for write in reversed(acknowledged)), min, initial=math.inf)][::-1]
@@ -69,8 +71,18 @@ def find_fence_times(requests: Sequence[Request]) -> dict[tuple[int, int, int], 
     return fence_times
 
 
+def is_atomic_write(request: Request) -> bool:
+    """A trim is excluded, because ZERO is not unique."""
+    end_in_extent = request.first_block % EXTENT_BLOCK_COUNT + len(request.values)
+    return (request.kind == "write" and request.values[0] != ZERO
+            and len(request.values) <= MAX_ATOMIC_BLOCK_COUNT
+            and end_in_extent <= EXTENT_BLOCK_COUNT)
+
+
 def index_writes(requests: Sequence[Request]) -> dict[Address, BlockWrites]:
     fence_times = find_fence_times(requests)
+    read_values = {value for request in requests if request.kind == "read"
+                   for value in request.values}
     writes = defaultdict(list)
     for request in requests:
         if request.kind == "write":
@@ -80,9 +92,11 @@ def index_writes(requests: Sequence[Request]) -> dict[Address, BlockWrites]:
                 end = min(end, request.end)
             if end < request.start:
                 continue  # Its value must never be read. check_fencing reports a success.
+            # An atomic write that was read in one block has taken effect in all of them.
+            is_certain = request.outcome == OK or (
+                is_atomic_write(request) and request.values[0] in read_values)
             for block, value in enumerate(request.values, request.first_block):
-                writes[request.volume, block].append(
-                    Write(request.start, end, value, request.outcome == OK))
+                writes[request.volume, block].append(Write(request.start, end, value, is_certain))
     return defaultdict(BlockWrites, {key: BlockWrites(value) for key, value in writes.items()})
 
 
@@ -92,7 +106,7 @@ def check_block(address: Address, writes: BlockWrites, reads: Sequence[Request])
     ZERO is not unique, so a read of it is checked only against the writes.
     """
     # For each write: the earliest end and the latest start among it and its reads.
-    zones = {write: (write.end, write.start) for write in writes.writes if write.is_acknowledged}
+    zones = {write: (write.end, write.start) for write in writes.writes if write.is_certain}
     for read in reads:
         value = read.values[address[1] - read.first_block]
         source = writes.find_source(value, read.end)
@@ -140,6 +154,20 @@ def check_snapshot(snapshot: SnapshotRead, writes: dict[Address, BlockWrites]) -
         yield f"P6: {description}, but has one issued at {newest_start}"
 
 
+def check_atomicity(snapshot: SnapshotRead, writes: dict[Address, BlockWrites],
+                    atomic_writes: dict[int, Request]) -> Iterator[str]:
+    """Checks that no block of a write in `snapshot` has a value from before that write."""
+    for value in set().union(*snapshot.values) & atomic_writes.keys():
+        request = atomic_writes[value]
+        if request.outcome == OK and request.end < snapshot.start:
+            continue  # check_snapshot covers it.
+        for block in range(request.first_block, request.first_block + len(request.values)):
+            source = writes[request.volume, block].find_source(
+                snapshot.values[request.volume][block], snapshot.end)
+            if source and source.end < request.start:
+                yield f"Atomicity: snapshot {snapshot.name} lacks block={block} of {request}"
+
+
 def check_copy(copy: CopyRead, snapshot: SnapshotRead) -> Iterator[str]:
     """Checks that a copy is its snapshot plus its own writes. What a resize adds is zero."""
     expected = dict(enumerate(snapshot.values[copy.volume])) | dict(copy.changes)
@@ -176,11 +204,13 @@ def check_history(events: Sequence[Event]) -> list[str]:
     violations = list(check_fencing(requests, events))
     for address, block_reads in reads.items():
         violations += check_block(address, writes[address], block_reads)
+    atomic_writes = {request.values[0]: request for request in filter(is_atomic_write, requests)}
     first_reads: dict[str, SnapshotRead] = {}
     for event in events:
         if isinstance(event, SnapshotRead):
             if first_reads.setdefault(event.name, event) is event:
                 violations += check_snapshot(event, writes)
+                violations += check_atomicity(event, writes, atomic_writes)
             elif first_reads[event.name].values != event.values:
                 violations.append(f"P6: the contents of snapshot {event.name} changed")
         elif isinstance(event, CopyRead):

@@ -17,8 +17,8 @@ class RequestError(Exception):
 class Connection:
     def __init__(self, socket_path: str, export: str, is_cancelled: Callable[[], bool]) -> None:
         self.is_cancelled = is_cancelled
-        # By size. With libnbd 1.14, a new nbd.Buffer for each request leaks memory.
-        self.buffers: dict[int, bytearray] = {}
+        # By queue index and size. With libnbd 1.14, a new nbd.Buffer for each request leaks memory.
+        self.buffers: dict[tuple[int, int], bytearray] = {}
         self.handle = nbd.NBD()
         self.handle.set_export_name(export)
         try:
@@ -42,26 +42,45 @@ class Connection:
             if poller.poll(200):
                 self.handle.poll(0)
 
-    def run_request(self, submit: Callable[[], int]) -> None:
-        try:
-            cookie = submit()
-            self.poll_until(lambda: self.handle.aio_command_completed(cookie))
-        except nbd.Error as error:
-            raise RequestError(error.errno if self.handle.aio_is_ready() else DISCONNECTED)
+    def convert_error(self, error: nbd.Error) -> RequestError:
+        is_disconnected = self.handle.aio_is_closed() or self.handle.aio_is_dead()
+        return RequestError(DISCONNECTED if is_disconnected else error.errno)
 
-    def get_buffer(self, size: int) -> bytearray:
-        return self.buffers.setdefault(size, bytearray(size))
+    def submit_request(self, kind: str, offset: int, data: bytes,
+                       queue_index: int = 0) -> Callable[[], bytes]:
+        """Sends a "read", "write" or "trim" of len(data) bytes.
+
+        Returns a function that waits for the reply, and returns the buffer or raises RequestError.
+        Concurrent requests need distinct values of `queue_index`.
+        """
+        buffer = self.buffers.setdefault((queue_index, len(data)), bytearray(len(data)))
+        buffer[:] = b"\xff" * len(data) if kind == "read" else data  # 0xff decodes as corrupt.
+        submit_error = None
+        try:
+            if kind == "read":
+                cookie = self.handle.aio_pread(buffer, offset)
+            elif kind == "write":
+                cookie = self.handle.aio_pwrite(buffer, offset)
+            else:
+                cookie = self.handle.aio_trim(len(data), offset)
+        except nbd.Error as error:
+            submit_error = self.convert_error(error).args
+
+        def wait_for_reply() -> bytes:
+            if submit_error:
+                raise RequestError(*submit_error)
+            try:
+                self.poll_until(lambda: self.handle.aio_command_completed(cookie))
+            except nbd.Error as error:
+                raise self.convert_error(error)
+            return bytes(buffer)
+        return wait_for_reply
 
     def read_bytes(self, offset: int, size: int) -> bytes:
-        buffer = self.get_buffer(size)
-        buffer[:] = b"\xff" * size  # An unfilled buffer decodes as corrupt.
-        self.run_request(lambda: self.handle.aio_pread(buffer, offset))
-        return bytes(buffer)
+        return self.submit_request("read", offset, bytes(size))()
 
     def write_bytes(self, offset: int, data: bytes) -> None:
-        buffer = self.get_buffer(len(data))
-        buffer[:] = data
-        self.run_request(lambda: self.handle.aio_pwrite(buffer, offset))
+        self.submit_request("write", offset, data)()
 
     def trim_bytes(self, offset: int, size: int) -> None:
-        self.run_request(lambda: self.handle.aio_trim(size, offset))
+        self.submit_request("trim", offset, bytes(size))()

@@ -11,24 +11,28 @@ from typing import Collection
 from faults.checker import report_verdict
 from faults.operations import OperationInjector
 from faults.recorder import Recorder
+from faults.workload import WORKLOADS
 from support.cluster import BINARY, Cluster
 
 KINDS = ("faults", "operations")
 
 
-def make_recorder(cluster: Cluster, history_path: Path, seed: int = 0) -> Recorder:
+def make_recorder(cluster: Cluster, history_path: Path, seed: int = 0,
+                  workload: str = "mixed") -> Recorder:
     sockets = {name: process["nbd_socket"] for name, process in cluster.get_processes().items()
                if process["role"] == "gateway"}
-    return Recorder([BINARY, "--config", cluster.config_path], sockets, history_path, seed)
+    return Recorder([BINARY, "--config", cluster.config_path], sockets, history_path, seed,
+                    workload=workload)
 
 
 def run_continuous_faults(cluster: Cluster, duration_seconds: float, seed: int,
-                          kinds: Collection[str], profile: str = "none", tls: bool = False) -> bool:
+                          kinds: Collection[str], profile: str = "none", tls: bool = False,
+                          workload: str = "mixed") -> bool:
     """`kinds` is a subset of KINDS. A device can hang only with a `profile` other than "none"."""
     cluster.start_cluster(
         nodes=5, gateways=2, managers=2, capacity="384MiB", profile=profile, tls=tls)
     history_path = cluster.directory / "history.jsonl"
-    recorder = make_recorder(cluster, history_path, seed)
+    recorder = make_recorder(cluster, history_path, seed, workload)
     injector = OperationInjector(cluster, recorder, seed)
     faults = injector.list_faults() if "faults" in kinds else []
     if "operations" in kinds:
@@ -48,11 +52,13 @@ def main() -> int:
     parser.add_argument("--kinds", nargs="+", choices=KINDS, default=KINDS)
     parser.add_argument("--device-profile", default="none", help="with nvme, devices also hang")
     parser.add_argument("--tls", action="store_true")
+    parser.add_argument("--workload", choices=WORKLOADS, default="mixed")
     options = parser.parse_args()
     cluster = Cluster(options.directory)
     try:
         return 0 if run_continuous_faults(cluster, options.duration, options.seed, options.kinds,
-                                          options.device_profile, options.tls) else 1
+                                          options.device_profile, options.tls,
+                                          options.workload) else 1
     except Exception:
         print(cluster.run_command("status", "--json", check=False).stdout)
         raise

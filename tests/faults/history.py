@@ -9,7 +9,7 @@ from typing import NamedTuple, Union, get_args
 
 BLOCK_SIZE = 4096
 BLOCK_MAGIC = b"FAULTBLK"
-ZERO_BLOCK = bytes(BLOCK_SIZE)
+EXTENT_BLOCK_COUNT = 1024
 # Values other than these two are the unique id of a write.
 ZERO = 0
 CORRUPT = -1
@@ -71,18 +71,20 @@ Event = Union[Request, SnapshotRead, CopyRead, Reattachment, QuorumLoss, Note]
 EVENT_TYPES = {event_type.__name__: event_type for event_type in get_args(Event)}
 
 
-def encode_block(volume: int, block: int, value: int) -> bytes:
+def encode_block(volume: int, block: int, value: int, block_size: int = BLOCK_SIZE) -> bytes:
     """Repeats the block's address and write id, so a torn or misdirected block is detected."""
     header = struct.pack("<8sQIQ", BLOCK_MAGIC, value, volume, block)
-    return (header + struct.pack("<I", zlib.crc32(header))) * (BLOCK_SIZE // 32)
+    return (header + struct.pack("<I", zlib.crc32(header))) * (block_size // 32)
 
 
-def decode_blocks(volume: int, first_block: int, data: bytes) -> list[int]:
+def decode_blocks(volume: int, first_block: int, data: bytes,
+                  block_size: int = BLOCK_SIZE) -> list[int]:
     values = []
-    for block, offset in enumerate(range(0, len(data), BLOCK_SIZE), first_block):
-        contents = data[offset:offset + BLOCK_SIZE]
+    zeros = bytes(block_size)
+    for block, offset in enumerate(range(0, len(data), block_size), first_block):
+        contents = data[offset:offset + block_size]
         value = int.from_bytes(contents[8:16], "little")
-        expected = ZERO_BLOCK if value == ZERO else encode_block(volume, block, value)
+        expected = zeros if value == ZERO else encode_block(volume, block, value, block_size)
         values.append(value if contents == expected else CORRUPT)
     return values
 

@@ -11,12 +11,14 @@ from pathlib import Path
 from typing import Any, Callable, Iterator, Sequence
 
 from faults.connection import Connection, RequestError
-from faults.history import BLOCK_SIZE, DISCONNECTED, ZERO, CopyRead, Reattachment, encode_block
-from faults.injector import Fault, FaultInjector
-from faults.recorder import BLOCK_COUNT, EXTENT_BLOCK_COUNT, VOLUME_COUNT, Recorder
+from faults.history import (DISCONNECTED, EXTENT_BLOCK_COUNT, ZERO, CopyRead, Reattachment,
+                            encode_block)
+from faults.injector import Fault, FaultInjector, pause_processes
+from faults.recorder import BLOCK_COUNT, VOLUME_COUNT, Recorder
 from support.cluster import TIMEOUT_SECONDS, Cluster, wait_until
 
 CLONE_WRITE_COUNT = 100
+ABORT_RACE_COUNT = 4
 
 
 class OperationInjector(FaultInjector):
@@ -25,6 +27,7 @@ class OperationInjector(FaultInjector):
     def __init__(self, cluster: Cluster, recorder: Recorder, seed: int) -> None:
         super().__init__(cluster, recorder, seed)
         self.serial_numbers = itertools.count(1)
+        self.handover_delay_seconds = 0.05  # Converges to where a write and an abort collide.
 
     @contextlib.contextmanager
     def inject_concurrent_fault(self, max_delay_seconds: float = 0.2) -> Iterator[None]:
@@ -178,6 +181,42 @@ class OperationInjector(FaultInjector):
             for volume, connection in enumerate(connections):
                 self.recorder.run_request(connection, attachment, "write", volume, 0, 4)
 
+    def race_abort_with_handover(self) -> None:
+        """A successful `--abort` and a successful write at the destination exclude each other."""
+        name, recorder = f"raced-{next(self.serial_numbers)}", self.recorder
+        source, destination = recorder.gateway, self.get_other_gateway()
+        self.retry_until(lambda: name in self.list_names("volume", "list"),
+                         "volume", "create", name, "--size", "4M")
+        recorder.retry_command("volume", "attach", name, "--gateway", source)
+        expected = bytes(recorder.block_size)
+        for value in range(1, ABORT_RACE_COUNT + 1):
+            self.retry_until(lambda: self.get_volume(name)["standby_gateway"],
+                             "volume", "migrate", name, "--to", destination)
+            connection = self.connect_export(destination, name)
+            data = encode_block(0, 0, value, recorder.block_size)
+            with pause_processes(self.cluster, self.random.choice(self.nodes)):
+                abort = recorder.executor.submit(
+                    recorder.try_command, "volume", "migrate", name, "--abort")
+                time.sleep(self.handover_delay_seconds * self.random.uniform(0.5, 1.5))
+                try:
+                    connection.write_bytes(0, data)
+                    is_written = True
+                except RequestError:
+                    is_written = False
+            is_aborted = abort.result() is not None
+            recorder.record_note(f"is_written={is_written} is_aborted={is_aborted}")
+            assert not (is_written and is_aborted), f"P7: both gateways own {name}"
+            self.handover_delay_seconds *= 1.5 if is_written else 1 / 1.5
+            if is_written:
+                source, destination, expected = destination, source, data
+                wait_until(lambda: self.get_volume(name)["state"] == "attached",
+                           "the migration ends")
+            elif not is_aborted:
+                break  # The owner and the contents are undetermined.
+            assert self.connect_export(source, name).read_bytes(0, len(data)) == expected, (
+                f"P2: {source} returns other data than the last acknowledged write to {name}")
+        self.delete_volume(name)
+
     def create_snapshot(self, volume: str, name: str, *selection: object) -> None:
         self.retry_until(lambda: name in self.list_names("snapshot", "list", volume),
                          "snapshot", "create", *(selection or [f"{volume}@{name}"]))
@@ -201,15 +240,16 @@ class OperationInjector(FaultInjector):
     def write_copy(self, name: str) -> list[tuple[int, int]]:
         """Writes and trims random blocks, and returns each (block, value)."""
         changes: list[tuple[int, int]] = []
+        size = self.recorder.block_size
         connection = self.connect_export(self.recorder.gateway, name)
         for block in self.random.sample(range(BLOCK_COUNT), CLONE_WRITE_COUNT):
             value = self.random.choice((ZERO, next(self.recorder.write_ids)))
             while changes[-1:] != [(block, value)]:
                 try:
                     if value == ZERO:
-                        connection.trim_bytes(block * BLOCK_SIZE, BLOCK_SIZE)
+                        connection.trim_bytes(block * size, size)
                     else:
-                        connection.write_bytes(block * BLOCK_SIZE, encode_block(0, block, value))
+                        connection.write_bytes(block * size, encode_block(0, block, value, size))
                     changes.append((block, value))
                 except RequestError as error:
                     assert error.args[0] == DISCONNECTED, f"writing {name} failed with {error}"
@@ -244,7 +284,8 @@ class OperationInjector(FaultInjector):
                 self.read_copy(name, snapshot, changes)
                 recorder.retry_command("volume", "wait", name)
         with self.inject_concurrent_fault(0.5):
-            recorder.retry_command("volume", "resize", name, "--size", 2 * BLOCK_COUNT * BLOCK_SIZE)
+            recorder.retry_command("volume", "resize", name, "--size",
+                                   2 * BLOCK_COUNT * recorder.block_size)
             self.create_snapshot(name, "later")
             recorder.retry_command("volume", "detach", name, "--force")
             recorder.retry_command("snapshot", "revert", f"{name}@saved")
@@ -292,8 +333,22 @@ class OperationInjector(FaultInjector):
             self.cluster.resume_cluster()
             self.recorder.wait_until_healthy()
 
+    def fail_over_managers(self) -> None:
+        """A standby that takes over must have the last acknowledged change to the catalog."""
+        for manager in (name for name in self.names if name.startswith("manager")):
+            name = f"failover-{next(self.serial_numbers)}"
+            self.retry_until(lambda: name in self.list_names("volume", "list"),
+                             "volume", "create", name, "--size", "4M")
+            self.create_snapshot(name, "last")
+            with pause_processes(self.cluster, manager):
+                assert self.list_names("snapshot", "list", name) == ["last"], (
+                    f"{name}@last was lost when {manager} was paused")
+                self.delete_volume(name)
+            assert name not in self.list_names("volume", "list"), (
+                f"{name} is listed again after {manager} has resumed")
+
     def list_operations(self) -> list[Fault]:
         return [self.drain_node, self.restart_node_in_maintenance, self.fence_hypervisor,
                 self.renew_attachment, self.finish_migration, self.abort_migration,
                 self.clone_resize_and_revert, self.export_and_import_snapshots,
-                self.restore_old_catalog]
+                self.restore_old_catalog, self.race_abort_with_handover, self.fail_over_managers]

@@ -15,20 +15,20 @@ import time
 from collections import deque
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
-from typing import Any, Iterator, Sequence
+from typing import Any, Callable, Iterator, Sequence
 
 from faults.checker import report_verdict
 from faults.connection import Connection, RequestError
-from faults.history import (BLOCK_SIZE, DISCONNECTED, OK, READ_BACK_COMPLETE, ZERO, HistoryWriter,
-                            Note, Reattachment, Request, SnapshotRead, decode_blocks, encode_block)
+from faults.history import (DISCONNECTED, EXTENT_BLOCK_COUNT, OK, READ_BACK_COMPLETE, ZERO,
+                            HistoryWriter, Note, Reattachment, Request, SnapshotRead, decode_blocks,
+                            encode_block)
+from faults.workload import WORKLOADS
 from support.cluster import BINARY, TIMEOUT_SECONDS, run_program, wait_until
 
 VOLUME_COUNT = 2
-EXTENT_BLOCK_COUNT = 1024
-BLOCK_COUNT = 8 * EXTENT_BLOCK_COUNT  # One extent in each of a volume's eight replica groups.
+# With 4 KiB blocks, one extent in each of a volume's eight replica groups.
+BLOCK_COUNT = 8 * EXTENT_BLOCK_COUNT
 SCAN_BLOCK_COUNT = 256
-CLIENTS_PER_VOLUME = 6
-MEAN_THINK_SECONDS = 0.003
 SNAPSHOT_INTERVAL_SECONDS = 5
 RETAINED_SNAPSHOT_COUNT = 3
 
@@ -37,12 +37,14 @@ class Recorder:
     """Owns the volumes of one consistency group, and records every request to them."""
 
     def __init__(self, command: Sequence[object], sockets: dict[str, str], history_path: Path,
-                 seed: int = 0, group: str = "recorded") -> None:
+                 seed: int = 0, group: str = "recorded", workload: str = "mixed") -> None:
         """`command` runs steadydisk with the client file. `sockets` is keyed by gateway name."""
         self.command = command
         self.sockets = sockets
         self.history = HistoryWriter(history_path)
         self.random = random.Random(seed)
+        self.workload = WORKLOADS[workload]
+        self.block_size = self.workload.block_size
         self.group = group
         self.volumes = [f"{group}-{index}" for index in range(VOLUME_COUNT)]
         self.gateway = next(iter(sockets))
@@ -94,34 +96,56 @@ class Recorder:
             if task.done():
                 task.result()
 
+    def submit_request(self, connection: Connection, attachment: int, kind: str, volume: int,
+                       first_block: int, block_count: int,
+                       queue_index: int = 0) -> Callable[[], bool]:
+        """Sends one "read", "write" or "trim".
+
+        Returns a function that waits for the reply, records it and returns whether it succeeded.
+        """
+        value = next(self.write_ids) if kind == "write" else ZERO
+        data = bytes(block_count * self.block_size) if kind != "write" else b"".join(
+            encode_block(volume, first_block + index, value, self.block_size)
+            for index in range(block_count))
+        start = time.monotonic_ns()
+        wait_for_reply = connection.submit_request(
+            kind, first_block * self.block_size, data, queue_index)
+
+        def record_reply() -> bool:
+            try:
+                reply, outcome = wait_for_reply(), OK
+            except RequestError as error:
+                reply, outcome = b"", error.args[0]
+            end = time.monotonic_ns()
+            values = [value] * block_count
+            if kind == "read":
+                values = decode_blocks(volume, first_block, reply, self.block_size)
+            elif outcome == OK:
+                self.last_write_starts[volume] = start
+            self.history.append_event(Request(
+                "read" if kind == "read" else "write", volume, first_block, values, start, end,
+                outcome, attachment, connection.gateway_pid))
+            return outcome == OK
+        return record_reply
+
     def run_request(self, connection: Connection, attachment: int, kind: str, volume: int,
                     first_block: int, block_count: int) -> bool:
-        """Records one "read", "write" or "trim", and returns whether it succeeded."""
-        offset, size = first_block * BLOCK_SIZE, block_count * BLOCK_SIZE
-        value = next(self.write_ids) if kind == "write" else ZERO
-        values = [] if kind == "read" else [value] * block_count
-        data = b"" if kind != "write" else b"".join(
-            encode_block(volume, first_block + index, value) for index in range(block_count))
-        outcome = OK
-        start = time.monotonic_ns()
-        try:
-            if kind == "read":
-                data = connection.read_bytes(offset, size)
-            elif kind == "write":
-                connection.write_bytes(offset, data)
-            else:
-                connection.trim_bytes(offset, size)
-        except RequestError as error:
-            outcome = error.args[0]
-        end = time.monotonic_ns()
-        if kind == "read":
-            values = decode_blocks(volume, first_block, data)
-        elif outcome == OK:
-            self.last_write_starts[volume] = start
-        self.history.append_event(Request(
-            "read" if kind == "read" else "write", volume, first_block, values, start, end,
-            outcome, attachment, connection.gateway_pid))
-        return outcome == OK
+        return self.submit_request(connection, attachment, kind, volume, first_block, block_count)()
+
+    def run_random_requests(self, connection: Connection, attachment: int, volume: int,
+                            generator: random.Random) -> bool:
+        """Records `queue_depth` concurrent requests, and returns whether all succeeded."""
+        pending = []
+        for queue_index in range(self.workload.queue_depth):
+            # Half of the requests contend for the first blocks of an extent.
+            block = generator.randrange(BLOCK_COUNT)
+            if generator.random() < 0.5:
+                block -= block % EXTENT_BLOCK_COUNT - generator.randrange(4)
+            block_count = min(generator.choice(self.workload.block_counts), BLOCK_COUNT - block)
+            kind, = generator.choices(("read", "write", "trim"), (48, 50, 2))
+            pending.append(self.submit_request(
+                connection, attachment, kind, volume, block, block_count, queue_index))
+        return all([record_reply() for record_reply in pending])
 
     def run_client(self, volume: int, attachment: int, socket_path: str, seed: float) -> None:
         """After a reattachment, keeps using the old connection until a request fails."""
@@ -138,22 +162,15 @@ class Recorder:
                 continue
             is_usable = attachment == self.attachment
             while is_usable and not self.stopping.is_set():
-                # Half of the requests contend for the first blocks of an extent.
-                block = generator.randrange(BLOCK_COUNT)
-                if generator.random() < 0.5:
-                    block -= block % EXTENT_BLOCK_COUNT - generator.randrange(4)
-                block_count = min(generator.choice((1, 1, 2, 2, 2, 2, 4, 8)), BLOCK_COUNT - block)
-                kind, = generator.choices(("read", "write", "trim"), (48, 50, 2))
-                is_usable = self.run_request(
-                    connection, attachment, kind, volume, block, block_count)
-                time.sleep(generator.uniform(0, 2 * MEAN_THINK_SECONDS))
+                is_usable = self.run_random_requests(connection, attachment, volume, generator)
+                time.sleep(generator.uniform(0, 2 * self.workload.mean_think_seconds))
             del connection
 
     def attach_volumes(self) -> None:
         self.retry_command("volume", "attach", *self.volumes, "--gateway", self.gateway)
 
     def start_clients(self) -> None:
-        for volume in [*range(VOLUME_COUNT)] * CLIENTS_PER_VOLUME:
+        for volume in [*range(VOLUME_COUNT)] * self.workload.clients_per_volume:
             self.tasks.append(self.executor.submit(
                 self.run_client, volume, self.attachment, self.sockets[self.gateway],
                 self.random.random()))
@@ -186,8 +203,9 @@ class Recorder:
                     self.sockets[self.gateway], export,
                     lambda: self.is_aborted or time.monotonic() > deadline)
                 while len(values) < block_count:
-                    values += decode_blocks(volume, len(values), connection.read_bytes(
-                        len(values) * BLOCK_SIZE, SCAN_BLOCK_COUNT * BLOCK_SIZE))
+                    data = connection.read_bytes(
+                        len(values) * self.block_size, SCAN_BLOCK_COUNT * self.block_size)
+                    values += decode_blocks(volume, len(values), data, self.block_size)
             except RequestError as error:
                 assert attachment != self.attachment or error.args[0] == DISCONNECTED, (
                     f"reading {export} at block={len(values)} failed with {error}")
@@ -236,8 +254,8 @@ class Recorder:
     @contextlib.contextmanager
     def record_load(self) -> Iterator[None]:
         """Runs the load during the body. The cluster must then heal and return all its data."""
-        self.retry_command("volume", "create", *self.volumes, "--size", BLOCK_COUNT * BLOCK_SIZE,
-                           "--consistency-group", self.group)
+        self.retry_command("volume", "create", *self.volumes, "--consistency-group", self.group,
+                           "--size", BLOCK_COUNT * self.block_size)
         self.attach_volumes()
         try:
             self.start_clients()
@@ -267,10 +285,11 @@ def main() -> int:
     parser.add_argument("--duration", type=float, default=60, help="seconds; SIGUSR1 ends it early")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--group", default="recorded", help="the consistency group to create")
+    parser.add_argument("--workload", choices=WORKLOADS, default="mixed")
     options = parser.parse_args()
     sockets = dict(gateway.split("=", 1) for gateway in options.gateway)
     recorder = Recorder([BINARY, "--config", options.config], sockets, options.history,
-                        options.seed, options.group)
+                        options.seed, options.group, options.workload)
     finished = threading.Event()
     signal.signal(signal.SIGUSR1, lambda *_: finished.set())
     with recorder.record_load():

@@ -25,6 +25,7 @@ def make_snapshot(start, end, *values):
 
 FIRST = make_write(1, 1, 2)
 UNANSWERED = make_write(2, 3, 4, DISCONNECTED)
+TWO_BLOCKS = make_write(1, 1, 6)._replace(values=[1, 1])
 ORDERED_WRITES = [make_write(1, 2, 3), make_write(2, 4, 5, volume=1)]
 # name: (promise, common events, violating event, legal event)
 CASES = {
@@ -35,6 +36,12 @@ CASES = {
     "unissued_value": ("P2/P7", [make_write(1, 5, 6)], make_read(1, 1, 2), make_read(1, 1, 7)),
     "reverted_unanswered_write": ("P2", [FIRST, UNANSWERED, make_read(2, 5, 6)],
                                   make_read(1, 7, 8), make_read(2, 7, 8)),
+    "torn_unanswered_write": (
+        "P1/P2", [TWO_BLOCKS._replace(outcome=DISCONNECTED), make_read(1, 7, 8, gateway_pid=2)],
+        make_read(ZERO, 9, 10, gateway_pid=2)._replace(first_block=1),
+        make_read(1, 9, 10, gateway_pid=2)._replace(first_block=1)),
+    "torn_write_in_snapshot": ("Atomicity", [TWO_BLOCKS], SnapshotRead("s", 2, 3, [[1, ZERO]]),
+                               SnapshotRead("s", 2, 3, [[1, 1]])),
     "snapshot_omission": ("P3", [FIRST], make_snapshot(3, 4, ZERO), make_snapshot(0, 4, ZERO)),
     "snapshot_later_write": ("P3", [make_write(1, 5, 6)],
                              make_snapshot(3, 4, 1), make_snapshot(3, 7, 1)),
@@ -48,8 +55,8 @@ CASES = {
         "P1/P2", [UNANSWERED, make_write(3, 5, 6, attachment=1), make_write(4, 7, 8, attachment=1)],
         make_read(2, 9, 10, attachment=1), make_read(4, 9, 10, attachment=1)),
     "late_write_of_killed_gateway": (
-        "P2", [FIRST, UNANSWERED, make_read(1, 5, 6, gateway_pid=2),
-               make_read(1, 7, 8, gateway_pid=2)],
+        "P1/P2", [FIRST, UNANSWERED, make_read(1, 5, 6, gateway_pid=2),
+                  make_read(1, 7, 8, gateway_pid=2)],
         make_read(2, 9, 10, gateway_pid=2), make_read(1, 9, 10, gateway_pid=2)),
     "stale_read_at_migration_destination": (
         "P1/P2", [FIRST, make_write(2, 3, 4), make_read(2, 4, 5, attachment=-1),
