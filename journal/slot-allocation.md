@@ -94,5 +94,15 @@ further pass about doubles them.
 On idle machines, `bench speed` read 1,510 and 1,660 MB/s, against 1,070 and 1,220 before and a target of
 1,460. It wrote 328 and 440 MB/s, which still misses 510. In the second run the mean device write was about
 120 KiB, and [the disk fell to its sustained rate](virtual-disk.md#the-disk-has-a-sustained-rate) near
-the end of the phase. The peaks were 48,700 and 65,300 IOPS, where other machines had given 75,000; the
-old commit was not run beside them, so a loss is not excluded.
+the end of the phase. The peaks were 48,700 and 65,300 IOPS, where other machines had given 75,000.
+
+To exclude a loss there, `bench speed --scale 0.1` ran on the disk of a shared machine, alternating between
+two builds that differed only in the store. The new one still limited device writes to 256 KiB.
+
+| | Before | Best fit, one flush and inline data |
+| --- | --- | --- |
+| Sequential writes, MB/s | 166, 143, 197 | 446, 442, 506 |
+| Sequential reads, MB/s | 1,180, 1,090, 1,320 | 1,720, 1,710, 1,960 |
+| Peak IOPS | 39,200, 39,200, 39,600 | 49,100, 47,200, 49,900 |
+| One disk alone, IOPS | 42,100, 41,400, 34,700 | 43,800, 42,300, 44,800 |
+| Write at queue depth 1, mean, ms | 0.51, 0.60, 0.54 | 0.42, 0.44, 0.58 |
