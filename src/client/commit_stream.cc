@@ -171,6 +171,11 @@ void CommitStream::handle_rejection(const Rejection& rejection, size_t index) {
     window_size_ = 1;
     if (leave_slow_primary(Urgency::kBlocked)) {
       retry_count_ = std::min(retry_count_, 1U);
+    } else if (index > 0) {
+      // The primary has accepted the earlier operations, and their commit resumes the stream.
+      count_rare_path<"client.backpressure_without_retry">();
+      sent_count_ = index;
+      return;
     }
   } else if (rejection.reason != Rejection::Reason::kNoSpace &&
              (rejection.reason != Rejection::Reason::kOutOfOrder || index == 0)) {

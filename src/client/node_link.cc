@@ -133,6 +133,12 @@ void NodeLink::handle_pong(const Pong& pong) {
   } else {
     round_trip_ += std::min(sample - round_trip_, round_trip_ + 100us) / 4;
   }
+  // One late pong can be a pause. Two in a row show that the path has become slower, and the node
+  // would otherwise stay suspect for dozens of its round trips.
+  const Duration previous_late_sample = std::exchange(late_sample_, is_prompt ? 0ns : sample);
+  if (is_suspect_) {
+    round_trip_ = std::max(round_trip_, std::min(previous_late_sample, late_sample_) / 2);
+  }
   confirmed_round_trip_ = last_sample_time_ ? std::min(round_trip_, sample) : Duration::zero();
   last_sample_time_ = now;
 

@@ -61,6 +61,7 @@ class NodeLink {
   std::optional<Instant> last_ping_time_;
   std::optional<Instant> last_sample_time_;
   Duration round_trip_;
+  Duration late_sample_{};  // Zero if the last pong was prompt.
   Duration device_delay_{};
   Instant device_delay_time_;
   // The part of the round trip that both the estimate and the latest sample show.
