@@ -106,6 +106,7 @@ class Gateway::Implementation {
 
   void send_registration() {
     is_registered_ = false;
+    are_statistics_due_ = true;
     received_revision_ = saving_revision_ = applied_revision_ = 0;
     proto::ToManager message;
     proto::RegisterGateway& registration = *message.mutable_register_gateway();
@@ -267,6 +268,7 @@ class Gateway::Implementation {
 
   void send_periodic_heartbeat() {
     heartbeat_timer_.start(kHeartbeatInterval, [this] { send_periodic_heartbeat(); });
+    are_statistics_due_ = true;
     if (context_) {
       context_->pool.ping_suspects();
     }
@@ -288,9 +290,12 @@ class Gateway::Implementation {
     heartbeat.mutable_alarms()->Add(alarms_.begin(), alarms_.end());
     heartbeat.set_has_stalled_volume(!alarms_.empty() && exports_->has_stalled_volume());
     context_->open_snapshots.copy_to(heartbeat);
-    *heartbeat.mutable_statistics() = metrics_.get_statistics();
-    heartbeat.mutable_statistics()->set_certificate_expiry_unix_seconds(
-        runtime_.network.get_certificate_expiry());
+    // A large request causes many heartbeats a second, and the statistics visit every busy volume.
+    if (std::exchange(are_statistics_due_, false)) {
+      *heartbeat.mutable_statistics() = metrics_.get_statistics();
+      heartbeat.mutable_statistics()->set_certificate_expiry_unix_seconds(
+          runtime_.network.get_certificate_expiry());
+    }
     manager_link_->send(message);
   }
 
@@ -321,6 +326,7 @@ class Gateway::Implementation {
   uint64_t received_revision_ = 0;
   uint64_t saving_revision_ = 0;
   uint64_t applied_revision_ = 0;
+  bool are_statistics_due_ = true;  // The manager keeps the last that it has received.
   Timer heartbeat_timer_{runtime_.loop};
   Lifetime lifetime_;
 };

@@ -117,7 +117,11 @@ void GatewayRegistry::handle_heartbeat(ConnectionId id, const proto::GatewayHear
   if (GatewayState* gateway = find_gateway(id)) {
     gateway->presence.last_message_time = context_.get_time();
     gateway->is_down = false;
+    proto::GatewayStatistics statistics = std::move(*gateway->heartbeat.mutable_statistics());
     gateway->heartbeat = heartbeat;
+    if (!heartbeat.has_statistics()) {
+      *gateway->heartbeat.mutable_statistics() = std::move(statistics);
+    }
     if (gateway->is_removed) {
       context_.state.add_gateway(gateway->name);
     }
