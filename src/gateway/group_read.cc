@@ -110,7 +110,10 @@ void GroupRead::end_round() {
     group_.request_barrier();
   }
   phase_ = Phase::kBackingOff;
-  deadline_.start(compute_backoff(kInitialRetryDelay, round_count_++, kMaxRetryDelay));
+  // Under overload, rounds at a fixed rate would alone keep the members busy with refusing them.
+  const Duration hedge_delay = options_.is_background ? 0ns : get_hedge_delay().get_delay();
+  deadline_.start(compute_backoff(std::max(kInitialRetryDelay, hedge_delay / 4), round_count_++,
+                                  std::clamp(16 * hedge_delay, kMaxRetryDelay, kMaxRoundTimeout)));
 }
 
 // Keeps one request for data, and enough for two confirmations, pending at members that are not

@@ -91,7 +91,7 @@ TEST_F(OverloadTest, DeepQueuesKeepTheThroughputAndStarveNoVolume) {
   limit_node_capacity();
   run_load(4, 3s);
   const uint32_t saturated_count = run_load(4, 10s);
-  run_load(256, 50s);  // The step stalls the nodes until the limit and the timeouts have adapted.
+  run_load(256, 15s);  // Until the limit and the timeouts have adapted.
   const uint32_t overloaded_count = run_load(256, 10s);
   EXPECT_GT(overloaded_count, saturated_count * 3 / 4);
   // A volume's rate also depends on how many primaries share its node.
