@@ -143,3 +143,21 @@ could carry the first entries, which changes the protocol and still takes 9.5 ms
 
 The idle phases had 14 to 121 takeovers among 2,880 groups. One suspicion moves every group that
 has a write in flight. Of the 61 late writes in those three phases, one had the cause `election`.
+
+## Early takeovers
+
+The late writes of a half-size `storm --pause-second-node` had two causes. About half had waited for
+the slow node twice, 6 ms for the vote and 6.5 ms for the commit, up to 260 ms after the fault: each
+was the first write of a group that the victim had led. The others met a stall of one survivor before
+the dead voter was replaced, or two stalls together.
+
+The objection to taking over idle groups was the cost of a false suspicion. So the gateway does it
+only for the groups that it has written and that have a survivor with a device delay above 3 ms, and
+not while the typical commit is that slow. A write that arrives during this election still waits
+for it. One run each on 18 reserved cores of a shared machine:
+
+| Half size, in the storm | Late writes: `election`, `device` | Rebuild interval's p99.9, ms | Late disk-seconds, % |
+| --- | --- | --- | --- |
+| Before | 13, 37 | 11.7 | 1.19 |
+| After | 0, 34 | 7.6 | 0.63 |
+| After, with this switched off | 14, 58 | 11.2 | 2.06, in a disturbed run |
