@@ -127,3 +127,9 @@ The weight does not restore the p99 of free cores, so the sizing page still asks
 Nothing had measured P5 during a rolling restart, so `bench restart` follows the manual's procedure under
 the storm's load. At scale 0.25 on 18 cores of a shared machine, all 12 nodes restarted in 39 s. Write p99
 was 2.81 ms against 2.09 ms idle, a ratio of 1.34, and the longest write took 20 ms.
+
+## Both ways of installing
+
+At `c347acb`, a clone from a local git URL was built with `scripts/build`. Its `cmake --install` copy and
+its package, installed in a minimal Debian root, each ran `bench storm --scale 0.05` from outside the
+checkout. Each verified 1.5 GiB without an error. The machine was overloaded, so the latencies mean nothing.
