@@ -105,7 +105,7 @@ time dominates most turns, so the table has each cluster's two best:
 The last change saves 4% of the packets, and its effect on latency is below the noise.
 
 **The idle machines did not confirm it, and the targets are still missed there.** Each row is one run at
-60,000 IOPS with shortened phases, from a build that was about 5% slower than a release
+60,000 IOPS with shortened phases, from a build that was an estimated 5% slower than a release
 ([why](data-path.md#the-gap-that-is-left)):
 
 | Write p50 / p99, ms | Idle | Rebuild interval | Storm of 30 s |
@@ -130,6 +130,8 @@ Wrong guesses:
   tenth of that rate changed nothing.
 - **Waiting for a core.** On the shared machine, with short slices, a daemon waited on the run queue
   for 0.05% of the time. The tail there followed the time that the host stole.
+- **The scenario's snapshots and slow node.** `storm --tls --scale 0.75` on the shared machine had the same
+  profile as above. With 18 busy threads on 18 cores, its p99 of 7.0 ms idle says nothing more.
 - **Pure TCP acknowledgements.** They are 0.14% of a node's profile.
 
 ## Reloading
