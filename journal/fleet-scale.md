@@ -60,6 +60,46 @@ wake-ups. So neither run shows whether the even rate helps, and both targets are
 etcd is compacted after 100,000 changes or 60 s. Its file grew for 8 nights, until the first
 deletion, and then stayed between 171 and 176 MB through night 30.
 
+## The fleet storm's p99
+
+`bench fleet` then had a ratio of 1.75. Reads were as slow as writes, and most late writes had the
+cause `gateway_stall`, although a gateway used a third of a core. So they wait for a core, not for a
+device. In a profile at half size on 18 cores, the storm raised the nodes from 5.7 to 8.7 cores, the
+manager from 0.13 to 0.5 and etcd from 0 to 0.3. The nodes' profile is flat apart from wake-ups.
+The timeline has two parts: a p99 about 1.4 times idle while snapshot tasks run, and a spike of 30 to
+70 ms when the backfills start.
+
+The options ran at a quarter of the size on 8-core VMs. Their idle p99 varied from 2 to 24 ms, so only
+large differences count.
+
+| Cumulative change | Storm / idle, write p99 | Manager's CPU in a run, s |
+| --- | --- | --- |
+| None: 2,500 tasks a second for each request | 2.1 to 5.6 | 7 |
+| 6 tasks a second for each node, the rate that 400 nodes had | 1.7 to 2.6 | 13 |
+| 4 for each node, and deletions at an eighth of that until the snapshots have started | 1.6 to 2.6, and one disturbed run | 19 |
+| Polls every 25 ms instead of every 1 ms | 1.2 to 2.8 | 10 to 14 |
+
+We expected a lower rate to cost no CPU. But with a poll every millisecond, nearly every task had its
+own transaction, and the manager and etcd used half a core each at any rate. A gateway also computed
+its statistics for each acknowledgement of an update, and now does so only twice a second. Together
+with updates every 40 ms, which were not kept, that gave 1.5 against 2.4 in one pair of runs.
+
+These made no difference beyond the spread: no polling in nodes or gateways, scheduler slices of 100
+and 300 µs, and commit notices every 200 ms instead of 10. With two storms at `--scale 0.1` on one
+8-core VM, the idle p99 was within 25% with and without polling on five VMs of seven. On the other two
+it was two to four times higher with polling. Their quiet phases were slow too, so the host may have
+been the cause. That is not resolved.
+
+One full-size run at `8229e13` on an idle 32-core machine gave **1.26**, with 7.2 ms idle and 9.1 ms in
+the storm. The rebuild interval's ratio was 1.48. That machine's idle p99 was well above the 4.3 ms of
+the earlier run, and it lost half a core to its host, which flatters the ratio. No run of the old build
+alternated with it. The price is time: the snapshots take 7.7 s instead of 5.7, the concurrent deletion
+14 s, and creating the volumes 7.7 s instead of 4.9. The smallest rate is 1,000 tasks a second.
+
+A snapshot or a deletion is a commit on three nodes, like a write. 24,000 of them in 14 s add a sixth
+to the 10,000 writes a second, on cores that 400 nodes share. Fewer commits are the next step: a
+deletion could ride on the group's next snapshot. The spike at the start of the backfills remains.
+
 ## Separate machines
 
 [performance.md](../docs/performance.md#separate-machines) has the results. What else they showed:
@@ -73,8 +113,8 @@ deletion, and then stayed between 171 and 176 MB through night 30.
 - **Overload can collapse.** At 400 hosts, 800,000 IOPS were offered while other hosts still filled
   their disks and all disks were snapshotted. On 182 hosts a request waited over 60 s. One write spent
   69 s in retries. Dozens of live nodes were declared down, and some snapshots timed out. No byte was
-  wrong, and the cluster healed when those hosts stopped their load. The fixed connection timeouts of
-  2 and 3 s are suspects, since each reset costs a handshake and resends. This is open.
+  wrong, and the cluster healed when those hosts stopped their load.
+  [overload.md](overload.md#the-collapse) has the causes and their removal.
 - At 40 hosts, 5,000 IOPS each was more than the slowest hosts could carry, and their queues reached
   45 s. An open loop should be sized by the slowest host, not by the mean peak.
 
