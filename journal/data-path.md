@@ -132,7 +132,7 @@ which makes it late. So beyond four, batches are spaced by a quarter of the olde
   with the next and holds its lock until it commits: 38 MB/s against 232 MB/s for 4 KiB at depth 16.
   Releasing the lock once a write has its sequence number would fix it. But if that write were then
   refused for lack of space, its successor would commit some of its bytes, so every dependent write
-  would have to be withdrawn too. Not built: guests merge adjacent queued requests.
+  would have to be withdrawn too. They now [share one entry](fairness.md#queued-unaligned-writes).
 - **`qemu-img convert` imports at half of `nbdcopy`'s rate**, probably because it sends one write at a
   time unless it is given `-W`.
 

@@ -91,7 +91,8 @@ Two findings are open:
 - **A little latency-sensitive load starves large requests.** One 32 MiB write ran at 61 to 65 MiB/s
   on the idle cluster, and at 4.4 MiB/s beside 100 IOPS on another volume of the gateway; a read fell
   from 110 to 13 MiB/s. The likely cause is the [contended limit](fairness.md) of one 32 KiB piece
-  for each primary and round trip, which loopback hides.
+  for each primary and round trip, which loopback hides. The limit
+  [now follows the round trip](fairness.md#a-limit-that-follows-the-round-trip).
 
 ## Real systemd
 

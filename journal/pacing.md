@@ -123,12 +123,85 @@ machine where the unchanged code gave 0.22. Both also let the floor keep the cre
 | The window tolerates eight iterations of delay | 0.44 |
 | The window stays at six fetches or more | 0.44 |
 
-That equals the idle machine's 0.46 without them, so neither was kept, and the window is probably not
-the limit. The constant 11 MB/s suggests the scheduler's own price instead: the floor is in cost, and
-a fragmented step costs more for each byte than the benchmark assumes. That is untested.
+That equals the idle machine's 0.46 without them, so neither was kept. The fourth guess, that
+fragmented steps cost more than the benchmark assumed, was wrong too: see the next section.
 
 The miss with 1,000 snapshots is unexplained. The medians did not rise, and `--scale 0.3`, with 300
 snapshots, gave 0.91 and 0.73. A second full-size run gave 1.01 and 1.02.
+
+## The floor under saturation
+
+Temporary counters timed each stage of a step, in a full-size `bench pacing` on a shared machine that
+gave 7 MB/s and 0.24 of the floor. These are means over one second, for the three survivors.
+
+| | 200% load | Saturation |
+| --- | --- | --- |
+| Steps started on a node, per second | 1,400 to 2,600 | 230 to 320 |
+| Data and cost of a step, KiB | 64, 79 | 64, 77 |
+| Lateness of the scheduler's timer, ms | 0.03 to 0.05 | **2.7 to 4.0** |
+| Fetch window for each source | 11 | **2** |
+| Wait for the window, ms | 0 | 80 to 139 |
+| Transit of a fetch and its reply, ms | 0.17 | 3.4 to 3.9 |
+| Wait in the source's / the target's scheduler, ms | 4 to 25 | 10 to 77 / 20 to 93 |
+| Device read / write, ms | 0.2 / 0.4 | 1.3 / 1.4 |
+
+The data was not fragmented. The step rate is the reciprocal of the timer's lateness. A saturated loop
+postpones its timers for up to eight iterations, the bucket kept 0.2 ms of credit, and so each timer
+started one step, whatever the rate. The window had collapsed as well, and only two steps could be in
+flight.
+
+| Change | Reason |
+| --- | --- |
+| A foreground completion runs an overdue dispatch | Completions are never postponed. |
+| A floor keeps up to 10 ms of credit for steps that were waiting | Lateness then costs no rate, and an idle class still saves no burst. |
+| The rebuild floors count data, not cost | A read of one block costs three times its data. |
+| Steps of 128 KiB and 32 reads while most dispatches are late | Every stage waits for the thread, so 16 fills of 16 KiB cannot reach the floor. |
+| The window tolerates twice the two nodes' device latencies | These include the wait for the thread. |
+
+The floor was 40 MB/s of cost, which the benchmark took as 18.8 MB/s of data. It is now 20 MB/s of
+data, and nodes admit 25% more because reads fall unevenly on them.
+
+Each row lacks one change. The first three columns are `SaturatedRebuildTest`, in MB/s per survivor,
+in which every wake-up is up to 4 ms late. The last is one full-size run on a shared machine.
+
+| Variant | Runs of 4 KiB | 8 KiB | 64 KiB | `bench pacing`: MB/s, worst second / floor |
+| --- | --- | --- | --- | --- |
+| None of the five | 3.7 | 6.6 | 13.9 | |
+| No dispatch from completions | 24.9 | 24.9 | 25.6 | 21.9, 0.86 |
+| No credit | 19.0 | 19.8 | 22.6 | |
+| Floor in cost | 14.2 | 18.9 | 23.9 | |
+| No larger steps | 17.1 | 24.2 | 25.3 | 26.4, 1.22 |
+| No tolerance in the window | 24.2 | 24.8 | 25.8 | 25.9, 1.21 |
+| All five | 24.6 | 24.7 | 25.5 | 25.4, 1.19 |
+
+The simulated loop postpones no timers, so only the real run shows the first change's gain. The
+window's tolerance gains nothing here, where two sources with one step of 128 KiB each suffice. It
+stays for a target with one source, which only its unit test covers.
+
+`bench storm --scale 0.2` on a shared machine, alternately without and with the five, rebuilt in 1.9,
+2.1, 2.1 and 1.7 s, with a write p50 of 0.51 to 0.54 ms meanwhile. Its idle p99 varied from 0.8 to
+4.1 ms, so those runs cannot compare tails. The last was a later commit.
+
+## Costs that grow with the number of snapshots
+
+The miss of 1.86 was not reproduced, and no cause for it was found. Three nodes with one volume of
+32 MiB were profiled before and after 3,000 snapshots under writes, on a shared machine.
+
+| | No snapshot | 3,000 |
+| --- | --- | --- |
+| Idle CPU of a node / the gateway / the manager, ms per second | 2.3 / 0.8 / 10.7 | 1.9 / 0.6 / 9.4 |
+| A node's CPU for each request, us | 13.9 | 15.2 |
+| Share of the samples in `insert_version` | 0.35% | 0.49% |
+| Device bytes for each write of 8 KiB | 29,100 | 27,500 |
+
+Other jobs cut the second run's IOPS to a third, so its batches were smaller. No function stood out.
+Reads and writes search sorted arrays, and a report sums the cuts in about a microsecond.
+
+Taking a snapshot does grow: successive thousands took 10, 13 and 19 s. At 2,500 snapshots each one
+cost a node about 0.5 ms and the gateway about 2.5 ms of their loops. The node searched for every old
+cut among the new ones, and now merges the lists. The gateway rebuilt a map by name, and now fills a
+vector. These gains were not measured. The manager still sends a volume's whole list with each change.
+None of this runs in the phase that missed.
 
 ## What failed
 
@@ -158,4 +231,7 @@ snapshots, gave 0.91 and 0.73. A second full-size run gave 1.01 and 1.02.
 - At high rates a step is always in flight, so the baseline is frozen until the rate is cut.
 - The controller sees device latency, and the window sees network queues. Neither sees a request
   that waits for the node's thread before it is read.
-- A fill has one step in flight, so a node with only one or two fills stays below device speed.
+- Late timers used to slow the rebuild on a thread that is busy but not saturated, as with TLS. They
+  now do so less, and the effect on that tail was not measured.
+- A fill has one step in flight, so a node with only one or two fills stays below device speed, and
+  can stay below the floor under saturation.
