@@ -2,6 +2,7 @@
 
 #include <string_view>
 
+#include "base/export_name.h"
 #include "io/peer_identity.h"
 
 namespace steadydisk {
@@ -12,9 +13,8 @@ inline bool is_export_permitted(const PeerIdentity* peer, std::string_view expor
   if (peer == nullptr || peer->role == PeerRole::kAdmin) {
     return true;
   }
-  const std::string_view volume_name = export_name.substr(0, export_name.find('@'));
   return peer->role == PeerRole::kNbdClient &&
-         (peer->name == export_name || peer->name == volume_name);
+         (peer->name == export_name || peer->name == split_export_name(export_name).volume);
 }
 
 }  // namespace steadydisk

@@ -3,7 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
-#include "uring/posix.h"
+#include "posix/descriptor.h"
 
 namespace steadydisk::backup {
 namespace {

@@ -11,7 +11,7 @@
 #include "cli/progress_line.h"
 #include "cli/snapshot_commands.h"
 #include "config/units.h"
-#include "uring/posix.h"
+#include "posix/descriptor.h"
 
 namespace steadydisk {
 namespace {

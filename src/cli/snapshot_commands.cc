@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/export_name.h"
 #include "cli/copy_progress.h"
 #include "cli/output.h"
 #include "config/units.h"
@@ -124,14 +125,14 @@ Result<> run_list(const CommandContext& context, const SnapshotArguments& argume
 }  // namespace
 
 Result<proto::SnapshotName> parse_snapshot_name(const std::string& name) {
-  const size_t separator = name.find('@');
-  if (separator == std::string::npos || separator == 0 || separator + 1 == name.size()) {
+  const ExportName parts = split_export_name(name);
+  if (parts.volume.empty() || parts.snapshot.value_or("").empty()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "invalid snapshot name \"{}\": expected VOLUME@SNAPSHOT", name);
   }
   proto::SnapshotName parsed;
-  parsed.set_volume(name.substr(0, separator));
-  parsed.set_snapshot(name.substr(separator + 1));
+  parsed.set_volume(parts.volume);
+  parsed.set_snapshot(*parts.snapshot);
   return parsed;
 }
 

@@ -1,6 +1,5 @@
 #include "cluster/cluster_layout.h"
 
-#include <fcntl.h>
 #include <nlohmann/json.hpp>
 #include <sys/un.h>
 
@@ -10,9 +9,8 @@
 
 #include "base/random.h"
 #include "cluster/socket_probe.h"
-#include "config/text_file.h"
 #include "io/profiled_device.h"
-#include "uring/posix.h"
+#include "posix/files.h"
 
 namespace steadydisk {
 
@@ -89,7 +87,7 @@ Result<ClusterLayout> ClusterLayout::load_layout(const std::filesystem::path& di
                                                  const ClusterOptions& options) {
   ClusterLayout layout(directory, {});
   const std::filesystem::path path = layout.get_manifest_path();
-  const Result<std::string> contents = read_text_file(path);
+  const Result<std::string> contents = read_file(path);
   if (!contents) {
     return make_error(contents.error().code, "no cluster in {}: {}", directory.string(),
                       contents.error().message);
@@ -120,15 +118,7 @@ Result<> ClusterLayout::save_manifest() const {
   const std::string json =
       nlohmann::json(manifest_).dump(2, ' ', false, nlohmann::json::error_handler_t::replace) +
       "\n";
-  const std::string temporary_path = get_manifest_path().string() + ".tmp";
-  const FileDescriptor file(
-      open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0644));
-  if (!file.is_valid()) {
-    return make_system_error(errno, "create", temporary_path);
-  }
-  return write_bytes(file, temporary_path, std::as_bytes(std::span(json))).and_then([&] {
-    return rename_durably(file, temporary_path, get_manifest_path(), 0);
-  });
+  return replace_file(get_manifest_path(), json, kPublicFileMode);
 }
 
 Result<> ClusterLayout::choose_addresses() {

@@ -13,7 +13,7 @@
 #include <csignal>
 #include <cstring>
 
-#include "config/text_file.h"
+#include "posix/files.h"
 
 namespace steadydisk {
 namespace {
@@ -32,7 +32,7 @@ std::optional<ProcessStatus> read_process_status(pid_t pid) {
   constexpr size_t kPendingSignalsField = 31 - 3;
   constexpr uint64_t kExitingFlags = 0x4 | 0x400;  // PF_EXITING and PF_SIGNALED.
 
-  const std::string stat = read_text_file(fmt::format("/proc/{}/stat", pid)).value_or("");
+  const std::string stat = read_file(fmt::format("/proc/{}/stat", pid)).value_or("");
   const std::vector<std::string> fields =
       absl::StrSplit(stat.substr(stat.rfind(')') + 1), ' ', absl::SkipEmpty());
   uint64_t flags = 0;
@@ -43,7 +43,7 @@ std::optional<ProcessStatus> read_process_status(pid_t pid) {
   }
   return ProcessStatus{
       .identity = fmt::format("{}\n{}\n{}", pid, fields[kStartTimeField],
-                              read_text_file("/proc/sys/kernel/random/boot_id").value_or("")),
+                              read_file("/proc/sys/kernel/random/boot_id").value_or("")),
       .is_exiting = (flags & kExitingFlags) != 0 || (pending_signals & (1 << (SIGKILL - 1))) != 0,
   };
 }
@@ -88,7 +88,7 @@ Result<> DetachedProcess::spawn_process(const std::vector<std::string>& command,
                       std::strerror(error));
   }
   const std::string identity = read_process_status(pid).value_or(ProcessStatus{}).identity;
-  Result<> result = write_text_file(pid_path, identity);
+  Result<> result = replace_file(pid_path, identity, kPublicFileMode);
   if (!result) {
     kill(pid, SIGKILL);
     waitpid(pid, nullptr, 0);
@@ -98,7 +98,7 @@ Result<> DetachedProcess::spawn_process(const std::vector<std::string>& command,
 
 std::optional<DetachedProcess> DetachedProcess::find_process(
     const std::filesystem::path& pid_path) {
-  const std::string identity = read_text_file(pid_path).value_or("");
+  const std::string identity = read_file(pid_path).value_or("");
   pid_t pid = 0;
   if (!absl::SimpleAtoi(identity.substr(0, identity.find('\n')), &pid)) {
     return std::nullopt;

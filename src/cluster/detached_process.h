@@ -9,7 +9,7 @@
 
 #include "base/result.h"
 #include "base/time.h"
-#include "uring/posix.h"
+#include "posix/descriptor.h"
 
 namespace steadydisk {
 

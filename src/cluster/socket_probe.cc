@@ -5,7 +5,7 @@
 
 #include <memory>
 
-#include "uring/posix.h"
+#include "posix/descriptor.h"
 #include "uring/socket_address.h"
 
 namespace steadydisk {

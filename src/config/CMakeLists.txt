@@ -1,2 +1,2 @@
 find_package(tomlplusplus REQUIRED)
-add_component(config DEPENDS steadydisk_base absl::int128 absl::time tomlplusplus::tomlplusplus)
+add_component(config DEPENDS steadydisk_posix absl::int128 absl::time tomlplusplus::tomlplusplus)

@@ -8,8 +8,8 @@
 #include <fmt/ostream.h>
 #include <toml++/toml.h>
 
-#include "config/text_file.h"
 #include "config/units.h"
+#include "posix/files.h"
 
 namespace steadydisk {
 namespace {
@@ -136,7 +136,7 @@ Result<> SettingTable::set_value(const std::string& key, const std::string& text
 }
 
 Result<> SettingTable::load_file(const std::filesystem::path& path) {
-  const Result<std::string> contents = read_text_file(path);
+  const Result<std::string> contents = read_file(path);
   if (!contents) {
     return tl::unexpected(contents.error());
   }

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 #include <unistd.h>
 
-#include "config/text_file.h"
+#include "posix/files.h"
 
 namespace steadydisk {
 namespace {
@@ -26,7 +26,7 @@ class SettingTableTest : public testing::Test {
   // Returns the error message, or an empty string.
   std::string load_text(std::string_view text) {
     const Result<> result =
-        write_text_file(path, text).and_then([&] { return table.load_file(path); });
+        replace_file(path, text).and_then([&] { return table.load_file(path); });
     return result ? "" : result.error().message;
   }
 

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include <array>
@@ -11,18 +10,9 @@
 #include <csignal>
 
 #include "base/logging.h"
+#include "posix/files.h"
 
 namespace steadydisk {
-namespace {
-
-void raise_descriptor_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
-
-}  // namespace
 
 void DaemonConfig::add_settings(SettingTable& table) {
   table.add_setting(
@@ -68,7 +58,7 @@ Result<> DaemonProcess::run_loop() {
 }
 
 Result<FileDescriptor> lock_data_directory(const std::filesystem::path& directory) {
-  if (Result<> created = tls::create_private_directory(directory); !created) {
+  if (Result<> created = create_private_directory(directory); !created) {
     return tl::unexpected(created.error());
   }
   FileDescriptor lock(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));

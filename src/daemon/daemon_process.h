@@ -6,7 +6,7 @@
 
 #include "config/setting_table.h"
 #include "daemon/daemon_security.h"
-#include "uring/posix.h"
+#include "posix/descriptor.h"
 
 namespace steadydisk {
 

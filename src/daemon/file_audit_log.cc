@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <sys/stat.h>
 
-#include "uring/posix.h"
+#include "posix/descriptor.h"
 
 namespace steadydisk {
 namespace {

@@ -7,7 +7,9 @@
 #include <set>
 
 #include "config/client_config.h"
+#include "posix/files.h"
 #include "tls/certificate_signer.h"
+#include "tls/credential.h"
 #include "tls/credential_files.h"
 
 namespace steadydisk {
@@ -52,7 +54,7 @@ toml::array list_addresses(const std::vector<ControlHost>& hosts, uint16_t port)
 }
 
 Result<> write_config(const fs::path& path, const toml::table& table) {
-  return tls::write_private_file(path, fmt::format("{}\n", fmt::streamed(table)));
+  return replace_file(path, fmt::format("{}\n", fmt::streamed(table)));
 }
 
 // Writes STEM.toml and its credential tls/STEM to the directory of `host`.
@@ -145,8 +147,8 @@ Result<HostSetup> write_control_host(const fs::path& directory, const ControlHos
                                      setup.directory / "tls/etcd");
       })
       .and_then([&](const auto&) {
-        return tls::write_private_file(setup.directory / "etcd.env",
-                                       format_etcd_environment(member, members, token));
+        return replace_file(setup.directory / "etcd.env",
+                            format_etcd_environment(member, members, token));
       })
       .map([&] { return setup; });
 }
@@ -179,8 +181,7 @@ Result<> check_host_label(const fs::path& directory, const NodeDescription& node
       const toml::table config = toml::parse_file(path.string());
       const std::string host = config["host"].value_or(node.host);
       const std::string address = config["listen"].value_or("");
-      if (host != node.host &&
-          format_address(node.address, 0) == address.substr(0, address.rfind(':')) + ":0") {
+      if (host != node.host && tls::get_host(address) == node.address) {
         return make_error(ErrorCode::kInvalidArgument,
                           "address {} belongs to host '{}' in {}: pass --host {}", node.address,
                           host, path.string(), host);
@@ -218,7 +219,7 @@ Result<std::vector<HostSetup>> create_deployment(const fs::path& directory,
                       directory.string());
   }
   Result<> result = check_control_hosts(control_hosts)
-                        .and_then([&] { return tls::create_private_directory(directory); })
+                        .and_then([&] { return create_private_directory(directory); })
                         .and_then([&] { return tls::create_authority(directory / "ca"); })
                         .and_then([&] {
                           return tls::issue_credential(

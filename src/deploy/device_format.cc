@@ -7,10 +7,10 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "posix/descriptor.h"
 #include "sched/paced_scheduler.h"
 #include "store/block_store.h"
 #include "uring/file_device.h"
-#include "uring/posix.h"
 #include "uring/process_runtime.h"
 
 namespace steadydisk {

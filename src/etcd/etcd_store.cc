@@ -1,6 +1,5 @@
 #include "etcd/etcd_store.h"
 
-#include <absl/strings/numbers.h>
 #include <absl/strings/strip.h>
 #include <spdlog/spdlog.h>
 
@@ -8,6 +7,7 @@
 #include <limits>
 #include <utility>
 
+#include "base/host_and_port.h"
 #include "etcd/etcd_api.pb.h"
 #include "etcd/etcd_client.h"
 #include "tls/certificate.h"
@@ -31,11 +31,7 @@ Result<EtcdAddress> parse_endpoint(const std::string& endpoint,
   const bool needs_tls = absl::ConsumePrefix(&text, "https://");
   const bool has_tls = !absl::ConsumePrefix(&text, "http://") && !tls_directory.empty();
   const std::string address(text);
-  const size_t colon_index = address.rfind(':');
-  uint32_t port = 0;
-  if (colon_index == std::string::npos || colon_index == 0 ||
-      address.find_first_of("/, ") != std::string::npos ||
-      !absl::SimpleAtoi(address.substr(colon_index + 1), &port) || port == 0 || port > 65535) {
+  if (parse_host_and_port(address).value_or(HostAndPort{}).port == 0) {
     return make_error(ErrorCode::kInvalidArgument,
                       "etcd endpoint='{}' is not [http://|https://]HOST:PORT", endpoint);
   }

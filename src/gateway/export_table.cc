@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/export_name.h"
 #include "base/rare_path.h"
 #include "group/layout.h"
 
@@ -268,12 +269,12 @@ std::vector<std::string> ExportTable::list_names() const {
 }
 
 Result<std::unique_ptr<Volume>> ExportTable::open_volume(const std::string& name) {
-  const size_t separator = name.find('@');
+  const ExportName parts = split_export_name(name);
   for (auto& [volume_id, entry] : entries_) {
-    if (entry.assignment.name() != std::string_view(name).substr(0, separator)) {
+    if (entry.assignment.name() != parts.volume) {
       continue;
     }
-    if (separator == std::string::npos) {
+    if (!parts.snapshot) {
       if (entry.is_openable()) {
         return VolumeSession::open_handle(entry.session);
       }
@@ -281,7 +282,7 @@ Result<std::unique_ptr<Volume>> ExportTable::open_volume(const std::string& name
     }
     const auto& snapshots = entry.assignment.snapshots();
     const auto snapshot =
-        std::ranges::find(snapshots, name.substr(separator + 1), &proto::SnapshotExport::name);
+        std::ranges::find(snapshots, *parts.snapshot, &proto::SnapshotExport::name);
     if (snapshot != snapshots.end() && (snapshot->is_attached() || !entry.is_released)) {
       std::shared_ptr<VolumeSession> session = entry.snapshot_sessions[snapshot->epoch()].lock();
       if (!session) {

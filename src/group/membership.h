@@ -31,7 +31,9 @@ struct Membership {
 
   bool is_joint() const { return !outgoing_voters.empty(); }
   // Increases with every membership entry in a log.
-  uint64_t get_version() const { return generation * 2 - (is_joint() ? 1 : 0); }
+  uint64_t get_version() const { return get_final_version(generation) - (is_joint() ? 1 : 0); }
+  // The version once the change to `generation` has left its joint phase.
+  static uint64_t get_final_version(uint64_t generation) { return generation * 2; }
   // The union of `voters` and `outgoing_voters`.
   std::vector<Member> list_all_voters() const;
   bool is_valid() const;

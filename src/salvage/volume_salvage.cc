@@ -7,8 +7,8 @@
 #include <map>
 
 #include "group/layout.h"
+#include "posix/descriptor.h"
 #include "salvage/group_salvager.h"
-#include "uring/posix.h"
 
 namespace steadydisk {
 namespace {

@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-#include "config/text_file.h"
+#include "posix/files.h"
 
 namespace steadydisk::tls {
 namespace {
@@ -111,7 +111,7 @@ Result<KeyOwner> parse_key(const std::string& text, const std::filesystem::path&
 }
 
 Result<CertificateInfo> inspect_certificate_file(const std::filesystem::path& path) {
-  return read_text_file(path)
+  return read_file(path)
       .and_then([&](const std::string& text) { return parse_certificates(text, path); })
       .and_then([](const auto& certificates) { return inspect_certificate(*certificates[0]); });
 }

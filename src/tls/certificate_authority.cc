@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "config/text_file.h"
+#include "posix/files.h"
 #include "tls/certificate_signer.h"
 #include "tls/credential_files.h"
 
@@ -17,19 +17,17 @@ constexpr const char* kIssuedDirectory = "issued";
 constexpr const char* kNbdClientPrefix = "client-";
 
 Result<> copy_file(const fs::path& source_directory, const char* name, const fs::path& directory) {
-  return read_text_file(source_directory / name).and_then([&](const std::string& contents) {
-    return write_private_file(directory / name, contents);
+  return read_file(source_directory / name).and_then([&](const std::string& contents) {
+    return replace_file(directory / name, contents);
   });
 }
 
 Result<> write_root(const fs::path& directory, const std::string& name) {
   const KeyPair root = create_root(name);
   return create_private_directory(directory)
+      .and_then([&] { return replace_file(directory / kAuthorityKeyFile, root.format_key()); })
       .and_then(
-          [&] { return write_private_file(directory / kAuthorityKeyFile, root.format_key()); })
-      .and_then([&] {
-        return write_private_file(directory / kAuthorityFile, root.format_certificate());
-      });
+          [&] { return replace_file(directory / kAuthorityFile, root.format_certificate()); });
 }
 
 // The file may list further trusted certificates after the authority's own.
@@ -38,7 +36,7 @@ Result<KeyPair> read_root(const fs::path& directory) {
   const fs::path key_path = directory / kAuthorityKeyFile;
   auto key = read_secret_file(key_path).and_then(
       [&](const std::string& text) { return parse_key(text, key_path); });
-  auto certificates = read_text_file(certificate_path).and_then([&](const std::string& text) {
+  auto certificates = read_file(certificate_path).and_then([&](const std::string& text) {
     return parse_certificates(text, certificate_path);
   });
   if (!key || !certificates) {
@@ -67,11 +65,9 @@ Result<> write_leaf(const fs::path& root_directory, const KeyPair& leaf, const f
                     const std::string& prefix = "") {
   return create_private_directory(directory)
       .and_then([&] { return copy_file(root_directory, kAuthorityFile, directory); })
-      .and_then(
-          [&] { return write_private_file(directory / (prefix + kKeyFile), leaf.format_key()); })
+      .and_then([&] { return replace_file(directory / (prefix + kKeyFile), leaf.format_key()); })
       .and_then([&] {
-        return write_private_file(directory / (prefix + kCertificateFile),
-                                  leaf.format_certificate());
+        return replace_file(directory / (prefix + kCertificateFile), leaf.format_certificate());
       });
 }
 
@@ -129,12 +125,11 @@ Result<> create_authority(const fs::path& authority_directory) {
   const std::string id = draw_secret().substr(0, 8);
   return create_private_directory(authority_directory)
       .and_then([&] { return create_private_directory(authority_directory / kIssuedDirectory); })
+      .and_then(
+          [&] { return replace_file(authority_directory / kTicketKeyFile, draw_secret() + "\n"); })
       .and_then([&] {
-        return write_private_file(authority_directory / kTicketKeyFile, draw_secret() + "\n");
-      })
-      .and_then([&] {
-        return write_private_file(authority_directory / kRevocationFile,
-                                  "# The serial numbers of revoked certificates.\n");
+        return replace_file(authority_directory / kRevocationFile,
+                            "# The serial numbers of revoked certificates.\n");
       })
       .and_then([&] {
         return write_root(authority_directory / kEtcdDirectory, "steadydisk etcd CA " + id);
@@ -155,7 +150,7 @@ Result<CertificateInfo> issue_credential(const fs::path& authority_directory,
   }
   CertificateInfo info = inspect_certificate(*leaf->certificate).value();
   // The record comes first, so that every certificate in use can be revoked.
-  return write_private_file(
+  return replace_file(
              authority_directory / kIssuedDirectory / (info.identity.serial_number + ".pem"),
              leaf->format_certificate())
       .and_then([&] {
@@ -175,8 +170,7 @@ Result<CertificateInfo> inspect_credential(const fs::path& directory) {
 
 Result<std::vector<std::string>> list_revoked_serial_numbers(const fs::path& authority_directory) {
   return read_root(authority_directory)
-      .and_then(
-          [&](const KeyPair&) { return read_text_file(authority_directory / kRevocationFile); })
+      .and_then([&](const KeyPair&) { return read_file(authority_directory / kRevocationFile); })
       .map(list_first_words);
 }
 
@@ -218,7 +212,7 @@ Result<> revoke_certificates(const fs::path& authority_directory, PeerRole role,
   const fs::path path = authority_directory / kRevocationFile;
   const auto certificates = list_issued_certificates(authority_directory);
   Result<std::string> contents =
-      certificates.and_then([&](const auto&) { return read_text_file(path); });
+      certificates.and_then([&](const auto&) { return read_file(path); });
   if (!contents) {
     return tl::unexpected(contents.error());
   }
@@ -238,7 +232,7 @@ Result<> revoke_certificates(const fs::path& authority_directory, PeerRole role,
     return make_error(ErrorCode::kNotFound, "{} has issued no certificate to {}",
                       authority_directory.string(), PeerIdentity{role, name}.format_identity());
   }
-  return write_private_file(path, *contents);
+  return replace_file(path, *contents);
 }
 
 Result<> copy_revocations(const fs::path& authority_directory, const fs::path& directory) {

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "base/check.h"
+#include "base/host_and_port.h"
 
 namespace steadydisk::tls {
 namespace {
@@ -90,8 +91,7 @@ bool Credential::has_address(const std::string& address) const {
 }
 
 std::string get_host(const std::string& address) {
-  const std::string host = address.substr(0, address.rfind(':'));
-  return host.starts_with('[') && host.ends_with(']') ? host.substr(1, host.size() - 2) : host;
+  return parse_host_and_port(address).value_or(HostAndPort{address}).host;
 }
 
 }  // namespace steadydisk::tls

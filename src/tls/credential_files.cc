@@ -1,13 +1,11 @@
 #include "tls/credential_files.h"
 
 #include <absl/strings/str_split.h>
-#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <algorithm>
 
-#include "config/text_file.h"
-#include "uring/posix.h"
+#include "posix/files.h"
 
 namespace steadydisk::tls {
 namespace {
@@ -17,13 +15,13 @@ constexpr size_t kMinTicketKeySize = 32;
 }  // namespace
 
 Result<CredentialFiles> read_credential_files(const std::filesystem::path& directory) {
-  const Result<std::string> certificate = read_text_file(directory / kCertificateFile);
+  const Result<std::string> certificate = read_file(directory / kCertificateFile);
   const Result<std::string> key = read_secret_file(directory / kKeyFile);
-  const Result<std::string> authorities = read_text_file(directory / kAuthorityFile);
+  const Result<std::string> authorities = read_file(directory / kAuthorityFile);
   // Required, or an incomplete copy would readmit revoked peers. etcd's authority revokes nothing.
   const Result<std::string> revocations = directory.filename() == kEtcdDirectory
                                               ? Result<std::string>()
-                                              : read_text_file(directory / kRevocationFile);
+                                              : read_file(directory / kRevocationFile);
   for (const auto* contents : {&certificate, &key, &authorities, &revocations}) {
     if (!*contents) {
       return tl::unexpected(contents->error());
@@ -63,34 +61,7 @@ Result<std::string> read_secret_file(const std::filesystem::path& path) {
                       "{} has mode {:04o}, so every user can access it: run chmod 600 on it",
                       path.string(), status.st_mode & ALLPERMS);
   }
-  return read_text_file(path);
-}
-
-Result<> write_private_file(const std::filesystem::path& path, const std::string& contents) {
-  const std::string temporary_path = path.string() + ".new";
-  unlink(temporary_path.c_str());
-  const FileDescriptor file(
-      open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-  struct stat directory {};
-  // A daemon must still be able to read a credential that root has renewed.
-  if (!file.is_valid() || stat((path.parent_path() / ".").c_str(), &directory) != 0 ||
-      (geteuid() == 0 && fchown(file.get(), directory.st_uid, directory.st_gid) != 0)) {
-    return make_system_error(errno, "create", temporary_path);
-  }
-  return write_bytes(file, temporary_path, std::as_bytes(std::span(contents))).and_then([&] {
-    return rename_durably(file, temporary_path, path, 0);
-  });
-}
-
-Result<> create_private_directory(const std::filesystem::path& path) {
-  std::error_code error;
-  if (std::filesystem::create_directories(path, error)) {
-    std::filesystem::permissions(path, std::filesystem::perms::owner_all, error);
-  }
-  if (error) {
-    return make_system_error(error.value(), "create directory", path.string());
-  }
-  return {};
+  return read_file(path);
 }
 
 }  // namespace steadydisk::tls

@@ -34,9 +34,5 @@ std::vector<std::string> list_first_words(const std::string& text);
 
 // Refuses a file that users other than its owner and group can access.
 Result<std::string> read_secret_file(const std::filesystem::path& path);
-// Replaces the file atomically and durably. It gets mode 0600 and its directory's owner.
-Result<> write_private_file(const std::filesystem::path& path, const std::string& contents);
-// Gives the last component mode 0700 if it creates it.
-Result<> create_private_directory(const std::filesystem::path& path);
 
 }  // namespace steadydisk::tls

@@ -3,7 +3,7 @@
 
 #include <list>
 
-#include "config/text_file.h"
+#include "posix/files.h"
 #include "tls/certificate_authority.h"
 #include "tls/secure_runtime.h"
 
@@ -169,8 +169,8 @@ TEST_F(TlsTest, RevocationClosesAnOpenConnectionAndRefusesNewOnes) {
   Endpoint& client = connect_client();
   run_until([&] { return !servers.empty(); });
   ASSERT_TRUE(revoke_certificates(directory / "ca", PeerRole::kGateway, "client"));
-  ASSERT_TRUE(write_text_file(directory / "server" / kRevocationFile,
-                              *read_text_file(directory / "ca" / kRevocationFile)));
+  ASSERT_TRUE(replace_file(directory / "server" / kRevocationFile,
+                           *read_file(directory / "ca" / kRevocationFile)));
   wait_for_error(client);
   EXPECT_THAT(servers.front().error, HasSubstr("revoked"));
   EXPECT_THAT(wait_for_error(connect_client()), HasSubstr("certificate revoked"));

@@ -1,1 +1,1 @@
-add_component(uring DEPENDS steadydisk_io uring)
+add_component(uring DEPENDS steadydisk_io steadydisk_posix uring)

@@ -1,12 +1,10 @@
 #include "uring/atomic_state_file.h"
 
-#include <fcntl.h>
-
-#include <array>
 #include <cstring>
+#include <limits>
 
 #include "base/checksum.h"
-#include "uring/posix.h"
+#include "posix/files.h"
 
 namespace steadydisk {
 namespace {
@@ -21,18 +19,9 @@ struct StateFileHeader {
 constexpr uint32_t kMagic = 0x46534453;  // "SDSF"
 constexpr uint32_t kVersion = 1;
 
-Result<> replace_file(const std::string& path, const std::string& contents) {
-  const std::string temporary_path = path + ".tmp";
-  const FileDescriptor file(
-      open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW | O_CLOEXEC, 0600));
-  if (!file.is_valid()) {
-    return make_system_error(errno, "create", temporary_path);
-  }
-  const auto bytes = std::as_bytes(std::span(contents));
-  const StateFileHeader header{kMagic, kVersion, compute_hash(bytes)};
-  return write_bytes(file, temporary_path, std::as_bytes(std::span(&header, 1)))
-      .and_then([&] { return write_bytes(file, temporary_path, bytes); })
-      .and_then([&] { return rename_durably(file, temporary_path, path, 0); });
+std::string prepend_header(const std::string& contents) {
+  const StateFileHeader header{kMagic, kVersion, compute_hash(std::as_bytes(std::span(contents)))};
+  return std::string(reinterpret_cast<const char*>(&header), sizeof(header)) + contents;
 }
 
 Result<std::string> extract_contents(const std::string& path, std::string text) {
@@ -55,19 +44,11 @@ Result<std::string> extract_contents(const std::string& path, std::string text) 
 }  // namespace
 
 Result<std::string> AtomicStateFile::load() {
-  const FileDescriptor file(open(path_.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file.is_valid()) {
-    return errno == ENOENT ? Result<std::string>() : make_system_error(errno, "open", path_);
+  Result<std::string> text = read_file(path_, std::numeric_limits<size_t>::max());
+  if (!text) {
+    return text.error().code == ErrorCode::kNotFound ? Result<std::string>() : text;
   }
-  std::string text;
-  std::array<char, 16 << 10> chunk{};
-  while (const ssize_t size = TEMP_FAILURE_RETRY(read(file.get(), chunk.data(), chunk.size()))) {
-    if (size < 0) {
-      return make_system_error(errno, "read", path_);
-    }
-    text.append(chunk.data(), size);
-  }
-  return extract_contents(path_, std::move(text));
+  return extract_contents(path_, std::move(*text));
 }
 
 void AtomicStateFile::save(std::string contents, Callback<Result<>> on_done) {
@@ -83,7 +64,9 @@ void AtomicStateFile::start_save() {
   auto on_done = lifetime_.bind([this](const Result<>& result) { finish_save(result); });
   writer_ = std::jthread([this, contents = std::move(queued_contents_), on_done] {
     loop_.post(
-        [on_done = on_done, result = replace_file(path_, contents)]() mutable { on_done(result); });
+        [on_done = on_done, result = replace_file(path_, prepend_header(contents))]() mutable {
+          on_done(result);
+        });
   });
 }
 

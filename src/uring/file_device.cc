@@ -8,7 +8,7 @@
 #include <sys/uio.h>
 #include <sys/vfs.h>
 
-#include "uring/posix.h"
+#include "posix/descriptor.h"
 #include "uring/ring.h"
 
 namespace steadydisk {

@@ -6,7 +6,7 @@
 #include <string>
 
 #include "io/network.h"
-#include "uring/posix.h"
+#include "posix/descriptor.h"
 #include "uring/send_queue.h"
 #include "uring/socket_address.h"
 #include "uring/uring_event_loop.h"

@@ -5,8 +5,9 @@
 #include <sys/un.h>
 
 #include <array>
-#include <charconv>
 #include <cstring>
+
+#include "base/host_and_port.h"
 
 namespace steadydisk {
 namespace {
@@ -24,12 +25,6 @@ Result<std::vector<SocketAddress>> parse_unix_path(const std::string& path) {
   SocketAddress address{.size = sizeof(unix_address)};
   std::memcpy(&address.storage, &unix_address, sizeof(unix_address));
   return std::vector{address};
-}
-
-bool is_valid_port(std::string_view text) {
-  uint16_t port = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), port);
-  return error == std::errc() && end == text.end();
 }
 
 }  // namespace
@@ -63,17 +58,14 @@ Result<std::vector<SocketAddress>> resolve_address(const std::string& address, N
   if (address.starts_with(kUnixPrefix)) {
     return parse_unix_path(address.substr(kUnixPrefix.size()));
   }
-  const size_t separator = address.rfind(':');
-  const std::string port = address.substr(separator + 1);
-  if (separator == std::string::npos || separator == 0 || !is_valid_port(port)) {
+  const std::optional<HostAndPort> parsed = parse_host_and_port(address);
+  if (!parsed) {
     return make_error(ErrorCode::kInvalidArgument,
                       "address '{}' is not HOST:PORT, with a port up to 65535, or unix:PATH",
                       address);
   }
-  std::string host = address.substr(0, separator);
-  if (host.starts_with('[') && host.ends_with(']')) {
-    host = host.substr(1, host.size() - 2);
-  }
+  const std::string& host = parsed->host;
+  const std::string port = std::to_string(parsed->port);
 
   const addrinfo hints{
       .ai_flags = AI_NUMERICSERV | (lookup == NameLookup::kForbidden ? AI_NUMERICHOST : 0),

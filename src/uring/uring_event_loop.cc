@@ -7,7 +7,7 @@
 #include <atomic>
 #include <csignal>
 
-#include "uring/posix.h"
+#include "posix/descriptor.h"
 #include "uring/ring.h"
 
 namespace steadydisk {

@@ -6,9 +6,9 @@
 #include <filesystem>
 #include <fstream>
 
+#include "posix/descriptor.h"
 #include "uring/atomic_state_file.h"
 #include "uring/file_device.h"
-#include "uring/posix.h"
 #include "uring/socket_address.h"
 #include "uring/uring_network.h"
 

@@ -1,7 +1,6 @@
 #include "bench/harness/host.h"
 
 #include <linux/magic.h>
-#include <sys/resource.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 
@@ -12,6 +11,7 @@
 #include <fstream>
 
 #include "config/units.h"
+#include "posix/descriptor.h"
 
 namespace steadydisk::bench {
 namespace {
@@ -24,10 +24,7 @@ void prepare_process() {
   for (const int signal_number : {SIGINT, SIGTERM, SIGHUP, SIGPIPE}) {
     std::signal(signal_number, [](int) { has_received_signal = true; });
   }
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
+  raise_descriptor_limit();
 }
 
 bool is_interrupted() { return has_received_signal; }

@@ -2,8 +2,8 @@
 
 #include <filesystem>
 
+#include "posix/descriptor.h"
 #include "store/superblock.h"
-#include "uring/posix.h"
 #include "uring/uring_event_loop.h"
 
 namespace steadydisk::store_bench {

@@ -149,7 +149,7 @@ void GroupReconciler::reconcile_group(GroupEntry& group) {
   // A replacement whose disk went back to before its first state knows no voter, so it cannot
   // announce its restart to an idle primary.
   const bool has_empty_voter =
-      health.membership_version == 2 * group.record.generation() &&
+      health.membership_version == Membership::get_final_version(group.record.generation()) &&
       std::ranges::any_of(health.voters, [](const MemberHealth& voter) {
         return voter.report != nullptr && voter.report->membership_version == 0;
       });

@@ -44,7 +44,8 @@ MemberHealth assess_member(const ClusterState& state, const GroupEntry& group,
     return {MemberCondition::kUnverified, report};
   }
   const bool is_complete =
-      report->is_complete && report->membership_version == 2 * group.record.generation();
+      report->is_complete &&
+      report->membership_version == Membership::get_final_version(group.record.generation());
   return {is_complete ? MemberCondition::kComplete : MemberCondition::kIncomplete, report};
 }
 

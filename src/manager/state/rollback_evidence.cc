@@ -39,7 +39,7 @@ bool is_newer_replica(const ClusterState& state, const proto::ReplicaReport& rep
     return false;
   }
   const proto::VolumeRecord& volume = group->volume->record;
-  return report.membership_version() > 2 * group->record.generation() ||
+  return report.membership_version() > Membership::get_final_version(group->record.generation()) ||
          report.snapshot_epoch() > volume.snapshot_epoch() ||
          report.grant() > get_highest_grant(*group->volume) || lacks_snapshot(*group, report) ||
          report.import_version() > volume.import_version() ||

@@ -1,5 +1,6 @@
 #include "manager/tasks/attachment_tasks.h"
 
+#include "base/export_name.h"
 #include "manager/state/attachment_state.h"
 #include "manager/state/names.h"
 #include "manager/state/volume_guards.h"
@@ -30,13 +31,13 @@ struct Export {
 };
 
 Result<Export> resolve_export(ClusterState& state, const std::string& name) {
-  const size_t separator = name.find('@');
-  if (separator == std::string::npos) {
+  const ExportName parts = split_export_name(name);
+  if (!parts.snapshot) {
     return find_ready_volume(state, name).map([&](const VolumeState* volume) {
       return Export{name, volume->record.id()};
     });
   }
-  return find_ready_snapshot(state, name.substr(0, separator), name.substr(separator + 1))
+  return find_ready_snapshot(state, parts.volume, *parts.snapshot)
       .map([&](const proto::SnapshotRecord* snapshot) {
         return Export{name, snapshot->volume_id(), snapshot->name(), snapshot->id()};
       });

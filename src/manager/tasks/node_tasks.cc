@@ -81,7 +81,8 @@ Result<> check_forced_removal(const ClusterState& state, const NodeState& node) 
     // Until the catalog's membership has committed, a retired member may still be needed to vote.
     const auto is_current = [&](const MemberHealth& voter) {
       return voter.report != nullptr &&
-             voter.report->membership_version == 2 * group.record.generation();
+             voter.report->membership_version ==
+                 Membership::get_final_version(group.record.generation());
     };
     if (std::ranges::count_if(health.voters, is_current) < 2 ||
         std::ranges::none_of(health.voters, [&](const MemberHealth& voter) {

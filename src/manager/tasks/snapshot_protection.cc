@@ -1,7 +1,6 @@
 #include "manager/tasks/snapshot_protection.h"
 
-#include <absl/strings/str_split.h>
-
+#include "base/export_name.h"
 #include "manager/state/volume_copy.h"
 #include "manager/tasks/listing.h"
 
@@ -92,8 +91,9 @@ void update_snapshot_hold(const LeaderContext& context, VolumeState& volume,
 Result<> protect_snapshots(const LeaderContext& context, const proto::ProtectSnapshots& request) {
   std::vector<proto::SnapshotRecord> snapshots;
   for (const std::string& name : request.names()) {
-    const std::pair<std::string, std::string> parts = absl::StrSplit(name, absl::MaxSplits('@', 1));
-    const auto snapshot = find_ready_snapshot(context.state, parts.first, parts.second);
+    const ExportName parts = split_export_name(name);
+    const auto snapshot =
+        find_ready_snapshot(context.state, parts.volume, parts.snapshot.value_or(""));
     if (!snapshot) {
       return tl::unexpected(snapshot.error());
     }

@@ -1,6 +1,7 @@
-#include "uring/posix.h"
+#include "posix/descriptor.h"
 
 #include <fcntl.h>
+#include <sys/resource.h>
 
 #include <filesystem>
 #include <system_error>
@@ -32,6 +33,13 @@ tl::unexpected<Error> make_system_error(int error_number, std::string_view actio
                                         std::string_view subject) {
   return make_error(get_error_code(error_number), "cannot {} {}: {}", action, subject,
                     std::generic_category().message(error_number));
+}
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 bool retry_until_released(absl::FunctionRef<bool()> try_acquire) {

@@ -38,6 +38,9 @@ class FileDescriptor {
 tl::unexpected<Error> make_system_error(int error_number, std::string_view action,
                                         std::string_view subject);
 
+// Raises the soft limit to the hard one.
+void raise_descriptor_limit();
+
 // Repeats `try_acquire` for a short time, blocking, until it returns true. The kernel releases the
 // locks and ports of a killed process's io_uring only after the process has exited.
 bool retry_until_released(absl::FunctionRef<bool()> try_acquire);

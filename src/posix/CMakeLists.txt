@@ -1,0 +1,1 @@
+add_component(posix DEPENDS steadydisk_base)

@@ -1,0 +1,58 @@
+#include "posix/files.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <array>
+
+#include "posix/descriptor.h"
+
+namespace steadydisk {
+
+Result<std::string> read_file(const std::filesystem::path& path, size_t max_bytes) {
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.is_valid()) {
+    return make_system_error(errno, "read", path.string());
+  }
+  std::string contents;
+  std::array<char, 16 << 10> chunk{};
+  while (const ssize_t size = TEMP_FAILURE_RETRY(read(file.get(), chunk.data(), chunk.size()))) {
+    if (size < 0) {
+      return make_system_error(errno, "read", path.string());
+    }
+    if (contents.append(chunk.data(), size).size() > max_bytes) {
+      return make_error(ErrorCode::kInvalidArgument, "cannot read {}: it exceeds {} bytes",
+                        path.string(), max_bytes);
+    }
+  }
+  return contents;
+}
+
+Result<> replace_file(const std::filesystem::path& path, std::string_view contents, mode_t mode) {
+  const std::string temporary_path = path.string() + ".new";
+  unlink(temporary_path.c_str());
+  const FileDescriptor file(
+      open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
+  struct stat directory {};
+  // A daemon must still be able to read a credential that root has renewed.
+  if (!file.is_valid() || stat((path.parent_path() / ".").c_str(), &directory) != 0 ||
+      (geteuid() == 0 && fchown(file.get(), directory.st_uid, directory.st_gid) != 0)) {
+    return make_system_error(errno, "create", temporary_path);
+  }
+  return write_bytes(file, temporary_path, std::as_bytes(std::span(contents))).and_then([&] {
+    return rename_durably(file, temporary_path, path, 0);
+  });
+}
+
+Result<> create_private_directory(const std::filesystem::path& path) {
+  std::error_code error;
+  if (std::filesystem::create_directories(path, error)) {
+    std::filesystem::permissions(path, std::filesystem::perms::owner_all, error);
+  }
+  if (error) {
+    return make_system_error(error.value(), "create directory", path.string());
+  }
+  return {};
+}
+
+}  // namespace steadydisk
