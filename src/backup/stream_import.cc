@@ -34,7 +34,7 @@ class ImportSession {
     const bool is_resumed = state_.is_started();
     if (!is_resumed) {
       if (Result<> unmodified = check_unmodified(); !unmodified) {
-        return report_refusal(unmodified.error(), cancel_import());
+        return make_refusal_error(unmodified.error(), cancel_import());
       }
     }
     const uint64_t resumed_offset = state_.applied_offset();
@@ -46,9 +46,9 @@ class ImportSession {
       return StreamSummary{header, reader.get_position(), resumed_offset};
     }
     if (is_stream_invalid_ && !is_resumed) {
-      return report_refusal(result.error(), undo_import());
+      return make_refusal_error(result.error(), undo_import());
     }
-    return report_unfinished(client_.explain_error(result.error()));
+    return make_unfinished_error(client_.explain_error(result.error()));
   }
 
   // The new grant also makes the manager refuse a delayed renewal, whose offset would claim blocks
@@ -184,15 +184,15 @@ class ImportSession {
     });
   }
 
-  tl::unexpected<Error> report_refusal(const Error& cause, const Result<>& cleanup) const {
+  tl::unexpected<Error> make_refusal_error(const Error& cause, const Result<>& cleanup) const {
     if (cleanup) {
       return tl::unexpected(cause);
     }
-    return report_unfinished({cause.code, fmt::format("{}; cleaning up failed: {}", cause.message,
-                                                      cleanup.error().message)});
+    return make_unfinished_error({cause.code, fmt::format("{}; cleaning up failed: {}",
+                                                          cause.message, cleanup.error().message)});
   }
 
-  tl::unexpected<Error> report_unfinished(const Error& cause) const {
+  tl::unexpected<Error> make_unfinished_error(const Error& cause) const {
     return make_error(cause.code,
                       "{}. The import is unfinished: run it again to resume, or run `steadydisk "
                       "snapshot abort-import {}`",

@@ -6,8 +6,8 @@
 #include <memory>
 #include <string>
 
-#include "catalog/key_value_store.h"
 #include "io/event_loop.h"
+#include "io/key_value_store.h"
 
 namespace steadydisk {
 

@@ -3,7 +3,7 @@
 #include <string>
 
 #include "catalog/catalog.pb.h"
-#include "catalog/key_value_store.h"
+#include "io/key_value_store.h"
 #include "io/runtime.h"
 
 namespace steadydisk {

@@ -198,13 +198,13 @@ void NodeLink::check_silence() {
     probe_step_ = 2;
     silence_deadline_.start(2 * step_duration);
     if (pool_.last_message_time_ <= probe_start_time_) {
-      pool_.ping_witness(*this);
+      pool_.ping_reference_node(*this);
     }
   } else if (pool_.last_message_time_ <= probe_start_time_) {
     count_rare_path<"client.all_nodes_silent">();
     // When the nodes are heard again, this one gets a whole new probe.
     silence_deadline_.start(compute_backoff(step_duration, probe_step_++ - 2, kMaxProbeInterval));
-    pool_.ping_witness(*this);
+    pool_.ping_reference_node(*this);
   } else if (probe_step_ > 3) {
     probe_step_ = 0;
     silence_deadline_.start(Duration::zero());

@@ -75,7 +75,7 @@ void NodePool::notify_exchanges(NodeId node_id, bool is_connection_lost) {
   }
 }
 
-void NodePool::ping_witness(const NodeLink& silent_link) {
+void NodePool::ping_reference_node(const NodeLink& silent_link) {
   for (size_t count = 0; count < links_.size(); ++count) {
     NodeLink& link = *links_[witness_index_++ % links_.size()];
     if (&link != &silent_link && !link.is_suspect()) {

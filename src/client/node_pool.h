@@ -82,7 +82,7 @@ class NodePool {
   void dispatch_reply(NodeId node_id, uint64_t request_id, Message&& message);
   void notify_exchanges(NodeId node_id, bool is_connection_lost);
   // Pings a node other than `silent_link`, to learn whether the client can hear any node.
-  void ping_witness(const NodeLink& silent_link);
+  void ping_reference_node(const NodeLink& silent_link);
   void record_false_suspicion();
   Duration get_timeout_penalty() const;
 

@@ -7,7 +7,7 @@
 
 #include "base/result.h"
 #include "base/time.h"
-#include "catalog/key_value_store.h"
+#include "io/key_value_store.h"
 
 namespace steadydisk {
 

@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "catalog/key_value_store.h"
+#include "io/key_value_store.h"
 #include "io/runtime.h"
 #include "manager/server/manager_options.h"
 

@@ -12,7 +12,7 @@ MemoryBudget::Account::~Account() {
 }
 
 bool MemoryBudget::Account::try_charge_request(size_t bytes) {
-  if (!budget_.has_room(*this, bytes)) {
+  if (!budget_.has_capacity(*this, bytes)) {
     if (request_count_ == 0 && ticket_ == 0) {
       budget_.add_waiter(*this);
     }
@@ -38,7 +38,7 @@ MemoryBudget::MemoryBudget(EventLoop& loop, const NbdLimits& limits, Callback<> 
       wakeup_timer_(loop),
       exhaustion_timer_(loop) {}
 
-bool MemoryBudget::has_room(const Account& account, size_t bytes) const {
+bool MemoryBudget::has_capacity(const Account& account, size_t bytes) const {
   const size_t account_bytes = account.bytes_ + bytes;
   const bool is_first_request = account.request_count_ == 0;
   if (!is_first_request && (account.request_count_ >= limits_.max_connection_request_count ||

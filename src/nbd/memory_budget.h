@@ -45,7 +45,7 @@ class MemoryBudget {
   MemoryBudget(EventLoop& loop, const NbdLimits& limits, Callback<> on_exhausted);
 
  private:
-  bool has_room(const Account& account, size_t bytes) const;
+  bool has_capacity(const Account& account, size_t bytes) const;
   void add_waiter(Account& account);
   void remove_waiter(Account& account);
   void schedule_wakeup();

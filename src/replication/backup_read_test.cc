@@ -37,9 +37,9 @@ class BackupReadTest : public GroupFixture {
   // Background steps wait until the result is destroyed.
   std::shared_ptr<void> occupy_scheduler() {
     auto permit = std::make_shared<std::unique_ptr<BackgroundScheduler::Permit>>();
-    get_scheduler().submit_step(WorkClass::kBackup, 8 << 20, [held = permit.get()](auto granted) {
-      *held = std::move(granted);
-    });
+    get_scheduler().submit_step(
+        WorkClass::kSnapshotCopy, 8 << 20,
+        [held = permit.get()](auto granted) { *held = std::move(granted); });
     world.run_for(10ms);
     return permit;
   }

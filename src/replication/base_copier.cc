@@ -101,7 +101,7 @@ void BaseCopier::fetch_next_step() {
   transfer_.start_step(
       {.source = origin_->members[source_index_ % origin_->members.size()],
        .query = {.indexes = {kBaseIndexes}, .start = cursor_, .max_data_blocks = step_blocks},
-       .work_class = WorkClass::kBackup,
+       .work_class = WorkClass::kSnapshotCopy,
        .timeout = kFetchTimeout * std::min(1 + timeout_count_ / kReplicaCount, kMaxBackoffFactor),
        .origin_group_id = origin_->group_id,
        .origin_epoch = origin_->snapshot_epoch},

@@ -145,7 +145,7 @@ bool Primary::has_space_credit(size_t size) const {
 SpaceLevel Primary::find_highest_space_level() const {
   const NodeContext& node = context_.node;
   SpaceLevel level = node.store.get_space_level();
-  for (const BackupStream& stream : streams_) {
+  for (const AppendStream& stream : streams_) {
     if (!stream.is_lagging()) {
       level = std::max(level, node.transport.get_peer_space_level(stream.get_backup().node_id));
     }
@@ -163,7 +163,7 @@ Result<> Primary::append_operation(Operation operation) {
   if (is_membership) {
     update_streams();
   }
-  for (BackupStream& stream : streams_) {
+  for (AppendStream& stream : streams_) {
     stream.send_entries();
   }
   update_tick_timer();
@@ -173,7 +173,7 @@ Result<> Primary::append_operation(Operation operation) {
 void Primary::update_streams() {
   const std::vector<Member> voters = context_.list_other_voters();
   space_credit_.set_backups(voters);
-  std::erase_if(streams_, [&](const BackupStream& stream) {
+  std::erase_if(streams_, [&](const AppendStream& stream) {
     return !contains_member(voters, stream.get_backup().id);
   });
   for (const Member& voter : voters) {
@@ -183,14 +183,14 @@ void Primary::update_streams() {
   }
 }
 
-BackupStream* Primary::find_stream(MemberId member_id) {
+AppendStream* Primary::find_stream(MemberId member_id) {
   const auto stream = std::ranges::find(
-      streams_, member_id, [](const BackupStream& other) { return other.get_backup().id; });
+      streams_, member_id, [](const AppendStream& other) { return other.get_backup().id; });
   return stream != streams_.end() ? &*stream : nullptr;
 }
 
 void Primary::handle_reply(const AppendReply& reply) {
-  BackupStream* stream = find_stream(reply.header.sender.id);
+  AppendStream* stream = find_stream(reply.header.sender.id);
   if (reply.term == term_ && stream != nullptr) {
     stream->handle_reply(reply);
     last_node_id_ = reply.header.sender.node_id;
@@ -208,7 +208,7 @@ void Primary::handle_local_sync() {
 }
 
 void Primary::handle_backup_restart(MemberId member_id, uint64_t nonce) {
-  if (BackupStream* stream = find_stream(member_id)) {
+  if (AppendStream* stream = find_stream(member_id)) {
     stream->reset_after_restart(nonce);
     update_tick_timer();
   }
@@ -218,7 +218,7 @@ bool Primary::is_replicated(LogIndex index) {
   const ReplicaLog& log = context_.log;
   if (context_.node.options.wait_for_all_copies &&
       (log.get_durable_index() < index ||
-       std::ranges::any_of(streams_, [&](const BackupStream& stream) {
+       std::ranges::any_of(streams_, [&](const AppendStream& stream) {
          return !stream.is_lagging() && stream.get_match_index() < index;
        }))) {
     return false;
@@ -240,7 +240,7 @@ void Primary::advance_commit_index() {
     }
   };
   consider_index(log.get_durable_index());
-  for (const BackupStream& stream : streams_) {
+  for (const AppendStream& stream : streams_) {
     consider_index(stream.get_match_index());
   }
   release_cached_entries();
@@ -250,7 +250,7 @@ void Primary::advance_commit_index() {
   answer_waiters();
   if (previous_index < last_control_index_ && commit_index > previous_index) {
     // Reads wait for a backup to apply a snapshot or a membership.
-    std::ranges::for_each(streams_, &BackupStream::announce_commit);
+    std::ranges::for_each(streams_, &AppendStream::announce_commit);
   }
   advance_membership();
 }
@@ -322,19 +322,19 @@ void Primary::advance_membership() {
 
 void Primary::release_cached_entries() {
   LogIndex release_index = context_.log.get_commit_index();
-  for (const BackupStream& stream : streams_) {
+  for (const AppendStream& stream : streams_) {
     if (!stream.is_lagging()) {
       release_index = std::min(release_index, stream.get_match_index());
     }
   }
   context_.log.release_through(release_index);
-  for (BackupStream& stream : streams_) {
+  for (AppendStream& stream : streams_) {
     stream.set_release_index(release_index);
   }
 }
 
 void Primary::update_tick_timer() {
-  if (std::ranges::none_of(streams_, &BackupStream::needs_tick)) {
+  if (std::ranges::none_of(streams_, &AppendStream::needs_tick)) {
     tick_timer_.cancel();
     return;
   }
@@ -343,7 +343,7 @@ void Primary::update_tick_timer() {
   }
   const Instant start_time = context_.node.get_time();
   Instant tick_time = Instant::max();
-  for (const BackupStream& stream : streams_) {
+  for (const AppendStream& stream : streams_) {
     if (stream.needs_tick()) {
       tick_time = std::min(tick_time, stream.get_tick_time_after(start_time));
     }
@@ -354,7 +354,7 @@ void Primary::update_tick_timer() {
 void Primary::handle_tick(Instant start_time) {
   advance_commit_index();
   const Instant now = context_.node.get_time();
-  for (BackupStream& stream : streams_) {
+  for (AppendStream& stream : streams_) {
     if (stream.get_tick_time_after(start_time) <= now) {
       stream.handle_tick();
     }
@@ -372,7 +372,7 @@ bool Primary::is_removed() const {
 
 std::vector<MemberId> Primary::list_lagging_members() const {
   std::vector<MemberId> member_ids;
-  for (const BackupStream& stream : streams_) {
+  for (const AppendStream& stream : streams_) {
     if (stream.is_lagging()) {
       member_ids.push_back(stream.get_backup().id);
     }

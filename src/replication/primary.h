@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "replication/backup_stream.h"
+#include "replication/append_stream.h"
 #include "replication/space_credit.h"
 
 namespace steadydisk {
@@ -48,7 +48,7 @@ class Primary {
 
   Result<> append_operation(Operation operation);
   void update_streams();
-  BackupStream* find_stream(MemberId member_id);
+  AppendStream* find_stream(MemberId member_id);
   bool is_replicated(LogIndex index);
   void advance_commit_index();
   void answer_waiters();
@@ -69,7 +69,7 @@ class Primary {
   SpaceCredit space_credit_;
   size_t inherited_bytes_ = 0;  // Uncommitted data of earlier terms.
   LogIndex last_control_index_ = 0;
-  std::vector<BackupStream> streams_;
+  std::vector<AppendStream> streams_;
   std::deque<Waiter> waiters_;
   size_t control_waiter_count_ = 0;
   std::vector<Waiter> membership_waiters_;

@@ -175,7 +175,7 @@ void ReadServer::queue_background_read(ChannelId channel, const ReadRequest& req
           ? size_t{request.blocks.count} * kBlockSize + BackgroundScheduler::kOperationCostBytes
           : kChangeScanCost;
   context_.node.scheduler.submit_step(
-      WorkClass::kBackup, cost_bytes,
+      WorkClass::kSnapshotCopy, cost_bytes,
       lifetime_.bind([this, channel, request](const Permit& permit) {
         --background_read_count_;
         if (request.snapshot_epoch != 0) {

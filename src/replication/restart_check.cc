@@ -117,8 +117,8 @@ void RestartCheck::start_second_round() {
 bool RestartCheck::is_ignored(MemberId member_id) const {
   const auto report = loss_report_times_.find(member_id);
   return report != loss_report_times_.end() &&
-         context_.node.get_time() - report->second < kLossReportLifetime && is_vouched_for() &&
-         get_record().damaged_position != kUnknownPosition;
+         context_.node.get_time() - report->second < kLossReportLifetime &&
+         matches_recorded_mark() && get_record().damaged_position != kUnknownPosition;
 }
 
 // A voter can answer with an uncommitted entry that only it holds, and be lost afterwards.
@@ -152,22 +152,22 @@ std::optional<LogPosition> RestartCheck::compute_vote_floor() const {
   const RestartRecord& record = get_record();
   // A committed position never blocks an election among intact logs, and still protects against a
   // rollback that is newer than the manager's record.
-  const LogPosition vouched_floor = std::max(best_commit_position_, record.damaged_position);
+  const LogPosition commit_floor = std::max(best_commit_position_, record.damaged_position);
   if (have_all_voters_answered()) {
-    return is_vouched_for() ? std::min(vouched_floor, find_best_remaining_position())
-                            : best_position_;
+    return matches_recorded_mark() ? std::min(commit_floor, find_best_remaining_position())
+                                   : best_position_;
   }
-  if (is_vouched_for() && record.damaged_position != kUnknownPosition &&
+  if (matches_recorded_mark() && record.damaged_position != kUnknownPosition &&
       context_.node.get_time() - start_time_ >= kSilentVoterTimeout) {
     count_rare_path<"replication.silent_voter_waived">();
-    return vouched_floor;
+    return commit_floor;
   }
   return std::nullopt;
 }
 
 void RestartCheck::update_vote_floor() {
   const bool may_have_lost_entries =
-      !is_vouched_for() || get_record().damaged_position != LogPosition{};
+      !matches_recorded_mark() || get_record().damaged_position != LogPosition{};
   if (!is_second_round_ && may_have_lost_entries && have_all_voters_answered()) {
     start_second_round();
   }

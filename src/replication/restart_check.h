@@ -28,7 +28,7 @@ class RestartCheck {
 
  private:
   const RestartRecord& get_record() const { return *context_.get_metadata().restart; }
-  bool is_vouched_for() const { return has_manager_record_ && !get_record().is_rolled_back; }
+  bool matches_recorded_mark() const { return has_manager_record_ && !get_record().is_rolled_back; }
   void send_probes();
   void start_second_round();
   bool is_ignored(MemberId member_id) const;

@@ -60,7 +60,7 @@ void Reverter::resume_after_commit() {
 void Reverter::submit_step() {
   BackgroundScheduler& scheduler = context_.node.scheduler;
   scheduler.submit_step(
-      WorkClass::kBackup, scheduler.get_step_bytes(),
+      WorkClass::kSnapshotCopy, scheduler.get_step_bytes(),
       lifetime_.bind([this](std::unique_ptr<Permit> permit) { run_step(std::move(permit)); }));
 }
 

@@ -30,7 +30,7 @@ void VersionSource::handle_fetch(ChannelId channel, FetchRequest&& request) {
   size_t max_queued_count = kMaxQueuedFetchCount;
   if (request.origin) {
     reply.header.group_id = request.origin->clone_group_id;
-    work_class = WorkClass::kBackup;
+    work_class = WorkClass::kSnapshotCopy;
     max_queued_count /= 2;  // The rest is for rebuilds.
   }
   if (!is_valid_query(request.query) || node.queued_fetch_count >= max_queued_count) {

@@ -13,8 +13,8 @@ namespace steadydisk {
 enum class WorkClass : uint8_t {
   kCriticalRebuild,  // The group has at most one complete copy, or a checkpoint is overdue.
   kRebuild,
-  kMaintenance,  // Checkpoints, snapshot deletion and replica deletion.
-  kBackup,       // Reads of a snapshot for a backup.
+  kMaintenance,   // Checkpoints, snapshot deletion and replica deletion.
+  kSnapshotCopy,  // Reads of a snapshot for a backup.
   kScrub,
 };
 

@@ -157,7 +157,7 @@ TEST(PacedSchedulerTest, CutsRateOnLoadStepAndKeepsFloors) {
   node.measure_interval(1s);
   EXPECT_LT(node.measure_interval(1s).megabytes_per_second[kRebuildIndex], initial_rate / 2);
   for (const auto work_class : {WorkClass::kCriticalRebuild, WorkClass::kMaintenance,
-                                WorkClass::kBackup, WorkClass::kScrub}) {
+                                WorkClass::kSnapshotCopy, WorkClass::kScrub}) {
     node.start_background_work(work_class);
   }
   node.set_foreground_rate(35'000);

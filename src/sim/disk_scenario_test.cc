@@ -10,13 +10,13 @@ class ThreeNodeTest : public ClusterFixture, public testing::WithParamInterface<
  protected:
   ThreeNodeTest() : ClusterFixture(3) {}
 
-  // Restarts the victim from `image`, then shows that its copy can replace another voter's.
+  // Restarts the target_node from `image`, then shows that its copy can replace another voter's.
   void expect_recovery_from(const SimulatedDisk::Image& image) {
     const std::vector<NodeHost*> voters = list_voters();
-    NodeHost& victim = *voters[GetParam()];
-    victim.crash(CrashKind::kPowerLoss);
-    victim.get_disk().restore_image(image);
-    victim.start();
+    NodeHost& target_node = *voters[GetParam()];
+    target_node.crash(CrashKind::kPowerLoss);
+    target_node.get_disk().restore_image(image);
+    target_node.start();
     EXPECT_TRUE(verify_volume());
     EXPECT_TRUE(write_chunk(0, 3));
     ASSERT_EQ(wait_until_healthy(), std::nullopt);
@@ -141,8 +141,8 @@ class DeviceErrorTest : public ClusterFixture,
 TEST_P(DeviceErrorTest, FailedCopyIsNotCountedIsReportedAndIsReplaced) {
   const auto [voter_index, is_flush] = GetParam();
   const std::vector<NodeHost*> voters = list_voters();
-  NodeHost& victim = *voters[voter_index];
-  SimulatedDisk::Options& options = victim.get_disk().get_options();
+  NodeHost& target_node = *voters[voter_index];
+  SimulatedDisk::Options& options = target_node.get_disk().get_options();
   (is_flush ? options.flush_error_probability : options.write_error_probability) = 1;
 
   voters[2]->get_disk().set_hanging(true);
@@ -153,8 +153,8 @@ TEST_P(DeviceErrorTest, FailedCopyIsNotCountedIsReportedAndIsReplaced) {
 
   world.run_for(10s);
   EXPECT_THAT(get_status().causes(),
-              testing::Contains(testing::HasSubstr(victim.get_name() + " has failed")));
-  EXPECT_THAT(list_voters(), testing::Not(testing::Contains(&victim)));
+              testing::Contains(testing::HasSubstr(target_node.get_name() + " has failed")));
+  EXPECT_THAT(list_voters(), testing::Not(testing::Contains(&target_node)));
   EXPECT_EQ(get_group().complete_copy_count(), 3);
   EXPECT_TRUE(verify_volume());
 }

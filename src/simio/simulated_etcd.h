@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "catalog/key_value_store.h"
+#include "io/key_value_store.h"
 #include "simio/simulated_process.h"
 
 namespace steadydisk {

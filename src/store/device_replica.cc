@@ -8,7 +8,7 @@
 namespace steadydisk {
 namespace {
 
-constexpr size_t kNanosecondsPerVisit = 10;
+constexpr size_t kCostBytesPerVisit = 10;
 constexpr size_t kMaxVersionsPerChange = 128;
 
 Checksum get_zero_block_checksum() {
@@ -146,7 +146,7 @@ size_t DeviceReplica::read_versions(const VersionQuery& query, Callback<VersionD
   VersionScan scan = state_.get_versions().scan_versions(query, limits, get_applied_state());
   const size_t cost_bytes = scan.data_versions.size() * kBlockSize +
                             scan.read_count * BackgroundScheduler::kOperationCostBytes +
-                            (scan.visited_count + 1) * kNanosecondsPerVisit;
+                            (scan.visited_count + 1) * kCostBytesPerVisit;
   DataArea::VersionList versions(scan.data_versions.begin(), scan.data_versions.end());
   core_.data_area->read_slots(std::move(versions), IoClass::kBackground,
                               lifetime_.bind([scan = std::move(scan), on_done = std::move(on_done)](

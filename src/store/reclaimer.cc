@@ -6,7 +6,7 @@ namespace steadydisk {
 namespace {
 
 constexpr size_t kVersionsPerStep = 256;
-constexpr size_t kNanosecondsPerVersion = 100;
+constexpr size_t kCostBytesPerVersion = 100;
 // The scheduler paces by device latency, which does not show a step that only computes. Under load,
 // a step is therefore followed by a pause of this multiple of its duration.
 constexpr int kPauseFactor = 7;
@@ -26,7 +26,7 @@ void Reclaimer::schedule_step() {
     return;
   }
   scheduler_.submit_step(
-      WorkClass::kMaintenance, kVersionsPerStep * kNanosecondsPerVersion,
+      WorkClass::kMaintenance, kVersionsPerStep * kCostBytesPerVersion,
       device_.bind_callback(
           [this](std::unique_ptr<BackgroundScheduler::Permit> permit) { run_step(*permit); }));
 }
@@ -54,7 +54,7 @@ void Reclaimer::run_step(BackgroundScheduler::Permit& permit) {
     version_count += kVersionsPerRange +
                      (state_.deleted_versions.empty() ? continue_scan() : free_deleted_range());
   }
-  permit.set_cost(version_count * kNanosecondsPerVersion);
+  permit.set_cost(version_count * kCostBytesPerVersion);
   const Duration pause =
       scheduler_.get_rate_limit() == 0 ? 0ns : (loop_.get_time() - start_time) * kPauseFactor;
   pause_timer_.start(std::min(pause, kMaxPause), device_.bind_callback([this] {

@@ -48,9 +48,9 @@ bool RetainedVersions::insert_version(const KeyedVersion& version) {
   }
   if (chunk->size == kChunkVersions) {
     const std::span<Chunk> neighborhood = get_neighborhood(&*chunk);
-    const bool has_room =
+    const bool has_capacity =
         count_versions(neighborhood) <= neighborhood.size() * (kChunkVersions - kMinSpareVersions);
-    repack_chunks(neighborhood, neighborhood.size() + (has_room ? 0 : 1));
+    repack_chunks(neighborhood, neighborhood.size() + (has_capacity ? 0 : 1));
     return insert_version(version);
   }
   std::copy_backward(entry, entries_end, entries_end + 1);

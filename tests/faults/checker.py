@@ -223,7 +223,7 @@ def check_history(events: Sequence[Event]) -> list[str]:
     return violations
 
 
-def report_verdict(path: Path) -> bool:
+def report_violations(path: Path) -> bool:
     """Prints the event counts and violations of a history file, and returns whether it passed."""
     events = load_history(path)
     counts = Counter(f"{event.kind} {event.outcome}" if isinstance(event, Request)
@@ -238,4 +238,4 @@ def report_verdict(path: Path) -> bool:
 
 
 if __name__ == "__main__":
-    sys.exit(0 if report_verdict(Path(sys.argv[1])) else 1)
+    sys.exit(0 if report_violations(Path(sys.argv[1])) else 1)

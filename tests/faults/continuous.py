@@ -8,7 +8,7 @@ import sys
 from pathlib import Path
 from typing import Collection
 
-from faults.checker import report_verdict
+from faults.checker import report_violations
 from faults.operations import OperationInjector
 from faults.recorder import Recorder
 from faults.workload import WORKLOADS
@@ -41,7 +41,7 @@ def run_continuous_faults(cluster: Cluster, duration_seconds: float, seed: int,
         faults.append(injector.hang_device)
     with recorder.record_load():
         injector.inject_faults(faults, duration_seconds)
-    return report_verdict(history_path)
+    return report_violations(history_path)
 
 
 def main() -> int:

@@ -17,7 +17,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Callable, Iterator, Sequence
 
-from faults.checker import report_verdict
+from faults.checker import report_violations
 from faults.connection import Connection, RequestError
 from faults.history import (DISCONNECTED, EXTENT_BLOCK_COUNT, OK, READ_BACK_COMPLETE, ZERO,
                             HistoryWriter, Note, Reattachment, Request, SnapshotRead, decode_blocks,
@@ -301,7 +301,7 @@ def main() -> int:
             if len(sockets) > 1:
                 names = list(sockets)
                 recorder.force_reattachment(names[(recorder.attachment + 1) % len(names)])
-    return 0 if report_verdict(options.history) else 1
+    return 0 if report_violations(options.history) else 1
 
 
 if __name__ == "__main__":

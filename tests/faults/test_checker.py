@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from faults.checker import check_history, report_verdict
+from faults.checker import check_history, report_violations
 from faults.history import (BLOCK_SIZE, CORRUPT, DISCONNECTED, OK, READ_BACK_COMPLETE, ZERO,
                             CopyRead, HistoryWriter, Note, QuorumLoss, Reattachment, Request,
                             SnapshotRead, decode_blocks, encode_block)
@@ -89,9 +89,9 @@ def test_history_passes_only_with_the_final_read(tmp_path):
     writer = HistoryWriter(path)
     writer.append_event(FIRST)
     writer.append_event(make_read(1, 3, 4))
-    assert not report_verdict(path)
+    assert not report_violations(path)
     writer.append_event(Note(5, READ_BACK_COMPLETE))
-    assert report_verdict(path)
+    assert report_violations(path)
 
 
 def is_legal_order(requests):

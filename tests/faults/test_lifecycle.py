@@ -4,7 +4,7 @@ import contextlib
 import shutil
 import signal
 
-from faults.checker import report_verdict
+from faults.checker import report_violations
 from faults.continuous import make_recorder
 from faults.history import DISCONNECTED, OK, Request, load_history
 from support.cluster import assert_failure, run_steadydisk, wait_until
@@ -17,7 +17,7 @@ def check_load(cluster, allowed_outcomes=(OK,)):
     recorder = make_recorder(cluster, history_path, seed=1)
     with recorder.record_load():
         yield recorder
-    assert report_verdict(history_path)
+    assert report_violations(history_path)
     outcomes = {event.outcome for event in load_history(history_path) if isinstance(event, Request)}
     assert outcomes <= set(allowed_outcomes)
 

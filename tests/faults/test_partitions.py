@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from faults.checker import report_verdict
+from faults.checker import report_violations
 from faults.history import QuorumLoss, Request, load_history
 from faults.namespaces import CONTROL, NamespaceCluster
 
@@ -30,7 +30,7 @@ def record_and_check(tmp_path, node_count):
         with recorder.record_load():
             yield cluster, recorder
         assert [process.args for process in cluster.processes if process.poll() is not None] == []
-    assert report_verdict(history_path)
+    assert report_violations(history_path)
 
 
 @pytest.mark.parametrize("direction", ["both", "inbound", "outbound"])

@@ -30,7 +30,8 @@ class DiskModelTest : public testing::Test {
     return write;
   }
   VersionBounds capture_bounds() const { return model_.capture_bounds(0, 2 * kUnitBytes); }
-  std::string get_verdict(const Write& write, const VersionBounds& bounds, uint64_t offset = 0) {
+  std::string check_read_data(const Write& write, const VersionBounds& bounds,
+                              uint64_t offset = 0) {
     const auto result = model_.verify_data(offset, write.data, bounds);
     return result ? "legal" : result.error().message;
   }
@@ -40,20 +41,20 @@ class DiskModelTest : public testing::Test {
 
 TEST_F(DiskModelTest, RejectsAFlippedBitInAnyByte) {
   Write write = complete_write();
-  EXPECT_EQ(get_verdict(write, capture_bounds()), "legal");
+  EXPECT_EQ(check_read_data(write, capture_bounds()), "legal");
   for (std::byte& byte : write.data) {
     byte ^= std::byte{1};
-    EXPECT_THAT(get_verdict(write, capture_bounds()), HasSubstr("corrupt"));
+    EXPECT_THAT(check_read_data(write, capture_bounds()), HasSubstr("corrupt"));
     byte ^= std::byte{1};
   }
 }
 
 TEST_F(DiskModelTest, RejectsZeroesAndDataOfAnotherOffsetOrDisk) {
   Write write = complete_write();
-  EXPECT_THAT(get_verdict(Write{}, capture_bounds()), HasSubstr("zeroed"));
-  EXPECT_THAT(get_verdict(write, capture_bounds(), kUnitBytes), HasSubstr("corrupt"));
+  EXPECT_THAT(check_read_data(Write{}, capture_bounds()), HasSubstr("zeroed"));
+  EXPECT_THAT(check_read_data(write, capture_bounds(), kUnitBytes), HasSubstr("corrupt"));
   DiskModel(8, kUnitBytes, kUnitBytes).begin_write(0, write.data);
-  EXPECT_THAT(get_verdict(write, capture_bounds()), HasSubstr("corrupt"));
+  EXPECT_THAT(check_read_data(write, capture_bounds()), HasSubstr("corrupt"));
 }
 
 TEST_F(DiskModelTest, AcceptsTheOldVersionOnlyIfTheReadBeganBeforeTheAcknowledgement) {
@@ -61,9 +62,9 @@ TEST_F(DiskModelTest, AcceptsTheOldVersionOnlyIfTheReadBeganBeforeTheAcknowledge
   const Write second = begin_write();
   const VersionBounds concurrent_bounds = capture_bounds();
   acknowledge_write(second);
-  EXPECT_EQ(get_verdict(first, concurrent_bounds), "legal");
-  EXPECT_EQ(get_verdict(second, concurrent_bounds), "legal");
-  EXPECT_THAT(get_verdict(first, capture_bounds()), HasSubstr("stale"));
+  EXPECT_EQ(check_read_data(first, concurrent_bounds), "legal");
+  EXPECT_EQ(check_read_data(second, concurrent_bounds), "legal");
+  EXPECT_THAT(check_read_data(first, capture_bounds()), HasSubstr("stale"));
 }
 
 TEST_F(DiskModelTest, AcceptsEitherConcurrentWriteUntilALaterOneIsAcknowledged) {
@@ -71,11 +72,11 @@ TEST_F(DiskModelTest, AcceptsEitherConcurrentWriteUntilALaterOneIsAcknowledged) 
   const Write second = begin_write();
   acknowledge_write(first);
   acknowledge_write(second);
-  EXPECT_EQ(get_verdict(first, capture_bounds()), "legal");
-  EXPECT_EQ(get_verdict(second, capture_bounds()), "legal");
+  EXPECT_EQ(check_read_data(first, capture_bounds()), "legal");
+  EXPECT_EQ(check_read_data(second, capture_bounds()), "legal");
   complete_write();
-  EXPECT_THAT(get_verdict(first, capture_bounds()), HasSubstr("stale"));
-  EXPECT_THAT(get_verdict(second, capture_bounds()), HasSubstr("stale"));
+  EXPECT_THAT(check_read_data(first, capture_bounds()), HasSubstr("stale"));
+  EXPECT_THAT(check_read_data(second, capture_bounds()), HasSubstr("stale"));
 }
 
 TEST_F(DiskModelTest, BoundsASnapshotOnBothSides) {
@@ -85,10 +86,10 @@ TEST_F(DiskModelTest, BoundsASnapshotOnBothSides) {
   const Write during = complete_write();
   bounds.ceiling = model_.get_last_version();
   const Write after = complete_write();
-  EXPECT_THAT(get_verdict(overwritten, bounds), HasSubstr("stale"));
-  EXPECT_EQ(get_verdict(before, bounds), "legal");
-  EXPECT_EQ(get_verdict(during, bounds), "legal");
-  EXPECT_THAT(get_verdict(after, bounds), HasSubstr("after the snapshot"));
+  EXPECT_THAT(check_read_data(overwritten, bounds), HasSubstr("stale"));
+  EXPECT_EQ(check_read_data(before, bounds), "legal");
+  EXPECT_EQ(check_read_data(during, bounds), "legal");
+  EXPECT_THAT(check_read_data(after, bounds), HasSubstr("after the snapshot"));
 }
 
 }  // namespace

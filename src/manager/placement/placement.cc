@@ -19,7 +19,7 @@ constexpr uint64_t kRebuildMarginPercent = 1;
 // A node that is fuller by 10% of its capacity ranks like one with 40% more members.
 constexpr double kUsedFractionWeight = 4;
 // Avoiding a slow node forgoes its capacity, so only a node with more to spare is preferred to it.
-constexpr double kAmpleSpaceFraction = 0.5;
+constexpr double kLowUsageFraction = 0.5;
 
 // The used fraction once the node's members are fully written.
 double get_projected_fraction(const NodeState& node) {
@@ -32,7 +32,7 @@ bool is_nearly_full(const NodeState& node, const PlacementRequest& request) {
   return node.get_used_fraction(node.incoming_bytes + request.copy_bytes) > kNearlyFullFraction;
 }
 
-bool has_room_for_copy(const NodeState& node, uint64_t copy_bytes) {
+bool has_capacity_for_copy(const NodeState& node, uint64_t copy_bytes) {
   const uint64_t margin_bytes = node.record.capacity_bytes() * kRebuildMarginPercent / 100;
   return node.statistics.used_bytes() + node.incoming_bytes + copy_bytes + margin_bytes <=
          node.statistics.write_limit_bytes();
@@ -42,7 +42,7 @@ bool has_room_for_copy(const NodeState& node, uint64_t copy_bytes) {
 
 bool Placement::is_eligible(const NodeState& node, const PlacementRequest& request) const {
   return node.is_up() && !node.statistics.is_full() &&
-         (request.copy_bytes == 0 || has_room_for_copy(node, request.copy_bytes)) &&
+         (request.copy_bytes == 0 || has_capacity_for_copy(node, request.copy_bytes)) &&
          std::ranges::count(request.excluded_node_ids, node.record.id()) == 0 &&
          std::ranges::none_of(request.peer_node_ids, [&](NodeId peer_id) {
            return get_node(peer_id).record.host() == node.record.host();
@@ -59,7 +59,7 @@ bool Placement::shares_rack(const NodeState& node, const PlacementRequest& reque
 int Placement::get_penalty(const NodeState& node, const PlacementRequest& request) const {
   // A rebuild writes at once, so for it a slow device matters until the nodes are nearly full.
   const bool is_space_scarce =
-      request.copy_bytes == 0 && get_projected_fraction(node) > kAmpleSpaceFraction;
+      request.copy_bytes == 0 && get_projected_fraction(node) > kLowUsageFraction;
   return (node.is_late ? 16 : 0) + (node.is_leaving() ? 8 : 0) +
          (shares_rack(node, request) ? kSharedRackPenalty : 0) +
          (is_nearly_full(node, request) ? 2 : int{node.is_slow || is_space_scarce});
@@ -89,9 +89,9 @@ std::vector<const NodeState*> Placement::sample_candidates(const PlacementReques
         (candidates.size() < sample_size || is_nearly_full(node, request))) {
       candidates.push_back(&node);
     }
-    const bool is_good_enough =
+    const bool can_stop_search =
         lowest_penalty == 0 || (lowest_penalty < kSharedRackPenalty && index >= kMaxSearchLength);
-    if (is_good_enough && candidates.size() >= sample_size) {
+    if (can_stop_search && candidates.size() >= sample_size) {
       break;
     }
   }

@@ -203,8 +203,8 @@ void FailureDetector::detect_silence() {
 void FailureDetector::detect_mass_failure() {
   absl::flat_hash_set<std::string_view> silent_hosts;
   for (const NodeState& node : context_.state.get_nodes()) {
-    const bool is_unheard = node.presence.session_id == 0;  // By this leader.
-    if ((node.is_late || node.is_down() || is_unheard) && node.voter_count > 0 &&
+    const bool is_unregistered = node.presence.session_id == 0;  // By this leader.
+    if ((node.is_late || node.is_down() || is_unregistered) && node.voter_count > 0 &&
         !node.record.is_replaced()) {
       silent_hosts.insert(node.record.host());
     }

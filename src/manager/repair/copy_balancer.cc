@@ -191,7 +191,7 @@ CopyBalancer::NodeLoad* CopyBalancer::choose_target(const NodeLoad& source,
   const bool may_share_rack = is_rack_shared && reason != Reason::kSharedRack;
   const bool may_be_slow = source.used_fraction > kMinSourceFractionForSlowTarget;
   NodeLoad* busy_target = nullptr;
-  NodeLoad* last_resort = nullptr;  // Of a drain, which must finish.
+  NodeLoad* fallback_target = nullptr;  // Of a drain, which must finish.
   for (NodeLoad* target : targets_) {
     --remaining_check_count_;
     const NodeState& node = *target->node;
@@ -213,10 +213,10 @@ CopyBalancer::NodeLoad* CopyBalancer::choose_target(const NodeLoad& source,
     if (is_suitable && !target->is_busy()) {
       return target;
     }
-    NodeLoad*& candidate = is_suitable ? busy_target : last_resort;
+    NodeLoad*& candidate = is_suitable ? busy_target : fallback_target;
     candidate = candidate == nullptr ? target : candidate;
   }
-  return busy_target == nullptr && reason == Reason::kDrain ? last_resort : busy_target;
+  return busy_target == nullptr && reason == Reason::kDrain ? fallback_target : busy_target;
 }
 
 }  // namespace steadydisk

@@ -71,14 +71,15 @@ Result<std::string> find_base(const VolumeState& volume, const proto::ChangeImpo
       return name;
     }
   }
-  const auto namesake = volume.snapshots.find(request.base_snapshot());
-  return make_error(ErrorCode::kFailedPrecondition,
-                    "wrong base: the stream needs the snapshot '{}' with identity={}, but {}",
-                    request.base_snapshot(), request.base_identity(),
-                    namesake == volume.snapshots.end()
-                        ? fmt::format("volume '{}' has no such snapshot", request.volume())
-                        : fmt::format("'{}@{}' has identity={}", request.volume(), namesake->first,
-                                      namesake->second.identity()));
+  const auto same_name_snapshot = volume.snapshots.find(request.base_snapshot());
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "wrong base: the stream needs the snapshot '{}' with identity={}, but {}",
+      request.base_snapshot(), request.base_identity(),
+      same_name_snapshot == volume.snapshots.end()
+          ? fmt::format("volume '{}' has no such snapshot", request.volume())
+          : fmt::format("'{}@{}' has identity={}", request.volume(), same_name_snapshot->first,
+                        same_name_snapshot->second.identity()));
 }
 
 Result<> check_import_target(const VolumeState& volume, const proto::ChangeImport& request) {

@@ -195,7 +195,7 @@ class FenceGatewayTask final : public AdminTask {
     if (!std::exchange(is_started_, true)) {
       volume_ids_.assign(gateway_.volume_ids.begin(), gateway_.volume_ids.end());
       for (const VolumeId id : volume_ids_) {
-        free_volume(*state_.find_volume(id));
+        detach_from_gateway(*state_.find_volume(id));
       }
       // An earlier request has taken these from the gateway, which may still be writing to them.
       for (const auto& [name, volume] : state_.get_volumes()) {
@@ -227,7 +227,7 @@ class FenceGatewayTask final : public AdminTask {
   }
 
  private:
-  void free_volume(VolumeState& volume) {
+  void detach_from_gateway(VolumeState& volume) {
     if (volume.record.standby_gateway() == gateway_.name) {
       abort_migration(state_, volume);
     } else if (volume.record.gateway() == gateway_.name) {

@@ -1,4 +1,4 @@
-#include "replication/backup_stream.h"
+#include "replication/append_stream.h"
 
 #include <algorithm>
 
@@ -17,14 +17,14 @@ constexpr Duration kLagTimeout = 1s;
 
 }  // namespace
 
-BackupStream::BackupStream(MemberContext& context, Term term, Member backup, LogIndex next_index)
+AppendStream::AppendStream(MemberContext& context, Term term, Member backup, LogIndex next_index)
     : context_(&context),
       term_(term),
       backup_(backup),
       next_index_(next_index),
       window_start_index_(next_index - 1) {}
 
-void BackupStream::send_entries() {
+void AppendStream::send_entries() {
   const ReplicaLog& log = context_->log;
   if (is_idle_ && match_index_ < log.get_last_index()) {
     is_idle_ = false;
@@ -49,7 +49,7 @@ void BackupStream::send_entries() {
   }
 }
 
-void BackupStream::announce_commit() {
+void AppendStream::announce_commit() {
   const ReplicaLog& log = context_->log;
   if (!is_paused_ && next_index_ > log.get_base_index() &&
       (announced_commit_index_ < std::min(log.get_commit_index(), next_index_ - 1) ||
@@ -62,7 +62,7 @@ void BackupStream::announce_commit() {
   }
 }
 
-void BackupStream::handle_reply(const AppendReply& reply) {
+void AppendStream::handle_reply(const AppendReply& reply) {
   if (reply.stream_id != stream_id_ || reply.index > context_->log.get_last_index()) {
     return;
   }
@@ -94,7 +94,7 @@ void BackupStream::handle_reply(const AppendReply& reply) {
   send_entries();
 }
 
-void BackupStream::reset_after_restart(uint64_t nonce) {
+void AppendStream::reset_after_restart(uint64_t nonce) {
   if (std::exchange(restart_nonce_, nonce) == nonce) {
     return;
   }
@@ -109,13 +109,13 @@ void BackupStream::reset_after_restart(uint64_t nonce) {
   }
 }
 
-bool BackupStream::awaits_reply() const {
+bool AppendStream::awaits_reply() const {
   return !is_idle_ || is_paused_ || confirmed_commit_index_ < context_->log.get_commit_index();
 }
 
 // All streams between two nodes tick together, so that their notices share a packet. Other pairs
 // have other phases, or the loop would stall for all of them at once. See journal/tls.md.
-Instant BackupStream::get_tick_time_after(Instant time) const {
+Instant AppendStream::get_tick_time_after(Instant time) const {
   constexpr uint32_t kGoldenRatio = 0x9e3779b9;  // Spreads consecutive integers evenly.
   const auto fraction =
       static_cast<uint32_t>((context_->self.node_id * 1021 + backup_.node_id) * kGoldenRatio);
@@ -123,7 +123,7 @@ Instant BackupStream::get_tick_time_after(Instant time) const {
   return time + kTickInterval - (time.time_since_epoch() + phase) % kTickInterval;
 }
 
-void BackupStream::handle_tick() {
+void AppendStream::handle_tick() {
   const Instant now = context_->node.get_time();
   if (awaits_reply()) {
     is_lagging_ = !is_idle_ && now - progress_time_ > kLagTimeout;
@@ -138,7 +138,7 @@ void BackupStream::handle_tick() {
   announce_commit();
 }
 
-AppendRequest BackupStream::make_request() {
+AppendRequest AppendStream::make_request() {
   const ReplicaLog& log = context_->log;
   announced_commit_index_ = std::min(log.get_commit_index(), next_index_ - 1);
   announced_release_index_ = release_index_;
@@ -150,20 +150,20 @@ AppendRequest BackupStream::make_request() {
           .release_index = release_index_};
 }
 
-void BackupStream::send_message(const Message& message) {
+void AppendStream::send_message(const Message& message) {
   if (!context_->node.transport.send_to_peer(backup_.node_id, message)) {
     is_paused_ = true;
   }
 }
 
-void BackupStream::send_probe() {
+void AppendStream::send_probe() {
   if (context_->node.transport.has_send_capacity(backup_.node_id)) {
     next_index_ = std::max(next_index_, context_->log.get_base_index() + 1);
     send_message(make_request());
   }
 }
 
-void BackupStream::rewind_to(LogIndex index) {
+void AppendStream::rewind_to(LogIndex index) {
   ++stream_id_;
   next_index_ = index + 1;
   window_start_index_ = index;
@@ -172,7 +172,7 @@ void BackupStream::rewind_to(LogIndex index) {
   confirmed_commit_index_ = 0;
 }
 
-void BackupStream::record_progress() {
+void AppendStream::record_progress() {
   progress_time_ = context_->node.get_time();
   probe_interval_ = kMinProbeInterval;
   probe_time_ = progress_time_ + probe_interval_;

@@ -8,10 +8,10 @@ namespace steadydisk {
 
 // The primary's view of one other voter. It pipelines entries, and never makes the primary wait:
 // a backup that refuses or stays silent is paused and probed until it answers.
-class BackupStream {
+class AppendStream {
  public:
   // Assumes that the backup holds the entries below `next_index`, until it says otherwise.
-  BackupStream(MemberContext& context, Term term, Member backup, LogIndex next_index);
+  AppendStream(MemberContext& context, Term term, Member backup, LogIndex next_index);
 
   const Member& get_backup() const { return backup_; }
   // The backup durably holds the log through this index.
