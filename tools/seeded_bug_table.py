@@ -21,29 +21,29 @@ def disable_condition(path: str, condition: str) -> Edit:
 
 SEEDED_BUGS: dict[str, list[Edit]] = {
     "acknowledge_one_copy": [
-        Edit("replication/primary.cc",
+        Edit("replication/consensus/primary.cc",
              "return log.get_head().membership.has_quorum(",
              "return log.get_durable_index() >= index || log.get_head().membership.has_quorum("),
     ],
     "skip_flush": [
-        Edit("store/store_device.cc", "Durability::kDurable", "Durability::kVolatile"),
+        Edit("store/persistence/store_device.cc", "Durability::kDurable", "Durability::kVolatile"),
     ],
     "skip_shared_flush": [
-        Edit("store/store_device.cc", "flush_writes(std::move(finish_flush));", "finish_flush();"),
+        Edit("store/persistence/store_device.cc", "flush_writes(std::move(finish_flush));", "finish_flush();"),
     ],
     "checkpoint_without_flush": [
-        disable_condition("store/checkpointer.cc", "superblock_.journal_start < flush_position_"),
+        disable_condition("store/persistence/checkpointer.cc", "superblock_.journal_start < flush_position_"),
     ],
     "checkpoint_before_write_back": [
-        Edit("store/journal.cc", "write_back_positions_.insert(batch.position);", ""),
+        Edit("store/persistence/journal.cc", "write_back_positions_.insert(batch.position);", ""),
     ],
     "read_before_write_back": [
-        Edit("store/data_area.cc",
+        Edit("store/persistence/data_area.cc",
              "unwritten_blocks_[slot] = buffer.get_slice(offset, kBlockSize);", ""),
     ],
     "reuse_slot_during_write_back": [
-        Edit("store/data_area.cc", "operations_.finish_operation(operation_id);", ""),
-        Edit("store/data_area.cc",
+        Edit("store/persistence/data_area.cc", "operations_.finish_operation(operation_id);", ""),
+        Edit("store/persistence/data_area.cc",
              "device_.write_volatile_blocks(",
              "operations_.finish_operation(operation_id); device_.write_volatile_blocks("),
     ],
@@ -51,16 +51,16 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
         Edit("store/recovery.cc", "inline_replay_.take_writes();", "{};"),
     ],
     "inline_replay_overwrites_entry": [
-        Edit("store/inline_replay.cc", "blocks_.erase(slot);", ""),
+        Edit("store/persistence/inline_replay.cc", "blocks_.erase(slot);", ""),
     ],
     "inline_replay_overwrites_merge": [
-        Edit("store/inline_replay.cc", "blocks_.erase(merged.version.slot);", "(void)merged;"),
+        Edit("store/persistence/inline_replay.cc", "blocks_.erase(merged.version.slot);", "(void)merged;"),
     ],
     "skip_recovery_flush": [
         Edit("store/recovery.cc", "core_->device.flush_writes(", "core_->device.defer_callback("),
     ],
     "acknowledge_before_durable": [
-        Edit("replication/backup.cc",
+        Edit("replication/consensus/backup.cc",
              "acknowledged_index_ = std::min(match_index_, context_.log.get_durable_index());",
              "acknowledged_index_ = match_index_;"),
     ],
@@ -80,7 +80,7 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
     "no_write_fence": [
         disable_condition("replication/replica.cc",
                           "std::holds_alternative<Mutation>(request.operation)"),
-        Edit("replication/primary.cc",
+        Edit("replication/consensus/primary.cc",
              "attachment != log.get_head().fence.attachment",
              "attachment > log.get_head().fence.attachment"),
     ],
@@ -89,15 +89,15 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
                           "head.fence.attachment > request.attachment"),
     ],
     "read_without_confirmation": [
-        Edit("gateway/group_read.cc",
+        Edit("gateway/group/group_read.cc",
              "(!is_snapshot() && std::ranges::count(sources_, true, &Source::has_confirmed) < 2)",
              "false"),
     ],
     "no_epoch_stamp": [
-        Edit("gateway/group_client.cc", "mutation.snapshot_epoch = *snapshot_clock_;", ""),
+        Edit("gateway/group/group_client.cc", "mutation.snapshot_epoch = *snapshot_clock_;", ""),
     ],
     "reuse_slot_during_read": [
-        Edit("store/data_area.cc",
+        Edit("store/persistence/data_area.cc",
              "pending_frees_.push_back({operations_.get_next_id(),",
              "pending_frees_.push_back({0,"),
     ],
@@ -107,13 +107,13 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
              "snapshots.back().index <= index)"),
     ],
     "vote_with_old_disk": [
-        Edit("replication/restart_check.cc",
+        Edit("replication/consensus/restart_check.cc",
              "floor = compute_vote_floor()",
              "floor = LogPosition{}"),
     ],
     "vote_for_worse_log": [
         disable_condition("replication/replica.cc", "last_position > request.last_position"),
-        Edit("replication/candidate.cc",
+        Edit("replication/consensus/candidate.cc",
              "std::max(reply.last_position, reply.vote_floor)",
              "reply.vote_floor"),
     ],
@@ -121,18 +121,18 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
         disable_condition("replication/read_server.cc", "!gaps.empty()"),
     ],
     "forget_gap": [
-        Edit("replication/replica_log.cc",
+        Edit("replication/member/replica_log.cc",
              "metadata.gaps.insert({get_applied_index() + 1, state.head.position.index + 1});",
              ""),
     ],
     "apply_duplicate_write": [
-        disable_condition("replication/primary.cc",
+        disable_condition("replication/consensus/primary.cc",
                           "mutation.sequence <= log.get_head().last_sequence"),
     ],
     "skip_checksum": [
-        Edit("store/data_area.cc", "compute_checksum(bytes) == versions[block].checksum",
+        Edit("store/persistence/data_area.cc", "compute_checksum(bytes) == versions[block].checksum",
              "!bytes.empty()"),
-        Edit("gateway/group_read.cc",
+        Edit("gateway/group/group_read.cc",
              "reply.checksums == compute_block_checksums(reply.data)",
              "true"),
     ],
@@ -143,22 +143,22 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
              " delete_retired_members(group); } if (health.is_complete()) {"),
     ],
     "clone_reads_uncopied_as_holes": [
-        disable_condition("replication/base_copier.cc",
+        disable_condition("replication/transfer/base_copier.cc",
                           "context.stored.get_oldest_version_index({block, 1}, as_of_index) == 0"),
     ],
     "clone_copies_replaced_versions": [
-        Edit("replication/version_source.cc",
+        Edit("replication/transfer/version_source.cc",
              "get_oldest_version_index(version.blocks, snapshot_index) == version.index",
              "get_oldest_version_index(version.blocks, snapshot_index) >= version.index"),
     ],
     "standby_reads_without_barrier": [
-        Edit("gateway/standby_gate.cc",
+        Edit("gateway/export/standby_gate.cc",
              "waiting_requests_.push_back(std::move(request));",
              "if (!needs_promotion_) { return queue_.submit(std::move(request)); }"
              " waiting_requests_.push_back(std::move(request));"),
     ],
     "renewal_ignores_other_writer": [
-        Edit("gateway/group_client.cc", "if (!is_renewal) {", "if (!is_renewal || true) {"),
+        Edit("gateway/group/group_client.cc", "if (!is_renewal) {", "if (!is_renewal || true) {"),
     ],
     "resize_reuses_old_grant": [
         Edit("manager/state/attachment_state.cc", "start_renewal(state, volume);", ""),
@@ -169,46 +169,46 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
              "snapshot_export.set_size_bytes(assignment.size_bytes());"),
     ],
     "revert_skips_last_writes": [
-        Edit("replication/reverter.cc",
+        Edit("replication/transfer/reverter.cc",
              ".base_index = *snapshot_index,", ".base_index = *snapshot_index + 2,"),
     ],
     "attach_during_revert": [
         disable_condition("manager/state/volume_guards.h", "record.has_revert()"),
     ],
     "join_keeps_separate_clocks": [
-        disable_condition("gateway/export_table.cc",
+        disable_condition("gateway/export/export_table.cc",
                           "entry.snapshot_clock_id != assignment.consistency_group_id()"),
     ],
     "stale_partial_block": [
-        Edit("gateway/group_write.cc", "group_.get_cache().erase_blocks(entry_blocks_);", ""),
+        Edit("gateway/group/group_write.cc", "group_.get_cache().erase_blocks(entry_blocks_);", ""),
     ],
     "coalesced_write_overtakes": [
-        Edit("gateway/group_write.cc", "write.count_earlier_locks(blocks) > member_count",
+        Edit("gateway/group/group_write.cc", "write.count_earlier_locks(blocks) > member_count",
              "member_count < 0"),
     ],
     "prefetch_of_locked_block": [
-        Edit("gateway/group_write.cc", "count_earlier_locks({range_.blocks.get_end() - 1, 1}) == 0",
+        Edit("gateway/group/group_write.cc", "count_earlier_locks({range_.blocks.get_end() - 1, 1}) == 0",
              "range_.blocks.count > 1"),
     ],
     "leak_deleted_slots": [
         Edit("store/reclaimer.cc", "journal_.release_slots(std::move(slots));", ""),
     ],
     "free_slot_before_record_is_durable": [
-        Edit("store/journal.cc",
+        Edit("store/persistence/journal.cc",
              "const Buffer record =",
              "data_area_.free_slots(std::exchange(batch.released_slots, {}));"
              " const Buffer record ="),
     ],
     "fill_skips_corrupt_version": [
-        Edit("replication/version_transfer.cc",
+        Edit("replication/transfer/version_transfer.cc",
              "reply.batch->append_placeholders(reply.corrupt_versions);", ""),
     ],
     "silent_copy_counts_as_lost": [
-        Edit("replication/repair_retrier.cc", "has_asked_all && !may_have_intact_copy_",
+        Edit("replication/transfer/repair_retrier.cc", "has_asked_all && !may_have_intact_copy_",
              "has_asked_all"),
     ],
     "revert_zeroes_lost_block": [
-        Edit("replication/reverter.cc", "mutation.uncorrectable_mask |= uint32_t{1} << offset;",
+        Edit("replication/transfer/reverter.cc", "mutation.uncorrectable_mask |= uint32_t{1} << offset;",
              ""),
     ],
 }
@@ -216,17 +216,17 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
 # Bugs whose interleaving the simulator rarely reaches, with the unit test that must fail instead.
 UNIT_TESTS: dict[str, UnitTest] = {
     "silent_copy_counts_as_lost": UnitTest(
-        "sim_test", "LostBlockTest.ReadWaitsForTheSilentCopyWhichThenRepairsEveryMember"),
+        "sim_scenarios_test", "LostBlockTest.ReadWaitsForTheSilentCopyWhichThenRepairsEveryMember"),
     "revert_zeroes_lost_block": UnitTest(
-        "sim_test", "LostBlockTest.RevertWaitsForTheSilentCopyAndThenRestoresTheLoss"),
+        "sim_scenarios_test", "LostBlockTest.RevertWaitsForTheSilentCopyAndThenRestoresTheLoss"),
     "coalesced_write_overtakes": UnitTest(
         "gateway_test", "WriteTest.QueuedRunsOfWritesTakeEffectInOrder"),
     "join_keeps_separate_clocks": UnitTest(
         "gateway_test", "AttachmentTest.MergesAndSplitsSnapshotClocksWithoutClosingHandles"),
     "renewal_ignores_other_writer": UnitTest(
-        "sim_test", "VolumeScenarioTest.AbortAfterAnUnreportedPromotionEndsTheSourcesClients"),
+        "sim_scenarios_test", "VolumeScenarioTest.AbortAfterAnUnreportedPromotionEndsTheSourcesClients"),
     "changes_ignore_gaps": UnitTest(
-        "sim_test", "BackupTest.MemberWithAGapDoesNotAnswerAChangeQuery"),
+        "sim_scenarios_test", "BackupTest.MemberWithAGapDoesNotAnswerAChangeQuery"),
     "skip_shared_flush": UnitTest(
         "store_test", "RecoveryTest.ScatteredBatchIsDurableAfterOneFlush"),
     "checkpoint_before_write_back": UnitTest(

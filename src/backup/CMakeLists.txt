@@ -1,1 +1,1 @@
-add_component(backup DEPENDS steadydisk_admin steadydisk_gateway steadydisk_tls)
+add_component(backup DEPENDS steadydisk_admin steadydisk_gateway_export steadydisk_tls)

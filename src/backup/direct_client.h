@@ -8,7 +8,7 @@
 #include <string>
 
 #include "admin/admin_client.h"
-#include "gateway/export_table.h"
+#include "gateway/export/export_table.h"
 
 namespace steadydisk::backup {
 

@@ -1,3 +1,4 @@
-add_component(gateway DEPENDS steadydisk_access steadydisk_client steadydisk_sched steadydisk_volume
-              TEST_DEPENDS steadydisk_simio)
-add_protobuf_sources(gateway gateway_state.proto)
+add_subdirectory(metrics)
+add_subdirectory(group)
+add_subdirectory(export)
+add_component(gateway DEPENDS steadydisk_gateway_export TEST_DEPENDS steadydisk_simio)

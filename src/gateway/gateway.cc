@@ -8,7 +8,7 @@
 #include "access/tickets.h"
 #include "base/rare_path.h"
 #include "control/manager_link.h"
-#include "gateway/export_table.h"
+#include "gateway/export/export_table.h"
 
 namespace steadydisk {
 namespace {

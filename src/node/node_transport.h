@@ -9,7 +9,7 @@
 #include "access/node_policy.h"
 #include "io/throttled_warning.h"
 #include "node/node_identity.h"
-#include "replication/node_context.h"
+#include "replication/member/node_context.h"
 #include "wire/dialer.h"
 
 namespace steadydisk {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "control/admin.pb.h"
-#include "replication/node_context.h"
+#include "replication/member/node_context.h"
 
 namespace steadydisk {
 

@@ -1,1 +1,5 @@
-add_component(replication DEPENDS steadydisk_store steadydisk_wire TEST_DEPENDS steadydisk_simio)
+add_subdirectory(member)
+add_subdirectory(consensus)
+add_subdirectory(transfer)
+add_component(replication DEPENDS steadydisk_replication_consensus steadydisk_replication_transfer
+                          TEST_DEPENDS steadydisk_simio)

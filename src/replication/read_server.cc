@@ -1,8 +1,8 @@
 #include "replication/read_server.h"
 
 #include "base/rare_path.h"
-#include "replication/base_copier.h"
 #include "replication/change_query.h"
+#include "replication/transfer/base_copier.h"
 
 namespace steadydisk {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <vector>
 
-#include "replication/block_repairer.h"
-#include "replication/member_context.h"
+#include "replication/member/member_context.h"
 #include "replication/salvage_server.h"
+#include "replication/transfer/block_repairer.h"
 
 namespace steadydisk {
 

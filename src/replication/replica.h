@@ -3,18 +3,18 @@
 #include <optional>
 #include <vector>
 
-#include "replication/backup.h"
-#include "replication/base_copier.h"
-#include "replication/block_repairer.h"
-#include "replication/candidate.h"
-#include "replication/gap_filler.h"
-#include "replication/member_context.h"
-#include "replication/primary.h"
+#include "replication/consensus/backup.h"
+#include "replication/consensus/candidate.h"
+#include "replication/consensus/primary.h"
+#include "replication/consensus/restart_check.h"
+#include "replication/member/member_context.h"
 #include "replication/read_server.h"
-#include "replication/repair_retrier.h"
-#include "replication/restart_check.h"
-#include "replication/reverter.h"
-#include "replication/version_source.h"
+#include "replication/transfer/base_copier.h"
+#include "replication/transfer/block_repairer.h"
+#include "replication/transfer/gap_filler.h"
+#include "replication/transfer/repair_retrier.h"
+#include "replication/transfer/reverter.h"
+#include "replication/transfer/version_source.h"
 
 namespace steadydisk {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "replication/member_context.h"
+#include "replication/member/member_context.h"
 
 namespace steadydisk {
 

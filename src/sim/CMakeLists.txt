@@ -1,6 +1,8 @@
-add_component(sim DEPENDS steadydisk_simio steadydisk_node steadydisk_gateway steadydisk_manager
-                          steadydisk_admin
-              TEST_DEPENDS steadydisk_backup)
+add_subdirectory(history)
+add_subdirectory(cluster)
+add_subdirectory(workload)
+add_subdirectory(scenarios)
+add_component(sim DEPENDS steadydisk_sim_workload)
 
 add_executable(steadydisk_simulator main.cc)
 target_link_libraries(steadydisk_simulator PRIVATE steadydisk_sim)

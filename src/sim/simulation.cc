@@ -1,16 +1,16 @@
 #include "sim/simulation.h"
 
-#include "sim/atomicity_checker.h"
-#include "sim/change_checker.h"
-#include "sim/fault_injector.h"
-#include "sim/fencing_checker.h"
-#include "sim/integrity_checker.h"
-#include "sim/linearizability_checker.h"
-#include "sim/redundancy_checker.h"
-#include "sim/replica_checker.h"
-#include "sim/simulation_log.h"
-#include "sim/snapshot_checker.h"
-#include "sim/standby_checker.h"
+#include "sim/cluster/redundancy_checker.h"
+#include "sim/cluster/replica_checker.h"
+#include "sim/cluster/simulation_log.h"
+#include "sim/history/atomicity_checker.h"
+#include "sim/history/change_checker.h"
+#include "sim/history/fencing_checker.h"
+#include "sim/history/integrity_checker.h"
+#include "sim/history/linearizability_checker.h"
+#include "sim/history/snapshot_checker.h"
+#include "sim/history/standby_checker.h"
+#include "sim/workload/fault_injector.h"
 
 namespace steadydisk::sim {
 namespace {

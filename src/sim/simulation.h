@@ -4,7 +4,7 @@
 
 #include <cstdint>
 
-#include "sim/violation.h"
+#include "sim/history/violation.h"
 
 namespace steadydisk::sim {
 

@@ -1,2 +1,3 @@
-add_component(store DEPENDS steadydisk_group steadydisk_io steadydisk_sched
-              TEST_DEPENDS steadydisk_simio)
+add_subdirectory(versions)
+add_subdirectory(persistence)
+add_component(store DEPENDS steadydisk_store_persistence TEST_DEPENDS steadydisk_simio)

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "store/change_scan.h"
 #include "store/store_core.h"
+#include "store/versions/change_scan.h"
 
 namespace steadydisk {
 

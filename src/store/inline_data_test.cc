@@ -1,4 +1,4 @@
-#include "store/inline_policy.h"
+#include "store/persistence/inline_policy.h"
 #include "store/store_fixture.h"
 
 namespace steadydisk {

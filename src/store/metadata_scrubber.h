@@ -1,7 +1,7 @@
 #pragma once
 
-#include "store/checkpoint_format.h"
-#include "store/journal.h"
+#include "store/persistence/checkpoint_format.h"
+#include "store/persistence/journal.h"
 
 namespace steadydisk {
 

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "store/journal.h"
+#include "store/persistence/journal.h"
 
 namespace steadydisk {
 

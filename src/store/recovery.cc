@@ -5,10 +5,10 @@
 
 #include "base/check.h"
 #include "base/rare_path.h"
-#include "store/checkpoint_replay.h"
 #include "store/device_block_store.h"
-#include "store/inline_replay.h"
-#include "store/superblock_loader.h"
+#include "store/persistence/checkpoint_replay.h"
+#include "store/persistence/inline_replay.h"
+#include "store/persistence/superblock_loader.h"
 
 namespace steadydisk {
 namespace {

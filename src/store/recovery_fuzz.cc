@@ -1,7 +1,7 @@
 #include <spdlog/spdlog.h>
 
-#include "store/checkpoint_format.h"
-#include "store/journal_format.h"
+#include "store/persistence/checkpoint_format.h"
+#include "store/persistence/journal_format.h"
 #include "store/store_test_harness.h"
 
 namespace steadydisk {

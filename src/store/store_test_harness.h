@@ -8,7 +8,7 @@
 #include "sched/paced_scheduler.h"
 #include "simio/simulated_disk.h"
 #include "store/block_store.h"
-#include "store/superblock.h"
+#include "store/persistence/superblock.h"
 
 namespace steadydisk {
 

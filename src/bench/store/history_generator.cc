@@ -3,7 +3,7 @@
 #include <numeric>
 
 #include "bench/store/store_host.h"
-#include "store/checkpoint_format.h"
+#include "store/persistence/checkpoint_format.h"
 
 namespace steadydisk::store_bench {
 namespace {

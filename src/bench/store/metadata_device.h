@@ -3,7 +3,7 @@
 #include <filesystem>
 
 #include "posix/descriptor.h"
-#include "store/superblock.h"
+#include "store/persistence/superblock.h"
 #include "uring/uring_event_loop.h"
 
 namespace steadydisk::store_bench {

@@ -1,0 +1,104 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "client/commit_stream.h"
+#include "gateway/group/gateway_context.h"
+#include "gateway/group/partial_block_cache.h"
+#include "gateway/group/range_lock.h"
+
+namespace steadydisk {
+
+class OriginGroup;
+
+// One export's state in one group: its watermark, sequence numbers, locks and known members.
+class GroupClient final : private CommitStream::Observer {
+ public:
+  // No method may destroy the GroupClient.
+  class Owner {
+   public:
+    virtual void handle_fence_commit() = 0;
+    virtual void handle_newer_attachment(AttachmentEpoch attachment) = 0;
+
+   protected:
+    ~Owner() = default;
+  };
+
+  // `snapshot_clock` is the consistency group's Lamport clock. Commits and reads raise it.
+  GroupClient(GatewayContext& context, Owner& owner, SnapshotEpoch& snapshot_clock,
+              GroupId group_id, std::vector<Member> placement);
+
+  GatewayContext& get_context() { return context_; }
+  CommitStream& get_stream() { return stream_; }
+  RangeLock::Table& get_lock_table() { return lock_table_; }
+  PartialBlockCache& get_cache() { return cache_; }
+  void set_placement(std::vector<Member> placement);
+
+  void set_snapshot_clock(SnapshotEpoch& snapshot_clock) { snapshot_clock_ = &snapshot_clock; }
+  // Null unless the volume is a clone whose copy is unfinished.
+  const std::shared_ptr<OriginGroup>& get_origin() const { return origin_; }
+  void set_origin(std::shared_ptr<OriginGroup> origin) { origin_ = std::move(origin); }
+
+  // No mutation may be pending. It replaces an unfinished fence. A renewal is refused if the group
+  // has had another attachment since this client's last fence.
+  void commit_fence(const Fence& fence, bool is_renewal);
+  // True if `attachment` is newer than this client's, and than its unfinished fence.
+  bool is_superseded_by(AttachmentEpoch attachment) const;
+  // Raises the watermark to the group's commit position, and reports the group's attachment.
+  void commit_barrier(Callback<AttachmentEpoch> on_done);
+  // Assigns the sequence number and the snapshot epoch. The only error is kNoSpace.
+  void commit_mutation(Mutation mutation, Callback<Result<>> on_done);
+  // Makes sure that the group has a primary, and learns its committed membership.
+  void request_barrier();
+  // True if the client has written under its fence, and has no pending operation.
+  bool is_idle_writer() const { return last_sequence_ != 0 && pending_operations_.empty(); }
+  // Drops the pending operations without calling back.
+  void cancel_operations();
+
+  // Up to three members to read from, best first. For a volume they are the committed voters.
+  absl::InlinedVector<Member, kReplicaCount> rank_read_members(bool is_snapshot);
+  // Ranks the member last for `duration`.
+  void avoid_member(MemberId member_id, Duration duration);
+  void record_read(const ReadReply& reply);
+  void record_missing_watermark(MemberId member_id);
+  // True from a kWatermarkMissing until the next successful read or commit.
+  bool is_watermark_missing() const { return is_watermark_missing_; }
+
+ private:
+  struct PendingOperation {
+    Callback<Result<>> on_done;  // Null for a barrier.
+    bool is_emptied = false;
+    Callback<AttachmentEpoch> on_barrier;
+  };
+  struct AvoidedMember {
+    MemberId member_id;
+    Instant end_time;
+  };
+
+  void handle_commit(const CommitReply& reply, size_t operation_count) override;
+  void handle_fenced(AttachmentEpoch attachment) override;
+  void handle_retry(const Rejection* rejection) override;
+  void handle_no_space(size_t index) override;
+  void handle_takeover_request() override;
+  void handle_handoff() override;
+
+  GatewayContext& context_;
+  Owner& owner_;
+  SnapshotEpoch* snapshot_clock_;
+  std::shared_ptr<OriginGroup> origin_;
+  AttachmentEpoch fence_attachment_;  // Of the last commit_fence().
+  CommitStream stream_;
+  std::deque<PendingOperation> pending_operations_;  // Parallel to the stream's queue.
+  uint64_t last_sequence_ = 0;
+  RangeLock::Table lock_table_;
+  PartialBlockCache cache_;
+  std::vector<AvoidedMember> avoided_members_;
+  bool is_watermark_missing_ = false;
+  EarlyTakeover::Registration registration_{context_.early_takeover, *this};
+};
+
+}  // namespace steadydisk

@@ -1,0 +1,360 @@
+#include "gateway/group/group_read.h"
+
+#include <algorithm>
+
+#include "base/rare_path.h"
+#include "client/backoff.h"
+#include "gateway/group/origin_read.h"
+
+namespace steadydisk {
+namespace {
+
+using Kind = ReadRequest::Kind;
+using Reason = Rejection::Reason;
+
+constexpr Duration kInitialRoundTimeout = 100ms;
+constexpr Duration kMaxRoundTimeout = 4s;
+constexpr Duration kInitialRetryDelay = 200us;
+constexpr Duration kMaxRetryDelay = 50ms;
+// Longer than a commit or a membership change takes while the group has a primary.
+constexpr Duration kBarrierDelay = 5ms;
+// Members repair each other, so different damaged blocks on all three are temporary.
+constexpr Duration kRepairTimeout = 3s;
+constexpr Duration kLaggingMemberAvoidance = 5ms;
+constexpr Duration kUnusableMemberAvoidance = 200ms;
+constexpr Duration kInitialOriginTimeout = 250ms;
+constexpr Duration kMaxOriginTimeout = 4 * kRepairTimeout;
+
+}  // namespace
+
+GroupRead::Source::Source(GroupRead& owner) : read(owner), exchange(owner.pool_, *this) {}
+
+void GroupRead::Source::handle_reply(uint16_t tag, Message&& message) {
+  const bool is_confirm = tag == static_cast<uint16_t>(Kind::kConfirm);
+  (is_confirm ? confirm : data) = Progress::kEnded;
+  if (!is_pending()) {
+    exchange.close();
+  }
+  if (auto* reply = std::get_if<ReadReply>(&message)) {
+    read.handle_read_reply(*this, is_confirm, std::move(*reply));
+  } else if (const auto* rejection = std::get_if<Rejection>(&message)) {
+    read.handle_rejection(*this, *rejection);
+  }
+}
+
+void GroupRead::Source::handle_suspicion(bool is_connection_lost) {
+  is_suspect = true;
+  if (is_connection_lost) {
+    data = confirm = Progress::kEnded;
+    exchange.close();
+  }
+  read.advance_round();
+}
+
+GroupRead::GroupRead(GroupClient& group, Kind kind, BlockRange blocks, SnapshotEpoch snapshot_epoch,
+                     Callback<Result<ReadReply>> on_done, Options options)
+    : group_(group),
+      pool_(group.get_context().pool),
+      kind_(kind),
+      blocks_(blocks),
+      snapshot_epoch_(snapshot_epoch),
+      options_(options),
+      on_done_(std::move(on_done)),
+      watermark_(group.get_stream().get_watermark()),
+      start_time_(pool_.get_time()),
+      deadline_(pool_.get_deadlines(), [this] { handle_deadline(); }),
+      sources_{Source(*this), Source(*this), Source(*this)} {
+  start_round();
+}
+
+GroupRead::~GroupRead() = default;
+
+HedgeDelay& GroupRead::get_hedge_delay() const {
+  if (options_.is_background) {
+    return group_.get_context().background_read_hedge;
+  }
+  const bool is_large = kind_ == Kind::kData && blocks_.count * kBlockSize > kMaxSmallRequestBytes;
+  return is_large ? group_.get_context().large_read_hedge : group_.get_context().small_read_hedge;
+}
+
+void GroupRead::start_round() {
+  const auto members = group_.rank_read_members(is_snapshot());
+  for (size_t index = 0; index < sources_.size(); ++index) {
+    Source& source = sources_[index];
+    source.exchange.close();
+    source.member = index < members.size() ? members[index] : Member{};
+    source.is_suspect =
+        source.member.id == 0 || pool_.poll_health(source.member.node_id).is_suspect;
+    source.data = source.confirm = source.is_suspect ? Progress::kEnded : Progress::kUnsent;
+    source.has_confirmed = source.is_corrupt = false;
+  }
+  membership_version_ = group_.get_stream().get_locator().get_membership().get_version();
+  round_start_time_ = pool_.get_time();
+  data_reply_.reset();
+  needs_barrier_ = false;
+  phase_ = Phase::kHedging;
+  deadline_.start(get_hedge_delay().get_delay());
+  send_missing_requests();
+}
+
+// Replies to the round still count until the next one starts.
+void GroupRead::end_round() {
+  const Instant now = pool_.get_time();
+  if (!std::ranges::all_of(sources_, &Source::is_corrupt)) {
+    corruption_start_time_.reset();
+  } else if (!corruption_start_time_) {
+    corruption_start_time_ = now;
+  }
+  needs_barrier_ |= std::ranges::count(sources_, true, &Source::has_confirmed) < 2;
+  if (needs_barrier_ && now - start_time_ >= kBarrierDelay) {
+    group_.request_barrier();
+  }
+  phase_ = Phase::kBackingOff;
+  // Under overload, rounds at a fixed rate would alone keep the members busy with refusing them.
+  const Duration hedge_delay = options_.is_background ? 0ns : get_hedge_delay().get_delay();
+  deadline_.start(compute_backoff(std::max(kInitialRetryDelay, hedge_delay / 4), round_count_++,
+                                  std::clamp(16 * hedge_delay, kMaxRetryDelay, kMaxRoundTimeout)));
+}
+
+// Keeps one request for data, and enough for two confirmations, pending at members that are not
+// suspect. Ends the round if that is impossible.
+void GroupRead::send_missing_requests() {
+  const auto is_fetching = [](const Source& source) {
+    return source.data == Progress::kPending && !source.is_suspect;
+  };
+  const auto has_enough_voters = [&] {
+    return is_snapshot() || std::ranges::count_if(sources_, [](const Source& source) {
+                              return source.has_confirmed ||
+                                     (source.is_pending() && !source.is_suspect);
+                            }) >= 2;
+  };
+  const bool can_get_data =
+      data_reply_ || std::ranges::any_of(sources_, is_fetching) || request_data_from_next_source();
+  for (Source& source : sources_) {
+    if (source.confirm == Progress::kUnsent && !has_enough_voters()) {
+      send_request(source, Kind::kConfirm);
+    }
+  }
+  if (!can_get_data || !has_enough_voters()) {
+    end_round();
+  }
+}
+
+void GroupRead::send_request(Source& source, Kind kind) {
+  if (!source.exchange.is_open()) {
+    source.exchange.open(source.member.node_id);
+  }
+  // A reply with data is a confirmation too.
+  if (source.confirm == Progress::kUnsent) {
+    source.confirm = Progress::kEnded;
+  }
+  (kind == Kind::kConfirm ? source.confirm : source.data) = Progress::kPending;
+  const CommitStream& stream = group_.get_stream();
+  if (!source.exchange.send(ReadRequest{
+          .header = {stream.get_group_id(), source.member.id,
+                     source.exchange.make_request_id(static_cast<uint16_t>(kind)), watermark_},
+          .kind = kind,
+          .blocks = blocks_,
+          .snapshot_epoch = snapshot_epoch_,
+          .attachment = stream.get_attachment(),
+          .membership_version = membership_version_,
+          .is_background = options_.is_background,
+          .base_epoch = options_.base_epoch})) {
+    source.data = source.confirm = Progress::kEnded;
+    source.exchange.close();
+  }
+}
+
+bool GroupRead::request_data_from_next_source() {
+  for (Source& source : sources_) {
+    if (source.data == Progress::kUnsent && !source.is_suspect) {
+      send_request(source, kind_);
+      if (source.data == Progress::kPending) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+void GroupRead::hedge_requests() {
+  bool has_sent = !data_reply_ && request_data_from_next_source();
+  const bool is_confirmation_late = std::ranges::any_of(
+      sources_, [](const Source& source) { return source.confirm == Progress::kPending; });
+  for (Source& source : sources_) {
+    // The last member is also asked if the first has stopped, and then confirms in its stead.
+    if (source.confirm == Progress::kUnsent && !is_snapshot() &&
+        (is_confirmation_late || has_sent || data_reply_)) {
+      send_request(source, Kind::kConfirm);
+      has_sent = true;
+    }
+  }
+  if (has_sent) {
+    if (!std::exchange(is_hedged_, true)) {
+      group_.get_context().metrics.count_hedged_read();
+    }
+    deadline_.start(2 * get_hedge_delay().get_delay());
+  } else {
+    phase_ = Phase::kAwaitingReplies;
+    // A new round discards the replies that are on their way, which would add to an overload.
+    const Duration timeout = std::max(kInitialRoundTimeout, 4 * get_hedge_delay().get_delay());
+    deadline_.start(compute_backoff(timeout, round_count_, kMaxRoundTimeout));
+  }
+}
+
+void GroupRead::handle_deadline() {
+  if (phase_ == Phase::kHedging) {
+    hedge_requests();
+  } else if (phase_ == Phase::kAwaitingReplies) {
+    count_rare_path<"gateway.read_timeout">();
+    needs_barrier_ = true;
+    end_round();
+  } else if (corruption_start_time_ &&
+             pool_.get_time() - *corruption_start_time_ >= kRepairTimeout && round_count_ > 8) {
+    count_rare_path<"gateway.all_copies_corrupt">();
+    on_done_(make_error(ErrorCode::kCorruption,
+                        "every copy of first_block={} block_count={} in group_id={} is corrupt",
+                        blocks_.first, blocks_.count, group_.get_stream().get_group_id()));
+  } else {
+    start_round();
+  }
+}
+
+void GroupRead::handle_read_reply(Source& source, bool is_confirm, ReadReply&& reply) {
+  source.has_confirmed = true;
+  if (is_confirm) {
+    if (!is_hedged_ && !data_reply_ && phase_ == Phase::kHedging &&
+        is_data_source_stalled(source)) {
+      hedge_requests();
+    }
+  } else if (!is_reply_valid(reply)) {
+    count_rare_path<"gateway.invalid_read_reply">();
+    source.is_corrupt = true;
+  } else if (!reply.uncopied_blocks.empty() && !group_.get_origin()) {
+    count_rare_path<"gateway.member_missed_end_of_copy">();
+    group_.avoid_member(source.member.id, kUnusableMemberAvoidance);
+  } else if (!data_reply_) {
+    data_member_id_ = source.member.id;
+    data_reply_ = std::move(reply);
+  }
+  advance_round();
+}
+
+void GroupRead::handle_rejection(Source& source, const Rejection& rejection) {
+  CommitStream& stream = group_.get_stream();
+  stream.get_locator().adopt_membership(rejection.membership);
+  if (rejection.reason == Reason::kFenced && !is_snapshot() &&
+      group_.is_superseded_by(rejection.attachment)) {
+    on_done_(make_error(ErrorCode::kFenced, "group_id={} has grant={} restart_count={}",
+                        stream.get_group_id(), rejection.attachment.grant,
+                        rejection.attachment.restart_count));
+    return;
+  }
+  if (rejection.reason == Reason::kNoSnapshot && (is_snapshot() || options_.base_epoch != 0)) {
+    on_done_(make_error(ErrorCode::kNotFound,
+                        "a snapshot has been deleted (group_id={} snapshot_epoch={} base_epoch={})",
+                        stream.get_group_id(), snapshot_epoch_, options_.base_epoch));
+    return;
+  }
+  if (stream.get_locator().get_membership().get_version() != membership_version_) {
+    count_rare_path<"gateway.read_membership_changed">();
+    start_round();
+    return;
+  }
+  if (source.data == Progress::kUnsent && rejection.reason != Reason::kBehind) {
+    source.data = Progress::kEnded;
+  }
+  switch (rejection.reason) {
+    case Reason::kCorrupt:
+      source.has_confirmed = source.is_corrupt = true;
+      break;
+    case Reason::kIncomplete:
+      source.has_confirmed = true;
+      group_.avoid_member(source.member.id, kUnusableMemberAvoidance);
+      break;
+    case Reason::kBehind:
+      source.has_confirmed = true;
+      [[fallthrough]];
+    case Reason::kStaleMembership:
+    case Reason::kBusy:
+      needs_barrier_ |= rejection.reason != Reason::kBusy;
+      group_.avoid_member(source.member.id, kLaggingMemberAvoidance);
+      break;
+    case Reason::kWatermarkMissing:
+      group_.record_missing_watermark(source.member.id);
+      [[fallthrough]];
+    default:
+      group_.avoid_member(source.member.id, kUnusableMemberAvoidance);
+  }
+  advance_round();
+}
+
+bool GroupRead::is_reply_valid(const ReadReply& reply) const {
+  if (!reply.uncopied_blocks.is_valid()) {
+    return false;
+  }
+  if (kind_ == Kind::kAllocation) {
+    return reply.kind == kind_ && reply.allocated_blocks.is_valid();
+  }
+  if (kind_ != Kind::kData) {
+    return reply.kind == kind_ && reply.changes && reply.changes->is_valid(blocks_);
+  }
+  return reply.kind == kind_ &&
+         (reply.data.empty() || reply.data.size() == size_t{blocks_.count} * kBlockSize) &&
+         reply.checksums == compute_block_checksums(reply.data);
+}
+
+// The first source's replies to other reads may have reported a stall since this read was sent.
+bool GroupRead::is_data_source_stalled(const Source& alternative) const {
+  return pool_.poll_health(sources_[0].member.node_id).device_delay >
+         pool_.poll_health(alternative.member.node_id).device_delay + get_hedge_delay().get_delay();
+}
+
+void GroupRead::advance_round() {
+  if (!data_reply_ ||
+      (!is_snapshot() && std::ranges::count(sources_, true, &Source::has_confirmed) < 2)) {
+    if (phase_ != Phase::kBackingOff) {
+      send_missing_requests();
+    }
+    return;
+  }
+  if (!is_snapshot()) {
+    group_.record_read(*data_reply_);
+  }
+  // Later rounds count too, because under overload no first round may succeed.
+  get_hedge_delay().record_latency(pool_.get_time() - round_start_time_);
+  if (kind_ == Kind::kData && data_reply_->data.empty()) {
+    data_reply_->data = group_.get_context().get_zeroes(size_t{blocks_.count} * kBlockSize);
+  }
+  if (!data_reply_->uncopied_blocks.empty()) {
+    read_origin();
+    return;
+  }
+  on_done_(std::move(*data_reply_));
+}
+
+void GroupRead::read_origin() {
+  for (Source& source : sources_) {
+    source.exchange.close();
+  }
+  if (!group_.get_origin()) {
+    end_round();  // The copy has ended since the reply arrived.
+    return;
+  }
+  deadline_.cancel();
+  origin_read_ = std::make_unique<OriginRead>(
+      group_.get_origin(), blocks_, *std::exchange(data_reply_, std::nullopt), options_,
+      compute_backoff(kInitialOriginTimeout, round_count_, kMaxOriginTimeout),
+      [this](Result<ReadReply> reply) {
+        if (reply || reply.error().code == ErrorCode::kCorruption) {
+          on_done_(std::move(reply));
+          return;
+        }
+        // Destroying the read destroys this closure.
+        const std::unique_ptr<OriginRead> read = std::move(origin_read_);
+        group_.avoid_member(data_member_id_, kUnusableMemberAvoidance);
+        end_round();
+      });
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "gateway/group/group_client.h"
+
+namespace steadydisk {
+
+class OriginRead;
+
+// Reads the data, the allocation or the changes of a group's blocks, with hedging and unlimited
+// retries. It proceeds in rounds. A round names one committed membership, and only its own replies
+// count.
+class GroupRead {
+ public:
+  struct Options {
+    bool is_background;        // It may wait in a node's scheduler, so it is hedged much later.
+    SnapshotEpoch base_epoch;  // For ReadRequest::Kind::kChanges.
+  };
+
+  // `snapshot_epoch` is zero for the volume itself. A successful kData reply has verified data for
+  // every block. Errors are kFenced, kNotFound and kCorruption. `on_done` never runs inside the
+  // constructor, and must destroy the read.
+  GroupRead(GroupClient& group, ReadRequest::Kind kind, BlockRange blocks,
+            SnapshotEpoch snapshot_epoch, Callback<Result<ReadReply>> on_done,
+            Options options = {});
+  ~GroupRead();
+
+ private:
+  enum class Progress : uint8_t { kUnsent, kPending, kEnded };
+
+  // The round's requests to one member.
+  struct Source final : Exchange::Observer {
+    explicit Source(GroupRead& owner);
+    void handle_reply(uint16_t tag, Message&& message) override;
+    void handle_suspicion(bool is_connection_lost) override;
+    bool is_pending() const { return data == Progress::kPending || confirm == Progress::kPending; }
+
+    GroupRead& read;
+    Exchange exchange;
+    Member member;
+    Progress data = Progress::kEnded;
+    Progress confirm = Progress::kEnded;
+    bool is_suspect = false;
+    bool has_confirmed = false;
+    bool is_corrupt = false;
+  };
+
+  bool is_snapshot() const { return snapshot_epoch_ != 0; }
+  HedgeDelay& get_hedge_delay() const;
+  void start_round();
+  void end_round();
+  void send_missing_requests();
+  void send_request(Source& source, ReadRequest::Kind kind);
+  bool request_data_from_next_source();
+  void hedge_requests();
+  void handle_deadline();
+  void handle_read_reply(Source& source, bool is_confirm, ReadReply&& reply);
+  void handle_rejection(Source& source, const Rejection& rejection);
+  bool is_reply_valid(const ReadReply& reply) const;
+  bool is_data_source_stalled(const Source& alternative) const;
+  void advance_round();
+  void read_origin();
+
+  GroupClient& group_;
+  NodePool& pool_;
+  ReadRequest::Kind kind_;
+  BlockRange blocks_;
+  SnapshotEpoch snapshot_epoch_;
+  Options options_;
+  Callback<Result<ReadReply>> on_done_;
+  // Fixed at the start, so that a member that trails a stream of writes can still answer.
+  LogPosition watermark_;
+  Instant start_time_;
+  Instant round_start_time_;
+  Deadline deadline_;
+  uint32_t round_count_ = 0;
+  std::optional<Instant> corruption_start_time_;
+
+  enum class Phase : uint8_t { kHedging, kAwaitingReplies, kBackingOff };
+  Phase phase_ = Phase::kHedging;
+  uint64_t membership_version_ = 0;
+  std::array<Source, kReplicaCount> sources_;
+  std::optional<ReadReply> data_reply_;
+  MemberId data_member_id_ = 0;
+  std::unique_ptr<OriginRead> origin_read_;
+  bool is_hedged_ = false;
+  bool needs_barrier_ = false;
+};
+
+}  // namespace steadydisk

@@ -1,0 +1,55 @@
+#include "gateway/metrics/write_trace.h"
+
+#include <gtest/gtest.h>
+
+namespace steadydisk {
+namespace {
+
+constexpr Instant kStart{1s};
+
+// A write that is sent after 1 ms, and answered by node 1 after 21 ms.
+WriteTrace make_trace(CommitTiming timing) {
+  return {.admission_time = kStart,
+          .lock_time = kStart + 1ms,
+          .merge_time = kStart + 1ms,
+          .sequence_time = kStart + 1ms,
+          .commit_time = kStart + 21ms,
+          .primary_node_id = 1,
+          .commit = {.attempt_time = kStart, .timing = timing}};
+}
+
+TEST(WriteTraceTest, StagesSumToTheLatencyEvenIfTheReplyDescribesALongerWait) {
+  for (const uint32_t commit_us : {500U, 19'000U, 90'000U}) {
+    const WriteStages stages(
+        kStart, make_trace({.election_us = 3'000, .commit_us = commit_us, .device_us = 25'000}));
+    EXPECT_EQ(stages.queue + stages.retry + stages.election + stages.device + stages.replication +
+                  stages.network,
+              21ms);
+    EXPECT_GE(std::min({stages.election, stages.replication, stages.network}), 0ns);
+  }
+}
+
+TEST(WriteTraceTest, DeviceCauseNamesTheNodeThatCompletedTheQuorum) {
+  const LatencyCause cause = find_latency_cause(
+      kStart, make_trace({.commit_us = 19'000, .last_node_id = 3, .device_us = 18'000}), 2ms);
+  EXPECT_EQ(cause.name, "device");
+  EXPECT_EQ(cause.node_id, 3);
+  EXPECT_EQ(cause.duration, 18ms);
+}
+
+TEST(WriteTraceTest, StallTakesPrecedenceOverTheStageThatItLengthens) {
+  EXPECT_EQ(find_latency_cause(kStart, make_trace({.commit_us = 500}), 0ms).name, "network");
+  EXPECT_EQ(find_latency_cause(kStart, make_trace({.commit_us = 500}), 18ms).name, "gateway_stall");
+  EXPECT_EQ(find_latency_cause(kStart, make_trace({.stall_us = 18'000}), 0ms).name,
+            "primary_stall");
+}
+
+TEST(WriteTraceTest, RetryIsNamedAfterItsFirstFailure) {
+  WriteTrace trace = make_trace({.commit_us = 500});
+  trace.commit.attempt_time = kStart + 20ms;
+  trace.commit.retry_cause = RetryCause::kBackpressure;
+  EXPECT_EQ(find_latency_cause(kStart, trace, 0ms).name, "backpressure");
+}
+
+}  // namespace
+}  // namespace steadydisk

@@ -1,0 +1,1 @@
+add_component(replication_consensus DEPENDS steadydisk_replication_member)

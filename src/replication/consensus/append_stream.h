@@ -1,0 +1,67 @@
+#pragma once
+
+#include <optional>
+
+#include "replication/member/member_context.h"
+
+namespace steadydisk {
+
+// The primary's view of one other voter. It pipelines entries, and never makes the primary wait:
+// a backup that refuses or stays silent is paused and probed until it answers.
+class AppendStream {
+ public:
+  // Assumes that the backup holds the entries below `next_index`, until it says otherwise.
+  AppendStream(MemberContext& context, Term term, Member backup, LogIndex next_index);
+
+  const Member& get_backup() const { return backup_; }
+  // The backup durably holds the log through this index.
+  LogIndex get_match_index() const { return match_index_; }
+  // True once the backup has left entries unacknowledged for a second.
+  bool is_lagging() const { return is_lagging_; }
+
+  void set_release_index(LogIndex index) { release_index_ = index; }
+  // Sends what the window and the connection allow.
+  void send_entries();
+  void announce_commit();
+  void handle_reply(const AppendReply& reply);
+  // Forgets the backup's acknowledgements, which it may have lost in a restart. Does nothing if the
+  // restart probe's `nonce` is a repetition.
+  void reset_after_restart(uint64_t nonce);
+
+  // False once the backup knows everything.
+  bool needs_tick() const { return awaits_reply() || announced_release_index_ < release_index_; }
+  // The first instant after `time` at which this stream ticks.
+  Instant get_tick_time_after(Instant time) const;
+  // Retries and announces.
+  void handle_tick();
+
+ private:
+  bool awaits_reply() const;
+  AppendRequest make_request();
+  void send_message(const Message& message);
+  void send_probe();
+  void rewind_to(LogIndex index);
+  void record_progress();
+
+  MemberContext* context_;
+  Term term_;
+  Member backup_;
+  uint32_t stream_id_ = 0;
+  std::optional<uint64_t> restart_nonce_;
+  LogIndex next_index_;
+  LogIndex match_index_ = 0;
+  LogIndex window_start_index_;
+  LogIndex refused_index_ = 0;  // The log's last index at the backup's last refusal.
+  LogIndex release_index_ = 0;
+  LogIndex announced_commit_index_ = 0;
+  LogIndex confirmed_commit_index_ = 0;
+  LogIndex announced_release_index_ = 0;
+  bool is_paused_ = false;
+  bool is_lagging_ = false;
+  bool is_idle_ = true;  // Every entry is acknowledged.
+  Instant progress_time_;
+  Instant probe_time_;
+  Duration probe_interval_{};
+};
+
+}  // namespace steadydisk

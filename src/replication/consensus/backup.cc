@@ -1,0 +1,114 @@
+#include "replication/consensus/backup.h"
+
+#include <algorithm>
+
+#include "base/rare_path.h"
+
+namespace steadydisk {
+
+using Status = AppendReply::Status;
+
+void Backup::handle_append(ChannelId channel, AppendRequest&& request) {
+  ReplicaLog& log = context_.log;
+  select_stream({channel, request.header.sender.id, request.term, request.stream_id});
+  const LogPosition previous = request.previous;
+  if (!log.contains_position(previous)) {
+    send_reply(Status::kMismatch, previous.index > log.get_last_index() ? log.get_last_index()
+                                                                        : log.get_commit_index());
+    return;
+  }
+  match_index_ = std::max(match_index_, previous.index);
+
+  // Control entries are few and small, and a takeover or a replacement may be waiting for them.
+  const bool is_control = request.entry && request.entry->get_mutation() == nullptr;
+  bool is_refused = request.needs_reply && !is_control && context_.node.is_store_backlogged();
+  // The reserve is for entries that wait for this member. It skips others once they have committed.
+  if (request.entry && !is_control && !request.may_use_reserve &&
+      !log.contains_position(request.entry->position) &&
+      needs_reserve(*request.entry->get_mutation(), context_.node.store.get_space_level())) {
+    count_rare_path<"replication.reserve_withheld">();
+    is_refused = true;
+  }
+  if (request.entry && !is_refused) {
+    const LogPosition position = request.entry->position;
+    is_refused = !log.contains_position(position) && (position.index <= log.get_commit_index() ||
+                                                      !log.append_entry(std::move(*request.entry)));
+    if (!is_refused) {
+      match_index_ = std::max(match_index_, position.index);
+    }
+  }
+  log.release_through(request.release_index);
+  log.commit_through(std::min(request.commit_index, match_index_));
+
+  if (is_refused) {
+    count_rare_path<"replication.backup_refused_entry">();
+    send_reply(Status::kRefused, 0);
+  } else if (!request.entry && request.needs_reply) {
+    send_acknowledgement();
+  } else if (log.get_durable_index() >= match_index_) {
+    acknowledge_durable_entries();
+  }
+}
+
+void Backup::handle_install(ChannelId channel, InstallRequest&& request) {
+  ReplicaLog& log = context_.log;
+  select_stream({channel, request.header.sender.id, request.term, request.stream_id});
+  const LogPosition position = request.state.head.position;
+  const LogPosition committed = log.get_position(log.get_commit_index());
+  // The group has dropped an entry that this member committed before it was reported as lost. A
+  // fill cannot undo that entry, so the member lags until the manager replaces it.
+  if (committed.index > 0 &&
+      request.state.find_term(committed.index).value_or(committed.term) != committed.term) {
+    count_rare_path<"replication.diverged_member">();
+    send_reply(Status::kRefused, 0);
+    return;
+  }
+  if (log.contains_position(position)) {
+    log.commit_through(position.index);
+  } else if (position.index > log.get_commit_index() && !context_.node.is_store_backlogged()) {
+    count_rare_path<"replication.state_installed">();
+    log.install_state(std::move(request.state));
+  } else {
+    send_reply(Status::kRefused, 0);
+    return;
+  }
+  match_index_ = std::max(match_index_, position.index);
+  acknowledge_durable_entries();
+}
+
+void Backup::acknowledge_durable_entries() {
+  // After a promise to another candidate, an acknowledgement could commit an entry that the
+  // candidate's log lacks.
+  if (stream_.term == context_.get_promised_term() &&
+      std::min(match_index_, context_.log.get_durable_index()) > acknowledged_index_) {
+    send_acknowledgement();
+  }
+}
+
+void Backup::refuse_request(ChannelId channel, const PeerHeader& header, uint32_t stream_id) const {
+  context_.node.transport.send_reply(
+      channel, AppendReply{context_.make_header(header.sender.id), context_.get_promised_term(),
+                           stream_id, Status::kRefused, 0});
+}
+
+void Backup::select_stream(Stream stream) {
+  if (stream != stream_) {
+    match_index_ = stream.term == stream_.term ? match_index_ : 0;
+    acknowledged_index_ = 0;
+    stream_ = stream;
+  }
+}
+
+void Backup::send_acknowledgement() {
+  acknowledged_index_ = std::min(match_index_, context_.log.get_durable_index());
+  send_reply(Status::kDurable, acknowledged_index_);
+}
+
+void Backup::send_reply(Status status, LogIndex index) const {
+  context_.node.transport.send_reply(
+      stream_.channel,
+      AppendReply{context_.make_header(stream_.primary_id), stream_.term, stream_.id, status, index,
+                  context_.log.get_commit_index(), context_.log.get_device_us()});
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "replication/member/member_context.h"
+
+namespace steadydisk {
+
+// Stores a primary's entries, and acknowledges them once they are durable.
+class Backup {
+ public:
+  explicit Backup(MemberContext& context) : context_(context) {}
+
+  // The member has promised the request's term, and no higher one.
+  void handle_append(ChannelId channel, AppendRequest&& request);
+  void handle_install(ChannelId channel, InstallRequest&& request);
+  // Call when the local durable index has advanced.
+  void acknowledge_durable_entries();
+
+  // Answers a request of a stale term, or one that arrives before the member may acknowledge.
+  void refuse_request(ChannelId channel, const PeerHeader& header, uint32_t stream_id) const;
+
+ private:
+  struct Stream {
+    ChannelId channel = 0;
+    MemberId primary_id = 0;
+    Term term = 0;
+    uint32_t id = 0;
+
+    bool operator==(const Stream&) const = default;
+  };
+
+  void select_stream(Stream stream);
+  void send_acknowledgement();
+  void send_reply(AppendReply::Status status, LogIndex index) const;
+
+  MemberContext& context_;
+  Stream stream_;
+  LogIndex match_index_ = 0;  // The log equals that of the stream's primary through this index.
+  LogIndex acknowledged_index_ = 0;
+};
+
+}  // namespace steadydisk

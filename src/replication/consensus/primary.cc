@@ -1,0 +1,391 @@
+#include "replication/consensus/primary.h"
+
+#include <algorithm>
+
+#include "base/rare_path.h"
+#include "wire/microseconds.h"
+
+namespace steadydisk {
+namespace {
+
+using Reason = Rejection::Reason;
+
+constexpr size_t kMaxWaiterCount = 8192;
+// Retries of control operations each append an entry, so a group without a quorum limits them.
+constexpr size_t kMaxControlWaiterCount = 16;
+
+size_t get_data_size(const LogEntry& entry) {
+  const Mutation* mutation = entry.get_mutation();
+  return mutation != nullptr ? mutation->data.size() : 0;
+}
+
+}  // namespace
+
+Primary::Primary(MemberContext& context, Term term, Duration election_duration)
+    : context_(context),
+      term_(term),
+      first_index_(context.log.get_last_index() + 1),
+      election_us_(count_microseconds(election_duration)),
+      space_credit_(context.node),
+      tick_timer_(context.node.runtime.loop) {
+  for (LogIndex index = context.log.get_commit_index() + 1; index < first_index_; ++index) {
+    inherited_bytes_ += get_data_size(context.log.get_entry(index));
+  }
+  space_credit_.charge_bytes(inherited_bytes_);
+  update_streams();
+  append_operation(Barrier{});
+}
+
+void Primary::handle_request(ChannelId channel, CommitRequest&& request) {
+  const ReplicaLog& log = context_.log;
+  const uint64_t request_id = request.header.request_id;
+  auto* mutation = std::get_if<Mutation>(&request.operation);
+  const auto* membership = std::get_if<Membership>(&request.operation);
+  const uint64_t generation = membership != nullptr ? membership->generation : 0;
+  const LogIndex previous_index = log.get_last_index();
+
+  std::optional<Reason> refusal;
+  if (!log.contains_position(request.header.watermark)) {
+    refusal =
+        request.header.watermark.term > term_ ? Reason::kNotPrimary : Reason::kWatermarkMissing;
+  } else if (mutation != nullptr) {
+    refusal = admit_mutation(request.attachment, std::move(*mutation));
+  } else {
+    refusal = admit_control_operation(std::move(request.operation));
+  }
+  if (refusal) {
+    context_.reject_request(channel, request_id, *refusal);
+    return;
+  }
+
+  Waiter waiter{log.get_last_index(),
+                channel,
+                request_id,
+                mutation != nullptr,
+                context_.node.get_time(),
+                log.get_last_index() > previous_index
+                    ? get_data_size(log.get_entry(log.get_last_index()))
+                    : 0,
+                log.get_commit_index() < first_index_ ? election_us_ : 0};
+  space_credit_.charge_bytes(waiter.appended_bytes);
+  if (generation != 0) {
+    waiter.threshold = generation;
+    membership_waiters_.push_back(waiter);
+    advance_membership();
+  } else {
+    control_waiter_count_ += waiter.is_mutation ? 0 : 1;
+    waiters_.push_back(waiter);
+    answer_waiters();
+  }
+}
+
+std::optional<Reason> Primary::admit_mutation(AttachmentEpoch attachment, Mutation&& mutation) {
+  const ReplicaLog& log = context_.log;
+  if (attachment != log.get_head().fence.attachment) {
+    return Reason::kWatermarkMissing;  // The gateway saw its fence commit.
+  }
+  if (waiters_.size() >= kMaxWaiterCount) {
+    return Reason::kBusy;
+  }
+  if (mutation.sequence <= log.get_head().last_sequence) {
+    count_rare_path<"replication.duplicate_mutation">();
+    return std::nullopt;
+  }
+  if (mutation.sequence > log.get_head().last_sequence + 1) {
+    return Reason::kOutOfOrder;
+  }
+  if (context_.node.is_store_backlogged()) {
+    // Only the client can tell a hung device from an overloaded cluster, by comparing the nodes.
+    count_rare_path<"replication.primary_backlogged">();
+    return Reason::kBusy;
+  }
+  if (!mutation.data.empty() && !has_space_credit(mutation.data.size())) {
+    count_rare_path<"replication.uncommitted_limit_reached">();
+    return Reason::kBusy;
+  }
+  if (!is_mutation_admissible(mutation, find_highest_space_level()) ||
+      !append_operation(std::move(mutation))) {
+    count_rare_path<"replication.write_refused_for_space">();
+    return Reason::kNoSpace;
+  }
+  return std::nullopt;
+}
+
+std::optional<Reason> Primary::admit_control_operation(Operation&& operation) {
+  if (const auto* membership = std::get_if<Membership>(&operation)) {
+    if (membership->is_joint()) {
+      return Reason::kInvalid;
+    }
+    if (membership_waiters_.size() >= kMaxControlWaiterCount) {
+      return Reason::kBusy;
+    }
+    if (!requested_membership_ || requested_membership_->generation < membership->generation) {
+      requested_membership_ = *membership;
+    }
+    return std::nullopt;
+  }
+  if (control_waiter_count_ >= kMaxControlWaiterCount) {
+    return Reason::kBusy;
+  }
+  // Appending a repeated fence would restart the sequence numbers.
+  const auto* fence = std::get_if<Fence>(&operation);
+  if (fence == nullptr || fence->attachment > context_.log.get_head().fence.attachment) {
+    append_operation(std::move(operation));
+  }
+  return std::nullopt;
+}
+
+// A quorum suffices, so groups that wait for an unavailable peer do not block its other groups.
+bool Primary::has_space_credit(size_t size) const {
+  return context_.log.get_head().membership.has_quorum([&](const Member& voter) {
+    return voter == context_.self || space_credit_.has_credit(voter.node_id, size);
+  });
+}
+
+SpaceLevel Primary::find_highest_space_level() const {
+  const NodeContext& node = context_.node;
+  SpaceLevel level = node.store.get_space_level();
+  for (const AppendStream& stream : streams_) {
+    if (!stream.is_lagging()) {
+      level = std::max(level, node.transport.get_peer_space_level(stream.get_backup().node_id));
+    }
+  }
+  return level;
+}
+
+Result<> Primary::append_operation(Operation operation) {
+  const LogIndex index = context_.log.get_last_index() + 1;
+  if (!std::holds_alternative<Mutation>(operation)) {
+    last_control_index_ = index;
+  }
+  const bool is_membership = std::holds_alternative<Membership>(operation);
+  Result<> result = context_.log.append_entry({{term_, index}, std::move(operation)});
+  if (is_membership) {
+    update_streams();
+  }
+  for (AppendStream& stream : streams_) {
+    stream.send_entries();
+  }
+  update_tick_timer();
+  return result;
+}
+
+void Primary::update_streams() {
+  const std::vector<Member> voters = context_.list_other_voters();
+  space_credit_.set_backups(voters);
+  std::erase_if(streams_, [&](const AppendStream& stream) {
+    return !contains_member(voters, stream.get_backup().id);
+  });
+  for (const Member& voter : voters) {
+    if (find_stream(voter.id) == nullptr) {
+      streams_.emplace_back(context_, term_, voter, std::max(first_index_, last_control_index_));
+    }
+  }
+}
+
+AppendStream* Primary::find_stream(MemberId member_id) {
+  const auto stream = std::ranges::find(
+      streams_, member_id, [](const AppendStream& other) { return other.get_backup().id; });
+  return stream != streams_.end() ? &*stream : nullptr;
+}
+
+void Primary::handle_reply(const AppendReply& reply) {
+  AppendStream* stream = find_stream(reply.header.sender.id);
+  if (reply.term == term_ && stream != nullptr) {
+    stream->handle_reply(reply);
+    last_node_id_ = reply.header.sender.node_id;
+    last_device_us_ = reply.device_us;
+    advance_commit_index();
+    update_tick_timer();
+  }
+}
+
+void Primary::handle_local_sync() {
+  last_node_id_ = context_.self.node_id;
+  last_device_us_ = context_.log.get_device_us();
+  advance_commit_index();
+  update_tick_timer();
+}
+
+void Primary::handle_backup_restart(MemberId member_id, uint64_t nonce) {
+  if (AppendStream* stream = find_stream(member_id)) {
+    stream->reset_after_restart(nonce);
+    update_tick_timer();
+  }
+}
+
+bool Primary::is_replicated(LogIndex index) {
+  const ReplicaLog& log = context_.log;
+  if (context_.node.options.wait_for_all_copies &&
+      (log.get_durable_index() < index ||
+       std::ranges::any_of(streams_, [&](const AppendStream& stream) {
+         return !stream.is_lagging() && stream.get_match_index() < index;
+       }))) {
+    return false;
+  }
+  return log.get_head().membership.has_quorum([&](const Member& voter) {
+    return (voter == context_.self ? log.get_durable_index()
+                                   : find_stream(voter.id)->get_match_index()) >= index;
+  });
+}
+
+void Primary::advance_commit_index() {
+  ReplicaLog& log = context_.log;
+  const LogIndex previous_index = log.get_commit_index();
+  LogIndex commit_index = previous_index;
+  const auto consider_index = [&](LogIndex index) {
+    // An entry of an earlier term can be replaced even when a quorum holds it.
+    if (index > commit_index && index >= first_index_ && is_replicated(index)) {
+      commit_index = index;
+    }
+  };
+  consider_index(log.get_durable_index());
+  for (const AppendStream& stream : streams_) {
+    consider_index(stream.get_match_index());
+  }
+  release_cached_entries();
+  log.commit_through(commit_index);
+
+  // A reader's watermark can also have raised the commit index, so this is unconditional.
+  answer_waiters();
+  if (previous_index < last_control_index_ && commit_index > previous_index) {
+    // Reads wait for a backup to apply a snapshot or a membership.
+    std::ranges::for_each(streams_, &AppendStream::announce_commit);
+  }
+  advance_membership();
+}
+
+void Primary::answer_waiters() {
+  if (inherited_bytes_ > 0 && context_.log.get_commit_index() >= first_index_) {
+    space_credit_.release_bytes(std::exchange(inherited_bytes_, 0));
+  }
+  while (!waiters_.empty() && waiters_.front().threshold <= context_.log.get_commit_index()) {
+    const Waiter& waiter = waiters_.front();
+    if (waiter.is_mutation) {
+      context_.node.statistics.commit_latency.record(context_.node.get_time() - waiter.start_time);
+    } else {
+      --control_waiter_count_;
+    }
+    space_credit_.release_bytes(waiter.appended_bytes);
+    send_commit_reply(waiter);
+    waiters_.pop_front();
+  }
+}
+
+void Primary::send_commit_reply(const Waiter& waiter) {
+  const ReplicaLog& log = context_.log;
+  const NodeContext& node = context_.node;
+  const Duration stall =
+      node.runtime.loop.get_stall_detector().get_stall_duration_since(waiter.start_time);
+  CommitReply reply{.group_id = context_.group_id,
+                    .member_id = context_.self.id,
+                    .request_id = waiter.request_id,
+                    .position = log.get_position(log.get_commit_index()),
+                    .snapshot_epoch = log.get_head().snapshot_epoch,
+                    .device_delay_us = node.get_device_delay_us(),
+                    .timing = {.stall_us = count_microseconds(stall),
+                               .election_us = waiter.election_us,
+                               .commit_us = count_microseconds(node.get_time() - waiter.start_time),
+                               .last_node_id = last_node_id_,
+                               .device_us = last_device_us_}};
+  if (!waiter.is_mutation) {
+    reply.membership = log.get_committed_membership();
+    reply.attachment = log.get_head().fence.attachment;
+  }
+  context_.node.transport.send_reply(waiter.channel, std::move(reply));
+}
+
+void Primary::advance_membership() {
+  const ReplicaLog& log = context_.log;
+  const Membership& current = log.get_head().membership;
+  if (log.get_commit_index() < first_index_ || !log.is_membership_committed()) {
+    return;
+  }
+  if (current.is_joint()) {
+    Membership final_membership = current;
+    final_membership.outgoing_voters.clear();
+    append_operation(std::move(final_membership));
+    return;
+  }
+  std::erase_if(membership_waiters_, [&](const Waiter& waiter) {
+    if (waiter.threshold <= current.generation) {
+      send_commit_reply(waiter);
+    }
+    return waiter.threshold <= current.generation;
+  });
+  if (requested_membership_ && requested_membership_->generation > current.generation) {
+    Membership joint_membership = *std::exchange(requested_membership_, std::nullopt);
+    joint_membership.outgoing_voters = current.voters;
+    append_operation(std::move(joint_membership));
+  }
+}
+
+void Primary::release_cached_entries() {
+  LogIndex release_index = context_.log.get_commit_index();
+  for (const AppendStream& stream : streams_) {
+    if (!stream.is_lagging()) {
+      release_index = std::min(release_index, stream.get_match_index());
+    }
+  }
+  context_.log.release_through(release_index);
+  for (AppendStream& stream : streams_) {
+    stream.set_release_index(release_index);
+  }
+}
+
+void Primary::update_tick_timer() {
+  if (std::ranges::none_of(streams_, &AppendStream::needs_tick)) {
+    tick_timer_.cancel();
+    return;
+  }
+  if (tick_timer_.is_pending()) {
+    return;
+  }
+  const Instant start_time = context_.node.get_time();
+  Instant tick_time = Instant::max();
+  for (const AppendStream& stream : streams_) {
+    if (stream.needs_tick()) {
+      tick_time = std::min(tick_time, stream.get_tick_time_after(start_time));
+    }
+  }
+  tick_timer_.start(tick_time - start_time, [this, start_time] { handle_tick(start_time); });
+}
+
+void Primary::handle_tick(Instant start_time) {
+  advance_commit_index();
+  const Instant now = context_.node.get_time();
+  for (AppendStream& stream : streams_) {
+    if (stream.get_tick_time_after(start_time) <= now) {
+      stream.handle_tick();
+    }
+  }
+  update_tick_timer();
+  context_.on_change();
+}
+
+bool Primary::is_removed() const {
+  const Membership& membership = context_.log.get_head().membership;
+  return context_.log.get_commit_index() >= first_index_ &&
+         context_.log.is_membership_committed() && !membership.is_joint() &&
+         !contains_member(membership.voters, context_.self.id);
+}
+
+std::vector<MemberId> Primary::list_lagging_members() const {
+  std::vector<MemberId> member_ids;
+  for (const AppendStream& stream : streams_) {
+    if (stream.is_lagging()) {
+      member_ids.push_back(stream.get_backup().id);
+    }
+  }
+  return member_ids;
+}
+
+void Primary::reject_waiting_requests() {
+  const auto reject_waiter = [&](const Waiter& waiter) {
+    context_.reject_request(waiter.channel, waiter.request_id, Reason::kNotPrimary);
+  };
+  std::ranges::for_each(waiters_, reject_waiter);
+  std::ranges::for_each(membership_waiters_, reject_waiter);
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "replication/consensus/append_stream.h"
+#include "replication/consensus/space_credit.h"
+
+namespace steadydisk {
+
+// The role of an elected member for one term: it admits operations, replicates them, and answers
+// when they commit.
+class Primary {
+ public:
+  // Appends the term's first entry. No request is answered before that commits.
+  Primary(MemberContext& context, Term term, Duration election_duration);
+
+  // The request has passed validation and the attachment check.
+  void handle_request(ChannelId channel, CommitRequest&& request);
+  void handle_reply(const AppendReply& reply);
+  void handle_backup_restart(MemberId member_id, uint64_t nonce);
+  // Call when the local durable index has advanced.
+  void handle_local_sync();
+
+  // True once a configuration without this member has committed.
+  bool is_removed() const;
+  std::vector<MemberId> list_lagging_members() const;
+  // Refuses the requests that are still waiting. Call before destruction.
+  void reject_waiting_requests();
+
+ private:
+  struct Waiter {
+    uint64_t threshold;  // A log index, or a generation in membership_waiters_.
+    ChannelId channel;
+    uint64_t request_id;
+    bool is_mutation;
+    Instant start_time;
+    size_t appended_bytes;  // The data that this request added to the log.
+    uint32_t election_us;   // Zero unless it arrived before the term's first commit.
+  };
+
+  // Returns why the operation is refused. Otherwise it is in the log.
+  std::optional<Rejection::Reason> admit_mutation(AttachmentEpoch attachment, Mutation&& mutation);
+  std::optional<Rejection::Reason> admit_control_operation(Operation&& operation);
+  bool has_space_credit(size_t size) const;
+  SpaceLevel find_highest_space_level() const;
+
+  Result<> append_operation(Operation operation);
+  void update_streams();
+  AppendStream* find_stream(MemberId member_id);
+  bool is_replicated(LogIndex index);
+  void advance_commit_index();
+  void answer_waiters();
+  void send_commit_reply(const Waiter& waiter);
+  void advance_membership();
+  void release_cached_entries();
+  void update_tick_timer();
+  // Ticks the streams whose instant has come since `start_time`.
+  void handle_tick(Instant start_time);
+
+  MemberContext& context_;
+  const Term term_;
+  const LogIndex first_index_;
+  const uint32_t election_us_;
+  // The latest acknowledgement, local or remote. It completed the quorum of the next reply.
+  NodeId last_node_id_ = 0;
+  uint32_t last_device_us_ = 0;
+  SpaceCredit space_credit_;
+  size_t inherited_bytes_ = 0;  // Uncommitted data of earlier terms.
+  LogIndex last_control_index_ = 0;
+  std::vector<AppendStream> streams_;
+  std::deque<Waiter> waiters_;
+  size_t control_waiter_count_ = 0;
+  std::vector<Waiter> membership_waiters_;
+  std::optional<Membership> requested_membership_;
+  Timer tick_timer_;
+};
+
+}  // namespace steadydisk

@@ -1,0 +1,179 @@
+#include "replication/consensus/restart_check.h"
+
+#include <algorithm>
+
+#include "base/rare_path.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr Duration kSilentVoterTimeout = 200ms;
+// Members that restart together wait this long for the manager, since only its record can show
+// that several of their disks are old.
+constexpr Duration kManagerTimeout = 5s;
+constexpr Duration kMinProbeInterval = 20ms;
+constexpr Duration kMaxProbeInterval = 500ms;
+// A removed disk can return. The manager repeats a loss report several times within this period.
+constexpr Duration kLossReportLifetime = 1s;
+constexpr size_t kMaxContactCount = 32;
+
+}  // namespace
+
+RestartCheck::RestartCheck(MemberContext& context, StoreMark mark)
+    : context_(context),
+      nonce_(context.node.runtime.random.draw_bits()),
+      start_time_(context.node.get_time()),
+      best_membership_(context.log.get_head().membership),
+      best_position_(context.log.get_last_position()),
+      probe_timer_(context.node.runtime.loop) {
+  context_.update_metadata([&](ReplicaMetadata& metadata) {
+    metadata.restart = metadata.restart.value_or(RestartRecord{});
+    if (metadata.restart->mark == StoreMark{}) {
+      metadata.restart->mark = mark;
+    }
+  });
+  for (const Member& voter : context_.list_other_voters()) {
+    add_contact(voter);
+  }
+  send_probes();
+}
+
+void RestartCheck::compare_with_record(StoreMark recorded_mark) {
+  has_manager_record_ = true;
+  context_.update_metadata([&](ReplicaMetadata& metadata) {
+    if (metadata.restart->mark < recorded_mark) {
+      count_rare_path<"replication.rollback_detected">();
+      metadata.restart->is_rolled_back = true;
+    }
+    // The record is about to advance, so the next start must compare its own mark.
+    metadata.restart->mark = {};
+  });
+  update_vote_floor();
+}
+
+void RestartCheck::add_contact(const Member& member) {
+  if (member != context_.self && contacts_.size() < kMaxContactCount) {
+    contacts_.emplace(member.id, member);
+  }
+}
+
+void RestartCheck::record_lost_member(MemberId member_id) {
+  loss_report_times_[member_id] = context_.node.get_time();
+  update_vote_floor();
+}
+
+void RestartCheck::handle_probe_reply(const ProbeReply& reply) {
+  if (reply.nonce != nonce_ || !contacts_.contains(reply.header.sender.id)) {
+    return;
+  }
+  highest_term_ = std::max(highest_term_, reply.promised_term);
+  best_commit_position_ = std::max(best_commit_position_, reply.commit_position);
+  if (reply.last_position > best_position_) {
+    best_position_ = reply.last_position;
+    best_membership_ = reply.membership;
+    for (const Member& voter : best_membership_.list_all_voters()) {
+      add_contact(voter);
+    }
+  }
+  loss_report_times_.erase(reply.header.sender.id);
+  answers_[reply.header.sender.id] = reply;
+  update_vote_floor();
+}
+
+void RestartCheck::send_probes() {
+  for (const auto& [member_id, member] : contacts_) {
+    context_.node.transport.send_to_peer(member.node_id,
+                                         ProbeRequest{.header = context_.make_header(member_id),
+                                                      .purpose = ProbeRequest::Purpose::kRestart,
+                                                      .nonce = nonce_,
+                                                      .minimum_term = minimum_term_});
+  }
+  const Duration age = context_.node.get_time() - start_time_;
+  probe_timer_.start(std::clamp(age / 4, kMinProbeInterval, kMaxProbeInterval), [this] {
+    update_vote_floor();
+    // Further answers can still lower the floor, if the only log that meets it is lost or
+    // shortened.
+    send_probes();
+    context_.on_change();
+  });
+}
+
+// Until a probe reaches it, a primary can count an acknowledgement from before the restart, and so
+// commit an entry that the earlier answers lack. Answers given after that include every such entry.
+// A primary that no probe has reached, because no answer names it, is stopped by a higher term.
+void RestartCheck::start_second_round() {
+  const bool has_primary_answered = std::ranges::any_of(answers_, [&](const auto& answer) {
+    return answer.second.is_primary && answer.second.promised_term == highest_term_;
+  });
+  minimum_term_ = has_primary_answered ? 0 : highest_term_ + 1;
+  is_second_round_ = true;
+  ++nonce_;
+  answers_.clear();
+  send_probes();
+}
+
+// A torn tail is the ordinary result of a power loss, and no lost voter can supply it. Any other
+// damage together with a lost voter is two faults, and the member keeps waiting.
+bool RestartCheck::is_ignored(MemberId member_id) const {
+  const auto report = loss_report_times_.find(member_id);
+  return report != loss_report_times_.end() &&
+         context_.node.get_time() - report->second < kLossReportLifetime &&
+         matches_recorded_mark() && get_record().damaged_position != kUnknownPosition;
+}
+
+// A voter can answer with an uncommitted entry that only it holds, and be lost afterwards.
+LogPosition RestartCheck::find_best_remaining_position() const {
+  LogPosition position = std::max(context_.log.get_last_position(), best_commit_position_);
+  for (const auto& [member_id, answer] : answers_) {
+    if (!is_ignored(member_id)) {
+      position = std::max(position, answer.last_position);
+    }
+  }
+  return position;
+}
+
+bool RestartCheck::have_all_voters_answered() const {
+  const bool awaits_manager =
+      !has_manager_record_ && context_.node.get_time() - start_time_ < kManagerTimeout;
+  const bool is_rolled_back = get_record().is_rolled_back;
+  return best_membership_.generation > 0 &&
+         std::ranges::all_of(best_membership_.list_all_voters(), [&](const Member& voter) {
+           if (voter == context_.self || is_ignored(voter.id)) {
+             return true;
+           }
+           const auto answer = answers_.find(voter.id);
+           return answer != answers_.end() &&
+                  (!(awaits_manager || is_rolled_back) ||
+                   (answer->second.can_vote && !answer->second.is_rolled_back));
+         });
+}
+
+std::optional<LogPosition> RestartCheck::compute_vote_floor() const {
+  const RestartRecord& record = get_record();
+  // A committed position never blocks an election among intact logs, and still protects against a
+  // rollback that is newer than the manager's record.
+  const LogPosition commit_floor = std::max(best_commit_position_, record.damaged_position);
+  if (have_all_voters_answered()) {
+    return matches_recorded_mark() ? std::min(commit_floor, find_best_remaining_position())
+                                   : best_position_;
+  }
+  if (matches_recorded_mark() && record.damaged_position != kUnknownPosition &&
+      context_.node.get_time() - start_time_ >= kSilentVoterTimeout) {
+    count_rare_path<"replication.silent_voter_waived">();
+    return commit_floor;
+  }
+  return std::nullopt;
+}
+
+void RestartCheck::update_vote_floor() {
+  const bool may_have_lost_entries =
+      !matches_recorded_mark() || get_record().damaged_position != LogPosition{};
+  if (!is_second_round_ && may_have_lost_entries && have_all_voters_answered()) {
+    start_second_round();
+  }
+  if (const std::optional<LogPosition> floor = compute_vote_floor()) {
+    vote_floor_ = std::min(vote_floor_.value_or(*floor), *floor);
+  }
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "replication/member/member_context.h"
+
+namespace steadydisk {
+
+// Establishes what a restarted member may have promised and acknowledged, in case its disk is old
+// or damaged. docs/replication.md gives the rules.
+class RestartCheck {
+ public:
+  // Records `mark`, the store's mark at this start, unless an earlier restart is still unverified.
+  RestartCheck(MemberContext& context, StoreMark mark);
+
+  // Call once, with the manager's record, before the node reports a new mark.
+  void compare_with_record(StoreMark recorded_mark);
+  // A member with an outdated membership learns of the current voters when they contact it.
+  void add_contact(const Member& member);
+  // The manager reports that the disk of `member_id` is gone. It repeats that while it is true.
+  void record_lost_member(MemberId member_id);
+  void handle_probe_reply(const ProbeReply& reply);
+
+  // None until the member may vote and acknowledge. It can only fall afterwards.
+  std::optional<LogPosition> get_vote_floor() const { return vote_floor_; }
+  Term get_highest_term() const { return highest_term_; }
+
+ private:
+  const RestartRecord& get_record() const { return *context_.get_metadata().restart; }
+  bool matches_recorded_mark() const { return has_manager_record_ && !get_record().is_rolled_back; }
+  void send_probes();
+  void start_second_round();
+  bool is_ignored(MemberId member_id) const;
+  LogPosition find_best_remaining_position() const;
+  bool have_all_voters_answered() const;
+  std::optional<LogPosition> compute_vote_floor() const;
+  void update_vote_floor();
+
+  MemberContext& context_;
+  uint64_t nonce_;  // Of the current round of probes.
+  const Instant start_time_;
+  bool has_manager_record_ = false;
+  bool is_second_round_ = false;
+  Term minimum_term_ = 0;  // What the second round makes the voters promise.
+  std::map<MemberId, Member> contacts_;
+  std::map<MemberId, ProbeReply> answers_;
+  std::map<MemberId, Instant> loss_report_times_;
+  Membership best_membership_;  // Of the best log among this member's and the answers.
+  LogPosition best_position_;
+  LogPosition best_commit_position_;
+  Term highest_term_ = 0;
+  std::optional<LogPosition> vote_floor_;
+  Timer probe_timer_;
+};
+
+}  // namespace steadydisk

@@ -1,0 +1,53 @@
+#include "replication/member/member_context.h"
+
+namespace steadydisk {
+
+MemberContext::MemberContext(NodeContext& node_context, StoredReplica& stored_replica,
+                             Callback<> on_durable)
+    : node(node_context),
+      stored(stored_replica),
+      unrepaired(stored),
+      log(node, stored, unrepaired, std::move(on_durable)),
+      group_id(stored.get_group_id()),
+      self{stored.get_member_id(), node.node_id} {}
+
+std::vector<Member> MemberContext::list_other_voters() const {
+  std::vector<Member> members = log.get_head().membership.list_all_voters();
+  std::erase(members, self);
+  return members;
+}
+
+std::vector<Member> MemberContext::list_version_sources() const {
+  std::vector<Member> members = list_other_voters();
+  for (const Member& member : log.get_head().membership.retired) {
+    if (member != self && !contains_member(members, member.id)) {
+      members.push_back(member);
+    }
+  }
+  return members;
+}
+
+bool MemberContext::send_fill_probe(const Member& member, uint64_t nonce) const {
+  const GroupState& state = log.get_applied_state();
+  return node.transport.send_to_peer(
+      member.node_id, ProbeRequest{make_header(member.id), ProbeRequest::Purpose::kFill, nonce,
+                                   state.head.position.index, state.term_starts});
+}
+
+Rejection MemberContext::make_rejection(uint64_t request_id, Rejection::Reason reason) const {
+  return {.group_id = group_id,
+          .member_id = self.id,
+          .request_id = request_id,
+          .reason = reason,
+          .term = get_promised_term(),
+          .primary_hint = primary_hint,
+          .attachment = log.get_head().fence.attachment,
+          .membership = log.get_committed_membership()};
+}
+
+void MemberContext::reject_request(ChannelId channel, uint64_t request_id,
+                                   Rejection::Reason reason) const {
+  node.transport.send_reply(channel, make_rejection(request_id, reason));
+}
+
+}  // namespace steadydisk

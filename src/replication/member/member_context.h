@@ -1,0 +1,46 @@
+#pragma once
+
+#include <vector>
+
+#include "replication/member/node_context.h"
+#include "replication/member/replica_log.h"
+
+namespace steadydisk {
+
+// The state that all roles of one member share.
+struct MemberContext {
+  MemberContext(NodeContext& node_context, StoredReplica& stored_replica, Callback<> on_durable);
+
+  NodeContext& node;
+  StoredReplica& stored;
+  UnrepairedBlocks unrepaired;
+  ReplicaLog log;
+  const GroupId group_id;
+  const Member self;
+  // The primary or candidate of the promised term, if known.
+  Member primary_hint;
+  // A role calls it after a change that no message or log sync caused. It can destroy the role.
+  Callback<> on_change;
+
+  const ReplicaMetadata& get_metadata() const { return stored.get_metadata(); }
+  template <typename Function>
+  void update_metadata(Function modify) {
+    ReplicaMetadata metadata = stored.get_metadata();
+    modify(metadata);
+    stored.set_metadata(std::move(metadata));
+  }
+  Term get_promised_term() const { return get_metadata().promised_term; }
+
+  PeerHeader make_header(MemberId receiver_id) const { return {group_id, receiver_id, self}; }
+  // The voters of the newest membership, without this member.
+  std::vector<Member> list_other_voters() const;
+  // The other voters and the retired members.
+  std::vector<Member> list_version_sources() const;
+  // Returns false if `member` is unreachable.
+  bool send_fill_probe(const Member& member, uint64_t nonce) const;
+
+  Rejection make_rejection(uint64_t request_id, Rejection::Reason reason) const;
+  void reject_request(ChannelId channel, uint64_t request_id, Rejection::Reason reason) const;
+};
+
+}  // namespace steadydisk

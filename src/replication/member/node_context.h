@@ -1,0 +1,84 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+
+#include "base/histogram.h"
+#include "io/runtime.h"
+#include "replication/member/fetch_window.h"
+#include "replication/member/fill_queue.h"
+#include "sched/background_scheduler.h"
+#include "store/block_store.h"
+#include "wire/message.h"
+
+namespace steadydisk {
+
+// Identifies an accepted connection. It is never reused.
+using ChannelId = uint64_t;
+
+// How replicas reach other processes. No method calls back, and any message can be lost.
+class Transport {
+ public:
+  virtual ~Transport() = default;
+
+  // Returns false if the message was dropped at once.
+  virtual bool send_to_peer(NodeId node_id, const Message& message) = 0;
+  // Uses a second connection, so that bulk replies never delay an entry.
+  virtual bool send_fetch(NodeId node_id, const Message& message) = 0;
+  virtual void send_reply(ChannelId channel, const Message& message) = 0;
+
+  // False while too many bytes are queued for `node_id`.
+  virtual bool has_send_capacity(NodeId node_id) const = 0;
+  // kAvailable while the peer is not connected.
+  virtual SpaceLevel get_peer_space_level(NodeId node_id) const = 0;
+};
+
+struct ReplicationOptions {
+  size_t log_cache_bytes = 0;
+  bool wait_for_all_copies = false;
+};
+
+struct ReplicationStatistics {
+  uint64_t rebuild_received_bytes = 0;
+  uint64_t scrubbed_bytes = 0;
+  uint64_t corrupt_block_count = 0;
+  uint64_t repaired_block_count = 0;
+  uint64_t takeover_count = 0;
+  LatencyHistogram commit_latency;    // From a write's append to its commit, on the primary.
+  LatencyHistogram takeover_latency;  // From the request to the election.
+  LatencyHistogram device_latency;    // From an entry's append until it is locally durable.
+};
+
+// What all replicas of one node share. It outlives them.
+struct NodeContext {
+  // Above this many bytes of changes that are not yet durable, the node accepts no more writes.
+  static constexpr size_t kMaxPendingStoreBytes = size_t{16} << 20;
+
+  Runtime runtime;
+  BlockStore& store;
+  BackgroundScheduler& scheduler;
+  Transport& transport;
+  ReplicationOptions options;
+  // Called when Replica::get_status() of that member has changed.
+  Callback<MemberId> on_status_change;
+
+  NodeId node_id = 0;
+  size_t log_cache_used_bytes = 0;
+  size_t queued_fetch_count = 0;
+  std::map<NodeId, size_t> uncommitted_bytes_by_peer;  // Maintained by SpaceCredit.
+  FillQueue fill_queue;
+  std::map<NodeId, FetchWindow> fetch_windows;  // By source.
+  // Clones have their own queue and windows, so that a rebuild never waits behind them.
+  FillQueue copy_queue;
+  std::map<NodeId, FetchWindow> copy_windows;
+  ReplicationStatistics statistics;
+
+  Instant get_time() const { return runtime.loop.get_time(); }
+  bool is_store_backlogged() const { return store.get_pending_bytes() > kMaxPendingStoreBytes; }
+  uint32_t get_device_delay_us() const {
+    return static_cast<uint32_t>(std::min<Duration>(store.get_device_delay(), 1h) / 1us);
+  }
+};
+
+}  // namespace steadydisk

@@ -1,0 +1,199 @@
+#include "replication/member/replica_log.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/rare_path.h"
+#include "wire/microseconds.h"
+
+namespace steadydisk {
+namespace {
+
+size_t estimate_entry_bytes(const LogEntry& entry) {
+  const Mutation* mutation = entry.get_mutation();
+  return sizeof(entry) + (mutation != nullptr ? mutation->data.size() : 0);
+}
+
+std::vector<BlockVersion> list_uncorrectable_versions(const Mutation& mutation, LogIndex index) {
+  std::vector<BlockVersion> versions;
+  for (uint32_t offset = 0; offset < mutation.blocks.count; ++offset) {
+    if (mutation.is_uncorrectable(offset)) {
+      versions.push_back({{mutation.blocks.first + offset, 1}, index});
+    }
+  }
+  return versions;
+}
+
+}  // namespace
+
+ReplicaLog::ReplicaLog(NodeContext& node, StoredReplica& stored, UnrepairedBlocks& unrepaired,
+                       Callback<> on_durable)
+    : node_(node),
+      stored_(stored),
+      unrepaired_(unrepaired),
+      on_durable_(std::move(on_durable)),
+      commit_index_(get_applied_index()),
+      durable_index_(get_applied_index() + stored.get_log_tail().size()) {
+  rebuild_head();
+}
+
+ReplicaLog::~ReplicaLog() { clear_cache(); }
+
+const LogEntry& ReplicaLog::get_entry(LogIndex index) const {
+  const LogIndex applied_index = get_applied_index();
+  return index > applied_index ? stored_.get_log_tail().at(index - applied_index - 1)
+                               : cache_.at(index - get_base_index() - 1);
+}
+
+LogPosition ReplicaLog::get_position(LogIndex index) const {
+  if (index != get_base_index()) {
+    return get_entry(index).position;
+  }
+  return cache_.empty() ? get_applied_state().head.position : LogPosition{base_term_, index};
+}
+
+bool ReplicaLog::contains_position(LogPosition position) const {
+  if (position.index > get_last_index()) {
+    return false;
+  }
+  if (position.index >= get_base_index()) {
+    return get_position(position.index) == position;
+  }
+  return get_applied_state().find_term(position.index).value_or(position.term) == position.term;
+}
+
+bool ReplicaLog::contradicts_commit(LogPosition position) const {
+  return position.index <= commit_index_ ? position.index > 0 && !contains_position(position)
+                                         : position.term < get_position(commit_index_).term;
+}
+
+const Membership& ReplicaLog::get_committed_membership() const {
+  if (is_membership_committed()) {
+    return head_.membership;
+  }
+  for (LogIndex index = commit_index_; index > get_applied_index(); --index) {
+    if (const auto* membership = std::get_if<Membership>(&get_entry(index).operation)) {
+      return *membership;
+    }
+  }
+  return get_applied_state().head.membership;
+}
+
+Result<> ReplicaLog::append_entry(LogEntry entry) {
+  const LogIndex index = entry.position.index;
+  STEADYDISK_CHECK(index > commit_index_, "index={} commit_index={}", index, commit_index_);
+  if (index <= get_last_index()) {
+    count_rare_path<"replication.log_truncated">();
+    stored_.truncate_log(index);
+    durable_index_ = std::min(durable_index_, index - 1);
+    sync_lifetime_.reset();
+    rebuild_head();
+  }
+  Result<> result = stored_.append_entry(std::move(entry));
+  if (result) {
+    const LogEntry& appended = stored_.get_log_tail().back();
+    head_.apply_entry(appended);
+    if (std::holds_alternative<Membership>(appended.operation)) {
+      membership_index_ = index;
+    }
+  }
+  request_sync();
+  return result;
+}
+
+void ReplicaLog::commit_through(LogIndex index) {
+  STEADYDISK_CHECK(index <= get_last_index(), "index={} last_index={}", index, get_last_index());
+  commit_index_ = std::max(commit_index_, index);
+  apply_entries();
+}
+
+void ReplicaLog::learn_commit(LogPosition position) {
+  if (position.index > commit_index_ && contains_position(position)) {
+    commit_through(position.index);
+  }
+}
+
+void ReplicaLog::learn_history(std::span<const LogPosition> term_starts, LogIndex last_index) {
+  for (LogIndex index = std::min(durable_index_, last_index); index > commit_index_; --index) {
+    if (find_term(term_starts, index) == get_position(index).term) {
+      count_rare_path<"replication.commit_learned_from_history">();
+      commit_through(index);
+      return;
+    }
+  }
+}
+
+void ReplicaLog::install_state(GroupState state) {
+  // An acknowledged entry may be one of only two copies, so it is applied, not skipped.
+  learn_history(state.term_starts, state.head.position.index);
+
+  ReplicaMetadata metadata = stored_.get_metadata();
+  metadata.gaps.insert({get_applied_index() + 1, state.head.position.index + 1});
+  clear_cache();
+  durable_index_ = std::min(durable_index_, get_applied_index());
+  commit_index_ = state.head.position.index;
+  stored_.install_state(std::move(state), std::move(metadata));
+  sync_lifetime_.reset();
+  rebuild_head();
+  request_sync();
+}
+
+void ReplicaLog::release_through(LogIndex index) {
+  release_index_ = index;
+  while (!cache_.empty() && (cache_.front().position.index <= release_index_ ||
+                             node_.log_cache_used_bytes > node_.options.log_cache_bytes)) {
+    evict_oldest_entry();
+  }
+}
+
+void ReplicaLog::rebuild_head() {
+  head_ = get_applied_state().head;
+  membership_index_ = 0;
+  for (const LogEntry& entry : stored_.get_log_tail()) {
+    head_.apply_entry(entry);
+    if (std::holds_alternative<Membership>(entry.operation)) {
+      membership_index_ = entry.position.index;
+    }
+  }
+}
+
+void ReplicaLog::request_sync() {
+  node_.store.sync(
+      sync_lifetime_.bind([this, index = get_last_index(), start_time = node_.get_time()] {
+        const Duration latency = node_.get_time() - start_time;
+        node_.statistics.device_latency.record(latency);
+        device_us_ = count_microseconds(latency);
+        durable_index_ = index;
+        apply_entries();
+        on_durable_();
+      }));
+}
+
+void ReplicaLog::apply_entries() {
+  while (get_applied_index() < std::min(commit_index_, durable_index_)) {
+    if (cache_.empty()) {
+      base_term_ = get_applied_state().head.position.term;
+    }
+    if (const Mutation* mutation = stored_.get_log_tail().front().get_mutation();
+        mutation != nullptr && mutation->uncorrectable_mask != 0) {
+      unrepaired_.add_versions(list_uncorrectable_versions(*mutation, get_applied_index() + 1));
+    }
+    cache_.push_back(stored_.apply_next_entry());
+    node_.log_cache_used_bytes += estimate_entry_bytes(cache_.back());
+  }
+  release_through(release_index_);
+}
+
+void ReplicaLog::evict_oldest_entry() {
+  base_term_ = cache_.front().position.term;
+  node_.log_cache_used_bytes -= estimate_entry_bytes(cache_.front());
+  cache_.pop_front();
+}
+
+void ReplicaLog::clear_cache() {
+  while (!cache_.empty()) {
+    evict_oldest_entry();
+  }
+}
+
+}  // namespace steadydisk

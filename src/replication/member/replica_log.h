@@ -1,0 +1,84 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <span>
+
+#include "replication/member/node_context.h"
+#include "replication/member/unrepaired_blocks.h"
+
+namespace steadydisk {
+
+// A member's log: the stored tail, preceded by a cache of applied entries for members that lag.
+// It applies each entry as soon as it is both committed and locally durable.
+//
+//   base <= applied <= commit <= last
+class ReplicaLog {
+ public:
+  // `on_durable` runs, from the event loop, after the durable index has advanced.
+  ReplicaLog(NodeContext& node, StoredReplica& stored, UnrepairedBlocks& unrepaired,
+             Callback<> on_durable);
+  ~ReplicaLog();
+
+  // The state after the last entry, committed or not.
+  const GroupHead& get_head() const { return head_; }
+  const GroupState& get_applied_state() const { return stored_.get_applied_state(); }
+  LogPosition get_last_position() const { return head_.position; }
+  LogIndex get_last_index() const { return head_.position.index; }
+  LogIndex get_applied_index() const { return get_applied_state().head.position.index; }
+  LogIndex get_commit_index() const { return commit_index_; }
+  LogIndex get_durable_index() const { return durable_index_; }
+  // How long the entry at the durable index waited for the device.
+  uint32_t get_device_us() const { return device_us_; }
+  // The entries above it are in memory.
+  LogIndex get_base_index() const { return get_applied_index() - cache_.size(); }
+
+  // `index` is above the base index.
+  const LogEntry& get_entry(LogIndex index) const;
+  // `index` is at or above the base index.
+  LogPosition get_position(LogIndex index) const;
+  // An applied entry that is older than the term history counts as contained.
+  bool contains_position(LogPosition position) const;
+  // True if a log that is committed through `position` cannot agree with this committed log.
+  bool contradicts_commit(LogPosition position) const;
+
+  bool is_membership_committed() const { return membership_index_ <= commit_index_; }
+  const Membership& get_committed_membership() const;
+
+  // Replaces any entries from the entry's index on, which must be above the commit index.
+  Result<> append_entry(LogEntry entry);
+  void commit_through(LogIndex index);
+  // Commits through `position`, which must be committed, if the log contains it.
+  void learn_commit(LogPosition position);
+  // Commits the durable entries that belong to a committed log with these terms and last index.
+  void learn_history(std::span<const LogPosition> term_starts, LogIndex last_index);
+  // Skips to `state`, which is above the commit index and not in the log, and records the gap.
+  void install_state(GroupState state);
+
+  // Lets the cache drop the entries through `index`, now or when they are applied.
+  void release_through(LogIndex index);
+
+ private:
+  void rebuild_head();
+  void request_sync();
+  void apply_entries();
+  void evict_oldest_entry();
+  void clear_cache();
+
+  NodeContext& node_;
+  StoredReplica& stored_;
+  UnrepairedBlocks& unrepaired_;
+  Callback<> on_durable_;
+  GroupHead head_;
+  LogIndex membership_index_ = 0;  // Of the last membership entry in the tail, or lower.
+  LogIndex commit_index_;
+  LogIndex durable_index_;
+  LogIndex release_index_ = 0;
+  uint32_t device_us_ = 0;
+  std::deque<LogEntry> cache_;
+  Term base_term_ = 0;  // Valid while the cache is not empty.
+  // Reset when entries are removed, since an earlier sync says nothing about their replacements.
+  Lifetime sync_lifetime_;
+};
+
+}  // namespace steadydisk

@@ -1,0 +1,1 @@
+add_component(replication_transfer DEPENDS steadydisk_replication_member)

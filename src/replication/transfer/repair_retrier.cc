@@ -1,0 +1,175 @@
+#include "replication/transfer/repair_retrier.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "base/rare_path.h"
+
+namespace steadydisk {
+namespace {
+
+using Permit = BackgroundScheduler::Permit;
+
+constexpr Duration kMinPassDelay = 20ms;
+constexpr Duration kMaxPassDelay = 2s;
+// Covers the wait in the source's scheduler at its floor rate.
+constexpr Duration kFetchTimeout = 3s;
+
+}  // namespace
+
+RepairRetrier::RepairRetrier(MemberContext& context)
+    : context_(context),
+      transfer_(context),
+      pass_delay_(kMinPassDelay),
+      timer_(context.node.runtime.loop) {
+  timer_.start(pass_delay_, [this] { start_pass(); });
+}
+
+void RepairRetrier::record_lost_member(MemberId member_id) {
+  if (contains_member(context_.list_version_sources(), member_id)) {
+    lost_member_ids_.insert(member_id);
+  }
+}
+
+void RepairRetrier::start_pass() {
+  context_.unrepaired.start_pass();
+  blocks_ = context_.unrepaired.get_blocks();
+  cursor_ = {};
+  start_time_ = context_.node.get_time();
+  nonce_ = context_.node.runtime.random.draw_bits() | 1;
+  probed_index_ = context_.log.get_applied_index();
+  membership_version_ = context_.log.get_head().membership.get_version();
+  sources_.clear();
+  for (const Member& member : context_.list_version_sources()) {
+    sources_.push_back({member});
+    context_.send_fill_probe(member, nonce_);
+  }
+  timer_.start(pass_delay_, [this] { scan_next_step(); });
+}
+
+void RepairRetrier::handle_probe_reply(const ProbeReply& reply) {
+  const auto source = std::ranges::find(sources_, reply.header.sender, &Source::member);
+  if (nonce_ == 0 || reply.nonce != nonce_ || source == sources_.end()) {
+    return;
+  }
+  lost_member_ids_.erase(source->member.id);
+  source->state = context_.log.contradicts_commit(reply.commit_position)
+                      ? Source::State::kDiverged
+                      : Source::State::kAnswering;
+  if (std::ranges::count(sources_, Source::State::kSilent, &Source::state) == 0) {
+    timer_.start(0s, [this] { scan_next_step(); });
+  }
+}
+
+void RepairRetrier::scan_next_step() {
+  nonce_ = 0;
+  blocks_.erase({0, cursor_.block});
+  if (blocks_.empty()) {
+    // It can destroy this object, so it must not run inside the transfer's callback.
+    timer_.start(0s, [this] { finish_pass(); });
+    return;
+  }
+  const Interval blocks = blocks_.get_intervals().front();
+  read_versions({.indexes = {{1, std::numeric_limits<LogIndex>::max()}},
+                 .start = std::max(cursor_, {static_cast<BlockNumber>(blocks.begin), 0}),
+                 .end_block = static_cast<BlockNumber>(blocks.end)},
+                [this](const VersionData& versions) {
+                  cursor_ = versions.batch.next;
+                  corrupt_versions_.assign(versions.corrupt_versions.rbegin(),
+                                           versions.corrupt_versions.rend());
+                  start_next_version();
+                });
+}
+
+void RepairRetrier::read_versions(VersionQuery query, Callback<VersionData> on_done) {
+  BackgroundScheduler& scheduler = context_.node.scheduler;
+  scheduler.submit_step(
+      WorkClass::kRebuild, scheduler.get_step_bytes(),
+      lifetime_.bind([this, query = std::move(query),
+                      on_done = std::move(on_done)](const std::shared_ptr<Permit>& permit) mutable {
+        permit->set_cost(context_.stored.read_versions(
+            query, lifetime_.bind([permit, on_done = std::move(on_done)](VersionData data) mutable {
+              on_done(std::move(data));
+            })));
+      }));
+}
+
+void RepairRetrier::start_next_version() {
+  if (corrupt_versions_.empty()) {
+    scan_next_step();
+    return;
+  }
+  source_index_ = 0;
+  may_have_intact_copy_ = corrupt_versions_.back().index > probed_index_;
+  fetch_from_next_source();
+}
+
+void RepairRetrier::fetch_from_next_source() {
+  for (; source_index_ < sources_.size(); ++source_index_) {
+    const Source& source = sources_[source_index_];
+    if (source.state == Source::State::kAnswering) {
+      const BlockVersion& version = corrupt_versions_.back();
+      transfer_.start_step(
+          {.source = source.member,
+           .query = VersionQuery::make_single({version.blocks.first, version.index}),
+           .is_repair = true,
+           .timeout = kFetchTimeout},
+          [this](const auto& outcome) { record_fetch(outcome); });
+      return;
+    }
+    may_have_intact_copy_ |=
+        source.state == Source::State::kSilent && !lost_member_ids_.contains(source.member.id);
+  }
+  verify_own_copy();
+}
+
+void RepairRetrier::record_fetch(const std::optional<VersionTransfer::Outcome>& outcome) {
+  if (outcome && outcome->data_bytes > 0) {
+    count_rare_path<"replication.repair_retry_succeeded">();
+    ++context_.node.statistics.repaired_block_count;
+    corrupt_versions_.pop_back();
+    start_next_version();
+    return;
+  }
+  Source& source = sources_[source_index_++];
+  if (!outcome) {
+    source.state = Source::State::kSilent;
+  }
+  // A voter that lacks the index is catching up, and may already have fetched the version.
+  const bool is_voter = contains_member(context_.list_other_voters(), source.member.id);
+  may_have_intact_copy_ |= !outcome || !(outcome->is_corrupt || (outcome->is_missing && !is_voter));
+  fetch_from_next_source();
+}
+
+// A failed device read marks all its blocks as corrupt, so the version is read again by itself.
+void RepairRetrier::verify_own_copy() {
+  const BlockVersion version = corrupt_versions_.back();
+  corrupt_versions_.pop_back();
+  read_versions(VersionQuery::make_single({version.blocks.first, version.index}),
+                [this, version](const VersionData& versions) {
+                  if (!versions.corrupt_versions.empty()) {
+                    const bool has_asked_all =
+                        membership_version_ == context_.log.get_head().membership.get_version();
+                    context_.unrepaired.record_unrepaired_version(
+                        version, has_asked_all && !may_have_intact_copy_);
+                  }
+                  start_next_version();
+                });
+}
+
+void RepairRetrier::finish_pass() {
+  std::vector<MemberId> awaited_member_ids;
+  for (const Source& source : sources_) {
+    if (source.state == Source::State::kSilent && !lost_member_ids_.contains(source.member.id)) {
+      awaited_member_ids.push_back(source.member.id);
+    }
+  }
+  context_.unrepaired.finish_pass(std::move(awaited_member_ids));
+  // Passes over many lost versions take at most half of the time.
+  timer_.start(std::max(pass_delay_, context_.node.get_time() - start_time_),
+               [this] { start_pass(); });
+  pass_delay_ = std::min(2 * pass_delay_, kMaxPassDelay);
+  context_.on_change();
+}
+
+}  // namespace steadydisk

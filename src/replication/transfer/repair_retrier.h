@@ -1,0 +1,61 @@
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "replication/transfer/version_transfer.h"
+
+namespace steadydisk {
+
+// Retries the repair of a member's UnrepairedBlocks, and exists only while there are any. A pass
+// probes the other members, scans the blocks, and requests each corrupt version from every member
+// that has answered. docs/replication.md gives the rule for a lost version.
+class RepairRetrier {
+ public:
+  explicit RepairRetrier(MemberContext& context);
+
+  void handle_probe_reply(const ProbeReply& reply);
+  void handle_fetch_reply(FetchReply& reply) { transfer_.handle_reply(reply); }
+  // The manager reports that `member_id` no longer exists. Its next answer cancels that.
+  void record_lost_member(MemberId member_id);
+
+ private:
+  struct Source {
+    enum class State : uint8_t { kSilent, kAnswering, kDiverged };
+
+    Member member;
+    State state = State::kSilent;
+  };
+
+  void start_pass();
+  void scan_next_step();
+  void read_versions(VersionQuery query, Callback<VersionData> on_done);
+  void start_next_version();
+  void fetch_from_next_source();
+  void record_fetch(const std::optional<VersionTransfer::Outcome>& outcome);
+  void verify_own_copy();
+  void finish_pass();
+
+  MemberContext& context_;
+  VersionTransfer transfer_;
+  std::set<MemberId> lost_member_ids_;
+  Duration pass_delay_;
+  Timer timer_;
+
+  // Of the current pass.
+  uint64_t nonce_ = 0;  // Zero once the scan has begun.
+  Instant start_time_;
+  LogIndex probed_index_ = 0;  // The probes made the sources apply what they hold up to here.
+  uint64_t membership_version_ = 0;
+  std::vector<Source> sources_;
+  IntervalSet blocks_;
+  VersionCursor cursor_;
+  std::vector<BlockVersion> corrupt_versions_;  // Descending. The last is being repaired.
+
+  // Of the current version.
+  size_t source_index_ = 0;
+  bool may_have_intact_copy_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace steadydisk

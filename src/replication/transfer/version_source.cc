@@ -1,0 +1,159 @@
+#include "replication/transfer/version_source.h"
+
+#include <algorithm>
+#include <cstring>
+#include <limits>
+
+#include "replication/transfer/base_copier.h"
+
+namespace steadydisk {
+namespace {
+
+using Permit = BackgroundScheduler::Permit;
+
+constexpr size_t kMaxQueuedFetchCount = 1024;  // For the whole node.
+
+bool is_valid_query(const VersionQuery& query) {
+  return !query.indexes.empty() && query.indexes.is_valid() && query.max_data_blocks > 0 &&
+         query.start.block < query.end_block && query.end_block <= kBlocksPerGroup;
+}
+
+}  // namespace
+
+VersionSource::~VersionSource() { context_.node.queued_fetch_count -= queued_fetch_count_; }
+
+void VersionSource::handle_fetch(ChannelId channel, FetchRequest&& request) {
+  NodeContext& node = context_.node;
+  FetchReply reply{.header = context_.make_header(request.header.sender.id),
+                   .nonce = request.nonce};
+  WorkClass work_class = request.is_critical ? WorkClass::kCriticalRebuild : WorkClass::kRebuild;
+  size_t max_queued_count = kMaxQueuedFetchCount;
+  if (request.origin) {
+    reply.header.group_id = request.origin->clone_group_id;
+    work_class = WorkClass::kSnapshotCopy;
+    max_queued_count /= 2;  // The rest is for rebuilds.
+  }
+  if (!is_valid_query(request.query) || node.queued_fetch_count >= max_queued_count) {
+    node.transport.send_reply(channel, reply);
+    return;
+  }
+  ++queued_fetch_count_;
+  ++node.queued_fetch_count;
+  node.scheduler.submit_step(
+      work_class, node.scheduler.get_step_bytes(),
+      lifetime_.bind([this, channel, arrival_time = node.get_time(), reply = std::move(reply),
+                      origin = request.origin,
+                      query = std::move(request.query)](std::unique_ptr<Permit> permit) mutable {
+        --queued_fetch_count_;
+        --context_.node.queued_fetch_count;
+        if (!origin) {
+          reply.applied_position = context_.log.get_applied_state().head.position;
+        }
+        if (!resolve_query(query, origin)) {
+          reply.is_missing = true;
+          context_.node.transport.send_reply(channel, reply);
+          return;
+        }
+        read_step(std::move(query), std::move(permit),
+                  [this, channel, arrival_time, origin,
+                   reply = std::move(reply)](VersionData versions) mutable {
+                    fill_reply(std::move(versions), origin, reply);
+                    reply.service_time_us =
+                        static_cast<uint32_t>((context_.node.get_time() - arrival_time) / 1us);
+                    reply.device_delay_us = context_.node.get_device_delay_us();
+                    context_.node.transport.send_reply(channel, std::move(reply));
+                  });
+      }));
+}
+
+void VersionSource::scrub_versions(VersionCursor start, Callback<VersionCursor, size_t> on_done) {
+  BackgroundScheduler& scheduler = context_.node.scheduler;
+  scheduler.submit_step(
+      WorkClass::kScrub, scheduler.get_step_bytes(),
+      lifetime_.bind(
+          [this, start, on_done = std::move(on_done)](std::unique_ptr<Permit> permit) mutable {
+            read_step({.indexes = {{1, std::numeric_limits<LogIndex>::max()}}, .start = start},
+                      std::move(permit),
+                      [on_done = std::move(on_done)](const VersionData& versions) mutable {
+                        on_done(versions.batch.next, versions.batch.data.size());
+                      });
+          }));
+}
+
+bool VersionSource::resolve_query(VersionQuery& query,
+                                  const std::optional<OriginFetch>& origin) const {
+  if (origin) {
+    const std::optional<LogIndex> index =
+        context_.log.get_applied_state().find_snapshot(origin->snapshot_epoch);
+    if (!index) {
+      return false;
+    }
+    query.indexes = {{kBaseIndex, *index + 1}};
+  }
+  return holds_indexes(query.indexes) &&
+         (!query.indexes.contains(kBaseIndex) || query.end_block <= get_base_end(context_));
+}
+
+void VersionSource::fill_reply(VersionData versions, const std::optional<OriginFetch>& origin,
+                               FetchReply& reply) const {
+  if (origin) {
+    const std::optional<LogIndex> index =
+        context_.log.get_applied_state().find_snapshot(origin->snapshot_epoch);
+    if (!index) {
+      return;
+    }
+    versions.batch = make_base_batch(versions.batch, *index);
+    std::erase_if(versions.corrupt_versions,
+                  [&](const BlockVersion& version) { return !is_in_snapshot(version, *index); });
+  }
+  reply.batch = std::move(versions.batch);
+  reply.are_all_lost = context_.unrepaired.are_all_lost(versions.corrupt_versions);
+  for (const BlockVersion& version : versions.corrupt_versions) {
+    reply.corrupt_versions.push_back(
+        {version.blocks, origin ? kBaseIndex : version.index, false, version.checksum});
+  }
+}
+
+bool VersionSource::is_in_snapshot(const BlockVersion& version, LogIndex snapshot_index) const {
+  return context_.stored.get_oldest_version_index(version.blocks, snapshot_index) == version.index;
+}
+
+VersionBatch VersionSource::make_base_batch(const VersionBatch& batch,
+                                            LogIndex snapshot_index) const {
+  VersionBatch base{.next = batch.next};
+  size_t offset = 0;
+  for (const BlockVersion& version : batch.versions) {
+    if (version.is_tombstone) {
+      continue;
+    }
+    if (is_in_snapshot(version, snapshot_index)) {
+      std::memmove(batch.data.data() + base.versions.size() * kBlockSize,
+                   batch.data.data() + offset, kBlockSize);
+      base.versions.push_back({version.blocks, kBaseIndex, false, version.checksum});
+    }
+    offset += kBlockSize;
+  }
+  base.data = batch.data.get_slice(0, base.versions.size() * kBlockSize);
+  return base;
+}
+
+bool VersionSource::holds_indexes(const IntervalSet& indexes) const {
+  return indexes.get_intervals().back().end <= context_.log.get_applied_index() + 1 &&
+         indexes.get_intersection(context_.get_metadata().gaps).empty();
+}
+
+void VersionSource::read_step(VersionQuery query, std::unique_ptr<Permit> permit,
+                              Callback<VersionData> on_done) {
+  query.max_data_blocks = std::min<size_t>(query.max_data_blocks,
+                                           context_.node.scheduler.get_step_bytes() / kBlockSize);
+  const std::shared_ptr<Permit> shared_permit = std::move(permit);
+  shared_permit->set_cost(context_.stored.read_versions(
+      query, lifetime_.bind(
+                 [this, shared_permit, on_done = std::move(on_done)](VersionData versions) mutable {
+                   shared_permit->set_data_bytes(versions.batch.data.size());
+                   repairer_.repair_versions(versions.corrupt_versions);
+                   on_done(std::move(versions));
+                 })));
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,130 @@
+#include "sim/cluster/frame_tap.h"
+
+#include <spdlog/spdlog.h>
+
+#include <cstring>
+
+#include "base/rare_path.h"
+#include "sim/cluster/message_format.h"
+#include "wire/frame.h"
+
+namespace steadydisk::sim {
+
+bool is_group_message(MessageType type) {
+  return type != get_message_type<Hello>() && type != get_message_type<Ping>() &&
+         type != get_message_type<Pong>() && type != get_message_type<SpaceNotice>() &&
+         type != get_message_type<ControlFrame>() && type != get_message_type<AccessTicket>();
+}
+
+class FrameTap::TappedConnection final : public Connection {
+ public:
+  TappedConnection(FrameTap& tap, std::unique_ptr<Connection> connection)
+      : tap_(tap), connection_(std::move(connection)) {}
+
+  void start(Handlers handlers) override {
+    handlers.on_data =
+        [this, on_data = std::move(handlers.on_data)](std::span<const std::byte> bytes) mutable {
+          scan_frames(bytes);
+          auto deliver_duplicate = lifetime_.bind([&] {
+            if (frame_.empty() && !is_paused_ && !duplicates_.empty() &&
+                (tap_.duplication_probability_ > 0 && tap_.random_.draw_chance(0.3))) {
+              count_rare_path<"sim.duplicated_frame">();
+              on_data(take_duplicate());
+            }
+          });
+          on_data(bytes);
+          deliver_duplicate();
+        };
+    connection_->start(std::move(handlers));
+  }
+  void send(std::span<const std::byte> bytes) override { connection_->send(bytes); }
+  void send(Buffer buffer) override { connection_->send(std::move(buffer)); }
+  size_t get_queued_bytes() const override { return connection_->get_queued_bytes(); }
+  bool is_closed_by_peer() const override { return connection_->is_closed_by_peer(); }
+  const PeerIdentity* get_peer_identity() const override {
+    return connection_->get_peer_identity();
+  }
+  void set_receiving_paused(bool is_paused) override {
+    is_paused_ = is_paused;
+    connection_->set_receiving_paused(is_paused);
+  }
+
+ private:
+  using Bytes = std::vector<std::byte>;
+  // The header, and the first byte of the body, which is the message's type.
+  static constexpr size_t kPrefixSize = sizeof(FrameHeader) + 1;
+
+  void scan_frames(std::span<const std::byte> bytes) {
+    while (!bytes.empty()) {
+      const bool is_in_prefix = frame_.size() < kPrefixSize;
+      const auto part = bytes.first(std::min(bytes.size(), remaining_size_));
+      bytes = bytes.subspan(part.size());
+      remaining_size_ -= part.size();
+      if (is_in_prefix || is_duplicated_ || is_logged_) {
+        frame_.insert(frame_.end(), part.begin(), part.end());
+      }
+      if (remaining_size_ == 0 && is_in_prefix) {
+        begin_frame();
+      }
+      if (remaining_size_ == 0) {
+        if (is_logged_) {
+          log_frame();
+        }
+        if (is_duplicated_) {
+          duplicates_.push_back(frame_);
+        }
+        frame_.clear();
+        remaining_size_ = kPrefixSize;
+      }
+    }
+  }
+
+  void begin_frame() {
+    FrameHeader header;
+    std::memcpy(&header, frame_.data(), sizeof(header));
+    remaining_size_ = header.body_size + header.payload_size - 1;
+    const auto type = static_cast<MessageType>(frame_.back());
+    is_duplicated_ = tap_.duplication_probability_ > 0 && is_group_message(type) &&
+                     tap_.random_.draw_chance(tap_.duplication_probability_);
+    is_logged_ = spdlog::should_log(spdlog::level::trace) && is_group_message(type);
+    tap_.on_message_(type);
+  }
+
+  void log_frame() const {
+    std::span<const std::byte> input = frame_;
+    if (Message message; FrameParser().parse_message(input, message).value_or(false)) {
+      spdlog::trace("receive {}", format_message(message));
+    }
+  }
+
+  Bytes take_duplicate() {
+    std::swap(duplicates_[tap_.random_.draw_below(duplicates_.size())], duplicates_.back());
+    Bytes frame = std::move(duplicates_.back());
+    duplicates_.pop_back();
+    return frame;
+  }
+
+  FrameTap& tap_;
+  std::unique_ptr<Connection> connection_;
+  Bytes frame_;  // Only the prefix, unless the frame is duplicated or logged. Empty between frames.
+  size_t remaining_size_ = kPrefixSize;
+  bool is_duplicated_ = false;
+  bool is_logged_ = false;
+  bool is_paused_ = false;
+  std::vector<Bytes> duplicates_;
+  Lifetime lifetime_;
+};
+
+std::unique_ptr<Connection> FrameTap::connect(const std::string& address) {
+  return std::make_unique<TappedConnection>(*this, network_.connect(address));
+}
+
+Result<std::unique_ptr<Listener>> FrameTap::listen(
+    const std::string& address, Callback<std::unique_ptr<Connection>> on_accept) {
+  return network_.listen(address, [this, on_accept = std::move(on_accept)](
+                                      std::unique_ptr<Connection> connection) mutable {
+    on_accept(std::make_unique<TappedConnection>(*this, std::move(connection)));
+  });
+}
+
+}  // namespace steadydisk::sim

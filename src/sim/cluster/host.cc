@@ -1,0 +1,128 @@
+#include "sim/cluster/host.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/rare_path.h"
+#include "sched/paced_scheduler.h"
+
+namespace steadydisk::sim {
+namespace {
+
+constexpr Duration kOperatorDelay = 200ms;
+constexpr const char* kTicketKey = "the simulated cluster's ticket key";
+
+}  // namespace
+
+Host::Host(Environment& environment, std::string name)
+    : environment_(environment),
+      process_(environment.world, std::move(name)),
+      frame_tap_(process_, environment.world.get_random(),
+                 [this](MessageType type) { environment_.on_message(*this, type); }) {
+  process_.set_max_wake_delay(environment.scenario.max_wake_delay);
+  process_.crash();
+}
+
+void Host::start() {
+  if (!is_running()) {
+    spdlog::info("start {}", get_name());
+    process_.restart();
+    create_daemon();
+  }
+}
+
+void Host::crash(CrashKind kind) {
+  spdlog::info("{} {}", kind == CrashKind::kKill ? "kill" : "power off", get_name());
+  process_.crash(kind);
+  destroy_daemon(kind);
+}
+
+Callback<const Error&> Host::make_fatal_error_handler() {
+  return [this](const Error& error) {
+    spdlog::warn("fatal error: {}", error.message);
+    environment_.world.schedule_event(0ns, process_.get_lifetime().bind([this, error] {
+      crash(CrashKind::kKill);
+      if (!repair_host(error)) {
+        environment_.violations.report(
+            fmt::format("exit: {} stopped: {}", get_name(), error.message));
+      }
+      environment_.world.schedule_event(kOperatorDelay, [this] { start(); });
+    }));
+  };
+}
+
+NodeHost::NodeHost(Environment& environment, std::string name)
+    : Host(environment, std::move(name)),
+      disk_(environment.world, environment.scenario.device_size) {
+  disk_.get_options().latency = environment.scenario.disk_latency;
+}
+
+void NodeHost::create_daemon() {
+  const Environment& environment = get_environment();
+  get_process().set_identity({PeerRole::kNode, get_name()});
+  device_ = disk_.open_device(get_process());
+  scheduler_ = std::make_unique<PacedScheduler>(get_process());
+  node_ =
+      std::make_unique<Node>(get_runtime(), *device_, *scheduler_,
+                             NodeOptions{.name = get_name(),
+                                         .host = get_name(),
+                                         .listen_address = get_name() + ":7100",
+                                         .manager_addresses = environment.manager_addresses,
+                                         .ticket_keys = {kTicketKey},
+                                         .scrub_interval = environment.scenario.scrub_interval,
+                                         .log_cache_bytes = environment.scenario.log_cache_bytes},
+                             make_fatal_error_handler());
+}
+
+void NodeHost::destroy_daemon(CrashKind kind) {
+  node_.reset();
+  scheduler_.reset();
+  device_.reset();
+  if (kind == CrashKind::kPowerLoss) {
+    disk_.lose_power();
+  }
+}
+
+bool NodeHost::repair_host(const Error& error) {
+  if (is_damaged_ && error.code != ErrorCode::kIoError) {
+    count_rare_path<"sim.operator_wipes_store">();
+    spdlog::info("wipe {}", get_name());
+    disk_.wipe();
+  }
+  return is_damaged_;
+}
+
+void GatewayHost::create_daemon() {
+  get_process().set_identity({PeerRole::kGateway, get_name()});
+  gateway_ = std::make_unique<Gateway>(
+      get_runtime(), state_file_, GatewayOptions{get_name(), get_environment().manager_addresses},
+      make_fatal_error_handler());
+}
+
+void GatewayHost::destroy_daemon(CrashKind) {
+  on_crash_();
+  gateway_.reset();
+}
+
+bool GatewayHost::repair_host(const Error&) {
+  if (state_file_.load()) {
+    return false;
+  }
+  state_file_.set_contents("");
+  return true;
+}
+
+void ManagerHost::create_daemon() {
+  get_process().set_identity({PeerRole::kManager, get_name()});
+  etcd_client_ = etcd_.create_client(get_process());
+  ManagerOptions options{get_name(), get_address(), {kTicketKey}};
+  options.rebalance_delay = 500ms;  // Lets copies and primaries move within a round of faults.
+  manager_ =
+      std::make_unique<Manager>(get_runtime(), *etcd_client_, options, make_fatal_error_handler());
+}
+
+void ManagerHost::destroy_daemon(CrashKind) {
+  manager_.reset();
+  etcd_client_.reset();
+}
+
+}  // namespace steadydisk::sim

@@ -1,0 +1,128 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "gateway/gateway.h"
+#include "manager/manager.h"
+#include "node/node.h"
+#include "sim/cluster/frame_tap.h"
+#include "sim/cluster/scenario.h"
+#include "sim/history/violation.h"
+#include "simio/simulated_disk.h"
+#include "simio/simulated_etcd.h"
+#include "simio/simulated_state_file.h"
+
+namespace steadydisk::sim {
+
+using CrashKind = SimulatedProcess::CrashKind;
+
+class Host;
+
+// What all hosts of a cluster share.
+struct Environment {
+  SimulatedWorld& world;
+  const Scenario& scenario;
+  ViolationLog& violations;
+  std::vector<std::string> manager_addresses;
+  // Called from the receiver's event loop, before it handles the message.
+  Callback<Host&, MessageType> on_message;
+};
+
+// A machine that runs one daemon, and the operator who restarts the daemon if it exits.
+class Host {
+ public:
+  Host(Environment& environment, std::string name);
+  virtual ~Host() = default;
+
+  const std::string& get_name() const { return process_.get_name(); }
+  SimulatedProcess& get_process() { return process_; }
+  FrameTap& get_frame_tap() { return frame_tap_; }
+  bool is_running() const { return !process_.is_crashed(); }
+
+  // Does nothing if the daemon is running.
+  void start();
+  void crash(CrashKind kind);
+
+ protected:
+  virtual void create_daemon() = 0;
+  virtual void destroy_daemon(CrashKind kind) = 0;
+  // Prepares the restart after a fatal error. Returns false if no injected fault explains `error`.
+  virtual bool repair_host(const Error& error) = 0;
+
+  Runtime get_runtime() { return {process_, frame_tap_, process_.get_runtime().random}; }
+  Callback<const Error&> make_fatal_error_handler();
+  Environment& get_environment() { return environment_; }
+
+ private:
+  Environment& environment_;
+  SimulatedProcess process_;
+  FrameTap frame_tap_;
+};
+
+class NodeHost final : public Host {
+ public:
+  NodeHost(Environment& environment, std::string name);
+
+  SimulatedDisk& get_disk() { return disk_; }
+  // Null unless the store is open.
+  BlockStore* get_store() { return node_ == nullptr ? nullptr : node_->get_store(); }
+  // Only the store of a damaged node may refuse to open. The operator then wipes it.
+  void set_damaged(bool is_damaged) {
+    is_damaged_ = is_damaged;
+    was_ever_damaged_ |= is_damaged;
+  }
+  bool was_ever_damaged() const { return was_ever_damaged_; }
+
+ private:
+  void create_daemon() override;
+  void destroy_daemon(CrashKind kind) override;
+  bool repair_host(const Error& error) override;
+
+  SimulatedDisk disk_;
+  bool is_damaged_ = false;
+  bool was_ever_damaged_ = false;
+  std::unique_ptr<Device> device_;
+  std::unique_ptr<BackgroundScheduler> scheduler_;
+  std::unique_ptr<Node> node_;
+};
+
+class GatewayHost final : public Host {
+ public:
+  using Host::Host;
+
+  SimulatedStateFile& get_state_file() { return state_file_; }
+  // Null unless the daemon is running.
+  Gateway* get_gateway() { return gateway_.get(); }
+  // `on_crash` runs just before the gateway is destroyed, and must close its handles.
+  void set_crash_handler(Callback<> on_crash) { on_crash_ = std::move(on_crash); }
+
+ private:
+  void create_daemon() override;
+  void destroy_daemon(CrashKind kind) override;
+  bool repair_host(const Error& error) override;
+
+  SimulatedStateFile state_file_{get_process()};
+  std::unique_ptr<Gateway> gateway_;
+  Callback<> on_crash_ = [] {};
+};
+
+class ManagerHost final : public Host {
+ public:
+  ManagerHost(Environment& environment, std::string name, SimulatedEtcd& etcd)
+      : Host(environment, std::move(name)), etcd_(etcd) {}
+
+  std::string get_address() const { return get_name() + ":7000"; }
+
+ private:
+  void create_daemon() override;
+  void destroy_daemon(CrashKind kind) override;
+  bool repair_host(const Error&) override { return false; }
+
+  SimulatedEtcd& etcd_;
+  std::unique_ptr<KeyValueStore> etcd_client_;
+  std::unique_ptr<Manager> manager_;
+};
+
+}  // namespace steadydisk::sim

@@ -1,0 +1,50 @@
+#include "sim/cluster/message_format.h"
+
+#include <fmt/format.h>
+
+#include <array>
+
+namespace steadydisk::sim {
+namespace {
+
+constexpr auto kMessageNames = std::to_array<std::string_view>(
+    {"Hello",        "Ping",         "Pong",        "CommitRequest", "CommitReply",
+     "ReadRequest",  "ReadReply",    "Rejection",   "AppendRequest", "InstallRequest",
+     "AppendReply",  "ProbeRequest", "ProbeReply",  "VoteRequest",   "VoteReply",
+     "FetchRequest", "FetchReply",   "SpaceNotice", "ControlFrame",  "AccessTicket"});
+static_assert(kMessageNames.size() == std::variant_size_v<Message>);
+
+template <typename T>
+std::string format_field(const T& value) {
+  if constexpr (Scalar<T>) {
+    return std::to_string(static_cast<uint64_t>(value));
+  } else if constexpr (std::same_as<T, Buffer>) {
+    return fmt::format("{}B", value.size());
+  } else if constexpr (Record<T>) {
+    const auto format_fields = [](const auto&... field) {
+      return std::vector<std::string>{format_field(field)...};
+    };
+    return fmt::format("({})", fmt::join(std::apply(format_fields, value.get_fields()), " "));
+  } else if constexpr (Sequence<T>) {
+    std::vector<std::string> elements;
+    elements.reserve(value.size());
+    for (const auto& element : value) {
+      elements.push_back(format_field(element));
+    }
+    return fmt::format("[{}]", fmt::join(elements, " "));
+  } else if constexpr (requires { value.has_value(); }) {
+    return value ? format_field(*value) : "none";
+  } else {
+    return fmt::format("#{}{}", value.index(),
+                       std::visit([](const auto& item) { return format_field(item); }, value));
+  }
+}
+
+}  // namespace
+
+std::string format_message(const Message& message) {
+  return fmt::format("{} {}", kMessageNames[message.index()],
+                     std::visit([](const auto& body) { return format_field(body); }, message));
+}
+
+}  // namespace steadydisk::sim

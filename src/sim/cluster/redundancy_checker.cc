@@ -1,0 +1,90 @@
+#include "sim/cluster/redundancy_checker.h"
+
+#include <algorithm>
+#include <span>
+
+namespace steadydisk::sim {
+namespace {
+
+constexpr Duration kCheckInterval = 5ms;
+constexpr size_t kMinCopyCount = 2;
+
+LogIndex get_applied_index(const StoredReplica* replica) {
+  return replica->get_applied_state().head.position.index;
+}
+
+bool holds_index(const StoredReplica* replica, LogIndex index) {
+  return index <= get_applied_index(replica) + replica->get_log_tail().size() &&
+         !replica->get_metadata().gaps.contains(index);
+}
+
+// Until a group is ready, its members are still being created, and the manager deletes them all if
+// one is lost. Such a group has its first voters, no data and no gateway's fence.
+bool may_be_unready(const StoredReplica* replica) {
+  const GroupHead& head = replica->get_applied_state().head;
+  return head.membership.generation == 1 && head.fence.session_id == 0 &&
+         replica->get_used_bytes() == 0;
+}
+
+Violation check_group(std::span<StoredReplica* const> replicas, size_t unknown_node_count) {
+  // The copy count falls only where a gap begins or a log ends.
+  const LogIndex commit_index =
+      get_applied_index(*std::ranges::max_element(replicas, {}, get_applied_index));
+  if (std::ranges::all_of(replicas, may_be_unready)) {
+    return std::nullopt;
+  }
+  std::vector<LogIndex> indexes = {commit_index};
+  for (const StoredReplica* replica : replicas) {
+    for (const Interval gap : replica->get_metadata().gaps.get_intervals()) {
+      indexes.push_back(gap.begin);
+    }
+    indexes.push_back(get_applied_index(replica) + replica->get_log_tail().size() + 1);
+  }
+  for (const LogIndex index : indexes) {
+    const size_t copy_count = std::ranges::count_if(
+        replicas, [&](const StoredReplica* replica) { return holds_index(replica, index); });
+    if (index <= commit_index && copy_count + unknown_node_count < kMinCopyCount) {
+      return fmt::format("redundancy: index={} of group {} has copy_count={} unknown_node_count={}",
+                         index, replicas.front()->get_group_id(), copy_count, unknown_node_count);
+    }
+  }
+  return std::nullopt;
+}
+
+// A node that is stopped or damaged is assumed to hold every index.
+Violation check_redundancy(const Cluster& cluster) {
+  std::vector<StoredReplica*> replicas;
+  size_t unknown_node_count = 0;
+  for (const auto& node : cluster.get_nodes()) {
+    if (node->get_store() == nullptr || node->was_ever_damaged()) {
+      ++unknown_node_count;
+    } else {
+      std::ranges::copy(node->get_store()->list_replicas(), std::back_inserter(replicas));
+    }
+  }
+  std::ranges::sort(replicas, {}, &StoredReplica::get_group_id);
+  ViolationLog log;
+  for (auto first = replicas.begin(); first != replicas.end();) {
+    const auto end = std::ranges::upper_bound(replicas, (*first)->get_group_id(), {},
+                                              &StoredReplica::get_group_id);
+    log.report(check_group({first, end}, unknown_node_count));
+    first = end;
+  }
+  return log.get_first();
+}
+
+}  // namespace
+
+RedundancyChecker::RedundancyChecker(Cluster& cluster, ViolationLog& violations)
+    : cluster_(cluster), violations_(violations) {
+  schedule_check();
+}
+
+void RedundancyChecker::schedule_check() {
+  cluster_.get_world().schedule_event(kCheckInterval, lifetime_.bind([this] {
+    violations_.report(check_redundancy(cluster_));
+    schedule_check();
+  }));
+}
+
+}  // namespace steadydisk::sim

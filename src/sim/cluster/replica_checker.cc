@@ -1,0 +1,140 @@
+#include "sim/cluster/replica_checker.h"
+
+#include <map>
+
+namespace steadydisk::sim {
+namespace {
+
+constexpr Duration kReadTimeout = 5s;
+
+std::string format_replica(const ReplicaSummary& replica) {
+  return fmt::format("member {} of group {} on {} (applied={}.{} version_count={})",
+                     replica.member_id, replica.group_id, replica.node,
+                     replica.state.head.position.term, replica.state.head.position.index,
+                     replica.versions.size());
+}
+
+Violation compare_replica(const ReplicaSummary& replica, const ReplicaSummary& reference) {
+  const Membership& membership = replica.state.head.membership;
+  if (membership.is_joint() || !contains_member(membership.voters, replica.member_id)) {
+    return format_replica(replica) + " is not a voter of a final membership";
+  }
+  if (replica.has_gaps || replica.corrupt_version_count > 0) {
+    return fmt::format("{} has has_gaps={} corrupt_version_count={}", format_replica(replica),
+                       replica.has_gaps, replica.corrupt_version_count);
+  }
+  if (replica.state.head.position != reference.state.head.position ||
+      replica.state.snapshots != reference.state.snapshots ||
+      replica.versions != reference.versions) {
+    return fmt::format("{} differs from {}", format_replica(replica), format_replica(reference));
+  }
+  return std::nullopt;
+}
+
+// Looks the replica up anew, because it may be deleted while the world runs.
+StoredReplica* find_replica(NodeHost& node, MemberId member_id) {
+  if (node.get_store() == nullptr) {
+    return nullptr;
+  }
+  const std::vector<StoredReplica*> replicas = node.get_store()->list_replicas();
+  const auto replica = std::ranges::find(replicas, member_id, &StoredReplica::get_member_id);
+  return replica == replicas.end() ? nullptr : *replica;
+}
+
+Violation read_versions(NodeHost& node, ReplicaSummary& summary) {
+  VersionQuery query{.indexes = {{1, summary.state.head.position.index + 1}}};
+  while (query.start.block < query.end_block) {
+    const auto result = std::make_shared<std::optional<VersionData>>();
+    if (StoredReplica* replica = find_replica(node, summary.member_id)) {
+      replica->read_versions(query, [result](VersionData data) { *result = std::move(data); });
+    }
+    if (!node.get_process().get_world().run_until([&] { return result->has_value(); },
+                                                  kReadTimeout)) {
+      return format_replica(summary) + " cannot be read";
+    }
+    const VersionData& data = **result;
+    std::ranges::remove_copy_if(data.batch.versions, std::back_inserter(summary.versions),
+                                &BlockVersion::is_tombstone);
+    summary.corrupt_version_count += data.corrupt_versions.size();
+    query.start = data.batch.next;
+  }
+  return std::nullopt;
+}
+
+Violation check_store(NodeHost& node) {
+  if (node.get_store() == nullptr) {
+    return node.get_name() + " has no open store";
+  }
+  if (const Result<> result = node.get_store()->check_consistency(); !result) {
+    return fmt::format("{} is inconsistent: {}", node.get_name(), result.error().message);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Violation compare_replicas(const std::vector<ReplicaSummary>& replicas) {
+  std::map<GroupId, std::vector<const ReplicaSummary*>> groups;
+  for (const ReplicaSummary& replica : replicas) {
+    groups[replica.group_id].push_back(&replica);
+  }
+  ViolationLog log;
+  for (const auto& [group_id, members] : groups) {
+    for (const ReplicaSummary* member : members) {
+      log.report(compare_replica(*member, *members.front()));
+    }
+    if (members.size() != kReplicaCount) {
+      log.report(fmt::format("group {} has replica_count={}", group_id, members.size()));
+    }
+  }
+  return log.get_first();
+}
+
+Violation check_replicas(Cluster& cluster) {
+  std::vector<ReplicaSummary> summaries;
+  for (const auto& node : cluster.get_nodes()) {
+    if (Violation violation = check_store(*node)) {
+      return violation;
+    }
+    const size_t first_index = summaries.size();
+    for (const StoredReplica* replica : node->get_store()->list_replicas()) {
+      summaries.push_back({node->get_name(), replica->get_group_id(), replica->get_member_id(),
+                           replica->get_applied_state(), !replica->get_metadata().gaps.empty()});
+    }
+    for (size_t index = first_index; index < summaries.size(); ++index) {
+      if (Violation violation = read_versions(*node, summaries[index])) {
+        return violation;
+      }
+    }
+  }
+  return compare_replicas(summaries);
+}
+
+Violation check_no_spurious_corruption(const Cluster& cluster, const proto::ClusterStatus& status) {
+  for (const proto::NodeInfo& node : status.nodes()) {
+    const auto host = std::ranges::find(cluster.get_nodes(), node.name(), &Host::get_name);
+    const uint64_t count = node.statistics().corrupt_block_count();
+    if (count > 0 && !(*host)->was_ever_damaged()) {
+      return fmt::format("corruption: {} has corrupt_block_count={} on an undamaged disk",
+                         node.name(), count);
+    }
+  }
+  return std::nullopt;
+}
+
+Violation check_stores_empty(const Cluster& cluster) {
+  for (const auto& node : cluster.get_nodes()) {
+    if (Violation violation = check_store(*node)) {
+      return violation;
+    }
+    const size_t replica_count = node->get_store()->list_replicas().size();
+    const uint64_t used_bytes = node->get_store()->get_statistics().used_bytes;
+    if (replica_count > 0 || used_bytes > 0) {
+      return fmt::format("{} has replica_count={} used_bytes={}", node->get_name(), replica_count,
+                         used_bytes);
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace steadydisk::sim

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "sim/cluster/cluster.h"
+
+namespace steadydisk::sim {
+
+// What one stored replica holds.
+struct ReplicaSummary {
+  std::string node;
+  GroupId group_id = 0;
+  MemberId member_id = 0;
+  GroupState state;
+  bool has_gaps = false;
+  // Current and retained versions with data. Members may merge tombstones differently.
+  std::vector<BlockVersion> versions;
+  size_t corrupt_version_count = 0;
+};
+
+// In a healed cluster each group has exactly its three voters, which hold the same intact versions
+// and the same snapshots.
+Violation compare_replicas(const std::vector<ReplicaSummary>& replicas);
+
+// Runs the world while it reads every version on every node, then compares the replicas and checks
+// each store's slot accounting.
+Violation check_replicas(Cluster& cluster);
+
+// After all volumes are deleted, no store has a replica or a used slot.
+Violation check_stores_empty(const Cluster& cluster);
+
+// A repair from another copy would otherwise hide a store that overwrites its own blocks.
+Violation check_no_spurious_corruption(const Cluster& cluster, const proto::ClusterStatus& status);
+
+}  // namespace steadydisk::sim

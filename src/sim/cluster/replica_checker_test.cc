@@ -1,0 +1,48 @@
+#include "sim/cluster/replica_checker.h"
+
+#include <gmock/gmock.h>
+
+namespace steadydisk::sim {
+namespace {
+
+using testing::HasSubstr;
+using testing::Optional;
+
+class ReplicaCheckerTest : public testing::Test {
+ protected:
+  ReplicaCheckerTest() {
+    const Membership membership{.generation = 1, .voters = {{1, 1}, {2, 2}, {3, 3}}};
+    for (const Member& member : membership.voters) {
+      replicas.push_back({.group_id = 1,
+                          .member_id = member.id,
+                          .state = GroupState::make_initial(membership, 0),
+                          .versions = {{.blocks = {0, 1}, .index = 5}}});
+    }
+  }
+
+  std::vector<ReplicaSummary> replicas;
+};
+
+TEST_F(ReplicaCheckerTest, AcceptsEqualReplicas) {
+  EXPECT_EQ(compare_replicas(replicas), std::nullopt);
+}
+
+TEST_F(ReplicaCheckerTest, RejectsADifferentVersion) {
+  replicas[2].versions[0].index = 4;
+  EXPECT_THAT(compare_replicas(replicas), Optional(HasSubstr("differs")));
+}
+
+TEST_F(ReplicaCheckerTest, RejectsAnUnrepairedVersion) {
+  replicas[1].corrupt_version_count = 1;
+  EXPECT_THAT(compare_replicas(replicas), Optional(HasSubstr("corrupt_version_count=1")));
+}
+
+TEST_F(ReplicaCheckerTest, RejectsAMissingOrLeakedReplica) {
+  replicas[2].member_id = 4;
+  EXPECT_THAT(compare_replicas(replicas), Optional(HasSubstr("not a voter")));
+  replicas.pop_back();
+  EXPECT_THAT(compare_replicas(replicas), Optional(HasSubstr("replica_count=2")));
+}
+
+}  // namespace
+}  // namespace steadydisk::sim

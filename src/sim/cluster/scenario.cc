@@ -1,0 +1,133 @@
+#include "sim/cluster/scenario.h"
+
+#include <fmt/format.h>
+
+#include <array>
+
+#include "sim/cluster/random_choice.h"
+
+namespace steadydisk::sim {
+namespace {
+
+constexpr std::array<std::string_view, static_cast<size_t>(Fault::kCount)> kFaultNames = {
+    "kill",
+    "power_loss",
+    "cluster_power_loss",
+    "pause",
+    "isolation",
+    "link_partition",
+    "one_way_partition",
+    "connection_reset",
+    "network_delay",
+    "duplication",
+    "disk_hang",
+    "clock_jump",
+    "manager_outage",
+    "etcd_outage",
+    "etcd_errors",
+    "state_file_loss",
+    "gateway_isolation",
+    "read_delay",
+    "node_outage",
+    "node_leave",
+    "slow_disk"};
+
+constexpr std::array<std::string_view, static_cast<size_t>(Damage::kCount)> kDamageNames = {
+    "none",        "data_rot",       "bit_rot",    "lost_writes",  "misdirected_writes",
+    "read_errors", "device_failure", "empty_disk", "removed_disk", "old_disk",
+    "recent_disk", "sole_source_rot"};
+
+Round draw_round(Random& random) {
+  Round round;
+  round.duration = random.draw_duration(1s, 6s);
+  round.mean_fault_interval = round.duration / draw_between(random, 3, 30);
+  round.trigger_probability = draw_one_of(random, {0.0, 0.3, 0.8});
+  if (random.draw_chance(0.5)) {
+    round.damage = Damage(draw_between(random, 1, kDamageNames.size() - 1));
+  }
+  const double fault_probability = draw_one_of(random, {0.15, 0.3, 0.7});
+  for (size_t index = 0; round.damage != Damage::kRecentDisk && index < kFaultNames.size();
+       ++index) {
+    if (random.draw_chance(fault_probability)) {
+      round.faults.push_back(Fault(index));
+    }
+  }
+  return round;
+}
+
+void draw_workload(Random& random, Scenario& scenario) {
+  scenario.volume_set_count = draw_between(random, 1, 2);
+  scenario.max_region_blocks = scenario.fills_stores ? 8 : draw_one_of(random, {2, 8, 16, 48});
+  scenario.clients_per_gateway = draw_between(random, 1, 3);
+  scenario.queue_depth = draw_one_of(random, {1, 2, 4, 16});
+  scenario.max_burst_requests = draw_one_of(random, {4, 16, 48});
+  scenario.write_probability = draw_one_of(random, {0.3, 0.5, 0.8});
+  scenario.zeroes_probability = draw_one_of(random, {0.0, 0.05, 0.3});
+  scenario.unaligned_probability = draw_one_of(random, {0.0, 0.2, 0.8});
+  scenario.close_probability = draw_one_of(random, {0.02, 0.05, 0.2});
+  scenario.takes_snapshots = random.draw_chance(0.7);
+  scenario.moves_attachments = random.draw_chance(0.5);
+  scenario.recreates_volumes = random.draw_chance(0.2);
+  scenario.clones_volumes = scenario.takes_snapshots && random.draw_chance(0.35);
+  scenario.reverts_volumes = scenario.takes_snapshots && random.draw_chance(0.35);
+  scenario.migrates_volumes = random.draw_chance(0.3);
+  scenario.resizes_volumes = random.draw_chance(0.25);
+  scenario.regroups_volumes = random.draw_chance(0.3);
+}
+
+}  // namespace
+
+Scenario draw_scenario(Random& random) {
+  Scenario scenario;
+  scenario.fills_stores = random.draw_chance(0.05);
+  scenario.node_count = scenario.fills_stores ? draw_between(random, 3, 4)
+                                              : draw_one_of(random, {3, 3, 4, 4, 4, 5, 5, 6, 7});
+  scenario.manager_count = draw_between(random, 1, 3);
+  scenario.device_size = (scenario.fills_stores ? 8 : draw_one_of(random, {16, 32, 64})) << 20;
+  scenario.log_cache_bytes = draw_one_of(random, {16 << 10, 256 << 10, 32 << 20});
+  scenario.max_wake_delay = draw_one_of(random, {0us, 20us, 200us});
+  scenario.network.latency = {20us, draw_one_of(random, {50us, 200us, 1000us}),
+                              draw_one_of(random, {0.0, 0.0, 0.01}), 20ms};
+  scenario.network.split_probability = draw_one_of(random, {0.0, 0.05, 0.3});
+  scenario.network.window_bytes = draw_one_of(random, {16 << 10, 256 << 10, 4 << 20});
+  scenario.disk_latency = {20us, draw_one_of(random, {100us, 500us, 3000us}),
+                           draw_one_of(random, {0.0, 0.0, 0.02}), 30ms};
+  draw_workload(random, scenario);
+  // The slot allocator wraps around, and so reuses slots, sooner on the smallest device.
+  if (scenario.max_region_blocks <= 16 && random.draw_chance(0.5)) {
+    scenario.device_size = 8 << 20;
+  }
+  scenario.rounds.resize(draw_one_of(random, {1, 1, 2}));
+  std::ranges::generate(scenario.rounds, [&] { return draw_round(random); });
+  const bool has_damage = std::ranges::any_of(
+      scenario.rounds, [](const Round& round) { return round.damage != Damage::kNone; });
+  scenario.scrub_interval = has_damage ? 5s : 24h;
+  return scenario;
+}
+
+std::string format_scenario(const Scenario& scenario) {
+  std::string text = fmt::format(
+      "nodes={} managers={} device_size={} log_cache_bytes={} queue_depth={} snapshots={} "
+      "moves={} recreates={} fills={}",
+      scenario.node_count, scenario.manager_count, scenario.device_size, scenario.log_cache_bytes,
+      scenario.queue_depth, scenario.takes_snapshots, scenario.moves_attachments,
+      scenario.recreates_volumes, scenario.fills_stores);
+  text += fmt::format(" clones={} reverts={} migrates={} resizes={} regroups={}",
+                      scenario.clones_volumes, scenario.reverts_volumes, scenario.migrates_volumes,
+                      scenario.resizes_volumes, scenario.regroups_volumes);
+  for (const Round& round : scenario.rounds) {
+    text += fmt::format("; round: damage={}", get_damage_name(round.damage));
+    for (const Fault fault : round.faults) {
+      text += fmt::format(" {}", get_fault_name(fault));
+    }
+  }
+  return text;
+}
+
+std::string_view get_fault_name(Fault fault) { return kFaultNames.at(static_cast<size_t>(fault)); }
+
+std::string_view get_damage_name(Damage damage) {
+  return kDamageNames.at(static_cast<size_t>(damage));
+}
+
+}  // namespace steadydisk::sim

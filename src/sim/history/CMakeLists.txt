@@ -1,0 +1,1 @@
+add_component(sim_history DEPENDS steadydisk_simio steadydisk_volume steadydisk_control)

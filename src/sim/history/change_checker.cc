@@ -1,0 +1,100 @@
+#include "sim/history/change_checker.h"
+
+#include <absl/container/btree_map.h>
+#include <fmt/format.h>
+
+#include <tuple>
+
+#include "group/types.h"
+#include "volume/volume.h"
+
+namespace steadydisk::sim {
+namespace {
+
+constexpr uint64_t kSectorsPerBlock = kBlockSize / kSectorSize;
+
+using Contents = absl::btree_map<SectorAddress, WriteId>;
+
+Contents collect_contents(const SnapshotRecord& snapshot) {
+  Contents contents;
+  for (const ReadRecord& read : snapshot.reads) {
+    visit_sectors(read, [&](SectorAddress sector, WriteId value) { contents[sector] = value; });
+  }
+  return contents;
+}
+
+Violation check_against_writes(const History& history, const ChangeRecord& record) {
+  const SnapshotRecord& base = history.snapshots[record.base_index];
+  const SnapshotRecord& target = history.snapshots[record.target_index];
+  IntervalSet unexplained = record.changed_sectors;
+  for (WriteId id = 1; id < history.writes.size(); ++id) {
+    const WriteRecord& write = history.writes[id];
+    const Interval sectors{std::max(write.sectors.begin, record.sectors.begin),
+                           std::min(write.sectors.end, record.sectors.end)};
+    if (write.issued > base.acknowledged && write.acknowledged < target.requested &&
+        !record.changed_sectors.contains_all({sectors})) {
+      return "omits " + format_write(history, id);
+    }
+    if (write.acknowledged > base.requested && write.issued < target.acknowledged) {
+      unexplained.erase(
+          {write.sectors.begin / kSectorsPerBlock * kSectorsPerBlock,
+           (write.sectors.end - 1) / kSectorsPerBlock * kSectorsPerBlock + kSectorsPerBlock});
+    }
+  }
+  if (!unexplained.empty()) {
+    return "reports the unwritten " + format_sector(unexplained.get_intervals().front().begin);
+  }
+  return std::nullopt;
+}
+
+Violation check_against_contents(const ChangeRecord& record, const Contents& base,
+                                 const Contents& target) {
+  for (auto entry = target.lower_bound(record.sectors.begin);
+       entry != target.end() && entry->first < record.sectors.end; ++entry) {
+    const auto [sector, value] = *entry;
+    if (record.changed_sectors.contains(sector)) {
+      if (value != kZeroValue && !record.data_sectors.contains(sector)) {
+        return "reports a hole for the data at " + format_sector(sector);
+      }
+    } else if (const auto old_entry = base.find(sector);
+               old_entry != base.end() && old_entry->second != value) {
+      return "omits the different contents at " + format_sector(sector);
+    }
+  }
+  return std::nullopt;
+}
+
+Violation compare_answers(const ChangeRecord& first, const ChangeRecord& second) {
+  const IntervalSet overlap{{std::max(first.sectors.begin, second.sectors.begin),
+                             std::min(first.sectors.end, second.sectors.end)}};
+  if (first.base_index == second.base_index && first.target_index == second.target_index &&
+      first.changed_sectors.get_intersection(overlap) !=
+          second.changed_sectors.get_intersection(overlap)) {
+    return "differs from an earlier answer";
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Violation check_changes(const History& history) {
+  std::vector<Contents> contents;
+  std::ranges::transform(history.snapshots, std::back_inserter(contents), collect_contents);
+  for (auto record = history.changes.begin(); record != history.changes.end(); ++record) {
+    ViolationLog log;
+    log.report(check_against_writes(history, *record));
+    log.report(check_against_contents(*record, contents[record->base_index],
+                                      contents[record->target_index]));
+    std::for_each(history.changes.begin(), record, [&](const ChangeRecord& earlier) {
+      log.report(compare_answers(earlier, *record));
+    });
+    if (log.get_first()) {
+      return fmt::format("changes: the difference from {} to {} {}",
+                         history.snapshots[record->base_index].name,
+                         history.snapshots[record->target_index].name, *log.get_first());
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace steadydisk::sim

@@ -1,0 +1,49 @@
+#include "sim/history/change_checker.h"
+
+#include <gmock/gmock.h>
+
+namespace steadydisk::sim {
+namespace {
+
+using testing::HasSubstr;
+using testing::Optional;
+
+// Block 0 is written between the snapshots, and block 1 during the second one.
+class ChangeCheckerTest : public testing::Test {
+ protected:
+  ChangeCheckerTest() {
+    history.writes.push_back({{0, 1}, 300, 310});
+    history.writes.push_back({{8, 9}, 410, 420});
+    history.snapshots = {{"a", 100, 200}, {"b", 400, 500}};
+  }
+  Violation check_answer(const IntervalSet& changed_sectors) {
+    history.changes = {{0, 1, {0, 24}, changed_sectors, changed_sectors}};
+    return check_changes(history);
+  }
+
+  History history;
+};
+
+TEST_F(ChangeCheckerTest, RejectsOmittedAndInventedBlocks) {
+  EXPECT_EQ(check_answer({{0, 8}}), std::nullopt);
+  EXPECT_EQ(check_answer({{0, 16}}), std::nullopt);
+  EXPECT_THAT(check_answer({{8, 16}}), Optional(HasSubstr("omits")));
+  EXPECT_THAT(check_answer({{0, 24}}), Optional(HasSubstr("unwritten")));
+}
+
+TEST_F(ChangeCheckerTest, RejectsAnAnswerThatContradictsTheContents) {
+  history.snapshots[0].reads = {{8, 900, 901, {kZeroValue}}};
+  history.snapshots[1].reads = {{8, 900, 901, {2}}};
+  EXPECT_THAT(check_answer({{0, 8}}), Optional(HasSubstr("different contents")));
+  EXPECT_EQ(check_answer({{0, 16}}), std::nullopt);
+  history.changes[0].data_sectors = {{0, 8}};
+  EXPECT_THAT(check_changes(history), Optional(HasSubstr("hole")));
+}
+
+TEST_F(ChangeCheckerTest, RejectsAnswersThatDisagree) {
+  history.changes = {{0, 1, {0, 24}, {{0, 8}}}, {0, 1, {0, 24}, {{0, 16}}}};
+  EXPECT_THAT(check_changes(history), Optional(HasSubstr("earlier answer")));
+}
+
+}  // namespace
+}  // namespace steadydisk::sim

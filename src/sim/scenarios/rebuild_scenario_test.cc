@@ -1,0 +1,113 @@
+#include "sim/scenarios/cluster_fixture.h"
+
+namespace steadydisk::sim {
+namespace {
+
+// Four nodes, of which one voter has lost power and missed a write. Its replacement has received
+// part of the group.
+class RebuildTest : public ClusterFixture {
+ protected:
+  RebuildTest() : ClusterFixture(4) {}
+
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(ClusterFixture::SetUp());
+    cluster.set_message_observer([this](Host& receiver, MessageType type) {
+      if (type == get_message_type<FetchRequest>()) {
+        source = &receiver;
+      } else if (type == get_message_type<FetchReply>()) {
+        target = &receiver;
+        ++step_count_;
+      }
+    });
+    voters = list_voters();
+    voters[0]->crash(CrashKind::kPowerLoss);
+    ASSERT_TRUE(write_chunk(kChunkCount - 1, 2));
+    ASSERT_TRUE(wait_for_steps(4));
+  }
+
+  bool wait_for_steps(size_t count) {
+    const size_t expected_count = step_count_ + count;
+    return world.run_until([&] { return step_count_ >= expected_count; });
+  }
+
+  std::vector<NodeHost*> voters;
+  Host* source = nullptr;
+  Host* target = nullptr;
+
+ private:
+  size_t step_count_ = 0;
+};
+
+class InterruptedRebuildTest : public RebuildTest, public testing::WithParamInterface<Duration> {};
+
+TEST_P(InterruptedRebuildTest, FinishesAfterRepeatedCrashesOfSourceTargetAndManager) {
+  for (uint32_t round = 0; round < 12; ++round) {
+    // The rebuild continues without the manager, so the target stops with it.
+    Host* manager = cluster.get_managers().front().get();
+    const std::array<std::vector<Host*>, 3> victims{{{source}, {manager, target}, {target}}};
+    const bool is_source = round % 3 == 0;
+    start_write(round, 3);
+    for (Host* host : victims[round % 3]) {
+      host->crash(round % 2 == 0 ? CrashKind::kPowerLoss : CrashKind::kKill);
+    }
+    // The other survivor could otherwise finish the rebuild during a source's outage.
+    target->get_process().set_paused(is_source);
+    world.run_for(GetParam());
+    target->get_process().set_paused(false);
+    std::ranges::for_each(victims[round % 3], &Host::start);
+    ASSERT_TRUE(wait_for_steps(2)) << "round=" << round;
+  }
+  ASSERT_TRUE(wait_for_requests());
+  world.run_for(30s);
+  EXPECT_EQ(get_group().complete_copy_count(), 3);
+  EXPECT_TRUE(verify_volume());
+  voters[0]->start();
+  EXPECT_EQ(wait_until_healthy(), std::nullopt);
+}
+
+// Outages below and above the manager's node_timeout.
+INSTANTIATE_TEST_SUITE_P(Outages, InterruptedRebuildTest, testing::Values(10ms, 3s));
+
+// The parameters are the index of a permutation of the four holders, and whether the replaced
+// voter returns with an empty disk.
+class RestartOrderTest : public RebuildTest,
+                         public testing::WithParamInterface<std::tuple<int, bool>> {};
+
+TEST_P(RestartOrderTest, PartialCopyNeverWins) {
+  const auto [permutation_index, is_wiped] = GetParam();
+  // Only the replacement and one survivor store this write.
+  voters[1]->get_disk().set_hanging(true);
+  ASSERT_TRUE(write_chunk(0, 3));
+  const std::array<Host*, 4> holders{voters[0], voters[1], voters[2], target};
+  const BlockStore& target_store = *static_cast<NodeHost*>(target)->get_store();
+  ASSERT_LT(target_store.get_statistics().used_bytes, kExtentSize);
+  for (Host* holder : std::span(holders).subspan(1)) {
+    holder->crash(CrashKind::kPowerLoss);
+  }
+  voters[1]->get_disk().set_hanging(false);
+  if (is_wiped) {
+    voters[0]->get_disk().wipe();
+  }
+
+  std::array order{0, 1, 2, 3};
+  for (int count = 0; count < permutation_index; ++count) {
+    std::ranges::next_permutation(order);
+  }
+  for (const int index : order) {
+    holders[index]->start();
+    for (const uint32_t chunk : {0U, kChunkCount - 2, kChunkCount - 1}) {
+      start_read(*volume, chunk, acknowledged_seeds[chunk]);
+    }
+    world.run_for(7s);
+  }
+  ASSERT_TRUE(wait_for_requests());
+  ASSERT_TRUE(write_chunk(1, 4));
+  EXPECT_EQ(wait_until_healthy(), std::nullopt);
+  EXPECT_TRUE(verify_volume());
+}
+
+INSTANTIATE_TEST_SUITE_P(Orders, RestartOrderTest,
+                         testing::Combine(testing::Range(0, 24), testing::Bool()));
+
+}  // namespace
+}  // namespace steadydisk::sim

@@ -1,0 +1,1 @@
+add_component(sim_workload DEPENDS steadydisk_sim_cluster)

@@ -1,0 +1,146 @@
+#include "sim/workload/damage_injector.h"
+
+#include <spdlog/spdlog.h>
+
+#include "sim/cluster/random_choice.h"
+#include "sim/history/sector_pattern.h"
+
+namespace steadydisk::sim {
+namespace {
+
+using DiskOptions = SimulatedDisk::Options;
+
+// Enough later journal records to prove that a damaged one had been durable.
+constexpr uint64_t kProvingRecordCount = 16;
+
+}  // namespace
+
+DamageInjector::DamageInjector(Cluster& cluster, Damage damage)
+    : cluster_(cluster),
+      world_(cluster.get_world()),
+      random_(world_.get_random()),
+      damage_(damage),
+      victim_(*draw_element(random_, cluster.get_nodes())),
+      disk_(victim_.get_disk()),
+      damaged_write_count_(disk_.get_statistics().damaged_write_count) {
+  victim_.set_damaged(damage != Damage::kNone);
+  if (damage == Damage::kOldDisk || damage == Damage::kRecentDisk) {
+    old_image_ = disk_.get_image();
+  }
+}
+
+DamageInjector::~DamageInjector() { victim_.set_damaged(false); }
+
+void DamageInjector::inject_damage() {
+  spdlog::info("damage {}: {}", victim_.get_name(), get_damage_name(damage_));
+  switch (damage_) {
+    case Damage::kDataRot:
+    case Damage::kBitRot:
+      return corrupt_blocks(damage_ == Damage::kDataRot, draw_one_of(random_, {1, 4, 32}));
+    case Damage::kSoleSourceRot:
+      return corrupt_sole_source();
+    case Damage::kLostWrites:
+      return enable_device_errors(&DiskOptions::lost_write_probability, 20ms);
+    case Damage::kMisdirectedWrites:
+      return enable_device_errors(&DiskOptions::misdirected_write_probability, 20ms);
+    case Damage::kReadErrors:
+      return enable_device_errors(&DiskOptions::read_error_probability, 1s);
+    case Damage::kDeviceFailure:
+      enable_device_errors(&DiskOptions::write_error_probability, 1s);
+      enable_device_errors(&DiskOptions::flush_error_probability, 1s);
+      return schedule_event(random_.draw_duration(100ms, 5s), [this] { restart_victim(); });
+    case Damage::kEmptyDisk:
+      return replace_image({});
+    case Damage::kRemovedDisk:
+      victim_.crash(CrashKind::kPowerLoss);
+      return replace_image(std::exchange(old_image_, disk_.get_image()));
+    case Damage::kOldDisk:
+      return replace_image(old_image_);
+    case Damage::kRecentDisk:
+      if (random_.draw_chance(0.5)) {
+        return replace_image(old_image_);
+      }
+      old_image_ = disk_.get_image();
+      return;
+    case Damage::kNone:
+    case Damage::kCount:
+      return;
+  }
+}
+
+bool DamageInjector::may_crash(const Host& host) {
+  BlockStore* store = victim_.get_store();
+  if (&host != &victim_ || store == nullptr) {
+    return true;
+  }
+  const uint64_t damaged_write_count = disk_.get_statistics().damaged_write_count;
+  if (std::exchange(damaged_write_count_, damaged_write_count) != damaged_write_count) {
+    safe_journal_sequence_ = store->get_journal_sequence() + kProvingRecordCount;
+  }
+  if (store->get_journal_sequence() >= safe_journal_sequence_) {
+    safe_journal_sequence_ = 0;
+  }
+  return safe_journal_sequence_ == 0;
+}
+
+void DamageInjector::stop_damage() {
+  lifetime_.reset();
+  disk_.get_options() = {.latency = disk_.get_options().latency};
+}
+
+void DamageInjector::restart_victim() {
+  if (damage_ != Damage::kNone) {
+    victim_.crash(CrashKind::kKill);
+    victim_.start();
+  }
+}
+
+void DamageInjector::corrupt_blocks(bool is_data_only, int count) {
+  std::vector<uint64_t> block_indexes;
+  for (const auto& [index, block] : disk_.get_image()) {
+    if (!is_data_only || decode_label(block.get_bytes()).value != kCorruptValue) {
+      block_indexes.push_back(index);
+    }
+  }
+  for (; count > 0 && !block_indexes.empty(); --count) {
+    const uint64_t index = draw_element(random_, block_indexes);
+    spdlog::debug("corrupt device block {}", index);
+    disk_.corrupt_block(index * Device::kDeviceBlockSize);
+  }
+}
+
+void DamageInjector::corrupt_sole_source() {
+  std::vector<NodeHost*> others;
+  for (const auto& node : cluster_.get_nodes()) {
+    if (&node->get_disk() != &disk_) {
+      others.push_back(node.get());
+    }
+  }
+  std::ranges::shuffle(others, random_.get_engine());
+  others[0]->crash(CrashKind::kKill);
+  schedule_event(draw_log_uniform(random_, 50ms, 1500ms),
+                 [this, lagging = others[0], intact = others[1]] {
+                   intact->crash(CrashKind::kKill);
+                   corrupt_blocks(/*is_data_only=*/true, draw_one_of(random_, {32, 512}));
+                   lagging->start();
+                   schedule_event(random_.draw_duration(100ms, 5s), [intact] { intact->start(); });
+                 });
+}
+
+void DamageInjector::enable_device_errors(double DiskOptions::*probability, Duration max_duration) {
+  disk_.get_options().*probability = draw_one_of(random_, {0.05, 0.3, 1.0});
+  schedule_event(draw_log_uniform(random_, 500us, max_duration),
+                 [this, probability] { disk_.get_options().*probability = 0; });
+}
+
+void DamageInjector::replace_image(SimulatedDisk::Image image) {
+  victim_.crash(CrashKind::kKill);
+  disk_.restore_image(std::move(image));
+  schedule_event(draw_log_uniform(random_, 1ms, 2s), [this] { victim_.start(); });
+}
+
+void DamageInjector::schedule_event(Duration delay, Callback<> callback) {
+  world_.schedule_event(delay, lifetime_.bind(std::move(callback)));
+}
+
+}  // namespace steadydisk::sim

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <optional>
+
+#include "sim/cluster/cluster.h"
+
+namespace steadydisk::sim {
+
+// Destroys data on one node, the victim, during one round. The promises cover no more: see
+// docs/simulator.md.
+class DamageInjector {
+ public:
+  // The cluster must be healthy. For Damage::kOldDisk, this keeps the victim's current image.
+  DamageInjector(Cluster& cluster, Damage damage);
+  ~DamageInjector();
+
+  void inject_damage();
+  // False while a crash of `host` would hide a lost write at the end of its journal. That is a
+  // rollback which the manager's record can miss.
+  bool may_crash(const Host& host);
+  // Ends all device errors.
+  void stop_damage();
+  // Makes the victim read its metadata, so that no damage stays hidden until another round.
+  void restart_victim();
+
+ private:
+  void corrupt_blocks(bool is_data_only, int count);
+  void corrupt_sole_source();
+  void enable_device_errors(double SimulatedDisk::Options::*probability, Duration max_duration);
+  void replace_image(SimulatedDisk::Image image);
+  void schedule_event(Duration delay, Callback<> callback);
+
+  Cluster& cluster_;
+  SimulatedWorld& world_;
+  Random& random_;
+  Damage damage_;
+  NodeHost& victim_;
+  SimulatedDisk& disk_;
+  SimulatedDisk::Image old_image_;
+  uint64_t damaged_write_count_;
+  uint64_t safe_journal_sequence_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace steadydisk::sim

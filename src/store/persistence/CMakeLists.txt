@@ -1,0 +1,1 @@
+add_component(store_persistence DEPENDS steadydisk_sched steadydisk_store_versions)

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <array>
+#include <deque>
+
+#include "store/persistence/checkpoint_format.h"
+#include "store/persistence/superblock.h"
+
+namespace steadydisk {
+
+// Replays the checkpoint log in windows, and reads the next window meanwhile. A replay is bound by
+// cache misses and page faults, so each stage of a window runs as parallel tasks. Replicas are
+// independent: each belongs to one shard, which applies its changes in log order.
+class CheckpointReplay {
+ public:
+  // Moves the result into `state` before `on_done`. An error is reported to `device` instead.
+  CheckpointReplay(EventLoop& loop, StoreDevice& device, const Superblock& superblock,
+                   StoreState& state, Callback<ReplayStarts> on_done);
+
+ private:
+  // A prime, because the member ids of a node may share a factor.
+  static constexpr size_t kShardCount = 61;
+
+  using Bytes = std::span<const std::byte>;
+  struct Window {
+    Buffer pages;
+    size_t pending_read_count = 0;
+  };
+  // Consecutive frames, which one task splits into changes.
+  struct Section {
+    std::vector<Bytes> frames;
+    std::array<std::vector<Bytes>, kShardCount> changes;
+  };
+
+  void read_window(const Buffer& memory);
+  // The stages of a window, in order.
+  void start_window();
+  void copy_payloads(const std::vector<size_t>& payload_offsets);
+  void split_frames();
+  void apply_changes();
+  void finish_window();
+  // Calls `on_done` unless a task returns false, which is reported as `problem`.
+  void run_tasks(size_t task_count, std::function<bool(size_t)> task, std::string_view problem,
+                 Callback<> on_done);
+  void report_corruption(std::string_view problem);
+
+  EventLoop& loop_;
+  StoreDevice& device_;
+  const Superblock superblock_;
+  const BlockRing ring_;
+  StoreState& state_;
+  Callback<ReplayStarts> on_done_;
+
+  uint64_t read_position_;
+  uint64_t position_;  // Of the first window.
+  std::deque<Window> windows_;
+  bool is_window_started_ = false;
+  PageChain chain_;
+  ReplayStarts replay_starts_;
+  std::vector<std::byte> payload_;  // The rest of the previous window, then this window's.
+  size_t payload_size_ = 0;
+  size_t parsed_size_ = 0;
+  std::vector<Section> sections_;
+  std::array<StoreState, kShardCount> shards_;
+  std::shared_ptr<void> tasks_;  // Last, because they use the other members.
+};
+
+}  // namespace steadydisk

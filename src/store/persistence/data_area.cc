@@ -1,0 +1,138 @@
+#include "store/persistence/data_area.h"
+
+#include <algorithm>
+
+#include "base/rare_path.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr size_t kMaxWriteBlocks = 256;
+static_assert(kMaxWriteBlocks <= Device::kMaxBuffersPerWrite);
+
+}  // namespace
+
+struct DataArea::Read {
+  uint64_t id = 0;
+  VersionList versions;
+  SlotData result;
+  size_t pending_count = 0;
+  Callback<SlotData> on_done;
+
+  bool has_expected_checksum(size_t block) const {
+    const auto bytes = result.data.get_bytes().subspan(block * kBlockSize, kBlockSize);
+    return compute_checksum(bytes) == versions[block].checksum;
+  }
+};
+
+void append_slot_writes(std::span<const Slot> slots, Buffer data, std::vector<BlockWrite>& writes) {
+  if (reinterpret_cast<uintptr_t>(data.data()) % Buffer::kAlignment != 0) {
+    data = Buffer::copy_from(data.get_bytes());
+  }
+  for (size_t first = 0, end = 1; first < slots.size(); first = end++) {
+    while (end < slots.size() && slots[end] == slots[end - 1] + 1) {
+      ++end;
+    }
+    if (writes.empty() || writes.back().first_block + writes.back().block_count != slots[first] ||
+        writes.back().block_count + (end - first) > kMaxWriteBlocks) {
+      writes.push_back({.first_block = slots[first]});
+    }
+    writes.back().block_count += end - first;
+    writes.back().buffers.push_back(data.get_slice(first * kBlockSize, (end - first) * kBlockSize));
+  }
+}
+
+void DataArea::read_slots(VersionList versions, IoClass io_class, Callback<SlotData> on_done) {
+  const size_t count = versions.size();
+  const auto read = std::make_shared<Read>(Read{.id = operations_.start_operation({}),
+                                                .versions = std::move(versions),
+                                                .result = {Buffer::allocate(count * kBlockSize)},
+                                                .on_done = std::move(on_done)});
+  for (size_t first = 0, end = 1; first < count; first = end++) {
+    const Slot slot = read->versions[first].slot;
+    if (slot == kNoSlot) {
+      std::memset(read->result.data.data() + first * kBlockSize, 0, kBlockSize);
+      continue;
+    }
+    if (const auto block = unwritten_blocks_.find(slot); block != unwritten_blocks_.end()) {
+      count_rare_path<"store.read_during_write_back">();
+      std::memcpy(read->result.data.data() + first * kBlockSize, block->second.data(), kBlockSize);
+      read->result.is_corrupt[first] = !read->has_expected_checksum(first);
+      continue;
+    }
+    while (end < count && read->versions[end].slot == slot + (end - first) &&
+           !unwritten_blocks_.contains(read->versions[end].slot)) {
+      ++end;
+    }
+    ++read->pending_count;
+    device_.read_blocks(
+        slot, read->result.data.get_slice(first * kBlockSize, (end - first) * kBlockSize), io_class,
+        [this, read, first, end](const Result<>& result) {
+          for (size_t block = first; block < end; ++block) {
+            read->result.is_corrupt[block] = !result || !read->has_expected_checksum(block);
+          }
+          if (--read->pending_count == 0) {
+            finish_read(*read);
+          }
+        });
+  }
+  if (read->pending_count == 0) {
+    device_.defer_callback([this, read] { finish_read(*read); });
+  }
+}
+
+void DataArea::write_back_slots(std::vector<BlockWrite> writes, Callback<> on_done) {
+  SlotList slots;
+  for (const BlockWrite& write : writes) {
+    Slot slot = write.first_block;
+    for (const Buffer& buffer : write.buffers) {
+      for (size_t offset = 0; offset < buffer.size(); offset += kBlockSize, ++slot) {
+        unwritten_blocks_[slot] = buffer.get_slice(offset, kBlockSize);
+        slots.push_back(slot);
+      }
+    }
+  }
+  // A slot that was reused meanwhile could be overwritten by this older data.
+  const uint64_t operation_id = operations_.start_operation({});
+  device_.write_volatile_blocks(
+      std::move(writes), [this, slots, operation_id, on_done = std::move(on_done)]() mutable {
+        for (const Slot slot : slots) {
+          unwritten_blocks_.erase(slot);
+        }
+        operations_.finish_operation(operation_id);
+        free_unused_slots();
+        on_done();
+      });
+}
+
+void DataArea::free_slots(std::vector<Slot> slots) {
+  if (!slots.empty()) {
+    pending_frees_.push_back({operations_.get_next_id(), std::move(slots)});
+    free_unused_slots();
+  }
+}
+
+void DataArea::collect_pending_slots(std::vector<Slot>& slots) const {
+  for (const PendingFree& pending : pending_frees_) {
+    slots.insert(slots.end(), pending.slots.begin(), pending.slots.end());
+  }
+}
+
+void DataArea::finish_read(Read& read) {
+  operations_.finish_operation(read.id);
+  free_unused_slots();
+  if (read.result.is_corrupt.any()) {
+    count_rare_path<"store.corrupt_slot">();
+  }
+  read.on_done(std::move(read.result));
+}
+
+void DataArea::free_unused_slots() {
+  while (!pending_frees_.empty() &&
+         pending_frees_.front().next_operation_id <= operations_.get_oldest_id()) {
+    allocator_.free_slots(pending_frees_.front().slots);
+    pending_frees_.pop_front();
+  }
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <bitset>
+#include <deque>
+#include <map>
+#include <span>
+#include <vector>
+
+#include "store/persistence/store_device.h"
+#include "store/versions/slot_allocator.h"
+
+namespace steadydisk {
+
+// Appends the device writes that store the blocks of `data` in `slots`. It extends the last one
+// while the slots are adjacent.
+void append_slot_writes(std::span<const Slot> slots, Buffer data, std::vector<BlockWrite>& writes);
+
+struct SlotData {
+  Buffer data;  // One block for each version. A version without data reads as zero.
+  std::bitset<kMaxTransferBlocks> is_corrupt;
+};
+
+// The data slots: their allocation, and their reads, which join adjacent slots.
+class DataArea {
+ public:
+  using VersionList = absl::InlinedVector<StoredVersion, 4>;
+
+  DataArea(StoreDevice& device, Slot first_slot, uint64_t slot_count)
+      : device_(device), allocator_(first_slot, slot_count) {}
+
+  SlotAllocator& get_allocator() { return allocator_; }
+  const SlotAllocator& get_allocator() const { return allocator_; }
+
+  // Reads and verifies up to kMaxTransferBlocks. `on_done` never runs inside the call.
+  void read_slots(VersionList versions, IoClass io_class, Callback<SlotData> on_done);
+  // Writes data that is already durable in the journal, without a flush. Until `on_done`, reads of
+  // its slots are served from memory.
+  void write_back_slots(std::vector<BlockWrite> writes, Callback<> on_done);
+  // Frees `slots` once the reads and write-backs now in flight have finished.
+  void free_slots(std::vector<Slot> slots);
+  void collect_pending_slots(std::vector<Slot>& slots) const;
+
+ private:
+  struct Read;
+  struct PendingFree {
+    uint64_t next_operation_id;
+    std::vector<Slot> slots;
+  };
+
+  void finish_read(Read& read);
+  void free_unused_slots();
+
+  StoreDevice& device_;
+  SlotAllocator allocator_;
+  InFlightQueue operations_;
+  std::map<Slot, Buffer> unwritten_blocks_;
+  std::deque<PendingFree> pending_frees_;
+};
+
+}  // namespace steadydisk

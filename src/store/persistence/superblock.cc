@@ -1,0 +1,92 @@
+#include "store/persistence/superblock.h"
+
+#include <algorithm>
+
+namespace steadydisk {
+namespace {
+
+constexpr uint64_t kMagic = 0x4b53494459445453;  // "STDYDISK"
+constexpr uint32_t kFormatVersion = 1;
+constexpr size_t kHashedBytes = 512 - sizeof(uint64_t);
+constexpr uint64_t kMinJournalBlocks = 64;
+constexpr uint64_t kMaxJournalBlocks = 32768;
+// A small device gives a larger share to the checkpoint log, up to this size.
+constexpr uint64_t kSmallLogBlocks = 4096;
+// Likewise for the reserve, which must hold several of the largest writes from each peer.
+constexpr uint64_t kSmallReserveSlots = 1024;
+constexpr uint64_t kFullFreePercent = 5;
+// The fewest slots between the write limit and the reserve, which let a rebuild finish.
+constexpr uint64_t kMinRebuildPercent = 1;
+
+}  // namespace
+
+Geometry::Geometry(uint64_t block_count)
+    : journal{kSuperblockCopyCount * kBlocksPerSuperblockCopy,
+              std::clamp(block_count / 128, kMinJournalBlocks, kMaxJournalBlocks)},
+      checkpoint_log{journal.first_block + journal.block_count,
+                     std::max(block_count / 48, std::min(block_count / 8, kSmallLogBlocks))},
+      first_slot(checkpoint_log.first_block + checkpoint_log.block_count),
+      slot_count(block_count - first_slot) {}
+
+uint64_t Geometry::get_reserve_slot_count() const {
+  return std::max(slot_count / 50, std::min(slot_count / 4, kSmallReserveSlots));
+}
+
+uint64_t Geometry::get_write_limit_slot_count() const {
+  return slot_count - std::max(slot_count * kFullFreePercent / 100,
+                               get_reserve_slot_count() + slot_count * kMinRebuildPercent / 100);
+}
+
+Buffer encode_superblock(const Superblock& superblock) {
+  std::vector<std::byte> bytes;
+  Encoder encoder(bytes);
+  encoder.encode(kMagic);
+  encoder.encode(kFormatVersion);
+  encoder.encode(superblock);
+  bytes.resize(kHashedBytes);
+  encoder.encode(compute_hash(bytes));
+  bytes.resize(kBlockSize);
+  return Buffer::copy_from(bytes);
+}
+
+Result<Superblock> decode_superblock(std::span<const std::byte> block) {
+  Decoder decoder(block);
+  uint64_t magic = 0;
+  if (!decoder.decode(magic) || magic != kMagic) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the device is neither blank nor a block store: magic={:#x}", magic);
+  }
+  uint64_t hash = 0;
+  if (!Decoder(block.subspan(kHashedBytes)).decode(hash) ||
+      hash != compute_hash(block.first(kHashedBytes))) {
+    return make_error(ErrorCode::kCorruption, "the superblock does not match hash={:#x}", hash);
+  }
+  uint32_t version = 0;
+  if (!decoder.decode(version) || version != kFormatVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "the store has format_version={}, and this program supports {}", version,
+                      kFormatVersion);
+  }
+  Superblock superblock;
+  if (!decoder.decode(superblock) || superblock.block_count < Geometry::kMinBlockCount ||
+      superblock.block_count > Geometry::kMaxBlockCount ||
+      superblock.log_start > superblock.log_end ||
+      superblock.log_end - superblock.log_start >
+          Geometry(superblock.block_count).checkpoint_log.block_count) {
+    return make_error(ErrorCode::kCorruption,
+                      "the superblock is inconsistent: block_count={} log_start={} log_end={}",
+                      superblock.block_count, superblock.log_start, superblock.log_end);
+  }
+  return superblock;
+}
+
+void write_superblocks(StoreDevice& device, const Superblock& superblock, Callback<> on_done) {
+  const Buffer block = encode_superblock(superblock);
+  device.write_blocks(0, {block}, IoClass::kBackground,
+                      [&device, block, on_done = std::move(on_done)]() mutable {
+                        device.write_blocks(kBlocksPerSuperblockCopy, {block}, IoClass::kBackground,
+                                            std::move(on_done));
+                      });
+}
+
+}  // namespace steadydisk

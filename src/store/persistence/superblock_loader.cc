@@ -1,0 +1,124 @@
+#include "store/persistence/superblock_loader.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/rare_path.h"
+#include "store/persistence/journal_format.h"
+
+namespace steadydisk {
+namespace {
+
+// The callbacks of its device operations own it.
+class SuperblockLoader : public std::enable_shared_from_this<SuperblockLoader> {
+ public:
+  SuperblockLoader(StoreDevice& device, Random& random, bool format_if_blank,
+                   Callback<Result<Superblock>> on_done)
+      : device_(device),
+        random_(random),
+        format_if_blank_(format_if_blank),
+        on_done_(std::move(on_done)) {}
+
+  void read_copy(uint64_t copy) {
+    if (copy == kSuperblockCopyCount) {
+      is_blank_ ? format_device() : choose_copy();
+      return;
+    }
+    const Buffer area = Buffer::allocate(kBlocksPerSuperblockCopy * kBlockSize);
+    device_.read_blocks(
+        copy * kBlocksPerSuperblockCopy, area, IoClass::kBackground,
+        [this, self = shared_from_this(), copy, area](const Result<>& result) {
+          is_blank_ = is_blank_ && result && area.data()[0] == std::byte{0} &&
+                      std::memcmp(area.data(), area.data() + 1, area.size() - 1) == 0;
+          copies_[copy] = result.and_then([&] { return decode_superblock(area.get_bytes()); });
+          read_copy(copy + 1);
+        });
+  }
+
+ private:
+  void choose_copy() {
+    const auto& [first, second] = copies_;
+    for (const Result<Superblock>& copy : copies_) {
+      if (!copy && copy.error().code == ErrorCode::kUnsupportedVersion) {
+        on_done_(copy);
+        return;
+      }
+    }
+    if (!first && !second) {
+      on_done_(first.error().code == ErrorCode::kInvalidArgument ? second : first);
+      return;
+    }
+    superblock_ = !second || (first && first->write_count > second->write_count) ? *first : *second;
+    if (superblock_.block_count > device_.get_size() / kBlockSize) {
+      on_done_(make_error(ErrorCode::kCorruption,
+                          "the device has size_bytes={}, but was formatted with size_bytes={}",
+                          device_.get_size(), superblock_.block_count * kBlockSize));
+    } else if (first && second && first->store_id != second->store_id) {
+      on_done_(make_error(ErrorCode::kCorruption,
+                          "the superblocks have store_id={} and store_id={}", first->store_id,
+                          second->store_id));
+    } else if (first && second && first->write_count == second->write_count) {
+      on_done_(superblock_);
+    } else {
+      count_rare_path<"store.superblock_repaired">();
+      write_copies();
+    }
+  }
+
+  void format_device() {
+    if (!format_if_blank_) {
+      on_done_(make_error(
+          ErrorCode::kNotFound,
+          "the device holds no store: check its path, or run `steadydisk format` on it"));
+      return;
+    }
+    superblock_.store_id = std::max<uint64_t>(random_.draw_bits(), 1);
+    superblock_.block_count = std::min(device_.get_size() / kBlockSize, Geometry::kMaxBlockCount);
+    superblock_.last_page_hash = superblock_.store_id;
+    initialize_journal(0);
+  }
+
+  // Recovery can tell an unwritten journal sector from a damaged one only if it starts out valid.
+  void initialize_journal(uint64_t position) {
+    const BlockRing journal = Geometry(superblock_.block_count).journal;
+    if (position == journal.block_count) {
+      write_copies();
+      return;
+    }
+    const uint64_t count = std::min(journal.block_count - position, Device::kMaxBuffersPerWrite);
+    device_.write_blocks(
+        journal.get_block(position),
+        BufferList(count, encode_journal_record({superblock_.store_id}, 0, 0, {})),
+        IoClass::kBackground,
+        [self = shared_from_this(), next = position + count] { self->initialize_journal(next); });
+  }
+
+  void write_copies() {
+    write_superblocks(device_, superblock_,
+                      [self = shared_from_this()] { self->on_done_(self->superblock_); });
+  }
+
+  StoreDevice& device_;
+  Random& random_;
+  const bool format_if_blank_;
+  Callback<Result<Superblock>> on_done_;
+  std::array<Result<Superblock>, kSuperblockCopyCount> copies_;
+  bool is_blank_ = true;
+  Superblock superblock_;
+};
+
+}  // namespace
+
+void load_or_format_superblock(StoreDevice& device, Random& random, bool format_if_blank,
+                               Callback<Result<Superblock>> on_done) {
+  if (device.get_size() < Geometry::kMinBlockCount * kBlockSize) {
+    on_done(make_error(ErrorCode::kInvalidArgument,
+                       "the device has size_bytes={}, below min_size_bytes={}", device.get_size(),
+                       Geometry::kMinBlockCount * kBlockSize));
+    return;
+  }
+  std::make_shared<SuperblockLoader>(device, random, format_if_blank, std::move(on_done))
+      ->read_copy(0);
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,1 @@
+add_component(store_versions DEPENDS steadydisk_group steadydisk_io TEST_DEPENDS steadydisk_simio)

@@ -1,0 +1,235 @@
+#include "store/versions/replica_state.h"
+
+#include <algorithm>
+
+#include "base/callback.h"
+
+namespace steadydisk {
+namespace {
+
+// Upper bounds on the fixed parts of encoded records.
+constexpr size_t kReplicaImageBytes = 300;
+constexpr size_t kEntryImageBytes = 84;
+
+size_t get_image_bytes(const Membership& membership) {
+  return sizeof(Member) *
+         (membership.voters.size() + membership.outgoing_voters.size() + membership.retired.size());
+}
+
+size_t get_image_bytes(const IntervalSet& set) {
+  return sizeof(Interval) * set.get_intervals().size();
+}
+
+VersionUsage get_entry_usage(const LogEntry& entry, const SlotList& slots) {
+  const size_t variable_bytes = std::visit(
+      Overloaded{[](const SnapshotUpdate& update) { return get_image_bytes(update.live_epochs); },
+                 [](const Membership& membership) { return get_image_bytes(membership); },
+                 [&](const auto&) { return slots.size() * sizeof(StoredVersion); }},
+      entry.operation);
+  return {.slot_count = slots.size(), .image_bytes = kEntryImageBytes + variable_bytes};
+}
+
+bool has_valid_layout(const LogEntry& entry, const SlotList& slots) {
+  const Mutation* mutation = entry.get_mutation();
+  if (mutation != nullptr && mutation->kind == Mutation::Kind::kWrite) {
+    return mutation->blocks.is_valid(kMaxTransferBlocks) &&
+           mutation->checksums.size() == mutation->blocks.count &&
+           slots.size() == mutation->blocks.count && std::ranges::count(slots, kNoSlot) == 0;
+  }
+  if (mutation != nullptr && mutation->kind == Mutation::Kind::kTrim &&
+      !mutation->blocks.is_valid(kBlocksPerExtent)) {
+    return false;
+  }
+  const auto* update = std::get_if<SnapshotUpdate>(&entry.operation);
+  return slots.empty() && (update == nullptr || update->live_epochs.is_valid());
+}
+
+bool is_any_cut_removed(const std::vector<SnapshotCut>& old_cuts,
+                        const std::vector<SnapshotCut>& new_cuts) {
+  auto survivor = new_cuts.begin();
+  for (const SnapshotCut& cut : old_cuts) {
+    while (survivor != new_cuts.end() && survivor->index < cut.index) {
+      ++survivor;
+    }
+    if (survivor == new_cuts.end() || survivor->index != cut.index) {
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+VersionUsage ReplicaState::get_usage() const {
+  VersionUsage usage = versions_.get_usage();
+  usage.replace_part({}, tail_usage_);
+  usage.image_bytes += kReplicaImageBytes + get_image_bytes(applied_state_.head.membership) +
+                       applied_state_.snapshots.size() * sizeof(SnapshotCut) +
+                       applied_state_.term_starts.size() * sizeof(LogPosition) +
+                       get_image_bytes(metadata_.gaps) + get_image_bytes(metadata_.fill.indexes) +
+                       get_image_bytes(metadata_.unrepaired_blocks);
+  return usage;
+}
+
+change::DefineReplica ReplicaState::make_image() const {
+  change::DefineReplica image{member_id_, group_id_, applied_state_, metadata_};
+  for (size_t offset = 0; offset < tail_.size(); ++offset) {
+    image.tail.push_back({member_id_, tail_[offset], tail_slots_[offset]});
+  }
+  return image;
+}
+
+void ReplicaState::visit_slots(absl::FunctionRef<void(std::span<const Slot>)> visitor) const {
+  std::vector<Slot> slots;
+  for (auto blocks = versions_.find_step_range(0); blocks;
+       blocks = versions_.find_step_range(blocks->get_end())) {
+    slots.clear();
+    versions_.collect_slots(*blocks, slots);
+    visitor(slots);
+  }
+  for (const SlotList& entry_slots : tail_slots_) {
+    visitor(entry_slots);
+  }
+}
+
+bool ReplicaState::apply_change(change::DefineReplica& change, Effects& effects) {
+  truncate_tail(0, effects);
+  group_id_ = change.group_id;
+  applied_state_ = std::move(change.state);
+  metadata_ = std::move(change.metadata);
+  return std::ranges::all_of(
+      change.tail, [&](change::AppendEntry& append) { return apply_change(append, effects); });
+}
+
+bool ReplicaState::apply_change(change::SetMetadata& change, Effects& /*effects*/) {
+  metadata_ = std::move(change.metadata);
+  return true;
+}
+
+bool ReplicaState::apply_change(change::AppendEntry& change, Effects& /*effects*/) {
+  const LogIndex index = change.entry.position.index;
+  if (index == 0 || index > kMaxLogIndex ||
+      index != applied_state_.head.position.index + tail_.size() + 1 ||
+      !has_valid_layout(change.entry, change.slots)) {
+    return false;
+  }
+  tail_usage_.replace_part({}, get_entry_usage(change.entry, change.slots));
+  tail_.push_back(std::move(change.entry));
+  tail_slots_.push_back(std::move(change.slots));
+  return true;
+}
+
+bool ReplicaState::apply_change(change::TruncateLog& change, Effects& effects) {
+  truncate_tail(change.first_index, effects);
+  return true;
+}
+
+bool ReplicaState::apply_change(change::ApplyEntry& /*change*/, Effects& effects) {
+  if (tail_.empty()) {
+    return false;
+  }
+  const LogEntry& entry = tail_.front();
+  const SlotList& slots = tail_slots_.front();
+  std::vector<SnapshotCut> old_cuts;
+  if (std::holds_alternative<SnapshotUpdate>(entry.operation)) {
+    old_cuts = applied_state_.snapshots;
+  }
+  // The state comes first, because a snapshot that this entry takes retains what it replaces.
+  applied_state_.apply_entry(entry);
+  effects.needs_reclaim = is_any_cut_removed(old_cuts, applied_state_.snapshots);
+
+  if (const Mutation* mutation = entry.get_mutation()) {
+    if (mutation->kind == Mutation::Kind::kTrim) {
+      insert_versions(mutation->blocks, {entry.position.index}, false, effects);
+    }
+    for (uint32_t block = 0; block < slots.size(); ++block) {
+      insert_versions({mutation->blocks.first + block, 1},
+                      {entry.position.index, slots[block], mutation->get_version_checksum(block)},
+                      false, effects);
+    }
+  }
+  tail_usage_.replace_part(get_entry_usage(entry, slots), {});
+  tail_.pop_front();
+  tail_slots_.pop_front();
+  return true;
+}
+
+bool ReplicaState::apply_change(change::InstallState& change, Effects& effects) {
+  truncate_tail(0, effects);
+  effects.needs_reclaim = is_any_cut_removed(applied_state_.snapshots, change.state.snapshots);
+  applied_state_ = std::move(change.state);
+  metadata_ = std::move(change.metadata);
+  return true;
+}
+
+bool ReplicaState::apply_change(change::MergeVersions& change, Effects& effects) {
+  for (const auto& [blocks, version] : change.versions) {
+    if (version.index == 0 || version.index > kMaxLogIndex ||
+        !blocks.is_valid(version.has_data() ? 1 : kBlocksPerExtent) ||
+        (!version.has_data() && version.checksum != 0)) {
+      return false;
+    }
+    insert_versions(blocks, version, change.is_repair, effects);
+  }
+  return true;
+}
+
+bool ReplicaState::apply_change(change::ReclaimVersions& change, Effects& effects) {
+  if (!change.blocks.is_valid(kBlocksPerExtent)) {
+    return false;
+  }
+  const uint32_t offset = change.blocks.first % kBlocksPerExtent;
+  versions_.modify_extent(change.blocks.first, [&](ExtentVersions& extent) {
+    extent.reclaim_versions(offset, offset + change.blocks.count,
+                            {applied_state_, effects.released_slots});
+  });
+  return true;
+}
+
+bool ReplicaState::apply_change(change::DefineVersions& change, Effects& /*effects*/) {
+  bool is_valid = change.blocks.is_valid(kBlocksPerExtent);
+  if (is_valid) {
+    const uint32_t offset = change.blocks.first % kBlocksPerExtent;
+    versions_.modify_extent(change.blocks.first, [&](ExtentVersions& extent) {
+      is_valid = extent.load_image(offset, offset + change.blocks.count, change.image);
+    });
+  }
+  return is_valid;
+}
+
+void ReplicaState::set_tail_data(size_t tail_offset, Buffer data) {
+  std::get<Mutation>(tail_[tail_offset].operation).data = std::move(data);
+}
+
+VersionMap ReplicaState::take_versions(Effects& effects) {
+  truncate_tail(0, effects);
+  return std::exchange(versions_, {});
+}
+
+void ReplicaState::truncate_tail(LogIndex first_index, Effects& effects) {
+  while (!tail_.empty() && tail_.back().position.index >= first_index) {
+    const SlotList& slots = tail_slots_.back();
+    effects.released_slots.insert(effects.released_slots.end(), slots.begin(), slots.end());
+    tail_usage_.replace_part(get_entry_usage(tail_.back(), slots), {});
+    tail_.pop_back();
+    tail_slots_.pop_back();
+  }
+}
+
+void ReplicaState::insert_versions(BlockRange blocks, StoredVersion version, bool is_repair,
+                                   Effects& effects) {
+  const RetentionContext context{applied_state_, effects.released_slots};
+  versions_.modify_extent(blocks.first, [&](ExtentVersions& extent) {
+    if (blocks.count == kBlocksPerExtent) {
+      effects.needs_reclaim |=
+          version.index <= extent.get_highest_index() && extent.count_retained_versions() > 0;
+      extent.insert_whole_trim(version.index, context);
+      return;
+    }
+    for (BlockNumber block = blocks.first; block < blocks.get_end(); ++block) {
+      extent.insert_version(block % kBlocksPerExtent, version, is_repair, context);
+    }
+  });
+}
+
+}  // namespace steadydisk

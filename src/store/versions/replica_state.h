@@ -1,0 +1,65 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "store/versions/change.h"
+#include "store/versions/version_map.h"
+
+namespace steadydisk {
+
+// What the store knows of one replica. Live changes and replayed ones take the same path.
+class ReplicaState {
+ public:
+  // What applying a change asks of the rest of the store.
+  struct Effects {
+    std::vector<Slot>& released_slots;
+    bool needs_reclaim = false;  // Some retained versions may no longer be needed.
+  };
+
+  explicit ReplicaState(MemberId member_id) : member_id_(member_id) {}
+
+  MemberId get_member_id() const { return member_id_; }
+  GroupId get_group_id() const { return group_id_; }
+  const GroupState& get_applied_state() const { return applied_state_; }
+  const ReplicaMetadata& get_metadata() const { return metadata_; }
+  const std::deque<LogEntry>& get_tail() const { return tail_; }
+  const std::deque<SlotList>& get_tail_slots() const { return tail_slots_; }
+  const VersionMap& get_versions() const { return versions_; }
+  // Includes the tail and the metadata.
+  VersionUsage get_usage() const;
+  change::DefineReplica make_image() const;
+  // Passes the slots of all versions and of the tail to `visitor`, in several parts.
+  void visit_slots(absl::FunctionRef<void(std::span<const Slot>)> visitor) const;
+
+  // Each returns false if the change is malformed or does not fit the current state.
+  bool apply_change(change::DefineReplica& change, Effects& effects);
+  bool apply_change(change::SetMetadata& change, Effects& effects);
+  bool apply_change(change::AppendEntry& change, Effects& effects);
+  bool apply_change(change::TruncateLog& change, Effects& effects);
+  bool apply_change(change::ApplyEntry& change, Effects& effects);
+  bool apply_change(change::InstallState& change, Effects& effects);
+  bool apply_change(change::MergeVersions& change, Effects& effects);
+  bool apply_change(change::ReclaimVersions& change, Effects& effects);
+  bool apply_change(change::DefineVersions& change, Effects& effects);
+
+  // Recovery attaches the data that it has read to the write at `tail_offset`.
+  void set_tail_data(size_t tail_offset, Buffer data);
+  // For deletion: releases the tail's slots and returns the versions.
+  VersionMap take_versions(Effects& effects);
+
+ private:
+  void truncate_tail(LogIndex first_index, Effects& effects);
+  void insert_versions(BlockRange blocks, StoredVersion version, bool is_repair, Effects& effects);
+
+  MemberId member_id_;
+  GroupId group_id_ = 0;
+  GroupState applied_state_;
+  ReplicaMetadata metadata_;
+  std::deque<LogEntry> tail_;
+  std::deque<SlotList> tail_slots_;  // Parallel to `tail_`.
+  VersionUsage tail_usage_;
+  VersionMap versions_;
+};
+
+}  // namespace steadydisk

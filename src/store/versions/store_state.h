@@ -1,0 +1,61 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+#include <span>
+#include <string>
+
+#include "store/versions/replica_state.h"
+
+namespace steadydisk {
+
+// How far a pass has come. A pass encodes the whole state, one piece at a time.
+struct PassCursor {
+  uint64_t pass_number = 0;  // Of the current pass, or of the last one if none is active.
+  bool is_active = false;
+  MemberId member_id = 0;  // The last replica whose DefineReplica the pass holds.
+  BlockNumber next_block = 0;
+
+  STEADYDISK_FIELDS(pass_number, is_active, member_id, next_block)
+};
+
+// What remains of a deleted replica.
+struct DeletedVersions {
+  VersionMap versions;
+  BlockNumber next_block = 0;  // The versions below it have been freed.
+};
+
+// The in-memory state of a store, which is a function of its sequence of changes.
+class StoreState {
+ public:
+  // Appends the slots that lose their owner to `released_slots`. A change of an unknown replica
+  // does nothing: replay starts before the pass has defined it. False if `change` is malformed.
+  [[nodiscard]] bool apply_change(Change& change, std::vector<Slot>& released_slots);
+  // Decodes and applies a sequence of changes. False if it is malformed.
+  [[nodiscard]] bool replay_changes(std::span<const std::byte> bytes);
+  // Adds the replicas of `shard`, which this state lacks, and its node metadata if it has any.
+  void merge_shard(StoreState shard);
+  // Encodes the piece at `cursor` and advances it. An inactive cursor starts a pass, and the cursor
+  // becomes inactive at the end of the pass.
+  void encode_next_image(PassCursor& cursor, Encoder& encoder) const;
+
+  const std::string& get_node_metadata() const { return node_metadata_; }
+  std::map<MemberId, ReplicaState>& get_replicas() { return replicas_; }
+  const std::map<MemberId, ReplicaState>& get_replicas() const { return replicas_; }
+  const VersionUsage& get_usage() const { return usage_; }
+
+  // Work that changes leave for the Reclaimer, which consumes it.
+  std::set<MemberId> reclaim_requests;
+  std::deque<DeletedVersions> deleted_versions;
+
+ private:
+  template <typename ReplicaChange>
+  bool apply_replica_change(ReplicaChange& change, std::vector<Slot>& released_slots);
+
+  std::string node_metadata_;
+  std::map<MemberId, ReplicaState> replicas_;
+  VersionUsage usage_;
+};
+
+}  // namespace steadydisk
