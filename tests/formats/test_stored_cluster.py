@@ -1,0 +1,58 @@
+"""Clusters stored by earlier releases open whole. Never regenerate a released archive."""
+
+import json
+import tarfile
+from pathlib import Path
+
+import pytest
+
+from formats.archive import describe_catalog
+from support.cluster import MIB, assert_failure, run_steadydisk
+
+NODE_NAMES = ("node-0", "node-1", "node-2")
+
+pytestmark = pytest.mark.parametrize("archive_name", ["version-1.tar.xz"])
+
+
+@pytest.fixture
+def stored_cluster(archive_name, make_cluster, tmp_path):
+    """The archive's cluster, not yet started. The archive's other files are in `tmp_path`."""
+    with tarfile.open(Path(__file__).parent / archive_name) as archive:
+        archive.extractall(tmp_path)
+    return make_cluster("cluster")
+
+
+def test_stored_cluster_opens_whole(stored_cluster, tmp_path):
+    """One test, because every copy of the cluster listens on the same address."""
+    cluster = stored_cluster
+    images = {path.name: path.read_bytes() for path in (tmp_path / "expected").iterdir()}
+    assert len(images) == 8
+
+    cluster.resume_cluster()
+    cluster.wait_until_healthy()
+    assert describe_catalog(cluster) == json.loads((tmp_path / "catalog.json").read_text())
+    cluster.run_command("volume", "attach", "clone", "--gateway", "gateway-0")
+    for stopped_node in NODE_NAMES:
+        cluster.kill_processes(stopped_node)
+        for export, image in images.items():
+            cluster.assert_contents(export, image)
+        # No copy was replaced or repaired from another.
+        for node in cluster.query_json("node", "list"):
+            if node["name"] != stopped_node:
+                assert node["statistics"]["rebuild_received_bytes"] == 0
+                assert node["statistics"]["corrupt_block_count"] == 0
+        cluster.start_process(stopped_node)
+        cluster.wait_until_healthy()
+
+    assert_failure(
+        cluster.run_command("snapshot", "delete", "data@tuesday", check=False), "protected")
+    cluster.write_export("log", b"n" * MIB)
+    cluster.assert_contents("log", b"n" * MIB)
+    cluster.assert_contents("log@tuesday", images["log@tuesday"])
+
+    for stream in ("full.sdb", "incremental.sdb"):
+        run_steadydisk("snapshot", "verify", tmp_path / stream)
+        cluster.run_command("snapshot", "import", tmp_path / stream, "imported")
+    cluster.run_command("volume", "attach", "imported", "--gateway", "gateway-0")
+    for snapshot in ("monday", "tuesday"):
+        cluster.assert_contents(f"imported@{snapshot}", images[f"data@{snapshot}"])
