@@ -204,3 +204,16 @@ without records would be merged from whichever nodes answered first, and could i
 One of 2,000 simulator seeds hung, with a group at generation 3,626 and two stores whose metadata
 was full of empty members. A late voter was replaced early by a member on the only spare nodes, which
 were late too, so each step replaced the last. An early replacement now needs a node that is not late.
+
+### Five defaults that reported success or weakened a promise
+
+- `snapshot create --all nightly` on a second night skipped every volume and exited with 0. The skip
+  must stay, because a repeated command completes a failed one. Failing whenever nothing is left to do
+  would break a script that retries after a lost reply, and the manager cannot know whether a reply
+  arrived. So age decides: a name that is over an hour old is refused.
+- A schedule whose volumes were all gone recorded successful runs.
+- `join node` without `--host` gave a machine's second device a host label of its own, so two copies
+  could share the machine. One address under two labels is now refused.
+- The scrubber paused for its step's share of `scrub_interval`. On a new node with 128 KiB of data that
+  was seven days, however much data arrived meanwhile. A pause is now at most a minute.
+- A credential that was copied without `revoked.txt` readmitted every revoked peer.
