@@ -217,3 +217,22 @@ were late too, so each step replaced the last. An early replacement now needs a 
 - The scrubber paused for its step's share of `scrub_interval`. On a new node with 128 KiB of data that
   was seven days, however much data arrived meanwhile. A pause is now at most a minute.
 - A credential that was copied without `revoked.txt` readmitted every revoked peer.
+
+## Found by 100,000 new seeds
+
+Five of seeds 1,000,000 to 1,099,999 failed at `6046278`. Neither cause lost or misreported data, and
+both had passed several thousand seeds.
+
+### An ended export started a takeover, and retried it for ever
+
+Four seeds failed the check that an idle cluster sends no group message. The
+[early takeover](failover.md) scans every group client, also those of a detached volume whose NBD
+client is still connected. Once that volume was deleted, no member could answer "fenced", so the
+barrier never ended. Cancelling a client's operations now also stops it counting as a writer. The
+mechanism had no directed test; `EarlyTakeoverTest` covers both cases.
+
+### A drain moved a copy of a group that a resize was still creating
+
+The balancer asked whether the volume was ready, not the group. When that new group was then placed
+again, only its voters were deleted, and the retired member stayed as an empty replica (seed
+1,093,606). The balancer now skips such groups. Only the random simulator covers this.

@@ -29,10 +29,12 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
         Edit("store/persistence/store_device.cc", "Durability::kDurable", "Durability::kVolatile"),
     ],
     "skip_shared_flush": [
-        Edit("store/persistence/store_device.cc", "flush_writes(std::move(finish_flush));", "finish_flush();"),
+        Edit("store/persistence/store_device.cc",
+             "flush_writes(std::move(finish_flush));", "finish_flush();"),
     ],
     "checkpoint_without_flush": [
-        disable_condition("store/persistence/checkpointer.cc", "superblock_.journal_start < flush_position_"),
+        disable_condition("store/persistence/checkpointer.cc",
+                          "superblock_.journal_start < flush_position_"),
     ],
     "checkpoint_before_write_back": [
         Edit("store/persistence/journal.cc", "write_back_positions_.insert(batch.position);", ""),
@@ -54,7 +56,8 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
         Edit("store/persistence/inline_replay.cc", "blocks_.erase(slot);", ""),
     ],
     "inline_replay_overwrites_merge": [
-        Edit("store/persistence/inline_replay.cc", "blocks_.erase(merged.version.slot);", "(void)merged;"),
+        Edit("store/persistence/inline_replay.cc",
+             "blocks_.erase(merged.version.slot);", "(void)merged;"),
     ],
     "skip_recovery_flush": [
         Edit("store/recovery.cc", "core_->device.flush_writes(", "core_->device.defer_callback("),
@@ -130,7 +133,8 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
                           "mutation.sequence <= log.get_head().last_sequence"),
     ],
     "skip_checksum": [
-        Edit("store/persistence/data_area.cc", "compute_checksum(bytes) == versions[block].checksum",
+        Edit("store/persistence/data_area.cc",
+             "compute_checksum(bytes) == versions[block].checksum",
              "!bytes.empty()"),
         Edit("gateway/group/group_read.cc",
              "reply.checksums == compute_block_checksums(reply.data)",
@@ -187,7 +191,8 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
              "member_count < 0"),
     ],
     "prefetch_of_locked_block": [
-        Edit("gateway/group/group_write.cc", "count_earlier_locks({range_.blocks.get_end() - 1, 1}) == 0",
+        Edit("gateway/group/group_write.cc",
+             "count_earlier_locks({range_.blocks.get_end() - 1, 1}) == 0",
              "range_.blocks.count > 1"),
     ],
     "leak_deleted_slots": [
@@ -208,7 +213,8 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
              "has_asked_all"),
     ],
     "revert_zeroes_lost_block": [
-        Edit("replication/transfer/reverter.cc", "mutation.uncorrectable_mask |= uint32_t{1} << offset;",
+        Edit("replication/transfer/reverter.cc",
+             "mutation.uncorrectable_mask |= uint32_t{1} << offset;",
              ""),
     ],
 }
@@ -224,7 +230,8 @@ UNIT_TESTS: dict[str, UnitTest] = {
     "join_keeps_separate_clocks": UnitTest(
         "gateway_test", "AttachmentTest.MergesAndSplitsSnapshotClocksWithoutClosingHandles"),
     "renewal_ignores_other_writer": UnitTest(
-        "sim_scenarios_test", "VolumeScenarioTest.AbortAfterAnUnreportedPromotionEndsTheSourcesClients"),
+        "sim_scenarios_test",
+        "VolumeScenarioTest.AbortAfterAnUnreportedPromotionEndsTheSourcesClients"),
     "changes_ignore_gaps": UnitTest(
         "sim_scenarios_test", "BackupTest.MemberWithAGapDoesNotAnswerAChangeQuery"),
     "skip_shared_flush": UnitTest(

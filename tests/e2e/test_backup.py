@@ -177,10 +177,10 @@ def test_import_refuses_a_wrong_base_and_a_modified_target(shared_cluster, backu
         return shared_cluster.run_command("snapshot", "import", directory / name, volume,
                                           check=False)
 
-    shared_cluster.run_command("volume", "create", "same_name_snapshot", "--size", SIZE)
-    assert_failure(run_import("incremental", "same_name_snapshot"), "wrong base", "no such snapshot")
-    shared_cluster.run_command("snapshot", "create", "same_name_snapshot@monday")
-    assert_failure(run_import("incremental", "same_name_snapshot"), "wrong base", "has identity=")
+    shared_cluster.run_command("volume", "create", "same_name", "--size", SIZE)
+    assert_failure(run_import("incremental", "same_name"), "wrong base", "no such snapshot")
+    shared_cluster.run_command("snapshot", "create", "same_name@monday")
+    assert_failure(run_import("incremental", "same_name"), "wrong base", "has identity=")
     assert_failure(run_import("incremental", "missing"), "does not exist")
     shared_cluster.create_attached_volume("occupied", SIZE)
     shared_cluster.write_export("occupied", b"x" * 512, 1024)

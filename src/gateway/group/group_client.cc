@@ -39,7 +39,6 @@ void GroupClient::commit_fence(const Fence& fence, bool is_renewal) {
   fence_attachment_ = fence.attachment;
   pending_operations_.push_back({[this](const Result<>&) {
     stream_.set_attachment(fence_attachment_);
-    last_sequence_ = 0;
     owner_.handle_fence_commit();
   }});
   if (!is_renewal) {
@@ -78,6 +77,8 @@ void GroupClient::request_barrier() {
 void GroupClient::cancel_operations() {
   stream_.clear();
   pending_operations_.clear();
+  // Only a new fence lets this client write again, and an ended export must start no takeover.
+  last_sequence_ = 0;
 }
 
 void GroupClient::handle_commit(const CommitReply& reply, size_t operation_count) {

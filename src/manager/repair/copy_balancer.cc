@@ -151,7 +151,7 @@ bool CopyBalancer::start_moves(NodeLoad& source, Reason reason) {
     remaining_check_count_ -= kChecksPerGroup;
     GroupEntry& group = *context_.state.find_group(id);
     const int voter_index = find_voter_index(group.record, *source.node);
-    if (!group.volume->record.is_ready() || !group.record.retired().empty() || voter_index < 0 ||
+    if (!group.is_ready() || !group.record.retired().empty() || voter_index < 0 ||
         has_voter_in_maintenance(context_.state, group.record)) {
       continue;
     }
