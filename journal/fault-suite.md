@@ -119,3 +119,111 @@ At the end of the load, the recorder cancelled its requests and recorded them as
 test that allows no failed request therefore failed 4 of 9 runs. The cancellation could also hide a
 request that never ended. The recorder now waits for them, and the test passed 18 of 18 runs. The
 two runs of 623ae50 began before this change.
+
+## New write paths
+
+The store had gained inline batches and a shared flush, and the gateway coalesced partial blocks. The
+recorder had one workload, of whole blocks at queue depth 1. It now has five, and the checker also
+tests the atomicity of writes up to 64 KiB. The checker still treats the history's unit as opaque, so
+`sectors` only sets that unit to 512 bytes.
+
+| Seeded bug | Run | Result |
+| --- | --- | --- |
+| `stale_partial_block` | `sectors`, one round of faults | 1,640 violations |
+| `skip_inline_replay` | `lone`, buffered stores | `EIO` after the first power loss of all nodes |
+| `skip_shared_flush` | `bursts` and `mixed`, buffered stores, 4 power losses of all nodes | **Passed** |
+| `skip_shared_flush` | `bursts`, after fragmenting the stores | Corrupt blocks and an unavailable group within 4 power losses |
+
+A deep queue was not enough: a new store gives a batch adjacent slots, which are one device write.
+Hence `faults.fragment`. The race of `--abort` with a handover was at first won by the write 12 times
+of 12, because the command takes longer to start than the fixed delay. The delay now adapts. In the
+runs below the write won 631 times, the abort 625 times, and never both.
+
+### Continuous faults with each workload
+
+Nine runs for each commit, on virtual machines of 3 cores: `mixed`, `lone` and `bursts` with neither
+and with both of TLS and the `nvme` profile, `sectors` with each alone, and `large` with TLS. The two
+sets shared their machines for 8 minutes. All 18 passed.
+
+| Commit | Seeds | Minutes each | Faults and operations | Acknowledged writes | Reads | Snapshot reads |
+| --- | --- | --- | --- | --- | --- | --- |
+| 6046278 | 50-58 | 30 | 3,287 | 10,650,180 | 10,006,927 | 4,292 |
+| b1a201b | 60-68 | 33 | 3,685 | 12,318,034 | 11,546,910 | 4,768 |
+
+### Power losses with each workload
+
+Three clusters got the same faults at the same time. One ran `lone`, one `bursts` on fragmented stores,
+and one `sectors`, `large` and `mixed` together. Each had five nodes with buffered stores, a machine for
+etcd and two managers, one for two gateways, and one for the recorder. `socat` relayed the NBD sockets
+over TCP, so the gateways could lose power too. The relay hides the gateway's pid, so an unanswered
+write is bounded only by the next forced reattachment, at most about 30 s later.
+
+| Commit | Minutes | Power losses: one node, two, all five | Of gateways, etcd and managers, or both | Disks emptied during a power loss of all | Partitions | Kills, pauses | Acknowledged writes | Reads |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 6046278 | 22 | 6, 15, 21 | 25 | 3 | 19 | 4, 0 | 2,651,604 | 2,451,119 |
+| b1a201b | 24 | 9, 15, 33 | 24 | 13 | 11 | 8, 8 | 2,500,451 | 2,311,493 |
+
+Faults are counted for one cluster, and requests for all three. Some power losses struck during a
+partition, a restart, 3% packet loss or a throttled disk. Four took every machine but the recorder's,
+within two seconds. No history had a violation, and no daemon exited by itself. The slowest write
+took 7.2 s and the longest gap between acknowledgements was 8.9 s; partitions that removed a quorum
+lasted up to 6 s. Rebuilds rewrite data contiguously, so the later power losses probably met fewer
+shared flushes than the first.
+
+### Simulator seeds
+
+| Commit | Seeds | Failures |
+| --- | --- | --- |
+| 6046278 | 1,000,000 to 1,099,999 | 5, from [two bugs](bugs.md#found-by-100000-new-seeds) |
+| b1a201b | 1,000,000 to 1,371,999, and 52,000 later ones | 1,376,090, which also fails at 6046278 |
+
+In seed 1,376,090 a gateway loses its state file and restarts while an attach to it is pending. It
+then ends that export with `a group has grant=14 restart_count=10`. The attach returns success and the
+health is `ok`, but the volume is never exported. No data was wrong. It was not fixed at b1a201b.
+
+The first guess for the leaked replica, a deletion lost while its node was down, was wrong.
+
+### One hour without faults
+
+6046278 on a virtual machine of 6 cores: five nodes, two gateways, two managers and 16 volumes of
+32 MiB. `bench load` verified 10.8 million requests at 3,000 IOPS with no error. Every volume was
+snapshotted every 5 s, and its fourth newest snapshot deleted: 722 rounds, none failed.
+
+| Measure | At 5 minutes | At 60 minutes | Flat? |
+| --- | --- | --- | --- |
+| `used_bytes`, MiB | 1,932 | 1,932 | Yes, 1,926 to 1,941 |
+| etcd's database, KiB | 596 | 744 | Nearly: 720 at 31 minutes |
+| Descriptors: node, gateway, leader, standby | 27-28, 21, 23, 11 | 28, 21, 23, 11 | Yes |
+| Resident memory of a node, MiB | 56.9-57.9 | 58.2-58.9 | Nearly: about 0.2 in the second half |
+| Of a gateway | 29.3-29.8 | 29.5-30.3 | Yes, unchanged in the last 25 minutes |
+| Of the leading manager | 42.2 | 45.2 | No |
+| Of the standby manager | 32.7 | 38.4 | No, linear |
+| Of etcd | 34.1 | 60.9 | No, linear |
+
+The managers looked like a leak. But a manager has 2,048 receive buffers of 32 KiB, whose pages become
+resident only when a message first reaches them, and every command contacts the first manager. In a
+separate run of b1a201b with 14,600 rounds in 18 minutes, that manager gained 9.6 MiB in two minutes
+and then 0.6 MiB, of which 40 KiB in the last 5,100 rounds. Its standby gained 0.7 MiB. An idle pair
+gained at most 24 KiB in its last ten minutes. So snapshots leak nothing measurable, and the buffers
+are the likely cause; no heap profile confirmed that. In the same run etcd rose to at least 229 MiB and
+fell back to 82 MiB.
+
+### Claims and their checks
+
+| Claim | Checked on real processes by | Not checked there |
+| --- | --- | --- |
+| P1 | Every history; power losses; emptied and rolled-back disks | Physical drives; torn 4 KiB blocks; a power loss with `O_DIRECT` and a volatile device cache |
+| Atomic writes up to 64 KiB | Snapshots, and unanswered writes that were later read | Trims. Only unit tests show that this check can fail |
+| P2 | Every history, by block or sector | Two reads of zeros against each other; a resend after a reconnection; NBD over TCP under faults |
+| P3, P6 | Every snapshot of a consistency group | `snapshot create --all`, schedules |
+| P4 | A partition of two of three copies; the full cluster's test | The separate machines' histories have no `QuorumLoss` events |
+| P5, failover times | Benchmarks only | The suite accepts any stall under 180 s |
+| P7 | Forced detaches, `gateway fence`, migrations, the race with `--abort` | `--abort --force` under recorded load; a lost gateway state file; clock jumps |
+| P8, lost blocks | Corruption of one disk under load; scripted tests for no intact copy | Lost blocks and salvage under recorded load; device I/O errors |
+| I/O without managers and etcd | `kill_node_without_control_plane`; power losses | |
+| A standby has every acknowledged change | `fail_over_managers` | An etcd of three members; a partition between managers |
+| Catalog restore | `restore_old_catalog`; `test_catalog_restore.py` | Nodes down during the merge; a power loss or partition during it |
+| Clones, reverts, imports, drains | The operations, with kills and pauses | The same with power losses or partitions |
+
+The one change that others made to the suite, 5f63484, lost no strictness. It added two tests, and made
+`salvage_disk` pass `--allow-inexact`; its callers still assert on the report.
