@@ -320,11 +320,17 @@ def test_schedule_keeps_its_count_across_a_manager_failover(make_cluster):
     cluster.start_cluster(managers=2)
     cluster.run_command("volume", "create", "first", "--size", "4M")
     cluster.run_command("snapshot", "create", "first@manual")
-    cluster.run_command("snapshot", "schedule", "set", "auto", "--all", "--every", "1s",
-                        "--keep", 3)
-    wait_until(lambda: len(list_snapshot_names(cluster, "first")) > 1, "the schedule has run")
-    protected = list_snapshot_names(cluster, "first")[-1]
+    set_schedule = ["snapshot", "schedule", "set", "auto", "--all", "--every", "1s", "--keep"]
+
+    def list_ready_names():
+        return [snapshot["name"] for snapshot in cluster.query_json("snapshot", "list", "first")
+                if snapshot["state"] == "ready"]
+    # Only a ready snapshot can be protected, and retention must not delete it first.
+    cluster.run_command(*set_schedule, 1000)
+    wait_until(lambda: len(list_ready_names()) > 1, "the schedule has run")
+    protected = list_ready_names()[-1]
     cluster.run_command("snapshot", "protect", f"first@{protected}")
+    cluster.run_command(*set_schedule, 3)
     cluster.run_command("volume", "create", "second", "--size", "4M")
     for manager in ("manager-0", "manager-1"):
         cluster.kill_processes(manager)
