@@ -211,6 +211,7 @@ void RequestQueue::start_piece(std::list<Request>::iterator request) {
   piece->charge.emplace(request->window->flow, transfers_data(*request) ? end - offset : 0,
                         context_.pool.get_time());
   piece->offset = offset;
+  piece->start_time = context_.pool.get_time();
   if (is_paced(*request)) {
     piece->group_piece_count = &++paced_piece_counts_[location.group_index];
   }
@@ -366,6 +367,17 @@ void RequestQueue::fail_requests(const Error& error) {
   requests_.clear();
 }
 
+std::optional<RequestQueue::PendingPiece> RequestQueue::find_oldest_piece() const {
+  std::optional<PendingPiece> oldest;
+  for (const Request& request : requests_) {
+    if (!request.is_background && !request.pieces.empty() &&
+        (!oldest || request.pieces.front().start_time < oldest->start_time)) {
+      oldest = PendingPiece{request.pieces.front().start_time, request.pieces.front().offset};
+    }
+  }
+  return oldest;
+}
+
 void RequestQueue::complete_request(Request& request) {
   if (request.client == nullptr) {
     return;
@@ -373,6 +385,7 @@ void RequestQueue::complete_request(Request& request) {
   const auto defer_callback = [&]<typename Value>(Callback<Result<Value>>& on_done,
                                                   Result<Value> result) {
     if (request.error) {
+      last_failed_ = FailedRequest{context_.pool.get_time(), *request.error};
       result = tl::unexpected(std::move(*request.error));
     }
     context_.pool.get_runtime().loop.defer(

@@ -35,6 +35,15 @@ struct VolumeRequest {
 // IOPS and bandwidth limits.
 class RequestQueue {
  public:
+  struct PendingPiece {
+    Instant start_time;
+    uint64_t offset = 0;
+  };
+  struct FailedRequest {
+    Instant end_time;
+    Error error;
+  };
+
   // `snapshot_epoch` is zero for the volume itself. `on_fenced` must call fail_requests().
   RequestQueue(GatewayContext& context, const std::vector<std::unique_ptr<GroupClient>>& groups,
                std::string name, SnapshotEpoch snapshot_epoch, Callback<const Error&> on_fenced);
@@ -56,6 +65,10 @@ class RequestQueue {
   void fail_requests(const Error& error);
   const std::optional<Error>& get_failure() const { return failure_; }
 
+  // These two show whether the volume is available. The first omits background reads.
+  std::optional<PendingPiece> find_oldest_piece() const;
+  const std::optional<FailedRequest>& get_last_failed_request() const { return last_failed_; }
+
  private:
   struct Request;
   struct Piece {
@@ -66,6 +79,7 @@ class RequestQueue {
     }
 
     std::list<Request>::iterator request;
+    Instant start_time;
     uint64_t offset = 0;
     ByteRange range;
     size_t buffer_index = 0;
@@ -115,6 +129,7 @@ class RequestQueue {
   bool is_serving_ = false;
   Callback<> on_idle_;
   std::optional<Error> failure_;
+  std::optional<FailedRequest> last_failed_;
   RateLimiter iops_limiter_;
   RateLimiter bandwidth_limiter_;
   Deadline throttle_deadline_;
