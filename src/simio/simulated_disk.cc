@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "base/check.h"
+#include "base/rare_path.h"
 
 namespace steadydisk {
 namespace {
@@ -17,14 +18,6 @@ std::span<const std::byte> get_block_bytes(const Buffer& block) {
   return block.empty() ? std::span<const std::byte>(kZeroBlock) : block.get_bytes();
 }
 
-uint64_t get_total_size(const BufferList& buffers) {
-  uint64_t size = 0;
-  for (const Buffer& buffer : buffers) {
-    size += buffer.size();
-  }
-  return size;
-}
-
 }  // namespace
 
 class SimulatedDisk::OpenDevice final : public Device {
@@ -34,16 +27,16 @@ class SimulatedDisk::OpenDevice final : public Device {
 
   uint64_t get_size() const override { return disk_.size_; }
   void read(uint64_t offset, Buffer destination, Completion on_done) override {
-    submit({Operation::Kind::kRead, offset, {std::move(destination)}, std::move(on_done), this});
+    submit({Operation::Kind::kRead, {offset, {std::move(destination)}}, std::move(on_done), this});
   }
   void write(uint64_t offset, BufferList buffers, Durability durability,
              Completion on_done) override {
     const auto kind = durability == Durability::kDurable ? Operation::Kind::kDurableWrite
                                                          : Operation::Kind::kVolatileWrite;
-    submit({kind, offset, std::move(buffers), std::move(on_done), this});
+    submit({kind, {offset, std::move(buffers)}, std::move(on_done), this});
   }
   void flush(Completion on_done) override {
-    submit({Operation::Kind::kFlush, 0, {}, std::move(on_done), this});
+    submit({Operation::Kind::kFlush, {}, std::move(on_done), this});
   }
 
   void report_result(Completion on_done, Result<> result) {
@@ -118,17 +111,18 @@ void SimulatedDisk::restore_image(Image image) {
 }
 
 void SimulatedDisk::submit_operation(Operation operation) {
-  const uint64_t size = get_total_size(operation.buffers);
-  STEADYDISK_CHECK(operation.offset % kBlockBytes == 0 && operation.offset + size <= size_ &&
-                       operation.buffers.size() <= Device::kMaxBuffersPerWrite,
-                   "offset={} size={} buffer_count={} device_size={}", operation.offset, size,
-                   operation.buffers.size(), size_);
-  for (const Buffer& buffer : operation.buffers) {
+  const uint64_t size = operation.transfer.count_bytes();
+  STEADYDISK_CHECK(operation.transfer.offset % kBlockBytes == 0 &&
+                       operation.transfer.offset + size <= size_ &&
+                       operation.transfer.buffers.size() <= Device::kMaxBuffersPerWrite,
+                   "offset={} size={} buffer_count={} device_size={}", operation.transfer.offset,
+                   size, operation.transfer.buffers.size(), size_);
+  for (const Buffer& buffer : operation.transfer.buffers) {
     const uint64_t misalignment = reinterpret_cast<uintptr_t>(buffer.data()) % kBlockBytes;
     STEADYDISK_CHECK(misalignment == 0 && buffer.size() % kBlockBytes == 0,
                      "buffer_size={} address_misalignment={}", buffer.size(), misalignment);
   }
-  world_.add_to_trace(operation.offset + size);
+  world_.add_to_trace(operation.transfer.offset + size);
   operation.preceding_write_number = write_number_;
   operations_.emplace(next_operation_id_, std::move(operation));
   schedule_operation(next_operation_id_++);
@@ -146,10 +140,38 @@ void SimulatedDisk::complete_operation(uint64_t id) {
     return;
   }
   Operation operation = std::move(operations_.extract(id).mapped());
-  Result<> result = operation.kind == Operation::Kind::kRead    ? execute_read(operation)
-                    : operation.kind == Operation::Kind::kFlush ? execute_flush(operation)
-                                                                : execute_write(operation);
+  Result<> result;
+  if (!draw_fault(options_.transient_error_probability)) {
+    result = execute_operation(operation);
+  } else if (operation.transfer.record_result(interrupt_operation(operation)) ==
+             DeviceTransfer::State::kNeedsResubmission) {
+    count_rare_path<"device.operation_resubmitted">();
+    ++statistics_.resubmission_count;
+    submit_operation(std::move(operation));
+    return;
+  } else {
+    result = make_error(ErrorCode::kIoError, "simulated error in a short transfer at offset={}",
+                        operation.transfer.offset);
+  }
   operation.device->report_result(std::move(operation.on_done), std::move(result));
+}
+
+int64_t SimulatedDisk::interrupt_operation(const Operation& operation) {
+  Random& random = world_.get_random();
+  const uint64_t block_count = operation.transfer.count_bytes() / kBlockBytes;
+  if (block_count < 2 || random.draw_chance(0.5)) {
+    return random.draw_chance(0.5) ? -EAGAIN : -EINTR;
+  }
+  const uint64_t size = (1 + random.draw_below(block_count - 1)) * kBlockBytes;
+  const DeviceTransfer prefix{operation.transfer.offset,
+                              DeviceTransfer(operation.transfer).take_prefix(size)};
+  return execute_operation({operation.kind, prefix}) ? static_cast<int64_t>(size) : -EIO;
+}
+
+Result<> SimulatedDisk::execute_operation(const Operation& operation) {
+  return operation.kind == Operation::Kind::kRead    ? execute_read(operation)
+         : operation.kind == Operation::Kind::kFlush ? execute_flush(operation)
+                                                     : execute_write(operation);
 }
 
 // Abandons the operations of `device`, or all if it is null.
@@ -158,21 +180,22 @@ void SimulatedDisk::abandon_operations(const OpenDevice* device) {
     if (device != nullptr && operation.device != device) {
       operations_.emplace(id, std::move(operation));
     } else if (operation.kind != Operation::Kind::kRead && draw_fault(0.6)) {
-      store_buffers(operation.offset, operation.buffers, /*is_durable=*/false);
+      store_buffers(operation.transfer.offset, operation.transfer.buffers, /*is_durable=*/false);
     }
   }
 }
 
 Result<> SimulatedDisk::execute_read(const Operation& operation) {
-  const Buffer& destination = operation.buffers.front();
+  const Buffer& destination = operation.transfer.buffers.front();
   ++statistics_.read_count;
   statistics_.read_bytes += destination.size();
   if (draw_fault(options_.read_error_probability)) {
-    return make_error(ErrorCode::kIoError, "simulated read error at offset={}", operation.offset);
+    return make_error(ErrorCode::kIoError, "simulated read error at offset={}",
+                      operation.transfer.offset);
   }
-  auto entry = image_.lower_bound(operation.offset / kBlockBytes);
+  auto entry = image_.lower_bound(operation.transfer.offset / kBlockBytes);
   for (size_t offset = 0; offset < destination.size(); offset += kBlockBytes) {
-    if (entry != image_.end() && entry->first * kBlockBytes == operation.offset + offset) {
+    if (entry != image_.end() && entry->first * kBlockBytes == operation.transfer.offset + offset) {
       std::memcpy(destination.data() + offset, (entry++)->second.data(), kBlockBytes);
     } else {
       std::memset(destination.data() + offset, 0, kBlockBytes);
@@ -182,36 +205,39 @@ Result<> SimulatedDisk::execute_read(const Operation& operation) {
 }
 
 Result<> SimulatedDisk::execute_write(const Operation& operation) {
-  const uint64_t size = get_total_size(operation.buffers);
+  const uint64_t size = operation.transfer.count_bytes();
   ++statistics_.write_count;
   statistics_.written_bytes += size;
   if (draw_fault(options_.write_error_probability)) {
     if (draw_fault(0.5)) {
-      store_buffers(operation.offset, operation.buffers, /*is_durable=*/false);
+      store_buffers(operation.transfer.offset, operation.transfer.buffers, /*is_durable=*/false);
     }
-    return make_error(ErrorCode::kIoError, "simulated write error at offset={}", operation.offset);
+    return make_error(ErrorCode::kIoError, "simulated write error at offset={}",
+                      operation.transfer.offset);
   }
   if (operation.kind == Operation::Kind::kDurableWrite &&
       draw_fault(options_.flush_error_probability)) {
-    store_buffers(operation.offset, operation.buffers, /*is_durable=*/false);
-    return make_error(ErrorCode::kIoError, "simulated flush error at offset={}", operation.offset);
+    store_buffers(operation.transfer.offset, operation.transfer.buffers, /*is_durable=*/false);
+    return make_error(ErrorCode::kIoError, "simulated flush error at offset={}",
+                      operation.transfer.offset);
   }
   if (draw_fault(options_.lost_write_probability)) {
     ++statistics_.damaged_write_count;
-    for (const Buffer& buffer : operation.buffers) {
+    for (const Buffer& buffer : operation.transfer.buffers) {
       for (size_t position = 0; position < buffer.size(); position += kBlockBytes) {
         on_block_durable_(buffer.get_bytes().subspan(position, kBlockBytes));
       }
     }
     return {};
   }
-  uint64_t offset = operation.offset;
+  uint64_t offset = operation.transfer.offset;
   if (!image_.empty() && draw_fault(options_.misdirected_write_probability)) {
     ++statistics_.damaged_write_count;
     const auto victim = std::next(image_.begin(), world_.get_random().draw_below(image_.size()));
     offset = std::min(victim->first * kBlockBytes, size_ - size);
   }
-  store_buffers(offset, operation.buffers, operation.kind == Operation::Kind::kDurableWrite);
+  store_buffers(offset, operation.transfer.buffers,
+                operation.kind == Operation::Kind::kDurableWrite);
   return {};
 }
 

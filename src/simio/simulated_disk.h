@@ -6,7 +6,7 @@
 #include <memory>
 #include <vector>
 
-#include "io/device.h"
+#include "io/device_transfer.h"
 #include "simio/simulated_process.h"
 
 namespace steadydisk {
@@ -29,6 +29,8 @@ class SimulatedDisk {
     double flush_error_probability = 0;  // Also fails a durable write, which stays volatile.
     double lost_write_probability = 0;   // Succeeds and changes nothing.
     double misdirected_write_probability = 0;  // Succeeds and overwrites other blocks in use.
+    // Below 1. An attempt ends with EAGAIN, EINTR or a short transfer.
+    double transient_error_probability = 0;
   };
   struct Statistics {
     uint64_t read_count = 0;
@@ -37,6 +39,7 @@ class SimulatedDisk {
     uint64_t read_bytes = 0;
     uint64_t written_bytes = 0;
     uint64_t damaged_write_count = 0;  // Lost or misdirected.
+    uint64_t resubmission_count = 0;
   };
 
   SimulatedDisk(SimulatedWorld& world, uint64_t size) : world_(world), size_(size) {}
@@ -74,8 +77,7 @@ class SimulatedDisk {
     enum class Kind : uint8_t { kRead, kVolatileWrite, kDurableWrite, kFlush };
 
     Kind kind;
-    uint64_t offset = 0;
-    BufferList buffers;
+    DeviceTransfer transfer;
     Device::Completion on_done;
     OpenDevice* device = nullptr;
     uint64_t preceding_write_number = 0;
@@ -90,6 +92,9 @@ class SimulatedDisk {
   void schedule_operation(uint64_t id);
   void complete_operation(uint64_t id);
   void abandon_operations(const OpenDevice* device);
+  // Executes a prefix of `operation`, possibly an empty one. Returns what the kernel would.
+  int64_t interrupt_operation(const Operation& operation);
+  Result<> execute_operation(const Operation& operation);
   Result<> execute_read(const Operation& operation);
   Result<> execute_write(const Operation& operation);
   Result<> execute_flush(const Operation& operation);

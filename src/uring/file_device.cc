@@ -1,13 +1,18 @@
 #include "uring/file_device.h"
 
 #include <fcntl.h>
+#include <linux/fs.h>
 #include <linux/magic.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 #include <sys/vfs.h>
 
+#include <optional>
+
+#include "io/device_transfer.h"
 #include "posix/descriptor.h"
 #include "uring/ring.h"
 
@@ -15,6 +20,14 @@ namespace steadydisk {
 namespace {
 
 constexpr size_t kZeroFillBytes = size_t{4} << 20;
+// linux/magic.h of Linux 6.1 has neither.
+constexpr uint32_t kZfsMagic = 0x2fc12fc1;
+constexpr uint32_t kBcachefsMagic = 0xca451a4e;
+
+bool is_regular_file(const FileDescriptor& file) {
+  struct stat status {};
+  return fstat(file.get(), &status) == 0 && S_ISREG(status.st_mode);
+}
 
 Result<FileDescriptor> open_exclusively(const std::string& path, int extra_flags) {
   FileDescriptor file;
@@ -27,18 +40,56 @@ Result<FileDescriptor> open_exclusively(const std::string& path, int extra_flags
   if (!file.is_valid()) {
     return make_system_error(error_number, "open", path);
   }
-  if (!retry_until_released([&] { return flock(file.get(), LOCK_EX | LOCK_NB) == 0; })) {
+  // O_EXCL already reserves a block device, and udev postpones its events while it has a flock().
+  if (is_regular_file(file) &&
+      !retry_until_released([&] { return flock(file.get(), LOCK_EX | LOCK_NB) == 0; })) {
     return make_error(ErrorCode::kFailedPrecondition, "{} is in use by another process", path);
   }
   return file;
 }
 
-// The node of a block device is on devtmpfs, which also reports TMPFS_MAGIC.
-bool is_on_tmpfs(const FileDescriptor& file) {
-  struct stat status {};
+// Zero for a block device, whose node's file system does not hold its data.
+uint32_t get_file_system_type(const FileDescriptor& file) {
   struct statfs file_system {};
-  return fstat(file.get(), &status) == 0 && S_ISREG(status.st_mode) &&
-         fstatfs(file.get(), &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;
+  return is_regular_file(file) && fstatfs(file.get(), &file_system) == 0 ? file_system.f_type : 0;
+}
+
+bool is_on_tmpfs(const FileDescriptor& file) { return get_file_system_type(file) == TMPFS_MAGIC; }
+
+// Copy-on-write allocates space for every overwrite, however much the file has preallocated.
+std::optional<Error> find_copy_on_write_error(const FileDescriptor& file, const std::string& path) {
+  const uint32_t type = get_file_system_type(file);
+  int flags = 0;
+  if (type != kZfsMagic && type != kBcachefsMagic &&
+      (type != BTRFS_SUPER_MAGIC ||
+       (ioctl(file.get(), FS_IOC_GETFLAGS, &flags) == 0 && (flags & FS_NOCOW_FL) != 0))) {
+    return std::nullopt;
+  }
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "{} is a copy-on-write file, whose writes are slow and fail once its file "
+                    "system is full: use a block device, a file on ext4 or XFS, or a file that "
+                    "`steadydisk format --size` creates on btrfs",
+                    path)
+      .value();
+}
+
+// `file` is empty, since btrfs ignores FS_NOCOW_FL otherwise.
+Result<> disable_copy_on_write(const FileDescriptor& file, const std::string& path) {
+  const int flags = FS_NOCOW_FL;
+  if (get_file_system_type(file) == BTRFS_SUPER_MAGIC &&
+      ioctl(file.get(), FS_IOC_SETFLAGS, &flags) != 0) {
+    return make_system_error(errno, "disable copy-on-write for", path);
+  }
+  if (const std::optional<Error> error = find_copy_on_write_error(file, path)) {
+    return tl::unexpected(*error);
+  }
+  return {};
+}
+
+bool is_blank(const FileDescriptor& file) {
+  const Buffer block = Buffer::allocate(Device::kDeviceBlockSize);
+  return pread(file.get(), block.data(), block.size(), 0) == std::ssize(block) &&
+         std::ranges::count(block.get_bytes(), std::byte{0}) == std::ssize(block);
 }
 
 // tmpfs has no cache to bypass, and rejects the flag before Linux 6.6.
@@ -52,6 +103,9 @@ Result<> enable_direct_io(const FileDescriptor& file, const std::string& path) {
 Result<> fill_with_zeros(const FileDescriptor& file, const std::string& path, uint64_t size) {
   if (ftruncate(file.get(), 0) != 0) {
     return make_system_error(errno, "truncate", path);
+  }
+  if (Result<> result = disable_copy_on_write(file, path); !result) {
+    return result;
   }
   if (const int error_number = posix_fallocate(file.get(), 0, size); error_number != 0) {
     return make_system_error(error_number, fmt::format("allocate {} bytes for", size), path);
@@ -71,12 +125,11 @@ struct FileDevice::Request {
   enum class Kind : uint8_t { kRead, kWrite, kFlush };
 
   Kind kind;
-  uint64_t offset = 0;
-  BufferList buffers;
+  DeviceTransfer transfer;
   int write_flags = 0;
   Completion on_done;
   absl::InlinedVector<iovec, 4> vectors;
-  uint64_t size = 0;
+  bool is_resubmitted = false;
 };
 
 Result<> FileDevice::create_file(const std::string& path, uint64_t size) {
@@ -116,6 +169,13 @@ Result<std::unique_ptr<FileDevice>> FileDevice::open(UringEventLoop& loop,
   if (const Result<> result = enable_direct_io(*file, path); !result) {
     return tl::unexpected(result.error());
   }
+  if (const std::optional<Error> error = find_copy_on_write_error(*file, path)) {
+    if (is_blank(*file)) {
+      return tl::unexpected(*error);
+    }
+    // An existing store must open, if only to be drained.
+    spdlog::warn("{}", error->message);
+  }
   const off_t size = lseek(file->get(), 0, SEEK_END);
   if (size < 0) {
     return make_system_error(errno, "get the size of", path);
@@ -139,8 +199,7 @@ FileDevice::FileDevice(UringEventLoop& loop, std::string path, std::shared_ptr<F
 
 void FileDevice::read(uint64_t offset, Buffer destination, Completion on_done) {
   start_request(std::make_unique<Request>(Request{.kind = Request::Kind::kRead,
-                                                  .offset = offset,
-                                                  .buffers = {std::move(destination)},
+                                                  .transfer = {offset, {std::move(destination)}},
                                                   .on_done = std::move(on_done)}));
 }
 
@@ -148,8 +207,7 @@ void FileDevice::write(uint64_t offset, BufferList buffers, Durability durabilit
                        Completion on_done) {
   start_request(std::make_unique<Request>(
       Request{.kind = Request::Kind::kWrite,
-              .offset = offset,
-              .buffers = std::move(buffers),
+              .transfer = {offset, std::move(buffers)},
               .write_flags = durability == Durability::kDurable ? RWF_DSYNC : 0,
               .on_done = std::move(on_done)}));
 }
@@ -160,22 +218,37 @@ void FileDevice::flush(Completion on_done) {
 }
 
 void FileDevice::start_request(std::unique_ptr<Request> request) {
-  uint64_t address_bits = request->offset;
-  for (const Buffer& buffer : request->buffers) {
-    request->vectors.push_back({buffer.data(), buffer.size()});
-    request->size += buffer.size();
+  const DeviceTransfer& transfer = request->transfer;
+  uint64_t address_bits = transfer.offset;
+  for (const Buffer& buffer : transfer.buffers) {
     address_bits |= reinterpret_cast<uintptr_t>(buffer.data()) | buffer.size();
   }
   // tmpfs would accept a misaligned request, and any file would grow.
-  const bool is_valid = address_bits % kDeviceBlockSize == 0 && request->offset <= size_ &&
-                        request->size <= size_ - request->offset;
-  if (is_valid && !is_memory_backed_) {
-    submit_request(std::move(request));
-    return;
+  if (address_bits % kDeviceBlockSize == 0 && transfer.offset <= size_ &&
+      transfer.count_bytes() <= size_ - transfer.offset) {
+    start_attempt(std::move(request));
+  } else {
+    post_result(std::move(request), -EINVAL);
   }
-  const int64_t result = is_valid ? execute_request(*request) : -EINVAL;
-  loop_.post_completion(lifetime_.bind(
-      [this, result, request = std::move(request)] { finish_request(*request, result); }));
+}
+
+void FileDevice::start_attempt(std::unique_ptr<Request> request) {
+  request->vectors.clear();
+  for (const Buffer& buffer : request->transfer.buffers) {
+    request->vectors.push_back({buffer.data(), buffer.size()});
+  }
+  if (is_memory_backed_) {
+    const int64_t result = execute_request(*request);
+    post_result(std::move(request), result);
+  } else {
+    submit_request(std::move(request));
+  }
+}
+
+void FileDevice::post_result(std::unique_ptr<Request> request, int64_t result) {
+  loop_.post_completion(lifetime_.bind([this, result, request = std::move(request)]() mutable {
+    finish_attempt(std::move(request), result);
+  }));
 }
 
 // io_uring hands every tmpfs operation to a kernel thread, whose wake-up costs far more than the
@@ -185,10 +258,10 @@ int64_t FileDevice::execute_request(const Request& request) const {
   ssize_t result = 0;
   switch (request.kind) {
     case Request::Kind::kRead:
-      result = preadv(file_->get(), vectors.data(), vectors.size(), request.offset);
+      result = preadv(file_->get(), vectors.data(), vectors.size(), request.transfer.offset);
       break;
     case Request::Kind::kWrite:
-      result = pwritev2(file_->get(), vectors.data(), vectors.size(), request.offset,
+      result = pwritev2(file_->get(), vectors.data(), vectors.size(), request.transfer.offset,
                         request.write_flags);
       break;
     case Request::Kind::kFlush:
@@ -200,36 +273,49 @@ int64_t FileDevice::execute_request(const Request& request) const {
 
 void FileDevice::submit_request(std::unique_ptr<Request> owned_request) {
   const Request& request = *owned_request;
-  io_uring_sqe* entry = loop_.get_ring().add_operation(lifetime_.bind(
-      [this, file = file_, request = std::move(owned_request)](const io_uring_cqe& completion) {
-        finish_request(*request, completion.res);
+  io_uring_sqe* entry = loop_.get_ring().add_operation(
+      lifetime_.bind([this, file = file_,
+                      request = std::move(owned_request)](const io_uring_cqe& completion) mutable {
+        finish_attempt(std::move(request), completion.res);
       }));
   const auto& vectors = request.vectors;
   switch (request.kind) {
     case Request::Kind::kRead:
-      io_uring_prep_readv(entry, file_->get(), vectors.data(), vectors.size(), request.offset);
+      io_uring_prep_readv(entry, file_->get(), vectors.data(), vectors.size(),
+                          request.transfer.offset);
       break;
     case Request::Kind::kWrite:
-      io_uring_prep_writev2(entry, file_->get(), vectors.data(), vectors.size(), request.offset,
-                            request.write_flags);
+      io_uring_prep_writev2(entry, file_->get(), vectors.data(), vectors.size(),
+                            request.transfer.offset, request.write_flags);
       break;
     case Request::Kind::kFlush:
       io_uring_prep_fsync(entry, file_->get(), IORING_FSYNC_DATASYNC);
       break;
   }
+  // A kernel thread waits for room in a full device queue, where another nonblocking attempt would
+  // return EAGAIN again.
+  if (request.is_resubmitted) {
+    entry->flags |= IOSQE_ASYNC;
+  }
 }
 
-void FileDevice::finish_request(Request& request, int64_t result) const {
-  if (result == static_cast<int64_t>(request.size)) {
-    request.on_done(Result<>());
+void FileDevice::finish_attempt(std::unique_ptr<Request> request, int64_t result) {
+  const DeviceTransfer::State state = request->transfer.record_result(result);
+  if (state == DeviceTransfer::State::kComplete) {
+    request->on_done(Result<>());
+    return;
+  }
+  if (state == DeviceTransfer::State::kNeedsResubmission) {
+    request->is_resubmitted = true;
+    start_attempt(std::move(request));
     return;
   }
   constexpr std::array kActions = {"read", "write", "flush"};
-  const std::string cause = result < 0 ? std::generic_category().message(-result)
-                                       : fmt::format("only {} bytes were transferred", result);
-  request.on_done(make_error(ErrorCode::kIoError, "cannot {} {} at offset={} size={}: {}",
-                             kActions.at(static_cast<size_t>(request.kind)), path_, request.offset,
-                             request.size, cause));
+  request->on_done(
+      make_error(ErrorCode::kIoError, "cannot {} {} at offset={} size={}: {}",
+                 kActions.at(static_cast<size_t>(request->kind)), path_, request->transfer.offset,
+                 request->transfer.count_bytes(),
+                 result < 0 ? std::generic_category().message(-result) : "unexpected end of file"));
 }
 
 }  // namespace steadydisk

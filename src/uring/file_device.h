@@ -15,9 +15,10 @@ class FileDevice final : public Device {
  public:
   // Creates a zeroed file of `size` bytes with mode 0600, atomically and durably. Every block is
   // written, so that later writes change no file system metadata. Blocks. Fails with
-  // kAlreadyExists if `path` exists.
+  // kAlreadyExists if `path` exists, and kFailedPrecondition if copy-on-write cannot be disabled.
   static Result<> create_file(const std::string& path, uint64_t size);
-  // Fails with kNotFound if `path` is missing, and kFailedPrecondition if it is in use.
+  // Fails with kNotFound if `path` is missing, and kFailedPrecondition if it is in use or is a
+  // blank copy-on-write file.
   static Result<std::unique_ptr<FileDevice>> open(UringEventLoop& loop, const std::string& path);
 
   uint64_t get_size() const override { return size_; }
@@ -33,9 +34,11 @@ class FileDevice final : public Device {
              uint64_t size, bool is_memory_backed);
 
   void start_request(std::unique_ptr<Request> request);
+  void start_attempt(std::unique_ptr<Request> request);
+  void post_result(std::unique_ptr<Request> request, int64_t result);
   void submit_request(std::unique_ptr<Request> owned_request);
   int64_t execute_request(const Request& request) const;
-  void finish_request(Request& request, int64_t result) const;
+  void finish_attempt(std::unique_ptr<Request> request, int64_t result);
 
   UringEventLoop& loop_;
   std::string path_;
