@@ -35,8 +35,9 @@ struct DiskRange {
   bool contains(uint32_t disk_index) const { return disk_index - first_index < count; }
 };
 
-// A commit is a log write and a flush, timed together.
-enum class Operation : uint8_t { kRead, kWrite, kFlush, kCommit };
+// A commit is a log write and a flush, timed together. A log write of a DatabaseTraffic has two
+// samples: a kWrite timed from its submission, and one of the last two timed from its arrival.
+enum class Operation : uint8_t { kRead, kWrite, kFlush, kCommit, kLogWrite, kLogWriteInCheckpoint };
 
 struct Sample {
   Instant intended_time;

@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "base/random.h"
+#include "bench/load/database_source.h"
 
 namespace steadydisk::bench {
 namespace {
@@ -252,6 +253,9 @@ std::unique_ptr<TrafficSource> make_traffic_source(const TrafficPattern& pattern
   }
   if (const auto* traffic = std::get_if<CommitTraffic>(&pattern)) {
     return std::make_unique<CommitSource>(*traffic, std::move(disks), range, seed);
+  }
+  if (const auto* traffic = std::get_if<DatabaseTraffic>(&pattern)) {
+    return std::make_unique<DatabaseSource>(*traffic, disks, seed);
   }
   return std::make_unique<ClosedLoopSource>(std::get<ClosedLoopTraffic>(pattern), std::move(disks),
                                             seed);

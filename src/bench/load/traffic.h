@@ -46,7 +46,17 @@ struct CommitTraffic {
   double commits_per_second = 0;
 };
 
-using TrafficPattern = std::variant<OpenLoopTraffic, ClosedLoopTraffic, CommitTraffic>;
+// The writes of a database under a file system, on each disk. Log writes of 512 B to 1 MiB arrive
+// like open-loop requests, 50 a second, and are sent one at a time. A checkpoint writes 8 to
+// 512 KiB at random offsets, at queue depth 16. Both sizes are log-uniform. The disks need at least
+// 8 MiB, and a unit size of kSectorBytes.
+struct DatabaseTraffic {
+  Duration checkpoint_interval{};
+  uint64_t checkpoint_bytes = 0;
+};
+
+using TrafficPattern =
+    std::variant<OpenLoopTraffic, ClosedLoopTraffic, CommitTraffic, DatabaseTraffic>;
 
 // One thread's part of a traffic pattern.
 class TrafficSource : public RequestOwner {
