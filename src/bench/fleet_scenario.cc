@@ -84,6 +84,8 @@ void run_fleet(Report& report, const BenchOptions& options) {
   report.add_target("snapshot_all_seconds", events.snapshot_seconds, Bound::kAtMost, 10);
   add_write_p99_target(report, "storm", "idle", 1.25);
   add_p5_targets(report, "idle");
+  report.add_target("idle_tcp_segments_per_request",
+                    report.get_phase("idle").tcp_segments_per_request, Bound::kAtMost, 5.2);
   report.add_target("create_volumes_seconds", run.get_creation_seconds(), Bound::kBelow, 60);
   report.add_target("idle_node_memory_mib", idle_node_mebibytes, Bound::kBelow, 64);
   report_control_plane(report, run.get_history(), events.fault_time.value_or(Instant::max()));

@@ -29,7 +29,7 @@ constexpr std::array<Workload, 6> kWorkloads = {{
 
 constexpr Duration kWarmUpDuration = 1s;
 constexpr Duration kWorkloadDuration = 10s;
-constexpr double kTmpfsOneDiskIops = 100'000;
+constexpr double kTmpfsOneDiskIops = 200'000;  // One gateway serves it.
 
 // The figures of one system that the targets compare.
 struct SpeedFigures {
@@ -37,6 +37,13 @@ struct SpeedFigures {
   double serial_read_p50_ms = kNotMeasured;
   double peak_iops = kNotMeasured;
   double iops_per_core = kNotMeasured;
+  double sequential_write_mb_per_second = kNotMeasured;
+  double sequential_read_mb_per_second = kNotMeasured;
+
+  double& get_sequential_rate(const Workload& workload) {
+    return workload.traffic.write_fraction > 0 ? sequential_write_mb_per_second
+                                               : sequential_read_mb_per_second;
+  }
 };
 
 // The peers' figures are the recorded ones of docs/benchmarks.md, until this run measures them.
@@ -47,7 +54,8 @@ struct Medium {
   SpeedFigures ceph;
 };
 constexpr Medium kTmpfs{"tmpfs", false, {0.49, 0.30, 73'000, 8'940}, {3.18, 1.11, 21'800, 1'100}};
-constexpr Medium kDisk{"disk", true, {0.90, 0.26, 9'000, 3'060}, {4.20, 1.24, 20'700, 1'020}};
+constexpr Medium kDisk{
+    "disk", true, {0.90, 0.26, 9'000, 3'060}, {4.20, 1.24, 20'700, 1'020, 556, 2'240}};
 
 double compute_megabytes_per_second(const Workload& workload, double iops) {
   return iops * workload.traffic.request_bytes / 1e6;
@@ -82,16 +90,18 @@ SpeedFigures measure_product(Report& report, const BenchOptions& options, const 
   run.finish_run();
 
   const auto get_phase = [&](std::string_view name) { return report.get_phase(format_name(name)); };
+  const double peak_iops = get_phase("peak").iops;
+  SpeedFigures figures{get_phase("serial_write").writes.mean, get_phase("serial_read").reads.p50,
+                       peak_iops, peak_iops / peak_node_cores};
   for (const Workload& workload : kWorkloads) {
     if (workload.traffic.is_sequential) {
-      report.add_measurement(format_name(workload.name) + "_mb_per_second",
-                             compute_megabytes_per_second(workload, get_phase(workload.name).iops));
+      const double rate = compute_megabytes_per_second(workload, get_phase(workload.name).iops);
+      figures.get_sequential_rate(workload) = rate;
+      report.add_measurement(format_name(workload.name) + "_mb_per_second", rate);
     }
   }
-  const double peak_iops = get_phase("peak").iops;
-  report.add_measurement(format_name("iops_per_node_core"), peak_iops / peak_node_cores);
-  return {get_phase("serial_write").writes.mean, get_phase("serial_read").reads.p50, peak_iops,
-          peak_iops / peak_node_cores};
+  report.add_measurement(format_name("iops_per_node_core"), figures.iops_per_core);
+  return figures;
 }
 
 Result<SpeedFigures> measure_peer_workloads(Report& report, const BenchOptions& options,
@@ -116,7 +126,8 @@ Result<SpeedFigures> measure_peer_workloads(Report& report, const BenchOptions& 
       figures.peak_iops = add_measurement("iops", result->iops);
       figures.iops_per_core = add_measurement("iops_per_core", result->iops / result->daemon_cores);
     } else if (workload.traffic.is_sequential) {
-      add_measurement("mb_per_second", compute_megabytes_per_second(workload, result->iops));
+      figures.get_sequential_rate(workload) =
+          add_measurement("mb_per_second", compute_megabytes_per_second(workload, result->iops));
     } else {
       add_measurement("iops", result->iops);
     }
@@ -162,11 +173,14 @@ void measure_medium(Report& report, const BenchOptions& options, Medium medium) 
   };
   add_target("serial_write_mean_ms", product.serial_write_mean_ms, Bound::kAtMost,
              medium.vitastor.serial_write_mean_ms / 2);
-  add_target("serial_read_p50_ms", product.serial_read_p50_ms, Bound::kAtMost,
-             medium.vitastor.serial_read_p50_ms / 2);
   add_target("peak_iops", product.peak_iops, Bound::kAtLeast,
-             medium.is_on_disk ? 2 * medium.ceph.peak_iops : 4 * medium.vitastor.peak_iops);
-  if (!medium.is_on_disk) {
+             medium.is_on_disk ? 3 * medium.ceph.peak_iops : 4 * medium.vitastor.peak_iops);
+  if (medium.is_on_disk) {
+    add_target("sequential_write_mb_per_second", product.sequential_write_mb_per_second,
+               Bound::kAtLeast, medium.ceph.sequential_write_mb_per_second);
+    add_target("sequential_read_mb_per_second", product.sequential_read_mb_per_second,
+               Bound::kAtLeast, medium.ceph.sequential_read_mb_per_second);
+  } else {
     add_target("iops_per_node_core", product.iops_per_core, Bound::kAtLeast,
                4 * medium.vitastor.iops_per_core);
     add_target("one_disk_iops", report.get_phase("tmpfs_one_disk").iops, Bound::kAtLeast,

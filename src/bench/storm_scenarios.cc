@@ -13,6 +13,9 @@ constexpr double kBestPeerRebuildMegabytesPerSecond = 181;
 // Measures the phase `name` on a cluster of its own.
 void measure_baseline(Report& report, const BenchOptions& options, const ClusterShape& shape,
                       const std::string& name) {
+  if (!options.has_baselines) {
+    return;
+  }
   ClusterRun run(report, options, scale_shape(shape, options));
   run.start_traffic(run.get_shape().get_default_traffic(), run.get_disks());
   run_idle_phase(run, options, name);
@@ -48,10 +51,56 @@ std::pair<DiskRange, uint64_t> add_filler_volumes(ClusterRun& run, const BenchOp
   return {{0, shape.disk_count + filler_count}, loaded_bytes + filler_count * filler_bytes};
 }
 
+// The late writes that waited for a new primary, by the causes of docs/latency.md.
+uint64_t count_takeover_writes(const PhaseSummary& phase) {
+  uint64_t total_count = 0;
+  for (const auto& [cause, count] : phase.late_write_counts) {
+    if (cause == "election" || cause == "silent_primary" || cause == "lost_connection") {
+      total_count += count;
+    }
+  }
+  // The gateways' counters are polled, so they can include a write of an adjacent phase.
+  return std::min(total_count, phase.late_write_count);
+}
+
+void add_tail_targets(Report& report) {
+  const PhaseSummary idle = report.get_phase("idle");
+  const PhaseSummary storm = report.get_phase("storm");
+  double takeover_write_count = 0;
+  for (const PhaseSummary& phase : {idle, storm}) {
+    const uint64_t count = count_takeover_writes(phase);
+    takeover_write_count += count;
+    report.add_target(phase.name + "_late_writes_per_million",
+                      1e6 * (phase.late_write_count - count) / phase.writes.count, Bound::kAtMost,
+                      1);
+  }
+  report.add_target("takeover_late_write_count", takeover_write_count, Bound::kAtMost, 2);
+  report.add_target("storm_write_p999_to_idle_p99_ratio", storm.writes.p999 / idle.writes.p99,
+                    Bound::kAtMost, 2.5);
+  report.add_target("worst_second_to_idle_write_p99_ratio",
+                    storm.worst_second_write_p99 / idle.writes.p99, Bound::kAtMost, 2.5);
+}
+
+void add_storm_targets(Report& report, const BenchOptions& options, const RebuildSummary& rebuild) {
+  add_write_p99_target(report, "storm", "idle", 1.15);
+  add_write_p99_target(report, "rebuild", "idle", 1.25);
+  if (options.has_tls) {
+    add_write_p99_target(report, "idle", "no_tls", 1.15);
+  }
+  report.add_target("storm_to_idle_read_p99_ratio",
+                    report.get_phase("storm").reads.p99 / report.get_phase("idle").reads.p99,
+                    Bound::kAtMost, 1.25);
+  report.add_target("rebuild_seconds", rebuild.seconds, Bound::kAtMost, 15);
+  report.add_target("rebuild_mb_per_second_per_survivor", rebuild.survivor_megabytes_per_second,
+                    Bound::kAtLeast, 35);
+  add_tail_targets(report);
+}
+
 }  // namespace
 
 void run_storm(Report& report, const BenchOptions& options) {
-  ClusterShape quiet_shape = make_storm_shape();
+  ClusterShape shape = make_storm_shape();
+  ClusterShape quiet_shape = shape;
   quiet_shape.device_profile = "nvme";
   quiet_shape.iops *= 0.05;
   // At this load the amount of data does not matter, and less of it starts sooner.
@@ -59,22 +108,23 @@ void run_storm(Report& report, const BenchOptions& options) {
   quiet_shape.disk_bytes /= 4;
   measure_baseline(report, options, quiet_shape, "quiet");
 
-  ClusterRun run(report, options, scale_shape(make_storm_shape(), options));
+  const bool has_standard_load = options.load_factor == 1;
+  if (options.has_tls && has_standard_load) {
+    BenchOptions plaintext_options = options;
+    plaintext_options.has_tls = false;
+    measure_baseline(report, plaintext_options, shape, "no_tls");
+  }
+
+  shape.iops *= options.load_factor;
+  ClusterRun run(report, options, scale_shape(shape, options));
   run.start_traffic(run.get_shape().get_default_traffic(), run.get_disks());
   const RebuildSummary rebuild = measure_storm(report, options, run, SIGSTOP).second;
 
-  const PhaseSummary idle = report.get_phase("idle");
-  const PhaseSummary storm = report.get_phase("storm");
-  add_write_p99_target(report, "storm", "idle", 1.25);
-  report.add_target("idle_write_p99_ms", idle.writes.p99, Bound::kAtMost, 1.5);
-  report.add_target("late_disk_seconds_increase_points",
-                    storm.late_disk_seconds_percent - idle.late_disk_seconds_percent,
-                    Bound::kAtMost, 1);
-  report.add_target("storm_to_idle_read_p99_ratio", storm.reads.p99 / idle.reads.p99,
-                    Bound::kAtMost, 1.25);
-  report.add_target("rebuild_seconds", rebuild.seconds, Bound::kAtMost, 15);
-  report.add_target("rebuild_mb_per_second_per_survivor", rebuild.survivor_megabytes_per_second,
-                    Bound::kAtLeast, 35);
+  if (has_standard_load) {
+    add_storm_targets(report, options, rebuild);
+  } else {
+    add_write_p99_target(report, "storm", "idle", 1.5);
+  }
   add_p5_targets(report, "idle");
   add_p5_targets(report, "quiet");
 }

@@ -48,7 +48,8 @@ Result<> run_benchmark(const CommandContext& context, const BenchArguments& argu
   if (arguments.plot_path) {
     plot_file.open(*arguments.plot_path);
   }
-  bench::Report report{.scenario = std::string(name)};
+  bench::Report report{.scenario = std::string(name),
+                       .is_full_scale = arguments.scenario.scale == 1};
   if (plot_file.good()) {
     bench::prepare_process();
     run(report);
@@ -124,7 +125,17 @@ void add_scenario_command(CLI::App& parent, CommandContext& context,
   if (scenario.run == bench::run_control_plane) {
     command.add_option("--nights", options.night_count, "Nights of snapshots (default: 30)");
   } else {  // Its emulated hosts have no credentials.
-    command.add_flag("--tls", options.has_tls, "Use mutual TLS between the daemons");
+    command.add_flag("--tls,!--no-tls", options.has_tls,
+                     "Use mutual TLS between the daemons (default: on)");
+  }
+  if (scenario.run == bench::run_storm) {
+    command.add_option("--load", options.load_factor, "Multiply the request rate")
+        ->check(make_range_validator(1, 4));
+  }
+  if (scenario.run == bench::run_storm || scenario.run == bench::run_aged) {
+    command.add_flag_callback(
+        "--no-baselines", [&options] { options.has_baselines = false; },
+        "Skip the separate clusters that some targets compare with");
   }
   if (scenario.run == bench::run_speed) {
     add_assignments_option(command, "--peer", options.peer_drivers,

@@ -79,7 +79,20 @@ def test_scenario_verifies_its_data(directory, arguments, expected_phase, has_sn
     assert (report["correctness"]["verified_snapshot_bytes"] > 0) == has_snapshots
     phase, = (value for name, value in report["phases"].items() if name.endswith(expected_phase))
     assert phase["iops"] > 0
+    assert report["setup"]["tls"]
     assert_cluster_removed(directory)
+
+
+def test_storm_options_select_load_transport_and_baselines(directory):
+    with start_bench("storm", "--load", "2", "--no-tls", "--no-baselines", "--scale", "0.005",
+                     "--directory", directory) as bench:
+        report = read_report(bench, expected_status=0)
+    assert report["setup"]["offered_iops"] == 600
+    assert not report["setup"]["tls"]
+    assert not report["is_full_scale"]
+    assert list(report["phases"]) == ["idle", "storm", "rebuild"]
+    assert report["phases"]["idle"]["tcp_segments_per_request"] >= 2
+    assert report["targets"]["storm_to_idle_write_p99_ratio"]["limit"] == 1.5
 
 
 def test_control_plane_scenario_completes_every_step(directory):
@@ -191,6 +204,6 @@ def test_speed_takes_its_targets_from_a_measured_peer(directory, tmp_path):
         report = read_report(bench, expected_status=0)
     peer_iops = report["measurements"]["disk_ceph_peak_iops"]
     assert peer_iops > 0
-    assert report["targets"]["disk_peak_iops"]["limit"] == 2 * peer_iops
+    assert report["targets"]["disk_peak_iops"]["limit"] == 3 * peer_iops
     assert (tmp_path / "calls").read_text().split() == ["up", "down"]
     assert_cluster_removed(directory)

@@ -21,7 +21,10 @@ struct BenchOptions {
   std::optional<uint32_t> thread_count;             // Of the load generator.
   std::optional<uint32_t> night_count;              // Of snapshots, in the control-plane scenario.
   std::map<std::string, std::string> peer_drivers;  // By peer name, in the speed scenario.
-  bool has_tls = false;
+  double load_factor = 1;  // Multiplies the request rate, in the storm scenario.
+  bool has_tls = true;
+  // Whether to run the separate clusters that some targets compare with.
+  bool has_baselines = true;
   bool is_victim_slow = false;
   bool pauses_second_node = false;
   SettingOverrides node_settings;

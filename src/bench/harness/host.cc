@@ -9,6 +9,7 @@
 #include <cstring>
 #include <ctime>
 #include <fstream>
+#include <sstream>
 
 #include "config/units.h"
 #include "posix/descriptor.h"
@@ -97,6 +98,21 @@ uint64_t count_descriptors(pid_t pid) {
   std::error_code ignored_error;
   return std::distance(
       std::filesystem::directory_iterator(fmt::format("/proc/{}/fd", pid), ignored_error), {});
+}
+
+uint64_t read_sent_tcp_segment_count() {
+  // Each protocol has a line of column names and a line of values.
+  std::ifstream file("/proc/net/snmp");
+  std::string line;
+  while (std::getline(file, line) && !line.starts_with("Tcp:")) {
+  }
+  std::istringstream names(line);
+  for (std::string name, value; names >> name && file >> value;) {
+    if (name == "OutSegs") {
+      return std::stoull(value);
+    }
+  }
+  return 0;
 }
 
 }  // namespace steadydisk::bench

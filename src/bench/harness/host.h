@@ -26,5 +26,7 @@ double read_cpu_seconds(pid_t pid);
 // Both are zero if the process does not exist.
 double read_resident_mebibytes(pid_t pid);
 uint64_t count_descriptors(pid_t pid);
+// Cumulative, over all processes of this network namespace.
+uint64_t read_sent_tcp_segment_count();
 
 }  // namespace steadydisk::bench

@@ -149,9 +149,11 @@ Interval LoadRun::measure_phase(const std::string& name, Duration duration, Disk
     return {start_time, start_time};
   }
   events_.push_back({start_time, name});
+  const uint64_t initial_segment_count = read_sent_tcp_segment_count();
   sleep_until(start_time + duration);
   const Interval interval{start_time, std::min(get_time(), start_time + duration)};
   add_phase(name, interval, disks);
+  phases_.back().tcp_segment_count = read_sent_tcp_segment_count() - initial_segment_count;
   return interval;
 }
 
@@ -170,8 +172,11 @@ void LoadRun::finish_run(DiskRange disks) {
   report_.correctness.merge(result.correctness);
   sample_processors();
   for (const Phase& phase : phases_) {
-    report_.phases.push_back(summarize_phase(phase.name, samples_, phase.interval, phase.disks));
-    processor_history_.describe_phase(report_.phases.back());
+    PhaseSummary& summary = report_.phases.emplace_back(
+        summarize_phase(phase.name, samples_, phase.interval, phase.disks));
+    processor_history_.describe_phase(summary);
+    summary.tcp_segments_per_request =
+        phase.tcp_segment_count / (summary.writes.count + summary.reads.count);
   }
   if (!samples_.empty()) {
     report_.timeline = compute_timeline(samples_, disks);

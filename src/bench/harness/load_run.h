@@ -72,6 +72,7 @@ class LoadRun {
     std::string name;
     Interval interval;
     DiskRange disks;
+    double tcp_segment_count = kNotMeasured;
   };
 
   void scan_disks(DiskRange disks, double write_fraction);

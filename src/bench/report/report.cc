@@ -29,9 +29,10 @@ std::string format_latency_rows(const PhaseSummary& phase) {
                                          {"commit", phase.commits},
                                          {"send lag", phase.send_lag}}) {
     if (latencies.count > 0) {
-      text += fmt::format("{:<26}{:<9}{:>10}{:>9}{:>9}{:>9}{:>9}\n", text.empty() ? phase.name : "",
-                          label, latencies.count, format_number(latencies.p50),
-                          format_number(latencies.p99), format_number(latencies.p999),
+      text += fmt::format("{:<26}{:<9}{:>10}{:>9}{:>9}{:>9}{:>9}{:>9}\n",
+                          text.empty() ? phase.name : "", label, latencies.count,
+                          format_number(latencies.p50), format_number(latencies.p99),
+                          format_number(latencies.p999), format_number(latencies.p9999),
                           format_number(latencies.maximum));
     }
   }
@@ -39,25 +40,33 @@ std::string format_latency_rows(const PhaseSummary& phase) {
 }
 
 std::string format_phases(const std::vector<PhaseSummary>& phases) {
-  std::string text = fmt::format("\n{:<35}{:>10}{:>9}{:>9}{:>9}{:>9}\n", "Latency, ms", "count",
-                                 "p50", "p99", "p99.9", "max");
+  std::string text = fmt::format("\n{:<35}{:>10}{:>9}{:>9}{:>9}{:>9}{:>9}\n", "Latency, ms",
+                                 "count", "p50", "p99", "p99.9", "p99.99", "max");
   for (const PhaseSummary& phase : phases) {
     text += format_latency_rows(phase);
   }
-  constexpr std::string_view kRow = "{:<26}{:>8}{:>9}{:>15}{:>20}{:>21}{:>20}\n";
-  text += "\n" + fmt::format(kRow, "Phase", "seconds", "IOPS", "late disk-s %",
-                             "worst disk: p99 ms", "device/client bytes", "cores busy/stolen");
+  constexpr std::string_view kTailRow = "{:<26}{:>18}{:>15}{:>22}{:>21}\n";
+  text += "\n" + fmt::format(kTailRow, "Write tail", "late per million", "late disk-s %",
+                             "worst second: p99 ms", "worst disk: p99 ms");
   for (const PhaseSummary& phase : phases) {
-    text += fmt::format(
-        kRow, phase.name, fmt::format("{:.1f}", phase.interval.get_seconds()),
-        format_number(std::round(phase.iops)), format_number(phase.late_disk_seconds_percent),
-        phase.writes.count == 0 ? "-"
-                                : fmt::format("disk-{}: {}", phase.worst_disk_index,
-                                              format_number(phase.worst_disk_writes.p99)),
-        format_number(phase.device_bytes_per_client_byte),
-        std::isnan(phase.busy_cores)
-            ? "-"
-            : fmt::format("{:.1f}/{:.2f}", phase.busy_cores, phase.stolen_cores));
+    if (phase.writes.count > 0) {
+      text += fmt::format(kTailRow, phase.name, format_number(phase.late_writes_per_million),
+                          format_number(phase.late_disk_seconds_percent),
+                          format_number(phase.worst_second_write_p99),
+                          fmt::format("disk-{}: {}", phase.worst_disk_index,
+                                      format_number(phase.worst_disk_writes.p99)));
+    }
+  }
+  constexpr std::string_view kRow = "{:<26}{:>8}{:>9}{:>21}{:>20}\n";
+  text += "\n" +
+          fmt::format(kRow, "Phase", "seconds", "IOPS", "device/client bytes", "cores busy/stolen");
+  for (const PhaseSummary& phase : phases) {
+    text += fmt::format(kRow, phase.name, fmt::format("{:.1f}", phase.interval.get_seconds()),
+                        format_number(std::round(phase.iops)),
+                        format_number(phase.device_bytes_per_client_byte),
+                        std::isnan(phase.busy_cores)
+                            ? "-"
+                            : fmt::format("{:.1f}/{:.2f}", phase.busy_cores, phase.stolen_cores));
   }
   return text;
 }
@@ -74,6 +83,30 @@ std::string format_late_writes(const std::vector<PhaseSummary>& phases) {
   return text.empty() ? "" : "\nWrites above 10 ms inside the gateways, by cause\n" + text;
 }
 
+std::string_view get_verdict(const Report& report, const Target& target) {
+  if (!report.is_full_scale) {
+    return "at full scale";
+  }
+  if (std::isnan(target.value) || std::isnan(target.limit)) {
+    return "NOT MEASURED";
+  }
+  return target.is_met() ? "met" : "MISSED";
+}
+
+std::string format_stolen_time_warning(const std::vector<PhaseSummary>& phases) {
+  std::vector<std::string_view> names;
+  for (const PhaseSummary& phase : phases) {
+    if (phase.has_stolen_time()) {
+      names.emplace_back(phase.name);
+    }
+  }
+  return names.empty() ? ""
+                       : fmt::format(
+                             "\nSTOLEN TIME: the hypervisor withheld over {} cores in: {}.\n"
+                             "This run describes the machine. Do not count it either way.\n",
+                             kMaxStolenCores, fmt::join(names, ", "));
+}
+
 Json encode_stages(const std::vector<StageSummary>& stages) {
   Json json = Json::object();
   for (const StageSummary& stage : stages) {
@@ -86,8 +119,9 @@ Json encode_stages(const std::vector<StageSummary>& stages) {
 }
 
 Json encode_distribution(const Distribution& latencies) {
-  return {{"count", latencies.count}, {"mean_ms", latencies.mean}, {"p50_ms", latencies.p50},
-          {"p99_ms", latencies.p99},  {"p999_ms", latencies.p999}, {"max_ms", latencies.maximum}};
+  return {{"count", latencies.count},   {"mean_ms", latencies.mean}, {"p50_ms", latencies.p50},
+          {"p99_ms", latencies.p99},    {"p999_ms", latencies.p999}, {"p9999_ms", latencies.p9999},
+          {"max_ms", latencies.maximum}};
 }
 
 Json encode_phase(const Report& report, const PhaseSummary& phase) {
@@ -103,9 +137,13 @@ Json encode_phase(const Report& report, const PhaseSummary& phase) {
           {"worst_disk_index", phase.worst_disk_index},
           {"worst_disk_write", encode_distribution(phase.worst_disk_writes)},
           {"late_disk_seconds_percent", phase.late_disk_seconds_percent},
+          {"late_write_count", phase.late_write_count},
+          {"late_writes_per_million", phase.late_writes_per_million},
+          {"worst_second_write_p99_ms", phase.worst_second_write_p99},
           {"device_bytes_per_client_byte", phase.device_bytes_per_client_byte},
           {"busy_cores", phase.busy_cores},
           {"stolen_cores", phase.stolen_cores},
+          {"tcp_segments_per_request", phase.tcp_segments_per_request},
           {"gateway_stages", encode_stages(phase.stages)},
           {"late_write_counts", phase.late_write_counts}};
 }
@@ -116,6 +154,10 @@ bool Target::is_met() const {
   return bound == Bound::kAtMost  ? value <= limit
          : bound == Bound::kBelow ? value < limit
                                   : value >= limit;
+}
+
+bool Report::has_stolen_time() const {
+  return std::ranges::any_of(phases, &PhaseSummary::has_stolen_time);
 }
 
 PhaseSummary Report::get_phase(std::string_view name) const {
@@ -145,13 +187,11 @@ std::string format_table(const Report& report) {
   }
   text += report.targets.empty() ? "" : "\nTargets\n";
   for (const Target& target : report.targets) {
-    text +=
-        fmt::format("  {:<52}{:>10}  {:<2} {:<8} {}\n", target.name, format_number(target.value),
-                    get_symbol(target.bound), fmt::format("{:g}", target.limit),
-                    std::isnan(target.value) ? "NOT MEASURED"
-                    : target.is_met()        ? "met"
-                                             : "MISSED");
+    text += fmt::format("  {:<52}{:>10}  {:<2} {:<8} {}\n", target.name,
+                        format_number(target.value), get_symbol(target.bound),
+                        fmt::format("{:g}", target.limit), get_verdict(report, target));
   }
+  text += format_stolen_time_warning(report.phases);
   const Correctness& correctness = report.correctness;
   text += fmt::format(
       "\n{}: verified {} MiB ({} MiB in snapshots), {} wrong reads, {} I/O errors, {} unfinished "
@@ -171,6 +211,8 @@ std::string format_json(const Report& report) {
                {"start_unix_seconds", to_seconds(report.start_wall_time.time_since_epoch())},
                {"setup", report.setup},
                {"is_correct", report.is_correct()},
+               {"is_full_scale", report.is_full_scale},
+               {"has_stolen_time", report.has_stolen_time()},
                {"correctness",
                 {{"verified_bytes", correctness.verified_bytes},
                  {"verified_snapshot_bytes", correctness.verified_snapshot_bytes},

@@ -39,6 +39,8 @@ struct Report {
   std::vector<PhaseSummary> phases;
   std::vector<Measurement> measurements;
   std::vector<Target> targets;
+  // The limits are defined for the full scale. Below it, targets are shown without a verdict.
+  bool is_full_scale = true;
   Correctness correctness;
   std::vector<Event> events;
   std::vector<TimelinePoint> timeline;
@@ -46,6 +48,8 @@ struct Report {
 
   // A missed target is not a failure.
   bool is_correct() const { return correctness.failures.empty(); }
+  // Such a run describes the machine, and counts neither for nor against a target.
+  bool has_stolen_time() const;
   // Nothing is measured in the result if there is no such phase.
   PhaseSummary get_phase(std::string_view name) const;
   void add_measurement(std::string name, double value);

@@ -33,16 +33,17 @@ Distribution compute_distribution(std::vector<float> values) {
   if (values.empty()) {
     return {};
   }
-  const auto select_quantile = [&](size_t per_mille) {
-    const auto position = values.begin() + ((values.size() * per_mille + 999) / 1000 - 1);
+  const auto select_quantile = [&](size_t basis_points) {
+    const auto position = values.begin() + ((values.size() * basis_points + 9999) / 10000 - 1);
     std::ranges::nth_element(values, position);
     return *position;
   };
   return {.count = values.size(),
           .mean = std::accumulate(values.begin(), values.end(), 0.0) / values.size(),
-          .p50 = select_quantile(500),
-          .p99 = select_quantile(990),
-          .p999 = select_quantile(999),
+          .p50 = select_quantile(5000),
+          .p99 = select_quantile(9900),
+          .p999 = select_quantile(9990),
+          .p9999 = select_quantile(9999),
           .maximum = std::ranges::max(values)};
 }
 
@@ -59,6 +60,7 @@ PhaseSummary summarize_phase(std::string name, std::span<const Sample> samples, 
   std::set<std::pair<uint32_t, int64_t>> late_disk_seconds;
   // A remainder of under half a second belongs to the last second.
   const int64_t second_count = std::max(1L, std::lround(interval.get_seconds()));
+  std::vector<std::vector<float>> second_latencies(second_count);
   for (const Sample& sample : samples) {
     if (!disks.contains(sample.disk_index)) {
       continue;
@@ -69,10 +71,12 @@ PhaseSummary summarize_phase(std::string name, std::span<const Sample> samples, 
     } else if (sample.operation == Operation::kWrite) {
       summary.written_bytes += sample.size_bytes;
       disk_latencies[sample.disk_index - disks.first_index].push_back(sample.latency_ms);
+      const int64_t second =
+          std::min((sample.intended_time - interval.start) / 1s, second_count - 1);
+      second_latencies[second].push_back(sample.latency_ms);
       if (sample.latency_ms > kLateWriteMilliseconds) {
-        late_disk_seconds.emplace(
-            sample.disk_index,
-            std::min((sample.intended_time - interval.start) / 1s, second_count - 1));
+        ++summary.late_write_count;
+        late_disk_seconds.emplace(sample.disk_index, second);
       }
     }
   }
@@ -81,6 +85,11 @@ PhaseSummary summarize_phase(std::string name, std::span<const Sample> samples, 
   if (summary.writes.count > 0) {
     summary.late_disk_seconds_percent =
         100.0 * late_disk_seconds.size() / static_cast<double>(disks.count * second_count);
+    summary.late_writes_per_million = 1e6 * summary.late_write_count / summary.writes.count;
+  }
+  for (std::vector<float>& latencies : second_latencies) {
+    summary.worst_second_write_p99 =
+        std::fmax(summary.worst_second_write_p99, compute_distribution(std::move(latencies)).p99);
   }
   for (uint32_t index = 0; index < disks.count; ++index) {
     const Distribution writes = compute_distribution(std::move(disk_latencies[index]));

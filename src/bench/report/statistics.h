@@ -13,6 +13,9 @@ namespace steadydisk::bench {
 // Stands for a figure that could not be measured. It propagates, and meets no target.
 inline constexpr double kNotMeasured = std::numeric_limits<double>::quiet_NaN();
 
+// Above this, stalls of the virtual processors set the p99. See journal/stolen-time.md.
+inline constexpr double kMaxStolenCores = 0.1;
+
 // Exact nearest-rank quantiles, in milliseconds.
 struct Distribution {
   uint64_t count = 0;
@@ -20,6 +23,7 @@ struct Distribution {
   double p50 = kNotMeasured;
   double p99 = kNotMeasured;
   double p999 = kNotMeasured;
+  double p9999 = kNotMeasured;
   double maximum = kNotMeasured;
 };
 
@@ -48,13 +52,19 @@ struct PhaseSummary {
   Distribution worst_disk_writes;
   // The share of all (disk, second) pairs that hold a write slower than 10 ms.
   double late_disk_seconds_percent = kNotMeasured;
+  uint64_t late_write_count = 0;  // Slower than 10 ms, as the clients saw them.
+  double late_writes_per_million = kNotMeasured;
+  double worst_second_write_p99 = kNotMeasured;
   double device_bytes_per_client_byte = kNotMeasured;  // Both written.
   // Of the whole machine. Stolen cores were runnable, but withheld by the hypervisor.
   double busy_cores = kNotMeasured;
   double stolen_cores = kNotMeasured;
+  double tcp_segments_per_request = kNotMeasured;
   // As the gateways report them.
   std::vector<StageSummary> stages;
   std::map<std::string, uint64_t> late_write_counts;  // By cause.
+
+  bool has_stolen_time() const { return stolen_cores > kMaxStolenCores; }
 };
 
 struct TimelinePoint {
