@@ -35,15 +35,24 @@ int main(int argc, char** argv) {
       ->check(CLI::PositiveNumber);
   app.add_option("--jobs", range.job_count, "The number of worker processes")
       ->check(CLI::PositiveNumber);
+  const auto features_by_name = steadydisk::sim::list_features_by_name();
+  std::vector<std::string> feature_names;
+  app.add_option("--feature", feature_names, "A feature that every seed must have")
+      ->check(CLI::IsMember(features_by_name));
   app.add_flag("-v,--verbose", verbosity,
                "Log faults and daemons; twice adds requests, three times adds messages");
   CLI11_PARSE(app, argc, argv);
 
+  steadydisk::sim::FeatureSet features;
+  for (const std::string& name : feature_names) {
+    features.insert(features_by_name.at(name));
+  }
   constexpr std::array kLogLevels = {spdlog::level::off, spdlog::level::info, spdlog::level::debug,
                                      spdlog::level::trace};
   const auto log_level = kLogLevels[std::min(verbosity, kLogLevels.size() - 1)];
-  const RunSummary summary = run_seeds(
-      range, [&](uint64_t seed) { return steadydisk::sim::run_simulation(seed, log_level); });
+  const RunSummary summary = run_seeds(range, [&](uint64_t seed) {
+    return steadydisk::sim::run_simulation(seed, log_level, features);
+  });
   if (range.seed_count > 1) {
     print_rare_paths(summary);
   }

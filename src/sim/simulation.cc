@@ -3,6 +3,7 @@
 #include "sim/cluster/redundancy_checker.h"
 #include "sim/cluster/replica_checker.h"
 #include "sim/cluster/simulation_log.h"
+#include "sim/cluster/space_checker.h"
 #include "sim/history/atomicity_checker.h"
 #include "sim/history/change_checker.h"
 #include "sim/history/fencing_checker.h"
@@ -20,6 +21,13 @@ constexpr Duration kHealTimeout = 90s;
 constexpr Duration kIdlePeriod = 1500ms;
 // The manager has saved a store's mark within this time.
 constexpr Duration kMarkRecordingDelay = 3200ms;
+// Of a store's write limit. With five nodes, the copies of one then exceed the others' free space.
+constexpr double kNearlyFullRatio = 0.85;
+// Of the data at kNearlyFullRatio. This growth fits unless a rebuild keeps the space.
+constexpr double kGrowthFraction = 0.1;
+constexpr Duration kReportPeriod = 1s;  // Until the status shows a change on a node.
+constexpr Duration kRebuildDuration = 3s;
+constexpr Duration kFullLoadDuration = 2s;
 
 Violation check_history(const History& history) {
   if (Violation violation = check_integrity(history)) {
@@ -38,8 +46,11 @@ Violation check_history(const History& history) {
 
 class Simulation {
  public:
-  Simulation(uint64_t seed, spdlog::level::level_enum log_level)
-      : world_(seed), log_(world_, log_level), scenario_(draw_scenario(world_.get_random())) {
+  Simulation(uint64_t seed, spdlog::level::level_enum log_level,
+             const FeatureSet& required_features)
+      : world_(seed),
+        log_(world_, log_level),
+        scenario_(draw_scenario(world_.get_random(), required_features)) {
     log_.set_cluster(&cluster_);
     spdlog::info("scenario: {}", format_scenario(scenario_));
     for (size_t index = 0; index < scenario_.node_count; ++index) {
@@ -58,7 +69,10 @@ class Simulation {
       run_round(round);
     }
     wait_until_passing("idle", [&] { return check_idle(); });
-    workload_.delete_volumes();
+    if (scenario_.has_feature(Feature::kDeletionWhileFull)) {
+      delete_volumes_while_full();
+    }
+    workload_.delete_volumes(/*keeps_filler=*/false);
     wait_until_passing("deletion", [&] { return workload_.check_settled(); });
     wait_until_passing("leak", [&] { return check_stores_empty(cluster_); });
 
@@ -90,11 +104,17 @@ class Simulation {
       wait_until_passing("restart", [&] { return check_health(); });
       run_for(kMarkRecordingDelay);
     }
+    if (scenario_.has_feature(Feature::kNearlyFullStores)) {
+      violations_.report(check_growth_after_rebuild(damage));
+    }
     workload_.start_load();
     {
       const FaultInjector faults(cluster_, workload_, damage, round);
       run_for(round.duration);
       workload_.stop_load();
+    }
+    if (damage.is_host_lost()) {
+      check_liveness(damage);
     }
     damage.restart_victim();
     wait_until_passing("progress", [&] { return workload_.check_settled(); });
@@ -103,6 +123,57 @@ class Simulation {
     wait_until_passing("copies", [&] { return check_copies_ended(); });
     wait_until_passing("replicas", [&] { return check_replicas(cluster_); });
     wait_until_passing("health", [&] { return check_health(); });
+  }
+
+  // A torn write whose other copy may be on the lost host leaves its blocks in doubt. Requests for
+  // them wait for that host, so it then returns with its disk.
+  void check_liveness(DamageInjector& damage) {
+    bool has_blocks_in_doubt = false;
+    wait_until_passing("liveness", [&] {
+      const Result<proto::ClusterStatus> status = get_status();
+      has_blocks_in_doubt = status && status->unrepaired_group_count() > 0;
+      if (has_blocks_in_doubt) {
+        workload_.close_handles();
+        return workload_.check_groups_serving();
+      }
+      Violation violation = workload_.check_settled();
+      violation = violation ? violation : workload_.check_groups_serving();
+      return violation ? violation : workload_.check_volumes_usable();
+    });
+    run_for(kReportPeriod);
+    if (const Result<proto::ClusterStatus> status = get_status();
+        !has_blocks_in_doubt && status && status->unrepaired_group_count() == 0) {
+      damage.wipe_victim();
+    }
+  }
+
+  Violation check_growth_after_rebuild(DamageInjector& damage) {
+    size_t write_count = 0;
+    Result<> result;
+    for (; result && get_highest_fill_ratio(cluster_) < kNearlyFullRatio; ++write_count) {
+      result = workload_.extend_filler();
+    }
+    damage.inject_damage();
+    run_for(kRebuildDuration);
+    const auto growth_count =
+        static_cast<size_t>(kGrowthFraction * static_cast<double>(write_count));
+    for (size_t count = 0; result && count < growth_count; ++count) {
+      result = workload_.extend_filler();
+    }
+    return result ? Violation() : "growth: " + result.error().message;
+  }
+
+  void delete_volumes_while_full() {
+    workload_.create_filler();
+    wait_until_passing("filler", [&] { return workload_.check_settled(); });
+    workload_.start_load();
+    run_for(kFullLoadDuration);
+    while (!has_failed() && workload_.extend_filler()) {
+    }
+    run_for(kFullLoadDuration);
+    workload_.stop_load();
+    workload_.delete_volumes(/*keeps_filler=*/true);
+    wait_until_passing("deletion while full", [&] { return workload_.check_settled(); });
   }
 
   // Reports the last violation of `check` unless it passes within kHealTimeout.
@@ -122,14 +193,19 @@ class Simulation {
     }
   }
 
-  Violation check_health() {
+  Result<proto::ClusterStatus> get_status() {
     proto::AdminRequest request;
     request.mutable_get_status();
-    const Result<proto::AdminReply> reply = cluster_.execute_admin_request(request);
+    return cluster_.execute_admin_request(request).map(
+        [](const auto& reply) { return reply.status(); });
+  }
+
+  Violation check_health() {
+    const Result<proto::ClusterStatus> reply = get_status();
     if (!reply) {
       return reply.error().message;
     }
-    const proto::ClusterStatus& status = reply->status();
+    const proto::ClusterStatus& status = *reply;
     violations_.report(check_no_spurious_corruption(cluster_, status));
     if (status.health() != "ok") {
       return fmt::format("{}: {}", status.health(), fmt::join(status.causes(), "; "));
@@ -168,8 +244,9 @@ class Simulation {
 
 }  // namespace
 
-SimulationResult run_simulation(uint64_t seed, spdlog::level::level_enum log_level) {
-  return Simulation(seed, log_level).run_scenario();
+SimulationResult run_simulation(uint64_t seed, spdlog::level::level_enum log_level,
+                                const FeatureSet& required_features) {
+  return Simulation(seed, log_level, required_features).run_scenario();
 }
 
 }  // namespace steadydisk::sim

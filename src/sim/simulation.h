@@ -4,6 +4,7 @@
 
 #include <cstdint>
 
+#include "sim/cluster/feature.h"
 #include "sim/history/violation.h"
 
 namespace steadydisk::sim {
@@ -15,8 +16,9 @@ struct SimulationResult {
 };
 
 // Runs a whole cluster through the scenario that `seed` draws, and checks it. The result depends
-// only on `seed` and the code.
+// only on `seed`, `required_features` and the code.
 SimulationResult run_simulation(uint64_t seed,
-                                spdlog::level::level_enum log_level = spdlog::level::off);
+                                spdlog::level::level_enum log_level = spdlog::level::off,
+                                const FeatureSet& required_features = {});
 
 }  // namespace steadydisk::sim

@@ -33,9 +33,9 @@ constexpr std::array<std::string_view, static_cast<size_t>(Fault::kCount)> kFaul
     "slow_disk"};
 
 constexpr std::array<std::string_view, static_cast<size_t>(Damage::kCount)> kDamageNames = {
-    "none",        "data_rot",       "bit_rot",    "lost_writes",  "misdirected_writes",
-    "read_errors", "device_failure", "empty_disk", "removed_disk", "old_disk",
-    "recent_disk", "sole_source_rot"};
+    "none",        "data_rot",        "bit_rot",    "lost_writes",    "misdirected_writes",
+    "read_errors", "device_failure",  "empty_disk", "removed_disk",   "old_disk",
+    "recent_disk", "sole_source_rot", "host_loss",  "site_power_loss"};
 
 Round draw_round(Random& random) {
   Round round;
@@ -43,7 +43,7 @@ Round draw_round(Random& random) {
   round.mean_fault_interval = round.duration / draw_between(random, 3, 30);
   round.trigger_probability = draw_one_of(random, {0.0, 0.3, 0.8});
   if (random.draw_chance(0.5)) {
-    round.damage = Damage(draw_between(random, 1, kDamageNames.size() - 1));
+    round.damage = Damage(draw_between(random, 1, static_cast<size_t>(Damage::kHostLoss) - 1));
   }
   const double fault_probability = draw_one_of(random, {0.15, 0.3, 0.7});
   for (size_t index = 0; round.damage != Damage::kRecentDisk && index < kFaultNames.size();
@@ -75,11 +75,37 @@ void draw_workload(Random& random, Scenario& scenario) {
   scenario.regroups_volumes = random.draw_chance(0.3);
 }
 
+// Overrides the choices under which a feature would have no effect or no defined result.
+void apply_features(Random& random, Scenario& scenario) {
+  if (scenario.has_feature(Feature::kFreeSpaceTrims)) {
+    scenario.takes_snapshots = true;
+  }
+  if (scenario.has_feature(Feature::kDeletionWhileFull)) {
+    scenario.takes_snapshots = scenario.reverts_volumes = true;
+  }
+  if (scenario.has_feature(Feature::kNearlyFullStores)) {
+    scenario.node_count = draw_between(random, 4, 5);
+    scenario.device_size = 16 << 20;
+    scenario.rounds.resize(1);
+  }
+  if (scenario.has_feature(Feature::kHostLoss)) {
+    scenario.rounds.back().damage =
+        scenario.has_feature(Feature::kSitePowerLoss) ? Damage::kSitePowerLoss : Damage::kHostLoss;
+    // A new group needs three hosts.
+    if (scenario.fills_stores) {
+      scenario.node_count = std::max<size_t>(scenario.node_count, 4);
+    } else if (scenario.node_count == 3) {
+      scenario.recreates_volumes = scenario.clones_volumes = scenario.resizes_volumes = false;
+    }
+  }
+}
+
 }  // namespace
 
-Scenario draw_scenario(Random& random) {
-  Scenario scenario;
-  scenario.fills_stores = random.draw_chance(0.05);
+Scenario draw_scenario(Random& random, const FeatureSet& required_features) {
+  Scenario scenario{.features = draw_features(random, required_features)};
+  scenario.fills_stores = scenario.has_feature(Feature::kFullStores) ||
+                          scenario.has_feature(Feature::kNearlyFullStores);
   scenario.node_count = scenario.fills_stores ? draw_between(random, 3, 4)
                                               : draw_one_of(random, {3, 3, 4, 4, 4, 5, 5, 6, 7});
   scenario.manager_count = draw_between(random, 1, 3);
@@ -99,8 +125,10 @@ Scenario draw_scenario(Random& random) {
   }
   scenario.rounds.resize(draw_one_of(random, {1, 1, 2}));
   std::ranges::generate(scenario.rounds, [&] { return draw_round(random); });
-  const bool has_damage = std::ranges::any_of(
-      scenario.rounds, [](const Round& round) { return round.damage != Damage::kNone; });
+  apply_features(random, scenario);
+  const bool has_damage = std::ranges::any_of(scenario.rounds, [](const Round& round) {
+    return round.damage != Damage::kNone && round.damage < Damage::kHostLoss;
+  });
   scenario.scrub_interval = has_damage ? 5s : 24h;
   return scenario;
 }
@@ -115,6 +143,9 @@ std::string format_scenario(const Scenario& scenario) {
   text += fmt::format(" clones={} reverts={} migrates={} resizes={} regroups={}",
                       scenario.clones_volumes, scenario.reverts_volumes, scenario.migrates_volumes,
                       scenario.resizes_volumes, scenario.regroups_volumes);
+  for (const auto& [name, feature] : list_features_by_name()) {
+    text += scenario.has_feature(feature) ? " " + name : "";
+  }
   for (const Round& round : scenario.rounds) {
     text += fmt::format("; round: damage={}", get_damage_name(round.damage));
     for (const Fault fault : round.faults) {

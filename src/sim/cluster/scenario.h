@@ -4,6 +4,7 @@
 #include <string_view>
 #include <vector>
 
+#include "sim/cluster/feature.h"
 #include "simio/simulated_disk.h"
 #include "simio/simulated_network.h"
 
@@ -50,6 +51,9 @@ enum class Damage : uint8_t {
   kRecentDisk,   // An image that the record may vouch for. No other fault runs in that round.
   // Data rot while a second node is down, and a third catches up on the writes that it has missed.
   kSoleSourceRot,
+  // Only a Feature selects the following. The node stays down until every volume has served again.
+  kHostLoss,
+  kSitePowerLoss,
   kCount,
 };
 
@@ -95,10 +99,13 @@ struct Scenario {
   bool regroups_volumes = false;
   bool fills_stores = false;
 
+  FeatureSet features;
   std::vector<Round> rounds;
+
+  bool has_feature(Feature feature) const { return features.contains(feature); }
 };
 
-Scenario draw_scenario(Random& random);
+Scenario draw_scenario(Random& random, const FeatureSet& required_features = {});
 std::string format_scenario(const Scenario& scenario);
 std::string_view get_fault_name(Fault fault);
 std::string_view get_damage_name(Damage damage);

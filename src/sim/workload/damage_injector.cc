@@ -62,6 +62,9 @@ void DamageInjector::inject_damage() {
       }
       old_image_ = disk_.get_image();
       return;
+    case Damage::kHostLoss:
+    case Damage::kSitePowerLoss:
+      return lose_host();
     case Damage::kNone:
     case Damage::kCount:
       return;
@@ -83,12 +86,19 @@ bool DamageInjector::may_crash(const Host& host) {
   return safe_journal_sequence_ == 0;
 }
 
+void DamageInjector::start_host(Host& host) const {
+  if (!is_host_lost_ || &host != &victim_) {
+    host.start();
+  }
+}
+
 void DamageInjector::stop_damage() {
   lifetime_.reset();
   disk_.get_options() = {.latency = disk_.get_options().latency};
 }
 
 void DamageInjector::restart_victim() {
+  is_host_lost_ = false;
   if (damage_ != Damage::kNone) {
     victim_.crash(CrashKind::kKill);
     victim_.start();
@@ -125,6 +135,18 @@ void DamageInjector::corrupt_sole_source() {
                    lagging->start();
                    schedule_event(random_.draw_duration(100ms, 5s), [intact] { intact->start(); });
                  });
+}
+
+void DamageInjector::lose_host() {
+  if (std::exchange(is_host_lost_, true)) {
+    return;
+  }
+  for (Host* host : cluster_.get_hosts()) {
+    if (host == &victim_ || damage_ == Damage::kSitePowerLoss) {
+      host->crash(CrashKind::kPowerLoss);
+      schedule_event(draw_log_uniform(random_, 1ms, 2s), [this, host] { start_host(*host); });
+    }
+  }
 }
 
 void DamageInjector::enable_device_errors(double DiskOptions::*probability, Duration max_duration) {

@@ -18,14 +18,20 @@ class DamageInjector {
   // False while a crash of `host` would hide a lost write at the end of its journal. That is a
   // rollback which the manager's record can miss.
   bool may_crash(const Host& host);
+  bool is_host_lost() const { return is_host_lost_; }
+  // Starts `host`, unless it is lost.
+  void start_host(Host& host) const;
+  void wipe_victim() { disk_.wipe(); }
   // Ends all device errors.
   void stop_damage();
   // Makes the victim read its metadata, so that no damage stays hidden until another round.
+  // A lost host returns.
   void restart_victim();
 
  private:
   void corrupt_blocks(bool is_data_only, int count);
   void corrupt_sole_source();
+  void lose_host();
   void enable_device_errors(double SimulatedDisk::Options::*probability, Duration max_duration);
   void replace_image(SimulatedDisk::Image image);
   void schedule_event(Duration delay, Callback<> callback);
@@ -39,6 +45,7 @@ class DamageInjector {
   SimulatedDisk::Image old_image_;
   uint64_t damaged_write_count_;
   uint64_t safe_journal_sequence_ = 0;
+  bool is_host_lost_ = false;
   Lifetime lifetime_;
 };
 

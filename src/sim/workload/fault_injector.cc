@@ -44,7 +44,9 @@ FaultInjector::~FaultInjector() {
   for (auto& [id, undo] : undo_actions_) {
     undo();
   }
-  std::ranges::for_each(cluster_.get_hosts(), &Host::start);
+  for (Host* host : cluster_.get_hosts()) {
+    damage_.start_host(*host);
+  }
 }
 
 void FaultInjector::schedule_fault() {
@@ -161,7 +163,7 @@ void FaultInjector::inject_fault(Fault fault, Host& host) {
 void FaultInjector::crash_host(Host& host, CrashKind kind) {
   if (damage_.may_crash(host)) {
     host.crash(kind);
-    schedule_undo(draw_fault_duration(), [&host] { host.start(); });
+    schedule_undo(draw_fault_duration(), [this, &host] { damage_.start_host(host); });
   }
 }
 

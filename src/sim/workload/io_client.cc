@@ -7,7 +7,7 @@ namespace {
 
 constexpr uint64_t kSectorsPerBlock = kBlockSize / kSectorSize;
 constexpr uint64_t kSectorsPerExtent = kExtentSize / kSectorSize;
-constexpr uint64_t kSectorsPerFillWrite = 512;
+constexpr double kFreeSpaceTrimProbability = 0.1;  // Among the writes.
 
 Interval round_outward(Interval sectors, uint64_t unit) {
   return {sectors.begin / unit * unit, (sectors.end + unit - 1) / unit * unit};
@@ -83,10 +83,12 @@ void IoClient::send_request() {
     } else {
       handle_->read(draw_sectors(), on_done);
     }
-  } else if (volume.next_fill_sector && *volume.next_fill_sector < volume.sectors.end) {
-    const SectorAddress first = *volume.next_fill_sector;
-    *volume.next_fill_sector += kSectorsPerFillWrite;
-    handle_->write({first, *volume.next_fill_sector}, /*is_zeroes=*/false, on_done);
+  } else if (!volume.fill_ranges.empty()) {
+    handle_->write(volume.fill_ranges.front(), /*is_zeroes=*/false, on_done);
+    volume.fill_ranges.pop_front();
+  } else if (scenario_.has_feature(Feature::kFreeSpaceTrims) &&
+             random_.draw_chance(kFreeSpaceTrimProbability)) {
+    handle_->write(draw_free_sectors(), /*is_zeroes=*/true, on_done);
   } else if (random_.draw_chance(scenario_.zeroes_probability)) {
     handle_->write(draw_trim_sectors(), /*is_zeroes=*/true, on_done);
   } else {
@@ -120,6 +122,21 @@ Interval IoClient::draw_trim_sectors() {
     sectors.end = std::min(sectors.end, handle_->get_model().sectors.end);
   }
   return sectors;
+}
+
+// Starts in a region's last block, so that it is never empty, and ends at the next region at the
+// latest. Each extent is a log entry, so long ranges are rare.
+Interval IoClient::draw_free_sectors() {
+  const VolumeModel& volume = handle_->get_model();
+  const SectorAddress first = draw_element(random_, volume.regions).end - kSectorsPerBlock;
+  const uint64_t max_extent_count = random_.draw_chance(0.02) ? 256 : 4;
+  SectorAddress end = std::min(
+      volume.sectors.end,
+      first + draw_between(random_, 1, max_extent_count * kBlocksPerExtent) * kSectorsPerBlock);
+  for (const Interval region : volume.regions) {
+    end = region.begin > first ? std::min(end, region.begin) : end;
+  }
+  return {first, end};
 }
 
 }  // namespace steadydisk::sim

@@ -27,6 +27,7 @@ class IoClient {
   void send_request();
   Interval draw_sectors();
   Interval draw_trim_sectors();
+  Interval draw_free_sectors();
 
   const Scenario& scenario_;
   Recorder& recorder_;

@@ -43,8 +43,7 @@ struct VolumeModel {
   Interval sectors;  // In the volume's first lineage, like the other addresses here.
   // Requests concentrate on these ranges, so that they conflict.
   std::vector<Interval> regions;
-  // Set for a volume that is written sequentially until the stores are full.
-  std::optional<SectorAddress> next_fill_sector;
+  std::deque<Interval> fill_ranges;  // Yet to be written, in a volume that fills the stores.
 
   Lineage* lineage = nullptr;
   // The gateway that has been asked to attach the volume, or to which it is known to have migrated.

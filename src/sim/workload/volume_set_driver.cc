@@ -1,12 +1,13 @@
 #include "sim/workload/volume_set_driver.h"
 
+#include "group/layout.h"
 #include "sim/cluster/random_choice.h"
 
 namespace steadydisk::sim {
 namespace {
 
 constexpr size_t kMaxLiveSnapshots = 3;
-constexpr uint64_t kFillerSize = 4 * kExtentSize;
+constexpr size_t kMaxThinRegionCount = 12;
 constexpr uint64_t kSectorsPerBlock = kBlockSize / kSectorSize;
 
 // Each region starts at an extent or spans the boundary between two.
@@ -23,6 +24,40 @@ std::vector<Interval> draw_regions(Random& random, Interval sectors, uint64_t ma
   return regions;
 }
 
+// Single blocks at any offset, as a file system's metadata.
+void add_scattered_regions(Random& random, VolumeModel& volume) {
+  for (size_t count = random.draw_below(kMaxThinRegionCount); count > 0; --count) {
+    const SectorAddress first =
+        volume.sectors.begin + random.draw_below(volume.get_size() / kBlockSize) * kSectorsPerBlock;
+    volume.regions.push_back({first, first + kSectorsPerBlock});
+  }
+}
+
+// Covers the volume, and alternates between `stream_count` equal parts of it.
+void add_fill_ranges(VolumeModel& volume, uint64_t stream_count, uint64_t write_bytes) {
+  const uint64_t stream_bytes = volume.get_size() / stream_count;
+  for (uint64_t index = 0; index < volume.get_size() / write_bytes; ++index) {
+    const uint64_t offset =
+        index % stream_count * stream_bytes + index / stream_count * write_bytes;
+    const SectorAddress first = volume.sectors.begin + offset / kSectorSize;
+    volume.fill_ranges.push_back({first, first + write_bytes / kSectorSize});
+  }
+}
+
+uint64_t draw_volume_size(Random& random, const Scenario& scenario, bool is_filler) {
+  if (is_filler) {
+    return (scenario.has_feature(Feature::kNearlyFullStores) ? kGroupsPerStripe : 4) * kExtentSize;
+  }
+  if (scenario.has_feature(Feature::kThinVolumes)) {
+    return draw_one_of<uint64_t>(random, {1 << 30, uint64_t{10} << 30, kStripeSize,
+                                          kStripeSize + kExtentSize, uint64_t{100} << 30});
+  }
+  // Nine extents put two in one group, and a size that is no multiple of an extent ends in part of
+  // one.
+  return draw_one_of<uint64_t>(random, {1 << 20, 1 << 20, kExtentSize, 2 * kExtentSize,
+                                        5 * kExtentSize / 2, 9 * kExtentSize});
+}
+
 bool is_done(const Result<proto::AdminReply>& reply, ErrorCode equivalent_error) {
   return reply || reply.error().code == equivalent_error;
 }
@@ -30,13 +65,15 @@ bool is_done(const Result<proto::AdminReply>& reply, ErrorCode equivalent_error)
 }  // namespace
 
 VolumeSetDriver::VolumeSetDriver(Cluster& cluster, Recorder& recorder, bool is_filler,
-                                 Callback<> on_request, CloneSourceFinder find_clone_source)
+                                 RequestSender send_request, Callback<> on_export,
+                                 CloneSourceFinder find_clone_source)
     : cluster_(cluster),
       recorder_(recorder),
       scenario_(cluster.get_scenario()),
       random_(cluster.get_world().get_random()),
       is_filler_(is_filler),
-      on_request_(std::move(on_request)),
+      send_request_(std::move(send_request)),
+      on_export_(std::move(on_export)),
       find_clone_source_(std::move(find_clone_source)) {
   define_volumes();
   schedule_step();
@@ -76,9 +113,16 @@ void VolumeSetDriver::schedule_step() {
 }
 
 void VolumeSetDriver::advance_volumes() {
+  // On full stores, the current operation may never succeed.
+  const bool should_abandon = mode_ == Mode::kDelete && !is_filler_;
+  if (should_abandon &&
+      (state_ == State::kAttaching || state_ == State::kResizing || state_ == State::kReverting)) {
+    is_deletion_planned_ = true;
+    state_ = State::kDetaching;
+  }
   switch (state_) {
     case State::kCreating:
-      return create_volumes();
+      return should_abandon ? abandon_creation() : create_volumes();
     case State::kAttaching:
       return attach_volumes();
     case State::kAttached:
@@ -137,18 +181,17 @@ void VolumeSetDriver::define_volumes() {
     return;
   }
   state_ = State::kCreating;
-  // Nine extents put two in one group, and a size that is no multiple of an extent ends in part of
-  // one.
-  const uint64_t size =
-      is_filler_ ? kFillerSize
-                 : draw_one_of<uint64_t>(random_, {1 << 20, 1 << 20, kExtentSize, 2 * kExtentSize,
-                                                   5 * kExtentSize / 2, 9 * kExtentSize});
+  const uint64_t size = draw_volume_size(random_, scenario_, is_filler_);
   volumes_.resize(is_filler_ ? 1 : draw_between(random_, 1, 2));
   for (VolumeModel*& volume : volumes_) {
     volume = &recorder_.add_volume(size);
     volume->regions = draw_regions(random_, volume->sectors, scenario_.max_region_blocks);
-    if (is_filler_) {
-      volume->next_fill_sector = volume->sectors.begin;
+    if (is_filler_ && scenario_.has_feature(Feature::kNearlyFullStores)) {
+      add_fill_ranges(*volume, kGroupsPerStripe, 64 << 10);
+    } else if (is_filler_) {
+      add_fill_ranges(*volume, 1, 256 << 10);
+    } else if (scenario_.has_feature(Feature::kThinVolumes)) {
+      add_scattered_regions(random_, *volume);
     }
   }
   consistency_group_ = volumes_.size() > 1 ? "group-" + volumes_.front()->name : "";
@@ -193,7 +236,7 @@ void VolumeSetDriver::attach_volumes() {
   send_request(request, is_volume_request_pending_, [this](const auto& reply) {
     if (reply) {
       state_ = State::kAttached;
-      on_request_();
+      on_export_();
     }
   });
 }
@@ -224,6 +267,18 @@ void VolumeSetDriver::delete_volumes() {
   send_request(request, is_volume_request_pending_, [this](const auto& reply) {
     if (is_done(reply, ErrorCode::kNotFound)) {
       state_ = State::kDeleted;
+    }
+  });
+}
+
+// A refused request may have created only some of the volumes, so each is deleted separately.
+void VolumeSetDriver::abandon_creation() {
+  proto::AdminRequest request;
+  request.mutable_delete_volumes()->add_names(volumes_.back()->name);
+  send_request(request, is_volume_request_pending_, [this](const auto& reply) {
+    if (is_done(reply, ErrorCode::kNotFound)) {
+      volumes_.pop_back();
+      state_ = volumes_.empty() ? State::kDeleted : State::kCreating;
     }
   });
 }
@@ -306,9 +361,8 @@ void VolumeSetDriver::delete_snapshot(const std::string& name) {
 void VolumeSetDriver::send_request(const proto::AdminRequest& request, bool& is_busy,
                                    ReplyHandler on_reply) {
   is_busy = true;
-  on_request_();
-  cluster_.send_admin_request(request, [this, &is_busy, on_reply = std::move(on_reply)](
-                                           const Result<proto::AdminReply>& reply) mutable {
+  send_request_(request, [this, &is_busy, on_reply = std::move(on_reply)](
+                             const Result<proto::AdminReply>& reply) mutable {
     is_busy = false;
     last_error_ = reply ? "" : reply.error().message;
     on_reply(reply);

@@ -26,11 +26,13 @@ class VolumeSetDriver {
     std::string snapshot;
   };
   using CloneSourceFinder = absl::AnyInvocable<std::optional<CloneSource>()>;
+  using RequestSender = Callback<const proto::AdminRequest&, Callback<Result<proto::AdminReply>>>;
 
-  // A filler's volume is larger than the cluster's capacity. `on_request` runs before each change.
+  // A filler's volume is larger than the cluster's capacity. `on_export` runs after a gateway
+  // has begun to export the volumes.
   // With `find_clone_source`, the volume is a clone, which exists only once a source was found.
-  VolumeSetDriver(Cluster& cluster, Recorder& recorder, bool is_filler, Callback<> on_request,
-                  CloneSourceFinder find_clone_source = nullptr);
+  VolumeSetDriver(Cluster& cluster, Recorder& recorder, bool is_filler, RequestSender send_request,
+                  Callback<> on_export, CloneSourceFinder find_clone_source = nullptr);
 
   void set_mode(Mode mode) { mode_ = mode; }
   // Does nothing unless the volumes are attached to that gateway.
@@ -44,6 +46,7 @@ class VolumeSetDriver {
   void finish_gateway_fence();
   // True if the mode's goal has been reached and no request is in flight.
   bool is_settled() const;
+  bool is_attached() const { return state_ == State::kAttached; }
   std::string describe_state() const;
 
   const std::vector<VolumeModel*>& get_volumes() const { return volumes_; }
@@ -78,6 +81,7 @@ class VolumeSetDriver {
   void attach_volumes();
   void detach_volumes(bool is_forced);
   void delete_volumes();
+  void abandon_creation();
   void advance_snapshots();
   void create_snapshot();
   void export_snapshot(const std::string& name);
@@ -101,7 +105,8 @@ class VolumeSetDriver {
   const Scenario& scenario_;
   Random& random_;
   bool is_filler_;
-  Callback<> on_request_;
+  RequestSender send_request_;
+  Callback<> on_export_;
   CloneSourceFinder find_clone_source_;
   Mode mode_ = Mode::kSettle;
   State state_ = State::kCreating;

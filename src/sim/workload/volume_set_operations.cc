@@ -71,7 +71,7 @@ void VolumeSetDriver::start_migration() {
   send_request(request, is_volume_request_pending_, [this](const auto& reply) {
     if (reply || has_error(reply, ErrorCode::kAlreadyExists)) {
       state_ = State::kMigrating;
-      on_request_();
+      on_export_();
     }
   });
 }
@@ -146,7 +146,7 @@ void VolumeSetDriver::plan_resize() {
   VolumeModel& volume = *draw_element(random_, volumes_);
   const uint64_t size =
       volume.get_size() + draw_one_of<uint64_t>(random_, {1 << 20, kExtentSize, 3 * kExtentSize});
-  if (size > kMaxResizedSize) {
+  if (size > kMaxResizedSize && !scenario_.has_feature(Feature::kThinVolumes)) {
     return;
   }
   state_ = State::kResizing;

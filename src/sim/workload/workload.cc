@@ -1,6 +1,9 @@
 #include "sim/workload/workload.h"
 
+#include <functional>
+
 #include "base/rare_path.h"
+#include "group/layout.h"
 #include "sim/cluster/random_choice.h"
 
 namespace steadydisk::sim {
@@ -11,6 +14,36 @@ using Mode = VolumeSetDriver::Mode;
 constexpr Duration kRequestTimeout = 60s;
 constexpr Duration kFenceRetryDelay = 20ms;
 constexpr size_t kCloneDriverCount = 3;
+constexpr uint64_t kSectorsPerBlock = kBlockSize / kSectorSize;
+// Inside the smallest volume, and beyond the regions that start an extent.
+constexpr BlockNumber kProbedBlock = 128;
+
+// Collects the results of one handle's requests.
+class RequestBatch {
+ public:
+  RequestBatch(SimulatedWorld& world, const RecordedHandle& handle, std::string name)
+      : world_(world), handle_(handle), name_(std::move(name)) {}
+
+  auto make_completion() {
+    return [this](const Result<>& result) {
+      if (!result) {
+        log_.report(fmt::format("a request to {} fails: {}", name_, result.error().message));
+      }
+    };
+  }
+  Violation wait_for_requests() {
+    if (!world_.run_until([&] { return handle_.get_pending_count() == 0; }, kRequestTimeout)) {
+      log_.report(fmt::format("a request to {} does not finish", name_));
+    }
+    return log_.get_first();
+  }
+
+ private:
+  SimulatedWorld& world_;
+  const RecordedHandle& handle_;
+  std::string name_;
+  ViolationLog log_;
+};
 
 }  // namespace
 
@@ -30,19 +63,20 @@ Workload::Workload(Cluster& cluster, Recorder& recorder)
       recorder_.record_gateway_crash(index);
     });
   }
-  const auto on_request = [this] {
-    // The request reaches the groups after a transaction in etcd.
-    cluster_.get_world().schedule_event(random_.draw_duration(0ms, 5ms), [this] { start_burst(); });
-  };
+  if (scenario.has_feature(Feature::kDelayedRequests)) {
+    delayer_.emplace(cluster);
+  }
+  const auto sender = std::bind_front(&Workload::send_request, this);
+  const auto on_export = [this] { schedule_burst_after_request(); };
   for (size_t count = 0; count < scenario.volume_set_count; ++count) {
-    drivers_.emplace_back(cluster, recorder, /*is_filler=*/false, on_request);
+    drivers_.emplace_back(cluster, recorder, /*is_filler=*/false, sender, on_export);
   }
   for (size_t count = 0; scenario.clones_volumes && count < kCloneDriverCount; ++count) {
-    drivers_.emplace_back(cluster, recorder, /*is_filler=*/false, on_request,
+    drivers_.emplace_back(cluster, recorder, /*is_filler=*/false, sender, on_export,
                           [this] { return draw_clone_source(); });
   }
   if (scenario.fills_stores) {
-    filler_ = &drivers_.emplace_back(cluster, recorder, /*is_filler=*/true, [] {});
+    filler_ = &drivers_.emplace_back(cluster, recorder, /*is_filler=*/true, sender, on_export);
   }
   schedule_burst();
 }
@@ -62,10 +96,44 @@ void Workload::stop_load() {
   }
 }
 
-void Workload::delete_volumes() {
+void Workload::delete_volumes(bool keeps_filler) {
   for (VolumeSetDriver& driver : drivers_) {
-    driver.set_mode(Mode::kDelete);
+    driver.set_mode(keeps_filler && &driver == filler_ ? Mode::kSettle : Mode::kDelete);
   }
+}
+
+Result<> Workload::extend_filler() {
+  VolumeModel& volume = *filler_->get_volumes().front();
+  if (volume.fill_ranges.empty()) {
+    return make_error(ErrorCode::kNoSpace, "{} is completely written", volume.name);
+  }
+  std::unique_ptr<RecordedHandle> handle;
+  std::optional<Result<>> result;
+  SimulatedWorld& world = cluster_.get_world();
+  if (world.run_until([&] { return (handle = open_export(volume, volume.name)) != nullptr; },
+                      kRequestTimeout)) {
+    handle->write(volume.fill_ranges.front(), /*is_zeroes=*/false,
+                  [&](Result<> outcome) { result = std::move(outcome); });
+    volume.fill_ranges.pop_front();
+    world.run_until([&] { return result.has_value(); }, kRequestTimeout);
+  }
+  return result.value_or(
+      make_error(ErrorCode::kUnavailable, "a write to {} does not finish", volume.name));
+}
+
+void Workload::send_request(const proto::AdminRequest& request,
+                            Callback<Result<proto::AdminReply>> on_done) {
+  schedule_burst_after_request();
+  if (delayer_ && is_running_ && !delayer_->is_busy() && random_.draw_chance(0.3)) {
+    delayer_->send_request(request, std::move(on_done));
+  } else {
+    cluster_.send_admin_request(request, std::move(on_done));
+  }
+}
+
+// The request reaches the groups after a transaction in etcd.
+void Workload::schedule_burst_after_request() {
+  cluster_.get_world().schedule_event(random_.draw_duration(0ms, 5ms), [this] { start_burst(); });
 }
 
 void Workload::start_burst() {
@@ -130,6 +198,9 @@ void Workload::send_gateway_fence(size_t gateway_index) {
 }
 
 Violation Workload::check_settled() const {
+  if (delayer_ && delayer_->is_busy()) {
+    return "an administrative request is delayed";
+  }
   for (const VolumeSetDriver& driver : drivers_) {
     if (!driver.is_settled()) {
       return "administration is unfinished: " + driver.describe_state();
@@ -173,44 +244,71 @@ void Workload::schedule_burst() {
   });
 }
 
-Violation Workload::check_export_usable(const VolumeModel& volume, const std::string& name) {
+std::unique_ptr<RecordedHandle> Workload::open_export(const VolumeModel& volume,
+                                                      const std::string& name) {
   GatewayHost& host = *cluster_.get_gateways()[*volume.gateway_index];
-  const auto handle =
-      host.is_running()
-          ? RecordedHandle::open_export(recorder_, *host.get_gateway(), *volume.gateway_index, name)
-          : nullptr;
+  return host.is_running() ? RecordedHandle::open_export(recorder_, *host.get_gateway(),
+                                                         *volume.gateway_index, name)
+                           : nullptr;
+}
+
+Violation Workload::check_export_usable(const VolumeModel& volume, const std::string& name) {
+  const auto handle = open_export(volume, name);
   if (handle == nullptr) {
-    return fmt::format("{} does not export {}", host.get_name(), name);
+    return fmt::format("gateway{} does not export {}", *volume.gateway_index, name);
   }
   if (!handle->is_snapshot() && handle->get_size() != volume.get_size()) {
     return fmt::format("{} has size={}, expected {}", name, handle->get_size(), volume.get_size());
   }
-  ViolationLog log;
-  const auto on_done = [&](const Result<>& result) {
-    if (!result) {
-      log.report(fmt::format("a request to {} fails: {}", name, result.error().message));
-    }
-  };
-  const auto wait_for_requests = [&] {
-    if (!cluster_.get_world().run_until([&] { return handle->get_pending_count() == 0; },
-                                        kRequestTimeout)) {
-      log.report(fmt::format("a request to {} does not finish", name));
-    }
-  };
+  RequestBatch batch(cluster_.get_world(), *handle, name);
+  const auto on_done = batch.make_completion();
   for (const Interval region : volume.regions) {
     handle->read(region, on_done);
   }
   for (const std::string& base_name : handle->list_base_names()) {
     handle->query_changes(base_name, volume.sectors, on_done);
   }
-  wait_for_requests();
-  if (!handle->is_snapshot() && !log.get_first()) {
+  if (Violation violation = batch.wait_for_requests()) {
+    return violation;
+  }
+  if (!handle->is_snapshot()) {
     for (const Interval region : volume.regions) {
       handle->write({region.end - 1, region.end}, /*is_zeroes=*/false, on_done);
     }
-    wait_for_requests();
   }
-  return log.get_first();
+  return batch.wait_for_requests();
+}
+
+Violation Workload::check_groups_serving() {
+  for (const VolumeSetDriver& driver : drivers_) {
+    if (&driver == filler_ || !driver.is_attached()) {
+      continue;
+    }
+    for (const VolumeModel* volume : driver.get_volumes()) {
+      if (Violation violation = check_groups_serving(*volume)) {
+        return violation;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+Violation Workload::check_groups_serving(const VolumeModel& volume) {
+  const auto handle = open_export(volume, volume.name);
+  if (handle == nullptr || handle->get_size() != volume.get_size()) {
+    return fmt::format("gateway{} does not export all of {}", *volume.gateway_index, volume.name);
+  }
+  RequestBatch batch(cluster_.get_world(), *handle, volume.name);
+  for (uint32_t index = 0; index < get_group_count(volume.get_size()); ++index) {
+    const SectorAddress first =
+        volume.sectors.begin + get_volume_block({index, kProbedBlock}) * kSectorsPerBlock;
+    const Interval sectors{first, first + kSectorsPerBlock};
+    handle->write(sectors, /*is_zeroes=*/false, [&, sectors](const Result<>& result) {
+      batch.make_completion()(result);
+      handle->read(sectors, batch.make_completion());
+    });
+  }
+  return batch.wait_for_requests();
 }
 
 }  // namespace steadydisk::sim
