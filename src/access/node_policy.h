@@ -18,6 +18,10 @@ class NodePolicy {
 
   // Call for every message, in order: an authentic AccessTicket widens the permissions.
   Result<> authorize_message(ClusterId cluster_id, const Message& message);
+  // Whether the node may adopt the cluster version that the peer announces.
+  bool may_raise_cluster_version() const {
+    return peer_.role == PeerRole::kNode || peer_.role == PeerRole::kManager;
+  }
 
  private:
   bool is_permitted(const Message& message) const;

@@ -5,11 +5,13 @@
 #include <cstdint>
 #include <string>
 
+#include "base/version.h"
 #include "catalog/catalog.pb.h"
 
 namespace steadydisk {
 
-inline constexpr uint32_t kCatalogFormatVersion = 1;
+// Of a new catalog. ClusterRecord.format_version is also the cluster version.
+inline constexpr uint32_t kCatalogFormatVersion = kNewestVersion;
 // Deletion records overwrite each other in a ring of this size.
 inline constexpr uint64_t kDeletionRecordCount = 256;
 

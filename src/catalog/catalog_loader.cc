@@ -49,10 +49,12 @@ Result<> CatalogLoader::decode_item(const EncodedCatalog::value_type& item) {
   // The cluster record sorts first, so the version is checked before any other record is decoded.
   if (kind == "cluster") {
     Result<> decoded = decode_record(item, contents_.cluster.emplace());
-    if (decoded && contents_.cluster->format_version() != kCatalogFormatVersion) {
-      return make_error(ErrorCode::kUnsupportedVersion,
-                        "load catalog: format_version={} is not the supported version {}",
-                        contents_.cluster->format_version(), kCatalogFormatVersion);
+    const uint32_t version = contents_.cluster->format_version();
+    if (decoded && (version < kOldestVersion || version > kCatalogFormatVersion)) {
+      return make_error(
+          ErrorCode::kUnsupportedVersion,
+          "load catalog: format_version={} is not among the supported versions {} to {}", version,
+          kOldestVersion, kCatalogFormatVersion);
     }
     return decoded;
   }

@@ -1,7 +1,6 @@
 find_package(CLI11 REQUIRED)
 add_component(cli DEPENDS steadydisk_bench steadydisk_cluster steadydisk_daemon steadydisk_deploy
                           steadydisk_salvage CLI11::CLI11)
-target_compile_definitions(steadydisk_cli PRIVATE STEADYDISK_VERSION="${PROJECT_VERSION}")
 
 add_executable(steadydisk main.cc)
 target_link_libraries(steadydisk PRIVATE steadydisk_cli)

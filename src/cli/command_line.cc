@@ -5,6 +5,7 @@
 #include <cstdio>
 #include <cstring>
 
+#include "base/version.h"
 #include "cli/command.h"
 
 namespace steadydisk {
@@ -36,7 +37,7 @@ int run_command_line(int argc, const char* const* argv) {
   // Subcommands inherit this, so the global options are accepted in any position.
   app.fallthrough();
   app.require_subcommand(1);
-  app.set_version_flag("--version", "steadydisk " STEADYDISK_VERSION);
+  app.set_version_flag("--version", fmt::format("steadydisk {}", get_release()));
   app.add_option("--config", context.config_path,
                  "A daemon's TOML file, or the client.toml that locates the cluster "
                  "(default: $STEADYDISK_CONFIG)")

@@ -1,6 +1,7 @@
 // Derives the manual page and the shell completion from the command tree, so neither can go stale.
 #include <absl/strings/str_replace.h>
 
+#include "base/version.h"
 #include "cli/command.h"
 
 namespace steadydisk {
@@ -50,7 +51,7 @@ steadydisk \- a replicated block store for virtual machine disks
 \fBsteadydisk\fR [\fB\-\-config\fR \fIFILE\fR] [\fB\-\-json\fR] \fICOMMAND\fR ...
 .SH COMMANDS
 )",
-             STEADYDISK_VERSION);
+             get_release());
   visit_commands(app.get_name(), app, print_manual_section);
   fmt::print(R"(.SH EXIT STATUS
 0 on success, 1 if the command failed, and 2 for a usage error.

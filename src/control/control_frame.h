@@ -4,6 +4,7 @@
 
 #include "base/result.h"
 #include "control/control.pb.h"
+#include "control/software_version.h"
 #include "wire/message.h"
 
 namespace steadydisk {
@@ -16,8 +17,9 @@ inline ControlFrame make_control_frame(const google::protobuf::MessageLite& mess
   return {std::move(bytes)};
 }
 
-inline ControlFrame make_keep_alive_frame() {
+inline ControlFrame make_keep_alive_frame(const VersionState& versions = VersionState()) {
   proto::FromManager message;
+  *message.mutable_software() = describe_software(versions);
   message.mutable_keep_alive();
   return make_control_frame(message);
 }

@@ -54,7 +54,9 @@ void ManagerLink::open_channel(Endpoint& endpoint) {
                        &endpoint](const Error& error) { reopen_channel(endpoint, error.message); },
       });
   // A manager that expects TLS reports the mismatch only in reply to some bytes.
-  endpoint.channel->send(make_control_frame(proto::ToManager()));
+  proto::ToManager greeting;
+  *greeting.mutable_software() = describe_software(runtime_.versions);
+  endpoint.channel->send(make_control_frame(greeting));
   restart_silence_timer(endpoint);
 }
 
@@ -69,14 +71,32 @@ void ManagerLink::handle_message(Endpoint& endpoint, const Message& message) {
     restart_silence_timer(endpoint);
     record_error(endpoint, kNotLeaderReason);
   } else {
-    last_leader_time_ = runtime_.loop.get_time();
-    restart_silence_timer(endpoint);
-    if (leader_ == nullptr) {
-      select_leader(endpoint);
-    }
-    if (!parsed->has_keep_alive()) {
-      handlers_.on_message(*parsed);
-    }
+    handle_leader_message(endpoint, *parsed);
+  }
+}
+
+void ManagerLink::handle_leader_message(Endpoint& endpoint, const proto::FromManager& message) {
+  if (leader_ == nullptr) {
+    version_ = negotiate_version(runtime_.versions, message.software());
+  }
+  // An older manager can lead only with a catalog that was restored from before the rise.
+  const auto cluster_version =
+      std::max<uint32_t>(runtime_.versions.get_cluster_version(), message.cluster_version());
+  if (version_ < cluster_version) {
+    reopen_channel(endpoint, fmt::format("it runs an incompatible release: the newest common "
+                                         "version={} is below cluster_version={}",
+                                         version_, cluster_version));
+    return;
+  }
+  last_leader_time_ = runtime_.loop.get_time();
+  restart_silence_timer(endpoint);
+  if (leader_ == nullptr) {
+    select_leader(endpoint);
+  }
+  if (message.has_cluster_version()) {
+    runtime_.versions.raise_cluster_version(static_cast<FormatVersion>(cluster_version));
+  } else if (!message.has_keep_alive()) {
+    handlers_.on_message(message);
   }
 }
 

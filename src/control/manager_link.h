@@ -20,7 +20,8 @@ class ManagerLink {
     // A connection to a leader has begun: send the registration or repeat the request. Messages
     // sent before may have been lost.
     Callback<> on_connect;
-    // Everything except NotLeader and KeepAlive.
+    // Everything except NotLeader, KeepAlive and the cluster version, which the link applies to
+    // Runtime::versions.
     Callback<const proto::FromManager&> on_message;
   };
 
@@ -30,6 +31,8 @@ class ManagerLink {
   // Drops the message if there is no connection to a leader.
   void send(const proto::ToManager& message);
 
+  // The newest version that this process and the leader support. Valid from on_connect on.
+  FormatVersion get_version() const { return version_; }
   // The latest failure or NotLeader, with its address. Empty if there was none.
   const std::string& get_last_error() const { return last_error_; }
   // When a leading manager last sent anything, KeepAlive included. Instant::min() if none has.
@@ -49,6 +52,7 @@ class ManagerLink {
 
   void open_channel(Endpoint& endpoint);
   void handle_message(Endpoint& endpoint, const Message& message);
+  void handle_leader_message(Endpoint& endpoint, const proto::FromManager& message);
   void select_leader(Endpoint& leader);
   void restart_silence_timer(Endpoint& endpoint, int extension_count = 0);
   void reopen_channel(Endpoint& endpoint, std::string_view reason);
@@ -59,6 +63,7 @@ class ManagerLink {
   Handlers handlers_;
   std::deque<Endpoint> endpoints_;
   Endpoint* leader_ = nullptr;  // If set, no other endpoint has a channel or a timer.
+  FormatVersion version_ = kOldestVersion;
   std::string last_error_;
   Instant last_warning_time_ = runtime_.loop.get_time();
   Instant last_leader_time_ = Instant::min();

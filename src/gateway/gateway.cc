@@ -13,14 +13,14 @@
 namespace steadydisk {
 namespace {
 
-constexpr uint32_t kStateVersion = 1;
 constexpr Duration kHeartbeatInterval = 500ms;
 constexpr Duration kSaveRetryDelay = 200ms;
 // A save copies every assignment, so the pause after it grows with their number.
 constexpr Duration kSavePausePerVolume = 50us;
 
 // A corrupt file counts as a lost one: the manager and the groups know everything in it.
-Result<proto::GatewayState> load_state(StateFile& state_file, const std::string& name) {
+Result<proto::GatewayState> load_state(StateFile& state_file, const std::string& name,
+                                       VersionState& versions) {
   const Result<std::string> contents = state_file.load();
   proto::GatewayState state;
   if (!contents && contents.error().code != ErrorCode::kCorruption) {
@@ -31,15 +31,18 @@ Result<proto::GatewayState> load_state(StateFile& state_file, const std::string&
     spdlog::warn("the state file is corrupt; no volume is exported until a manager answers");
     return proto::GatewayState();
   }
-  if (!contents->empty() && state.version() != kStateVersion) {
-    return make_error(ErrorCode::kUnsupportedVersion, "the state file has version={}, expected {}",
-                      state.version(), kStateVersion);
+  if (!contents->empty() &&
+      (state.version() < kOldestVersion || state.version() > versions.get_supported_version())) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "the state file has version={}, expected {} to {}", state.version(),
+                      kOldestVersion, versions.get_supported_version());
   }
   if (!contents->empty() && state.name() != name) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the state file belongs to gateway name={}, but this is name={}",
                       state.name(), name);
   }
+  versions.raise_cluster_version(static_cast<FormatVersion>(state.version()));
   return state;
 }
 
@@ -54,7 +57,8 @@ class Gateway::Implementation {
         state_file_(state_file),
         options_(std::move(options)),
         on_fatal_error_(std::move(on_fatal_error)) {
-    const Result<proto::GatewayState> state = load_state(state_file_, options_.name);
+    const Result<proto::GatewayState> state =
+        load_state(state_file_, options_.name, runtime_.versions);
     if (!state) {
       report_fatal_error(state.error());
       return;
@@ -101,6 +105,7 @@ class Gateway::Implementation {
     context_ = std::make_unique<GatewayContext>(runtime_, cluster_id, metrics_);
     context_->open_snapshots.on_change = [this] { schedule_advance(); };
     exports_ = std::make_unique<ExportTable>(*context_, [this] { schedule_advance(); });
+    version_subscription_ = runtime_.versions.subscribe_to_rise([this] { mark_state_changed(); });
     mark_state_changed();
   }
 
@@ -226,7 +231,7 @@ class Gateway::Implementation {
 
   void save_state() {
     proto::GatewayState state;
-    state.set_version(kStateVersion);
+    state.set_version(runtime_.versions.get_cluster_version());
     state.set_name(options_.name);
     state.set_cluster_id(cluster_id_);
     state.set_restart_count(restart_count_);
@@ -311,6 +316,7 @@ class Gateway::Implementation {
   std::unique_ptr<GatewayContext> context_;
   std::unique_ptr<ExportTable> exports_;
   bool is_advance_scheduled_ = false;
+  std::shared_ptr<void> version_subscription_;
 
   uint64_t restart_count_ = 0;
   uint64_t durable_restart_count_ = 0;  // Zero until this process has saved its own.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/random.h"
+#include "base/version.h"
 #include "io/event_loop.h"
 #include "io/network.h"
 
@@ -11,6 +12,7 @@ struct Runtime {
   EventLoop& loop;
   Network& network;
   Random& random;
+  VersionState& versions;
 };
 
 }  // namespace steadydisk

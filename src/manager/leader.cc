@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "manager/registry/cluster_version.h"
 #include "manager/state/rollback_evidence.h"
 
 namespace steadydisk {
@@ -29,10 +30,11 @@ Leader::Leader(Runtime runtime, const ManagerOptions& options, ControlServer& se
                const ControlHostMonitor& control_hosts, CatalogWriter& writer, ClusterId cluster_id,
                Callback<> on_rollback)
     : on_rollback_(std::move(on_rollback)),
-      pool_(runtime, cluster_id),
+      versions_(runtime.versions.get_supported_version()),
+      pool_({runtime.loop, runtime.network, runtime.random, versions_}, cluster_id),
       state_(writer, {.on_dirty_group = [this] { reconciler_.schedule_step(); },
                       .on_dirty_gateway = [this] { gateways_.schedule_updates(); }}),
-      context_{runtime, options, state_, server, pool_, control_hosts},
+      context_{pool_.get_runtime(), options, state_, server, pool_, control_hosts},
       nodes_(context_),
       gateways_(context_, nodes_),
       planner_(state_, runtime.random),
@@ -45,7 +47,15 @@ Leader::Leader(Runtime runtime, const ManagerOptions& options, ControlServer& se
       registration_timer_(runtime.loop) {}
 
 void Leader::load_catalog(CatalogContents contents, Callback<Result<>> on_done) {
-  const Result<bool> is_loaded = state_.load_next_records(contents);
+  Result<bool> is_loaded = state_.load_next_records(contents);
+  if (const uint32_t version = state_.get_cluster_record().format_version();
+      version > versions_.get_supported_version()) {
+    is_loaded = make_error(ErrorCode::kUnsupportedVersion,
+                           "the catalog has cluster_version={}, and this program supports {}",
+                           version, versions_.get_supported_version());
+  } else {
+    versions_.raise_cluster_version(static_cast<FormatVersion>(version));
+  }
   if (is_loaded && !*is_loaded) {
     load_timer_.start(kLoadStepInterval, [this, contents = std::move(contents),
                                           on_done = std::move(on_done)]() mutable {
@@ -64,6 +74,12 @@ void Leader::start_leading() {
 
 void Leader::handle_message(ConnectionId id, const proto::ToManager& message) {
   prefetch_reported_groups(state_, message.node_heartbeat());
+  // A node of this cluster has a higher version only if the catalog was restored from a backup.
+  if (const proto::RegisterNode& node = message.register_node();
+      node.cluster_id() == state_.get_cluster_id() &&
+      node.cluster_version() <= versions_.get_supported_version()) {
+    raise_cluster_version(context_, static_cast<FormatVersion>(node.cluster_version()));
+  }
   if (const std::optional<std::string> evidence = find_rollback_evidence(state_, message)) {
     start_restore(*evidence);
     return;
@@ -73,6 +89,10 @@ void Leader::handle_message(ConnectionId id, const proto::ToManager& message) {
     case proto::ToManager::kRegisterGateway:
       // A second registration on one connection replaces the first.
       handle_close(id);
+      if (const Result<> result = exchange_versions(id, message); !result) {
+        refuse_registration(id, result.error());
+        break;
+      }
       undecided_registrations_[id] = {message, context_.get_time()};
       decide_registrations();
       break;
@@ -120,6 +140,25 @@ void Leader::handle_close(ConnectionId id) {
   gateways_.handle_close(id);
 }
 
+// The cluster version precedes the reply to the registration, so a process that joins the cluster
+// never acts on an older one. A process of another cluster must not adopt it.
+Result<> Leader::exchange_versions(ConnectionId id, const proto::ToManager& registration) {
+  const ClusterId cluster_id = registration.has_register_node()
+                                   ? registration.register_node().cluster_id()
+                                   : registration.register_gateway().cluster_id();
+  if (cluster_id != 0 && cluster_id != state_.get_cluster_id()) {
+    return {};
+  }
+  if (const proto::RegisterNode& node = registration.register_node();
+      node.cluster_version() > state_.get_cluster_record().format_version()) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "the store of node '{}' has cluster_version={}, but the cluster has {}",
+                      node.name(), node.cluster_version(),
+                      state_.get_cluster_record().format_version());
+  }
+  return check_peer_version(context_, id).map([&] { send_cluster_version(context_, id); });
+}
+
 bool Leader::decide_registration(ConnectionId id, const Registration& registration) {
   const auto& [message, arrival_time] = registration;
   const Result<Admission> admission =
@@ -127,12 +166,16 @@ bool Leader::decide_registration(ConnectionId id, const Registration& registrati
           ? nodes_.register_node(id, message.register_node(), arrival_time)
           : gateways_.register_gateway(id, message.register_gateway(), arrival_time);
   if (!admission) {
-    spdlog::warn("refused a registration: {}", admission.error().message);
-    proto::FromManager reply;
-    *reply.mutable_registration_failure() = make_failure(admission.error());
-    context_.send_when_durable(id, std::move(reply));
+    refuse_registration(id, admission.error());
   }
   return admission != Admission::kUndecided;
+}
+
+void Leader::refuse_registration(ConnectionId id, const Error& error) {
+  spdlog::warn("refused a registration: {}", error.message);
+  proto::FromManager reply;
+  *reply.mutable_registration_failure() = make_failure(error);
+  context_.send_when_durable(id, std::move(reply));
 }
 
 void Leader::decide_registrations() {

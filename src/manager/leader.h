@@ -39,10 +39,14 @@ class Leader final : public ControlServer::Observer {
   // Returns false while the registration is undecided.
   bool decide_registration(ConnectionId id, const Registration& registration);
   void decide_registrations();
+  void refuse_registration(ConnectionId id, const Error& error);
+  Result<> exchange_versions(ConnectionId id, const proto::ToManager& registration);
   void handle_node_heartbeat(ConnectionId id, const proto::NodeHeartbeat& heartbeat);
   void start_restore(const std::string& evidence);
 
   Callback<> on_rollback_;
+  // The catalog's, and not the process's: the next period may have another cluster's catalog.
+  VersionState versions_;
   NodePool pool_;  // Outlives the commands in `state_`.
   ClusterState state_;
   LeaderContext context_;

@@ -120,6 +120,7 @@ void ManagerSession::send_registration() {
   registration_.set_cluster_id(parts_.identity.cluster_id);
   registration_.set_node_id(parts_.identity.node_id);
   registration_.set_start_count(parts_.identity.start_count);
+  registration_.set_cluster_version(parts_.identity.cluster_version);
   proto::ToManager message;
   *message.mutable_register_node() = registration_;
   link_.send(message);

@@ -11,6 +11,10 @@ namespace steadydisk {
 struct Node::Services {
   Services(Node& node, NodeIdentity loaded_identity)
       : identity(std::move(loaded_identity)),
+        version_subscription(node.runtime_.versions.subscribe_to_rise([this, &node] {
+          identity.cluster_version = node.runtime_.versions.get_cluster_version();
+          identity.save_to(*node.store_);
+        })),
         transport(node.runtime_, identity, *node.store_, node.options_.ticket_keys,
                   [this](ChannelId channel, Message&& message) {
                     replicas.dispatch_message(channel, std::move(message));
@@ -26,6 +30,7 @@ struct Node::Services {
         scrubber(context, replicas, node.options_.scrub_interval) {}
 
   NodeIdentity identity;
+  std::shared_ptr<void> version_subscription;
   NodeTransport transport;
   NodeContext context;
   ReplicaSet replicas;
@@ -63,6 +68,13 @@ Result<> Node::start_services() {
   if (!identity) {
     return tl::unexpected(identity.error());
   }
+  if (identity->cluster_version > runtime_.versions.get_supported_version()) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "the store has cluster_version={}, and this program supports {}",
+                      identity->cluster_version, runtime_.versions.get_supported_version());
+  }
+  runtime_.versions.raise_cluster_version(identity->cluster_version);
+  identity->cluster_version = runtime_.versions.get_cluster_version();
   auto services = std::make_unique<Services>(*this, std::move(*identity));
   const Result<std::string> address = services->transport.start_listening(options_.listen_address);
   if (!address) {

@@ -10,20 +10,21 @@ Result<NodeIdentity> NodeIdentity::load_from(const BlockStore& store) {
   if (bytes.empty()) {
     return identity;
   }
-  Decoder decoder(std::as_bytes(std::span(bytes)));
-  uint16_t version = 0;
-  if (!decoder.decode(version) || version != kFormatVersion || !decoder.decode(identity)) {
+  const auto input = std::as_bytes(std::span(bytes));
+  FormatVersion& version = identity.cluster_version;
+  if (!Decoder(input).decode(version) || version < kOldestVersion || version > kNewestVersion ||
+      !Decoder(input.subspan(sizeof(version)), version).decode(identity)) {
     return make_error(ErrorCode::kUnsupportedVersion,
                       "cannot decode the node identity (format_version={}, supported={})", version,
-                      kFormatVersion);
+                      kNewestVersion);
   }
   return identity;
 }
 
 void NodeIdentity::save_to(BlockStore& store) const {
   std::vector<std::byte> bytes;
-  Encoder encoder(bytes);
-  encoder.encode(kFormatVersion);
+  Encoder encoder(bytes, cluster_version);
+  encoder.encode(cluster_version);
   encoder.encode(*this);
   store.set_node_metadata({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
 }

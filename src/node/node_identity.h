@@ -17,12 +17,12 @@ struct PeerAddress {
 
 // What a node keeps in its store so that it can restart and serve with no manager.
 struct NodeIdentity {
-  static constexpr uint16_t kFormatVersion = 1;
-
   ClusterId cluster_id = 0;
   NodeId node_id = 0;
   uint64_t start_count = 0;
   std::vector<PeerAddress> peers;  // Ascending by node id.
+  // Precedes the fields as the version of their encoding, so an older release refuses the store.
+  FormatVersion cluster_version = kOldestVersion;
 
   STEADYDISK_FIELDS(cluster_id, node_id, start_count, peers)
 

@@ -206,7 +206,8 @@ void NodeTransport::accept_connection(std::unique_ptr<Connection> connection) {
       Channel::Handlers{[this, channel](Message&& message) {
                           handle_accepted_message(channel, std::move(message));
                         },
-                        [this, channel](const Error&) { close_channel(channel); }});
+                        [this, channel](const Error&) { close_channel(channel); }},
+      runtime_.versions);
   accepted.hello_timer = std::make_unique<Timer>(runtime_.loop);
   accepted.hello_timer->start(kHelloTimeout, [this, channel] { close_channel(channel); });
 }
@@ -221,6 +222,18 @@ void NodeTransport::handle_accepted_message(ChannelId channel, Message&& message
     }
   }
   if (!accepted.hello_timer) {
+    // The rise precedes the message, so the store never receives a record above its version.
+    if (!accepted.policy || accepted.policy->may_raise_cluster_version()) {
+      runtime_.versions.raise_cluster_version(accepted.channel->get_peer_cluster_version());
+    }
+    if (const auto* request = std::get_if<CommitRequest>(&message);
+        request != nullptr &&
+        get_required_version(request->operation) > runtime_.versions.get_cluster_version()) {
+      const RequestHeader& header = request->header;
+      send_reply(channel, Rejection{header.group_id, header.member_id, header.request_id,
+                                    Rejection::Reason::kUnavailable});
+      return;
+    }
     if (Peer* peer = std::holds_alternative<AppendReply>(message) ? find_peer(accepted.peer_node_id)
                                                                   : nullptr) {
       record_reply(peer->foreground);

@@ -41,6 +41,7 @@ void SimulatedProcess::crash(CrashKind kind) {
 }
 
 void SimulatedProcess::restart() {
+  versions_ = VersionState(versions_.get_supported_version());
   is_crashed_ = false;
   lifetime_.reset();
   next_iteration_time_ = Duration::max();

@@ -81,7 +81,8 @@ class SimulatedProcess final : public EventLoop, public Network {
   std::string name_;
   std::optional<PeerIdentity> identity_;
   Random random_;
-  Runtime runtime_{*this, *this, random_};
+  VersionState versions_;  // A restart keeps only its supported version.
+  Runtime runtime_{*this, *this, random_, versions_};
   Duration clock_offset_;
   Duration wall_clock_offset_{std::chrono::seconds(1'800'000'000)};
   Duration max_wake_delay_{0};

@@ -18,6 +18,17 @@ DeviceBlockStore::DeviceBlockStore(std::unique_ptr<StoreCore> core,
     core_->state.reclaim_requests.insert(member_id);
   }
   core_->reclaimer->schedule_step();
+  version_subscription_ = core_->versions.subscribe_to_rise([this] { update_format_version(); });
+  update_format_version();
+}
+
+void DeviceBlockStore::update_format_version() {
+  const FormatVersion version = core_->versions.get_cluster_version();
+  if (core_->checkpointer->get_superblock().format_version < version) {
+    core_->checkpointer->set_format_version(version);
+    core_->checkpointer->request_checkpoint();
+    core_->commit_change(change::Padding{}, Journal::Commit::kAtOnce);
+  }
 }
 
 void DeviceBlockStore::set_node_metadata(std::string metadata) {

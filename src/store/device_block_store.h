@@ -32,7 +32,11 @@ class DeviceBlockStore final : public BlockStore {
   Result<> check_consistency() const override { return core_->check_consistency(); }
 
  private:
+  // Has the superblocks rewritten if their format_version is below the cluster version.
+  void update_format_version();
+
   std::unique_ptr<StoreCore> core_;
+  std::shared_ptr<void> version_subscription_;
   std::map<MemberId, DeviceReplica> replicas_;
 };
 

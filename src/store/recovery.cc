@@ -23,7 +23,7 @@ class Recovery {
  public:
   Recovery(Runtime runtime, Device& device, BackgroundScheduler& scheduler, StoreOptions options,
            Callback<Result<std::unique_ptr<BlockStore>>> on_done)
-      : core_(std::make_unique<StoreCore>(runtime.loop, device, scheduler)),
+      : core_(std::make_unique<StoreCore>(runtime, device, scheduler)),
         options_(std::move(options)),
         on_done_(std::move(on_done)),
         random_(runtime.random),
@@ -48,6 +48,14 @@ class Recovery {
   };
 
   void start_log_replay(const Superblock& superblock) {
+    if (superblock.format_version > core_->versions.get_supported_version()) {
+      check_result<void>(make_error(ErrorCode::kUnsupportedVersion,
+                                    "the store has format_version={}, and this program supports {}",
+                                    superblock.format_version,
+                                    core_->versions.get_supported_version()));
+      return;
+    }
+    core_->versions.raise_cluster_version(superblock.format_version);
     superblock_ = superblock;
     const Geometry& geometry = core_->geometry.emplace(superblock.block_count);
     core_->data_area.emplace(core_->device, geometry.first_slot, geometry.slot_count);

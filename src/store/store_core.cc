@@ -1,5 +1,6 @@
 #include "store/store_core.h"
 
+#include "base/check.h"
 #include "base/rare_path.h"
 
 namespace steadydisk {
@@ -38,6 +39,10 @@ size_t measure_image(const StoreState& state) {
 }  // namespace
 
 void StoreCore::commit_change(Change change, Journal::Commit commit) {
+  STEADYDISK_CHECK(versions.get_cluster_version() == kNewestVersion ||
+                       get_required_version(change) <= versions.get_cluster_version(),
+                   "change_type={} cluster_version={}", change.index(),
+                   versions.get_cluster_version());
   journal->commit_change(std::move(change), commit);
   reclaimer->schedule_step();
 }

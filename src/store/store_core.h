@@ -11,10 +11,11 @@ namespace steadydisk {
 
 // The parts of a store, which its replicas share. Recovery creates them in the listed order.
 struct StoreCore {
-  StoreCore(EventLoop& event_loop, Device& raw_device, BackgroundScheduler& background_scheduler)
-      : loop(event_loop),
+  StoreCore(Runtime runtime, Device& raw_device, BackgroundScheduler& background_scheduler)
+      : loop(runtime.loop),
+        versions(runtime.versions),
         scheduler(background_scheduler),
-        device(event_loop, raw_device, background_scheduler) {}
+        device(runtime.loop, raw_device, background_scheduler) {}
 
   // Applies and journals `change`, and starts any reclamation that it causes.
   void commit_change(Change change, Journal::Commit commit);
@@ -33,6 +34,7 @@ struct StoreCore {
   static constexpr uint64_t kMetadataTrimPercent = 100;
 
   EventLoop& loop;
+  VersionState& versions;
   BackgroundScheduler& scheduler;
   StoreDevice device;
   StoreState state;

@@ -12,7 +12,7 @@ SecureRuntime::SecureRuntime(UringEventLoop& loop, tls::Credential::Pointer cred
 
 Runtime SecureRuntime::get_runtime() {
   const Runtime runtime = process_.get_runtime();
-  return {runtime.loop, tls_ ? *tls_ : runtime.network, runtime.random};
+  return {runtime.loop, tls_ ? *tls_ : runtime.network, runtime.random, runtime.versions};
 }
 
 Result<tls::Credential::Pointer> load_credential(const std::filesystem::path& tls_directory,

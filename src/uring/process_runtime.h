@@ -12,7 +12,7 @@ class ProcessRuntime {
  public:
   explicit ProcessRuntime(UringEventLoop& loop) : loop_(loop), network_(loop) {}
 
-  Runtime get_runtime() { return {loop_, network_, random_}; }
+  Runtime get_runtime() { return {loop_, network_, random_, versions_}; }
 
  private:
   static uint64_t draw_seed() {
@@ -23,6 +23,7 @@ class ProcessRuntime {
   UringEventLoop& loop_;
   UringNetwork network_;
   Random random_{draw_seed()};
+  VersionState versions_;
 };
 
 }  // namespace steadydisk

@@ -3,9 +3,20 @@
 #include "io/throttled_warning.h"
 
 namespace steadydisk {
+namespace {
+
+const VersionState kInitialVersions;
+
+}  // namespace
 
 Channel::Channel(std::unique_ptr<Connection> connection, Handlers handlers)
-    : state_(std::make_shared<SharedState>()), connection_(std::move(connection)) {
+    : Channel(std::move(connection), std::move(handlers), kInitialVersions) {}
+
+Channel::Channel(std::unique_ptr<Connection> connection, Handlers handlers,
+                 const VersionState& versions)
+    : state_(std::make_shared<SharedState>()),
+      versions_(versions),
+      connection_(std::move(connection)) {
   state_->handlers = std::move(handlers);
   connection_->start({
       .on_data = [this](std::span<const std::byte> bytes) { receive_bytes(bytes); },
@@ -22,10 +33,14 @@ Channel::Channel(std::unique_ptr<Connection> connection, Handlers handlers)
 Channel::~Channel() { state_->is_open = false; }
 
 void Channel::send(const Message& message) {
-  if (!connection_) {
+  const FormatVersion version = get_version();
+  if (!connection_ ||
+      (version < kNewestVersion && get_required_version<AddedFields::kOmit>(message) > version)) {
     return;
   }
-  const Buffer* payload = encode_frame(message, encoded_prefix_);
+  const Buffer* payload =
+      encode_frame(message, encoded_prefix_, version,
+                   {versions_.get_supported_version(), versions_.get_cluster_version()});
   connection_->send(encoded_prefix_);
   if (payload != nullptr) {
     connection_->send(*payload);
@@ -41,12 +56,31 @@ void Channel::receive_bytes(std::span<const std::byte> bytes) {
   while (state->is_open && !version_error_ && !bytes.empty()) {
     Message message;
     Result<bool> is_complete = parser_.parse_message(bytes, message);
+    if (is_complete.value_or(false) && !std::holds_alternative<ControlFrame>(message)) {
+      is_complete = record_peer_versions().map([] { return true; });
+    }
     if (!is_complete) {
       refuse_peer(std::move(is_complete.error()));
     } else if (*is_complete) {
       state->handlers.on_message(std::move(message));
     }
   }
+}
+
+Result<> Channel::record_peer_versions() {
+  const SenderVersions peer = parser_.get_sender_versions();
+  const FormatVersion common_version =
+      std::clamp(peer.supported_version, kOldestVersion, versions_.get_supported_version());
+  const FormatVersion cluster_version =
+      std::max(peer.cluster_version, versions_.get_cluster_version());
+  if (common_version < cluster_version) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "the peer runs an incompatible release: the newest common version={} is "
+                      "below cluster_version={}",
+                      common_version, cluster_version);
+  }
+  peer_versions_ = peer;
+  return {};
 }
 
 void Channel::refuse_peer(Error error) {

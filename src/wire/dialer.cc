@@ -58,17 +58,20 @@ void Dialer::reset_connection() {
 void Dialer::open_channel() {
   connect_time_ = runtime_.loop.get_time();
   presented_revisions_.clear();
-  channel_ =
-      std::make_unique<Channel>(runtime_.network.connect(address_),
-                                Channel::Handlers{
-                                    .on_message =
-                                        [this](Message&& message) {
-                                          retry_delay_ = {};
-                                          handlers_.on_message(std::move(message));
-                                        },
-                                    .on_close = [this](const Error& error) { handle_close(error); },
-                                });
+  channel_ = std::make_unique<Channel>(
+      runtime_.network.connect(address_),
+      Channel::Handlers{
+          .on_message = [this](Message&& message) { handle_message(std::move(message)); },
+          .on_close = [this](const Error& error) { handle_close(error); }},
+      runtime_.versions);
   channel_->send(hello_);
+}
+
+// A node answers only after it has checked the cluster_id in `hello_`.
+void Dialer::handle_message(Message&& message) {
+  retry_delay_ = {};
+  runtime_.versions.raise_cluster_version(channel_->get_peer_cluster_version());
+  handlers_.on_message(std::move(message));
 }
 
 void Dialer::handle_close(const Error& error) {

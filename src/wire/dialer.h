@@ -25,6 +25,10 @@ class Dialer {
   // Returns false, and drops the message, while there is no address or the delay is running.
   bool send(const Message& message);
   size_t get_queued_bytes() const;
+  // The version of the next frame. A new connection starts at the cluster version again.
+  FormatVersion get_version() const {
+    return channel_ ? channel_->get_version() : runtime_.versions.get_cluster_version();
+  }
 
   // Closes the connection without calling on_close. The next send connects at once. Use it when a
   // peer has been silent for seconds, because TCP retransmits only rarely after a partition.
@@ -33,6 +37,7 @@ class Dialer {
  private:
   void open_channel();
   void present_tickets(const Message& message);
+  void handle_message(Message&& message);
   void handle_close(const Error& error);
 
   Runtime runtime_;

@@ -26,13 +26,16 @@ std::span<const std::byte> take_bytes(std::span<const std::byte>& input, size_t 
 
 }  // namespace
 
-const Buffer* encode_frame(const Message& message, std::vector<std::byte>& output) {
+const Buffer* encode_frame(const Message& message, std::vector<std::byte>& output,
+                           FormatVersion version, SenderVersions sender) {
   output.resize(sizeof(FrameHeader));
-  Encoder encoder(output);
+  Encoder encoder(output, version);
   encoder.encode(message);
   const Buffer* payload = encoder.get_payload();
 
-  FrameHeader header{.body_size = static_cast<uint32_t>(output.size() - sizeof(FrameHeader))};
+  FrameHeader header{.version = version,
+                     .body_size = static_cast<uint32_t>(output.size() - sizeof(FrameHeader)),
+                     .payload_checksum = std::bit_cast<Checksum>(sender)};
   if (payload != nullptr) {
     header.payload_size = static_cast<uint32_t>(payload->size());
     if (std::holds_alternative<ControlFrame>(message)) {
@@ -98,10 +101,10 @@ Result<> FrameParser::parse_header(std::span<const std::byte> bytes) {
                       "frame has magic={:#06x}, expected {:#06x}: the peer uses another protocol",
                       header_.magic, kFrameMagic);
   }
-  if (header_.version != kWireVersion) {
+  if (header_.version < kOldestVersion || header_.version > kNewestVersion) {
     return make_error(ErrorCode::kUnsupportedVersion,
-                      "the peer runs an incompatible release: wire version={}, expected {}",
-                      header_.version, kWireVersion);
+                      "the peer runs an incompatible release: wire version={}, expected {} to {}",
+                      header_.version, kOldestVersion, kNewestVersion);
   }
   if (header_.body_size > kMaxFrameBodyBytes) {
     return make_error(ErrorCode::kInvalidArgument, "frame body_size={} exceeds the limit of {}",
@@ -133,7 +136,7 @@ Result<> FrameParser::decode_message(std::span<const std::byte> prefix, Message&
     return make_error(ErrorCode::kCorruption,
                       "control frame with payload_size={} fails its checksum", payload_.size());
   }
-  Decoder decoder(body, std::exchange(payload_, {}));
+  Decoder decoder(body, header_.version, std::exchange(payload_, {}));
   if (!decoder.decode(message) || decoder.get_remaining_size() != 0) {
     return make_error(ErrorCode::kInvalidArgument, "frame with body_size={} is not a valid message",
                       body.size());

@@ -13,24 +13,33 @@
 namespace steadydisk {
 
 inline constexpr uint16_t kFrameMagic = 0xd15c;
-inline constexpr size_t kMaxFrameBodyBytes = size_t{1} << 20;
+// An InstallRequest grows with the number of its group's snapshots.
+inline constexpr size_t kMaxFrameBodyBytes = size_t{8} << 20;
 inline constexpr size_t kMaxDataPayloadBytes = size_t{1} << 20;
 inline constexpr size_t kMaxControlPayloadBytes = size_t{64} << 20;
+
+// What each data frame says about its sender. Both are zero from release 0.1.0, which ignores them.
+struct SenderVersions {
+  FormatVersion supported_version = 0;
+  FormatVersion cluster_version = 0;
+};
 
 // The positions of `magic` and `version` never change, so any two versions can name each other.
 struct FrameHeader {
   uint16_t magic = kFrameMagic;
-  uint16_t version = kWireVersion;
-  Checksum checksum = 0;  // Of the remaining fields and the body.
+  FormatVersion version = kOldestVersion;  // Of the body's encoding.
+  Checksum checksum = 0;                   // Of the remaining fields and the body.
   uint32_t body_size = 0;
   uint32_t payload_size = 0;
-  // ControlFrame only. Other payloads are blocks, whose checksums are in the body.
+  // ControlFrame only. Other payloads are blocks, whose checksums are in the body, so other frames
+  // carry SenderVersions here.
   Checksum payload_checksum = 0;
 };
 static_assert(sizeof(FrameHeader) == 20);
 
 // Replaces `output` with the header and body of `message`. Returns the payload, or null if empty.
-const Buffer* encode_frame(const Message& message, std::vector<std::byte>& output);
+const Buffer* encode_frame(const Message& message, std::vector<std::byte>& output,
+                           FormatVersion version = kNewestVersion, SenderVersions sender = {});
 
 // Splits a byte stream into messages. Safe on arbitrary input: it allocates a payload only after
 // the header and body have passed their checksum.
@@ -39,6 +48,10 @@ class FrameParser {
   // Consumes a prefix of `input`. Returns true if that completed a frame, which is then in
   // `message`, and false if `input` is exhausted. After an error the parser must not be used.
   Result<bool> parse_message(std::span<const std::byte>& input, Message& message);
+  // Of the frame that parse_message() has just completed, unless it is a ControlFrame.
+  SenderVersions get_sender_versions() const {
+    return std::bit_cast<SenderVersions>(header_.payload_checksum);
+  }
 
  private:
   Result<> parse_header(std::span<const std::byte> bytes);

@@ -9,8 +9,6 @@
 
 namespace steadydisk {
 
-inline constexpr uint16_t kWireVersion = 1;
-
 // A serialized Protobuf message of the control plane.
 struct ControlFrame {
   Buffer bytes;
@@ -18,12 +16,22 @@ struct ControlFrame {
   STEADYDISK_FIELDS(bytes)
 };
 
-// The order is part of the wire format: add new alternatives at the end. access/node_policy.cc
-// decides who may send each.
-using Message =
-    std::variant<Hello, Ping, Pong, CommitRequest, CommitReply, ReadRequest, ReadReply, Rejection,
-                 AppendRequest, InstallRequest, AppendReply, ProbeRequest, ProbeReply, VoteRequest,
-                 VoteReply, FetchRequest, FetchReply, SpaceNotice, ControlFrame, AccessTicket>;
+// A node returns it at once, so its round trip includes two transfers of `padding`.
+struct Echo {
+  uint64_t token = 0;
+  Buffer padding;
+
+  STEADYDISK_FIELDS(token, padding)
+
+  FormatVersion get_min_version() const { return 2; }
+};
+
+// The order is part of the wire format: add new alternatives at the end, each with a
+// get_min_version(). access/node_policy.cc decides who may send each.
+using Message = std::variant<Hello, Ping, Pong, CommitRequest, CommitReply, ReadRequest, ReadReply,
+                             Rejection, AppendRequest, InstallRequest, AppendReply, ProbeRequest,
+                             ProbeReply, VoteRequest, VoteReply, FetchRequest, FetchReply,
+                             SpaceNotice, ControlFrame, AccessTicket, Echo>;
 
 // Null unless `message` is a client's request to one member of a group.
 inline const RequestHeader* find_request_header(const Message& message) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "control/software_version.h"
+
 namespace steadydisk {
 namespace {
 
@@ -33,6 +35,7 @@ void ControlHostMonitor::start_checks() {
   timer_.start(options_.leader_timeout, [this] { start_checks(); });
   proto::ManagerRecord record;
   record.set_certificate_expiry_unix_seconds(runtime_.network.get_certificate_expiry());
+  *record.mutable_software() = describe_software(runtime_.versions);
   store_.commit_transaction(
       {}, {{std::string(kManagerKeyBegin) + options_.name, record.SerializeAsString()}},
       [](const auto&) {});
@@ -82,12 +85,16 @@ void ControlHostMonitor::add_control_hosts(proto::ClusterStatus& status) const {
   proto::ManagerInfo& leader = *status.add_managers();
   leader.set_name(options_.name);
   leader.set_state("leader");
+  *leader.mutable_software() = describe_software(runtime_.versions);
   leader.set_certificate_expiry_unix_seconds(runtime_.network.get_certificate_expiry());
   for (const auto& [name, entry] : managers_) {
     if (name != options_.name) {
       proto::ManagerInfo& info = *status.add_managers();
       info.set_name(name);
       info.set_state(entry.liveness.get_state("standby"));
+      if (info.state() == "standby") {
+        *info.mutable_software() = get_announced_software(entry.record);
+      }
       info.set_certificate_expiry_unix_seconds(entry.record.certificate_expiry_unix_seconds());
     }
   }

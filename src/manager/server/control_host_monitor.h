@@ -20,6 +20,7 @@ class ControlHostMonitor {
 
   // Call on the leader.
   void add_control_hosts(proto::ClusterStatus& status) const;
+  bool has_listed_managers() const { return !managers_.empty(); }
 
  private:
   // It counts checks and not time, so an outage of etcd or a pause of this process accuses nobody.

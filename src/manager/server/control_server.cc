@@ -38,7 +38,7 @@ void ControlServer::set_observer(Observer* observer) {
 void ControlServer::announce_role(Peer& peer) {
   if (observer_ != nullptr && !peer.rejection_time) {
     peer.is_waiting = false;
-    peer.channel->send(make_keep_alive_frame());
+    peer.channel->send(make_keep_alive_frame(runtime_.versions));
     return;
   }
   proto::FromManager message;
@@ -60,9 +60,25 @@ void ControlServer::send_frame(ConnectionId id, const ControlFrame& frame) {
   }
 }
 
+const proto::SoftwareVersion* ControlServer::find_software(ConnectionId id) const {
+  const auto peer = peers_.find(id);
+  return peer != peers_.end() ? &peer->second.software : nullptr;
+}
+
+FormatVersion ControlServer::get_version(ConnectionId id) const {
+  const proto::SoftwareVersion* software = find_software(id);
+  return software != nullptr ? negotiate_version(runtime_.versions, *software) : kOldestVersion;
+}
+
+const PeerIdentity* ControlServer::find_identity(ConnectionId id) const {
+  const auto peer = peers_.find(id);
+  return peer != peers_.end() ? peer->second.identity : nullptr;
+}
+
 void ControlServer::accept_connection(std::unique_ptr<Connection> connection) {
   const ConnectionId id = next_id_++;
   peers_[id].identity = connection->get_peer_identity();
+  peers_[id].software = describe_first_release();
   peers_[id].channel = std::make_unique<Channel>(
       std::move(connection),
       Channel::Handlers{
@@ -81,6 +97,7 @@ void ControlServer::handle_message(ConnectionId id, const Message& message) {
   }
   const auto request = parse_control_frame<proto::ToManager>(message);
   if (request && request->body_case() == proto::ToManager::BODY_NOT_SET) {
+    peer.software = get_announced_software(*request);
     return;  // ManagerLink opens each connection with it.
   }
   if (!request || peer.is_waiting) {

@@ -38,12 +38,20 @@ class ControlServer {
   void send_message(ConnectionId id, const proto::FromManager& message);
   void close_connection(ConnectionId id) { peers_.erase(id); }
 
+  // Null if the connection is closed.
+  const proto::SoftwareVersion* find_software(ConnectionId id) const;
+  // The newest version that both ends support. kOldestVersion if the connection is closed.
+  FormatVersion get_version(ConnectionId id) const;
+  // Null if the connection is closed, or has no TLS.
+  const PeerIdentity* find_identity(ConnectionId id) const;
+
  private:
   struct Peer {
     std::unique_ptr<Channel> channel;
     std::optional<Instant> rejection_time;
     const PeerIdentity* identity = nullptr;  // The channel owns it. Null without TLS.
     bool is_waiting = true;                  // For an observer.
+    proto::SoftwareVersion software;
   };
 
   void accept_connection(std::unique_ptr<Connection> connection);

@@ -43,6 +43,11 @@ class ClusterState {
   bool was_id_issued(uint64_t id) const { return steadydisk::was_id_issued(cluster_, id); }
   // Makes the next leader merge the catalog with what the nodes and gateways hold.
   void request_restore();
+  // Only for raise_cluster_version().
+  void set_format_version(uint32_t version) {
+    cluster_.set_format_version(version);
+    writer_.put_record(cluster_);
+  }
 
   // Node ids are dense, and nodes are never removed.
   std::deque<NodeState>& get_nodes() { return nodes_; }

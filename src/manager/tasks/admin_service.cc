@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "manager/registry/cluster_version.h"
 #include "manager/state/names.h"
 #include "manager/tasks/attachment_tasks.h"
 #include "manager/tasks/backup_requests.h"
@@ -14,6 +15,7 @@
 #include "manager/tasks/revert_tasks.h"
 #include "manager/tasks/snapshot_protection.h"
 #include "manager/tasks/snapshot_tasks.h"
+#include "manager/tasks/upgrade_tasks.h"
 #include "manager/tasks/volume_tasks.h"
 
 namespace steadydisk {
@@ -55,6 +57,16 @@ void AdminService::handle_request(ConnectionId id, const proto::AdminRequest& re
   if (request.has_get_status()) {
     status_.handle_request(id, request.request_id());
     return;
+  }
+  // The nodes would refuse the data connections that follow these requests.
+  if (request.has_access_snapshots() || request.has_change_import() ||
+      request.has_locate_volume()) {
+    if (const Result<> result = check_peer_version(context_, id); !result) {
+      Operation refusal{.connection_id = id, .first_error = result.error()};
+      refusal.reply.set_request_id(request.request_id());
+      send_reply(refusal);
+      return;
+    }
   }
   for (Operation& operation : operations_) {
     if (request.request_id() != 0 && operation.reply.request_id() == request.request_id()) {
@@ -132,6 +144,9 @@ Result<AdminTasks> AdminService::plan_request(const proto::AdminRequest& request
       return plan_volume_listing(context_, request.list_volumes());
     case proto::AdminRequest::kListSnapshots:
       return list_snapshots(context_.state, request.list_snapshots(), reply).map(make_no_tasks);
+    case proto::AdminRequest::kFinalizeUpgrade:
+      return finalize_upgrade(context_, reply).map(make_no_tasks);
+    case proto::AdminRequest::kGetCatalogClock:
     case proto::AdminRequest::kGetStatus:
     case proto::AdminRequest::BODY_NOT_SET:
       break;

@@ -9,6 +9,7 @@
 #include "manager/state/unrepaired_groups.h"
 #include "manager/tasks/node_tasks.h"
 #include "manager/tasks/redundancy_risks.h"
+#include "manager/tasks/upgrade_tasks.h"
 
 namespace steadydisk {
 namespace {
@@ -145,6 +146,7 @@ class StatusService::StatusBuilder {
       status_.add_failed_schedules(name);
     }
     context_.control_hosts.add_control_hosts(status_);
+    add_upgrade_status(context_, status_);
     is_degraded_ |= add_risk_causes(status_, context_.get_unix_seconds());
     status_.set_group_count(state_.get_group_count());
     status_.set_volume_count(state_.get_volumes().size());

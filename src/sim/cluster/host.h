@@ -51,7 +51,9 @@ class Host {
   // Prepares the restart after a fatal error. Returns false if no injected fault explains `error`.
   virtual bool repair_host(const Error& error) = 0;
 
-  Runtime get_runtime() { return {process_, frame_tap_, process_.get_runtime().random}; }
+  Runtime get_runtime() {
+    return {process_, frame_tap_, process_.get_runtime().random, process_.get_runtime().versions};
+  }
   Callback<const Error&> make_fatal_error_handler();
   Environment& get_environment() { return environment_; }
 

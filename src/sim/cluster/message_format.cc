@@ -11,7 +11,8 @@ constexpr auto kMessageNames = std::to_array<std::string_view>(
     {"Hello",        "Ping",         "Pong",        "CommitRequest", "CommitReply",
      "ReadRequest",  "ReadReply",    "Rejection",   "AppendRequest", "InstallRequest",
      "AppendReply",  "ProbeRequest", "ProbeReply",  "VoteRequest",   "VoteReply",
-     "FetchRequest", "FetchReply",   "SpaceNotice", "ControlFrame",  "AccessTicket"});
+     "FetchRequest", "FetchReply",   "SpaceNotice", "ControlFrame",  "AccessTicket",
+     "Echo"});
 static_assert(kMessageNames.size() == std::variant_size_v<Message>);
 
 template <typename T>

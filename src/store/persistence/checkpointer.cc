@@ -195,6 +195,7 @@ bool Checkpointer::start_checkpoint() {
   checkpoint_ = {superblock_, frame_count};
   is_checkpoint_requested_ = false;
   checkpoint_->superblock.write_count += 1;
+  checkpoint_->superblock.format_version = format_version_;
   image_debt_bytes_ += kPaddingDebtBytes;
   return true;
 }

@@ -39,6 +39,8 @@ class Checkpointer {
   void request_images();
   // The next checkpoint is due as soon as a payload is durable.
   void request_checkpoint() { is_checkpoint_requested_ = true; }
+  // Applies from the next checkpoint that starts.
+  void set_format_version(FormatVersion version) { format_version_ = version; }
 
   // The journal may write the records that end at or before this position.
   uint64_t get_journal_limit() const;
@@ -74,6 +76,7 @@ class Checkpointer {
   BackgroundScheduler& scheduler_;
   const StoreState& state_;
   Superblock superblock_;
+  FormatVersion format_version_ = superblock_.format_version;
   const Geometry geometry_;
   const size_t max_checkpoint_bytes_;
   Callback<> on_checkpoint_;

@@ -6,7 +6,6 @@ namespace steadydisk {
 namespace {
 
 constexpr uint64_t kMagic = 0x4b53494459445453;  // "STDYDISK"
-constexpr uint32_t kFormatVersion = 1;
 constexpr size_t kHashedBytes = 512 - sizeof(uint64_t);
 constexpr uint64_t kMinJournalBlocks = 64;
 constexpr uint64_t kMaxJournalBlocks = 32768;
@@ -39,9 +38,9 @@ uint64_t Geometry::get_write_limit_slot_count() const {
 
 Buffer encode_superblock(const Superblock& superblock) {
   std::vector<std::byte> bytes;
-  Encoder encoder(bytes);
+  Encoder encoder(bytes, superblock.format_version);
   encoder.encode(kMagic);
-  encoder.encode(kFormatVersion);
+  encoder.encode(uint32_t{superblock.format_version});
   encoder.encode(superblock);
   bytes.resize(kHashedBytes);
   encoder.encode(compute_hash(bytes));
@@ -62,13 +61,15 @@ Result<Superblock> decode_superblock(std::span<const std::byte> block) {
     return make_error(ErrorCode::kCorruption, "the superblock does not match hash={:#x}", hash);
   }
   uint32_t version = 0;
-  if (!decoder.decode(version) || version != kFormatVersion) {
+  if (!decoder.decode(version) || version < kOldestVersion || version > kNewestVersion) {
     return make_error(ErrorCode::kUnsupportedVersion,
                       "the store has format_version={}, and this program supports {}", version,
-                      kFormatVersion);
+                      kNewestVersion);
   }
-  Superblock superblock;
-  if (!decoder.decode(superblock) || superblock.block_count < Geometry::kMinBlockCount ||
+  Superblock superblock{.format_version = static_cast<FormatVersion>(version)};
+  if (!Decoder(block.last(decoder.get_remaining_size()), superblock.format_version)
+           .decode(superblock) ||
+      superblock.block_count < Geometry::kMinBlockCount ||
       superblock.block_count > Geometry::kMaxBlockCount ||
       superblock.log_start > superblock.log_end ||
       superblock.log_end - superblock.log_start >

@@ -56,6 +56,8 @@ struct Superblock {
   uint64_t log_end = 0;
   uint64_t last_page_hash = 0;
   PassCursor pass_cursor;
+  // The cluster version. It precedes the fields, so an older release refuses the store.
+  FormatVersion format_version = kOldestVersion;
 
   STEADYDISK_FIELDS(store_id, block_count, write_count, generation, journal_start, log_start,
                     log_end, last_page_hash, pass_cursor)

@@ -1,0 +1,46 @@
+#include "manager/registry/cluster_version.h"
+
+#include <spdlog/spdlog.h>
+
+namespace steadydisk {
+
+void raise_cluster_version(const LeaderContext& context, FormatVersion version) {
+  ClusterState& state = context.state;
+  if (version <= state.get_cluster_record().format_version()) {
+    return;
+  }
+  state.set_format_version(version);
+  state.get_writer().run_when_durable([&versions = context.runtime.versions, version] {
+    spdlog::info("the cluster version is now {}", version);
+    versions.raise_cluster_version(version);
+  });
+  for (const NodeState& node : state.get_nodes()) {
+    send_cluster_version(context, node.presence.connection_id);
+  }
+  for (const auto& [name, gateway] : state.get_gateways()) {
+    send_cluster_version(context, gateway.presence.connection_id);
+  }
+}
+
+void send_cluster_version(const LeaderContext& context, ConnectionId id) {
+  proto::FromManager message;
+  message.set_cluster_version(context.state.get_cluster_record().format_version());
+  if (message.cluster_version() > kOldestVersion) {
+    context.send_when_durable(id, std::move(message));
+  }
+}
+
+Result<> check_peer_version(const LeaderContext& context, ConnectionId id) {
+  const proto::SoftwareVersion* software = context.server.find_software(id);
+  const uint32_t cluster_version = context.state.get_cluster_record().format_version();
+  if (software != nullptr && software->supported_version() < cluster_version) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "release {} supports version={}, but the cluster has cluster_version={}: "
+                      "install release {}",
+                      software->release(), software->supported_version(), cluster_version,
+                      get_release());
+  }
+  return {};
+}
+
+}  // namespace steadydisk

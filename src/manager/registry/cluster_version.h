@@ -1,0 +1,17 @@
+#pragma once
+
+#include "manager/server/leader_context.h"
+
+namespace steadydisk {
+
+// Writes `version` to the catalog unless that has reached it. Once it is durable, this leader uses
+// it and announces it to the registered nodes and gateways.
+void raise_cluster_version(const LeaderContext& context, FormatVersion version);
+
+// Tells a node or gateway the cluster version. Call it after the check of its cluster_id.
+void send_cluster_version(const LeaderContext& context, ConnectionId id);
+
+// Fails with kUnsupportedVersion if the peer of connection `id` is older than the cluster version.
+Result<> check_peer_version(const LeaderContext& context, ConnectionId id);
+
+}  // namespace steadydisk

@@ -1,0 +1,115 @@
+#include "manager/tasks/upgrade_tasks.h"
+
+#include "manager/registry/cluster_version.h"
+#include "manager/state/names.h"
+
+namespace steadydisk {
+namespace {
+
+// Collects the daemons of one kind that prevent a rise to `target_version`.
+class BlockingDaemons {
+ public:
+  explicit BlockingDaemons(uint32_t target_version) : target_version_(target_version) {}
+
+  // `software` is null if the daemon is absent.
+  void add_daemon(const std::string& name, const proto::SoftwareVersion* software) {
+    if (software == nullptr) {
+      absent_names_.push_back(name);
+    } else if (software->supported_version() < target_version_) {
+      outdated_names_.push_back(name);
+    }
+  }
+
+  void add_blockers(std::string_view kind, proto::UpgradeStatus& status) const {
+    if (!outdated_names_.empty()) {
+      status.add_blockers(
+          fmt::format("{} run an older release: {}", kind, format_name_list(outdated_names_)));
+    }
+    if (!absent_names_.empty()) {
+      status.add_blockers(fmt::format("{} are absent, and must be started or removed: {}", kind,
+                                      format_name_list(absent_names_)));
+    }
+  }
+
+ private:
+  uint32_t target_version_;
+  std::vector<std::string> outdated_names_;
+  std::vector<std::string> absent_names_;
+};
+
+const proto::SoftwareVersion* find_software(const LeaderContext& context, const NodeState& node) {
+  return node.liveness != NodeState::Liveness::kDown
+             ? context.server.find_software(node.presence.connection_id)
+             : nullptr;
+}
+
+const proto::SoftwareVersion* find_software(const LeaderContext& context,
+                                            const GatewayState& gateway) {
+  return gateway.is_up() ? context.server.find_software(gateway.presence.connection_id) : nullptr;
+}
+
+proto::UpgradeStatus assess_upgrade(const LeaderContext& context) {
+  proto::UpgradeStatus status;
+  status.set_cluster_version(context.state.get_cluster_record().format_version());
+  status.set_target_version(context.runtime.versions.get_supported_version());
+  if (status.cluster_version() == status.target_version()) {
+    return status;
+  }
+  BlockingDaemons managers(status.target_version());
+  proto::ClusterStatus control_hosts;
+  context.control_hosts.add_control_hosts(control_hosts);
+  for (const proto::ManagerInfo& manager : control_hosts.managers()) {
+    managers.add_daemon(manager.name(), manager.has_software() ? &manager.software() : nullptr);
+  }
+  managers.add_blockers("managers", status);
+  if (!context.control_hosts.has_listed_managers()) {
+    status.add_blockers("the leader has not yet read the list of managers");
+  }
+
+  BlockingDaemons nodes(status.target_version());
+  for (const NodeState& node : context.state.get_nodes()) {
+    if (!node.record.is_replaced()) {
+      nodes.add_daemon(node.record.name(), find_software(context, node));
+    }
+  }
+  nodes.add_blockers("nodes", status);
+
+  BlockingDaemons gateways(status.target_version());
+  for (const auto& [name, gateway] : context.state.get_gateways()) {
+    if (!gateway.is_removed) {
+      gateways.add_daemon(name, find_software(context, gateway));
+    }
+  }
+  gateways.add_blockers("gateways", status);
+  return status;
+}
+
+}  // namespace
+
+void add_upgrade_status(const LeaderContext& context, proto::ClusterStatus& status) {
+  for (proto::NodeInfo& info : *status.mutable_nodes()) {
+    if (const auto* software = find_software(context, context.state.get_node(info.id()))) {
+      *info.mutable_software() = *software;
+    }
+  }
+  for (proto::GatewayInfo& info : *status.mutable_gateways()) {
+    if (const auto* software = find_software(context, *context.state.find_gateway(info.name()))) {
+      *info.mutable_software() = *software;
+    }
+  }
+  *status.mutable_upgrade() = assess_upgrade(context);
+}
+
+Result<> finalize_upgrade(const LeaderContext& context, proto::AdminReply& reply) {
+  const proto::UpgradeStatus status = assess_upgrade(context);
+  if (!status.blockers().empty()) {
+    return make_error(ErrorCode::kFailedPrecondition, "cluster_version={} cannot rise to {}: {}",
+                      status.cluster_version(), status.target_version(),
+                      fmt::join(status.blockers(), "; "));
+  }
+  raise_cluster_version(context, static_cast<FormatVersion>(status.target_version()));
+  *reply.mutable_status()->mutable_upgrade() = assess_upgrade(context);
+  return {};
+}
+
+}  // namespace steadydisk

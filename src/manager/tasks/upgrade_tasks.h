@@ -1,0 +1,15 @@
+#pragma once
+
+#include "manager/server/leader_context.h"
+
+namespace steadydisk {
+
+// Adds the software of the nodes and gateways that `status` lists, and its UpgradeStatus.
+void add_upgrade_status(const LeaderContext& context, proto::ClusterStatus& status);
+
+// Raises the cluster version to the newest that this manager supports, if every daemon is running
+// and supports it too. An absent daemon prevents that whatever it last reported, because it may
+// have returned to the older release since, and may be serving without a manager.
+Result<> finalize_upgrade(const LeaderContext& context, proto::AdminReply& reply);
+
+}  // namespace steadydisk
