@@ -15,6 +15,7 @@ struct SnapshotArguments {
   bool selects_all = false;
   bool is_wait_skipped = false;
   bool is_forced = false;
+  bool is_resumed = false;
   std::string consistency_group;
   std::string volume;
 };
@@ -58,6 +59,7 @@ Result<> run_create(const CommandContext& context, const SnapshotArguments& argu
   return parse_selection(arguments).and_then([&](const proto::SnapshotSelection& selection) {
     proto::AdminRequest request;
     *request.mutable_create_snapshots() = selection;
+    request.mutable_create_snapshots()->set_resume(arguments.is_resumed);
     return change_snapshots(context, std::move(request), "created");
   });
 }
@@ -156,6 +158,10 @@ void add_snapshot_commands(CLI::App& app, CommandContext& context) {
         ->excludes(all_flag)
         ->check(name_validator);
   }
+  group.get_subcommand("create")
+      ->add_flag("--resume", arguments->is_resumed,
+                 "Finish a run that failed part-way: omit the volumes that have the snapshot")
+      ->needs("--all");
   group.get_subcommand("delete")->add_flag("--force", arguments->is_forced,
                                            "Even while it is being read; the reader then fails");
   for (CLI::App* command :

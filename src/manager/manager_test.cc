@@ -229,7 +229,9 @@ TEST_F(ManagerTest, RequestLargerThanTheTaskWindowCompletes) {
   create_volumes(600);
   EXPECT_EQ(run_request("create_snapshots { snapshot: 's' }").snapshots_size(), 600);
   EXPECT_EQ(count_groups_with_snapshot(1), 4800);
-  EXPECT_EQ(run_request("create_snapshots { snapshot: 's' }").snapshots_size(), 0);
+  const auto resumed = run_request("create_snapshots { snapshot: 's' resume: true }");
+  EXPECT_FALSE(resumed.has_failure());
+  EXPECT_EQ(resumed.snapshots_size(), 0);
 }
 
 }  // namespace

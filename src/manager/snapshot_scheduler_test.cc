@@ -113,11 +113,19 @@ TEST_F(SnapshotSchedulerTest, RunWithoutAnyOfItsVolumesFails) {
   EXPECT_THAT(get_status().failed_schedules(), Contains("auto"));
 }
 
-TEST_F(SnapshotSchedulerTest, OldSnapshotDoesNotPassForARetriedOne) {
+TEST_F(SnapshotSchedulerTest, ExistingSnapshotIsKeptOnlyWithResume) {
   ASSERT_EQ(get_failure("create_snapshots { names { volume: 'v0' snapshot: 's' } }"), "");
-  EXPECT_EQ(run_request("create_snapshots { snapshot: 's' }").snapshots_size(), 1);
-  world_.run_for(61min);
   EXPECT_THAT(get_failure("create_snapshots { snapshot: 's' }"), HasSubstr("already exists"));
+  EXPECT_EQ(run_request("create_snapshots { snapshot: 's' resume: true }").snapshots_size(), 1);
+  EXPECT_THAT(get_failure("create_snapshots { snapshot: 's' }"), HasSubstr("already exists"));
+}
+
+TEST_F(SnapshotSchedulerTest, ResumeDoesNotSplitAConsistencyGroup) {
+  ASSERT_EQ(get_failure("set_consistency_group { names: ['v0', 'v1'] consistency_group: 'g' }"),
+            "");
+  ASSERT_EQ(get_failure("create_snapshots { names { volume: 'v0' snapshot: 's' } }"), "");
+  EXPECT_THAT(get_failure("create_snapshots { snapshot: 's' resume: true }"),
+              HasSubstr("not taken together with volume 'v1'"));
 }
 
 TEST_F(SnapshotSchedulerTest, ReaderOfOneSnapshotRefusesTheWholeDeletion) {

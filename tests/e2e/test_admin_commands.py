@@ -79,6 +79,18 @@ def test_snapshot_selections(cluster):
     assert "other@a" in cluster.run_command("snapshot", "list").stdout
 
 
+def test_repeated_snapshot_of_all_volumes_needs_resume(cluster):
+    cluster.create_attached_volume("disk", MIB)
+    cluster.run_command("snapshot", "create", "--all", "night")
+    cluster.write_export("disk", b"\x01" * MIB)
+    cluster.run_command("volume", "create", "new", "--size", "1M")
+    repeated = cluster.run_command("snapshot", "create", "--all", "night", check=False)
+    assert repeated.returncode == 1 and "--resume" in repeated.stderr
+    assert list_snapshot_names(cluster) == ["disk@night"]
+    assert cluster.query_json("snapshot", "create", "--all", "night", "--resume") == {
+        "created": ["new@night"]}
+
+
 def test_deletion_frees_space(cluster):
     initial_bytes = cluster.get_status()["used_bytes"]
 

@@ -235,7 +235,8 @@ def test_renewal_and_revocation_interrupt_no_io(secure):
     cluster.kill_processes("etcd-0")  # The manager must connect again with its renewed key.
     cluster.start_process("etcd-0")
     wait_until(lambda: cluster.run_command("snapshot", "create", "--all", "after",
-                                           check=False).returncode == 0, "the manager commits")
+                                           "--resume", check=False).returncode == 0,
+               "the manager commits")
 
 
 def test_authority_and_ticket_key_are_replaced_while_the_cluster_runs(secure, tmp_path):
@@ -261,7 +262,8 @@ def test_authority_and_ticket_key_are_replaced_while_the_cluster_runs(secure, tm
             cluster.assert_contents("disk", data)
         snapshot_name = f"after-{random.getrandbits(64)}"
         wait_until(lambda: cluster.run_command("snapshot", "create", "--all", snapshot_name,
-                                               check=False).returncode == 0, "the manager commits")
+                                               "--resume", check=False).returncode == 0,
+                   "the manager commits")
 
     run_steadydisk("tls", "init", new)
     new_ticket_key = (new / "ticket.key").read_text()

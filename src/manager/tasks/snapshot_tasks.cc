@@ -17,8 +17,6 @@ namespace {
 constexpr double kMaxUsedFraction = 0.9;
 // A gateway reports within this time that its client has closed a snapshot.
 constexpr Duration kReaderGracePeriod = 1s;
-// A request for all volumes completes an attempt of at most this age. An older name is in reuse.
-constexpr int64_t kRetryWindowSeconds = 3600;
 
 struct SnapshotTarget {
   std::string volume_name;
@@ -395,6 +393,23 @@ class DeleteSnapshotTask final : public AdminTask {
   GatewayWait gateway_wait_;
 };
 
+// An earlier run took the snapshot in all volumes of a consistency group or in none. Completing any
+// other group would give one name to two cuts.
+Result<> check_resumable(ClusterState& state, VolumeState& volume,
+                         const proto::SnapshotRecord& snapshot) {
+  for (const VolumeState* peer : state.list_epoch_peers(volume)) {
+    const auto found = peer->snapshots.find(snapshot.name());
+    if (peer->record.is_ready() &&
+        (found == peer->snapshots.end() || found->second.epoch() != snapshot.epoch())) {
+      return make_error(ErrorCode::kAlreadyExists,
+                        "snapshot '{}@{}' already exists, but was not taken together with volume "
+                        "'{}' of its consistency group",
+                        volume.record.name(), snapshot.name(), peer->record.name());
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<AdminTasks> plan_snapshot_creation(const AdminContext& context,
@@ -423,10 +438,15 @@ Result<AdminTasks> plan_snapshot_creation(const AdminContext& context,
       (is_new ? cuts.emplace_back() : cuts[entry->second]).push_back(std::move(target));
     } else if (request_id != 0 && existing->create_request_id() == request_id) {
       tasks.push_back(std::make_unique<ConfirmSnapshotTask>(context, target));
-    } else if (!is_for_all || context.get_unix_seconds() - existing->created_unix_seconds() >
-                                  kRetryWindowSeconds) {
-      return make_error(ErrorCode::kAlreadyExists, "snapshot '{}' already exists",
-                        target.format_name());
+    } else if (!is_for_all || !request.resume()) {
+      // An existing snapshot lacks the writes that were acknowledged since, which would break P3.
+      return make_error(ErrorCode::kAlreadyExists, "snapshot '{}' already exists{}",
+                        target.format_name(),
+                        is_for_all ? ": use a new name, or pass --resume to keep the existing "
+                                     "snapshots and take only the missing ones"
+                                   : "");
+    } else if (Result<> resumable = check_resumable(state, **volume, *existing); !resumable) {
+      return tl::unexpected(resumable.error());
     }
   }
   for (SnapshotTargets& cut : cuts) {
