@@ -57,9 +57,20 @@ Result<> run_join_gateway(const CommandContext& context, DeployArguments& argume
 }
 
 Result<> run_format(const CommandContext& context, const DeployArguments& arguments) {
-  return format_device(arguments.path, arguments.format).map([&](uint64_t size) {
-    context.is_json ? print_json({{"formatted", arguments.path}, {"size_bytes", size}})
-                    : fmt::print("formatted {} with {}\n", arguments.path, format_size(size));
+  return format_device(arguments.path, arguments.format).map([&](const FormattedSize& size) {
+    if (context.is_json) {
+      print_json({{"formatted", arguments.path},
+                  {"size_bytes", size.store_bytes},
+                  {"unused_bytes", size.unused_bytes}});
+      return;
+    }
+    fmt::print("formatted {} with {}\n", arguments.path, format_size(size.store_bytes));
+    if (size.unused_bytes > 0) {
+      fmt::print(
+          "the remaining {} are unused: to use them, partition the device and run one node on each "
+          "partition\n",
+          format_size(size.unused_bytes));
+    }
   });
 }
 

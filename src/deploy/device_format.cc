@@ -10,6 +10,7 @@
 #include "posix/descriptor.h"
 #include "sched/paced_scheduler.h"
 #include "store/block_store.h"
+#include "store/store_size.h"
 #include "uring/file_device.h"
 #include "uring/process_runtime.h"
 
@@ -19,19 +20,11 @@ namespace {
 // Partition tables, file systems, RAID members and encrypted volumes all have a signature within
 // this distance of one end.
 constexpr uint64_t kSignatureAreaBytes = 8 << 20;
-
-Result<> check_size(const std::string& path, uint64_t size) {
-  if (size < kSignatureAreaBytes) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "{} would have {} bytes, but a store needs at least {}", path, size,
-                      kSignatureAreaBytes);
-  }
-  return {};
-}
+static_assert(kSignatureAreaBytes <= kMinStoreBytes);
 
 Result<> create_data_file(const std::string& path, uint64_t size) {
   const std::filesystem::path directory = std::filesystem::path(path).parent_path() / ".";
-  return check_size(path, size)
+  return check_data_file_size(path, size)
       .and_then(
           [&] { return FileDevice::create_file(path, size - size % Device::kDeviceBlockSize); })
       .and_then([&]() -> Result<> {
@@ -67,7 +60,7 @@ Result<FileDescriptor> open_unused_device(const std::string& path) {
 Result<> clear_signature_areas(const FileDescriptor& file, const std::string& path,
                                bool is_erase_permitted) {
   const uint64_t size = std::max<off_t>(lseek(file.get(), 0, SEEK_END), 0);
-  if (Result<> result = check_size(path, size); !result) {
+  if (Result<> result = check_data_file_size(path, std::min(size, kMaxStoreBytes)); !result) {
     return result;
   }
   const std::vector<std::byte> zeroes(kSignatureAreaBytes);
@@ -89,7 +82,7 @@ Result<> clear_signature_areas(const FileDescriptor& file, const std::string& pa
   return {};
 }
 
-Result<uint64_t> write_empty_store(UringEventLoop& loop, const std::string& path) {
+Result<FormattedSize> write_empty_store(UringEventLoop& loop, const std::string& path) {
   const auto device = FileDevice::open(loop, path);
   if (!device) {
     return tl::unexpected(device.error());
@@ -105,12 +98,15 @@ Result<uint64_t> write_empty_store(UringEventLoop& loop, const std::string& path
       process.get_runtime(), **device, scheduler,
       {.on_failure = [&](const Error& error) { finish(tl::unexpected(error)); }}, finish);
   loop.run();
-  return store.map([&](const auto&) { return (*device)->get_size(); });
+  return store.map([&](const auto&) {
+    const uint64_t store_bytes = std::min((*device)->get_size(), kMaxStoreBytes);
+    return FormattedSize{store_bytes, (*device)->get_size() - store_bytes};
+  });
 }
 
 }  // namespace
 
-Result<uint64_t> format_device(const std::string& path, const FormatOptions& options) {
+Result<FormattedSize> format_device(const std::string& path, const FormatOptions& options) {
   return UringEventLoop::create().and_then([&](const std::unique_ptr<UringEventLoop>& loop) {
     const Result<> blank =
         options.size_bytes ? create_data_file(path, *options.size_bytes)

@@ -13,8 +13,13 @@ struct FormatOptions {
   bool is_erase_permitted = false;
 };
 
-// Writes an empty block store to a file or block device, and returns the size of that. It refuses
-// a device that is mounted or in use, and one that holds data unless that is permitted. Blocks.
-Result<uint64_t> format_device(const std::string& path, const FormatOptions& options);
+struct FormattedSize {
+  uint64_t store_bytes = 0;
+  uint64_t unused_bytes = 0;  // The part of the device beyond the largest store.
+};
+
+// Writes an empty block store to a file or block device. It refuses a device that is mounted or in
+// use, and one that holds data unless that is permitted. Blocks.
+Result<FormattedSize> format_device(const std::string& path, const FormatOptions& options);
 
 }  // namespace steadydisk

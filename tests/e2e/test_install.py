@@ -100,7 +100,8 @@ def test_deployment_survives_a_control_host_and_a_gateway_restart(tmp_path, star
         for process in control_processes[leader]:
             process.kill()
         wait_until(lambda: cluster.run_command("snapshot", "create", "--all", "later",
-                                               check=False).returncode == 0, "a manager leads")
+                                               "--resume", check=False).returncode == 0,
+                   "a manager leads")
         causes = {f"manager {leader} is down, or cannot reach etcd",
                   f"etcd member {hosts[leader]}:7379 is down"}
         wait_until(lambda: set(cluster.get_status()["causes"]) == causes, "status names the host")
@@ -128,7 +129,8 @@ def test_deployment_survives_a_control_host_and_a_gateway_restart(tmp_path, star
         wait_until(lambda: "unstarted" not in run_etcdctl("list").stdout, "the member has started")
         control_processes[survivor][0].kill()
         wait_until(lambda: cluster.run_command("snapshot", "create", "--all", "last",
-                                               check=False).returncode == 0, "etcd has a quorum")
+                                               "--resume", check=False).returncode == 0,
+                   "etcd has a quorum")
 
         gateway.terminate()
         assert gateway.wait(TIMEOUT_SECONDS) == 0
@@ -172,6 +174,17 @@ def test_format_destroys_data_only_with_erase(tmp_path, offset):
     assert path.read_bytes() == contents
     run_steadydisk("format", path, "--erase")
     assert_failure(run_steadydisk("format", path, check=False), "holds data")
+
+
+def test_format_reports_only_the_size_that_the_store_uses(tmp_path):
+    # A sparse file in memory, because ext4 has no file above 16 TiB.
+    with os.fdopen(os.memfd_create("device"), "wb") as device:
+        device.truncate(30 << 40)
+        output = run_steadydisk("format", f"/proc/{os.getpid()}/fd/{device.fileno()}", "--json")
+    sizes = json.loads(output.stdout)
+    assert (sizes["size_bytes"], sizes["unused_bytes"]) == ((16 << 40) - 4096, (14 << 40) + 4096)
+    assert_failure(run_steadydisk("format", tmp_path / "file", "--size", "30T", check=False),
+                   "at most 16 TiB")
 
 
 def test_node_never_formats_a_device(tmp_path):
