@@ -29,6 +29,13 @@ Session::Session(Credential::Pointer credential, std::vector<PeerRole> peer_role
   SSL_set_app_data(ssl_.get(), this);
   SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, verify_certificate);
   if (server_address.empty()) {
+    // The NBD specification requires TLS 1.2, and nbd-client offers nothing newer.
+    if (std::ranges::count(peer_roles_, PeerRole::kNbdClient) > 0) {
+      SSL_set_min_proto_version(ssl_.get(), TLS1_2_VERSION);
+      // TLS 1.2 cannot update a key, so it prefers the cipher without a limit on records.
+      SSL_set_cipher_list(ssl_.get(), "ECDHE+CHACHA20:ECDHE+AESGCM");
+      SSL_set_options(ssl_.get(), SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION);
+    }
     SSL_set_accept_state(ssl_.get());
     return;
   }
@@ -156,7 +163,7 @@ Result<size_t> Session::decrypt_record(std::span<const std::byte>& input,
 }
 
 Result<> Session::encrypt_record(std::span<const std::byte> plaintext) {
-  if (++sent_record_count_ % kRecordsPerKey == 0) {
+  if (++sent_record_count_ % kRecordsPerKey == 0 && SSL_version(ssl_.get()) == TLS1_3_VERSION) {
     SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
   }
   size_t size = 0;

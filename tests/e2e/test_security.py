@@ -64,8 +64,12 @@ def test_listener_refuses_missing_foreign_and_expired_certificates(shared, kind,
     foreign = shared.issue_credential("admin", "admin", authority=tmp_path / kind)
     assert "UNKNOWN_CA" in shared.get_alert(kind, foreign)
     assert "UNKNOWN_CA" in shared.get_alert(kind, shared.tls_directory / "manager-0/etcd")
-    assert "PROTOCOL_VERSION" in shared.get_alert(
-        kind, shared.tls_directory / "admin", ssl.TLSVersion.TLSv1_2)
+    alerts = [shared.get_alert(kind, credential, ssl.TLSVersion.TLSv1_2)
+              for credential in (shared.tls_directory / "admin", None, foreign)]
+    if kind == "nbd":
+        assert alerts == [None, "SSLV3_ALERT_HANDSHAKE_FAILURE", "TLSV1_ALERT_UNKNOWN_CA"]
+    else:
+        assert all("PROTOCOL_VERSION" in alert for alert in alerts)
     wait_until(lambda: shared.get_alert(kind, expiring), "the certificate has expired")
     assert "EXPIRED" in shared.get_alert(kind, expiring)
 
