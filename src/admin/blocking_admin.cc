@@ -1,6 +1,7 @@
 #include "admin/blocking_admin.h"
 
 #include "tls/secure_runtime.h"
+#include "uring/name_cache.h"
 
 namespace steadydisk {
 
@@ -9,6 +10,8 @@ Result<> run_with_runtime(const ClientConfig& config,
   const auto credential = load_credential(config.tls_directory, config.manager_addresses);
   return credential.and_then([](const auto&) { return UringEventLoop::create(); })
       .and_then([&](const std::unique_ptr<UringEventLoop>& loop) {
+        // A slow name server must not use up the timeout for finding the leader.
+        prefetch_addresses(config.manager_addresses);
         SecureRuntime process(*loop, *credential);
         return action(*loop, process.get_runtime());
       });

@@ -3,11 +3,8 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
-#include <sys/eventfd.h>
 
-#include <future>
-#include <thread>
-
+#include "uring/name_cache.h"
 #include "uring/ring.h"
 
 namespace steadydisk {
@@ -16,7 +13,9 @@ namespace {
 // These free the sockets of a host that vanished. Failure detection does not depend on them.
 constexpr int kKeepAliveIdleSeconds = 10;
 constexpr int kKeepAliveIntervalSeconds = 5;
-constexpr int kUserTimeoutMilliseconds = 30'000;
+constexpr int kKeepAliveProbeCount = 4;
+constexpr int kUserTimeoutMilliseconds =
+    1000 * (kKeepAliveIdleSeconds + kKeepAliveProbeCount * kKeepAliveIntervalSeconds);
 // A Unix socket's buffer does not grow by itself, and each refill costs the reader a wake-up.
 constexpr int kUnixSendBufferBytes = 1 << 20;
 
@@ -28,7 +27,7 @@ void set_tcp_options(int descriptor) {
   set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveIdleSeconds);
   set_option(IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveIntervalSeconds);
-  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kUserTimeoutMilliseconds);
+  set_option(IPPROTO_TCP, TCP_KEEPCNT, kKeepAliveProbeCount);
   // Otherwise an outgoing socket, also in TIME_WAIT, blocks a listener that needs its port.
   set_option(SOL_SOCKET, SO_REUSEADDR, 1);
 }
@@ -49,32 +48,17 @@ void Socket::adopt_descriptor(FileDescriptor descriptor, const SocketAddress& ad
 void Socket::connect_to_address(const std::string& address) {
   // From a completion, because an error must not reach the handlers inside this call.
   loop_.post_completion([self = shared_from_this(), address] {
-    auto addresses = resolve_address(address, NameLookup::kForbidden);
-    if (!addresses && addresses.error().code == ErrorCode::kNotFound) {
-      self->resolve_host_name(address);
-    } else {
-      self->handle_resolution(std::move(addresses));
+    CachedAddresses cached = find_cached_addresses(address);
+    if (!cached.lookup_event) {
+      self->handle_resolution(std::move(cached.addresses));
+      return;
     }
+    io_uring_sqe* entry = self->loop_.get_ring().add_operation(
+        [self, address, event = cached.lookup_event](const io_uring_cqe&) {
+          self->handle_resolution(find_cached_addresses(address).addresses);
+        });
+    io_uring_prep_poll_add(entry, cached.lookup_event->get(), POLLIN);
   });
-}
-
-// getaddrinfo() blocks and cannot be cancelled, so its thread shares nothing with the loop except
-// an eventfd and the result.
-void Socket::resolve_host_name(const std::string& address) {
-  auto event = std::make_shared<FileDescriptor>(eventfd(0, EFD_CLOEXEC));
-  if (!event->is_valid()) {
-    close_with_error(make_socket_error(errno));
-    return;
-  }
-  std::promise<Result<std::vector<SocketAddress>>> promise;
-  io_uring_sqe* entry = loop_.get_ring().add_operation(
-      [self = shared_from_this(), event, future = promise.get_future()](
-          const io_uring_cqe&) mutable { self->handle_resolution(future.get()); });
-  io_uring_prep_poll_add(entry, event->get(), POLLIN);
-  std::thread([address, event, promise = std::move(promise)]() mutable {
-    promise.set_value(resolve_address(address, NameLookup::kAllowed));
-    eventfd_write(event->get(), 1);
-  }).detach();
 }
 
 void Socket::handle_resolution(Result<std::vector<SocketAddress>> addresses) {
@@ -96,6 +80,9 @@ void Socket::connect_to_candidate(size_t index) {
   descriptor_ = FileDescriptor(descriptor);
   if (!address.is_unix()) {
     set_tcp_options(descriptor);
+    // Not for an accepted socket: it would also drop a live client that has stopped reading.
+    setsockopt(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, &kUserTimeoutMilliseconds,
+               sizeof(kUserTimeoutMilliseconds));
   }
   io_uring_sqe* entry = loop_.get_ring().add_operation(
       [self = shared_from_this(), index](const io_uring_cqe& completion) {

@@ -39,7 +39,6 @@ class Socket : public std::enable_shared_from_this<Socket> {
  private:
   enum class State : uint8_t { kConnecting, kConnected, kClosed };
 
-  void resolve_host_name(const std::string& address);
   void handle_resolution(Result<std::vector<SocketAddress>> addresses);
   void connect_to_candidate(size_t index);
   void handle_connect(size_t index, int error_number);

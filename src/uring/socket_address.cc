@@ -72,7 +72,7 @@ Result<std::vector<SocketAddress>> resolve_address(const std::string& address, N
       .ai_socktype = SOCK_STREAM};
   addrinfo* entries = nullptr;
   if (const int error = getaddrinfo(host.c_str(), port.c_str(), &hints, &entries); error != 0) {
-    return make_error(ErrorCode::kNotFound, "cannot resolve host '{}': {}", host,
+    return make_error(ErrorCode::kNotFound, "cannot resolve host '{}' through DNS: {}", host,
                       gai_strerror(error));
   }
   std::vector<SocketAddress> addresses;

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "uring/ring.h"
 #include "uring/socket.h"
 
@@ -104,6 +105,9 @@ class UringListener final : public Listener {
       wait_for_connection();
       return;
     }
+    // A daemon without its listener would look alive and serve nobody.
+    STEADYDISK_CHECK(error_number != EINVAL && error_number != EBADF && error_number != ENOTSOCK,
+                     "the socket on {} no longer listens", get_address());
     // After EMFILE the connection is still queued, so an immediate retry would spin.
     retry_timer_.start(kAcceptRetryDelay, [this] { wait_for_connection(); });
     if (!std::exchange(has_logged_error_, true)) {

@@ -8,10 +8,11 @@
 
 namespace steadydisk {
 
-// TCP and Unix sockets. An IPv6 host is written in brackets. connect() resolves a host name on
-// another thread; listen() blocks while it does, so call it at start-up. A Unix socket gets mode
-// 0600, replaces a stale socket file, and is removed with its listener. listen() also takes
-// "descriptor:N", an inherited Unix socket that listens already and that outlives the listener.
+// TCP and Unix sockets. An IPv6 host is written in brackets. connect() takes a host name from
+// name_cache.h; listen() blocks to resolve it, so call it at start-up. The process aborts if a
+// listening socket is shut down from outside. A Unix socket gets mode 0600, replaces a stale socket
+// file, and is removed with its listener. listen() also takes "descriptor:N", an inherited Unix
+// socket that listens already and that outlives the listener.
 class UringNetwork final : public Network {
  public:
   explicit UringNetwork(UringEventLoop& loop) : loop_(loop) {}

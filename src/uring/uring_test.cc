@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/resource.h>
 
 #include <csignal>
@@ -253,6 +255,43 @@ TEST_P(UringTest, AcceptsAgainAfterDescriptorExhaustion) {
   setrlimit(RLIMIT_NOFILE, &limit);
   EXPECT_EQ(server_, nullptr);
   EXPECT_TRUE(run_until([&] { return server_ != nullptr; }));
+}
+
+// The descriptor of this process whose socket is bound to `address`.
+int find_socket(const std::string& address, bool is_listening) {
+  for (int descriptor = 0; descriptor < 1024; ++descriptor) {
+    SocketAddress bound;
+    int listens = 0;
+    socklen_t size = sizeof(listens);
+    if (getsockname(descriptor, reinterpret_cast<sockaddr*>(&bound.storage), &bound.size) == 0 &&
+        getsockopt(descriptor, SOL_SOCKET, SO_ACCEPTCONN, &listens, &size) == 0 &&
+        bound.format_address() == address && (listens != 0) == is_listening) {
+      return descriptor;
+    }
+  }
+  return -1;
+}
+
+TEST_P(UringTest, ProcessEndsWhenItsListenerIsShutDown) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  const auto listener = listen_and_record("127.0.0.1:0").value();
+  const auto break_listener = [&] {
+    fs::remove_all(directory_);
+    shutdown(find_socket(listener->get_address(), /*is_listening=*/true), SHUT_RDWR);
+    run_for(30s);
+  };
+  EXPECT_DEATH(break_listener(), "no longer listens");
+}
+
+TEST_P(UringTest, AcceptedSocketHasNoTimeoutForAClientThatStopsReading) {
+  const auto listener = listen_and_record("127.0.0.1:0").value();
+  const auto client = connect_client(listener->get_address());
+  ASSERT_TRUE(run_until([&] { return server_ != nullptr; }));
+  int timeout_ms = -1;
+  socklen_t size = sizeof(timeout_ms);
+  getsockopt(find_socket(listener->get_address(), /*is_listening=*/false), IPPROTO_TCP,
+             TCP_USER_TIMEOUT, &timeout_ms, &size);
+  EXPECT_EQ(timeout_ms, 0);
 }
 
 TEST_P(UringTest, DeviceStoresDataAndRejectsMisuse) {

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "posix/descriptor.h"
+#include "uring/socket_address.h"
+
+// The process's cache of DNS lookups. A lookup runs on a thread of its own and outlives the
+// connection that started it, so it may take longer than any connect timeout. A failed lookup keeps
+// the previous addresses. Both functions are thread-safe.
+namespace steadydisk {
+
+struct CachedAddresses {
+  // The error says that the first lookup has failed, or has not finished.
+  Result<std::vector<SocketAddress>> addresses;
+  // Set if the first lookup is young enough to wait for. It becomes readable when that ends.
+  std::shared_ptr<const FileDescriptor> lookup_event;
+};
+
+// Like resolve_address(), but never blocks. It starts a lookup to refresh a host name.
+CachedAddresses find_cached_addresses(const std::string& address);
+
+// Looks up the host names in parallel, and blocks until each first lookup has ended.
+void prefetch_addresses(const std::vector<std::string>& addresses);
+
+}  // namespace steadydisk
