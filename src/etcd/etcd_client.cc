@@ -6,6 +6,7 @@
 #include <grpcpp/impl/codegen/proto_utils.h>
 #include <grpcpp/security/credentials.h>
 
+#include <cstdlib>
 #include <optional>
 #include <utility>
 
@@ -13,6 +14,13 @@
 
 namespace steadydisk::etcd {
 namespace {
+
+// gRPC 1.51's default resolver, c-ares, can shut down a descriptor that it has already closed and
+// that this process has reused (grpc/grpc#33871). gRPC reads the variable once, and setenv() is
+// safe only before the first thread starts.
+[[gnu::constructor]] void select_native_resolver() {
+  setenv("GRPC_DNS_RESOLVER", "native", /*replace=*/1);
+}
 
 std::shared_ptr<grpc::ChannelCredentials> create_credentials(
     const std::filesystem::path& directory) {
@@ -64,6 +72,7 @@ struct EtcdClient::Call {
   Callback<Result<Message*>> on_done;
   size_t attempt_count = 0;
   size_t endpoint_index = 0;
+  std::shared_ptr<grpc::Channel> own_channel;  // Set if the call fetches the certificate.
   std::optional<grpc::ClientContext> context;
   std::unique_ptr<grpc::ClientAsyncResponseReader<Message>> reader;  // Allocated in `context`.
   grpc::Status status;
@@ -89,7 +98,7 @@ EtcdClient::EtcdClient(UringEventLoop& loop, const std::vector<EtcdAddress>& add
                        Duration timeout)
     : loop_(loop), timeout_(timeout), completion_thread_([this] { forward_completions(); }) {
   for (const EtcdAddress& address : addresses) {
-    endpoints_.push_back({address.host_and_port, create_channel(address)});
+    endpoints_.push_back({address, create_channel(address)});
   }
 }
 
@@ -122,11 +131,16 @@ void EtcdClient::start_attempt(Call& call, size_t endpoint_index) {
   call.endpoint_index = endpoint_index;
   call.reader.reset();
   grpc::ClientContext& context = call.context.emplace();
+  if (call.method.fetches_certificate) {
+    call.own_channel = create_channel(endpoints_[endpoint_index].address);
+  }
+  const Duration timeout = call.own_channel ? kCertificateRefreshInterval : timeout_;
   context.set_deadline(gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC),
-                                    gpr_time_from_nanos(timeout_.count(), GPR_TIMESPAN)));
+                                    gpr_time_from_nanos(timeout.count(), GPR_TIMESPAN)));
   // A member that is cut off from its leader then fails at once.
   context.AddMetadata("hasleader", "true");
-  grpc::TemplatedGenericStub<Message, Message> stub(endpoints_[endpoint_index].channel);
+  grpc::TemplatedGenericStub<Message, Message> stub(
+      call.own_channel ? call.own_channel : endpoints_[endpoint_index].channel);
   call.reader = stub.PrepareUnaryCall(&context, std::string(call.method.name), *call.request,
                                       &completion_queue_);
   call.reader->StartCall();
@@ -134,7 +148,7 @@ void EtcdClient::start_attempt(Call& call, size_t endpoint_index) {
 }
 
 void EtcdClient::finish_attempt(Call& call) {
-  if (call.method.endpoint_index && call.status.ok()) {
+  if (call.own_channel && call.status.ok()) {
     for (const grpc::string_ref& certificate :
          call.context->auth_context()->FindPropertyValues(GRPC_X509_PEM_CERT_PROPERTY_NAME)) {
       endpoints_[call.endpoint_index].certificate.assign(certificate.data(), certificate.size());
@@ -153,10 +167,10 @@ void EtcdClient::finish_attempt(Call& call) {
   if (call.status.ok()) {
     return call.on_done(call.response.get());
   }
-  const auto error =
-      make_error(is_refusal(call.status) ? ErrorCode::kInvalidArgument : ErrorCode::kUnavailable,
-                 "etcd {} on endpoint={}: {}", call.method.name,
-                 endpoints_[call.endpoint_index].address, call.status.error_message());
+  const auto error = make_error(
+      is_refusal(call.status) ? ErrorCode::kInvalidArgument : ErrorCode::kUnavailable,
+      "etcd {} on endpoint={}: {}", call.method.name,
+      endpoints_[call.endpoint_index].address.host_and_port, call.status.error_message());
   if (!is_refusal(call.status)) {
     warning_.log_warning(loop_.get_time(), error.value().message);
   }

@@ -22,6 +22,9 @@
 
 namespace steadydisk::etcd {
 
+// etcd presents a renewed certificate only to a new connection.
+inline constexpr Duration kCertificateRefreshInterval = 10s;
+
 struct EtcdAddress {
   std::string host_and_port;
   std::filesystem::path tls_directory;  // Empty for no TLS.
@@ -37,12 +40,13 @@ class EtcdClient {
     std::string_view name;
     bool is_idempotent = false;  // If so, a call tries each endpoint once before it fails.
     std::optional<size_t> endpoint_index;  // If set, a call tries only this endpoint.
+    bool fetches_certificate = false;      // If so, a call has a connection of its own.
   };
 
   struct Endpoint {
-    std::string address;
+    EtcdAddress address;
     std::shared_ptr<grpc::Channel> channel;
-    std::string certificate;  // In PEM, from the last successful call with Method::endpoint_index.
+    std::string certificate;  // In PEM, as last fetched.
   };
 
   // `addresses` is not empty. `timeout` applies to each attempt.

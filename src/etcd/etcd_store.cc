@@ -88,13 +88,15 @@ Result<KeyValueStore::Update> convert_update(EtcdClient::Message* message) {
 
 KeyValueStore::ServerStatus convert_status(const EtcdClient::Endpoint& endpoint,
                                            const Result<StatusResponse>& response) {
+  const std::string& address = endpoint.address.host_and_port;
   if (!response) {
-    return {.endpoint = endpoint.address};
+    return {.endpoint = address};
   }
   const Result<tls::CertificateInfo> certificate =
-      tls::parse_certificates(endpoint.certificate, endpoint.address)
-          .and_then([](const auto& chain) { return tls::inspect_certificate(*chain.front()); });
-  return {endpoint.address,
+      tls::parse_certificates(endpoint.certificate, address).and_then([](const auto& chain) {
+        return tls::inspect_certificate(*chain.front());
+      });
+  return {address,
           true,
           static_cast<uint64_t>(response->db_size()),
           {response->errors().begin(), response->errors().end()},
@@ -104,7 +106,7 @@ KeyValueStore::ServerStatus convert_status(const EtcdClient::Endpoint& endpoint,
 class EtcdStore final : public KeyValueStore {
  public:
   EtcdStore(UringEventLoop& loop, const std::vector<EtcdAddress>& addresses, Duration timeout)
-      : client_(loop, addresses, timeout) {}
+      : client_(loop, addresses, timeout), loop_(loop) {}
 
   void read_range(std::string begin_key, std::string end_key, size_t limit,
                   Callback<Result<Page>> on_done) override {
@@ -194,6 +196,9 @@ class EtcdStore final : public KeyValueStore {
       client_.call_method<StatusResponse>(
           {.name = kStatus, .endpoint_index = index}, StatusRequest(),
           [this, probe, index](const Result<StatusResponse>& response) {
+            if (response) {
+              refresh_certificate(index);
+            }
             probe->statuses[index] = convert_status(client_.get_endpoints()[index], response);
             if (++probe->finished_count == probe->statuses.size()) {
               probe->on_done(std::move(probe->statuses));
@@ -203,7 +208,20 @@ class EtcdStore final : public KeyValueStore {
   }
 
  private:
+  void refresh_certificate(size_t index) {
+    Instant& refresh_time = refresh_times_.try_emplace(index, Instant::min()).first->second;
+    if (!client_.get_endpoints()[index].address.tls_directory.empty() &&
+        refresh_time <= loop_.get_time()) {
+      refresh_time = loop_.get_time() + kCertificateRefreshInterval;
+      client_.call_method<StatusResponse>(
+          {.name = kStatus, .endpoint_index = index, .fetches_certificate = true}, StatusRequest(),
+          [](const auto&) {});
+    }
+  }
+
   EtcdClient client_;
+  UringEventLoop& loop_;
+  std::map<size_t, Instant> refresh_times_;  // Of the certificates, by endpoint index.
 };
 
 }  // namespace
