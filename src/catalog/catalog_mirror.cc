@@ -8,6 +8,7 @@
 
 #include "base/rare_path.h"
 #include "catalog/catalog_keys.h"
+#include "catalog/leader_election.h"
 
 namespace steadydisk {
 namespace {
@@ -25,7 +26,7 @@ std::string get_end_key() { return std::string(kLeaderKey) + '\0'; }
 
 CatalogMirror::CatalogMirror(EventLoop& loop, KeyValueStore& store, Callback<bool> on_update)
     : store_(store), on_update_(std::move(on_update)), retry_timer_(loop), stall_timer_(loop) {
-  unread_ranges_.push_back({kRecordKeyBegin, get_end_key()});
+  unread_ranges_.push_back({kLeaderKey, get_end_key()});
   read_pages();
 }
 
@@ -51,8 +52,11 @@ void CatalogMirror::read_pages() {
 }
 
 void CatalogMirror::handle_page(KeyRange range, KeyValueStore::Page page) {
-  // The first page precedes the requests for all others.
-  revision_ = revision_ == 0 ? page.revision : revision_;
+  // The leader key is read first, so the watch delivers each of its later values.
+  if (revision_ == 0) {
+    revision_ = page.revision;
+    unread_ranges_.push_back({kRecordKeyBegin, kRecordKeyEnd});
+  }
   highest_page_revision_ = std::max(highest_page_revision_, page.revision);
   if (page.has_more) {
     range.begin_key = page.items.back().key + '\0';
@@ -95,6 +99,14 @@ void CatalogMirror::handle_update(Result<KeyValueStore::Update> update) {
   }
   bool are_records_changed = false;
   for (KeyValueStore::Change& change : update->changes) {
+    // A watch of etcd 3.4 can skip compacted revisions without an error (etcd-io/etcd#17529).
+    if (change.key == kLeaderKey && parse_leader_sequence(change.value.value_or("")) !=
+                                        parse_leader_sequence(leader_key_.value) + 1) {
+      spdlog::info("reading the catalog again: the watch has a gap after sequence={}",
+                   parse_leader_sequence(leader_key_.value));
+      restart_copy();
+      return;
+    }
     are_records_changed |= apply_change(std::move(change), update->revision);
   }
   revision_ = update->revision;
@@ -148,7 +160,7 @@ void CatalogMirror::restart_copy() {
   records_.clear();
   leader_key_ = {};
   revision_ = highest_page_revision_ = 0;
-  unread_ranges_.push_back({kRecordKeyBegin, get_end_key()});
+  unread_ranges_.push_back({kLeaderKey, get_end_key()});
   retry_timer_.start(kRetryDelay, [this] { read_pages(); });
   on_update_(true);
 }

@@ -16,8 +16,9 @@ using EncodedCatalog = absl::btree_map<std::string, std::string>;
 // A standby's copy of the catalog and the leader key. It reads both once, and then follows a watch.
 // It starts over after any interruption, because the store may have been restored meanwhile.
 //
-// The copy can be arbitrarily old. Every transaction rewrites the leader key with a unique value,
-// so it is current exactly if its leader key equals the store's.
+// The copy can be arbitrarily old. Every transaction rewrites the leader key with the next sequence
+// number, so a gap in the watch is evident, and the copy is current exactly if its leader key
+// equals the store's.
 class CatalogMirror {
  public:
   // `on_update` is called after each update of a consistent copy, and when the copy is discarded.

@@ -15,6 +15,11 @@ void read_leader_key(KeyValueStore& store, Callback<Result<KeyValueStore::Item>>
                    });
 }
 
+uint64_t parse_leader_sequence(const std::string& value) {
+  proto::LeaderRecord record;
+  return record.ParseFromString(value) ? record.sequence() : 0;
+}
+
 LeaderElection::LeaderElection(Runtime runtime, KeyValueStore& store, std::string name,
                                Duration leader_timeout)
     : runtime_(runtime), store_(store), leader_timeout_(leader_timeout), timer_(runtime.loop) {
@@ -41,7 +46,7 @@ void LeaderElection::poll_leader_key() {
       on_poll_(*item, now - observed_time_ >= get_silence_threshold());
     }
     if (item && is_vacant(*item)) {
-      claim_leader_key(item->revision);
+      claim_leader_key(*item);
     } else {
       schedule_poll();
     }
@@ -75,9 +80,10 @@ bool LeaderElection::is_vacant(const KeyValueStore::Item& item) {
   return runtime_.loop.get_time() - observed_time_ >= leader_timeout_;
 }
 
-void LeaderElection::claim_leader_key(KeyValueStore::Revision expected_revision) {
+void LeaderElection::claim_leader_key(const KeyValueStore::Item& item) {
+  record_.set_sequence(parse_leader_sequence(item.value) + 1);
   record_.set_session_id(runtime_.random.draw_bits());
-  store_.commit_transaction({{kLeaderKey, expected_revision}},
+  store_.commit_transaction({{kLeaderKey, item.revision}},
                             {{kLeaderKey, record_.SerializeAsString()}},
                             lifetime_.bind([this](const Result<KeyValueStore::Revision>& revision) {
                               if (!revision) {

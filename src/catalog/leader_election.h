@@ -17,6 +17,10 @@ struct Leadership {
 // Reads the leader key. An absent key has revision zero.
 void read_leader_key(KeyValueStore& store, Callback<Result<KeyValueStore::Item>> on_done);
 
+// The sequence in a value of the leader key, or zero. Each transaction raises it by one, an
+// election included.
+uint64_t parse_leader_sequence(const std::string& value);
+
 // Takes the leader key by compare-and-swap when it is absent, was left by this manager, or has not
 // changed for `leader_timeout`. The timeout affects only availability, because every transaction
 // is conditional on the key.
@@ -38,7 +42,7 @@ class LeaderElection {
   // The leader renews five times in each timeout.
   Duration get_silence_threshold() const { return leader_timeout_ * 3 / 10; }
   bool is_vacant(const KeyValueStore::Item& item);
-  void claim_leader_key(KeyValueStore::Revision expected_revision);
+  void claim_leader_key(const KeyValueStore::Item& item);
 
   Runtime runtime_;
   KeyValueStore& store_;

@@ -51,6 +51,23 @@ TEST_F(StandbyTest, NeverLeadsWithAMirrorThatIsBehind) {
   fail_over_and_check_catalog(5s);
 }
 
+TEST_F(StandbyTest, NeverLeadsWithAMirrorWhoseWatchHadAGap) {
+  etcd_.set_watches_skipping(true);
+  create_second_volume();
+  etcd_.set_watches_skipping(false);
+  world_.run_for(1s);
+  fail_over_and_check_catalog(5s);
+}
+
+TEST_F(StandbyTest, NoticesAGapThatEndsWithItsOwnElection) {
+  etcd_.set_watches_skipping(true);
+  create_second_volume();
+  manager_process_.set_paused(true);
+  world_.run_for(10ms);
+  etcd_.set_watches_skipping(false);
+  fail_over_and_check_catalog(5s);
+}
+
 TEST_F(StandbyTest, DiscardsItsPreparationWhenTheLeaderResumes) {
   const SimulatedEtcd::Revision revision = etcd_.get_revision();
   ASSERT_TRUE(world_.run_until([&] { return etcd_.get_revision() > revision; }));

@@ -157,7 +157,7 @@ void SimulatedEtcd::send_history(const std::shared_ptr<Watch>& watch) {
   Random& random = world_.get_random();
   if (std::exchange(watch->next_revision, revision_ + 1) < compacted_revision_) {
     update = make_error(ErrorCode::kUnavailable, "simulated etcd has compacted the revision");
-  } else if (update->changes.empty()) {
+  } else if (update->changes.empty() || are_watches_skipping_) {
     return;
   } else if (!is_available_ ||
              !world_.get_network().is_reachable(kHost, watch->process.get_name()) ||

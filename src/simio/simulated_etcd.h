@@ -40,6 +40,8 @@ class SimulatedEtcd {
 
   // The existing watches deliver nothing more, and report no failure.
   void stall_watches();
+  // While set, watches skip every revision, and report no failure.
+  void set_watches_skipping(bool is_skipping) { are_watches_skipping_ = is_skipping; }
   // What the clients' probes return. It has no effect on their other requests.
   std::vector<KeyValueStore::ServerStatus>& get_server_statuses() { return server_statuses_; }
 
@@ -63,6 +65,7 @@ class SimulatedEtcd {
   SimulatedWorld& world_;
   Options options_;
   bool is_available_ = true;
+  bool are_watches_skipping_ = false;
   std::vector<KeyValueStore::ServerStatus> server_statuses_;
   Items items_;
   Revision revision_ = 1;
