@@ -1,12 +1,15 @@
 #include "restore/catalog_merge.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <set>
 
 #include "catalog/id_ranges.h"
+#include "catalog/record_checker.h"
 #include "group/layout.h"
+#include "restore/unique_name.h"
 #include "restore/volume_merge.h"
 
 namespace steadydisk {
@@ -33,8 +36,8 @@ class CatalogMerge {
     }
     merge_origins();
     name_volumes();
-    merge_consistency_groups();
     skip_unknown_ids();
+    merge_consistency_groups();
     pack_volumes();
     // The keep count may have been raised since, or a snapshot protected.
     for (proto::Schedule& schedule : catalog_.schedules) {
@@ -50,6 +53,11 @@ class CatalogMerge {
       VolumeRecords& records = volumes_[volume.id()];
       records.groups.resize(
           get_group_count(std::max(volume.size_bytes(), volume.target_size_bytes())));
+      // A volume that is leaving has a new id and still the former name.
+      if (!volume.consistency_group().empty() &&
+          volume.consistency_group_change() != proto::VolumeRecord::LEAVING) {
+        group_names_[volume.consistency_group_id()] = volume.consistency_group();
+      }
       records.volume = std::move(volume);
     }
     for (const proto::StripeRecord& stripe : std::exchange(catalog_.stripes, {})) {
@@ -233,8 +241,13 @@ class CatalogMerge {
       if (volume.name().empty() && !assignments.empty()) {
         volume.set_name(assignments.begin()->second->name());
       }
-      if (volume.name().empty() || !names.insert(volume.name()).second) {
-        volume.set_name(fmt::format("recovered-{}", volume.id()));
+      if (!names.insert(volume.name()).second) {
+        volume.clear_name();
+      }
+    }
+    for (proto::VolumeRecord* volume : newest_first) {
+      if (volume->name().empty()) {
+        volume->set_name(add_recovered_name(names, volume->id()));
       }
     }
   }
@@ -245,10 +258,13 @@ class CatalogMerge {
       peers_by_id[records.volume.consistency_group_id()].push_back(&records.volume);
     }
     std::set<std::string> names;
-    for (const auto& [id, peers] : peers_by_id) {
-      std::string name = peers.front()->consistency_group();
-      if (name.empty() ? peers.size() > 1 : !names.insert(name).second) {
-        name = fmt::format("recovered-{}", id);
+    std::erase_if(group_names_, [&](const auto& entry) {
+      return !peers_by_id.contains(entry.first) || !names.insert(entry.second).second;
+    });
+    for (auto& [id, peers] : peers_by_id) {
+      std::string name = group_names_[id];
+      if (name.empty() && peers.size() > 1) {
+        name = add_recovered_name(names, id);
       }
       const uint64_t epoch =
           std::ranges::max(peers, {}, &proto::VolumeRecord::snapshot_epoch)->snapshot_epoch();
@@ -256,7 +272,35 @@ class CatalogMerge {
         volume->set_consistency_group(name);
         volume->set_snapshot_epoch(epoch);
       }
+      remove_excess_peers(peers);
     }
+  }
+
+  // Only a gateway reports a volume's group, so a volume that left and was detached still appears
+  // beside those that joined later. Such a volume has a higher grant, and so a pending fence.
+  void remove_excess_peers(std::vector<proto::VolumeRecord*>& peers) {
+    std::ranges::stable_sort(peers, {}, [](const proto::VolumeRecord* volume) {
+      return std::pair(volume->gateway().empty(), volume->is_fence_pending());
+    });
+    for (; peers.size() > kMaxConsistencyGroupSize; peers.pop_back()) {
+      proto::VolumeRecord& volume = *peers.back();
+      spdlog::warn("volume '{}' leaves consistency group '{}', which has more than {} volumes",
+                   volume.name(), volume.consistency_group(), kMaxConsistencyGroupSize);
+      volume.clear_consistency_group();
+      volume.set_consistency_group_id(allocate_id());
+      if (!volume.gateway().empty()) {
+        // The renewal splits the gateway's snapshot clock. Its grant is above a standby's.
+        volume.set_consistency_group_change(proto::VolumeRecord::LEAVING);
+        volume.set_grant(volume.grant() + 2);
+        volume.clear_standby_gateway();
+        volume.set_is_renewal_pending(true);
+      }
+    }
+  }
+
+  uint64_t allocate_id() {
+    catalog_.cluster->set_next_id(catalog_.cluster->next_id() + 1);
+    return catalog_.cluster->next_id() - 1;
   }
 
   void skip_unknown_ids() {
@@ -279,10 +323,9 @@ class CatalogMerge {
       }
       for (auto& [epoch, snapshot] : records.snapshots) {
         if (snapshot.id() == 0) {
-          snapshot.set_id(cluster.next_id());
+          snapshot.set_id(allocate_id());
           snapshot.set_identity(
               fmt::format("recovered-{:x}-{}", cluster.cluster_id(), snapshot.id()));
-          cluster.set_next_id(cluster.next_id() + 1);
         }
         catalog_.snapshots.push_back(std::move(snapshot));
       }
@@ -294,6 +337,7 @@ class CatalogMerge {
   const ClusterInventory& inventory_;
   std::map<uint64_t, VolumeRecords> volumes_;
   std::map<uint64_t, VolumeEvidence> evidence_;
+  std::map<uint64_t, std::string> group_names_;  // In the backup, by consistency_group_id.
   std::set<uint32_t> answering_node_ids_;
   uint64_t highest_id_ = 0;
 };

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "base/check.h"
+#include "catalog/record_checker.h"
 
 namespace steadydisk {
 namespace {
@@ -38,6 +39,26 @@ class CatalogMergeTest : public testing::Test {
   std::vector<proto::VolumeRecord> merge_volumes() const {
     return merge_inventory(catalog_, inventory_, 0).volumes;
   }
+  // Adds a volume to the backup, and returns what the gateway reports of it if `is_attached`.
+  proto::VolumeAssignment* add_volume(uint64_t id, const std::string& fields, bool is_attached) {
+    catalog_.volumes.push_back(parse_message<proto::VolumeRecord>(
+        fmt::format("id: {} size_bytes: 4096 is_ready: true grant: 1 {}", id, fields)));
+    if (!is_attached) {
+      return nullptr;
+    }
+    proto::VolumeAssignment& assignment = *inventory_.gateways["gateway"].add_volumes();
+    assignment.set_volume_id(id);
+    assignment.set_grant(2);
+    assignment.set_consistency_group_id(catalog_.volumes.back().consistency_group_id());
+    return &assignment;
+  }
+  std::map<std::string, std::string> merge_group_names() const {
+    std::map<std::string, std::string> names;
+    for (const proto::VolumeRecord& volume : merge_volumes()) {
+      names[volume.name()] = volume.consistency_group();
+    }
+    return names;
+  }
 
  private:
   CatalogContents catalog_;
@@ -59,6 +80,33 @@ TEST_F(CatalogMergeTest, VolumeCountsAsDeletedOnlyOnceEveryNodeHasAnswered) {
     add_answer(node_id);
   }
   EXPECT_EQ(merge_volumes().size(), 0);
+}
+
+TEST_F(CatalogMergeTest, ConsistencyGroupKeepsItsNameAndItsLimit) {
+  for (uint64_t id = 30; id < 30 + kMaxConsistencyGroupSize; ++id) {
+    add_volume(id, fmt::format("name: 'v{}' consistency_group: 'g' consistency_group_id: 30", id),
+               /*is_attached=*/id != 40);
+  }
+  add_volume(11, "name: 'joined' consistency_group_id: 11", true)->set_consistency_group_id(30);
+  for (const auto& [name, group] : merge_group_names()) {
+    EXPECT_EQ(group, name == "v" || name == "v40" ? "" : "g") << name;
+  }
+}
+
+TEST_F(CatalogMergeTest, VolumeThatHasLeftItsConsistencyGroupIsInNone) {
+  add_volume(30, "name: 'stayed' consistency_group: 'g' consistency_group_id: 30", true);
+  add_volume(31, "name: 'left' consistency_group: 'g' consistency_group_id: 30", true)
+      ->set_consistency_group_id(101);
+  EXPECT_EQ(merge_group_names().at("stayed"), "g");
+  EXPECT_EQ(merge_group_names().at("left"), "");
+}
+
+TEST_F(CatalogMergeTest, RecoveredNameDisplacesNoOtherName) {
+  add_volume(30, "name: 'reused' consistency_group_id: 30", false);
+  add_volume(31, "name: 'reused' consistency_group_id: 31", false);
+  add_volume(32, "name: 'recovered-30' consistency_group_id: 32", false);
+  EXPECT_EQ(merge_volumes().at(1).name(), "recovered-30-2");
+  EXPECT_EQ(merge_volumes().at(3).name(), "recovered-30");
 }
 
 }  // namespace

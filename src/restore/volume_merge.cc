@@ -1,12 +1,11 @@
 #include "restore/volume_merge.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <set>
 
 #include "group/layout.h"
 #include "group/log_entry.h"
+#include "restore/unique_name.h"
 
 namespace steadydisk {
 namespace {
@@ -75,12 +74,15 @@ proto::SnapshotRecord& add_snapshot(VolumeRecords& records, const VolumeEvidence
   proto::SnapshotRecord& snapshot = records.snapshots[epoch];
   snapshot.set_volume_id(records.volume.id());
   snapshot.set_epoch(epoch);
-  snapshot.set_name(fmt::format("recovered-{}", epoch));
+  std::set<std::string> names;
+  for (const auto& entry : records.snapshots) {
+    names.insert(entry.second.name());
+  }
+  snapshot.set_name(add_recovered_name(names, epoch));
   snapshot.set_size_bytes(size_bytes);
   for (const auto& [gateway, assignment] : evidence.assignments) {
     for (const proto::SnapshotExport& known : assignment->snapshots()) {
-      const auto has_name = [&](const auto& entry) { return entry.second.name() == known.name(); };
-      if (known.epoch() == epoch && std::ranges::none_of(records.snapshots, has_name)) {
+      if (known.epoch() == epoch && !names.contains(known.name())) {
         snapshot.set_name(known.name());
         snapshot.set_size_bytes(known.size_bytes());
       }

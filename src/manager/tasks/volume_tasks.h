@@ -1,12 +1,9 @@
 #pragma once
 
+#include "catalog/record_limits.h"
 #include "manager/tasks/admin_task.h"
 
 namespace steadydisk {
-
-inline constexpr uint64_t kMaxVolumeSize = uint64_t{64} << 40;
-// A snapshot changes two records for each volume of a consistency group, in one transaction.
-inline constexpr size_t kMaxConsistencyGroupSize = CatalogWriter::kMaxAtomicChanges / 2;
 
 Result<> validate_volume_size(uint64_t size_bytes);
 Result<> check_consistency_group_size(ClusterState& state, const std::string& name,
