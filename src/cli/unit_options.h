@@ -22,10 +22,26 @@ template <typename Variable>
 CLI::Option* add_size_option(CLI::App& command, const std::string& name, Variable& variable,
                              const std::string& description) {
   const auto assign_value = [name, &variable](const std::string& text) {
-    variable = get_option_value(name, parse_size(text));
+    const uint64_t size_bytes = get_option_value(name, parse_size(text));
+    // Other storage tools read a bare number as MiB or GiB.
+    if (text == fmt::to_string(size_bytes) && size_bytes > 0 && size_bytes < (1 << 20)) {
+      fmt::print(stderr, "note: {} {} has no unit, so it means {}\n", name, text,
+                 format_size(size_bytes));
+    }
+    variable = size_bytes;
   };
   return command.add_option_function<std::string>(name, assign_value, description)
       ->type_name("SIZE");
+}
+
+// Turns a count with a unit, such as "5k", into digits.
+inline CLI::Validator make_count_transformer() {
+  return {[](std::string& text) {
+            const Result<uint64_t> count = parse_count(text);
+            text = count ? fmt::to_string(*count) : text;
+            return count ? std::string() : count.error().message;
+          },
+          ""};
 }
 
 inline CLI::Option* add_duration_option(CLI::App& command, const std::string& name,

@@ -1,4 +1,3 @@
-#include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
 
 #include <memory>
@@ -20,7 +19,7 @@ struct VolumeArguments {
   std::string consistency_group;
   std::string gateway;
   bool is_forced = false;
-  std::optional<std::string> iops;
+  std::optional<uint64_t> iops;
   std::optional<uint64_t> bandwidth;
 };
 
@@ -104,13 +103,7 @@ Result<> run_limit(const CommandContext& context, const VolumeArguments& argumen
   proto::LimitVolumes& body = *request.mutable_limit_volumes();
   body.mutable_names()->Add(arguments.names.begin(), arguments.names.end());
   if (arguments.iops) {
-    uint64_t iops = 0;
-    if (!absl::SimpleAtoi(*arguments.iops, &iops)) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "invalid --iops \"{}\": expected a whole number, or 0 for no limit",
-                        *arguments.iops);
-    }
-    body.set_iops(iops);
+    body.set_iops(*arguments.iops);
   }
   if (arguments.bandwidth) {
     body.set_bytes_per_second(*arguments.bandwidth);
@@ -224,7 +217,8 @@ void add_volume_commands(CLI::App& group, CommandContext& context) {
   attach.add_option("--gateway", arguments->gateway, "The gateway's name")
       ->required()
       ->check(name_validator);
-  limit.add_option("--iops", arguments->iops, "Requests per second, or 0 for no limit")
+  limit.add_option("--iops", arguments->iops, "Requests per second, such as 5k, or 0 for no limit")
+      ->transform(make_count_transformer())
       ->type_name("COUNT");
   add_size_option(limit, "--bandwidth", arguments->bandwidth,
                   "Bytes read and written per second, such as 200MiB, or 0 for no limit");

@@ -3,11 +3,12 @@
 #include <absl/numeric/int128.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
-#include <absl/strings/strip.h>
 #include <absl/time/time.h>
 
 #include <array>
+#include <cmath>
 #include <limits>
+#include <map>
 #include <optional>
 
 namespace steadydisk {
@@ -17,6 +18,8 @@ constexpr std::array<std::string_view, 7> kSizeUnits = {"B",   "KiB", "MiB", "Gi
                                                         "TiB", "PiB", "EiB"};
 // Keeps the digits, shifted by the largest unit, within 128 bits.
 constexpr size_t kMaxDigitCount = 20;
+constexpr double kMaxCount = 1e15;  // A double holds every whole number up to it.
+constexpr const char* kNumberCharacters = "0123456789.";
 constexpr absl::Duration kMaxDuration = absl::Hours(24 * 3650);
 
 // Returns the unit's power of two.
@@ -26,7 +29,8 @@ std::optional<int> parse_size_unit(const std::string& unit) {
   }
   const size_t index = std::string_view("kmgtpe").find(unit.front());
   const std::string suffix = unit.substr(1);
-  if (index == std::string_view::npos || !(suffix.empty() || suffix == "b" || suffix == "ib")) {
+  if (index == std::string_view::npos ||
+      !(suffix.empty() || suffix == "b" || suffix == "i" || suffix == "ib")) {
     return std::nullopt;
   }
   return 10 * static_cast<int>(index + 1);
@@ -36,15 +40,68 @@ std::string normalize_text(std::string_view text) {
   return absl::AsciiStrToLower(absl::StripAsciiWhitespace(std::string(text)));
 }
 
+// Removes the leading characters of `text` that are in `characters`, and returns them.
+std::string take_prefix(std::string& text, const char* characters) {
+  std::string prefix = text.substr(0, text.find_first_not_of(characters));
+  text = normalize_text(text.substr(prefix.size()));
+  return prefix;
+}
+
+// Sums terms such as "1d 12h" or "2 weeks".
+std::optional<absl::Duration> sum_duration_terms(std::string text) {
+  const absl::Duration day = absl::Hours(24);
+  const std::map<std::string, absl::Duration> units = {{"ns", absl::Nanoseconds(1)},
+                                                       {"us", absl::Microseconds(1)},
+                                                       {"ms", absl::Milliseconds(1)},
+                                                       {"s", absl::Seconds(1)},
+                                                       {"sec", absl::Seconds(1)},
+                                                       {"second", absl::Seconds(1)},
+                                                       {"m", absl::Minutes(1)},
+                                                       {"min", absl::Minutes(1)},
+                                                       {"minute", absl::Minutes(1)},
+                                                       {"h", absl::Hours(1)},
+                                                       {"hr", absl::Hours(1)},
+                                                       {"hour", absl::Hours(1)},
+                                                       {"d", day},
+                                                       {"day", day},
+                                                       {"w", 7 * day},
+                                                       {"week", 7 * day}};
+  absl::Duration sum;
+  do {
+    double count = 0;
+    const bool has_count = absl::SimpleAtod(take_prefix(text, kNumberCharacters), &count);
+    std::string unit = take_prefix(text, "abcdefghijklmnopqrstuvwxyz");
+    if (unit.size() > 2 && unit.ends_with('s')) {
+      unit.pop_back();
+    }
+    if (!has_count || !units.contains(unit)) {
+      return std::nullopt;
+    }
+    sum += count * units.at(unit);
+  } while (!text.empty());
+  return sum;
+}
+
 }  // namespace
 
+Result<uint64_t> parse_count(std::string_view text) {
+  const std::map<std::string, std::string> exponents = {{"", ""}, {"k", "e3"}, {"m", "e6"}};
+  std::string unit = normalize_text(text);
+  const std::string number = take_prefix(unit, kNumberCharacters);
+  double count = 0;
+  if (!exponents.contains(unit) || !absl::SimpleAtod(number + exponents.at(unit), &count) ||
+      count != std::floor(count) || count > kMaxCount) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid count \"{}\": expected a whole number such as 5000, 5k or 1.5M",
+                      text);
+  }
+  return static_cast<uint64_t>(count);
+}
+
 Result<uint64_t> parse_size(std::string_view text) {
-  const std::string normalized = normalize_text(text);
-  const size_t number_length =
-      std::min(normalized.find_first_not_of("0123456789."), normalized.size());
-  std::string digits = normalized.substr(0, number_length);
-  const std::optional<int> shift =
-      parse_size_unit(normalize_text(normalized.substr(number_length)));
+  std::string unit = normalize_text(text);
+  std::string digits = take_prefix(unit, kNumberCharacters);
+  const std::optional<int> shift = parse_size_unit(unit);
 
   size_t fraction_digit_count = 0;
   if (const size_t point = digits.find('.'); point != std::string::npos) {
@@ -89,29 +146,20 @@ std::string format_size(uint64_t size_bytes) {
 }
 
 Result<Duration> parse_duration(std::string_view text) {
-  std::string normalized = normalize_text(text);
-  std::erase(normalized, ' ');
-  // Abseil has no unit for days.
-  const bool is_in_days = normalized.ends_with('d');
-  double day_count = 0;
-  absl::Duration duration;
-  if (is_in_days && absl::SimpleAtod(normalized.substr(0, normalized.size() - 1), &day_count)) {
-    duration = absl::Hours(24) * day_count;
-  } else if (!absl::ParseDuration(normalized, &duration)) {
-    duration = absl::ZeroDuration();
-  }
+  const absl::Duration duration =
+      sum_duration_terms(normalize_text(text)).value_or(absl::ZeroDuration());
   if (duration <= absl::ZeroDuration() || duration > kMaxDuration) {
     return make_error(ErrorCode::kInvalidArgument,
                       "invalid duration \"{}\": expected a positive number with a unit, such as "
-                      "600ms, 30s, 12h or 7d, of at most 3650d",
+                      "600ms, 30s, 12h, 7d or 2w, of at most 3650d",
                       text);
   }
   return absl::ToChronoNanoseconds(duration);
 }
 
 Result<std::optional<Duration>> parse_optional_duration(std::string_view text) {
-  absl::Duration duration;
-  if (absl::ParseDuration(normalize_text(text), &duration) && duration == absl::ZeroDuration()) {
+  const std::string normalized = normalize_text(text);
+  if (normalized == "0" || sum_duration_terms(normalized) == absl::ZeroDuration()) {
     return std::nullopt;
   }
   return parse_duration(text);

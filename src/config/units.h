@@ -10,14 +10,17 @@
 
 namespace steadydisk {
 
-// Parses "1073741824", "1G", "1GB", "1GiB", "1 gib" or "1.5G". Every unit is binary. The result
-// must be a whole number of bytes below 2^63.
+// Parses "5000", "5k" or "1.5M". The units are decimal.
+Result<uint64_t> parse_count(std::string_view text);
+
+// Parses "1073741824", "1G", "1GB", "1Gi", "1GiB", "1 gib" or "1.5G". Every unit is binary. The
+// result must be a whole number of bytes below 2^63.
 Result<uint64_t> parse_size(std::string_view text);
 
 // Rounds for display: "512 B", "2 GiB", "1.5 TiB".
 std::string format_size(uint64_t size_bytes);
 
-// Parses a positive duration with a unit: "600ms", "2s", "1h30m" or "7d".
+// Parses a positive duration with a unit: "600ms", "2s", "1h30m", "7d" or "2 weeks".
 Result<Duration> parse_duration(std::string_view text);
 // Also accepts a zero, such as "0s", which yields no duration.
 Result<std::optional<Duration>> parse_optional_duration(std::string_view text);

@@ -8,7 +8,8 @@ namespace {
 using testing::HasSubstr;
 
 TEST(ParseSizeTest, EveryUnitIsBinary) {
-  for (const char* text : {"1073741824", "1G", "1g", "1GiB", "1 gib", "1GB", " 1024 M ", "1.0G"}) {
+  for (const char* text :
+       {"1073741824", "1G", "1g", "1GiB", "1 gib", "1GB", "1Gi", " 1024 M ", "1.0G"}) {
     EXPECT_EQ(parse_size(text).value_or(0), 1 << 30) << text;
   }
   EXPECT_EQ(parse_size("1.5G").value_or(0), 3 << 29);
@@ -24,6 +25,15 @@ TEST(ParseSizeTest, ErrorNamesTheText) {
     const Result<uint64_t> result = parse_size(text);
     ASSERT_FALSE(result) << text;
     EXPECT_THAT(result.error().message, HasSubstr(fmt::format("\"{}\"", text)));
+  }
+}
+
+TEST(ParseCountTest, UnitsAreDecimal) {
+  EXPECT_EQ(parse_count("0").value_or(1), 0);
+  EXPECT_EQ(parse_count("5k").value_or(0), 5000);
+  EXPECT_EQ(parse_count("1.1 M").value_or(0), 1'100'000);
+  for (const char* text : {"", "k", "-1", "1.5", "5KiB", "1e3", "5,000", "99999999999999999999"}) {
+    EXPECT_FALSE(parse_count(text)) << text;
   }
 }
 
@@ -44,7 +54,11 @@ TEST(ParseDurationTest, RequiresAPositiveValueWithAUnit) {
   EXPECT_EQ(parse_duration("600ms").value_or(0s), 600ms);
   EXPECT_EQ(parse_duration("1h 30m").value_or(0s), 90min);
   EXPECT_EQ(parse_duration("7d").value_or(0s), 168h);
-  for (const char* text : {"", "5", "0", "0s", "-1s", "inf", "d", "nand", "9999d", "soon"}) {
+  EXPECT_EQ(parse_duration("1w").value_or(0s), 168h);
+  EXPECT_EQ(parse_duration("1d12h").value_or(0s), 36h);
+  EXPECT_EQ(parse_duration("2 Hours 15 min").value_or(0s), 135min);
+  for (const char* text :
+       {"", "5", "0", "0s", "-1s", "inf", "d", "nand", "9999d", "soon", "1 5s", "1month"}) {
     EXPECT_FALSE(parse_duration(text)) << text;
   }
 }
