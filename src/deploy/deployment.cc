@@ -169,12 +169,14 @@ Result<> check_unique(const fs::path& directory, const std::string& host, const 
   return {};
 }
 
-// One machine under two host labels could hold two copies of a group.
-Result<> check_host_label(const fs::path& directory, const NodeDescription& node) {
+// One machine under two host labels could hold two copies of a group, and two nodes of one host
+// cannot share a device or a port.
+Result<> check_other_nodes(const fs::path& directory, const NodeDescription& node) {
   std::error_code error;
   for (const auto& entry : fs::recursive_directory_iterator(directory / "hosts", error)) {
     const fs::path& path = entry.path();
-    if (path.extension() != ".toml" || !path.filename().string().starts_with("node-")) {
+    if (path.extension() != ".toml" || !path.filename().string().starts_with("node-") ||
+        path.stem() == "node-" + node.name) {
       continue;
     }
     try {
@@ -185,6 +187,17 @@ Result<> check_host_label(const fs::path& directory, const NodeDescription& node
         return make_error(ErrorCode::kInvalidArgument,
                           "address {} belongs to host '{}' in {}: pass --host {}", node.address,
                           host, path.string(), host);
+      }
+      const fs::path device = config["device"].value_or("");
+      if (host == node.host &&
+          device.lexically_normal() == fs::path(node.device).lexically_normal()) {
+        return make_error(ErrorCode::kAlreadyExists, "device {} of host '{}' is already in {}",
+                          node.device, host, path.string());
+      }
+      if (address == format_address(node.address, node.port)) {
+        return make_error(ErrorCode::kAlreadyExists,
+                          "address {} is already in {}: pass another --port", address,
+                          path.string());
       }
     } catch (const toml::parse_error& parse_error) {
       return make_error(ErrorCode::kInvalidArgument, "cannot parse {}: {}", path.string(),
@@ -255,7 +268,7 @@ Result<HostSetup> add_node(const fs::path& directory, const NodeDescription& nod
     }
     config.insert("rack", node.rack);
   }
-  return check_host_label(directory, node).and_then([&] {
+  return check_other_nodes(directory, node).and_then([&] {
     return add_daemon(directory, node.host, "node-" + node.name,
                       {PeerRole::kNode, node.name, {node.address}}, config,
                       {"steadydisk-node@" + node.name});

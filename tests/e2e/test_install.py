@@ -162,6 +162,9 @@ def test_init_and_join_refuse_bad_input(tmp_path):
                    "--port", 7102]
     assert_failure(run_failing(*join_second), "belongs to host 'b'", "--host b")
     run_steadydisk(*join_second, "--host", "b")
+    join_third = ["join", "node", deployment, "third", "--host", "b", "--device"]
+    assert_failure(run_failing(*join_third, "/dev//other", "--port", 7103), "device", "node-second")
+    assert_failure(run_failing(*join_third, "/dev/third"), "node-first.toml", "--port")
 
 
 @pytest.mark.parametrize("offset", [1080, 64 * MIB - 8192])
