@@ -201,8 +201,12 @@ void Handshake::select_export(std::string_view name, std::unique_ptr<Volume> vol
 }
 
 uint16_t Handshake::get_export_flags(const Volume& volume) const {
-  // Over TCP, a connection's first write closes the older connections.
-  const bool is_exclusive = connection_.get_peer_identity() != nullptr && !volume.is_read_only();
+  // Over TCP, a connection's first write closes the older connections. Linux's driver, which has no
+  // structured replies, waits through a stall only if it has one connection: with more, it closes
+  // one every 30 s and resends its writes on the next.
+  const bool is_exclusive =
+      (connection_.get_peer_identity() != nullptr && !volume.is_read_only()) ||
+      !export_.has_structured_replies;
   return kExportHasFlags | kExportSendFlush | kExportSendFua |
          (is_exclusive ? 0 : kExportCanMultiConn) |
          (export_.has_structured_replies ? kExportSendDontFragment : 0) |

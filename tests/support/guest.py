@@ -8,7 +8,7 @@ import socket
 import subprocess
 import tempfile
 from pathlib import Path
-from typing import Any
+from typing import Any, Sequence
 
 from support.cluster import TIMEOUT_SECONDS, wait_until
 from support.guest_image import GuestImage
@@ -35,7 +35,7 @@ class Guest:
     """One QEMU process. A shell on the serial port runs commands. Closing it is a power loss."""
 
     def __init__(self, image: GuestImage, nbd_socket: str, exports: list[str],
-                 is_incoming: bool = False) -> None:
+                 is_incoming: bool = False, qemu_options: Sequence[str] = ()) -> None:
         with contextlib.ExitStack() as stack:
             # A socket's path is limited to 107 bytes, which pytest's directories can exceed.
             directory = Path(tempfile.mkdtemp())
@@ -56,7 +56,7 @@ class Guest:
                     "-chardev", f"socket,id=console,fd={console_peer.fileno()}",
                     "-serial", "chardev:console",
                     "-chardev", f"socket,id=monitor,fd={monitor_peer.fileno()}",
-                    "-mon", "monitor,mode=control",
+                    "-mon", "monitor,mode=control", *qemu_options,
                     *(option for index, export in enumerate(exports)
                       for option in make_disk_options(export, nbd_socket, index)),
                     *(["-incoming", self.migration_uri] if is_incoming else [])],

@@ -72,27 +72,36 @@ def create_directories(root: Path, *names: str) -> None:
         (root / name).mkdir(parents=True)
 
 
-def build_initramfs(kernel_version: str, staging: Path, output: Path) -> None:
+def copy_with_libraries(root: Path, *programs: Path | str) -> None:
+    libraries = re.findall(r"(/\S+) \(0x", run_program("ldd", *programs).stdout)
+    for path in {*programs, *libraries}:
+        copy_into(root, path)
+
+
+def find_kernel() -> Path:
+    return min(Path("/boot").glob("vmlinuz-*-amd64"))
+
+
+def build_initramfs(staging: Path, output: Path, modules: list[str], init_script: str) -> None:
+    kernel_version = find_kernel().name.removeprefix("vmlinuz-")
     create_directories(staging, "dev", "root", "modules")
     copy_into(staging, "/bin/busybox")
     dependencies = run_program(
-        "/sbin/modprobe", "--set-version", kernel_version, "--show-depends", "--all", *MODULES)
+        "/sbin/modprobe", "--set-version", kernel_version, "--show-depends", "--all", *modules)
     paths = dict.fromkeys(re.findall(r"^insmod (\S+)", dependencies.stdout, re.MULTILINE))
     # A module in arch/ refuses to load without the instructions that it accelerates with.
     for index, path in enumerate(path for path in paths if "/arch/" not in path):
         shutil.copy(path, staging / f"modules/{index:02}.ko")
-    (staging / "init").write_text(INIT_SCRIPT)
+    (staging / "init").write_text(init_script)
     (staging / "init").chmod(0o755)
     run_program("sh", "-c", 'find . | busybox cpio -o -H newc >"$0"', output, cwd=staging)
 
 
 def install_postgres(root: Path) -> None:
-    files = [POSTGRES_BINARIES / name for name in ("postgres", "pg_ctl", "pgbench", "psql")]
-    files.append(POSTGRES_BINARIES.parent / "lib/amcheck.so")
-    files.append(Path("/usr/share/postgresql/15/timezonesets/Default"))
-    libraries = re.findall(r"(/\S+) \(0x", run_program("ldd", *files[:4]).stdout)
-    for path in {*files, *libraries}:
-        copy_into(root, path)
+    copy_with_libraries(
+        root, *(POSTGRES_BINARIES / name for name in ("postgres", "pg_ctl", "pgbench", "psql")))
+    copy_into(root, POSTGRES_BINARIES.parent / "lib/amcheck.so")
+    copy_into(root, "/usr/share/postgresql/15/timezonesets/Default")
 
 
 def create_database(root: Path, socket_directory: Path) -> None:
@@ -129,14 +138,13 @@ def build_file_system(source: Path, size_bytes: int, output: Path) -> None:
 
 
 def build_guest_image(output_directory: Path) -> GuestImage:
-    kernel = min(Path("/boot").glob("vmlinuz-*-amd64"))
-    image = GuestImage(kernel, *(output_directory / name for name in ("initramfs", "root", "wal")))
+    image = GuestImage(
+        find_kernel(), *(output_directory / name for name in ("initramfs", "root", "wal")))
     # Unlike pytest's directories, this one can be made reachable for DATABASE_UID.
     with tempfile.TemporaryDirectory() as name:
         staging = Path(name)
         staging.chmod(0o755)
-        build_initramfs(
-            kernel.name.removeprefix("vmlinuz-"), staging / "initramfs", image.initramfs)
+        build_initramfs(staging / "initramfs", image.initramfs, MODULES, INIT_SCRIPT)
         root = staging / "root"
         create_directories(root, "dev", "etc", "proc", "tmp")
         copy_into(root, "/bin/busybox")
