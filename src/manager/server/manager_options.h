@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "manager/server/cluster_limits.h"
 
 namespace steadydisk {
 
@@ -28,6 +29,7 @@ struct ManagerOptions {
   Duration rebalance_delay = 30s;
   // An administrative request that makes no progress for this long fails and names the cause.
   Duration request_timeout = 20s;
+  ClusterLimits limits;
 };
 
 }  // namespace steadydisk

@@ -97,6 +97,7 @@ struct GatewayState {
   bool is_down = false;                  // False also while a new leader waits for it to register.
   absl::btree_set<VolumeId> volume_ids;  // With the volume or one of its snapshots attached here.
   absl::btree_set<VolumeId> dirty_volume_ids;
+  uint64_t assignment_bytes = 0;  // The sum over `volume_ids`.
   uint64_t sent_revision = 0;
   proto::GatewayHeartbeat heartbeat;
   absl::btree_map<VolumeId, PendingRelease> releases;
@@ -194,6 +195,7 @@ struct VolumeState {
   absl::btree_map<SnapshotEpoch, std::string> inherited_snapshot_names;
   uint64_t snapshot_revision = 1;          // Raised when the groups need a new SnapshotUpdate.
   std::vector<std::string> gateway_names;  // Those that list it in GatewayState::volume_ids.
+  uint64_t assignment_bytes = 0;  // The result of estimate_assignment_bytes() when last published.
 
   // The size that `groups` covers.
   uint64_t get_planned_size() const {

@@ -147,6 +147,7 @@ Result<AdminTasks> AdminService::plan_request(const proto::AdminRequest& request
     case proto::AdminRequest::kFinalizeUpgrade:
       return finalize_upgrade(context_, reply).map(make_no_tasks);
     case proto::AdminRequest::kGetCatalogClock:
+    case proto::AdminRequest::kAbortReverts:
     case proto::AdminRequest::kGetStatus:
     case proto::AdminRequest::BODY_NOT_SET:
       break;

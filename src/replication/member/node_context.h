@@ -67,6 +67,7 @@ struct NodeContext {
   size_t log_cache_used_bytes = 0;
   size_t queued_fetch_count = 0;
   std::map<NodeId, size_t> uncommitted_bytes_by_peer;  // Maintained by SpaceCredit.
+  Instant space_wait_deadline;  // Until then, a write that finds a store full waits for space.
   FillQueue fill_queue;
   std::map<NodeId, FetchWindow> fetch_windows;  // By source.
   // Clones have their own queue and windows, so that a rebuild never waits behind them.
