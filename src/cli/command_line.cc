@@ -7,6 +7,7 @@
 
 #include "base/version.h"
 #include "cli/command.h"
+#include "cli/upgrade_commands.h"
 
 namespace steadydisk {
 namespace {
@@ -51,6 +52,7 @@ int run_command_line(int argc, const char* const* argv) {
   add_snapshot_commands(app, context);
   add_status_command(app, context);
   add_top_command(app, context);
+  add_upgrade_commands(app, context);
   add_deploy_commands(app, context);
   add_tls_commands(app, context);
   add_generate_commands(app, context);

@@ -16,7 +16,7 @@ std::string describe_mode(const proto::NodeInfo& node) {
 
 std::vector<TableRow> make_node_rows(const proto::ClusterStatus& status) {
   std::vector<TableRow> rows = {{"NODE", "ID", "HOST", "RACK", "ADDRESS", "STATE", "USED",
-                                 "CAPACITY", "REPLICAS", "PRIMARIES", "NOTE"}};
+                                 "CAPACITY", "REPLICAS", "PRIMARIES", "RELEASE", "NOTE"}};
   for (const proto::NodeInfo& node : status.nodes()) {
     std::vector<std::string> notes = {describe_mode(node), node.failure(),
                                       node.is_slow() ? "slow" : "",
@@ -26,7 +26,7 @@ std::vector<TableRow> make_node_rows(const proto::ClusterStatus& status) {
                     node.address(), node.state(), format_size(node.statistics().used_bytes()),
                     format_size(node.statistics().capacity_bytes()),
                     fmt::to_string(node.replica_count()), fmt::to_string(node.primary_count()),
-                    fmt::to_string(fmt::join(notes, "; "))});
+                    node.software().release(), fmt::to_string(fmt::join(notes, "; "))});
   }
   return rows;
 }

@@ -1,6 +1,7 @@
 #include "cli/command.h"
 #include "cli/node_table.h"
 #include "cli/output.h"
+#include "cli/upgrade_commands.h"
 #include "config/units.h"
 
 namespace steadydisk {
@@ -39,25 +40,27 @@ std::vector<TableRow> make_summary_rows(const proto::ClusterStatus& status) {
     }
     rows.push_back({"Rebuild:", progress});
   }
+  std::ranges::move(make_version_rows(status), std::back_inserter(rows));
   return rows;
 }
 
 std::vector<TableRow> make_gateway_rows(const proto::ClusterStatus& status) {
-  std::vector<TableRow> rows = {{"GATEWAY", "STATE", "VOLUMES", "ALARMS"}};
+  std::vector<TableRow> rows = {{"GATEWAY", "STATE", "VOLUMES", "RELEASE", "ALARMS"}};
   for (const proto::GatewayInfo& gateway : status.gateways()) {
     rows.push_back({gateway.name(), gateway.state(), fmt::to_string(gateway.volume_count()),
+                    gateway.software().release(),
                     fmt::to_string(fmt::join(gateway.alarms(), "; "))});
   }
   return rows;
 }
 
 std::vector<TableRow> make_control_rows(const proto::ClusterStatus& status) {
-  std::vector<TableRow> rows = {{"CONTROL", "ROLE", "STATE"}};
+  std::vector<TableRow> rows = {{"CONTROL", "ROLE", "STATE", "RELEASE"}};
   for (const proto::ManagerInfo& manager : status.managers()) {
-    rows.push_back({manager.name(), "manager", manager.state()});
+    rows.push_back({manager.name(), "manager", manager.state(), manager.software().release()});
   }
   for (const proto::EtcdMemberInfo& member : status.etcd_members()) {
-    rows.push_back({member.endpoint(), "etcd", member.state()});
+    rows.push_back({member.endpoint(), "etcd", member.state(), ""});
   }
   return rows;
 }

@@ -6,6 +6,8 @@
 #include <limits>
 #include <map>
 
+#include "control/daemon_software.h"
+
 namespace steadydisk {
 namespace {
 
@@ -103,6 +105,18 @@ void add_cluster(const proto::ClusterStatus& status, MetricSet& metrics) {
   metrics.add_value("capacity_bytes", "Capacity of the live nodes.", status.capacity_bytes());
   metrics.add_value("rebuild_remaining_bytes", "Data that rebuilds have yet to copy.",
                     status.rebuild_remaining_bytes());
+}
+
+void add_versions(const proto::ClusterStatus& status, MetricSet& metrics) {
+  if (status.has_upgrade()) {
+    metrics.add_value("cluster_version", "The version of the formats in use.",
+                      status.upgrade().cluster_version());
+  }
+  visit_daemon_software(status, [&](const char* role, const auto& name, const auto& software) {
+    metrics.add_value("supported_version", "The newest version that a running daemon supports.",
+                      software.supported_version(),
+                      {{"role", role}, {"name", name}, {"release", software.release()}});
+  });
 }
 
 void add_control_hosts(const proto::ClusterStatus& status, MetricSet& metrics) {
@@ -214,6 +228,7 @@ std::string format_metrics(const proto::ClusterStatus* status) {
                     status != nullptr);
   if (status != nullptr) {
     add_cluster(*status, metrics);
+    add_versions(*status, metrics);
     add_control_hosts(*status, metrics);
     for (const proto::NodeInfo& node : status->nodes()) {
       add_node(node, metrics);

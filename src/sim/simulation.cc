@@ -12,12 +12,15 @@
 #include "sim/history/snapshot_checker.h"
 #include "sim/history/standby_checker.h"
 #include "sim/workload/fault_injector.h"
+#include "sim/workload/upgrade_driver.h"
 
 namespace steadydisk::sim {
 namespace {
 
 // Above the manager's member_timeout, its request_timeout and several scrub passes.
 constexpr Duration kHealTimeout = 90s;
+// The share of an upgrade's rounds in which the cluster version rises, and no host rolls back.
+constexpr double kFinalizingRoundProbability = 0.4;
 constexpr Duration kIdlePeriod = 1500ms;
 // The manager has saved a store's mark within this time.
 constexpr Duration kMarkRecordingDelay = 3200ms;
@@ -68,6 +71,11 @@ class Simulation {
     for (const Round& round : scenario_.rounds) {
       run_round(round);
     }
+    if (scenario_.has_feature(Feature::kUpgrade)) {
+      upgrade_all_hosts();
+      wait_until_passing("upgrade", [&] { return upgrade_.check_finalized(); });
+      wait_until_passing("access", [&] { return workload_.check_volumes_usable(); });
+    }
     wait_until_passing("idle", [&] { return check_idle(); });
     if (scenario_.has_feature(Feature::kDeletionWhileFull)) {
       delete_volumes_while_full();
@@ -90,6 +98,12 @@ class Simulation {
     world_.run_until([&] { return has_failed(); }, duration);
   }
 
+  void upgrade_all_hosts() {
+    upgrade_.upgrade_all_hosts();
+    wait_until_passing("upgrade", [&] { return upgrade_.check_finalizable(); });
+    wait_until_passing("health", [&] { return check_health(); });
+  }
+
   void run_round(const Round& round) {
     if (has_failed()) {
       return;
@@ -97,6 +111,10 @@ class Simulation {
     std::optional<RedundancyChecker> redundancy_checker;
     if (!scenario_.recreates_volumes && !scenario_.fills_stores) {
       redundancy_checker.emplace(cluster_, violations_);
+    }
+    const bool is_upgrading = scenario_.has_feature(Feature::kUpgrade);
+    if (is_upgrading && world_.get_random().draw_chance(kFinalizingRoundProbability)) {
+      upgrade_all_hosts();
     }
     DamageInjector damage(cluster_, round.damage);
     if (round.damage == Damage::kOldDisk) {
@@ -110,7 +128,11 @@ class Simulation {
     workload_.start_load();
     {
       const FaultInjector faults(cluster_, workload_, damage, round);
+      if (is_upgrading && round.damage != Damage::kRecentDisk) {
+        upgrade_.start_steps(damage, round.duration);
+      }
       run_for(round.duration);
+      upgrade_.stop_steps();
       workload_.stop_load();
     }
     if (damage.is_host_lost()) {
@@ -240,6 +262,7 @@ class Simulation {
   Recorder recorder_{world_, violations_};
   Cluster cluster_{world_, scenario_, violations_};
   Workload workload_{cluster_, recorder_};
+  UpgradeDriver upgrade_{cluster_};
 };
 
 }  // namespace

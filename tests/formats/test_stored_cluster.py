@@ -22,16 +22,7 @@ def stored_cluster(archive_name, make_cluster, tmp_path):
     return make_cluster("cluster")
 
 
-def test_stored_cluster_opens_whole(stored_cluster, tmp_path):
-    """One test, because every copy of the cluster listens on the same address."""
-    cluster = stored_cluster
-    images = {path.name: path.read_bytes() for path in (tmp_path / "expected").iterdir()}
-    assert len(images) == 8
-
-    cluster.resume_cluster()
-    cluster.wait_until_healthy()
-    assert describe_catalog(cluster) == json.loads((tmp_path / "catalog.json").read_text())
-    cluster.run_command("volume", "attach", "clone", "--gateway", "gateway-0")
+def verify_copies(cluster, images):
     for stopped_node in NODE_NAMES:
         cluster.kill_processes(stopped_node)
         for export, image in images.items():
@@ -43,6 +34,27 @@ def test_stored_cluster_opens_whole(stored_cluster, tmp_path):
                 assert node["statistics"]["corrupt_block_count"] == 0
         cluster.start_process(stopped_node)
         cluster.wait_until_healthy()
+
+
+def test_stored_cluster_opens_whole(archive_name, stored_cluster, tmp_path):
+    """One test, because every copy of the cluster listens on the same address."""
+    cluster = stored_cluster
+    images = {path.name: path.read_bytes() for path in (tmp_path / "expected").iterdir()}
+    assert len(images) == 8
+
+    cluster.resume_cluster()
+    cluster.wait_until_healthy()
+    assert describe_catalog(cluster) == json.loads((tmp_path / "catalog.json").read_text())
+    cluster.run_command("volume", "attach", "clone", "--gateway", "gateway-0")
+    verify_copies(cluster, images)
+    upgrade = cluster.get_status()["upgrade"]
+    assert archive_name == f"version-{upgrade['cluster_version']}.tar.xz"
+    if upgrade["cluster_version"] < upgrade["target_version"]:
+        cluster.finalize_upgrade()
+        cluster.kill_processes(*cluster.get_pids())
+        cluster.resume_cluster()
+        cluster.wait_until_healthy()
+        verify_copies(cluster, images)
 
     assert_failure(
         cluster.run_command("snapshot", "delete", "data@tuesday", check=False), "protected")

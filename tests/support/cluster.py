@@ -112,6 +112,13 @@ class Cluster:
             return status["health"] == "ok" and status["degraded_group_count"] == 0
         wait_until(is_healthy, "health is ok")
 
+    def finalize_upgrade(self):
+        wait_until(lambda: not self.get_status()["upgrade"]["blockers"], "every daemon is upgraded")
+        upgrade = self.get_status()["upgrade"]
+        assert upgrade["cluster_version"] < upgrade["target_version"]
+        reply = self.query_json("upgrade", "finalize")
+        assert reply == {"cluster_version": upgrade["target_version"]}
+
     def create_attached_volume(self, name, size_bytes, gateway="gateway-0"):
         self.run_command("volume", "create", name, "--size", size_bytes)
         self.run_command("volume", "attach", name, "--gateway", gateway)

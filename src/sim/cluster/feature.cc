@@ -20,6 +20,7 @@ constexpr auto kDefinitions = std::to_array<FeatureDefinition>({
     {Feature::kSitePowerLoss, "site_power_loss", 0, Feature::kHostLoss},
     {Feature::kNearlyFullStores, "nearly_full_stores", 0, Feature::kHostLoss},
     {Feature::kFullStores, "full_stores", 0.05},
+    {Feature::kUpgrade, "upgrade", 0.2},
     {Feature::kDeletionWhileFull, "deletion_while_full", 0, Feature::kFullStores},
     {Feature::kDelayedRequests, "delayed_requests", 0},
 });

@@ -17,6 +17,7 @@ enum class Feature : uint8_t {
   kSitePowerLoss,     // The same, while all hosts lose power.
   kNearlyFullStores,  // A host is lost, and its copies do not fit on the others.
   kFullStores,
+  kUpgrade,            // Hosts start with the previous release, and are upgraded and rolled back.
   kDeletionWhileFull,  // The run ends with operations and deletions on full stores.
   kDelayedRequests,    // Administrative requests arrive after their timeout.
 };

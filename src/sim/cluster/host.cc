@@ -20,6 +20,9 @@ Host::Host(Environment& environment, std::string name)
                  [this](MessageType type) { environment_.on_message(*this, type); }) {
   process_.set_max_wake_delay(environment.scenario.max_wake_delay);
   process_.crash();
+  if (environment.scenario.has_feature(Feature::kUpgrade)) {
+    install_version(kOldestVersion);
+  }
 }
 
 void Host::start() {

@@ -44,6 +44,11 @@ class Host {
   // Does nothing if the daemon is running.
   void start();
   void crash(CrashKind kind);
+  // Limits the daemon to the formats of the release that supports `version`. It must be stopped.
+  void install_version(FormatVersion version) {
+    process_.get_runtime().versions = VersionState(version);
+  }
+  FormatVersion get_installed_version() { return get_runtime().versions.get_supported_version(); }
 
  protected:
   virtual void create_daemon() = 0;

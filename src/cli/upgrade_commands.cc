@@ -1,0 +1,63 @@
+#include "cli/upgrade_commands.h"
+
+#include <map>
+
+#include "control/daemon_software.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr const char* kOldLeaderMessage =
+    "the leading manager runs release 0.1.0, which reports no versions: upgrade the managers";
+
+Result<> run_finalize(const CommandContext& context) {
+  proto::AdminRequest request;
+  request.mutable_finalize_upgrade();
+  return context.send_request(request)
+      .map_error([](const Error& error) {
+        return error.code == ErrorCode::kUnsupportedVersion
+                   ? Error{ErrorCode::kFailedPrecondition, kOldLeaderMessage}
+                   : error;
+      })
+      .map([&](const proto::AdminReply& reply) {
+        const uint32_t version = reply.status().upgrade().cluster_version();
+        context.is_json ? print_json({{"cluster_version", version}})
+                        : fmt::print("the cluster version is {}\n", version);
+      });
+}
+
+}  // namespace
+
+std::vector<TableRow> make_version_rows(const proto::ClusterStatus& status) {
+  if (!status.has_upgrade()) {
+    return {{"Upgrade:", kOldLeaderMessage}};
+  }
+  std::map<std::pair<std::string, uint32_t>, int> daemon_counts;
+  visit_daemon_software(status, [&](auto /*role*/, auto& /*name*/, const auto& software) {
+    ++daemon_counts[{software.release(), software.supported_version()}];
+  });
+  const proto::UpgradeStatus& upgrade = status.upgrade();
+  std::vector<TableRow> rows = {{"Version:", fmt::to_string(upgrade.cluster_version())}};
+  for (const auto& [software, count] : daemon_counts) {
+    rows.push_back({"Release:", fmt::format("{} on {} daemons (supports version {})",
+                                            software.first, count, software.second)});
+  }
+  for (const std::string& blocker : upgrade.blockers()) {
+    rows.push_back({"Upgrade:", blocker});
+  }
+  if (upgrade.blockers().empty() && upgrade.cluster_version() < upgrade.target_version()) {
+    rows.push_back({"Upgrade:", fmt::format("every daemon supports version {}; `steadydisk upgrade "
+                                            "finalize` enables it, and ends rollbacks",
+                                            upgrade.target_version())});
+  }
+  return rows;
+}
+
+void add_upgrade_commands(CLI::App& app, CommandContext& context) {
+  context.add_command(
+      add_command_group(app, "upgrade", "Complete a rolling upgrade"), "finalize",
+      "Raise the cluster version. No daemon can return to its old release afterwards",
+      [&context] { return run_finalize(context); });
+}
+
+}  // namespace steadydisk

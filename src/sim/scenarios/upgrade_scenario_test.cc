@@ -1,0 +1,123 @@
+#include <gmock/gmock.h>
+
+#include "sim/scenarios/cluster_fixture.h"
+
+namespace steadydisk::sim {
+namespace {
+
+using testing::HasSubstr;
+
+// The previous release has created the cluster, and every host now runs the current one.
+class UpgradeScenarioTest : public ClusterFixture {
+ protected:
+  UpgradeScenarioTest() : ClusterFixture(4) {}
+
+  void SetUp() override {
+    install_on_all_hosts(kOldestVersion);
+    ClusterFixture::SetUp();
+    volume.reset();
+    install_on_all_hosts(kNewestVersion);
+    ASSERT_EQ(wait_until_healthy(), std::nullopt);
+    ASSERT_EQ(get_status().upgrade().cluster_version(), kOldestVersion);
+  }
+
+  static void restart_host(Host& host, FormatVersion version = kNewestVersion) {
+    host.crash(CrashKind::kKill);
+    host.install_version(version);
+    host.start();
+  }
+  void install_on_all_hosts(FormatVersion version) {
+    for (Host* host : cluster.get_hosts()) {
+      restart_host(*host, version);
+    }
+  }
+  // Returns the error message, or an empty string.
+  std::string finalize_upgrade() {
+    world.run_for(10s);
+    const auto reply = execute_request("finalize_upgrade {}");
+    world.run_for(1s);
+    return reply ? "" : reply.error().message;
+  }
+  static FormatVersion get_cluster_version(Host& host) {
+    return host.get_process().get_runtime().versions.get_cluster_version();
+  }
+
+  ManagerHost& manager = *cluster.get_managers()[0];
+  NodeHost& node = *cluster.get_nodes()[0];
+};
+
+TEST_F(UpgradeScenarioTest, AbsentOrOldDaemonPreventsTheRise) {
+  for (Host* host : std::initializer_list<Host*>{&node, &get_gateway(1)}) {
+    host->crash(CrashKind::kPowerLoss);
+    EXPECT_THAT(finalize_upgrade(), HasSubstr("started or removed: " + host->get_name()));
+    restart_host(*host, kOldestVersion);
+    EXPECT_THAT(finalize_upgrade(), HasSubstr("older release: " + host->get_name()));
+    restart_host(*host);
+  }
+  EXPECT_EQ(finalize_upgrade(), "");
+  EXPECT_EQ(get_status().upgrade().cluster_version(), kNewestVersion);
+}
+
+TEST_F(UpgradeScenarioTest, AbsentOrOldStandbyManagerPreventsTheRise) {
+  ViolationLog violations;
+  Environment environment{world, cluster.get_scenario(), violations, {}, [](Host&, MessageType) {}};
+  ManagerHost standby(environment, "standby", cluster.get_etcd());
+  restart_host(standby, kOldestVersion);
+  EXPECT_THAT(finalize_upgrade(), HasSubstr("managers run an older release: standby"));
+  restart_host(standby);
+  world.run_for(5s);
+  standby.crash(CrashKind::kKill);
+  EXPECT_THAT(finalize_upgrade(), HasSubstr("started or removed: standby"));
+  standby.start();
+  EXPECT_EQ(finalize_upgrade(), "");
+  standby.crash(CrashKind::kKill);
+}
+
+TEST_F(UpgradeScenarioTest, DaemonsRememberTheVersionWithoutAManager) {
+  ASSERT_EQ(finalize_upgrade(), "");
+  for (Host* host : cluster.get_hosts()) {
+    host->crash(CrashKind::kPowerLoss);
+  }
+  node.start();
+  get_gateway(1).start();
+  world.run_for(2s);
+  EXPECT_EQ(get_cluster_version(node), kNewestVersion);
+  EXPECT_EQ(get_cluster_version(get_gateway(1)), kNewestVersion);
+}
+
+TEST_F(UpgradeScenarioTest, NodeWithoutAManagerLearnsTheVersionFromItsPeers) {
+  NodeHost& voter = *list_voters().back();
+  volume = open_export("v");
+  world.get_network().set_link_blocked(manager.get_name(), voter.get_name(), true);
+  ASSERT_TRUE(execute_request("finalize_upgrade {}"));
+  world.run_for(50ms);
+  manager.crash(CrashKind::kPowerLoss);
+  ASSERT_TRUE(write_all_chunks(2));
+  EXPECT_EQ(get_cluster_version(voter), kNewestVersion);
+}
+
+TEST_F(UpgradeScenarioTest, CatalogRestoreDoesNotLowerTheVersion) {
+  const SimulatedEtcd::Items backup = cluster.get_etcd().get_items();
+  ASSERT_EQ(finalize_upgrade(), "");
+  // The second restore also needs a merge, because of the snapshot.
+  for (const char* request : {"get_status {}", "create_snapshots { snapshot: 's' }"}) {
+    ASSERT_TRUE(execute_request(request));
+    manager.crash(CrashKind::kKill);
+    world.run_for(1s);
+    cluster.get_etcd().set_items(backup);
+
+    restart_host(manager, kOldestVersion);
+    world.run_for(10s);
+    EXPECT_EQ(get_status().nodes(0).state(), "down");
+
+    restart_host(manager);
+    world.run_for(30s);
+    EXPECT_EQ(get_status().upgrade().cluster_version(), kNewestVersion);
+    ASSERT_EQ(wait_until_healthy(), std::nullopt);
+  }
+  volume = open_export("v");
+  EXPECT_TRUE(verify_volume());
+}
+
+}  // namespace
+}  // namespace steadydisk::sim

@@ -1,0 +1,81 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "simio/simulated_process.h"
+#include "wire/dialer.h"
+
+namespace steadydisk {
+namespace {
+
+// The server answers each message with a Pong.
+class NegotiationTest : public testing::Test {
+ protected:
+  NegotiationTest() { dialer.set_address("server:1"); }
+
+  // True if the server has received `message`.
+  bool send_message(const Message& message) {
+    last_type.reset();
+    dialer.send(message);
+    world.run_for(1s);
+    return last_type == message.index();
+  }
+
+  void accept_connection(std::unique_ptr<Connection> connection) {
+    const auto answer_message = [this](Message&& message) {
+      last_type = message.index();
+      channel->send(Pong{});
+    };
+    channel = std::make_unique<Channel>(std::move(connection),
+                                        Channel::Handlers{answer_message, [](const Error&) {}},
+                                        server_versions);
+  }
+
+  SimulatedWorld world;
+  SimulatedProcess client{world, "client"};
+  SimulatedProcess server{world, "server"};
+  VersionState& client_versions = client.get_runtime().versions;
+  VersionState& server_versions = server.get_runtime().versions;
+  std::optional<size_t> last_type;
+  std::string close_reason;
+  std::unique_ptr<Channel> channel;
+  Result<std::unique_ptr<Listener>> listener = server.listen(
+      "server:1", [this](auto connection) { accept_connection(std::move(connection)); });
+  Dialer dialer{client.get_runtime(),
+                Hello{},
+                {[](Message&&) {}, [this](const Error& error) { close_reason = error.message; }}};
+};
+
+TEST_F(NegotiationTest, UsesTheNewestVersionAfterThePeersFirstFrame) {
+  EXPECT_EQ(dialer.get_version(), 1);
+  EXPECT_TRUE(send_message(Ping{}));
+  EXPECT_EQ(dialer.get_version(), 2);
+  EXPECT_EQ(channel->get_version(), 2);
+  EXPECT_TRUE(send_message(Echo{}));
+  EXPECT_EQ(client_versions.get_cluster_version(), 1);
+}
+
+TEST_F(NegotiationTest, SendsNoNewMessageToAnOldPeer) {
+  server_versions = VersionState(1);
+  EXPECT_TRUE(send_message(Ping{}));
+  EXPECT_EQ(dialer.get_version(), 1);
+  EXPECT_FALSE(send_message(Echo{}));
+  EXPECT_TRUE(send_message(Ping{}));
+  EXPECT_EQ(close_reason, "");
+}
+
+TEST_F(NegotiationTest, DialerAdoptsTheClusterVersion) {
+  server_versions.raise_cluster_version(2);
+  EXPECT_TRUE(send_message(Ping{}));
+  EXPECT_EQ(client_versions.get_cluster_version(), 2);
+}
+
+TEST_F(NegotiationTest, RefusesAnOldPeerAfterTheRise) {
+  client_versions = VersionState(1);
+  EXPECT_TRUE(send_message(Ping{}));
+  server_versions.raise_cluster_version(2);
+  EXPECT_FALSE(send_message(Ping{}));
+  EXPECT_THAT(close_reason, testing::HasSubstr("below cluster_version=2"));
+}
+
+}  // namespace
+}  // namespace steadydisk

@@ -1,0 +1,169 @@
+"""A rolling upgrade from the binary of the previous release, as docs/upgrades.md describes it."""
+
+import hashlib
+import json
+import os
+import shutil
+
+import pytest
+
+from faults.checker import report_violations
+from faults.continuous import make_recorder
+from faults.history import DISCONNECTED, OK, Request, load_history
+from faults.injector import FaultInjector
+from faults.test_lifecycle import is_ok_to_stop, stop_process
+from support.cluster import BINARY, MIB, REPOSITORY, assert_failure, run_program, wait_until
+
+OLD_BINARY = os.path.abspath(os.environ.get(
+    "STEADYDISK_PREVIOUS_BINARY", REPOSITORY / "build/previous-release/steadydisk"))
+OLD_SOFTWARE = {"release": "0.1.0", "supported_version": 1}
+
+
+@pytest.fixture
+def start_old_cluster(make_cluster):
+    assert os.path.exists(OLD_BINARY), f"{OLD_BINARY} is missing: `scripts/test system` builds it"
+
+    def start_cluster(*options):
+        cluster = make_cluster()
+        run_program(OLD_BINARY, "cluster", "up", cluster.directory, "--tls", *options)
+        return cluster
+    return start_cluster
+
+
+def run_old_command(cluster, *arguments, check=True):
+    return run_program(OLD_BINARY, "--config", cluster.config_path, *arguments, check=check)
+
+
+def list_daemons(cluster, *roles):
+    return [name for role in roles for name, process in cluster.get_processes().items()
+            if process["role"] == role]
+
+
+def replace_binary(cluster, name, binary):
+    stop_process(cluster, name)
+    run_program(binary, "cluster", "start", cluster.directory, name)
+    assert os.path.samefile(f"/proc/{cluster.get_pids()[name]}/exe", binary)
+
+
+def get_software(cluster, name):
+    daemons = cluster.get_status()[name.split("-")[0] + "s"]
+    return next((daemon["software"] for daemon in daemons if daemon["name"] == name), None)
+
+
+@pytest.mark.parametrize("roles", [("manager", "node", "gateway"), ("gateway", "node", "manager")],
+                         ids="-".join)
+def test_rolling_upgrade_and_rollback_fail_no_request(start_old_cluster, roles):
+    cluster = start_old_cluster("--nodes", 4, "--managers", 2, "--capacity", "384MiB")
+    history_path = cluster.directory / "history.jsonl"
+    recorder = make_recorder(cluster, history_path, seed=1)
+    # The recorder uses the old command line, and the test itself the new one.
+    recorder.command = [OLD_BINARY, "--config", cluster.config_path]
+    stopped_pids = set()
+
+    def roll_daemon(name, binary):
+        recorder.record_note(f"restarting {name} with {binary}")
+        if name.startswith("node"):
+            cluster.run_command("node", "maintenance", name)
+            wait_until(lambda: is_ok_to_stop(cluster, name), f"{name} may stop")
+        stopped_pids.add(cluster.get_pids()[name])
+        replace_binary(cluster, name, binary)
+        recorder.wait_for_writes()
+        recorder.wait_until_healthy()
+        if name.startswith("node"):
+            cluster.run_command("node", "resume", name)
+        recorder.raise_task_errors()
+
+    def assert_no_failed_request():
+        """A client of a stopped gateway loses its connection, and sends the request again."""
+        assert [event for event in load_history(history_path)
+                if isinstance(event, Request) and event.outcome != OK
+                and not (event.outcome == DISCONNECTED and event.gateway_pid in stopped_pids)] == []
+
+    with recorder.record_load():
+        for name in list_daemons(cluster, *roles):
+            assert_failure(cluster.run_command("upgrade", "finalize", check=False))
+            roll_daemon(name, BINARY)
+
+        for name in ("node-3", "gateway-0", "manager-1"):
+            roll_daemon(name, OLD_BINARY)
+            assert_failure(cluster.run_command("upgrade", "finalize", check=False))
+        # Now an old manager leads with the catalog that a new one has written.
+        roll_daemon("manager-0", OLD_BINARY)
+        for name in ("manager-0", "manager-1", "node-3", "gateway-0"):
+            roll_daemon(name, BINARY)
+
+        cluster.finalize_upgrade()
+        recorder.wait_for_writes()
+
+        injector = FaultInjector(cluster, recorder, seed=1)
+        injector.kill_node_without_control_plane()
+        recorder.wait_until_healthy()
+        cluster.kill_processes("node-1")
+        shutil.rmtree(cluster.directory / "node-1")
+        cluster.start_process("node-1")
+        recorder.wait_for_writes()
+        wait_until(lambda: any(node["name"] == "node-1" and node["id"] > 4
+                               for node in cluster.get_status()["nodes"]), "node-1 has a new id")
+        recorder.wait_until_healthy()
+        stopped_pids.add(cluster.get_pids()["gateway-0"])
+        injector.kill_all_processes()
+    assert report_violations(history_path)
+    assert_no_failed_request()
+
+
+def hash_files(directory):
+    return {path: hashlib.sha256(path.read_bytes()).hexdigest()
+            for path in directory.iterdir() if path.is_file()}
+
+
+def test_old_release_blocks_the_rise_and_is_refused_after_it(start_old_cluster, tmp_path):
+    cluster = start_old_cluster("--nodes", 3, "--gateways", 2, "--capacity", "64MiB")
+    image = bytes(range(256)) * (MIB // 256)
+    cluster.create_attached_volume("disk", MIB)
+    cluster.write_export("disk", image)
+    cluster.run_command("snapshot", "create", "disk@old")
+    cluster.run_command("snapshot", "export", "disk@old", tmp_path / "by-new.sdb")
+    assert "upgrade the managers" in cluster.run_command("status").stdout
+    assert_failure(cluster.run_command("upgrade", "finalize", check=False), "upgrade the managers")
+
+    for name in ("manager-0", "node-0", "node-1", "node-2", "gateway-0"):
+        replace_binary(cluster, name, BINARY)
+        cluster.wait_until_healthy()
+    run_old_command(cluster, "snapshot", "import", tmp_path / "by-new.sdb", "imported")
+    run_old_command(cluster, "volume", "attach", "imported", "--gateway", "gateway-1")
+    cluster.assert_contents("imported", image, gateway="gateway-1")
+    assert get_software(cluster, "gateway-1") == OLD_SOFTWARE
+    assert get_software(cluster, "node-0")["supported_version"] == 2
+    assert_failure(cluster.run_command("upgrade", "finalize", check=False),
+                   "gateways run an older release: gateway-1")
+    replace_binary(cluster, "gateway-1", BINARY)
+    cluster.finalize_upgrade()
+
+    assert json.loads(run_old_command(cluster, "status", "--json").stdout)["volume_count"] == 2
+    assert_failure(run_old_command(cluster, "snapshot", "export", "disk@old", tmp_path / "old.sdb",
+                                   check=False), "release 0.1.0 supports version=1")
+
+    def run_old_daemon(name):
+        return run_program(OLD_BINARY, name.split("-")[0], "--config",
+                           cluster.directory / f"config/{name}.toml", check=False)
+
+    # Both have stored the cluster version once they have stored a later change.
+    cluster.create_attached_volume("later", MIB, gateway="gateway-1")
+    for name in ("node-2", "gateway-1"):
+        stop_process(cluster, name)
+        data_directory = cluster.directory / name
+        hashes = hash_files(data_directory)
+        assert_failure(run_old_daemon(name), "version=2")
+        assert hash_files(data_directory) == hashes
+        # Without stored state, the manager refuses it.
+        data_directory.rename(tmp_path / name)
+        assert_failure(run_old_daemon(name), "cluster_version=2", "install release")
+        shutil.rmtree(data_directory)
+        (tmp_path / name).rename(data_directory)
+        cluster.start_process(name)
+    stop_process(cluster, "manager-0")
+    assert_failure(run_old_daemon("manager-0"), "format_version=2")
+    cluster.start_process("manager-0")
+    cluster.wait_until_healthy()
+    assert [node["id"] <= 3 for node in cluster.get_status()["nodes"]] == [True] * 3
+    cluster.assert_contents("disk@old", image)
