@@ -18,6 +18,7 @@ void run_aged(Report& report, const BenchOptions& options);
 void run_commit(Report& report, const BenchOptions& options);
 void run_database(Report& report, const BenchOptions& options);
 void run_neighbor(Report& report, const BenchOptions& options);
+void run_gray(Report& report, const BenchOptions& options);
 void run_backup(Report& report, const BenchOptions& options);
 void run_restart(Report& report, const BenchOptions& options);
 void run_pacing(Report& report, const BenchOptions& options);
@@ -33,7 +34,7 @@ struct Scenario {
   bool has_storm_fault;  // Whether is_victim_slow and pauses_second_node apply.
 };
 
-inline constexpr std::array<Scenario, 15> kScenarios = {{
+inline constexpr std::array<Scenario, 16> kScenarios = {{
     {"storm", "Lose a node, snapshot every disk and delete the older snapshots", run_storm, true},
     {"storm-disk", "The storm on the real disk, with 6 nodes", run_storm_disk, true},
     {"failover", "The longest write when a node dies, pauses or hangs", run_failover, false},
@@ -43,6 +44,7 @@ inline constexpr std::array<Scenario, 15> kScenarios = {{
     {"database", "The storm with log writes of any size, checkpoints and scans", run_database,
      true},
     {"neighbor", "Latency beside two disks that write or read at full speed", run_neighbor, false},
+    {"gray", "Latency while one node has a bad link or little CPU time", run_gray, false},
     {"backup", "Latency while four exports run at full speed", run_backup, false},
     {"restart", "Latency while the nodes restart one after another", run_restart, false},
     {"pacing", "The rebuild rate while the load changes in steps", run_pacing, false},

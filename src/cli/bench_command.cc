@@ -6,6 +6,7 @@
 #include <set>
 
 #include "bench/external_load.h"
+#include "bench/gray_conditions.h"
 #include "bench/harness/host.h"
 #include "bench/scenarios.h"
 #include "cli/command.h"
@@ -136,6 +137,14 @@ void add_scenario_command(CLI::App& parent, CommandContext& context,
     command.add_flag_callback(
         "--no-baselines", [&options] { options.has_baselines = false; },
         "Skip the separate clusters that some targets compare with");
+  }
+  if (scenario.run == bench::run_gray) {
+    std::set<std::string> names;
+    for (const bench::GrayCondition& condition : bench::kGrayConditions) {
+      names.emplace(condition.name);
+    }
+    command.add_option("--condition", options.gray_conditions, "Run only these conditions")
+        ->check(CLI::IsMember(names));
   }
   if (scenario.run == bench::run_speed) {
     add_assignments_option(command, "--peer", options.peer_drivers,

@@ -10,6 +10,7 @@
 #include <csignal>
 
 #include "base/logging.h"
+#include "daemon/network_profile_parser.h"
 #include "posix/files.h"
 
 namespace steadydisk {
@@ -21,7 +22,20 @@ void DaemonConfig::add_settings(SettingTable& table) {
   table.add_setting("log_level", log_level, "debug, info (default), warning or error");
   table.add_setting("max_poll_duration", max_poll_duration,
                     "How long the event loop may poll before it sleeps; 0s disables polling");
+  table.add_setting("network_profile", network_profile,
+                    "Benchmark link model: any of delay=2ms,loss=2%,mtu=1500,rate=100Mbit");
 }
+
+DaemonProcess::DaemonProcess(std::unique_ptr<UringEventLoop> loop, const DaemonSecurity& security,
+                             const NetworkProfile& network_profile,
+                             const NetworkProfile& network_fault)
+    : network_profile_(network_profile),
+      network_fault_(network_fault),
+      loop_(std::move(loop)),
+      runtime_(*loop_, security.credential, security.client_roles,
+               has_network_fault() || network_profile != NetworkProfile()
+                   ? std::optional(network_profile)
+                   : std::nullopt) {}
 
 Result<std::unique_ptr<DaemonProcess>> DaemonProcess::create(const DaemonConfig& config,
                                                              const DaemonSecurity& security) {
@@ -31,6 +45,11 @@ Result<std::unique_ptr<DaemonProcess>> DaemonProcess::create(const DaemonConfig&
                       "invalid log_level \"{}\": expected debug, info, warning or error",
                       config.log_level);
   }
+  const auto profile = parse_network_profile("network_profile", config.network_profile);
+  const auto fault = parse_network_profile("network_fault", config.network_fault);
+  if (!profile || !fault) {
+    return tl::unexpected((profile ? fault : profile).error());
+  }
   std::signal(SIGTERM, [](int /*signal_number*/) { _exit(0); });
   std::signal(SIGPIPE, SIG_IGN);
   raise_descriptor_limit();
@@ -38,8 +57,13 @@ Result<std::unique_ptr<DaemonProcess>> DaemonProcess::create(const DaemonConfig&
   return UringEventLoop::create({.max_poll_duration = config.max_poll_duration.value_or(0s),
                                  .receive_buffer_count = config.receive_buffer_count})
       .map([&](std::unique_ptr<UringEventLoop> loop) {
-        return std::unique_ptr<DaemonProcess>(new DaemonProcess(std::move(loop), security));
+        return std::unique_ptr<DaemonProcess>(
+            new DaemonProcess(std::move(loop), security, *profile, *fault));
       });
+}
+
+void DaemonProcess::set_network_fault_active(bool is_active) {
+  runtime_.set_network_profile(is_active ? network_fault_ : network_profile_);
 }
 
 Callback<const Error&> DaemonProcess::make_fatal_error_handler() {

@@ -15,6 +15,8 @@ struct DaemonConfig {
   std::string log_level = "info";
   std::filesystem::path tls_directory;
   std::optional<Duration> max_poll_duration = EventLoopOptions().max_poll_duration;
+  std::string network_profile;
+  std::string network_fault;  // A setting of nodes only.
   uint16_t receive_buffer_count = EventLoopOptions().receive_buffer_count;  // Not a setting.
 
   void add_settings(SettingTable& table);
@@ -32,15 +34,21 @@ class DaemonProcess {
   // The network below TLS.
   Network& get_transport() { return runtime_.get_transport(); }
 
+  // Switches between the settings network_fault and network_profile. The former must be set.
+  void set_network_fault_active(bool is_active);
+  bool has_network_fault() const { return network_fault_ != NetworkProfile(); }
+
   // Returns a callback that makes run_loop() fail with its argument.
   Callback<const Error&> make_fatal_error_handler();
   // Runs until SIGTERM, SIGINT or a fatal error.
   Result<> run_loop();
 
  private:
-  DaemonProcess(std::unique_ptr<UringEventLoop> loop, const DaemonSecurity& security)
-      : loop_(std::move(loop)), runtime_(*loop_, security.credential, security.client_roles) {}
+  DaemonProcess(std::unique_ptr<UringEventLoop> loop, const DaemonSecurity& security,
+                const NetworkProfile& network_profile, const NetworkProfile& network_fault);
 
+  NetworkProfile network_profile_;
+  NetworkProfile network_fault_;
   std::unique_ptr<UringEventLoop> loop_;
   SecureRuntime runtime_;
   Result<> result_;

@@ -6,7 +6,8 @@
 #include <optional>
 
 #include "config/units.h"
-#include "daemon/hang_signal_listener.h"
+#include "daemon/fault_signal_listener.h"
+#include "io/profiled_device.h"
 #include "node/node.h"
 #include "uring/file_device.h"
 
@@ -104,11 +105,19 @@ Result<> run_node(DaemonProcess& process, std::unique_ptr<Device> device,
                   ProfiledDeviceOptions device_options,
                   const PacedSchedulerOptions& scheduler_options, const NodeOptions& options) {
   const Runtime runtime = process.get_runtime();
-  std::optional<HangSignalListener> hang_signal_listener;
+  std::optional<FaultSignalListener> fault_signal_listener;
+  if (process.has_network_fault()) {
+    fault_signal_listener.emplace(process.get_loop(), [&process](bool is_active) {
+      process.set_network_fault_active(is_active);
+    });
+  }
   if (device_options.profile != DeviceProfile::kNone || device_options.is_slow) {
     auto profiled = std::make_unique<ProfiledDevice>(runtime.loop, runtime.random,
                                                      std::move(device), device_options);
-    hang_signal_listener.emplace(process.get_loop(), *profiled);
+    if (!fault_signal_listener) {
+      fault_signal_listener.emplace(
+          process.get_loop(), [&model = *profiled](bool is_active) { model.set_hung(is_active); });
+    }
     device = std::move(profiled);
   }
   PacedScheduler scheduler(runtime.loop, scheduler_options);
@@ -139,6 +148,8 @@ void NodeDaemon::add_settings(SettingTable& table) {
   table.add_setting("device_profile", device_profile,
                     "Benchmark device model: none (default), nvme or fiora");
   table.add_setting("slow_device", is_device_slow, "Benchmark only: add 5 ms to each operation");
+  table.add_setting("network_fault", daemon.network_fault,
+                    "Benchmark only: the network_profile between SIGUSR1 and SIGUSR2");
   table.add_setting("pacing_mode", pacing_mode,
                     "Pacing of background work: feedback (default), fixed or unpaced");
   table.add_setting("pacing_rate", scheduler.fixed_rate, "Bytes per second of pacing mode fixed");
@@ -162,7 +173,7 @@ Result<> NodeDaemon::run_daemon() {
     return tl::unexpected(lock.error());
   }
   node.format_if_blank = device_path.empty();
-  HangSignalListener::block_signals();
+  FaultSignalListener::block_signals();
   return DaemonProcess::create(daemon, *security)
       .and_then([&](std::unique_ptr<DaemonProcess> process) {
         return open_data_file(process->get_loop(), *this)

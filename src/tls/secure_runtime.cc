@@ -3,16 +3,21 @@
 namespace steadydisk {
 
 SecureRuntime::SecureRuntime(UringEventLoop& loop, tls::Credential::Pointer credential,
-                             std::vector<PeerRole> client_roles)
+                             std::vector<PeerRole> client_roles,
+                             const std::optional<NetworkProfile>& network_profile)
     : process_(loop) {
+  if (network_profile) {
+    profiled_network_.emplace(loop, process_.get_runtime().random, get_transport());
+    set_network_profile(*network_profile);
+  }
   if (credential) {
-    tls_.emplace(loop, get_transport(), std::move(credential), std::move(client_roles));
+    tls_.emplace(loop, get_link_network(), std::move(credential), std::move(client_roles));
   }
 }
 
 Runtime SecureRuntime::get_runtime() {
   const Runtime runtime = process_.get_runtime();
-  return {runtime.loop, tls_ ? *tls_ : runtime.network, runtime.random, runtime.versions};
+  return {runtime.loop, tls_ ? *tls_ : get_link_network(), runtime.random, runtime.versions};
 }
 
 Result<tls::Credential::Pointer> load_credential(const std::filesystem::path& tls_directory,

@@ -66,6 +66,7 @@ def assert_cluster_removed(directory):
     (["aged"], "rebuild", True),
     (["commit"], "rebuild", True),
     (["neighbor"], "with_neighbors", True),
+    (["gray", "--condition", "packet_loss"], "packet_loss", True),
     (["backup"], "with_exports", True),
     (["restart"], "restarts", True),
     (["pacing"], "load_200", False),

@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "cluster/cluster_options.h"
 
@@ -25,6 +26,7 @@ struct BenchOptions {
   bool has_tls = true;
   // Whether to run the separate clusters that some targets compare with.
   bool has_baselines = true;
+  std::vector<std::string> gray_conditions;  // By name. Empty selects all.
   bool is_victim_slow = false;
   bool pauses_second_node = false;
   SettingOverrides node_settings;

@@ -1,4 +1,4 @@
-#include "daemon/hang_signal_listener.h"
+#include "daemon/fault_signal_listener.h"
 
 #include <pthread.h>
 #include <spdlog/spdlog.h>
@@ -18,24 +18,26 @@ sigset_t make_signal_set() {
 
 }  // namespace
 
-void HangSignalListener::block_signals() {
+void FaultSignalListener::block_signals() {
   const sigset_t signals = make_signal_set();
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 }
 
-HangSignalListener::HangSignalListener(UringEventLoop& loop, ProfiledDevice& device)
-    : thread_([&loop, &device](const std::stop_token& stop_token) {
+FaultSignalListener::FaultSignalListener(UringEventLoop& loop, Callback<bool> set_fault_active)
+    : set_fault_active_(std::move(set_fault_active)),
+      thread_([this, &loop](const std::stop_token& stop_token) {
         const sigset_t signals = make_signal_set();
         int signal_number = 0;
         while (sigwait(&signals, &signal_number) == 0 && !stop_token.stop_requested()) {
-          loop.post([&device, is_hung = signal_number == SIGUSR1] {
-            spdlog::warn(is_hung ? "SIGUSR1: hanging the device" : "SIGUSR2: resuming the device");
-            device.set_hung(is_hung);
+          loop.post([this, is_active = signal_number == SIGUSR1] {
+            spdlog::warn(is_active ? "SIGUSR1: the injected fault begins"
+                                   : "SIGUSR2: the injected fault ends");
+            set_fault_active_(is_active);
           });
         }
       }) {}
 
-HangSignalListener::~HangSignalListener() {
+FaultSignalListener::~FaultSignalListener() {
   thread_.request_stop();
   pthread_kill(thread_.native_handle(), SIGUSR2);
 }
