@@ -1,0 +1,96 @@
+#pragma once
+
+#include "backup/stream_format.h"
+#include "base/check.h"
+#include "formats/record_fixture.h"
+#include "node/node_identity.h"
+#include "store/persistence/checkpoint_format.h"
+#include "store/persistence/journal_format.h"
+#include "store/persistence/superblock.h"
+#include "wire/frame.h"
+
+namespace steadydisk {
+
+// Also checks that decoding the bytes loses nothing.
+template <uint16_t kVersion, typename T>
+std::string encode_example(const T& value) {
+  std::vector<std::byte> bytes;
+  Encoder(bytes, kVersion).encode(value);
+  T decoded{};
+  Decoder decoder(bytes, kVersion);
+  STEADYDISK_CHECK(decoder.decode(decoded) && decoder.get_remaining_size() == 0);
+  std::vector<std::byte> second_bytes;
+  Encoder(second_bytes, kVersion).encode(decoded);
+  STEADYDISK_CHECK(second_bytes == bytes);
+  return format_hex(bytes);
+}
+
+template <uint16_t kVersion, typename T>
+void add_record_example(Examples& examples) {
+  T value{};
+  const std::string description = ExampleFiller<kVersion>().fill_value(value);
+  examples[get_type_name<T>()] = encode_example<kVersion>(value) + " " + description;
+}
+
+// A block is mostly padding, which its size and hash represent.
+inline std::string format_blocks(const Buffer& blocks) {
+  return fmt::format("{} size={} hash={:x}", format_hex(blocks.get_bytes().first(112)),
+                     blocks.size(), compute_hash(blocks.get_bytes()));
+}
+
+template <uint16_t kVersion>
+void add_container_examples(Examples& examples) {
+  Superblock superblock;
+  const std::string description = ExampleFiller<kVersion>().fill_value(superblock);
+  superblock.format_version = kVersion;
+  examples["Superblock"] = format_blocks(encode_superblock(superblock)) + " " + description;
+
+  const auto payload = std::as_bytes(std::span("payload"));
+  const std::vector<std::byte> block(kBlockSize, std::byte{7});
+  examples["journal_record"] = format_blocks(encode_journal_record({1, 2}, 4, 3, payload));
+  examples["inline_journal_record"] =
+      format_blocks(encode_journal_record({1, 2}, 4, 3, payload, block));
+  uint64_t page_hash = 1;
+  examples["checkpoint_page"] = format_blocks(encode_pages(payload, PassMark{2, 3}, page_hash));
+
+  std::vector<std::byte> frame;
+  encode_frame(Ping{1}, frame, kVersion);
+  examples["data_frame"] = format_hex(frame);
+  encode_frame(ControlFrame{Buffer::copy_from(payload)}, frame, kOldestVersion);
+  examples["control_frame"] = format_hex(frame);
+}
+
+// Every alternative of Message, Operation and Change, and the other stored records.
+template <uint16_t kVersion>
+Examples make_binary_examples() {
+  Examples examples;
+  const auto add_example = [&](const std::string& name, const auto& value,
+                               const auto& description) {
+    examples[name] = encode_example<kVersion>(value) + " " + description;
+  };
+  visit_alternative_examples<kVersion, Message>(add_example);
+  visit_alternative_examples<kVersion, Operation>(add_example);
+  visit_alternative_examples<kVersion, Change>(
+      [&](const std::string& name, const Change& change, const std::string& description) {
+        encode_example<kVersion>(change);
+        std::vector<std::byte> stored_bytes;
+        Encoder(stored_bytes).encode(change);
+        examples[name] = format_hex(stored_bytes) + " " + description;
+      });
+  add_record_example<kVersion, NodeIdentity>(examples);
+  add_record_example<kVersion, backup::StreamHeader>(examples);
+  add_container_examples<kVersion>(examples);
+  return examples;
+}
+
+// The last released enumerator of each enumeration. An insertion before it changes its value.
+static_assert(static_cast<int>(AppendReply::Status::kRefused) == 2);
+static_assert(static_cast<int>(BaseState::kCopied) == 2);
+static_assert(static_cast<int>(ErrorCode::kPermissionDenied) == 11);
+static_assert(static_cast<int>(Mutation::Kind::kEmpty) == 2);
+static_assert(static_cast<int>(ProbeRequest::Purpose::kFill) == 2);
+static_assert(static_cast<int>(ReadRequest::Kind::kSalvageGaps) == 7);
+static_assert(static_cast<int>(Rejection::Reason::kCorrupt) == 13);
+static_assert(static_cast<int>(SpaceLevel::kExhausted) == 3);
+
+}  // namespace steadydisk

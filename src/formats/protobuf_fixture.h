@@ -1,0 +1,72 @@
+#pragma once
+
+#include <google/protobuf/text_format.h>
+
+#include "base/check.h"
+#include "catalog/catalog.pb.h"
+#include "control/volume_access.pb.h"
+#include "formats/record_fixture.h"
+#include "gateway/export/gateway_state.pb.h"
+
+namespace steadydisk {
+
+// In Protobuf's text format. Each integer type has a value whose encoding is unique to it.
+inline std::string make_example_value(const google::protobuf::FieldDescriptor& field) {
+  using google::protobuf::FieldDescriptor;
+  switch (field.cpp_type()) {
+    case FieldDescriptor::CPPTYPE_MESSAGE:
+      return "{}";
+    case FieldDescriptor::CPPTYPE_STRING:
+      return "'a'";
+    case FieldDescriptor::CPPTYPE_UINT32:
+      return "4294967295";
+    case FieldDescriptor::CPPTYPE_UINT64:
+      return "4294967296";
+    case FieldDescriptor::CPPTYPE_INT64:
+      return "-1";
+    default:
+      return "1";
+  }
+}
+
+// One example for each field, in which no other field is set, and one for each enumerator.
+inline void add_message_examples(const google::protobuf::Descriptor& type, Examples& examples) {
+  for (int index = 0; index < type.field_count(); ++index) {
+    const google::protobuf::FieldDescriptor& field = *type.field(index);
+    const std::unique_ptr<google::protobuf::Message> message(
+        google::protobuf::MessageFactory::generated_factory()->GetPrototype(&type)->New());
+    const std::string value = make_example_value(field);
+    STEADYDISK_CHECK(
+        google::protobuf::TextFormat::ParseFromString(field.name() + ": " + value, message.get()));
+    examples[field.full_name()] = fmt::format(
+        "{} {}{} {}", absl::BytesToHexString(message->SerializeAsString()),
+        field.is_repeated() ? "repeated " : "",
+        field.message_type() != nullptr ? field.message_type()->name() : field.type_name(), value);
+  }
+  for (int index = 0; index < type.enum_type_count(); ++index) {
+    const google::protobuf::EnumDescriptor& enumeration = *type.enum_type(index);
+    for (int value_index = 0; value_index < enumeration.value_count(); ++value_index) {
+      const google::protobuf::EnumValueDescriptor& value = *enumeration.value(value_index);
+      examples[value.full_name()] = fmt::format("{:02x}", value.number());
+    }
+  }
+  for (int index = 0; index < type.nested_type_count(); ++index) {
+    add_message_examples(*type.nested_type(index), examples);
+  }
+}
+
+// The control messages, the catalog's records and a gateway's state file.
+inline Examples make_protobuf_examples() {
+  Examples examples;
+  for (const google::protobuf::Descriptor* type :
+       {proto::AdminRequest::descriptor(), proto::Schedule::descriptor(),
+        proto::ToManager::descriptor(), proto::VolumeAccess::descriptor(),
+        proto::ClusterRecord::descriptor(), proto::GatewayState::descriptor()}) {
+    for (int index = 0; index < type->file()->message_type_count(); ++index) {
+      add_message_examples(*type->file()->message_type(index), examples);
+    }
+  }
+  return examples;
+}
+
+}  // namespace steadydisk
