@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "gateway/gateway.h"
+#include "io/profiled_network.h"
 #include "manager/manager.h"
 #include "node/node.h"
 #include "sim/cluster/frame_tap.h"
@@ -39,6 +40,7 @@ class Host {
   const std::string& get_name() const { return process_.get_name(); }
   SimulatedProcess& get_process() { return process_; }
   FrameTap& get_frame_tap() { return frame_tap_; }
+  void set_network_profile(const NetworkProfile& profile) { link_.set_profile(profile); }
   bool is_running() const { return !process_.is_crashed(); }
 
   // Does nothing if the daemon is running.
@@ -65,6 +67,7 @@ class Host {
  private:
   Environment& environment_;
   SimulatedProcess process_;
+  ProfiledNetwork link_{process_, environment_.world.get_random(), process_};
   FrameTap frame_tap_;
 };
 
