@@ -275,6 +275,7 @@ class Gateway::Implementation {
     heartbeat_timer_.start(kHeartbeatInterval, [this] { send_periodic_heartbeat(); });
     are_statistics_due_ = true;
     if (context_) {
+      volume_faults_ = exports_->list_faults();
       context_->pool.ping_suspects();
     }
     alarms_ = list_alarms();
@@ -289,6 +290,7 @@ class Gateway::Implementation {
     proto::GatewayHeartbeat& heartbeat = *message.mutable_gateway_heartbeat();
     heartbeat.set_applied_revision(applied_revision_);
     exports_->add_promotions(heartbeat);
+    heartbeat.mutable_volume_faults()->Add(volume_faults_.begin(), volume_faults_.end());
     for (const uint64_t volume_id : exports_->list_fencing_volume_ids()) {
       heartbeat.add_fencing_volume_ids(volume_id);
     }
@@ -328,6 +330,7 @@ class Gateway::Implementation {
   std::optional<ManagerLink> manager_link_;
   bool is_registered_ = false;
   std::vector<std::string> alarms_;
+  std::vector<proto::VolumeFault> volume_faults_;
   // Of the current connection.
   uint64_t received_revision_ = 0;
   uint64_t saving_revision_ = 0;

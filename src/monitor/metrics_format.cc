@@ -88,6 +88,13 @@ void add_cluster(const proto::ClusterStatus& status, MetricSet& metrics) {
                       {{"health", health}});
   }
   metrics.add_value("volumes", "Volumes.", status.volume_count());
+  metrics.add_value("unavailable_volumes", "Attached volumes that cannot serve.",
+                    status.unavailable_volume_count());
+  for (const proto::UnavailableVolume& volume : status.unavailable_volumes()) {
+    metrics.add_value(
+        "volume_unavailable", "1 for an attached volume that cannot serve.", 1,
+        {{"volume", volume.name()}, {"gateway", volume.gateway()}, {"reason", volume.reason()}});
+  }
   metrics.add_value("groups", "Replica groups.", status.group_count());
   metrics.add_value("degraded_groups", "Groups with fewer than three complete, reachable copies.",
                     status.degraded_group_count());

@@ -7,6 +7,7 @@
 
 #include "base/export_name.h"
 #include "base/rare_path.h"
+#include "control/volume_availability.h"
 #include "group/layout.h"
 
 namespace steadydisk {
@@ -50,8 +51,10 @@ void ExportTable::assign_volume(const proto::VolumeAssignment& assignment) {
   if (!is_valid_assignment(assignment)) {
     spdlog::error("ignoring an invalid assignment: volume={} size_bytes={} group_count={}",
                   assignment.name(), assignment.size_bytes(), assignment.groups_size());
+    refused_grants_[assignment.volume_id()] = assignment.grant();
     return;
   }
+  refused_grants_.erase(assignment.volume_id());
   Entry& entry = entries_[assignment.volume_id()];
   if (assignment.grant() != 0 && assignment.grant() < entry.assignment.grant()) {
     return;  // From a former leader.
@@ -99,6 +102,7 @@ void ExportTable::start_session(Entry& entry) {
 }
 
 void ExportTable::remove_volume(uint64_t volume_id) {
+  refused_grants_.erase(volume_id);
   promoted_volume_ids_.erase(volume_id);
   if (auto node = entries_.extract(volume_id)) {
     node.mapped().assignment.Clear();
@@ -319,6 +323,26 @@ bool ExportTable::has_stalled_volume() const {
   return std::ranges::any_of(entries_, [](const auto& entry) {
     return entry.second.session && entry.second.session->is_stalled();
   });
+}
+
+std::vector<proto::VolumeFault> ExportTable::list_faults() const {
+  std::vector<proto::VolumeFault> faults;
+  const auto add_fault = [&](uint64_t volume_id, uint64_t grant, const ExportFault& found) {
+    proto::VolumeFault& fault = faults.emplace_back();
+    fault.set_volume_id(volume_id);
+    fault.set_grant(grant);
+    fault.set_reason(found.reason);
+    fault.set_cause(found.cause);
+  };
+  for (const auto& [volume_id, entry] : entries_) {
+    if (const auto fault = entry.session ? entry.session->find_fault() : std::nullopt) {
+      add_fault(volume_id, entry.assignment.grant(), *fault);
+    }
+  }
+  for (const auto& [volume_id, grant] : refused_grants_) {
+    add_fault(volume_id, grant, {unavailability::kExportMissing, "the assignment is invalid"});
+  }
+  return faults;
 }
 
 std::vector<std::string> ExportTable::list_alarms() const {

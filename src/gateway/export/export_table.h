@@ -38,6 +38,8 @@ class ExportTable {
   void add_promotions(proto::GatewayHeartbeat& heartbeat) const;
   std::vector<std::string> list_alarms() const;
   bool has_stalled_volume() const;
+  // The attached volumes that cannot serve.
+  std::vector<proto::VolumeFault> list_faults() const;
 
  private:
   struct Entry {
@@ -70,6 +72,7 @@ class ExportTable {
   // update does not depend on the number of volumes.
   std::set<uint64_t> starting_volume_ids_;
   std::set<uint64_t> promoted_volume_ids_;
+  std::map<uint64_t, uint64_t> refused_grants_;  // Of the invalid assignments, by volume_id.
 };
 
 }  // namespace steadydisk

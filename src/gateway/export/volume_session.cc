@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/rare_path.h"
+#include "control/volume_availability.h"
 #include "gateway/group/origin_read.h"
 #include "group/layout.h"
 
@@ -226,6 +227,7 @@ bool VolumeSession::needs_promotion() const {
 void VolumeSession::promote_standby() {
   count_rare_path<"gateway.standby_promoted">();
   requests_.pause_serving(nullptr);
+  pause_time_ = context_.pool.get_time();
   std::exchange(standby_gate_, nullptr)->release_requests();
   is_fence_committed_ = false;
   required_restart_count_ = has_ended() ? 0 : 1;
@@ -250,6 +252,7 @@ void VolumeSession::set_limits(const proto::VolumeLimits& limits) {
 void VolumeSession::start_fence(uint64_t restart_count) {
   required_restart_count_ = 0;
   restart_count_ = restart_count;
+  pause_time_ = std::min(pause_time_, context_.pool.get_time());
   // A fence restarts the sequence numbers, so no mutation may be in flight.
   requests_.pause_serving([this] {
     context_.pool.get_runtime().loop.defer(lifetime_.bind([this] { send_fences(); }));
@@ -264,6 +267,7 @@ void VolumeSession::send_fences() {
 }
 
 void VolumeSession::start_serving() {
+  pause_time_ = Instant::max();
   if (!requests_.is_serving()) {
     requests_.start_serving();
   }
@@ -321,6 +325,31 @@ void VolumeSession::cancel_group_operations() {
 
 bool VolumeSession::is_stalled() const {
   return !has_ended() && std::ranges::any_of(groups_, &GroupClient::is_watermark_missing);
+}
+
+std::optional<ExportFault> VolumeSession::find_fault() const {
+  if (has_ended()) {
+    return ExportFault{unavailability::kExportFenced, requests_.get_failure()->message};
+  }
+  const Instant now = context_.pool.get_time();
+  const Instant threshold = now - kUnavailabilityDelay;
+  if (const auto piece = requests_.find_oldest_piece(); piece && piece->start_time <= threshold) {
+    GroupClient& group = *groups_[locate_block(piece->offset / kBlockSize).group_index];
+    return ExportFault{
+        unavailability::kRequestsStalled,
+        fmt::format("the request at offset={} has waited {} s for group {}", piece->offset,
+                    (now - piece->start_time) / 1s, group.get_stream().get_group_id())};
+  }
+  if (pause_time_ <= threshold) {
+    return ExportFault{
+        unavailability::kExportOpening,
+        fmt::format("the export has waited {} s for its fence", (now - pause_time_) / 1s)};
+  }
+  if (const auto& failed = requests_.get_last_failed_request();
+      failed && failed->end_time > threshold) {
+    return ExportFault{unavailability::kRequestsFailing, failed->error.message};
+  }
+  return std::nullopt;
 }
 
 void VolumeSession::append_alarms(std::vector<std::string>& alarms) const {

@@ -13,6 +13,12 @@
 
 namespace steadydisk {
 
+// Why an export cannot serve.
+struct ExportFault {
+  const char* reason;  // From control/volume_availability.h.
+  std::string cause;
+};
+
 // One export: an attachment of a volume, or a snapshot. Its handles share ownership, so that they
 // keep failing after it has ended. A higher grant of the same attachment renews the session: it
 // fences the groups again, and its handles notice only a pause.
@@ -57,6 +63,7 @@ class VolumeSession final : private GroupClient::Owner {
   // True if a group has lost committed writes.
   bool is_stalled() const;
   void append_alarms(std::vector<std::string>& alarms) const;
+  std::optional<ExportFault> find_fault() const;
 
  private:
   class Handle;
@@ -100,6 +107,8 @@ class VolumeSession final : private GroupClient::Owner {
   bool is_assigned_as_owner_;
   bool has_served_writes_ = false;
   size_t handle_count_ = 0;
+  // Since when requests wait for a fence. Instant::max() while they are served.
+  Instant pause_time_ = context_.pool.get_time();
   std::vector<std::unique_ptr<GroupClient>> groups_;
   RequestQueue requests_;
   ChangeQueue change_queries_;

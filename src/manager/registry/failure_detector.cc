@@ -192,8 +192,9 @@ void FailureDetector::detect_silence() {
     }
   }
   for (auto& [name, gateway] : context_.state.get_gateways()) {
-    if (now - gateway.presence.last_message_time >= context_.options.gateway_timeout) {
-      gateway.is_down = true;
+    if (now - gateway.presence.last_message_time >= context_.options.gateway_timeout &&
+        !std::exchange(gateway.is_down, true)) {
+      gateway.down_time = now;
     }
   }
 }

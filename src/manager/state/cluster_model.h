@@ -16,6 +16,7 @@
 #include "base/interval_set.h"
 #include "catalog/catalog.pb.h"
 #include "client/group_command.h"
+#include "control/duplicate_sighting.h"
 #include "group/layout.h"
 
 // The leader's view of the cluster. Each `record` mirrors the catalog. Everything else is derived,
@@ -30,6 +31,12 @@ struct ProcessPresence {
   ConnectionId connection_id = 0;
   uint64_t session_id = 0;
   Instant last_message_time;
+  DuplicateSighting duplicate;
+
+  // The process repeats `location` in its heartbeats for as long as the status is to show it.
+  void record_duplicate_report(const std::string& location) {
+    duplicate.record_location(location, last_message_time, 2s);
+  }
 };
 
 struct ReportedReplica {
@@ -91,13 +98,21 @@ struct PendingRelease {
   proto::ReleaseReply last_reply;
 };
 
+// The groups of a volume, and of its origin, whose voters have changed.
+struct ChangedGroups {
+  IntervalSet indexes;
+  IntervalSet origin_indexes;
+};
+
 struct GatewayState {
   std::string name;
   ProcessPresence presence;
   bool is_down = false;                  // False also while a new leader waits for it to register.
+  Instant down_time;                     // When `is_down` was set.
   absl::btree_set<VolumeId> volume_ids;  // With the volume or one of its snapshots attached here.
   absl::btree_set<VolumeId> dirty_volume_ids;
-  uint64_t assignment_bytes = 0;  // The sum over `volume_ids`.
+  uint64_t assignment_bytes = 0;                            // The sum over `volume_ids`.
+  absl::btree_map<VolumeId, ChangedGroups> changed_groups;  // Of dirty volumes.
   uint64_t sent_revision = 0;
   proto::GatewayHeartbeat heartbeat;
   absl::btree_map<VolumeId, PendingRelease> releases;
@@ -169,6 +184,7 @@ struct GroupEntry {
   absl::InlinedVector<MemberReport, kReplicaCount> reports;
   std::array<CommitProgress, kCommitKindCount> commits;
   Instant next_barrier_time;
+  Instant stall_start_time = Instant::max();  // Since when it cannot commit. See group_stall.h.
   SnapshotEpoch reported_snapshot_epoch = 0;  // The highest in a full report.
   Impairment impairment;
   std::array<uint64_t, kReplicaCount> incoming_bytes{};  // Of each voter.

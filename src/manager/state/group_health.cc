@@ -100,18 +100,23 @@ bool is_moving(const ClusterState& state, const GroupEntry& group, const GroupHe
          });
 }
 
+std::string describe_missing_quorum(const ClusterState& state, const GroupEntry& group,
+                                    const GroupHealth& health) {
+  std::vector<std::string> names;
+  for (int index = 0; index < group.record.voters_size(); ++index) {
+    if (!health.voters[index].is_voting()) {
+      names.push_back(state.get_node(group.record.voters(index).node_id()).record.name());
+    }
+  }
+  return fmt::format("group {} has no quorum: its copies on {} are unavailable", group.record.id(),
+                     format_name_list(names));
+}
+
 std::string describe_stalled_volume(const ClusterState& state, const VolumeState& volume) {
   for (const GroupEntry& group : volume.groups) {
     const GroupHealth health = assess_group(state, group);
-    std::vector<std::string> node_names;
-    for (int index = 0; index < group.record.voters_size(); ++index) {
-      if (!health.voters[index].is_voting()) {
-        node_names.push_back(state.get_node(group.record.voters(index).node_id()).record.name());
-      }
-    }
-    if (node_names.size() > 1) {
-      return fmt::format("group {} has no quorum: its copies on {} are unavailable",
-                         group.record.id(), format_name_list(node_names));
+    if (std::ranges::count_if(health.voters, &MemberHealth::is_voting) < 2) {
+      return describe_missing_quorum(state, group, health);
     }
   }
   return "its nodes have not answered";

@@ -53,6 +53,9 @@ GroupHealth assess_group(const ClusterState& state, const GroupEntry& group);
 // True if the group is incomplete only because of a planned move, whose original copy is intact.
 bool is_moving(const ClusterState& state, const GroupEntry& group, const GroupHealth& health);
 
+// Names the group and the nodes of its voters that cannot vote.
+std::string describe_missing_quorum(const ClusterState& state, const GroupEntry& group,
+                                    const GroupHealth& health);
 // Names a group of the volume that has no quorum, and its unusable nodes, for an error message.
 std::string describe_stalled_volume(const ClusterState& state, const VolumeState& volume);
 

@@ -5,8 +5,10 @@
 #include <set>
 
 #include "manager/state/group_health.h"
+#include "manager/state/group_stall.h"
 #include "manager/state/names.h"
 #include "manager/state/unrepaired_groups.h"
+#include "manager/tasks/availability_assessment.h"
 #include "manager/tasks/node_tasks.h"
 #include "manager/tasks/redundancy_risks.h"
 #include "manager/tasks/upgrade_tasks.h"
@@ -36,6 +38,7 @@ class StatusService::StatusBuilder {
       last_group_id_ = *next++;
       const GroupEntry& group = *state_.find_group(last_group_id_);
       const GroupHealth health = assess_group(state_, group);
+      availability_.add_group(group, health, context_.get_time());
       if (has_unrepaired_versions(health)) {
         add_unrepaired_group(group, health);
       }
@@ -48,7 +51,7 @@ class StatusService::StatusBuilder {
         continue;
       }
       add_degraded_group(health, group.volume->record.name());
-      if (health.may_have_quorum()) {
+      if (health.may_have_quorum() && !describe_group_stall(state_, group, context_.get_time())) {
         ++(std::ranges::any_of(health.voters, &MemberHealth::is_gone) ? unreplaced_count_
                                                                       : rebuilding_count_);
       } else {
@@ -59,14 +62,22 @@ class StatusService::StatusBuilder {
     return next == ids.end();
   }
 
+  // Returns false while nodes or gateways remain.
+  bool add_next_processes() {
+    return availability_.add_next_processes(kMaxGroupsPerStep, context_.get_time());
+  }
+
   void add_group_causes() {
+    availability_.fill_status(status_);
     if (status_.unrepaired_group_count() > 0) {
       add_cause("{} groups have corrupt blocks that no copy has repaired",
                 status_.unrepaired_group_count());
     }
     if (status_.unavailable_group_count() > 0) {
-      add_cause("{} groups have fewer than two reachable copies, so I/O stalls on volumes {}",
-                status_.unavailable_group_count(), format_name_set(unavailable_volume_names_));
+      add_cause(
+          "{} groups have fewer than two reachable copies or no primary, so I/O stalls on "
+          "volumes {}",
+          status_.unavailable_group_count(), format_name_set(unavailable_volume_names_));
     }
     if (status_.single_copy_group_count() > 0) {
       add_cause("{} groups have at most one complete copy, in volumes {}",
@@ -155,7 +166,8 @@ class StatusService::StatusBuilder {
           (status_.rebuild_remaining_bytes() + status_.rebuild_bytes_per_second() - 1) /
           status_.rebuild_bytes_per_second());
     }
-    if (status_.unavailable_group_count() > 0 || has_stalled_volume_) {
+    if (status_.unavailable_group_count() + status_.unavailable_volume_count() > 0 ||
+        has_stalled_volume_) {
       status_.set_health("unavailable");
     } else {
       status_.set_health(is_degraded_ || status_.degraded_group_count() > 0 ? "degraded" : "ok");
@@ -246,11 +258,12 @@ class StatusService::StatusBuilder {
   const LeaderContext& context_;
   const ClusterState& state_;
   proto::ClusterStatus status_;
+  AvailabilityAssessment availability_{state_};
   GroupId last_group_id_ = 0;
   uint64_t rebuilding_count_ = 0;
   uint64_t unreplaced_count_ = 0;
-  bool is_degraded_ = false;  // For a reason other than a degraded group.
-  bool has_stalled_volume_ = false;
+  bool is_degraded_ = false;         // For a reason other than a degraded group.
+  bool has_stalled_volume_ = false;  // A gateway of version 1 reports no VolumeFault.
   uint64_t largest_incoming_bytes_ = 0;
   std::set<std::string> degraded_volume_names_;
   std::set<std::string> single_copy_volume_names_;
@@ -275,7 +288,8 @@ void StatusService::run_step() {
     served_requests_ = std::exchange(waiting_requests_, {});
   }
   // The reports that are about to arrive would outdate the assessment.
-  if (!detector_.is_gathering_reports() && builder_->add_next_groups()) {
+  if (!detector_.is_gathering_reports() && builder_->add_next_groups() &&
+      builder_->add_next_processes()) {
     builder_->add_group_causes();
     builder_->add_nodes();
     builder_->add_gateways();

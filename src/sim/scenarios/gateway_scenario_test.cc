@@ -65,14 +65,14 @@ TEST_F(GatewayScenarioTest, RepeatedGatewayFenceSucceedsOnlyOnceTheGroupsHaveCom
   EXPECT_FALSE(write_chunk(0, 4));
 }
 
-TEST_F(GatewayScenarioTest, GatewayThatIsDownDegradesTheClusterOnlyIfItHasVolumes) {
+TEST_F(GatewayScenarioTest, GatewayThatIsDownAffectsHealthOnlyIfItHasVolumes) {
   get_gateway(1).crash(CrashKind::kKill);
   world.run_for(5s);
   EXPECT_EQ(get_status().health(), "ok");
   volume.reset();
   get_gateway(0).crash(CrashKind::kKill);
   world.run_for(5s);
-  EXPECT_EQ(get_status().health(), "degraded");
+  EXPECT_EQ(get_status().health(), "unavailable");
 }
 
 TEST_F(GatewayScenarioTest, KillUnderLoadKeepsEveryAcknowledgedWrite) {

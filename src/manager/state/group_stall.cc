@@ -1,0 +1,68 @@
+#include "manager/state/group_stall.h"
+
+#include "control/volume_availability.h"
+#include "manager/state/names.h"
+
+namespace steadydisk {
+namespace {
+
+bool is_reachable(const ClusterState& state, const MemberReport& report) {
+  return state.get_node(report.member.node_id).is_up();
+}
+
+// Retired members count, because they vote until the change of membership has committed.
+const MemberReport* find_primary(const ClusterState& state, const GroupEntry& group) {
+  const MemberReport* newest = nullptr;
+  for (const MemberReport& report : group.reports) {
+    if (is_reachable(state, report) &&
+        (newest == nullptr ||
+         std::pair(report.term, report.is_primary) > std::pair(newest->term, newest->is_primary))) {
+      newest = &report;
+    }
+  }
+  return newest != nullptr && newest->is_primary ? newest : nullptr;
+}
+
+bool may_commit(const ClusterState& state, const GroupEntry& group) {
+  const MemberReport* primary = find_primary(state, group);
+  const auto is_acknowledging = [&](const MemberReport& backup) {
+    return &backup != primary && is_reachable(state, backup) && backup.is_verified &&
+           backup.membership_version != 0 &&
+           std::ranges::count(primary->lagging_member_ids, backup.member.id) == 0;
+  };
+  const auto is_unreported = [&](const proto::MemberRecord& voter) {
+    return state.get_node(voter.node_id()).liveness == NodeState::Liveness::kUnknown;
+  };
+  return (primary != nullptr && std::ranges::any_of(group.reports, is_acknowledging)) ||
+         std::ranges::any_of(group.record.voters(), is_unreported);
+}
+
+}  // namespace
+
+void track_group_stall(const ClusterState& state, GroupEntry& group, Instant now) {
+  if (may_commit(state, group)) {
+    group.stall_start_time = Instant::max();
+  } else {
+    group.stall_start_time = std::min(group.stall_start_time, now);
+  }
+}
+
+std::optional<std::string> describe_group_stall(const ClusterState& state, const GroupEntry& group,
+                                                Instant now) {
+  if (group.stall_start_time > now - kUnavailabilityDelay || may_commit(state, group)) {
+    return std::nullopt;
+  }
+  if (const MemberReport* primary = find_primary(state, group)) {
+    return fmt::format("no copy of group {} acknowledges its primary on {}", group.record.id(),
+                       state.get_node(primary->member.node_id).record.name());
+  }
+  std::vector<std::string> names;
+  for (const proto::MemberRecord& voter : group.record.voters()) {
+    const NodeState& node = state.get_node(voter.node_id());
+    names.push_back(node.record.name() + (node.is_up() ? "" : " (down)"));
+  }
+  return fmt::format("the copies of group {} on {} have elected no primary", group.record.id(),
+                     format_name_list(names));
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "manager/state/cluster_state.h"
+
+// Finds the groups that cannot commit although enough of their nodes are up. The manager sends a
+// barrier to each group without a primary, so this needs no request of a guest.
+namespace steadydisk {
+
+// Maintains GroupEntry::stall_start_time. Call whenever the group is reconciled.
+void track_group_stall(const ClusterState& state, GroupEntry& group, Instant now);
+
+// None unless the group has been unable to commit for kUnavailabilityDelay.
+std::optional<std::string> describe_group_stall(const ClusterState& state, const GroupEntry& group,
+                                                Instant now);
+
+}  // namespace steadydisk
