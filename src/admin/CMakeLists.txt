@@ -1,1 +1,2 @@
-add_component(admin DEPENDS steadydisk_control steadydisk_tls TEST_DEPENDS steadydisk_simio)
+add_component(admin DEPENDS steadydisk_control steadydisk_tls absl::status
+                    TEST_DEPENDS steadydisk_simio)

@@ -1,7 +1,6 @@
 #include <absl/strings/str_split.h>
 
 #include <fstream>
-#include <iostream>
 #include <memory>
 #include <set>
 
@@ -10,6 +9,7 @@
 #include "bench/harness/host.h"
 #include "bench/scenarios.h"
 #include "cli/command.h"
+#include "cli/output.h"
 #include "cli/unit_options.h"
 
 namespace steadydisk {
@@ -54,7 +54,8 @@ Result<> run_benchmark(const CommandContext& context, const BenchArguments& argu
   if (plot_file.good()) {
     bench::prepare_process();
     run(report);
-    std::cout << (context.is_json ? format_json(report) : format_table(report));
+    context.is_json ? print_json(Json::parse(format_json(report)))
+                    : fmt::print("{}", format_table(report));
   }
   if (arguments.plot_path && !(plot_file << format_plot(report) << std::flush)) {
     return make_error(ErrorCode::kIoError, "cannot write --plot {}", *arguments.plot_path);

@@ -30,6 +30,15 @@ std::string describe_usage_error(const CLI::App& app, const CLI::ParseError& err
   return fmt::format("{}\nRun `{} --help` for the usage.", cause, command_name);
 }
 
+// Returns the exit status.
+int report_error(const Error& error, bool is_json) {
+  fmt::print(stderr, "error: {}\n", error.message);
+  if (is_json) {
+    print_json_error(error);
+  }
+  return error.code == ErrorCode::kInvalidArgument ? kUsageStatus : kFailureStatus;
+}
+
 }  // namespace
 
 int run_command_line(int argc, const char* const* argv) {
@@ -66,18 +75,14 @@ int run_command_line(int argc, const char* const* argv) {
   } catch (const CLI::Success& request) {
     return app.exit(request);
   } catch (const CLI::ParseError& error) {
-    fmt::print(stderr, "error: {}\n", describe_usage_error(app, error));
-    return kUsageStatus;
+    return report_error({ErrorCode::kInvalidArgument, describe_usage_error(app, error)},
+                        app.count("--json") > 0);
   }
   Result<> result = context.selected_action();
   if (result && std::fflush(stdout) != 0) {
     result = make_error(ErrorCode::kIoError, "cannot write the output: {}", std::strerror(errno));
   }
-  if (!result) {
-    fmt::print(stderr, "error: {}\n", result.error().message);
-    return kFailureStatus;
-  }
-  return 0;
+  return result ? 0 : report_error(result.error(), context.is_json);
 }
 
 }  // namespace steadydisk

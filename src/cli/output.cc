@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "admin/status_code.h"
 #include "base/check.h"
 
 namespace steadydisk {
@@ -12,6 +13,9 @@ namespace {
 
 using google::protobuf::FieldDescriptor;
 using google::protobuf::Message;
+
+// Standard output holds one JSON document.
+bool has_printed_json = false;
 
 Json convert_singular_field(const Message& message, const FieldDescriptor* field) {
   const google::protobuf::Reflection& reflection = *message.GetReflection();
@@ -71,12 +75,20 @@ Json convert_to_json(const Message& message) {
   return object;
 }
 
+void print_json_error(const Error& error) {
+  if (!has_printed_json) {
+    const std::string code = absl::StatusCodeToString(get_status_code(error.code));
+    print_json({{"error", {{"code", code}, {"message", error.message}}}});
+  }
+}
+
 std::string format_unix_time(int64_t unix_seconds) {
   return absl::FormatTime("%Y-%m-%d %H:%M:%S", absl::FromUnixSeconds(unix_seconds),
                           absl::UTCTimeZone());
 }
 
 void print_json(const Json& json) {
+  has_printed_json = true;
   fmt::print("{}\n", json.dump(2, ' ', false, Json::error_handler_t::replace));
 }
 

@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "base/result.h"
+
 namespace steadydisk {
 
 using Json = nlohmann::ordered_json;
@@ -25,6 +27,8 @@ Json convert_to_json(const google::protobuf::RepeatedPtrField<Message>& messages
 }
 
 void print_json(const Json& json);
+// Prints {"error": {"code", "message"}}, unless print_json() has printed the command's result.
+void print_json_error(const Error& error);
 
 // "2027-01-07 02:00:00", in UTC.
 std::string format_unix_time(int64_t unix_seconds);

@@ -38,7 +38,10 @@ def run_steadydisk(*arguments, **options):
 def assert_failure(result, *expected_fragments):
     """Asserts an error exit, not a crash, with a message that has each fragment."""
     assert result.returncode in (1, 2), f"returncode={result.returncode}: {result.stderr}"
-    assert result.stdout == ""
+    if "--json" in result.args:
+        assert json.loads(result.stdout)["error"]["message"] in result.stderr
+    else:
+        assert result.stdout == ""
     for fragment in expected_fragments:
         assert str(fragment) in result.stderr
 

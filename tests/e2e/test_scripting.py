@@ -1,0 +1,19 @@
+"""What a script needs in order to handle a failed command."""
+
+import json
+
+import pytest
+
+
+@pytest.mark.parametrize("command, code, exit_status", [
+    ("volume show missing", "NOT_FOUND", 1),
+    ("node drain node-0 node-1", "FAILED_PRECONDITION", 1),
+    ("volume create odd --size 1B", "INVALID_ARGUMENT", 2),
+    ("volume create odd --size x", "INVALID_ARGUMENT", 2),
+    ("volume misspelled", "INVALID_ARGUMENT", 2),
+])
+def test_failure_prints_a_json_error(shared_cluster, command, code, exit_status):
+    result = shared_cluster.run_command(*command.split(), "--json", check=False)
+    message = result.stderr.removeprefix("error: ").removesuffix("\n")
+    assert json.loads(result.stdout) == {"error": {"code": code, "message": message}}
+    assert result.returncode == exit_status
