@@ -27,6 +27,9 @@ class AdminClient {
   // with a failure becomes an error. After a timeout, which is kUnavailable, the request may still
   // take effect. `on_done` never runs inside this call.
   void send_request(proto::AdminRequest request, Callback<Result<proto::AdminReply>> on_done);
+  std::vector<proto::EtcdMemberInfo> list_alarmed_etcd_members() const {
+    return link_.list_alarmed_etcd_members();
+  }
 
  private:
   struct PendingRequest {

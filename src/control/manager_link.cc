@@ -21,6 +21,15 @@ constexpr Duration kMaxRetryDelay = 200ms;
 constexpr Duration kWarningInterval = 10s;
 constexpr std::string_view kNotLeaderReason = "the manager is not the leader";
 
+std::string describe_standby(const proto::FromManager::NotLeader& message) {
+  if (message.alarmed_etcd_members().empty()) {
+    return std::string(kNotLeaderReason);
+  }
+  const proto::EtcdMemberInfo& member = message.alarmed_etcd_members(0);
+  return fmt::format("{}, and etcd member {} reports: {}", kNotLeaderReason, member.endpoint(),
+                     fmt::join(member.alarms(), "; "));
+}
+
 }  // namespace
 
 ManagerLink::ManagerLink(Runtime runtime, std::vector<std::string> addresses, Handlers handlers)
@@ -45,7 +54,18 @@ void ManagerLink::send(const proto::ToManager& message) {
   leader_->channel->send(make_control_frame(message));
 }
 
+std::vector<proto::EtcdMemberInfo> ManagerLink::list_alarmed_etcd_members() const {
+  for (const Endpoint& endpoint : endpoints_) {
+    const auto& members = endpoint.not_leader.alarmed_etcd_members();
+    if (leader_ == nullptr && endpoint.channel && !members.empty()) {
+      return {members.begin(), members.end()};
+    }
+  }
+  return {};
+}
+
 void ManagerLink::open_channel(Endpoint& endpoint) {
+  endpoint.not_leader.Clear();
   endpoint.channel = std::make_unique<Channel>(
       runtime_.network.connect_to_manager(endpoint.address),
       Channel::Handlers{
@@ -69,7 +89,8 @@ void ManagerLink::handle_message(Endpoint& endpoint, const Message& message) {
   } else if (parsed->has_not_leader()) {
     endpoint.retry_delay = {};
     restart_silence_timer(endpoint);
-    record_error(endpoint, kNotLeaderReason);
+    endpoint.not_leader = parsed->not_leader();
+    record_error(endpoint, describe_standby(endpoint.not_leader));
   } else {
     handle_leader_message(endpoint, *parsed);
   }

@@ -35,6 +35,8 @@ class ManagerLink {
   FormatVersion get_version() const { return version_; }
   // The latest failure or NotLeader, with its address. Empty if there was none.
   const std::string& get_last_error() const { return last_error_; }
+  // The etcd members with an alarm, as a connected standby reports them.
+  std::vector<proto::EtcdMemberInfo> list_alarmed_etcd_members() const;
   // When a leading manager last sent anything, KeepAlive included. Instant::min() if none has.
   Instant get_last_leader_time() const { return last_leader_time_; }
 
@@ -48,6 +50,7 @@ class ManagerLink {
     std::unique_ptr<Channel> channel;
     Duration retry_delay{};
     std::string last_error;
+    proto::FromManager::NotLeader not_leader;  // The last one on `channel`.
   };
 
   void open_channel(Endpoint& endpoint);

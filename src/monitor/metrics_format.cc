@@ -229,7 +229,8 @@ void add_gateway(const proto::GatewayInfo& gateway, MetricSet& metrics) {
 
 }  // namespace
 
-std::string format_metrics(const proto::ClusterStatus* status) {
+std::string format_metrics(const proto::ClusterStatus* status,
+                           const std::vector<proto::EtcdMemberInfo>& alarmed_members) {
   MetricSet metrics;
   metrics.add_value("manager_up", "1 if a leading manager has answered this scrape.",
                     status != nullptr);
@@ -243,6 +244,10 @@ std::string format_metrics(const proto::ClusterStatus* status) {
     for (const proto::GatewayInfo& gateway : status->gateways()) {
       add_gateway(gateway, metrics);
     }
+  } else {
+    proto::ClusterStatus partial_status;
+    partial_status.mutable_etcd_members()->Add(alarmed_members.begin(), alarmed_members.end());
+    add_control_hosts(partial_status, metrics);
   }
   return metrics.format_text();
 }

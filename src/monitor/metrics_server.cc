@@ -72,7 +72,8 @@ void MetricsServer::handle_status(const Result<proto::AdminReply>& reply) {
   if (!reply) {
     spdlog::warn("{}", reply.error().message);
   }
-  const std::string text = format_metrics(reply ? &reply->status() : nullptr);
+  const std::string text =
+      format_metrics(reply ? &reply->status() : nullptr, client_.list_alarmed_etcd_members());
   const Buffer body = Buffer::copy_from(std::as_bytes(std::span(text)));
   for (auto& [id, scrape] : scrapes_) {
     if (scrape.state == Scrape::State::kWaiting) {
