@@ -2,6 +2,11 @@
 groups:
   - name: steadydisk
     rules:
+      - alert: SteadydiskVolumeUnavailable
+        expr: steadydisk_volume_unavailable == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "Volume {{ $labels.volume }} on gateway {{ $labels.gateway }} cannot serve: {{ $labels.reason }}"}
       - alert: SteadydiskGroupsUnavailable
         expr: steadydisk_unavailable_groups > 0
         for: 15s

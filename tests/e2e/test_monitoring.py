@@ -82,6 +82,7 @@ def test_prometheus_scrapes_the_exporter_and_raises_alerts(secure):
             cluster.signal_process(name, signal.SIGSTOP)
         late_write = executor.submit(handle.pwrite, bytes(4096), 0)
         wait_until(lambda: cluster.get_status()["health"] == "unavailable", "the write stalls")
+        outage_text = scrape_metrics(secure)
         for name in ("node-0", "node-1"):
             cluster.signal_process(name, signal.SIGCONT)
         late_write.result()
@@ -103,7 +104,7 @@ def test_prometheus_scrapes_the_exporter_and_raises_alerts(secure):
                           capture_output=True)
     assert lint.returncode == 0, lint.stderr
     for name in re.findall(r"steadydisk_\w+", RULES):
-        assert re.search(rf"^{name}[{{ ]", text, re.MULTILINE), name
+        assert re.search(rf"^{name}[{{ ]", text + outage_text, re.MULTILINE), name
 
     def wait_for_alert(name, labels=""):
         wait_until(lambda: evaluate_query(f'ALERTS{{alertname="Steadydisk{name}",{labels}}}'), name)
@@ -114,6 +115,7 @@ def test_prometheus_scrapes_the_exporter_and_raises_alerts(secure):
     wait_for_alert("NodeDown", 'node="node-0"')
     wait_for_alert("GatewayDown", 'gateway="gateway-0"')
     wait_for_alert("GroupsUnavailable")
+    wait_for_alert("VolumeUnavailable", 'volume="disk",gateway="gateway-0",reason="no_quorum"')
     cluster.kill_processes("manager-0")
     assert re.findall(r"^steadydisk.*", scrape_metrics(secure), re.MULTILINE) == [
         "steadydisk_manager_up 0"]
