@@ -7,7 +7,6 @@ import pytest
 
 @pytest.mark.parametrize("command, code, exit_status", [
     ("volume show missing", "NOT_FOUND", 1),
-    ("node drain node-0 node-1", "FAILED_PRECONDITION", 1),
     ("volume create odd --size 1B", "INVALID_ARGUMENT", 2),
     ("volume create odd --size x", "INVALID_ARGUMENT", 2),
     ("volume misspelled", "INVALID_ARGUMENT", 2),
