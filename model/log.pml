@@ -3,7 +3,8 @@
  * docs/model.md describes the abstractions.
  *
  * Parameters: MAX_TERM and MAX_INDEX (each at most 4).
- * Features: REPLACED_MEMBER=0..2, WITH_FENCE, WITH_OLD_DISK, WITHOUT_WRITES.
+ * Features: REPLACED_MEMBER=0..2, WITH_FENCE, WITH_OLD_DISK, WITHOUT_WRITES, and by itself
+ * WITH_DAMAGED_TAIL.
  */
 
 #include "quorum.pml"
@@ -30,6 +31,11 @@
 #define RESTART_PROBES_TWICE 20
 #define RESTART_RAISES_TERM 21
 #define JOINT_ELECTION_CONFIRMS_VOTES 22
+#define DAMAGE_SETS_FLOOR 23
+#define SUBSTITUTE_KEEPS_SUCCESSORS 24
+#define ORIGINAL_REPLACES_SUBSTITUTE 25
+#define SUBSTITUTE_IS_NO_DUPLICATE 26
+#define UNDO_AWAITS_SILENT_VOTER 27
 
 /* A position is one integer, ordered by (term, index). Position 0 is an empty replacement. */
 #define ROW_SIZE (MAX_INDEX + 1)
@@ -95,6 +101,9 @@ byte confirmation_mask[FINAL + 1]; /* Who could confirm a read after the fence c
 hidden byte ordinal, peer, member_mask, head, version;
 
 #include "log_properties.pml"
+#ifdef WITH_DAMAGED_TAIL
+#include "log_damage.pml"
+#endif
 
 inline clear_votes(member) {
   vote_mask[member] = 0;
@@ -132,6 +141,9 @@ inline advance_commit_position(primary) {
        RULE(COMMIT_NEEDS_OWN_TERM, entry_term[POSITION(TERM(head), ordinal)] == TERM(head)) &&
        ordinal > INDEX(commit_position[primary]) ->
        commit_position[primary] = POSITION_IN_TERM(TERM(head), ordinal);
+#ifdef WITH_DAMAGED_TAIL
+       commit_damaged_entry(commit_position[primary]);
+#endif
        record_commit(commit_position[primary])
     :: else
     fi
@@ -185,6 +197,9 @@ inline store_entries(term, index) {
        promise_term(_pid, term)
     :: else
     fi;
+#ifdef WITH_DAMAGED_TAIL
+    store_damaged_entry(term, POSITION_IN_TERM(term, index));
+#endif
     if
     :: !CONTAINS(durable_position[_pid], POSITION_IN_TERM(term, index)) ->
        durable_position[_pid] = POSITION_IN_TERM(term, index)
@@ -255,6 +270,9 @@ inline become_primary() {
     INDEX(durable_position[_pid]) < MAX_INDEX ->
     printf("member=%d leads term=%d\n", _pid, promised_term[_pid]);
     check_new_primary();
+#ifdef WITH_DAMAGED_TAIL
+    inherit_damaged_entry();
+#endif
     head = durable_position[_pid];
     for (ordinal : 0 .. INDEX(head)) {
       entry_term[POSITION(promised_term[_pid], ordinal)] = entry_term[POSITION(TERM(head), ordinal)]
@@ -389,6 +407,12 @@ end:
   FOR_EACH_POSITION(restore_old_disk)
   FOR_EACH_MEMBER(probe_voter)
   FOR_EACH_MEMBER(confirm_vote)
+#endif
+#ifdef WITH_DAMAGED_TAIL
+  :: damage_tail(1, 0) :: damage_tail(1, 1) :: damage_tail(2, 0) :: damage_tail(2, 1)
+  :: restore_tail()
+  :: answer_repair()
+  :: d_step { check_undone_write() }
 #endif
   od
 }

@@ -30,6 +30,23 @@ void update_snapshots(std::vector<SnapshotCut>& snapshots, const SnapshotUpdate&
   snapshots = std::move(survivors);
 }
 
+void update_doubtful_writes(std::vector<DoubtfulWrite>& writes, const Mutation& mutation,
+                            LogPosition position) {
+  for (DoubtfulWrite& write : writes) {
+    if (write.resendable_sequence == mutation.sequence || write.blocks.overlaps(mutation.blocks)) {
+      write.resendable_sequence = 0;
+    }
+  }
+  if (!mutation.doubt) {
+    return;
+  }
+  const auto oldest = std::ranges::find(writes, 0U, &DoubtfulWrite::resendable_sequence);
+  if (writes.size() >= GroupHead::kMaxDoubtfulWriteCount && oldest != writes.end()) {
+    writes.erase(oldest);
+  }
+  writes.push_back({position, mutation.blocks, *mutation.doubt, mutation.sequence});
+}
+
 }  // namespace
 
 std::optional<Term> find_term(std::span<const LogPosition> term_starts, LogIndex index) {
@@ -46,7 +63,8 @@ void GroupHead::apply_entry(const LogEntry& entry) {
   position = entry.position;
   std::visit(Overloaded{[](const Barrier&) {},
                         [&](const Mutation& mutation) {
-                          last_sequence = mutation.sequence;
+                          last_sequence = std::max(last_sequence, mutation.sequence);
+                          update_doubtful_writes(doubtful_writes, mutation, position);
                           snapshot_epoch = std::max(snapshot_epoch, mutation.snapshot_epoch);
                           if (fence.revert_epoch) {
                             revert_cursor = mutation.kind == Mutation::Kind::kEmpty
@@ -58,6 +76,9 @@ void GroupHead::apply_entry(const LogEntry& entry) {
                           fence = new_fence;
                           last_sequence = 0;
                           revert_cursor = 0;
+                          for (DoubtfulWrite& write : doubtful_writes) {
+                            write.resendable_sequence = 0;
+                          }
                         },
                         [&](const BaseCopyEnd& end) {
                           if (end.generation == membership.generation) {
@@ -73,6 +94,18 @@ void GroupHead::apply_entry(const LogEntry& entry) {
                         },
                         [&](const Membership& new_membership) { membership = new_membership; }},
              entry.operation);
+}
+
+const Doubt* GroupHead::find_doubt(LogIndex index) const {
+  const auto write = std::ranges::find(
+      doubtful_writes, index, [](const DoubtfulWrite& other) { return other.position.index; });
+  return write != doubtful_writes.end() ? &write->doubt : nullptr;
+}
+
+bool GroupHead::contains_mutation(uint64_t sequence) const {
+  return sequence == 0 ||
+         (sequence <= last_sequence &&
+          std::ranges::count(doubtful_writes, sequence, &DoubtfulWrite::resendable_sequence) == 0);
 }
 
 GroupState GroupState::make_initial(Membership membership, SnapshotEpoch snapshot_epoch,
@@ -125,8 +158,21 @@ std::optional<Term> GroupState::find_term(LogIndex index) const {
   return index <= head.position.index ? steadydisk::find_term(term_starts, index) : std::nullopt;
 }
 
+std::vector<LogPosition> GroupState::list_known_terms() const {
+  std::vector<LogPosition> starts;
+  for (const DoubtfulWrite& write : head.doubtful_writes) {
+    if (!find_term(write.position.index)) {
+      starts.push_back(write.position);
+      starts.push_back({0, write.position.index + 1});
+    }
+  }
+  starts.insert(starts.end(), term_starts.begin(), term_starts.end());
+  return starts;
+}
+
 bool GroupState::is_valid() const {
-  return head.membership.is_valid() && std::ranges::is_sorted(snapshots, {}, &SnapshotCut::index) &&
+  return std::ranges::is_sorted(head.doubtful_writes, {}, &DoubtfulWrite::position) &&
+         head.membership.is_valid() && std::ranges::is_sorted(snapshots, {}, &SnapshotCut::index) &&
          !term_starts.empty() && term_starts.back().term == head.position.term &&
          std::ranges::is_sorted(term_starts, {}, &LogPosition::index);
 }

@@ -18,8 +18,24 @@ enum class BaseState : uint8_t {
   kCopied,   // A member that lacks them has a gap at kBaseIndex.
 };
 
+// A mutation with a Doubt.
+struct DoubtfulWrite {
+  LogPosition position;
+  BlockRange blocks;
+  Doubt doubt;
+  // Its sequence number while the gateway may still resend the data. Zero after a later fence, or
+  // after a later mutation of its blocks, which a gateway sends only once this one is answered.
+  uint64_t resendable_sequence = 0;
+
+  STEADYDISK_FIELDS(position, blocks, doubt, resendable_sequence)
+  bool operator==(const DoubtfulWrite&) const = default;
+};
+
 // The part of a group's state that decides whether a request is admitted.
 struct GroupHead {
+  // Beyond it the oldest record is dropped, and its blocks count as ordinary corrupt ones.
+  static constexpr size_t kMaxDoubtfulWriteCount = 256;
+
   LogPosition position;  // Of the last entry reflected here.
   Fence fence;
   uint64_t last_sequence = 0;
@@ -30,11 +46,18 @@ struct GroupHead {
   BlockNumber revert_cursor = 0;
   uint64_t volume_size_bytes = 0;  // The largest of any SnapshotUpdate.
   ImportMark import_mark;          // The newest of any SnapshotUpdate.
+  // Ascending. A member that has applied the original write has no record of its substitute.
+  std::vector<DoubtfulWrite> doubtful_writes;
 
   STEADYDISK_FIELDS(position, fence, last_sequence, snapshot_epoch, membership, base_state,
                     revert_cursor, volume_size_bytes, import_mark)
+  STEADYDISK_FIELDS_SINCE(2, doubtful_writes)
 
   bool is_reverting() const { return fence.revert_epoch && revert_cursor < kBlocksPerGroup; }
+  // Null unless the entry at `index` is doubtful.
+  const Doubt* find_doubt(LogIndex index) const;
+  // True if the log has the mutation with `sequence` of the current attachment, with its data.
+  bool contains_mutation(uint64_t sequence) const;
 
   // `entry` must directly follow `position`.
   void apply_entry(const LogEntry& entry);
@@ -80,6 +103,9 @@ struct GroupState {
   bool is_version_retained(LogIndex index, LogIndex successor_index) const;
   // The term of the entry at `index`, unless it is above `head.position` or before `term_starts`.
   std::optional<Term> find_term(LogIndex index) const;
+  // `term_starts`, preceded by the positions of older doubtful writes. Term 0 stands for the
+  // unknown terms between those.
+  std::vector<LogPosition> list_known_terms() const;
   bool is_valid() const;
 };
 

@@ -1,6 +1,7 @@
 #include "group/log_entry.h"
 
 #include <bit>
+#include <utility>
 
 #include "base/callback.h"
 
@@ -8,7 +9,10 @@ namespace steadydisk {
 namespace {
 
 bool is_valid_mutation(const Mutation& mutation) {
-  if (std::bit_width(mutation.uncorrectable_mask) > mutation.checksums.size()) {
+  if (std::bit_width(mutation.uncorrectable_mask) > mutation.checksums.size() ||
+      (mutation.doubt &&
+       (mutation.kind != Mutation::Kind::kWrite ||
+        std::cmp_not_equal(std::popcount(mutation.uncorrectable_mask), mutation.blocks.count)))) {
     return false;
   }
   switch (mutation.kind) {

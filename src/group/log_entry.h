@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <variant>
+#include <vector>
 
 #include "base/buffer.h"
 #include "base/checksum.h"
@@ -22,6 +23,18 @@ ChecksumList compute_block_checksums(const Buffer& data);
 // Changes nothing. A new primary commits one before it answers.
 struct Barrier {
   STEADYDISK_FIELDS()
+};
+
+// Marks the substitute for a write whose data was unreadable after a restart. The write was either
+// torn and never committed, or committed with a silent voter and corrupted afterwards.
+struct Doubt {
+  std::vector<MemberId> silent_voter_ids;
+  // The substitute's data is the previous contents of its blocks. They become readable again once
+  // every silent voter has answered that it lacks the write.
+  bool has_previous_data = false;
+
+  STEADYDISK_FIELDS(silent_voter_ids, has_previous_data)
+  bool operator==(const Doubt&) const = default;
 };
 
 // A gateway's write or trim, applied atomically and at most once.
@@ -43,8 +56,10 @@ struct Mutation {
   // kWrite only, one bit for each block. Reads of these blocks fail until they are overwritten, as
   // after NVMe's Write Uncorrectable. A revert restores a lost version this way.
   uint32_t uncorrectable_mask = 0;
+  std::optional<Doubt> doubt;  // If set, every block is uncorrectable.
 
   STEADYDISK_FIELDS(kind, sequence, snapshot_epoch, blocks, checksums, data, uncorrectable_mask)
+  STEADYDISK_FIELDS_SINCE(2, doubt)
 
   bool is_uncorrectable(uint32_t offset) const { return (uncorrectable_mask >> offset & 1) != 0; }
   // The data of an uncorrectable block fails it.
@@ -114,6 +129,13 @@ struct LogEntry {
 
   // Null unless the operation is a Mutation.
   const Mutation* get_mutation() const { return std::get_if<Mutation>(&operation); }
+  // False for a write of a recovered log tail whose data failed its checksums.
+  bool is_readable() const {
+    const Mutation* mutation = get_mutation();
+    return mutation == nullptr || mutation->kind != Mutation::Kind::kWrite ||
+           !mutation->data.empty();
+  }
+  bool is_doubtful() const { return get_mutation() != nullptr && get_mutation()->doubt; }
 };
 
 }  // namespace steadydisk

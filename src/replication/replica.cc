@@ -35,6 +35,7 @@ Replica::Replica(NodeContext& node, StoredReplica& stored, std::optional<StoreMa
   context_.on_change = [this] { update_roles(); };
   if (restart_mark) {
     restart_check_ = std::make_unique<RestartCheck>(context_, *restart_mark);
+    tail_restorer_ = std::make_unique<TailRestorer>(context_);
   } else {
     promise_term(context_.log.get_last_position().term, {});
   }
@@ -73,6 +74,10 @@ void Replica::set_origin(OriginLocation origin) {
 
 void Replica::handle_message(ChannelId channel, CommitRequest&& request) {
   if (is_valid_operation(request.operation)) {
+    if (const auto* mutation = std::get_if<Mutation>(&request.operation);
+        mutation != nullptr && tail_restorer_) {
+      tail_restorer_->restore_from_request(*mutation);
+    }
     dispatch_request(channel, std::move(request));
   } else {
     context_.reject_request(channel, request.header.request_id, Reason::kInvalid);
@@ -276,6 +281,9 @@ void Replica::handle_message(ChannelId channel, FetchRequest&& request) {
 
 void Replica::handle_message(ChannelId /*channel*/, FetchReply&& reply) {
   repairer_.handle_fetch_reply(reply);
+  if (tail_restorer_) {
+    tail_restorer_->handle_fetch_reply(reply);
+  }
   if (repair_retrier_) {
     repair_retrier_->handle_fetch_reply(reply);
   }
@@ -350,9 +358,17 @@ void Replica::update_restart_check() {
   if (restart_check_->get_highest_term() > context_.get_promised_term()) {
     promise_term(restart_check_->get_highest_term(), {});
   }
-  if (context_.log.get_last_position() >= get_vote_floor()) {
+  // Recovery drops a torn entry without a trace, so the record stays until the floor is durable.
+  ReplicaLog& log = context_.log;
+  if (log.get_durable_index() >= log.get_applied_index() &&
+      log.get_position(log.get_durable_index()) >= get_vote_floor()) {
     restart_check_.reset();
+    tail_restorer_.reset();
+    log.drop_suspended_entries();
     context_.update_metadata([](ReplicaMetadata& metadata) { metadata.restart.reset(); });
+  } else if (std::optional<RestartCheck::Blockage> blockage = restart_check_->find_blockage()) {
+    tail_restorer_->substitute_entries(std::move(blockage->silent_voter_ids),
+                                       std::move(blockage->answering_voters));
   }
 }
 
@@ -422,6 +438,9 @@ void Replica::update_status() {
       .lagging_member_ids = primary_ ? primary_->list_lagging_members() : std::vector<MemberId>{},
       .repair = context_.unrepaired.get_status()};
   const GroupHead& head = context_.log.get_applied_state().head;
+  status.is_committed_voter = contains_member(head.membership.voters, context_.self.id) &&
+                              (!head.membership.is_joint() ||
+                               contains_member(head.membership.outgoing_voters, context_.self.id));
   if (head.base_state != BaseState::kNone) {
     status.base_cursor = get_base_end(context_);
     status.needs_origin = base_copier_ && base_copier_->needs_origin();

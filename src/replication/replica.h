@@ -14,6 +14,7 @@
 #include "replication/transfer/gap_filler.h"
 #include "replication/transfer/repair_retrier.h"
 #include "replication/transfer/reverter.h"
+#include "replication/transfer/tail_restorer.h"
 #include "replication/transfer/version_source.h"
 
 namespace steadydisk {
@@ -32,6 +33,7 @@ struct ReplicaStatus {
   uint64_t revert_grant = 0;
   BlockNumber revert_cursor = 0;
   RepairStatus repair;
+  bool is_committed_voter = false;
 
   bool operator==(const ReplicaStatus&) const = default;
 };
@@ -109,6 +111,7 @@ class Replica {
   std::unique_ptr<Primary> primary_;
   std::unique_ptr<Candidate> candidate_;
   std::unique_ptr<RestartCheck> restart_check_;
+  std::unique_ptr<TailRestorer> tail_restorer_;  // Only during the restart check.
   std::unique_ptr<GapFiller> gap_filler_;
   std::unique_ptr<BaseCopier> base_copier_;
   std::unique_ptr<Reverter> reverter_;

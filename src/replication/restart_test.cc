@@ -5,26 +5,6 @@ namespace {
 
 class RestartTest : public GroupFixture {
  protected:
-  // Flips a bit in the stored copy of the write of `seed` to block 0.
-  void corrupt_write(NodeId id, uint64_t seed) {
-    SimulatedDisk& disk = get_member(id).get_disk();
-    const Buffer data = make_test_data({0, 1}, seed);
-    const auto slot = std::ranges::find_if(disk.get_image(), [&](const auto& entry) {
-      return std::ranges::equal(entry.second.get_bytes(), data.get_bytes());
-    });
-    ASSERT_NE(slot, disk.get_image().end());
-    disk.corrupt_block(slot->first * kBlockSize);
-  }
-
-  // Cuts the power of a member whose disk hangs. None of its pending writes takes effect.
-  void discard_pending_writes(NodeId id) {
-    SimulatedDisk& disk = get_member(id).get_disk();
-    const SimulatedDisk::Image image = disk.get_image();
-    get_member(id).lose_power();
-    disk.restore_image(image);
-    disk.set_hanging(false);
-  }
-
   // Member 2 has lost the write of seed 1, which only it and the stopped member 1 had stored.
   void expect_no_election_until_member_1_returns() {
     watermark = {};

@@ -14,8 +14,6 @@ class SalvageServer {
   void handle_request(ChannelId channel, const ReadRequest& request);
 
  private:
-  std::vector<Mutation> list_unapplied_mutations(BlockRange blocks) const;
-  IntervalSet list_gap_blocks(BlockRange blocks) const;
   void send_data(ChannelId channel, BlockRange blocks, ReadReply reply);
 
   MemberContext& context_;

@@ -90,12 +90,10 @@ inline constexpr LogPosition kUnknownPosition{std::numeric_limits<Term>::max(),
 // Recovers the store, and verifies the data of every log tail. `runtime`, `device` and `scheduler`
 // must outlive it. Destroying the returned handle before `on_done` cancels the operation.
 //
-// A torn write and a damaged, acknowledged one look alike, so recovery reports both. Before it
-// returns, it raises `restart->damaged_position` in the metadata of each affected replica, creating
-// `restart` with a zero mark if there is none, and makes that durable no later than the removal of
-// the evidence:
-//  - A tail entry with unreadable data is removed with its successors. The position is that of the
-//    last entry removed.
+// A tail entry that is proved to be torn is removed with its successors. Any other damage may hide
+// an acknowledged entry, so recovery durably raises `restart->damaged_position` in the metadata of
+// each affected replica, creating `restart` with a zero mark if there is none:
+//  - A tail entry with unreadable data stays, without its data. The position is the tail's last.
 //  - If the journal ends in a damaged record, the position is kUnknownPosition, for all replicas.
 // Damage to metadata that later records prove to have been durable fails with kCorruption.
 [[nodiscard]] std::shared_ptr<void> open_block_store(

@@ -61,7 +61,7 @@ void DeviceReplica::set_metadata(ReplicaMetadata metadata) {
                       Journal::Commit::kAtOnce);
 }
 
-Result<> DeviceReplica::append_entry(LogEntry entry) {
+Result<> DeviceReplica::store_entry(LogEntry entry, bool is_replacement) {
   SlotList slots;
   if (const Mutation* mutation = entry.get_mutation();
       mutation != nullptr && mutation->kind != Mutation::Kind::kEmpty) {
@@ -74,8 +74,9 @@ Result<> DeviceReplica::append_entry(LogEntry entry) {
     }
     slots = core_.journal->allocate_slots(slot_count);
   }
-  core_.commit_change(change::AppendEntry{get_member_id(), std::move(entry), std::move(slots)},
-                      Journal::Commit::kAtOnce);
+  core_.commit_change(
+      change::AppendEntry{get_member_id(), std::move(entry), std::move(slots), is_replacement},
+      Journal::Commit::kAtOnce);
   return {};
 }
 
@@ -84,7 +85,8 @@ void DeviceReplica::truncate_log(LogIndex first_index) {
 }
 
 LogEntry DeviceReplica::apply_next_entry() {
-  STEADYDISK_CHECK(!get_log_tail().empty(), "member_id={}", get_member_id());
+  STEADYDISK_CHECK(!get_log_tail().empty() && get_log_tail().front().is_readable(), "member_id={}",
+                   get_member_id());
   LogEntry entry = get_log_tail().front();
   core_.commit_change(change::ApplyEntry{get_member_id()}, Journal::Commit::kLazy);
   return entry;

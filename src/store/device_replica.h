@@ -21,7 +21,12 @@ class DeviceReplica final : public StoredReplica {
   const GroupState& get_applied_state() const override { return state_.get_applied_state(); }
   const std::deque<LogEntry>& get_log_tail() const override { return state_.get_tail(); }
 
-  Result<> append_entry(LogEntry entry) override;
+  Result<> append_entry(LogEntry entry) override {
+    return store_entry(std::move(entry), /*is_replacement=*/false);
+  }
+  Result<> replace_entry(LogEntry entry) override {
+    return store_entry(std::move(entry), /*is_replacement=*/true);
+  }
   void truncate_log(LogIndex first_index) override;
   LogEntry apply_next_entry() override;
   void install_state(GroupState state, ReplicaMetadata metadata) override;
@@ -42,6 +47,7 @@ class DeviceReplica final : public StoredReplica {
   void merge_versions(VersionBatch batch, bool is_repair, Callback<Result<>> on_done) override;
 
  private:
+  Result<> store_entry(LogEntry entry, bool is_replacement);
   void start_read(BlockRange blocks, LogIndex as_of_index, IoClass io_class,
                   Callback<BlockData> on_done);
   Result<> check_merge(const VersionBatch& batch, bool is_repair) const;

@@ -163,7 +163,7 @@ TEST_F(InlineDataTest, EntryWithTornInlineDataIsRemoved) {
   restore_block(old_image, geometry.journal.get_block(position + 2));
   ASSERT_TRUE(open_store());
   EXPECT_TRUE(get_replica().get_log_tail().empty());
-  EXPECT_EQ(get_damaged_position(), (LogPosition{1, 2}));
+  EXPECT_EQ(get_damaged_position(), LogPosition{});
 }
 
 // The share of 10,000 evenly spaced 8 KiB batches that are inline, in percent.

@@ -9,6 +9,7 @@
 #include "store/persistence/checkpoint_replay.h"
 #include "store/persistence/inline_replay.h"
 #include "store/persistence/superblock_loader.h"
+#include "store/persistence/torn_write_detector.h"
 
 namespace steadydisk {
 namespace {
@@ -73,6 +74,7 @@ class Recovery {
       journal_reader_.emplace(journal,
                               JournalIdentity{superblock_.store_id, superblock_.generation},
                               superblock_.journal_start);
+      torn_write_detector_.emplace(*journal_reader_);
       replay_journal();
       return;
     }
@@ -161,6 +163,8 @@ class Recovery {
           std::move(versions), IoClass::kBackground, [this, write](SlotData result) {
             if (result.is_corrupt.none()) {
               write.replica->set_tail_data(write.tail_offset, std::move(result.data));
+            } else if (!result.has_read_error) {
+              record_mismatches(write, result);
             }
             --tail_read_count_;
             read_tails();
@@ -169,6 +173,17 @@ class Recovery {
     if (tail_read_count_ == 0) {
       record_damage();
       claim_slots();
+    }
+  }
+
+  void record_mismatches(TailWrite write, const SlotData& result) {
+    const SlotList& slots = write.replica->get_tail_slots()[write.tail_offset];
+    for (size_t block = 0; block < slots.size(); ++block) {
+      if (result.is_corrupt[block]) {
+        torn_write_detector_->record_mismatch(
+            write.replica->get_member_id(), write.replica->get_tail()[write.tail_offset].position,
+            slots[block], result.data.get_bytes().subspan(block * kBlockSize, kBlockSize));
+      }
     }
   }
 
@@ -183,21 +198,23 @@ class Recovery {
     Encoder encoder(payload);
     for (const auto& [member_id, replica] : core_->state.get_replicas()) {
       const std::deque<LogEntry>& tail = replica.get_tail();
-      const auto unreadable = std::ranges::find_if(tail, [](const LogEntry& entry) {
-        const Mutation* mutation = entry.get_mutation();
-        return mutation != nullptr && mutation->kind == Mutation::Kind::kWrite &&
-               mutation->data.empty();
+      const auto torn = std::ranges::find_if(tail, [&, id = member_id](const LogEntry& entry) {
+        return !entry.is_readable() && torn_write_detector_->is_torn(id, entry.position);
       });
-      if (unreadable != tail.end()) {
+      if (torn != tail.end()) {
+        count_rare_path<"store.torn_tail">();
+        encoder.encode(Change(change::TruncateLog{member_id, torn->position.index}));
+      }
+      if (!std::ranges::all_of(tail.begin(), torn, &LogEntry::is_readable)) {
         count_rare_path<"store.unreadable_tail">();
-        encoder.encode(Change(change::TruncateLog{member_id, unreadable->position.index}));
       } else if (!is_journal_damaged_) {
         continue;
       }
       ReplicaMetadata metadata = replica.get_metadata();
       RestartRecord& restart = metadata.restart ? *metadata.restart : metadata.restart.emplace();
-      restart.damaged_position = std::max(
-          restart.damaged_position, is_journal_damaged_ ? kUnknownPosition : tail.back().position);
+      restart.damaged_position =
+          std::max(restart.damaged_position,
+                   is_journal_damaged_ ? kUnknownPosition : std::prev(torn)->position);
       encoder.encode(Change(change::SetMetadata{member_id, std::move(metadata)}));
     }
     STEADYDISK_CHECK(core_->state.replay_changes(payload));
@@ -272,6 +289,7 @@ class Recovery {
   std::optional<CheckpointReplay> checkpoint_replay_;
 
   std::optional<JournalReader> journal_reader_;
+  std::optional<TornWriteDetector> torn_write_detector_;
   InlineReplay inline_replay_;
   uint64_t journal_end_ = 0;
   bool is_journal_damaged_ = false;

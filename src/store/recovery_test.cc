@@ -83,16 +83,18 @@ TEST_F(RecoveryTest, DamageProvedByLaterRecordIsCorruption) {
   EXPECT_EQ(restart_store().error().code, ErrorCode::kCorruption);
 }
 
-TEST_F(RecoveryTest, UnreadableTailEntryIsRemovedWithSuccessors) {
+TEST_F(RecoveryTest, UnreadableTailEntryIsKeptWithSuccessorsAndReported) {
   for (uint64_t seed = 1; seed <= 3; ++seed) {
     ASSERT_TRUE(append_operation(make_write({0, 1}, seed)));
   }
   sync_store();
   overwrite_sector(find_slot(0, 2), 3);
   ASSERT_TRUE(restart_store());
-  EXPECT_EQ(get_replica().get_log_tail().size(), 1);
+  const std::deque<LogEntry>& tail = get_replica().get_log_tail();
+  ASSERT_EQ(tail.size(), 3);
+  EXPECT_TRUE(tail[0].is_readable() && !tail[1].is_readable() && tail[2].is_readable());
   EXPECT_EQ(get_damaged_position(), (LogPosition{1, 3}));
-  EXPECT_EQ(count_used_slots(), 1);
+  EXPECT_EQ(count_used_slots(), 3);
 }
 
 TEST_F(RecoveryTest, ReplayedEntryWithReusedSlotsIsNotJudgedTorn) {

@@ -293,10 +293,12 @@ class ModelRun : StoreTestHarness {
   static bool match_replica(const StoredReplica& replica, ModelReplica& model) {
     const std::deque<LogEntry>& tail = replica.get_log_tail();
     if (tail.size() < model.tail.size()) {
+      model.tail.resize(tail.size());
+    }
+    if (tail.size() == model.tail.size() && !std::ranges::all_of(tail, &LogEntry::is_readable)) {
       RestartRecord restart = model.metadata.restart.value_or(RestartRecord{});
       restart.damaged_position = std::max(restart.damaged_position, model.tail.back().position);
       model.metadata.restart = restart;
-      model.tail.resize(tail.size());
     }
     if (encode_value(tail) != encode_value(model.tail) ||
         encode_value(replica.get_applied_state()) != encode_value(model.state) ||
@@ -344,6 +346,16 @@ class ModelRun : StoreTestHarness {
     }
     ASSERT_FALSE(models_.empty()) << "the store holds no prefix that includes the synced changes";
     models_.resize(1);
+    for (auto& [member_id, model] : models_.front().replicas) {
+      StoredReplica& replica = *find_replica(member_id);
+      const std::deque<LogEntry>& tail = replica.get_log_tail();
+      if (const auto entry = std::ranges::find_if_not(tail, &LogEntry::is_readable);
+          entry != tail.end()) {
+        replica.truncate_log(entry->position.index);
+        model.tail.resize(tail.size());
+      }
+    }
+    sync_store();
     first_number_ = last_synced_change_ = 0;
     for (const auto& [member_id, model] : models_.front().replicas) {
       EXPECT_GE(model.state.head.position.index + model.tail.size(), durable_indexes_[member_id]);

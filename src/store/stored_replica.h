@@ -18,7 +18,7 @@ struct BlockData {
   // Both are empty if every block reads as zero. Otherwise they cover the whole range.
   ChecksumList checksums;
   Buffer data;
-  // Versions that failed their checksum or could not be read. If any, `data` is unusable.
+  // Versions that failed their checksum or could not be read. If any, `data` is unverified.
   std::vector<BlockVersion> corrupt_versions;
 };
 
@@ -46,13 +46,17 @@ class StoredReplica {
   virtual void set_metadata(ReplicaMetadata metadata) = 0;
 
   virtual const GroupState& get_applied_state() const = 0;
-  // The entries above the applied position, with their data, also after a restart.
+  // The entries above the applied position, with their data. After a restart a write may lack
+  // its data: see LogEntry::is_readable().
   virtual const std::deque<LogEntry>& get_log_tail() const = 0;
 
   // `entry` must directly follow the tail. Fails only with kNoSpace, and nothing changes then: a
   // write if too few slots are free even counting the reserve, and a write or trim if the reserve
   // of the metadata area is used up as well.
   virtual Result<> append_entry(LogEntry entry) = 0;
+  // Replaces the tail's entry with the same position, and keeps its successors. Fails like
+  // append_entry(). Needs cluster version 2.
+  virtual Result<> replace_entry(LogEntry entry) = 0;
   // Removes the tail's entries from `first_index` on.
   virtual void truncate_log(LogIndex first_index) = 0;
   // Applies the tail's first entry, which must be committed and locally durable, and returns it.

@@ -20,6 +20,7 @@ CONFIGURATIONS = {
     "old_disk_replacement": (
         "log.pml MAX_TERM=2 MAX_INDEX=2 WITH_OLD_DISK REPLACED_MEMBER=2 WITHOUT_WRITES"
     ),
+    "damaged_tail": "log.pml MAX_TERM=2 MAX_INDEX=3 WITH_DAMAGED_TAIL",
     "gaps": "blocks.pml MAX_INDEX=4 BLOCK_COUNT=2 MAX_SKIP_COUNT=2",
     "deletion": "blocks.pml MAX_INDEX=3 BLOCK_COUNT=1 MAX_SKIP_COUNT=2 REPLACED_MEMBER=2",
     "migration": "migration.pml",
@@ -50,6 +51,11 @@ RULE_CONFIGURATIONS = {
     "VOTE_RESPECTS_FLOOR": "old_disk",
     "CANDIDATE_RESPECTS_FLOOR": "old_disk",
     "CONFIRM_AWAITS_FLOOR": "old_disk_fence",
+    "DAMAGE_SETS_FLOOR": "damaged_tail",
+    "SUBSTITUTE_KEEPS_SUCCESSORS": "damaged_tail",
+    "ORIGINAL_REPLACES_SUBSTITUTE": "damaged_tail",
+    "SUBSTITUTE_IS_NO_DUPLICATE": "damaged_tail",
+    "UNDO_AWAITS_SILENT_VOTER": "damaged_tail",
     "SKIP_APPLIES_DURABLE_ENTRIES": "gaps",
     "READ_CHECKS_GAPS": "gaps",
     "READ_AWAITS_APPLY": "gaps",

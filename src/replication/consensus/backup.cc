@@ -17,6 +17,11 @@ void Backup::handle_append(ChannelId channel, AppendRequest&& request) {
                                                                         : log.get_commit_index());
     return;
   }
+  // The primary may have the original write, which must not commit with a substitute as a copy.
+  if (const auto index = find_unmatched_doubt(); index && *index <= previous.index) {
+    send_reply(Status::kMismatch, *index - 1);
+    return;
+  }
   match_index_ = std::max(match_index_, previous.index);
 
   // Control entries are few and small, and a takeover or a replacement may be waiting for them.
@@ -31,8 +36,7 @@ void Backup::handle_append(ChannelId channel, AppendRequest&& request) {
   }
   if (request.entry && !is_refused) {
     const LogPosition position = request.entry->position;
-    is_refused = !log.contains_position(position) && (position.index <= log.get_commit_index() ||
-                                                      !log.append_entry(std::move(*request.entry)));
+    is_refused = !store_entry(std::move(*request.entry));
     if (!is_refused) {
       match_index_ = std::max(match_index_, position.index);
     }
@@ -48,6 +52,26 @@ void Backup::handle_append(ChannelId channel, AppendRequest&& request) {
   } else if (log.get_durable_index() >= match_index_) {
     acknowledge_durable_entries();
   }
+}
+
+std::optional<LogIndex> Backup::find_unmatched_doubt() const {
+  for (const DoubtfulWrite& write : context_.log.get_head().doubtful_writes) {
+    if (write.position.index > std::max(match_index_, context_.log.get_commit_index())) {
+      return write.position.index;
+    }
+  }
+  return std::nullopt;
+}
+
+bool Backup::store_entry(LogEntry entry) {
+  ReplicaLog& log = context_.log;
+  const LogIndex index = entry.position.index;
+  if (!log.contains_position(entry.position)) {
+    return index > log.get_commit_index() && log.append_entry(std::move(entry));
+  }
+  const bool replaces_substitute =
+      index > log.get_commit_index() && log.get_entry(index).is_doubtful() && !entry.is_doubtful();
+  return !replaces_substitute || log.replace_entry(std::move(entry));
 }
 
 void Backup::handle_install(ChannelId channel, InstallRequest&& request) {

@@ -29,6 +29,10 @@ class Backup {
   };
 
   void select_stream(Stream stream);
+  // The first uncommitted doubtful write that the stream's primary has not sent, if any.
+  std::optional<LogIndex> find_unmatched_doubt() const;
+  // Returns false if the log cannot hold `entry` now.
+  bool store_entry(LogEntry entry);
   void send_acknowledgement();
   void send_reply(AppendReply::Status status, LogIndex index) const;
 

@@ -87,7 +87,7 @@ std::optional<Reason> Primary::admit_mutation(AttachmentEpoch attachment, Mutati
   if (waiters_.size() >= kMaxWaiterCount) {
     return Reason::kBusy;
   }
-  if (mutation.sequence <= log.get_head().last_sequence) {
+  if (log.get_head().contains_mutation(mutation.sequence)) {
     count_rare_path<"replication.duplicate_mutation">();
     return std::nullopt;
   }

@@ -11,6 +11,9 @@ constexpr Duration kSilentVoterTimeout = 200ms;
 // Members that restart together wait this long for the manager, since only its record can show
 // that several of their disks are old.
 constexpr Duration kManagerTimeout = 5s;
+// After a site power loss, hosts start some seconds apart. A voter that answers within this time
+// decides the fate of an unreadable entry without any doubtful block.
+constexpr Duration kSubstitutionTimeout = 15s;
 constexpr Duration kMinProbeInterval = 20ms;
 constexpr Duration kMaxProbeInterval = 500ms;
 // A removed disk can return. The manager repeats a loss report several times within this period.
@@ -77,6 +80,9 @@ void RestartCheck::handle_probe_reply(const ProbeReply& reply) {
   }
   loss_report_times_.erase(reply.header.sender.id);
   answers_[reply.header.sender.id] = reply;
+  if (reply.can_vote && !reply.is_rolled_back) {
+    last_answers_[reply.header.sender.id] = {context_.node.get_time(), reply.last_position};
+  }
   update_vote_floor();
 }
 
@@ -174,6 +180,33 @@ void RestartCheck::update_vote_floor() {
   if (const std::optional<LogPosition> floor = compute_vote_floor()) {
     vote_floor_ = std::min(vote_floor_.value_or(*floor), *floor);
   }
+}
+
+bool RestartCheck::is_silent(const Member& voter) const {
+  const auto answer = last_answers_.find(voter.id);
+  return voter != context_.self &&
+         (answer == last_answers_.end() ||
+          context_.node.get_time() - answer->second.time >= kSubstitutionTimeout);
+}
+
+std::optional<RestartCheck::Blockage> RestartCheck::find_blockage() const {
+  if (!vote_floor_ || !matches_recorded_mark() ||
+      context_.node.get_time() - start_time_ < kSubstitutionTimeout ||
+      !best_membership_.has_quorum([&](const Member& voter) { return !is_silent(voter); })) {
+    return std::nullopt;
+  }
+  Blockage blockage;
+  for (const Member& voter : best_membership_.list_all_voters()) {
+    if (is_silent(voter)) {
+      blockage.silent_voter_ids.push_back(voter.id);
+    } else if (voter != context_.self) {
+      if (last_answers_.at(voter.id).last_position >= *vote_floor_) {
+        return std::nullopt;
+      }
+      blockage.answering_voters.push_back(voter);
+    }
+  }
+  return blockage.silent_voter_ids.empty() ? std::nullopt : std::optional(blockage);
 }
 
 }  // namespace steadydisk

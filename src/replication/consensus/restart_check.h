@@ -11,6 +11,11 @@ namespace steadydisk {
 // or damaged. docs/replication.md gives the rules.
 class RestartCheck {
  public:
+  struct Blockage {
+    std::vector<MemberId> silent_voter_ids;
+    std::vector<Member> answering_voters;
+  };
+
   // Records `mark`, the store's mark at this start, unless an earlier restart is still unverified.
   RestartCheck(MemberContext& context, StoreMark mark);
 
@@ -25,8 +30,15 @@ class RestartCheck {
   // None until the member may vote and acknowledge. It can only fall afterwards.
   std::optional<LogPosition> get_vote_floor() const { return vote_floor_; }
   Term get_highest_term() const { return highest_term_; }
+  // Set if a quorum answers, but only a voter that has long been silent can reach the vote floor.
+  std::optional<Blockage> find_blockage() const;
 
  private:
+  struct LastAnswer {
+    Instant time;
+    LogPosition last_position;
+  };
+
   const RestartRecord& get_record() const { return *context_.get_metadata().restart; }
   bool matches_recorded_mark() const { return has_manager_record_ && !get_record().is_rolled_back; }
   void send_probes();
@@ -36,6 +48,7 @@ class RestartCheck {
   bool have_all_voters_answered() const;
   std::optional<LogPosition> compute_vote_floor() const;
   void update_vote_floor();
+  bool is_silent(const Member& voter) const;
 
   MemberContext& context_;
   uint64_t nonce_;  // Of the current round of probes.
@@ -45,6 +58,7 @@ class RestartCheck {
   Term minimum_term_ = 0;  // What the second round makes the voters promise.
   std::map<MemberId, Member> contacts_;
   std::map<MemberId, ProbeReply> answers_;
+  std::map<MemberId, LastAnswer> last_answers_;  // Of members that can vote, from any round.
   std::map<MemberId, Instant> loss_report_times_;
   Membership best_membership_;  // Of the best log among this member's and the answers.
   LogPosition best_position_;

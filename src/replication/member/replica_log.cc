@@ -32,9 +32,9 @@ ReplicaLog::ReplicaLog(NodeContext& node, StoredReplica& stored, UnrepairedBlock
       stored_(stored),
       unrepaired_(unrepaired),
       on_durable_(std::move(on_durable)),
-      commit_index_(get_applied_index()),
-      durable_index_(get_applied_index() + stored.get_log_tail().size()) {
+      commit_index_(get_applied_index()) {
   rebuild_head();
+  durable_index_ = get_last_index();
 }
 
 ReplicaLog::~ReplicaLog() { clear_cache(); }
@@ -89,6 +89,12 @@ Result<> ReplicaLog::append_entry(LogEntry entry) {
     sync_lifetime_.reset();
     rebuild_head();
   }
+  if (const auto suspended = get_suspended_entries();
+      !suspended.empty() && suspended.front().position == entry.position &&
+      node_.runtime.versions.get_cluster_version() >= 2) {
+    return replace_entry(std::move(entry));
+  }
+  drop_suspended_entries();
   Result<> result = stored_.append_entry(std::move(entry));
   if (result) {
     const LogEntry& appended = stored_.get_log_tail().back();
@@ -99,6 +105,24 @@ Result<> ReplicaLog::append_entry(LogEntry entry) {
   }
   request_sync();
   return result;
+}
+
+Result<> ReplicaLog::replace_entry(LogEntry entry) {
+  const LogIndex index = entry.position.index;
+  STEADYDISK_CHECK(index > commit_index_, "index={} commit_index={}", index, commit_index_);
+  return stored_.replace_entry(std::move(entry)).map([&] {
+    count_rare_path<"replication.entry_replaced">();
+    durable_index_ = std::min(durable_index_, index - 1);
+    sync_lifetime_.reset();
+    rebuild_head();
+    request_sync();
+  });
+}
+
+void ReplicaLog::drop_suspended_entries() {
+  if (!get_suspended_entries().empty()) {
+    stored_.truncate_log(get_last_index() + 1);
+  }
 }
 
 void ReplicaLog::commit_through(LogIndex index) {
@@ -125,7 +149,7 @@ void ReplicaLog::learn_history(std::span<const LogPosition> term_starts, LogInde
 
 void ReplicaLog::install_state(GroupState state) {
   // An acknowledged entry may be one of only two copies, so it is applied, not skipped.
-  learn_history(state.term_starts, state.head.position.index);
+  learn_history(state.list_known_terms(), state.head.position.index);
 
   ReplicaMetadata metadata = stored_.get_metadata();
   metadata.gaps.insert({get_applied_index() + 1, state.head.position.index + 1});
@@ -149,7 +173,8 @@ void ReplicaLog::release_through(LogIndex index) {
 void ReplicaLog::rebuild_head() {
   head_ = get_applied_state().head;
   membership_index_ = 0;
-  for (const LogEntry& entry : stored_.get_log_tail()) {
+  for (const LogEntry& entry :
+       std::views::take_while(stored_.get_log_tail(), &LogEntry::is_readable)) {
     head_.apply_entry(entry);
     if (std::holds_alternative<Membership>(entry.operation)) {
       membership_index_ = entry.position.index;

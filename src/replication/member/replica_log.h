@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <optional>
+#include <ranges>
 #include <span>
 
 #include "replication/member/node_context.h"
@@ -13,6 +14,9 @@ namespace steadydisk {
 // It applies each entry as soon as it is both committed and locally durable.
 //
 //   base <= applied <= commit <= last
+//
+// After a restart the log ends before the first unreadable entry of the stored tail. That entry and
+// its successors are suspended: they rejoin the log when it is replaced at the same position.
 class ReplicaLog {
  public:
   // `on_durable` runs, from the event loop, after the durable index has advanced.
@@ -47,6 +51,12 @@ class ReplicaLog {
 
   // Replaces any entries from the entry's index on, which must be above the commit index.
   Result<> append_entry(LogEntry entry);
+  // Replaces the suspended or uncommitted entry with the same position. Needs cluster version 2.
+  Result<> replace_entry(LogEntry entry);
+  auto get_suspended_entries() const {
+    return std::views::drop(stored_.get_log_tail(), get_last_index() - get_applied_index());
+  }
+  void drop_suspended_entries();
   void commit_through(LogIndex index);
   // Commits through `position`, which must be committed, if the log contains it.
   void learn_commit(LogPosition position);
@@ -72,7 +82,7 @@ class ReplicaLog {
   GroupHead head_;
   LogIndex membership_index_ = 0;  // Of the last membership entry in the tail, or lower.
   LogIndex commit_index_;
-  LogIndex durable_index_;
+  LogIndex durable_index_ = 0;
   LogIndex release_index_ = 0;
   uint32_t device_us_ = 0;
   std::deque<LogEntry> cache_;

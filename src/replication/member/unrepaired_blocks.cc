@@ -87,7 +87,8 @@ void UnrepairedBlocks::start_pass() {
   }
 }
 
-void UnrepairedBlocks::record_unrepaired_version(const BlockVersion& version, bool is_lost_now) {
+void UnrepairedBlocks::record_unrepaired_version(const BlockVersion& version, bool is_lost_now,
+                                                 bool is_doubtful) {
   if (is_lost(version) || (is_lost_now && lost_versions_.size() < kMaxLostVersionCount)) {
     count_rare_path<"replication.version_lost">();
     lost_versions_[{version.blocks.first, version.index}] = pass_number_;
@@ -96,6 +97,7 @@ void UnrepairedBlocks::record_unrepaired_version(const BlockVersion& version, bo
     pass_status_.is_pending = true;
   }
   ++pass_status_.version_count;
+  pass_status_.doubtful_version_count += is_doubtful ? 1 : 0;
   if (pass_status_.first_blocks.size() < kMaxReportedBlockCount &&
       !found_blocks_.contains(version.blocks.first)) {
     pass_status_.first_blocks.push_back(version.blocks.first);

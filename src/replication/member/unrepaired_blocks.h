@@ -15,6 +15,7 @@ struct RepairStatus {
   uint32_t version_count = 0;
   std::vector<BlockNumber> first_blocks;
   std::vector<MemberId> awaited_member_ids;
+  uint32_t doubtful_version_count = 0;
 
   bool operator==(const RepairStatus&) const = default;
 };
@@ -45,7 +46,7 @@ class UnrepairedBlocks {
   // A pass visits the corrupt versions of get_blocks() in ascending order.
   void start_pass();
   // A version stays lost until a pass no longer finds it.
-  void record_unrepaired_version(const BlockVersion& version, bool is_lost_now);
+  void record_unrepaired_version(const BlockVersion& version, bool is_lost_now, bool is_doubtful);
   void finish_pass(std::vector<MemberId> awaited_member_ids);
 
  private:

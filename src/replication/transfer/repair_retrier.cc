@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "base/rare_path.h"
+#include "replication/member/log_reader.h"
 
 namespace steadydisk {
 namespace {
@@ -12,8 +13,6 @@ using Permit = BackgroundScheduler::Permit;
 
 constexpr Duration kMinPassDelay = 20ms;
 constexpr Duration kMaxPassDelay = 2s;
-// Covers the wait in the source's scheduler at its floor rate.
-constexpr Duration kFetchTimeout = 3s;
 
 }  // namespace
 
@@ -112,8 +111,7 @@ void RepairRetrier::fetch_from_next_source() {
       transfer_.start_step(
           {.source = source.member,
            .query = VersionQuery::make_single({version.blocks.first, version.index}),
-           .is_repair = true,
-           .timeout = kFetchTimeout},
+           .is_repair = true},
           [this](const auto& outcome) { record_fetch(outcome); });
       return;
     }
@@ -147,14 +145,70 @@ void RepairRetrier::verify_own_copy() {
   corrupt_versions_.pop_back();
   read_versions(VersionQuery::make_single({version.blocks.first, version.index}),
                 [this, version](const VersionData& versions) {
-                  if (!versions.corrupt_versions.empty()) {
-                    const bool has_asked_all =
-                        membership_version_ == context_.log.get_head().membership.get_version();
-                    context_.unrepaired.record_unrepaired_version(
-                        version, has_asked_all && !may_have_intact_copy_);
+                  if (versions.corrupt_versions.empty()) {
+                    start_next_version();
+                  } else {
+                    judge_version(version);
                   }
-                  start_next_version();
                 });
+}
+
+void RepairRetrier::judge_version(const BlockVersion& version) {
+  const GroupHead& head = context_.log.get_head();
+  const bool has_asked_all = membership_version_ == head.membership.get_version();
+  const bool has_no_copy = has_asked_all && !may_have_intact_copy_;
+  const Doubt* doubt = head.find_doubt(version.index);
+  if (has_no_copy && doubt != nullptr && doubt->has_previous_data &&
+      have_silent_voters_answered(*doubt)) {
+    restore_previous_data(version);
+    return;
+  }
+  context_.unrepaired.record_unrepaired_version(version, has_no_copy, doubt != nullptr);
+  start_next_version();
+}
+
+// A loss report is no answer: the lost voter may have committed the write.
+bool RepairRetrier::have_silent_voters_answered(const Doubt& doubt) const {
+  return std::ranges::all_of(doubt.silent_voter_ids, [&](MemberId member_id) {
+    return member_id == context_.self.id ||
+           std::ranges::any_of(sources_, [&](const Source& source) {
+             return source.member.id == member_id && source.state == Source::State::kAnswering;
+           });
+  });
+}
+
+// No voter has the write, so it never committed. A member that received the version by a fill has
+// only a placeholder, and is repaired from another member in a later pass.
+void RepairRetrier::restore_previous_data(const BlockVersion& version) {
+  const auto finish_version = [this, version](bool is_restored) {
+    if (!is_restored) {
+      context_.unrepaired.record_unrepaired_version(version, /*is_lost_now=*/false,
+                                                    /*is_doubtful=*/true);
+    }
+    start_next_version();
+  };
+  const auto merge_data = [this, version, finish_version](BlockData stored,
+                                                          const std::shared_ptr<Permit>& permit) {
+    if (stored.data.empty() || !is_previous_data(context_, version, stored.data.get_bytes())) {
+      finish_version(false);
+      return;
+    }
+    count_rare_path<"replication.doubtful_write_undone">();
+    context_.stored.merge_versions(
+        {.versions = {{version.blocks, version.index, false, ~version.checksum}},
+         .data = std::move(stored.data)},
+        /*is_repair=*/true, lifetime_.bind([permit, finish_version](const Result<>& result) {
+          finish_version(result.has_value());
+        }));
+  };
+  context_.node.scheduler.submit_step(
+      WorkClass::kRebuild, 2 * (kBlockSize + BackgroundScheduler::kOperationCostBytes),
+      lifetime_.bind([this, version, merge_data](const std::shared_ptr<Permit>& permit) {
+        context_.stored.read_blocks_in_background(
+            version.blocks, version.index, lifetime_.bind([merge_data, permit](BlockData stored) {
+              merge_data(std::move(stored), permit);
+            }));
+      }));
 }
 
 void RepairRetrier::finish_pass() {

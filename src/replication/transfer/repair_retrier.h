@@ -34,6 +34,9 @@ class RepairRetrier {
   void fetch_from_next_source();
   void record_fetch(const std::optional<VersionTransfer::Outcome>& outcome);
   void verify_own_copy();
+  void judge_version(const BlockVersion& version);
+  bool have_silent_voters_answered(const Doubt& doubt) const;
+  void restore_previous_data(const BlockVersion& version);
   void finish_pass();
 
   MemberContext& context_;

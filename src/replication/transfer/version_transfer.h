@@ -18,7 +18,9 @@ class VersionTransfer {
     // Stores a placeholder for each version that is corrupt at the source. Otherwise such a step
     // fails, unless the source reports them all as lost.
     bool accepts_placeholders = false;
-    Duration timeout{};  // For the wait in the source's FetchWindow, and again for the reply.
+    // For the wait in the source's FetchWindow, and again for the reply. The default covers the
+    // wait in the source's scheduler at its floor rate.
+    Duration timeout = 3s;
     // If set, `source` is a member of this group, of whose snapshot the member is a clone.
     GroupId origin_group_id = 0;
     SnapshotEpoch origin_epoch = 0;

@@ -68,6 +68,7 @@ void DataArea::read_slots(VersionList versions, IoClass io_class, Callback<SlotD
     device_.read_blocks(
         slot, read->result.data.get_slice(first * kBlockSize, (end - first) * kBlockSize), io_class,
         [this, read, first, end](const Result<>& result) {
+          read->result.has_read_error |= !result;
           for (size_t block = first; block < end; ++block) {
             read->result.is_corrupt[block] = !result || !read->has_expected_checksum(block);
           }

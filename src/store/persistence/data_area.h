@@ -18,6 +18,7 @@ void append_slot_writes(std::span<const Slot> slots, Buffer data, std::vector<Bl
 struct SlotData {
   Buffer data;  // One block for each version. A version without data reads as zero.
   std::bitset<kMaxTransferBlocks> is_corrupt;
+  bool has_read_error = false;  // The data of the corrupt blocks is then undefined.
 };
 
 // The data slots: their allocation, and their reads, which join adjacent slots.

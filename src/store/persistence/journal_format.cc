@@ -140,6 +140,7 @@ std::optional<JournalRecord> JournalReader::read_record() {
   const size_t piece_count = count_pieces(size->payload_size);
   const size_t sector_count = count_payload_sectors(size->payload_size, size->inline_block_count);
   std::vector<std::byte> payload;
+  uint64_t durable_position = 0;
   for (size_t piece = 0; piece < piece_count; ++piece) {
     size_t number = piece;
     Sector sector = read_sector(number);
@@ -151,10 +152,18 @@ std::optional<JournalRecord> JournalReader::read_record() {
       }
       sector = read_sector(number);
     }
+    durable_position = sector.header.durable_position;
     payload.insert(payload.end(), sector.piece, sector.piece + kPieceSize);
   }
   payload.resize(size->payload_size);
-  JournalRecord record{std::move(payload), read_inline_data(*size)};
+  JournalRecord record{.payload = std::move(payload),
+                       .inline_data = read_inline_data(*size),
+                       .is_inline = size->inline_block_count > 0,
+                       .position = position_,
+                       .durable_position = durable_position};
+  for (uint64_t number = 0; number < size->count_blocks() * kSectorsPerBlock; ++number) {
+    record.has_unwritten_sector |= read_sector(number).kind == SectorKind::kOld;
+  }
   position_ += size->count_blocks();
   return record;
 }

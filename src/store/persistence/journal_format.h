@@ -23,6 +23,11 @@ struct JournalRecord {
   // A copy of the blocks that the payload's entries write. Empty if the record has none, or if a
   // piece of it is missing.
   Buffer inline_data;
+  bool is_inline = false;
+  // A sector has intact older contents, so the write of the record never completed.
+  bool has_unwritten_sector = false;
+  uint64_t position = 0;
+  uint64_t durable_position = 0;  // As passed to encode_journal_record().
 };
 
 inline constexpr size_t kMaxInlineBlockCount = 4;

@@ -21,8 +21,11 @@ struct AppendEntry {
   MemberId member_id = 0;
   LogEntry entry;
   SlotList slots;  // One for each block of a write.
+  // The entry replaces the tail's entry with the same position, whose successors stay.
+  bool is_replacement = false;
 
   STEADYDISK_FIELDS(member_id, entry, slots)
+  STEADYDISK_FIELDS_SINCE(2, is_replacement)
 };
 
 // Creates a replica, or replaces everything but its block versions.

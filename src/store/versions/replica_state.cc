@@ -20,13 +20,20 @@ size_t get_image_bytes(const IntervalSet& set) {
   return sizeof(Interval) * set.get_intervals().size();
 }
 
+size_t get_image_bytes(const Doubt& doubt) {
+  return sizeof(DoubtfulWrite) + sizeof(MemberId) * doubt.silent_voter_ids.size();
+}
+
 VersionUsage get_entry_usage(const LogEntry& entry, const SlotList& slots) {
   const size_t variable_bytes = std::visit(
       Overloaded{[](const SnapshotUpdate& update) { return get_image_bytes(update.live_epochs); },
                  [](const Membership& membership) { return get_image_bytes(membership); },
                  [&](const auto&) { return slots.size() * sizeof(StoredVersion); }},
       entry.operation);
-  return {.slot_count = slots.size(), .image_bytes = kEntryImageBytes + variable_bytes};
+  const size_t doubt_bytes =
+      entry.is_doubtful() ? get_image_bytes(*entry.get_mutation()->doubt) : 0;
+  return {.slot_count = slots.size(),
+          .image_bytes = kEntryImageBytes + variable_bytes + doubt_bytes};
 }
 
 bool has_valid_layout(const LogEntry& entry, const SlotList& slots) {
@@ -68,6 +75,9 @@ VersionUsage ReplicaState::get_usage() const {
                        applied_state_.term_starts.size() * sizeof(LogPosition) +
                        get_image_bytes(metadata_.gaps) + get_image_bytes(metadata_.fill.indexes) +
                        get_image_bytes(metadata_.unrepaired_blocks);
+  for (const DoubtfulWrite& write : applied_state_.head.doubtful_writes) {
+    usage.image_bytes += get_image_bytes(write.doubt);
+  }
   return usage;
 }
 
@@ -106,8 +116,21 @@ bool ReplicaState::apply_change(change::SetMetadata& change, Effects& /*effects*
   return true;
 }
 
-bool ReplicaState::apply_change(change::AppendEntry& change, Effects& /*effects*/) {
+bool ReplicaState::apply_change(change::AppendEntry& change, Effects& effects) {
   const LogIndex index = change.entry.position.index;
+  if (change.is_replacement) {
+    const auto entry = std::ranges::find(tail_, change.entry.position, &LogEntry::position);
+    if (entry == tail_.end() || !has_valid_layout(change.entry, change.slots)) {
+      return false;
+    }
+    SlotList& slots = tail_slots_[entry - tail_.begin()];
+    effects.released_slots.insert(effects.released_slots.end(), slots.begin(), slots.end());
+    tail_usage_.replace_part(get_entry_usage(*entry, slots),
+                             get_entry_usage(change.entry, change.slots));
+    *entry = std::move(change.entry);
+    slots = std::move(change.slots);
+    return true;
+  }
   if (index == 0 || index > kMaxLogIndex ||
       index != applied_state_.head.position.index + tail_.size() + 1 ||
       !has_valid_layout(change.entry, change.slots)) {

@@ -1,0 +1,93 @@
+/*
+ * WITH_DAMAGED_TAIL of log.pml: one member restarts with an unreadable entry, which is either torn
+ * or was acknowledged and then corrupted. The member may substitute it at any time.
+ */
+
+byte damaged_position;
+byte suspended_position; /* The end of the damaged member's stored tail. */
+byte substitute_mask; /* The members whose entry at damaged_position is a substitute. */
+byte substitute_term_mask; /* The terms whose primary has a substitute. */
+byte lacking_mask; /* The members that have applied a substitute, and answered so. */
+bool is_write_acknowledged; /* To the gateway, for the write at damaged_position. */
+
+#define HAS_DAMAGED_ENTRY(position) (damaged_position != 0 && CONTAINS(position, damaged_position))
+#define ORIGINAL_BIT(member) \
+  (HAS_DAMAGED_ENTRY(durable_position[member]) -> BIT(member) & ~substitute_mask : 0)
+
+/* The tail ends `torn_count` entries after the durable ones. */
+inline damage_tail(index, torn_count) {
+  d_step {
+    damaged_position == 0 && index <= INDEX(durable_position[_pid]) + torn_count &&
+    durable_position[_pid] + torn_count <= term_end[TERM(durable_position[_pid])] ->
+    printf("member=%d cannot read index=%d torn_count=%d\n", _pid, index, torn_count);
+    end_role(_pid);
+    suspended_position = durable_position[_pid] + torn_count;
+    damaged_position = POSITION_IN_TERM(TERM(suspended_position), index);
+    is_write_acknowledged = HAS_DAMAGED_ENTRY(acknowledged_position);
+    durable_position[_pid] = POSITION_IN_TERM(TERM(suspended_position), index - 1);
+    unverified_mask = BIT(_pid);
+    vote_floor = (IS_REMOVED(DAMAGE_SETS_FLOOR) -> 0 : suspended_position)
+  }
+}
+
+/* If a primary has resent the unreadable entry, only its successors rejoin the log. */
+inline restore_tail() {
+  d_step {
+    HAS_BIT(unverified_mask, _pid) && CONTAINS(suspended_position, durable_position[_pid]) ->
+    printf("member=%d restores its tail\n", _pid);
+    substitute_mask = (HAS_DAMAGED_ENTRY(durable_position[_pid]) -> 0 : BIT(_pid));
+    durable_position[_pid] =
+      (IS_REMOVED(SUBSTITUTE_KEEPS_SUCCESSORS) -> damaged_position : suspended_position);
+    unverified_mask = 0;
+    vote_floor = 0
+  }
+}
+
+/* Runs before the member stores the log of `term` through `position`. */
+inline store_damaged_entry(term, position) {
+  if
+  :: !HAS_DAMAGED_ENTRY(position) && !CONTAINS(durable_position[_pid], position) ->
+     substitute_mask = substitute_mask & ~BIT(_pid)
+  :: HAS_DAMAGED_ENTRY(position) && !HAS_DAMAGED_ENTRY(durable_position[_pid]) ->
+     substitute_mask = substitute_mask | (HAS_BIT(substitute_term_mask, term) -> BIT(_pid) : 0)
+  :: HAS_DAMAGED_ENTRY(position) && HAS_BIT(substitute_mask & ~lacking_mask, _pid) &&
+     !HAS_BIT(substitute_term_mask, term) && !IS_REMOVED(ORIGINAL_REPLACES_SUBSTITUTE) ->
+     substitute_mask = substitute_mask & ~BIT(_pid)
+  :: else
+  fi
+}
+
+inline inherit_damaged_entry() {
+  substitute_term_mask =
+    substitute_term_mask | (HAS_BIT(substitute_mask, _pid) -> BIT(promised_term[_pid]) : 0)
+}
+
+/* A primary that commits the original also answers the gateway's resend of it as a duplicate. */
+inline commit_damaged_entry(position) {
+  if
+  :: HAS_DAMAGED_ENTRY(position) &&
+     RULE(SUBSTITUTE_IS_NO_DUPLICATE, !HAS_BIT(substitute_term_mask, TERM(position))) ->
+     is_write_acknowledged = true;
+     /* An acknowledgement from before the damage may count, so only later terms are checked. */
+     two_copies = HAS_DAMAGED_ENTRY(acknowledged_position) ||
+                  TERM(position) <= TERM(suspended_position) ||
+                  HAS_TWO_BITS(ORIGINAL_BIT(0) | ORIGINAL_BIT(1) | ORIGINAL_BIT(2));
+     assert(two_copies)
+  :: else
+  fi
+}
+
+/* With the last answer, the members restore the previous data. */
+inline answer_repair() {
+  d_step {
+    HAS_BIT(substitute_mask & ~lacking_mask, _pid) && HAS_DAMAGED_ENTRY(acknowledged_position) ->
+    printf("member=%d answers that it lacks the write\n", _pid);
+    lacking_mask = lacking_mask | BIT(_pid)
+  }
+}
+
+inline check_undone_write() {
+  no_stale_read = !(is_write_acknowledged && HAS_TWO_BITS(lacking_mask) &&
+                    RULE(UNDO_AWAITS_SILENT_VOTER, lacking_mask == OLD_VOTERS));
+  assert(no_stale_read)
+}

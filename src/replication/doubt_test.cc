@@ -1,0 +1,168 @@
+#include "replication/group_fixture.h"
+
+namespace steadydisk {
+namespace {
+
+// Block 0 has seed 1. Member 2 then stores seed 2 in block 0 and seed 3 in block 1, and restarts
+// with the first of these unreadable. Member 3 has neither, and the primary, member 1, is down.
+class DoubtTest : public GroupFixture {
+ protected:
+  void SetUp() override {
+    GroupFixture::SetUp();
+    for (NodeId id = 1; id <= 4; ++id) {
+      get_member(id).get_context().runtime.versions.raise_cluster_version(2);
+    }
+    ASSERT_TRUE(write_block(1, 0, 1));
+    world.run_for(1s);
+  }
+
+  void lose_power(bool is_committed) {
+    isolated_ids = {3};
+    get_member(1).get_disk().set_hanging(!is_committed);
+    unreadable_write = make_next_write({0, 1}, 2);
+    send_operation(1, unreadable_write);
+    ASSERT_EQ(write_block(1, 1, 3), is_committed);
+    discard_pending_writes(1);
+    get_member(2).lose_power();
+    corrupt_write(2, 2);
+    isolated_ids.clear();
+    get_member(2).restart();
+  }
+  void elect_survivor() {
+    world.run_for(20s);
+    ASSERT_TRUE(elect_primary(2));
+    world.run_for(5s);
+  }
+  void expect_reads_refused(Reason reason) {
+    for (NodeId id = 2; id <= 3; ++id) {
+      EXPECT_EQ(get_reason(read_block(id, 0)), reason) << "member_id=" << id;
+      EXPECT_TRUE(has_data(id, 1, 3)) << "member_id=" << id;
+      EXPECT_EQ(get_status(id).repair.doubtful_version_count, 1);
+    }
+  }
+  void expect_seed_once_member_1_returns(uint64_t seed) {
+    deliver_all_messages();
+    get_member(1).restart();
+    world.run_for(20s);
+    for (NodeId id = 1; id <= 3; ++id) {
+      EXPECT_TRUE(has_data(id, 0, seed)) << "member_id=" << id;
+    }
+  }
+
+  Mutation unreadable_write;
+};
+
+TEST_F(DoubtTest, CommittedWriteIsRepairedFromTheSilentVoter) {
+  lose_power(/*is_committed=*/true);
+  elect_survivor();
+  expect_reads_refused(Reason::kIncomplete);
+  EXPECT_TRUE(write_block(2, 2, 4));
+  expect_seed_once_member_1_returns(2);
+}
+
+TEST_F(DoubtTest, CommittedWriteOutlastsTheTermHistory) {
+  lose_power(/*is_committed=*/true);
+  elect_survivor();
+  for (size_t count = 0; count <= GroupState::kMaxTermStarts; ++count) {
+    ASSERT_TRUE(elect_primary(3 - count % 2));
+    world.run_for(100ms);
+  }
+  expect_seed_once_member_1_returns(2);
+}
+
+TEST_F(DoubtTest, UncommittedWriteIsUndoneAlsoInASnapshot) {
+  lose_power(/*is_committed=*/false);
+  elect_survivor();
+  expect_reads_refused(Reason::kIncomplete);
+  ASSERT_TRUE(commit_operation(2, SnapshotUpdate{1, {{1, 2}}}));
+  ASSERT_TRUE(write_block(2, 0, 4));
+  expect_seed_once_member_1_returns(4);
+  EXPECT_TRUE(has_data(3, 0, 1, /*snapshot_epoch=*/1));
+}
+
+TEST_F(DoubtTest, LossOfTheSilentVoterNeverYieldsThePreviousData) {
+  lose_power(/*is_committed=*/true);
+  elect_survivor();
+  get_member(2).report_loss(1);
+  get_member(3).report_loss(1);
+  world.run_for(10s);
+  expect_reads_refused(Reason::kCorrupt);
+}
+
+TEST_F(DoubtTest, SalvageReturnsThePreviousDataAndListsItAsUncertain) {
+  lose_power(/*is_committed=*/false);
+  elect_survivor();
+  const auto salvage_blocks = [&](ReadRequest::Kind kind, uint32_t count) {
+    const ReadRequest request{.kind = kind, .blocks = {0, count}};
+    return std::get<ReadReply>(wait_for_reply(send_request(3, request)).value());
+  };
+  EXPECT_EQ(salvage_blocks(ReadRequest::Kind::kSalvageGaps, 2).allocated_blocks,
+            IntervalSet({{0, 1}}));
+  EXPECT_EQ(salvage_blocks(ReadRequest::Kind::kSalvageData, 1).checksums,
+            make_write({0, 1}, 1).checksums);
+}
+
+TEST_F(DoubtTest, ResentWriteRestoresTheEntryWithoutDelay) {
+  lose_power(/*is_committed=*/false);
+  world.run_for(1s);
+  ASSERT_TRUE(commit_operation(2, unreadable_write, get_status(2).term));
+  EXPECT_TRUE(has_data(3, 0, 2));
+  EXPECT_TRUE(has_data(3, 1, 3));
+}
+
+TEST_F(DoubtTest, ResentWriteIsNoDuplicateOfItsSubstituteUntilItIsStored) {
+  lose_power(/*is_committed=*/false);
+  elect_survivor();
+  ASSERT_TRUE(commit_operation(3, unreadable_write, get_status(3).term));
+  EXPECT_TRUE(has_data(2, 0, 2));
+  ASSERT_TRUE(write_block(3, 0, 4));
+  ASSERT_TRUE(commit_operation(3, unreadable_write));
+  EXPECT_TRUE(has_data(2, 0, 4));
+}
+
+TEST_F(DoubtTest, OriginalWriteDoesNotCommitWithASubstituteAsItsSecondCopy) {
+  lose_power(/*is_committed=*/true);
+  world.run_for(20s);
+  get_member(1).restart();
+  world.run_for(1s);
+  isolated_ids = {3};
+  drop_messages<FetchRequest>();
+  ASSERT_TRUE(elect_primary(1));
+  EXPECT_TRUE(has_data(2, 0, 2));
+}
+
+TEST_F(DoubtTest, PowerLossesBeforeTheElectionKeepTheSuspendedEntries) {
+  lose_power(/*is_committed=*/true);
+  for (int count = 0; count < 20; ++count) {
+    // The substitute is appended, but not yet durable.
+    ASSERT_TRUE(world.run_until(
+        [&] { return get_member(2).get_stored().get_log_tail().front().is_readable(); }, 20s));
+    world.run_for(count * 10us);
+    get_member(2).lose_power();
+    get_member(2).restart();
+  }
+  elect_survivor();
+  expect_reads_refused(Reason::kIncomplete);
+  expect_seed_once_member_1_returns(2);
+}
+
+TEST_F(DoubtTest, SurvivorWithAGapRestoresThePreviousDataThatItHadSkipped) {
+  isolated_ids = {2};
+  ASSERT_TRUE(write_block(1, 0, 5));
+  world.run_for(2s);
+  isolated_ids.clear();
+  drop_messages<FetchRequest>();
+  world.run_for(2s);
+  ASSERT_FALSE(get_gaps(2).empty());
+  // The fill of the whole group makes no progress.
+  is_dropped = [](NodeId, NodeId, const Message& message) {
+    const auto* fetch = std::get_if<FetchRequest>(&message);
+    return fetch != nullptr && fetch->query.end_block > 1;
+  };
+  lose_power(/*is_committed=*/false);
+  elect_survivor();
+  expect_seed_once_member_1_returns(5);
+}
+
+}  // namespace
+}  // namespace steadydisk

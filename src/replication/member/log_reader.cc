@@ -1,0 +1,118 @@
+#include "replication/member/log_reader.h"
+
+#include <algorithm>
+
+namespace steadydisk {
+namespace {
+
+Interval get_overlap(BlockRange left, BlockRange right) {
+  return {std::max(left.first, right.first), std::min(left.get_end(), right.get_end())};
+}
+
+// `buffer` holds the blocks of `range`.
+std::span<std::byte> get_block_bytes(const Buffer& buffer, BlockRange range, uint64_t block) {
+  return buffer.get_bytes().subspan((block - range.first) * kBlockSize, kBlockSize);
+}
+
+// One of these may have been acknowledged, with a commit that this member never heard of.
+std::vector<Mutation> list_unapplied_mutations(const ReplicaLog& log, BlockRange blocks) {
+  std::vector<Mutation> mutations;
+  for (LogIndex index = log.get_applied_index() + 1; index <= log.get_last_index(); ++index) {
+    const Mutation* mutation = log.get_entry(index).get_mutation();
+    if (mutation != nullptr && mutation->kind != Mutation::Kind::kEmpty &&
+        mutation->blocks.overlaps(blocks)) {
+      mutations.push_back(*mutation);
+    }
+  }
+  return mutations;
+}
+
+void apply_mutation(const Mutation& mutation, BlockRange blocks, const Buffer& data,
+                    IntervalSet& corrupt_blocks) {
+  const Interval overlap = get_overlap(mutation.blocks, blocks);
+  corrupt_blocks.erase(overlap);
+  for (uint64_t block = overlap.begin; block < overlap.end; ++block) {
+    const std::span<std::byte> bytes = get_block_bytes(data, blocks, block);
+    if (mutation.kind != Mutation::Kind::kWrite) {
+      std::ranges::fill(bytes, std::byte{0});
+    } else if (mutation.is_uncorrectable(block - mutation.blocks.first) &&
+               !(mutation.doubt && mutation.doubt->has_previous_data)) {
+      corrupt_blocks.insert({block, block + 1});
+    } else {
+      std::ranges::copy(get_block_bytes(mutation.data, mutation.blocks, block), bytes.begin());
+    }
+  }
+}
+
+}  // namespace
+
+IntervalSet list_allocated_log_blocks(const MemberContext& context, BlockRange blocks) {
+  IntervalSet allocated =
+      context.stored.list_allocated_blocks(blocks, context.log.get_applied_index());
+  for (const Mutation& mutation : list_unapplied_mutations(context.log, blocks)) {
+    if (mutation.kind == Mutation::Kind::kWrite) {
+      allocated.insert(get_overlap(mutation.blocks, blocks));
+    } else {
+      allocated.erase(get_overlap(mutation.blocks, blocks));
+    }
+  }
+  return allocated;
+}
+
+IntervalSet list_uncertain_log_blocks(const MemberContext& context, BlockRange blocks,
+                                      IntervalSet gaps) {
+  const GroupHead& head = context.log.get_applied_state().head;
+  if (head.base_state == BaseState::kCopying &&
+      blocks.get_end() > context.get_metadata().base_cursor.block) {
+    gaps.insert({kBaseIndex, kBaseIndex + 1});
+  }
+  IntervalSet uncertain;
+  for (BlockNumber block = blocks.first;
+       !(gaps.empty() && head.doubtful_writes.empty()) && block < blocks.get_end(); ++block) {
+    const LogIndex index = context.stored.get_oldest_version_index({block, 1}, head.position.index);
+    if (gaps.intersects({index + 1, head.position.index + 1}) ||
+        (head.find_doubt(index) != nullptr && context.unrepaired.get_blocks().contains(block))) {
+      uncertain.insert({block, block + 1});
+    }
+  }
+  for (const Mutation& mutation : list_unapplied_mutations(context.log, blocks)) {
+    if (mutation.doubt) {
+      uncertain.insert(get_overlap(mutation.blocks, blocks));
+    } else {
+      uncertain.erase(get_overlap(mutation.blocks, blocks));
+    }
+  }
+  return uncertain;
+}
+
+bool is_previous_data(const MemberContext& context, const BlockVersion& version,
+                      std::span<const std::byte> block) {
+  const Doubt* doubt = context.log.get_head().find_doubt(version.index);
+  return doubt != nullptr && doubt->has_previous_data &&
+         compute_checksum(block) == ~version.checksum;
+}
+
+void read_log_blocks(MemberContext& context, BlockRange blocks, Lifetime& lifetime,
+                     Callback<std::optional<Buffer>> on_done) {
+  context.stored.read_blocks(
+      blocks, context.log.get_applied_index(),
+      lifetime.bind([&context, blocks, mutations = list_unapplied_mutations(context.log, blocks),
+                     on_done = std::move(on_done)](const BlockData& stored) mutable {
+        const Buffer data = stored.data.empty()
+                                ? Buffer::allocate_zeroed(size_t{blocks.count} * kBlockSize)
+                                : Buffer::copy_from(stored.data.get_bytes());
+        IntervalSet corrupt_blocks;
+        for (const BlockVersion& version : stored.corrupt_versions) {
+          if (!is_previous_data(context, version,
+                                get_block_bytes(data, blocks, version.blocks.first))) {
+            corrupt_blocks.insert({version.blocks.first, version.blocks.get_end()});
+          }
+        }
+        for (const Mutation& mutation : mutations) {
+          apply_mutation(mutation, blocks, data, corrupt_blocks);
+        }
+        on_done(corrupt_blocks.empty() ? std::optional(data) : std::nullopt);
+      }));
+}
+
+}  // namespace steadydisk

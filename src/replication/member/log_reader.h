@@ -1,0 +1,28 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "replication/member/member_context.h"
+
+// Resolves blocks as of the last entry of a member's log, whether or not that is committed.
+namespace steadydisk {
+
+IntervalSet list_allocated_log_blocks(const MemberContext& context, BlockRange blocks);
+
+// The blocks for which read_log_blocks() may return an older version: those in `gaps`, those that a
+// clone has yet to copy, and those of a doubtful write.
+IntervalSet list_uncertain_log_blocks(const MemberContext& context, BlockRange blocks,
+                                      IntervalSet gaps);
+
+// True if `block`, the stored data of the corrupt `version`, is the intact previous contents that a
+// doubtful write has kept.
+bool is_previous_data(const MemberContext& context, const BlockVersion& version,
+                      std::span<const std::byte> block);
+
+// `on_done` receives nothing if a block is corrupt. It never runs inside the call, nor after
+// `lifetime` has ended.
+void read_log_blocks(MemberContext& context, BlockRange blocks, Lifetime& lifetime,
+                     Callback<std::optional<Buffer>> on_done);
+
+}  // namespace steadydisk

@@ -1,0 +1,137 @@
+#include "replication/transfer/tail_restorer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/rare_path.h"
+#include "replication/member/log_reader.h"
+
+namespace steadydisk {
+
+bool TailRestorer::may_replace_entries() const {
+  return !context_.log.get_suspended_entries().empty() &&
+         context_.node.runtime.versions.get_cluster_version() >= 2;
+}
+
+void TailRestorer::restore_from_request(const Mutation& mutation) {
+  if (!may_replace_entries()) {
+    return;
+  }
+  for (const LogEntry& entry : context_.log.get_suspended_entries()) {
+    if (!entry.is_readable() && entry.get_mutation()->blocks == mutation.blocks &&
+        entry.get_mutation()->checksums == mutation.checksums) {
+      count_rare_path<"replication.entry_restored_from_request">();
+      LogEntry restored = entry;
+      std::get<Mutation>(restored.operation).data = mutation.data;
+      // After kNoSpace, the gateway's next attempt repeats this.
+      std::ignore = context_.log.replace_entry(std::move(restored));
+    }
+  }
+}
+
+void TailRestorer::substitute_entries(std::vector<MemberId> silent_voter_ids,
+                                      std::vector<Member> answering_voters) {
+  answering_voters_ = std::move(answering_voters);
+  silent_voter_ids_ = std::move(silent_voter_ids);
+  substitute_next_entry();
+}
+
+void TailRestorer::substitute_next_entry() {
+  if (!may_replace_entries() || std::exchange(is_reading_, true)) {
+    return;
+  }
+  const ReplicaLog& log = context_.log;
+  const LogEntry& entry = log.get_suspended_entries().front();
+  if (const std::optional<SnapshotEpoch> epoch = log.get_head().fence.revert_epoch) {
+    read_reverted_blocks(
+        entry, log.get_applied_state().find_snapshot(*epoch).value_or(log.get_applied_index()));
+    return;
+  }
+  fill_blocks(entry, 0, {.block = entry.get_mutation()->blocks.first});
+}
+
+// The previous contents may lie in a gap, and the fill of the whole group can take minutes.
+void TailRestorer::fill_blocks(const LogEntry& entry, size_t source_index, VersionCursor cursor) {
+  const IntervalSet& gaps = context_.get_metadata().gaps;
+  const BlockNumber end_block = entry.get_mutation()->blocks.get_end();
+  const bool are_gaps_filled = gaps.empty() || cursor.block >= end_block;
+  if (are_gaps_filled || source_index >= answering_voters_.size()) {
+    read_previous_data(entry, are_gaps_filled);
+    return;
+  }
+  transfer_.start_step({.source = answering_voters_[source_index],
+                        .query = {.indexes = gaps, .start = cursor, .end_block = end_block},
+                        .work_class = WorkClass::kCriticalRebuild},
+                       [=, this](const std::optional<VersionTransfer::Outcome>& outcome) {
+                         fill_blocks(entry, outcome ? source_index : source_index + 1,
+                                     outcome ? outcome->next : cursor);
+                       });
+}
+
+void TailRestorer::read_previous_data(const LogEntry& entry, bool are_gaps_filled) {
+  const BlockRange blocks = entry.get_mutation()->blocks;
+  const bool is_certain =
+      list_uncertain_log_blocks(context_, blocks,
+                                are_gaps_filled ? IntervalSet{} : context_.get_metadata().gaps)
+          .empty();
+  read_log_blocks(
+      context_, blocks, lifetime_, [this, entry, is_certain](std::optional<Buffer> data) {
+        finish_entry(make_substitute(entry, is_certain ? std::move(data) : std::nullopt));
+      });
+}
+
+// A revert's write copies the snapshot, so the member usually has its data a second time. The
+// previous contents are of no use, since the revert does not visit these blocks again.
+void TailRestorer::read_reverted_blocks(const LogEntry& entry, LogIndex snapshot_index) {
+  context_.stored.read_blocks(entry.get_mutation()->blocks, snapshot_index,
+                              lifetime_.bind([this, restored = entry](BlockData snapshot) mutable {
+                                auto& mutation = std::get<Mutation>(restored.operation);
+                                if (compute_block_checksums(snapshot.data) == mutation.checksums) {
+                                  mutation.data = std::move(snapshot.data);
+                                  finish_entry(std::move(restored));
+                                } else {
+                                  finish_entry(make_substitute(std::move(restored), std::nullopt));
+                                }
+                              }));
+}
+
+LogEntry TailRestorer::make_substitute(LogEntry entry, std::optional<Buffer> previous_data) const {
+  auto& mutation = std::get<Mutation>(entry.operation);
+  // The unreadable entry may itself be a substitute, whose silent voters must answer too.
+  Doubt doubt = mutation.doubt.value_or(Doubt{});
+  for (const MemberId member_id : silent_voter_ids_) {
+    if (std::ranges::count(doubt.silent_voter_ids, member_id) == 0) {
+      doubt.silent_voter_ids.push_back(member_id);
+    }
+  }
+  doubt.has_previous_data = previous_data.has_value();
+  mutation.doubt = std::move(doubt);
+  mutation.data = previous_data
+                      ? std::move(*previous_data)
+                      : Buffer::allocate_zeroed(size_t{mutation.blocks.count} * kBlockSize);
+  mutation.checksums = compute_block_checksums(mutation.data);
+  mutation.uncorrectable_mask = static_cast<uint32_t>((uint64_t{1} << mutation.blocks.count) - 1);
+  return entry;
+}
+
+void TailRestorer::finish_entry(LogEntry entry) {
+  is_reading_ = false;
+  const auto suspended = context_.log.get_suspended_entries();
+  if (suspended.empty() || suspended.front().position != entry.position) {
+    return;  // A primary or a gateway has replaced it during the read.
+  }
+  if (!context_.log.replace_entry(entry)) {
+    return;
+  }
+  if (entry.is_doubtful()) {
+    count_rare_path<"replication.doubtful_write">();
+    spdlog::warn(
+        "a write is torn or corrupt, and its blocks are in doubt until a silent voter answers "
+        "(group_id={} index={} first_block={} block_count={})",
+        context_.group_id, entry.position.index, entry.get_mutation()->blocks.first,
+        entry.get_mutation()->blocks.count);
+  }
+  substitute_next_entry();
+  context_.on_change();
+}
+
+}  // namespace steadydisk

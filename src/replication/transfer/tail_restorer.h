@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "replication/transfer/version_transfer.h"
+
+namespace steadydisk {
+
+// Returns a restarted member's suspended entries to its log without the help of another member, so
+// that the log reaches the member's vote floor. It does nothing below cluster version 2.
+class TailRestorer {
+ public:
+  explicit TailRestorer(MemberContext& context) : context_(context), transfer_(context) {}
+
+  // Gives the data of `mutation`, which is valid, to each unreadable entry with the same blocks and
+  // checksums. A gateway resends its unanswered writes to every member.
+  void restore_from_request(const Mutation& mutation);
+  // Replaces each unreadable entry with a doubtful write. It stops if the store is full, and a
+  // later call continues. It calls MemberContext::on_change, but never inside this call.
+  void substitute_entries(std::vector<MemberId> silent_voter_ids,
+                          std::vector<Member> answering_voters);
+  void handle_fetch_reply(FetchReply& reply) { transfer_.handle_reply(reply); }
+
+ private:
+  bool may_replace_entries() const;
+  void substitute_next_entry();
+  void fill_blocks(const LogEntry& entry, size_t source_index, VersionCursor cursor);
+  void read_previous_data(const LogEntry& entry, bool are_gaps_filled);
+  void read_reverted_blocks(const LogEntry& entry, LogIndex snapshot_index);
+  LogEntry make_substitute(LogEntry entry, std::optional<Buffer> previous_data) const;
+  void finish_entry(LogEntry entry);
+
+  MemberContext& context_;
+  std::vector<MemberId> silent_voter_ids_;
+  std::vector<Member> answering_voters_;
+  VersionTransfer transfer_;
+  bool is_reading_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace steadydisk

@@ -1,0 +1,81 @@
+#include "store/store_fixture.h"
+
+namespace steadydisk {
+namespace {
+
+class TornWriteTest : public StoreFixture {
+ protected:
+  // Above kMaxInlineBlockCount.
+  static constexpr uint32_t kWriteBlocks = 8;
+
+  void append_write(uint64_t seed) {
+    ASSERT_TRUE(append_operation(make_write({0, kWriteBlocks}, seed)));
+  }
+  // Gives the slot of block 0 of the write of `seed` the contents that it has in `old_image`.
+  void undo_slot_write(uint64_t seed) {
+    const uint64_t slot = find_slot(0, seed);
+    old_image.try_emplace(slot, Buffer::allocate_zeroed(kBlockSize));
+    restore_block(old_image, slot);
+  }
+  void expect_recovery(size_t tail_size, bool is_damaged) {
+    ASSERT_TRUE(restart_store());
+    EXPECT_EQ(get_replica().get_log_tail().size(), tail_size);
+    EXPECT_EQ(get_damaged_position() != LogPosition{}, is_damaged);
+  }
+
+  SimulatedDisk::Image old_image = disk.get_image();
+};
+
+TEST_F(TornWriteTest, UnusedSlotIsProof) {
+  append_write(1);
+  sync_store();
+  undo_slot_write(1);
+  expect_recovery(0, /*is_damaged=*/false);
+}
+
+TEST_F(TornWriteTest, UnwrittenSlotIsProofForALaterBatchInFlight) {
+  disk.get_options().latency = {1ms, 1ms};
+  append_write(1);
+  world.run_for(100us);
+  StoredReplica* other = store->create_replica(2, 2, {}).value();
+  ASSERT_TRUE(other->append_entry({{1, 1}, make_write({0, kWriteBlocks}, 2)}));
+  sync_store();
+  undo_slot_write(1);
+  overwrite_sector(find_slot(0, 2), 3);
+  expect_recovery(0, /*is_damaged=*/false);
+  other = store->list_replicas().back();
+  EXPECT_TRUE(other->get_log_tail().empty() && !other->get_metadata().restart);
+}
+
+TEST_F(TornWriteTest, UnwrittenSlotIsNoProofForAnEarlierBatch) {
+  disk.get_options().latency = {1ms, 1ms};
+  append_write(1);
+  world.run_for(100us);
+  append_write(2);
+  sync_store();
+  overwrite_sector(find_slot(0, 1), 3);
+  undo_slot_write(2);
+  expect_recovery(1, /*is_damaged=*/true);
+}
+
+TEST_F(TornWriteTest, LostWriteThatALaterRecordShowsToBeDurableIsDamage) {
+  append_write(1);
+  sync_store();
+  append_write(2);
+  sync_store();
+  undo_slot_write(1);
+  expect_recovery(2, /*is_damaged=*/true);
+}
+
+TEST_F(TornWriteTest, TornReplacementKeepsItsEntry) {
+  process.get_runtime().versions.raise_cluster_version(2);
+  append_write(1);
+  world.run_for(1s);
+  ASSERT_TRUE(get_replica().replace_entry({{1, 1}, make_write({0, kWriteBlocks}, 2)}));
+  sync_store();
+  undo_slot_write(2);
+  expect_recovery(1, /*is_damaged=*/true);
+}
+
+}  // namespace
+}  // namespace steadydisk
