@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace steadydisk {
 
 bool VersionBatch::is_valid() const {
@@ -27,6 +29,8 @@ void VersionBatch::append_placeholders(std::span<const BlockVersion> corrupt_ver
   Buffer extended = Buffer::allocate_zeroed(offset + corrupt_versions.size() * kBlockSize);
   std::ranges::copy(data.get_bytes(), extended.data());
   for (const BlockVersion& version : corrupt_versions) {
+    STEADYDISK_CHECK(!version.is_tombstone && version.blocks.count == 1,
+                     "is_tombstone={} block_count={}", version.is_tombstone, version.blocks.count);
     const auto bytes = extended.get_bytes().subspan(offset, kBlockSize);
     if (compute_checksum(bytes) == version.checksum) {
       bytes.front() = std::byte{1};

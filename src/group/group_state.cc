@@ -120,6 +120,9 @@ GroupState GroupState::make_initial(Membership membership, SnapshotEpoch snapsho
 }
 
 void GroupState::apply_entry(const LogEntry& entry) {
+  // is_valid() visits every snapshot, which a mutation must not.
+  const bool must_stay_valid =
+      entry.get_mutation() == nullptr && is_valid() && is_valid_operation(entry.operation);
   if (entry.position.term != head.position.term) {
     if (term_starts.size() >= kMaxTermStarts) {
       term_starts.erase(term_starts.begin());
@@ -134,6 +137,8 @@ void GroupState::apply_entry(const LogEntry& entry) {
   if (const auto* update = std::get_if<SnapshotUpdate>(&entry.operation)) {
     update_snapshots(snapshots, *update);
   }
+  STEADYDISK_CHECK(!must_stay_valid || is_valid(), "index={} operation_type={}",
+                   entry.position.index, entry.operation.index());
 }
 
 std::optional<LogIndex> GroupState::find_snapshot(SnapshotEpoch epoch) const {
@@ -174,7 +179,11 @@ bool GroupState::is_valid() const {
   return std::ranges::is_sorted(head.doubtful_writes, {}, &DoubtfulWrite::position) &&
          head.membership.is_valid() && std::ranges::is_sorted(snapshots, {}, &SnapshotCut::index) &&
          !term_starts.empty() && term_starts.back().term == head.position.term &&
-         std::ranges::is_sorted(term_starts, {}, &LogPosition::index);
+         std::ranges::is_sorted(term_starts, {}, &LogPosition::index) &&
+         term_starts.back().index <= head.position.index &&
+         (snapshots.empty() || snapshots.back().index <= head.position.index) &&
+         (head.doubtful_writes.empty() ||
+          head.doubtful_writes.back().position.index <= head.position.index);
 }
 
 }  // namespace steadydisk

@@ -2,6 +2,8 @@
 
 #include <limits>
 
+#include "base/check.h"
+
 namespace steadydisk {
 namespace {
 
@@ -9,6 +11,15 @@ template <typename T>
 concept ClientRequest = std::same_as<decltype(T::header), RequestHeader>;
 template <typename T>
 concept PeerMessage = std::same_as<decltype(T::header), PeerHeader>;
+
+void check_resources_released(const NodeContext& context) {
+  STEADYDISK_CHECK(context.log_cache_used_bytes == 0 && context.queued_fetch_count == 0,
+                   "log_cache_used_bytes={} queued_fetch_count={}", context.log_cache_used_bytes,
+                   context.queued_fetch_count);
+  for (const auto& [node_id, bytes] : context.uncommitted_bytes_by_peer) {
+    STEADYDISK_CHECK(bytes == 0, "peer_node_id={} uncommitted_bytes={}", node_id, bytes);
+  }
+}
 
 }  // namespace
 
@@ -46,6 +57,11 @@ void ReplicaSet::delete_replica(MemberId member_id) {
     replicas_.erase(member_id);
     context_.store.delete_replica(member_id);
   }
+  STEADYDISK_CHECK(index_.size() == replicas_.size(), "index_size={} replica_count={}",
+                   index_.size(), replicas_.size());
+  if (replicas_.empty()) {
+    check_resources_released(context_);
+  }
 }
 
 void ReplicaSet::compare_with_record(StoreMark recorded_mark) {
@@ -58,6 +74,7 @@ void ReplicaSet::stop_replicas() {
   is_stopped_ = true;
   index_.clear();
   replicas_.clear();
+  check_resources_released(context_);
 }
 
 void ReplicaSet::dispatch_message(ChannelId channel, Message&& message) {
@@ -86,6 +103,9 @@ void ReplicaSet::dispatch_message(ChannelId channel, Message&& message) {
 
 void ReplicaSet::start_replica(StoredReplica& stored, std::optional<StoreMark> restart_mark) {
   const MemberId member_id = stored.get_member_id();
+  STEADYDISK_CHECK(
+      !is_stopped_ && !index_.contains(member_id) && !deleted_member_ids_.contains(member_id),
+      "member_id={} is_stopped={}", member_id, is_stopped_);
   index_[member_id] =
       &replicas_.try_emplace(member_id, context_, stored, restart_mark).first->second;
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/rare_path.h"
 
 namespace steadydisk {
@@ -36,7 +37,9 @@ Replica::Replica(NodeContext& node, StoredReplica& stored, std::optional<StoreMa
   if (restart_mark) {
     restart_check_ = std::make_unique<RestartCheck>(context_, *restart_mark);
     tail_restorer_ = std::make_unique<TailRestorer>(context_);
-  } else {
+  }
+  // Also after a restart, which may have preserved the member's creation but not this promise.
+  if (context_.log.get_last_position().term > context_.get_promised_term()) {
     promise_term(context_.log.get_last_position().term, {});
   }
   update_roles();
@@ -166,6 +169,8 @@ bool Replica::follow_primary(ChannelId channel, const PeerHeader& header, Term t
 
 void Replica::handle_message(ChannelId channel, AppendRequest&& request) {
   if (request.entry && (request.entry->position.index != request.previous.index + 1 ||
+                        request.entry->position.term < request.previous.term ||
+                        request.entry->position.term > request.term ||
                         !is_valid_operation(request.entry->operation))) {
     backup_.refuse_request(channel, request.header, request.stream_id);
   } else if (follow_primary(channel, request.header, request.term, request.stream_id)) {
@@ -174,7 +179,7 @@ void Replica::handle_message(ChannelId channel, AppendRequest&& request) {
 }
 
 void Replica::handle_message(ChannelId channel, InstallRequest&& request) {
-  if (request.state.is_valid() &&
+  if (request.state.is_valid() && request.state.head.position.term <= request.term &&
       follow_primary(channel, request.header, request.term, request.stream_id)) {
     backup_.handle_install(channel, std::move(request));
   }
@@ -296,6 +301,8 @@ void Replica::handle_message(ChannelId /*channel*/, FetchReply&& reply) {
 }
 
 void Replica::promise_term(Term term, Member primary_hint) {
+  STEADYDISK_CHECK(term >= context_.get_promised_term(), "term={} promised_term={}", term,
+                   context_.get_promised_term());
   context_.primary_hint = primary_hint;
   context_.update_metadata([&](ReplicaMetadata& metadata) { metadata.promised_term = term; });
   context_.node.store.sync(lifetime_.bind([this, term] {
@@ -349,6 +356,20 @@ void Replica::update_roles() {
   update_reverter();
   update_repair_retrier();
   update_status();
+  check_invariants();
+}
+
+void Replica::check_invariants() const {
+  context_.log.check_invariants();
+  const Term term = context_.get_promised_term();
+  const Term last_term = context_.log.get_last_position().term;
+  STEADYDISK_CHECK(last_term <= term && durable_term_ <= term,
+                   "last_term={} durable_term={} promised_term={}", last_term, durable_term_, term);
+  STEADYDISK_CHECK(!primary_ || (!candidate_ && may_participate() && last_term == term),
+                   "is_candidate={} may_participate={} last_term={} promised_term={}",
+                   candidate_ != nullptr, may_participate(), last_term, term);
+  STEADYDISK_CHECK(context_.get_metadata().restart.has_value() == (restart_check_ != nullptr),
+                   "has_restart_check={}", restart_check_ != nullptr);
 }
 
 void Replica::update_restart_check() {

@@ -102,6 +102,7 @@ class Replica {
   void update_reverter();
   void update_repair_retrier();
   void update_status();
+  void check_invariants() const;
 
   MemberContext context_;
   Backup backup_;

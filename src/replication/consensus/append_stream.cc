@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/rare_path.h"
 
 namespace steadydisk {
@@ -26,6 +27,9 @@ AppendStream::AppendStream(MemberContext& context, Term term, Member backup, Log
 
 void AppendStream::send_entries() {
   const ReplicaLog& log = context_->log;
+  STEADYDISK_CHECK(match_index_ < next_index_ && next_index_ <= log.get_last_index() + 1,
+                   "match_index={} next_index={} last_index={}", match_index_, next_index_,
+                   log.get_last_index());
   if (is_idle_ && match_index_ < log.get_last_index()) {
     is_idle_ = false;
     record_progress();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/rare_path.h"
 
 namespace steadydisk {
@@ -124,6 +125,8 @@ void Backup::select_stream(Stream stream) {
 }
 
 void Backup::send_acknowledgement() {
+  STEADYDISK_CHECK(stream_.term == context_.get_promised_term(), "stream_term={} promised_term={}",
+                   stream_.term, context_.get_promised_term());
   acknowledged_index_ = std::min(match_index_, context_.log.get_durable_index());
   send_reply(Status::kDurable, acknowledged_index_);
 }

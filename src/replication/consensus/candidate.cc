@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/rare_path.h"
 
 namespace steadydisk {
@@ -94,6 +95,10 @@ std::optional<Term> Candidate::handle_probe_reply(const ProbeReply& reply) {
 }
 
 void Candidate::request_votes(Term term) {
+  STEADYDISK_CHECK(
+      term == context_.get_promised_term() && context_.log.get_last_position() >= minimum_position_,
+      "term={} promised_term={} last_index={} minimum_index={}", term, context_.get_promised_term(),
+      context_.log.get_last_index(), minimum_position_.index);
   nonce_ = 0;
   term_ = term;
   votes_.clear();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/rare_path.h"
 #include "wire/microseconds.h"
 
@@ -154,11 +155,15 @@ SpaceLevel Primary::find_highest_space_level() const {
 }
 
 Result<> Primary::append_operation(Operation operation) {
+  STEADYDISK_CHECK(term_ == context_.get_promised_term(), "term={} promised_term={}", term_,
+                   context_.get_promised_term());
   const LogIndex index = context_.log.get_last_index() + 1;
   if (!std::holds_alternative<Mutation>(operation)) {
     last_control_index_ = index;
   }
   const bool is_membership = std::holds_alternative<Membership>(operation);
+  STEADYDISK_CHECK(!is_membership || context_.log.is_membership_committed(),
+                   "index={} commit_index={}", index, context_.log.get_commit_index());
   Result<> result = context_.log.append_entry({{term_, index}, std::move(operation)});
   if (is_membership) {
     update_streams();

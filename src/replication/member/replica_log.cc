@@ -89,6 +89,9 @@ Result<> ReplicaLog::append_entry(LogEntry entry) {
     sync_lifetime_.reset();
     rebuild_head();
   }
+  STEADYDISK_CHECK(index == get_last_index() + 1 && entry.position.term >= head_.position.term,
+                   "entry_position={}.{} last_position={}.{}", entry.position.term, index,
+                   head_.position.term, get_last_index());
   if (const auto suspended = get_suspended_entries();
       !suspended.empty() && suspended.front().position == entry.position &&
       node_.runtime.versions.get_cluster_version() >= 2) {
@@ -148,6 +151,8 @@ void ReplicaLog::learn_history(std::span<const LogPosition> term_starts, LogInde
 }
 
 void ReplicaLog::install_state(GroupState state) {
+  STEADYDISK_CHECK(state.head.position.index > commit_index_, "state_index={} commit_index={}",
+                   state.head.position.index, commit_index_);
   // An acknowledged entry may be one of only two copies, so it is applied, not skipped.
   learn_history(state.list_known_terms(), state.head.position.index);
 
@@ -168,6 +173,25 @@ void ReplicaLog::release_through(LogIndex index) {
                              node_.log_cache_used_bytes > node_.options.log_cache_bytes)) {
     evict_oldest_entry();
   }
+}
+
+void ReplicaLog::check_invariants() const {
+  const LogIndex applied_index = get_applied_index();
+  const LogIndex last_index = get_last_index();
+  STEADYDISK_CHECK(cache_.size() <= applied_index && applied_index <= commit_index_ &&
+                       commit_index_ <= last_index && durable_index_ <= last_index &&
+                       applied_index >= std::min(commit_index_, durable_index_),
+                   "cache_size={} applied_index={} commit_index={} durable_index={} last_index={}",
+                   cache_.size(), applied_index, commit_index_, durable_index_, last_index);
+  STEADYDISK_CHECK(last_index <= applied_index + stored_.get_log_tail().size(),
+                   "last_index={} applied_index={} tail_size={}", last_index, applied_index,
+                   stored_.get_log_tail().size());
+  STEADYDISK_CHECK(cache_.empty() || cache_.back().position.index == applied_index,
+                   "last_cached_index={} applied_index={}", cache_.back().position.index,
+                   applied_index);
+  const std::vector<Interval>& gaps = stored_.get_metadata().gaps.get_intervals();
+  STEADYDISK_CHECK(gaps.empty() || gaps.back().end <= applied_index + 1,
+                   "gap_end={} applied_index={}", gaps.back().end, applied_index);
 }
 
 void ReplicaLog::rebuild_head() {
@@ -211,7 +235,11 @@ void ReplicaLog::apply_entries() {
 
 void ReplicaLog::evict_oldest_entry() {
   base_term_ = cache_.front().position.term;
-  node_.log_cache_used_bytes -= estimate_entry_bytes(cache_.front());
+  const size_t entry_bytes = estimate_entry_bytes(cache_.front());
+  STEADYDISK_CHECK(entry_bytes <= node_.log_cache_used_bytes,
+                   "entry_bytes={} log_cache_used_bytes={}", entry_bytes,
+                   node_.log_cache_used_bytes);
+  node_.log_cache_used_bytes -= entry_bytes;
   cache_.pop_front();
 }
 

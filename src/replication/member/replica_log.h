@@ -68,6 +68,9 @@ class ReplicaLog {
   // Lets the cache drop the entries through `index`, now or when they are applied.
   void release_through(LogIndex index);
 
+  // Aborts unless the indexes are in the order stated above, and agree with the stored replica.
+  void check_invariants() const;
+
  private:
   void rebuild_head();
   void request_sync();
