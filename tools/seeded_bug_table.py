@@ -114,6 +114,27 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
              "floor = compute_vote_floor()",
              "floor = LogPosition{}"),
     ],
+    "corrupt_entry_counts_as_torn": [
+        Edit("store/recovery.cc", "torn_write_detector_->is_torn(id, entry.position)", "id != 0"),
+    ],
+    "substitute_is_readable": [
+        Edit("replication/transfer/tail_restorer.cc",
+             "  return entry;",
+             "mutation.uncorrectable_mask = 0; mutation.doubt = {}; return entry;"),
+    ],
+    "lost_voter_ends_doubt": [
+        Edit("replication/transfer/repair_retrier.cc",
+             "have_silent_voters_answered(*doubt)", "true"),
+    ],
+    "resend_duplicates_substitute": [
+        Edit("group/group_state.cc", "*mutation.doubt, mutation.sequence}", "*mutation.doubt, 0}"),
+    ],
+    "substitute_counts_as_copy": [
+        disable_condition("replication/consensus/backup.cc", "*index <= previous.index"),
+    ],
+    "doubt_expires_with_term_history": [
+        disable_condition("group/group_state.cc", "!find_term(write.position.index)"),
+    ],
     "vote_for_worse_log": [
         disable_condition("replication/replica.cc", "last_position > request.last_position"),
         Edit("replication/consensus/candidate.cc",
@@ -130,7 +151,7 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
     ],
     "apply_duplicate_write": [
         disable_condition("replication/consensus/primary.cc",
-                          "mutation.sequence <= log.get_head().last_sequence"),
+                          "log.get_head().contains_mutation(mutation.sequence)"),
     ],
     "skip_checksum": [
         Edit("store/persistence/data_area.cc",
@@ -221,6 +242,18 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
 
 # Bugs whose interleaving the simulator rarely reaches, with the unit test that must fail instead.
 UNIT_TESTS: dict[str, UnitTest] = {
+    "corrupt_entry_counts_as_torn": UnitTest(
+        "replication_test", "DoubtTest.CommittedWriteIsRepairedFromTheSilentVoter"),
+    "substitute_is_readable": UnitTest(
+        "replication_test", "DoubtTest.CommittedWriteIsRepairedFromTheSilentVoter"),
+    "lost_voter_ends_doubt": UnitTest(
+        "replication_test", "DoubtTest.LossOfTheSilentVoterNeverYieldsThePreviousData"),
+    "resend_duplicates_substitute": UnitTest(
+        "replication_test", "DoubtTest.ResentWriteIsNoDuplicateOfItsSubstituteUntilItIsStored"),
+    "substitute_counts_as_copy": UnitTest(
+        "replication_test", "DoubtTest.OriginalWriteDoesNotCommitWithASubstituteAsItsSecondCopy"),
+    "doubt_expires_with_term_history": UnitTest(
+        "replication_test", "DoubtTest.CommittedWriteOutlastsTheTermHistory"),
     "silent_copy_counts_as_lost": UnitTest(
         "sim_scenarios_test", "LostBlockTest.ReadWaitsForTheSilentCopyWhichThenRepairsEveryMember"),
     "revert_zeroes_lost_block": UnitTest(
