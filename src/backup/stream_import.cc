@@ -1,6 +1,7 @@
 #include "backup/stream_import.h"
 
 #include "backup/base_comparison.h"
+#include "backup/change_walk.h"
 #include "backup/request_window.h"
 
 namespace steadydisk::backup {
@@ -60,6 +61,16 @@ class ImportSession {
           return !state_.is_started()
                      ? Result<>()
                      : start_writes(0).and_then([&] { return restore_base(client_, get_pair()); });
+        })
+        .and_then([&] { return cancel_import(); });
+  }
+
+  // The query covers every group, so it returns only once they have fenced the import's client.
+  Result<> abandon_import() {
+    return take_grant(make_request(proto::ChangeImport::TAKE_OVER))
+        .and_then([&] {
+          return visit_changes(client_, *volume_, state_.base_snapshot(), {0, volume_->get_size()},
+                               [](Interval, bool) { return Result<>(); });
         })
         .and_then([&] { return cancel_import(); });
   }
@@ -242,7 +253,16 @@ Result<StreamSummary> import_stream(const Environment& environment, std::FILE* f
 }
 
 Result<> abort_import(const Environment& environment, const std::string& volume) {
-  return ImportSession(environment, volume).undo_import();
+  return ImportSession(environment, volume).undo_import().map_error([](Error error) {
+    if (error.code == ErrorCode::kNoSpace) {
+      error.message += ". Free some space, or use --no-undo to keep the partly imported contents";
+    }
+    return error;
+  });
+}
+
+Result<> abandon_import(const Environment& environment, const std::string& volume) {
+  return ImportSession(environment, volume).abandon_import();
 }
 
 }  // namespace steadydisk::backup

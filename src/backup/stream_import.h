@@ -22,5 +22,7 @@ Result<StreamSummary> import_stream(const Environment& environment, std::FILE* f
 
 // Ends an unfinished import, and gives the volume the contents that it had before.
 Result<> abort_import(const Environment& environment, const std::string& volume);
+// Ends an unfinished import, and leaves what it has written. This needs no free space.
+Result<> abandon_import(const Environment& environment, const std::string& volume);
 
 }  // namespace steadydisk::backup

@@ -24,6 +24,7 @@ struct BackupArguments {
   std::string base;
   std::string path;
   bool is_summary = false;
+  bool is_undo_skipped = false;
 };
 
 Result<> run_in_cluster(const CommandContext& context,
@@ -131,7 +132,9 @@ Result<> run_import(const CommandContext& context, const BackupArguments& argume
 
 Result<> run_abort_import(const CommandContext& context, const BackupArguments& arguments) {
   return run_in_cluster(context, [&](const Environment& environment) {
-    return backup::abort_import(environment, arguments.name).map([&] {
+    const auto end_import =
+        arguments.is_undo_skipped ? backup::abandon_import : backup::abort_import;
+    return end_import(environment, arguments.name).map([&] {
       print_changed_names(context.is_json, "aborted", {arguments.name}, "import");
     });
   });
@@ -191,7 +194,10 @@ void add_backup_commands(CLI::App& group, CommandContext& context) {
     command->add_option("FILE", arguments->path, "A file, or - for standard input")->required();
   }
   add_name(importer, "VOLUME", "A new volume for a full stream, or a detached one with the base");
-  add_name(add_command("abort-import", "Undo an unfinished import", run_abort_import), "VOLUME");
+  auto& aborter = add_command("abort-import", "Undo an unfinished import", run_abort_import);
+  add_name(aborter, "VOLUME");
+  aborter.add_flag("--no-undo", arguments->is_undo_skipped,
+                   "Keep the partly imported contents, which needs no free space");
   add_name(add_command("usage", "Show the space that each snapshot uses", run_usage), "VOLUME");
 }
 

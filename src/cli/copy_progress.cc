@@ -32,6 +32,11 @@ Result<> wait_for_copies(const CommandContext& context, const std::vector<std::s
       return make_error(reply.error().code, "cannot follow the progress of volume '{}': {}",
                         names[index], reply.error().message);
     }
+    if (reply->volumes(0).is_revert_aborted()) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the latest revert of volume '{}' was aborted before its end",
+                        names[index]);
+    }
     if (!reply->volumes(0).has_copy()) {
       ++index;
       continue;

@@ -15,6 +15,7 @@ struct SnapshotArguments {
   bool selects_all = false;
   bool is_wait_skipped = false;
   bool is_forced = false;
+  bool is_abort = false;
   bool is_resumed = false;
   std::string consistency_group;
   std::string volume;
@@ -92,17 +93,20 @@ Result<> run_revert(const CommandContext& context, const SnapshotArguments& argu
   return parse_selection(arguments)
       .and_then([&](const proto::SnapshotSelection& selection) {
         proto::AdminRequest request;
-        *request.mutable_revert_volumes() = selection;
+        *(arguments.is_abort ? request.mutable_abort_reverts() : request.mutable_revert_volumes()) =
+            selection;
         return context.send_request(std::move(request));
       })
       .and_then([&](const proto::AdminReply& reply) {
         std::ranges::transform(reply.snapshots(), std::back_inserter(names),
                                &proto::SnapshotInfo::volume);
-        return arguments.is_wait_skipped ? Result<>{} : wait_for_copies(context, names);
+        return arguments.is_wait_skipped || arguments.is_abort ? Result<>{}
+                                                               : wait_for_copies(context, names);
       })
       .map([&] {
-        print_changed_names(context.is_json, arguments.is_wait_skipped ? "reverting" : "reverted",
-                            names, "volume");
+        const char* result = arguments.is_wait_skipped ? "reverting" : "reverted";
+        print_changed_names(context.is_json, arguments.is_abort ? "aborted" : result, names,
+                            arguments.is_abort ? "revert" : "volume");
       });
 }
 
@@ -182,6 +186,10 @@ void add_snapshot_commands(CLI::App& app, CommandContext& context) {
       .add_option("--consistency-group", arguments->consistency_group, "Every volume in this group")
       ->check(name_validator);
   revert.add_flag("--no-wait", arguments->is_wait_skipped, "Return once the revert has started");
+  revert
+      .add_flag("--abort", arguments->is_abort,
+                "Stop an unfinished revert, and leave the volume partly restored")
+      ->excludes("--no-wait");
   add_command("list", "List the snapshots", run_list)
       .add_option("VOLUME", arguments->volume, "Default: every volume")
       ->check(name_validator);

@@ -5,6 +5,7 @@
 
 #include "manager/registry/gateway_registry.h"
 #include "manager/repair/copy_balancer.h"
+#include "manager/repair/copy_evictor.h"
 #include "manager/repair/group_reconciler.h"
 #include "manager/repair/primary_balancer.h"
 #include "manager/tasks/admin_service.h"
@@ -56,6 +57,7 @@ class Leader final : public ControlServer::Observer {
   FailureDetector detector_;
   GroupReconciler reconciler_;
   CopyBalancer copy_balancer_;
+  CopyEvictor copy_evictor_{context_, nodes_, planner_, reconciler_, detector_};
   PrimaryBalancer primary_balancer_;
   AdminService admin_;
   std::map<ConnectionId, Registration> undecided_registrations_;

@@ -38,7 +38,8 @@ class ManagerTest : public testing::Test {
     manager_process_.restart();
     store_ = etcd_.create_client(manager_process_);
     manager_ = std::make_unique<Manager>(
-        manager_process_.get_runtime(), *store_, ManagerOptions{"manager", addresses_.front()},
+        manager_process_.get_runtime(), *store_,
+        ManagerOptions{.name = "manager", .listen_address = addresses_.front(), .limits = limits_},
         [](const Error& error) { ADD_FAILURE() << error.message; });
   }
 
@@ -120,6 +121,7 @@ class ManagerTest : public testing::Test {
   }
 
   const std::vector<std::string> addresses_{"manager:1", "standby:1"};
+  ClusterLimits limits_;
   SimulatedWorld world_;
   SimulatedEtcd etcd_{world_};
   FakeGroups groups_;

@@ -185,6 +185,9 @@ void ManagerSession::handle_commands(const proto::NodeCommands& commands) {
                    result.error().message);
     }
   }
+  if (commands.space_wait_ms() != 0) {
+    parts_.context.space_wait_deadline = parts_.context.get_time() + 1ms * commands.space_wait_ms();
+  }
   for (const proto::FillDeferral& deferral : commands.fill_deferrals()) {
     if (Replica* replica = parts_.replicas.find_replica(deferral.member_id())) {
       replica->defer_fill(std::chrono::milliseconds(deferral.duration_ms()));

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
 #include "base/rare_path.h"
+#include "manager/state/unrepaired_groups.h"
 
 namespace steadydisk {
 namespace {
@@ -11,6 +13,11 @@ namespace {
 bool are_other_voters_voting(const GroupHealth& health, int voter_index) {
   const auto voting_count = std::ranges::count_if(health.voters, &MemberHealth::is_voting);
   return voting_count - (health.voters[voter_index].is_voting() ? 1 : 0) == kReplicaCount - 1;
+}
+
+int64_t count_other_complete_copies(const GroupHealth& health, int voter_index) {
+  return std::ranges::count_if(health.voters, &MemberHealth::has_all_data) -
+         (health.voters[voter_index].has_all_data() ? 1 : 0);
 }
 
 proto::GroupRecord swap_voter(proto::GroupRecord group, int voter_index,
@@ -52,8 +59,9 @@ bool needs_early_replacement(const ClusterState& state, const proto::GroupRecord
 
 }  // namespace
 
-Result<> MembershipPlanner::check_capacity() {
-  return placement_.choose_group_nodes().map([](const std::vector<NodeId>&) {});
+bool is_voter_redundant(const GroupHealth& health, int voter_index) {
+  return count_other_complete_copies(health, voter_index) == kReplicaCount - 1 &&
+         !is_repair_pending(health);
 }
 
 Result<proto::GroupRecord> MembershipPlanner::plan_new_group() {
@@ -76,6 +84,17 @@ proto::MemberRecord MembershipPlanner::make_new_member(NodeId node_id) {
   return member;
 }
 
+proto::MemberRecord MembershipPlanner::make_successor(const proto::MemberRecord& voter,
+                                                      NodeId node_id) {
+  proto::MemberRecord successor = make_new_member(node_id);
+  const NodeState& node = state_.get_node(voter.node_id());
+  const bool has_failed = node.is_down() || node.is_late;
+  successor.set_failed_node_id(has_failed ? voter.node_id() : voter.failed_node_id());
+  successor.set_failed_start_count(has_failed ? node.record.start_count()
+                                              : voter.failed_start_count());
+  return successor;
+}
+
 std::optional<proto::GroupRecord> MembershipPlanner::plan_repair(const GroupEntry& entry,
                                                                  const GroupHealth& health,
                                                                  MemberId expired_member_id,
@@ -90,8 +109,11 @@ std::optional<proto::GroupRecord> MembershipPlanner::plan_repair(const GroupEntr
     const MemberId returnable_id = get_returnable_member_id(group, index, is_absent);
     // Reinstating needs no quorum of the catalog's voters: their generation may never have
     // committed, and then the retired member still votes.
+    const bool is_evicting = group.voters(index).is_vacant() &&
+                             !state_.get_node(group.voters(index).node_id()).is_up() &&
+                             is_voter_redundant(health, index);
     for (const proto::MemberRecord& retired : group.retired()) {
-      if (can_reinstate(entry, index, retired)) {
+      if (!is_evicting && can_reinstate(entry, index, retired)) {
         count_rare_path<"manager.retired_member_reinstated">();
         return swap_voter(group, index, retired, retired.id() == returnable_id ? 0 : returnable_id);
       }
@@ -103,7 +125,7 @@ std::optional<proto::GroupRecord> MembershipPlanner::plan_repair(const GroupEntr
     // A member on a late node would be replaced at once, so two late nodes would alternate.
     if (const NodeId node_id = placement_.choose_node(make_placement_request(group, health, index));
         node_id != 0 && (voter.is_gone() || !state_.get_node(node_id).is_late)) {
-      return swap_voter(group, index, make_new_member(node_id), returnable_id);
+      return swap_voter(group, index, make_successor(group.voters(index), node_id), returnable_id);
     }
   }
   for (int index = 0; index < group.voters_size(); ++index) {
@@ -124,9 +146,20 @@ std::optional<proto::GroupRecord> MembershipPlanner::plan_repair(const GroupEntr
 
 proto::GroupRecord MembershipPlanner::plan_move(const proto::GroupRecord& group, int voter_index,
                                                 NodeId target_id) {
-  proto::MemberRecord successor = make_new_member(target_id);
+  proto::MemberRecord successor = make_successor(group.voters(voter_index), target_id);
   successor.set_moved_member_id(group.voters(voter_index).id());
   return swap_voter(group, voter_index, std::move(successor), /*replaced_member_id=*/0);
+}
+
+proto::GroupRecord MembershipPlanner::plan_eviction(const proto::GroupRecord& group,
+                                                    int voter_index) {
+  const NodeId failed_node_id = group.voters(voter_index).failed_node_id();
+  STEADYDISK_CHECK(state_.get_node(failed_node_id).is_down(), "failed_node_id={}", failed_node_id);
+  proto::MemberRecord vacancy;
+  vacancy.set_id(state_.allocate_id());
+  vacancy.set_node_id(failed_node_id);
+  vacancy.set_is_vacant(true);
+  return swap_voter(group, voter_index, std::move(vacancy), /*replaced_member_id=*/0);
 }
 
 bool MembershipPlanner::can_reinstate(const GroupEntry& entry, int voter_index,
@@ -145,7 +178,8 @@ bool MembershipPlanner::can_reinstate(const GroupEntry& entry, int voter_index,
 PlacementRequest MembershipPlanner::make_placement_request(const proto::GroupRecord& group,
                                                            const GroupHealth& health,
                                                            int voter_index) const {
-  PlacementRequest request{.copy_bytes = health.used_bytes};
+  PlacementRequest request{.copy_bytes = health.used_bytes,
+                           .is_second_copy = count_other_complete_copies(health, voter_index) < 2};
   for (int index = 0; index < group.voters_size(); ++index) {
     if (index != voter_index) {
       request.peer_node_ids.push_back(group.voters(index).node_id());

@@ -7,14 +7,17 @@
 
 namespace steadydisk {
 
+// True if each of the other two voters holds all data intact.
+bool is_voter_redundant(const GroupHealth& health, int voter_index);
+
 // Decides which members a group should have. It allocates their ids, and changes no group.
 class MembershipPlanner {
  public:
   MembershipPlanner(ClusterState& state, Random& random)
       : state_(state), placement_(state.get_nodes(), random) {}
 
-  // Fails exactly if plan_new_group() would.
-  Result<> check_capacity();
+  // Succeeds only if the next `group_count` calls of plan_new_group() will.
+  Result<> check_capacity(uint32_t group_count) { return placement_.check_capacity(group_count); }
   Result<proto::GroupRecord> plan_new_group();
 
   // Returns the next generation, in which one voter has changed, if that helps the group.
@@ -23,6 +26,9 @@ class MembershipPlanner {
                                                 MemberId expired_member_id, bool is_mass_failure);
   // Returns the next generation, in which a new member on `target_id` takes over a healthy voter.
   proto::GroupRecord plan_move(const proto::GroupRecord& group, int voter_index, NodeId target_id);
+  // Returns the next generation, in which a vacant voter on the failed node replaces the voter that
+  // was rebuilt for that node.
+  proto::GroupRecord plan_eviction(const proto::GroupRecord& group, int voter_index);
   // The constraints on a successor of the voter.
   PlacementRequest make_placement_request(const proto::GroupRecord& group,
                                           const GroupHealth& health, int voter_index) const;
@@ -30,6 +36,7 @@ class MembershipPlanner {
 
  private:
   proto::MemberRecord make_new_member(NodeId node_id);
+  proto::MemberRecord make_successor(const proto::MemberRecord& voter, NodeId node_id);
   // True if the retired member can vote, and shares a host with no voter but `voter_index`.
   bool can_reinstate(const GroupEntry& entry, int voter_index,
                      const proto::MemberRecord& retired) const;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <set>
 #include <utility>
 
 namespace steadydisk {
@@ -14,7 +15,6 @@ constexpr size_t kRebuildSampleSize = 4;
 constexpr size_t kMaxSearchLength = 64;
 constexpr int kSharedRackPenalty = 4;
 constexpr double kNearlyFullFraction = 0.85;
-// A rebuild ends this far below a store's write limit, so that it alone does not cause ENOSPC.
 constexpr uint64_t kRebuildMarginPercent = 1;
 // A node that is fuller by 10% of its capacity ranks like one with 40% more members.
 constexpr double kUsedFractionWeight = 4;
@@ -29,20 +29,32 @@ double get_projected_fraction(const NodeState& node) {
 }
 
 bool is_nearly_full(const NodeState& node, const PlacementRequest& request) {
-  return node.get_used_fraction(node.incoming_bytes + request.copy_bytes) > kNearlyFullFraction;
+  return node.statistics.is_full() ||
+         node.get_used_fraction(node.incoming_bytes + request.copy_bytes) > kNearlyFullFraction;
 }
 
-bool has_capacity_for_copy(const NodeState& node, uint64_t copy_bytes) {
-  const uint64_t margin_bytes = node.record.capacity_bytes() * kRebuildMarginPercent / 100;
-  return node.statistics.used_bytes() + node.incoming_bytes + copy_bytes + margin_bytes <=
-         node.statistics.write_limit_bytes();
+bool has_capacity_for_copy(const NodeState& node, const PlacementRequest& request) {
+  const proto::NodeStatistics& statistics = node.statistics;
+  const uint64_t final_bytes = statistics.used_bytes() + node.incoming_bytes + request.copy_bytes;
+  const uint64_t margin_bytes = get_rebuild_margin_bytes(node);
+  if (request.copy_bytes == 0) {
+    return !statistics.is_full();
+  }
+  if (request.is_second_copy) {
+    return final_bytes <= statistics.write_limit_bytes() + margin_bytes;
+  }
+  return !statistics.is_full() && final_bytes + margin_bytes <= statistics.write_limit_bytes();
 }
 
 }  // namespace
 
+uint64_t get_rebuild_margin_bytes(const NodeState& node) {
+  return node.record.capacity_bytes() * kRebuildMarginPercent / 100;
+}
+
 bool Placement::is_eligible(const NodeState& node, const PlacementRequest& request) const {
-  return node.is_up() && !node.statistics.is_full() &&
-         (request.copy_bytes == 0 || has_capacity_for_copy(node, request.copy_bytes)) &&
+  return node.is_up() && (node.voter_count < kMaxCopiesPerNode || request.copy_bytes > 0) &&
+         has_capacity_for_copy(node, request) &&
          std::ranges::count(request.excluded_node_ids, node.record.id()) == 0 &&
          std::ranges::none_of(request.peer_node_ids, [&](NodeId peer_id) {
            return get_node(peer_id).record.host() == node.record.host();
@@ -129,6 +141,30 @@ NodeId Placement::choose_node(const PlacementRequest& request) {
     }
   }
   return best_id;
+}
+
+// Three hosts that could each take every group stay eligible whatever the random choices.
+Result<> Placement::check_capacity(uint32_t group_count) {
+  std::set<std::string_view> hosts;
+  std::set<std::string_view> hosts_below_limit;
+  for (const NodeState& node : nodes_) {
+    if (node.is_up() && has_capacity_for_copy(node, {})) {
+      hosts.insert(node.record.host());
+      if (node.voter_count + group_count <= kMaxCopiesPerNode) {
+        hosts_below_limit.insert(node.record.host());
+      }
+    }
+    if (hosts_below_limit.size() == kReplicaCount) {
+      return {};
+    }
+  }
+  if (hosts.size() < kReplicaCount) {
+    return choose_group_nodes().map([](const std::vector<NodeId>&) {});
+  }
+  return make_error(ErrorCode::kNoSpace,
+                    "only {} hosts have a node that can take group_count={} more copies; the limit "
+                    "is {} copies for each node",
+                    hosts_below_limit.size(), group_count, kMaxCopiesPerNode);
 }
 
 Result<std::vector<NodeId>> Placement::choose_group_nodes() {

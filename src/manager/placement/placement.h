@@ -11,8 +11,16 @@ namespace steadydisk {
 struct PlacementRequest {
   std::vector<NodeId> peer_node_ids;  // Of the other voters, whose hosts are excluded.
   std::vector<NodeId> excluded_node_ids;
-  uint64_t copy_bytes = 0;  // That a rebuild will copy to the new member.
+  uint64_t copy_bytes = 0;      // That a rebuild will copy to the new member.
+  bool is_second_copy = false;  // The group has only one complete copy.
 };
+
+// A node's full report is one control frame.
+inline constexpr uint32_t kMaxCopiesPerNode = 131'072;
+
+// The rebuild of a third copy ends this far below the node's write limit, and that of a second copy
+// this far above it.
+uint64_t get_rebuild_margin_bytes(const NodeState& node);
 
 // Chooses the least loaded of a few random nodes. The cost does not grow with the cluster, and the
 // randomness spreads one node's groups over all the others.
@@ -25,6 +33,8 @@ class Placement {
   // Returns the nodes of a new group, the preferred primary first. It fails only if fewer than
   // kReplicaCount hosts are eligible, whatever the random choices.
   Result<std::vector<NodeId>> choose_group_nodes();
+  // Succeeds only if the next `group_count` calls of choose_group_nodes() will.
+  Result<> check_capacity(uint32_t group_count);
   // True if `node` is up, has space, and shares no host with a peer.
   bool is_eligible(const NodeState& node, const PlacementRequest& request) const;
   bool shares_rack(const NodeState& node, const PlacementRequest& request) const;

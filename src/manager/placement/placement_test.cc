@@ -54,6 +54,21 @@ TEST_F(PlacementTest, BalancesMembersAndSpreadsPeers) {
   }
 }
 
+TEST_F(PlacementTest, OnlyASecondCopyMayCrossTheWriteLimit) {
+  add_nodes(1, 1);
+  nodes_[0].statistics.set_used_bytes(kCapacity / 100 * 94);
+  EXPECT_EQ(placement_.choose_node({.copy_bytes = kCapacity / 64}), 0);
+  EXPECT_EQ(placement_.choose_node({.copy_bytes = kCapacity / 64, .is_second_copy = true}), 1);
+  EXPECT_EQ(placement_.choose_node({.copy_bytes = kCapacity / 32, .is_second_copy = true}), 0);
+}
+
+TEST_F(PlacementTest, RefusesGroupsBeyondTheLimitOfANode) {
+  add_nodes(3, 3);
+  nodes_[0].voter_count = kMaxCopiesPerNode - 8;
+  EXPECT_TRUE(placement_.check_capacity(8));
+  EXPECT_THAT(placement_.check_capacity(9).error().message, testing::HasSubstr("131072 copies"));
+}
+
 TEST_F(PlacementTest, UsesDistinctRacks) {
   add_nodes(12, 12, 3);
   for (int index = 0; index < 100; ++index) {

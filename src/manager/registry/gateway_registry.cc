@@ -90,6 +90,16 @@ Result<Admission> GatewayRegistry::register_gateway(ConnectionId id,
     return tl::unexpected(valid.error());
   }
   GatewayState* known = state.find_gateway(request.name());
+  if (known == nullptr || known->is_removed) {
+    const size_t count = std::ranges::count_if(
+        state.get_gateways(), [](const auto& entry) { return !entry.second.is_removed; });
+    if (count >= context_.options.limits.gateway_count) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "gateway '{}' cannot join: the cluster has {} gateways, and the limit is {}",
+          request.name(), count, context_.options.limits.gateway_count);
+    }
+  }
   GatewayState& gateway =
       known != nullptr && !known->is_removed ? *known : state.add_gateway(request.name());
   Result<Admission> admission =

@@ -180,6 +180,12 @@ Result<Admission> NodeRegistry::register_node(ConnectionId id, const proto::Regi
     }
   }
   if (node == nullptr) {
+    if (const size_t limit = context_.options.limits.node_count;
+        context_.state.get_nodes().size() >= limit) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "node '{}' cannot join: the cluster has had {} stores, and the limit is {}",
+                        request.name(), context_.state.get_nodes().size(), limit);
+    }
     node = &context_.state.add_node();
   } else if (Result<> valid = validate_host_change(*node, request.host()); !valid) {
     return tl::unexpected(valid.error());
@@ -428,6 +434,14 @@ void NodeRegistry::defer_fill(Member member, Duration duration) {
     proto::FillDeferral& deferral = *get_commands(node).add_fill_deferrals();
     deferral.set_member_id(member.id);
     deferral.set_duration_ms(static_cast<uint32_t>(duration / 1ms));
+  }
+}
+
+void NodeRegistry::announce_space_wait(Duration duration) {
+  for (const NodeState& node : context_.state.get_nodes()) {
+    if (node.has_full_report) {
+      get_commands(node).set_space_wait_ms(static_cast<uint32_t>(duration / 1ms));
+    }
   }
 }
 

@@ -38,6 +38,8 @@ class NodeRegistry {
   void announce_origin(Member member, const proto::GroupRecord& origin, SnapshotEpoch epoch);
   // Sends FillDeferral. Call it after create_replica() for a new member.
   void defer_fill(Member member, Duration duration);
+  // Makes every node hold back, instead of refuse, the writes that find a store full.
+  void announce_space_wait(Duration duration);
 
   NodeState* find_node(ConnectionId id);
 

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
 #include "base/rare_path.h"
 #include "manager/state/attachment_state.h"
+#include "manager/state/group_stall.h"
 #include "manager/state/inherited_snapshots.h"
 #include "manager/state/unrepaired_groups.h"
 #include "manager/state/volume_copy.h"
@@ -126,6 +128,7 @@ void GroupReconciler::reconcile_new_group(GroupEntry& group) {
 }
 
 void GroupReconciler::reconcile_group(GroupEntry& group) {
+  track_group_stall(state_, group, context_.get_time());
   GroupHealth health = assess_group(state_, group);
   if (auto record = planner_.plan_repair(group, health, track_impairment(group, health),
                                          detector_.is_mass_failure())) {
@@ -168,6 +171,8 @@ void GroupReconciler::reconcile_group(GroupEntry& group) {
     if (health.has_primary() && !has_unrepaired_versions(health)) {
       state_.mark_group_settled(group);
     }
+  } else {
+    delete_evicted_members(group, health);
   }
 }
 
@@ -248,7 +253,7 @@ void GroupReconciler::commit_membership(GroupEntry& group, const GroupHealth& he
   const proto::GroupRecord& record = group.record;
   // Also for a voter whose node is down: it may have gone down before it created the member.
   const auto is_created = [&](const proto::MemberRecord& voter) {
-    return state_.get_node(voter.node_id()).replicas.contains(voter.id());
+    return voter.is_vacant() || state_.get_node(voter.node_id()).replicas.contains(voter.id());
   };
   if (record.generation() > std::max<uint64_t>(1, health.membership_version / 2) &&
       record.generation() > group.commits[GroupEntry::kMembership].requested &&
@@ -340,12 +345,30 @@ void GroupReconciler::answer_repair_reports(const GroupEntry& group, const Group
   }
 }
 
-void GroupReconciler::delete_retired_members(GroupEntry& group) {
-  if (!group.record.retired().empty()) {
-    std::ranges::transform(group.record.retired(), std::back_inserter(group.dropped_members),
-                           make_member);
+// Two complete voters that have applied the final membership hold every earlier entry, and no later
+// entry commits without both. The failed node's own copy is kept, so that it can catch up.
+void GroupReconciler::delete_evicted_members(GroupEntry& group, const GroupHealth& health) {
+  const auto vacancy = std::ranges::find_if(group.record.voters(), &proto::MemberRecord::is_vacant);
+  if (vacancy != group.record.voters().end() &&
+      health.count_voters(MemberCondition::kComplete) == kReplicaCount - 1) {
+    delete_retired_members(group, vacancy->node_id());
+  }
+}
+
+void GroupReconciler::delete_retired_members(GroupEntry& group, NodeId kept_node_id) {
+  const auto is_kept = [&](const proto::MemberRecord& member) {
+    return member.node_id() == kept_node_id && !member.is_vacant();
+  };
+  if (!std::ranges::all_of(group.record.retired(), is_kept)) {
     proto::GroupRecord record = group.record;
     record.clear_retired();
+    for (const proto::MemberRecord& member : group.record.retired()) {
+      if (is_kept(member)) {
+        *record.add_retired() = member;
+      } else {
+        group.dropped_members.push_back(make_member(member));
+      }
+    }
     state_.update_group(group, std::move(record));
     ++action_count_;
   }
@@ -388,6 +411,9 @@ void GroupReconciler::start_commit(GroupEntry& group, GroupEntry::CommitKind kin
 
 void GroupReconciler::finish_commit(GroupEntry& group, GroupEntry::CommitKind kind,
                                     uint64_t number) {
+  STEADYDISK_CHECK(number <= group.commits[kind].requested,
+                   "group_id={} kind={} number={} requested={}", group.record.id(), int{kind},
+                   number, group.commits[kind].requested);
   group.commits[kind].committed = number;
   group.commits[kind].command.reset();
   if (kind == GroupEntry::kBaseCopyEnd && number != group.record.generation()) {

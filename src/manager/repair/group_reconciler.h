@@ -34,7 +34,9 @@ class GroupReconciler {
   void advance_copy(GroupEntry& group, const GroupHealth& health);
   void announce_lost_members(const GroupEntry& group);
   void answer_repair_reports(const GroupEntry& group, const GroupHealth& health);
-  void delete_retired_members(GroupEntry& group);
+  void delete_evicted_members(GroupEntry& group, const GroupHealth& health);
+  // Keeps a member with data on `kept_node_id`.
+  void delete_retired_members(GroupEntry& group, NodeId kept_node_id = 0);
   void start_commit(GroupEntry& group, GroupEntry::CommitKind kind, uint64_t number,
                     Operation operation);
   void finish_commit(GroupEntry& group, GroupEntry::CommitKind kind, uint64_t number);

@@ -4,8 +4,10 @@
 #include <ranges>
 #include <utility>
 
+#include "base/check.h"
 #include "base/rare_path.h"
 #include "group/layout.h"
+#include "manager/state/assignment_size.h"
 
 namespace steadydisk {
 namespace {
@@ -109,6 +111,7 @@ Result<> ClusterState::load_snapshot(proto::SnapshotRecord snapshot) {
     return make_load_error(snapshot);
   }
   volume->live_epochs.insert({snapshot.epoch(), snapshot.epoch() + 1});
+  snapshot_count_ += volume->snapshots.contains(snapshot.name()) ? 0 : 1;
   proto::SnapshotRecord& stored = volume->snapshots[snapshot.name()];
   stored = std::move(snapshot);
   return {};
@@ -222,11 +225,18 @@ void ClusterState::publish_volume(VolumeState& volume) {
     return gateway;
   };
   for (const std::string& name : volume.gateway_names) {
-    mark_dirty(name).volume_ids.erase(volume.record.id());
+    GatewayState& gateway = mark_dirty(name);
+    STEADYDISK_CHECK(gateway.assignment_bytes >= volume.assignment_bytes, "gateway={} volume_id={}",
+                     name, volume.record.id());
+    gateway.volume_ids.erase(volume.record.id());
+    gateway.assignment_bytes -= volume.assignment_bytes;
   }
+  volume.assignment_bytes = names.empty() ? 0 : estimate_assignment_bytes(volume);
   volume.gateway_names.assign(names.begin(), names.end());
   for (const std::string& name : volume.gateway_names) {
-    mark_dirty(name).volume_ids.insert(volume.record.id());
+    GatewayState& gateway = mark_dirty(name);
+    gateway.volume_ids.insert(volume.record.id());
+    gateway.assignment_bytes += volume.assignment_bytes;
   }
 }
 
@@ -328,6 +338,7 @@ void ClusterState::clear_origin(VolumeState& volume) {
 }
 
 std::vector<Member> ClusterState::erase_volume(VolumeState& volume) {
+  snapshot_count_ -= volume.snapshots.size();
   writer_.erase_record(volume.record);
   for (uint32_t index = 0; index < get_stripe_count(volume); ++index) {
     writer_.erase_record(make_empty_stripe(volume, index));
@@ -349,12 +360,15 @@ std::vector<Member> ClusterState::erase_volume(VolumeState& volume) {
 void ClusterState::put_snapshot(VolumeState& volume, const proto::SnapshotRecord& snapshot) {
   writer_.put_record(snapshot);
   volume.live_epochs.insert({snapshot.epoch(), snapshot.epoch() + 1});
-  volume.snapshots[snapshot.name()] = snapshot;
+  snapshot_count_ += volume.snapshots.insert_or_assign(snapshot.name(), snapshot).second ? 1 : 0;
   publish_volume(volume);
 }
 
 void ClusterState::erase_snapshot(VolumeState& volume, const std::string& name) {
   const auto snapshot = volume.snapshots.find(name);
+  STEADYDISK_CHECK(snapshot != volume.snapshots.end() && snapshot_count_ > 0,
+                   "volume_id={} snapshot={}", volume.record.id(), name);
+  --snapshot_count_;
   volume.inherited_snapshot_names.erase(snapshot->second.epoch());
   volume.live_epochs.erase({snapshot->second.epoch(), snapshot->second.epoch() + 1});
   // The flag is saved first, so that no crash can lose the groups' part of the deletion.
@@ -403,12 +417,22 @@ void ClusterState::prefetch_groups(std::span<const GroupId> ids) const {
 }
 
 void ClusterState::update_group(GroupEntry& group, proto::GroupRecord record) {
+  STEADYDISK_CHECK(record.voters_size() == kReplicaCount, "voter_count={}", record.voters_size());
+  STEADYDISK_CHECK(record.id() == group.record.id() || !group.is_ready(),
+                   "group_id={} holds data and cannot be placed again", group.record.id());
   unindex_group(group);
   if (record.id() != group.record.id()) {
     group = GroupEntry{.volume = group.volume, .index = group.index};
   }
   const bool are_voters_changed =
       make_members(record.voters()) != make_members(group.record.voters());
+  // Within one generation, only the order of the voters may change.
+  STEADYDISK_CHECK(record.generation() == group.record.generation() + 1 ||
+                       (record.generation() == group.record.generation() &&
+                        std::ranges::is_permutation(make_members(record.voters()),
+                                                    make_members(group.record.voters()))),
+                   "group_id={} generation={} next_generation={}", record.id(),
+                   group.record.generation(), record.generation());
   group.record = std::move(record);
   group.erase_reports([&](Member member) { return !group.has_member(member); });
   index_group(group);
@@ -425,8 +449,10 @@ void ClusterState::update_group(GroupEntry& group, proto::GroupRecord record) {
 void ClusterState::set_incoming_bytes(GroupEntry& group,
                                       const std::array<uint64_t, kReplicaCount>& bytes) {
   for (int index = 0; index < group.record.voters_size(); ++index) {
-    get_node(group.record.voters(index).node_id()).incoming_bytes +=
-        bytes[index] - group.incoming_bytes[index];
+    NodeState& node = get_node(group.record.voters(index).node_id());
+    STEADYDISK_CHECK(node.incoming_bytes >= group.incoming_bytes[index], "node_id={} group_id={}",
+                     node.record.id(), group.record.id());
+    node.incoming_bytes += bytes[index] - group.incoming_bytes[index];
   }
   group.incoming_bytes = bytes;
 }
@@ -456,6 +482,9 @@ void ClusterState::unindex_group(GroupEntry& group) {
   for (const proto::MemberRecord& voter : group.record.voters()) {
     NodeState& node = get_node(voter.node_id());
     node.group_ids.erase(group.record.id());
+    STEADYDISK_CHECK(node.voter_count > 0 && node.expected_bytes >= get_expected_bytes(group),
+                     "node_id={} voter_count={} expected_bytes={}", node.record.id(),
+                     node.voter_count, node.expected_bytes);
     --node.voter_count;
     node.expected_bytes -= get_expected_bytes(group);
   }

@@ -88,6 +88,7 @@ class ClusterState {
   // Returns the members that were dropped with it. The volume must have no snapshots.
   std::vector<Member> erase_volume(VolumeState& volume);
 
+  size_t get_snapshot_count() const { return snapshot_count_; }
   void put_snapshot(VolumeState& volume, const proto::SnapshotRecord& snapshot);
   void erase_snapshot(VolumeState& volume, const std::string& name);
   // Saves the volume, and has its groups commit its epoch and live epochs.
@@ -141,6 +142,7 @@ class ClusterState {
   absl::btree_set<std::string> dirty_gateway_names_;
   absl::btree_set<std::string> failed_schedules_;
   absl::node_hash_map<VolumeId, VolumeState> volumes_;
+  size_t snapshot_count_ = 0;
   std::string last_loaded_volume_name_;
   std::map<std::string, VolumeState*> volumes_by_name_;
   std::map<std::string, std::vector<VolumeState*>> consistency_groups_;

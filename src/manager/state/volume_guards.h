@@ -21,10 +21,11 @@ inline Result<> check_volume_is_idle(const VolumeState& volume) {
                       record.name(), record.import_state().snapshot());
   }
   if (record.has_revert()) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "volume '{0}' is being reverted to snapshot '{0}@{1}'; `steadydisk volume "
-                      "wait {0}` shows the progress",
-                      record.name(), record.revert().name());
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "volume '{0}' is being reverted to snapshot '{0}@{1}'; `steadydisk volume "
+        "wait {0}` shows the progress, and `steadydisk snapshot revert --abort {0}@{1}` stops it",
+        record.name(), record.revert().name());
   }
   return {};
 }

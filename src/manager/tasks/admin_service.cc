@@ -17,6 +17,7 @@
 #include "manager/tasks/snapshot_tasks.h"
 #include "manager/tasks/upgrade_tasks.h"
 #include "manager/tasks/volume_tasks.h"
+#include "wire/frame.h"
 
 namespace steadydisk {
 namespace {
@@ -116,6 +117,8 @@ Result<AdminTasks> AdminService::plan_request(const proto::AdminRequest& request
       return plan_snapshot_deletion(context_, request.delete_snapshots(), request.request_id());
     case proto::AdminRequest::kRevertVolumes:
       return plan_revert(context_, request.revert_volumes(), request.request_id(), reply);
+    case proto::AdminRequest::kAbortReverts:
+      return plan_revert_abort(context_, request.abort_reverts(), reply);
     case proto::AdminRequest::kMigrateVolumes:
       return plan_migration(context_, request.migrate_volumes());
     case proto::AdminRequest::kFenceGateway:
@@ -147,7 +150,6 @@ Result<AdminTasks> AdminService::plan_request(const proto::AdminRequest& request
     case proto::AdminRequest::kFinalizeUpgrade:
       return finalize_upgrade(context_, reply).map(make_no_tasks);
     case proto::AdminRequest::kGetCatalogClock:
-    case proto::AdminRequest::kAbortReverts:
     case proto::AdminRequest::kGetStatus:
     case proto::AdminRequest::BODY_NOT_SET:
       break;
@@ -239,7 +241,17 @@ void AdminService::send_reply(Operation& operation) {
     return;
   }
   proto::FromManager message;
-  *message.mutable_admin_reply() = std::move(operation.reply);
+  proto::AdminReply& reply = *message.mutable_admin_reply() = std::move(operation.reply);
+  if (const size_t size = message.ByteSizeLong(); size > kMaxControlPayloadBytes) {
+    const uint64_t request_id = reply.request_id();
+    reply.Clear();
+    reply.set_request_id(request_id);
+    *reply.mutable_failure() =
+        make_failure({ErrorCode::kInvalidArgument,
+                      fmt::format("the request has run, but its reply has size_bytes={}, and the "
+                                  "limit is {}; name fewer volumes",
+                                  size, kMaxControlPayloadBytes)});
+  }
   context_.send_when_durable(operation.connection_id, std::move(message));
 }
 

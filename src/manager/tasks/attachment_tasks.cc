@@ -4,6 +4,7 @@
 #include "manager/state/attachment_state.h"
 #include "manager/state/names.h"
 #include "manager/state/volume_guards.h"
+#include "manager/tasks/growth_checks.h"
 #include "manager/tasks/listing.h"
 #include "manager/tasks/release_query.h"
 #include "manager/tasks/snapshot_protection.h"
@@ -102,6 +103,11 @@ class AttachTask final : public AdminTask {
       }
       if (!gateway_.is_up()) {
         return std::nullopt;
+      }
+      if (Result<> allowed =
+              check_new_exports(context_, gateway_, {volume}, export_.snapshot_id != 0);
+          !allowed) {
+        return allowed;
       }
       if (export_.snapshot_id != 0) {
         attach_snapshot(*volume);

@@ -5,6 +5,7 @@
 #include "manager/registry/node_registry.h"
 #include "manager/state/names.h"
 #include "manager/state/volume_guards.h"
+#include "manager/tasks/growth_checks.h"
 #include "manager/tasks/listing.h"
 #include "manager/tasks/snapshot_protection.h"
 
@@ -57,6 +58,25 @@ Result<Snapshots> select_snapshots(ClusterState& state, const VolumeState& volum
       }
     }
     std::ranges::sort(snapshots, {}, &proto::SnapshotRecord::epoch);
+  }
+  return snapshots;
+}
+
+Result<Snapshots> check_new_holds(const LeaderContext& context,
+                                  const proto::AccessSnapshots& request, Snapshots snapshots) {
+  for (const proto::SnapshotRecord* snapshot : snapshots) {
+    const size_t other_count = std::ranges::count_if(snapshot->holds(), [&](const auto& hold) {
+      return hold.holder_id() != request.holder_id() &&
+             hold.expiry_unix_seconds() > context.get_unix_seconds();
+    });
+    if (request.holder_id() != 0 && !request.is_release() &&
+        other_count >= context.options.limits.holds_per_snapshot) {
+      return make_error(
+          ErrorCode::kFailedPrecondition,
+          "snapshot '{}@{}' is being read by {} exports or diffs, and the limit is {}",
+          request.volume(), snapshot->name(), other_count,
+          context.options.limits.holds_per_snapshot);
+    }
   }
   return snapshots;
 }
@@ -195,6 +215,11 @@ class ImportTask final : public AdminTask {
           return confirmed;
         }
       }
+      if (action == proto::ChangeImport::BEGIN) {
+        if (Result<> allowed = check_new_snapshot(context_, *volume); !allowed) {
+          return allowed;
+        }
+      }
       if (Result<> applied = apply_import_action(state_, *volume, request_); !applied) {
         return applied;
       }
@@ -250,6 +275,9 @@ Result<> access_snapshots(const LeaderContext& context, const proto::AccessSnaps
   return find_ready_volume(context.state, request.volume()).and_then([&](VolumeState* volume) {
     return check_copy_finished(*volume)
         .and_then([&] { return select_snapshots(context.state, *volume, request); })
+        .and_then([&](Snapshots snapshots) {
+          return check_new_holds(context, request, std::move(snapshots));
+        })
         .map([&](const Snapshots& snapshots) {
           for (const proto::SnapshotRecord* snapshot : snapshots) {
             if (request.holder_id() != 0) {

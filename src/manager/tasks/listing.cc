@@ -137,6 +137,7 @@ proto::VolumeInfo make_volume_info(const ClusterState& state, const VolumeState&
   info.set_consistency_group(volume.record.consistency_group());
   *info.mutable_limits() = volume.record.limits();
   info.set_snapshot_count(volume.snapshots.size());
+  info.set_is_revert_aborted(volume.record.is_revert_aborted());
   info.set_standby_gateway(volume.record.standby_gateway());
   if (volume.record.has_origin() || volume.record.has_revert()) {
     *info.mutable_copy() = make_copy_progress(state, volume);

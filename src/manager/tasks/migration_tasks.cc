@@ -3,6 +3,7 @@
 #include <set>
 
 #include "manager/state/attachment_state.h"
+#include "manager/tasks/growth_checks.h"
 #include "manager/tasks/listing.h"
 #include "manager/tasks/release_query.h"
 
@@ -81,7 +82,9 @@ class MigrationTask final : public AdminTask {
  private:
   Outcome change_migration(VolumeState& volume, bool is_expired) {
     if (request_.action() == Request::START) {
-      return start_after_fences(volume, is_expired);
+      const Result<> allowed = check_new_exports(context_, *state_.find_gateway(request_.gateway()),
+                                                 state_.list_epoch_peers(volume));
+      return allowed ? start_after_fences(volume, is_expired) : allowed;
     }
     if (!is_migrating(volume)) {
       // After a success the caller resumes the guest on the source, so that needs a real abort.

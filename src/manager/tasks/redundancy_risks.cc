@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "group/space_level.h"
 #include "manager/state/names.h"
 
 namespace steadydisk {
@@ -83,6 +84,53 @@ void add_certificate_cause(proto::ClusterStatus& status, int64_t unix_seconds) {
   }
 }
 
+// A failure that leaves fewer than three hosts starts no rebuild, and so takes no space.
+void add_rebuild_space_cause(proto::ClusterStatus& status) {
+  struct FailureDomain {
+    uint64_t capacity_bytes = 0;
+    std::set<std::string_view> hosts;
+  };
+  FailureDomain cluster;
+  std::map<std::string, FailureDomain> domains;
+  uint64_t used_bytes = status.rebuild_remaining_bytes();
+  for (const proto::NodeInfo& node : status.nodes()) {
+    if (node.state() != "up") {
+      continue;
+    }
+    used_bytes += node.statistics().used_bytes();
+    const auto add_node = [&](FailureDomain& domain) {
+      domain.capacity_bytes += node.statistics().capacity_bytes();
+      domain.hosts.insert(node.host());
+    };
+    if (!node.mode().starts_with("drain")) {
+      add_node(cluster);
+      add_node(domains["host " + node.host()]);
+      if (!node.rack().empty()) {
+        add_node(domains["rack " + node.rack()]);
+      }
+    }
+  }
+  std::string largest_name;
+  uint64_t remaining_bytes = cluster.capacity_bytes;
+  for (const auto& [name, domain] : domains) {
+    if (cluster.hosts.size() - domain.hosts.size() >= kReplicaCount &&
+        cluster.capacity_bytes - domain.capacity_bytes < remaining_bytes) {
+      largest_name = name;
+      remaining_bytes = cluster.capacity_bytes - domain.capacity_bytes;
+    }
+  }
+  if (largest_name.empty() || remaining_bytes == 0) {
+    return;
+  }
+  const double fraction = static_cast<double>(used_bytes) / static_cast<double>(remaining_bytes);
+  status.set_used_fraction_after_failure(fraction);
+  if (fraction > kMaxUsedFractionForCopy) {
+    status.add_causes(fmt::format(
+        "space is low: if {} fails, three copies need {:.0f}% of the remaining capacity",
+        largest_name, 100 * fraction));
+  }
+}
+
 }  // namespace
 
 bool add_risk_causes(proto::ClusterStatus& status, int64_t unix_seconds) {
@@ -90,6 +138,7 @@ bool add_risk_causes(proto::ClusterStatus& status, int64_t unix_seconds) {
   add_control_host_causes(status);
   const bool is_degraded = status.causes_size() > first_index;
   add_shared_address_causes(status);
+  add_rebuild_space_cause(status);
   add_certificate_cause(status, unix_seconds);
   for (const proto::EtcdMemberInfo& member : status.etcd_members()) {
     if (member.database_bytes() > kMaxDatabaseBytes) {

@@ -3,6 +3,7 @@
 #include "group/layout.h"
 #include "manager/state/attachment_state.h"
 #include "manager/state/volume_guards.h"
+#include "manager/tasks/growth_checks.h"
 #include "manager/tasks/listing.h"
 #include "manager/tasks/volume_tasks.h"
 
@@ -78,7 +79,9 @@ class ResizeTask final : public AdminTask {
       if (!is_expired && state_.has_unreported_node()) {
         return std::nullopt;
       }
-      if (Result<> capacity = context_.planner.check_capacity(); !capacity) {
+      if (Result<> capacity = check_new_groups(context_, volume,
+                                               get_group_count(size_bytes_) - volume.groups.size());
+          !capacity) {
         return capacity;
       }
     }

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/rare_path.h"
 #include "manager/state/attachment_state.h"
 #include "manager/state/names.h"
 #include "manager/state/volume_guards.h"
@@ -29,6 +30,20 @@ Result<> check_revertible(const VolumeState& volume) {
   return record.has_revert() ? Result<>{} : check_volume_is_idle(volume);
 }
 
+// A revert appends ordinary writes, so it would stall at once and keep the volume unusable.
+Result<> check_revert_space(const ClusterState& state, const VolumeState& volume) {
+  for (const GroupEntry& group : volume.groups) {
+    for (const proto::MemberRecord& voter : group.record.voters()) {
+      const NodeState& node = state.get_node(voter.node_id());
+      if (node.is_up() && node.statistics.is_full()) {
+        return make_error(ErrorCode::kNoSpace, "no space to revert volume '{}': node '{}' is full",
+                          volume.record.name(), node.record.name());
+      }
+    }
+  }
+  return {};
+}
+
 // Reverts volumes of one consistency group. They start in one transaction.
 class RevertTask final : public AdminTask {
  public:
@@ -45,7 +60,9 @@ class RevertTask final : public AdminTask {
           volume->snapshots.at(snapshot.name()).id() != snapshot.id()) {
         return fail_as_deleted();
       }
-      if (Result<> revertible = check_revertible(*volume); !revertible) {
+      if (Result<> revertible = check_revertible(*volume).and_then(
+              [&] { return check_revert_space(state_, *volume); });
+          !revertible) {
         return revertible;
       }
       if (Outcome confirmed = wait_for_confirmation(*volume, is_expired);
@@ -77,12 +94,56 @@ class RevertTask final : public AdminTask {
     record.mutable_revert()->set_volume_id(record.id());
     record.mutable_revert()->set_name(snapshot.name());
     record.set_revert_request_id(request_id_);
+    record.clear_is_revert_aborted();
     record.set_grant(record.grant() + 1);
     request_fence(state_, volume);
   }
 
   std::vector<proto::SnapshotRecord> snapshots_;
   uint64_t request_id_;
+};
+
+// Any later fence ends a revert in its group, and a fence needs no space.
+class AbortRevertTask final : public AdminTask {
+ public:
+  AbortRevertTask(const AdminContext& context, const VolumeState& volume)
+      : AdminTask(context, volume.record.name()),
+        volume_id_(volume.record.id()),
+        revert_request_id_(volume.record.revert_request_id()) {}
+
+  Outcome advance_task(bool is_expired) override {
+    VolumeState* volume = state_.find_volume(volume_id_);
+    if (volume == nullptr) {
+      return fail_as_deleted();
+    }
+    proto::VolumeRecord& record = volume->record;
+    if (record.has_revert() && record.revert_request_id() == revert_request_id_) {
+      if (Outcome confirmed = wait_for_confirmation(*volume, is_expired);
+          !confirmed || !*confirmed) {
+        return confirmed;
+      }
+      count_rare_path<"manager.revert_aborted">();
+      record.clear_revert();
+      record.set_is_revert_aborted(true);
+      record.set_grant(record.grant() + 1);
+      request_fence(state_, *volume);
+    }
+    if (!record.is_revert_aborted()) {
+      return make_error(ErrorCode::kFailedPrecondition, "volume '{}' has no unfinished revert",
+                        record.name());
+    }
+    if (record.is_fence_pending()) {
+      return wait_or_fail(is_expired, [&] {
+        return fmt::format("the revert of volume '{}' has not yet stopped: {}", record.name(),
+                           describe_stalled_volume(state_, *volume));
+      });
+    }
+    return Result<>{};
+  }
+
+ private:
+  VolumeId volume_id_;
+  uint64_t revert_request_id_;
 };
 
 Result<std::vector<proto::SnapshotName>> select_snapshots(ClusterState& state,
@@ -147,6 +208,31 @@ Result<AdminTasks> plan_revert(const AdminContext& context, const proto::Snapsho
         state.find_volume(cut.front().volume_id())->record.name() + "@" + cut.front().name();
     tasks.push_back(
         std::make_unique<RevertTask>(context, std::move(subject), std::move(cut), request_id));
+  }
+  return tasks;
+}
+
+Result<AdminTasks> plan_revert_abort(const AdminContext& context,
+                                     const proto::SnapshotSelection& request,
+                                     proto::AdminReply& reply) {
+  const auto names = select_snapshots(context.state, request);
+  if (!names) {
+    return tl::unexpected(names.error());
+  }
+  AdminTasks tasks;
+  for (const proto::SnapshotName& name : *names) {
+    const auto snapshot = find_ready_snapshot(context.state, name.volume(), name.snapshot());
+    if (!snapshot) {
+      return tl::unexpected(snapshot.error());
+    }
+    const VolumeState& volume = *context.state.find_volume(name.volume());
+    if (volume.record.has_revert() && volume.record.revert().name() != name.snapshot()) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "volume '{0}' is being reverted to '{0}@{1}', not to '{0}@{2}'",
+                        name.volume(), volume.record.revert().name(), name.snapshot());
+    }
+    *reply.add_snapshots() = make_snapshot_info(volume, **snapshot);
+    tasks.push_back(std::make_unique<AbortRevertTask>(context, volume));
   }
   return tasks;
 }

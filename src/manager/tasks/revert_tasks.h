@@ -10,4 +10,9 @@ namespace steadydisk {
 Result<AdminTasks> plan_revert(const AdminContext& context, const proto::SnapshotSelection& request,
                                uint64_t request_id, proto::AdminReply& reply);
 
+// Stops the reverts to the selected snapshots. The blocks that they have restored stay restored.
+Result<AdminTasks> plan_revert_abort(const AdminContext& context,
+                                     const proto::SnapshotSelection& request,
+                                     proto::AdminReply& reply);
+
 }  // namespace steadydisk

@@ -7,6 +7,7 @@
 #include "manager/state/names.h"
 #include "manager/state/volume_guards.h"
 #include "manager/tasks/backup_requests.h"
+#include "manager/tasks/growth_checks.h"
 #include "manager/tasks/listing.h"
 #include "manager/tasks/snapshot_protection.h"
 
@@ -184,6 +185,11 @@ class CreateSnapshotsTask final : public AdminTask {
           get_volume(targets_.front()).record.consistency_group_id()) {
         return make_error(ErrorCode::kFailedPrecondition,
                           "volume '{}' has just left its consistency group", target.volume_name);
+      }
+      // A pending snapshot of the same name is replaced.
+      if (Result<> allowed = check_new_snapshot(context_, get_volume(target));
+          !allowed && target.find_by_name(state_) == nullptr) {
+        return allowed;
       }
       if (Result<> allowed = check_writer(target).and_then(
               [&] { return check_space(state_, get_volume(target)); });

@@ -3,6 +3,7 @@
 #include "manager/state/attachment_state.h"
 #include "manager/state/names.h"
 #include "manager/state/volume_copy.h"
+#include "manager/tasks/growth_checks.h"
 #include "manager/tasks/listing.h"
 
 namespace steadydisk {
@@ -98,7 +99,7 @@ class CreateVolumeTask final : public AdminTask {
       return Result<>{};
     }
     return wait_or_fail(is_expired, [&] {
-      const Result<> capacity = context_.planner.check_capacity();
+      const Result<> capacity = context_.planner.check_capacity(1);
       std::string cause =
           capacity ? describe_stalled_volume(state_, *volume) : capacity.error().message;
       erase_volume(context_, *volume);
@@ -139,7 +140,7 @@ class CreateVolumeTask final : public AdminTask {
     }
     Result<> allowed =
         check_consistency_group_size(state_, record_.consistency_group(), 1).and_then([&] {
-          return context_.planner.check_capacity();
+          return check_new_volume(context_, record_.size_bytes());
         });
     if (!allowed) {
       return allowed;

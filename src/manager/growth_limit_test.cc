@@ -1,0 +1,93 @@
+#include <gmock/gmock.h>
+
+#include "manager/manager_fixture.h"
+
+namespace steadydisk {
+namespace {
+
+using testing::HasSubstr;
+
+// Starts with the volumes v0 and v1, of 8 groups each.
+class GrowthLimitTest : public ManagerTest {
+ protected:
+  void SetUp() override {
+    start_cluster(3);
+    create_volumes(2);
+  }
+
+  void set_limits(const ClusterLimits& limits) {
+    limits_ = limits;
+    restart_manager();
+    ASSERT_TRUE(wait_for_health("ok"));
+  }
+  std::string change_snapshot(const std::string& verb, const std::string& volume,
+                              const std::string& name) {
+    return get_failure(fmt::format("{}_snapshots {{ names {{ volume: '{}' snapshot: '{}' }} }}",
+                                   verb, volume, name));
+  }
+  std::string attach_export(const std::string& name) {
+    return get_failure("attach_volumes { names: '" + name + "' gateway: 'gateway' }");
+  }
+};
+
+TEST_F(GrowthLimitTest, VolumeAboveTheSnapshotLimitKeepsWorkingAndCanShrink) {
+  for (const char* name : {"a", "b", "c"}) {
+    ASSERT_EQ(change_snapshot("create", "v0", name), "");
+  }
+  set_limits({.snapshots_per_volume = 2, .snapshot_count = 4});
+  EXPECT_THAT(change_snapshot("create", "v0", "d"), HasSubstr("3 snapshots, and the limit is 2"));
+  EXPECT_EQ(attach_export("v0"), "");
+  EXPECT_EQ(change_snapshot("create", "v1", "a"), "");
+  EXPECT_THAT(change_snapshot("create", "v1", "b"), HasSubstr("5 snapshots, and the limit is 4"));
+
+  EXPECT_EQ(change_snapshot("delete", "v0", "a"), "");
+  EXPECT_EQ(change_snapshot("delete", "v0", "b"), "");
+  EXPECT_EQ(change_snapshot("create", "v0", "d"), "");
+}
+
+TEST_F(GrowthLimitTest, VolumesAndGroupsAreLimited) {
+  set_limits({.volume_count = 3, .group_count = 20});
+  EXPECT_THAT(get_failure("create_volumes { names: 'a' size_bytes: 1073741824 }"),
+              HasSubstr("24 replica groups, and the limit is 20"));
+  EXPECT_EQ(get_failure("create_volumes { names: 'a' size_bytes: 4194304 }"), "");
+  EXPECT_THAT(get_failure("resize_volume { name: 'a' size_bytes: 1073741824 }"),
+              HasSubstr("24 replica groups, and the limit is 20"));
+  EXPECT_THAT(get_failure("create_volumes { names: 'b' size_bytes: 4194304 }"),
+              HasSubstr("4 volumes, and the limit is 3"));
+}
+
+TEST_F(GrowthLimitTest, ExportsOfAGatewayAreLimited) {
+  set_limits({.assignment_bytes_per_gateway = 1500});
+  EXPECT_EQ(attach_export("v0"), "");
+  EXPECT_EQ(change_snapshot("create", "v0", "a"), "");
+  for (const std::string& failure :
+       {attach_export("v1"), attach_export("v0@a"), change_snapshot("create", "v0", "b"),
+        get_failure("resize_volume { name: 'v0' size_bytes: 137438953472 }")}) {
+    EXPECT_THAT(failure, HasSubstr("the limit is 1500"));
+  }
+  EXPECT_EQ(get_failure("detach_volumes { names: 'v0' force: true }"), "");
+  EXPECT_EQ(attach_export("v1"), "");
+}
+
+TEST_F(GrowthLimitTest, HoldsOfASnapshotAreLimited) {
+  set_limits({.holds_per_snapshot = 1});
+  ASSERT_EQ(change_snapshot("create", "v0", "a"), "");
+  const auto hold_snapshot = [&](int holder_id) {
+    return get_failure(
+        fmt::format("access_snapshots {{ volume: 'v0' snapshots: 'a' holder_id: {} }}", holder_id));
+  };
+  EXPECT_EQ(hold_snapshot(1), "");
+  EXPECT_THAT(hold_snapshot(2), HasSubstr("the limit is 1"));
+  EXPECT_EQ(hold_snapshot(1), "");
+}
+
+TEST_F(GrowthLimitTest, KnownNodesRegisterAboveTheLimitButNewOnesDoNot) {
+  set_limits({.node_count = 2});
+  hosts_.emplace_back(world_, "node-3").store.id = 4;
+  start_node(3);
+  world_.run_for(3s);
+  EXPECT_EQ(get_status().nodes_size(), 3);
+}
+
+}  // namespace
+}  // namespace steadydisk

@@ -1,0 +1,162 @@
+#include "manager/repair/copy_evictor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/rare_path.h"
+#include "control/heartbeat_timing.h"
+#include "manager/repair/group_sample.h"
+
+namespace steadydisk {
+namespace {
+
+// Writes fail this long after a full node has run out of copies to evict, or the manager has gone.
+constexpr Duration kSpaceWaitLease = 1s;
+// An eviction that takes longer, as in a group without a quorum, no longer makes writes wait.
+constexpr Duration kEvictionTimeout = 10s;
+constexpr size_t kMaxGroupsPerTick = 8192;
+
+// A removed or replaced node counts only until all its copies have been rebuilt.
+bool is_capacity_missing(const NodeState& node) {
+  return node.is_down() && !node.is_in_maintenance() &&
+         (!node.record.is_replaced() || node.voter_count > 0);
+}
+
+// Eviction starts halfway between the end of a rebuild and the write limit, and frees the whole
+// margin. So no write waits unless the guests fill the other half within a few heartbeats.
+uint64_t get_excess_bytes(const NodeState& node) {
+  const uint64_t margin_bytes = get_rebuild_margin_bytes(node);
+  const uint64_t used_bytes = node.statistics.used_bytes();
+  if (used_bytes + margin_bytes / 2 > node.statistics.write_limit_bytes()) {
+    return used_bytes + margin_bytes - node.statistics.write_limit_bytes();
+  }
+  return node.statistics.is_full() ? 1 : 0;  // For metadata or memory, one copy at a time.
+}
+
+}  // namespace
+
+CopyEvictor::CopyEvictor(const LeaderContext& context, NodeRegistry& nodes,
+                         MembershipPlanner& planner, GroupReconciler& reconciler,
+                         const FailureDetector& detector)
+    : context_(context),
+      nodes_(nodes),
+      planner_(planner),
+      reconciler_(reconciler),
+      detector_(detector),
+      timer_(context.runtime.loop) {
+  timer_.start(kHeartbeatInterval, [this] { run_tick(); });
+}
+
+void CopyEvictor::run_tick() {
+  timer_.start(kHeartbeatInterval, [this] { run_tick(); });
+  const Instant now = context_.get_time();
+  const std::deque<NodeState>& nodes = context_.state.get_nodes();
+  std::erase_if(evictions_, [&](const Eviction& eviction) {
+    return now >= eviction.deadline ||
+           !context_.state.get_node(eviction.member.node_id).replicas.contains(eviction.member.id);
+  });
+  if (detector_.is_mass_failure() || std::ranges::none_of(nodes, is_capacity_missing)) {
+    return;
+  }
+  examined_group_count_ = 0;
+  bool can_free_space = true;
+  for (size_t count = 0, index = first_node_index_; count < nodes.size(); ++count, ++index) {
+    const NodeState& node = nodes[index % nodes.size()];
+    if (examined_group_count_ < kMaxGroupsPerTick) {
+      first_node_index_ = (index + 1) % nodes.size();
+    }
+    if (node.is_up() && !free_space(node) && node.statistics.is_full()) {
+      can_free_space = false;
+    }
+  }
+  if (can_free_space && now >= next_renewal_time_) {
+    next_renewal_time_ = now + kSpaceWaitLease / 2;
+    nodes_.announce_space_wait(kSpaceWaitLease);
+  }
+}
+
+bool CopyEvictor::free_space(const NodeState& node) {
+  const uint64_t excess_bytes = get_excess_bytes(node);
+  const auto count_pending_bytes = [&] {
+    return count_evicted_bytes(node) + node.statistics.reclaim_backlog_bytes();
+  };
+  if (excess_bytes == 0 || excess_bytes <= count_pending_bytes()) {
+    return true;
+  }
+  if (context_.get_time() >= retry_times_[node.record.id()]) {
+    if (examined_group_count_ >= kMaxGroupsPerTick) {
+      return true;
+    }
+    evict_copies(node, excess_bytes - count_pending_bytes());
+  }
+  return count_pending_bytes() > 0;
+}
+
+void CopyEvictor::evict_copies(const NodeState& node, uint64_t required_bytes) {
+  struct Candidate {
+    GroupEntry* group;
+    int voter_index;
+    MemberReport report;
+  };
+  std::vector<Candidate> candidates;
+  bool has_substitute = false;
+  examined_group_count_ += node.group_ids.size();
+  for (const GroupId id : node.group_ids) {
+    GroupEntry& group = *context_.state.find_group(id);
+    const int index = find_voter_index(group.record, node);
+    if (index < 0 || !is_substitute(group.record, group.record.voters(index))) {
+      continue;
+    }
+    has_substitute = true;
+    const GroupHealth health = assess_group(context_.state, group);
+    const MemberReport* report = health.voters[index].report;
+    if (report != nullptr && report->used_bytes > 0 && is_voter_redundant(health, index)) {
+      candidates.push_back({&group, index, *report});
+    }
+  }
+  if (!has_substitute) {
+    retry_times_[node.record.id()] = context_.get_time() + kSpaceWaitLease;
+  }
+  // An unfinished copy protects least, a primary's removal delays writes, and large copies degrade
+  // the fewest groups.
+  std::ranges::stable_sort(candidates, std::greater(), [](const Candidate& candidate) {
+    const MemberReport& report = candidate.report;
+    return std::tuple(!report.is_complete, !report.is_primary, report.used_bytes);
+  });
+  for (const auto& [group, voter_index, report] : candidates) {
+    if (required_bytes == 0) {
+      break;
+    }
+    count_rare_path<"manager.copy_evicted">();
+    spdlog::warn(
+        "node '{}' is nearly full and gives up a rebuilt third copy (group_id={} used_bytes={})",
+        node.record.name(), group->record.id(), report.used_bytes);
+    required_bytes -= std::min(required_bytes, report.used_bytes);
+    evictions_.push_back(
+        {report.member, report.used_bytes, context_.get_time() + kEvictionTimeout});
+    reconciler_.change_voters(*group, planner_.plan_eviction(group->record, voter_index));
+  }
+}
+
+bool CopyEvictor::is_substitute(const proto::GroupRecord& group,
+                                const proto::MemberRecord& voter) const {
+  if (voter.failed_node_id() == 0 || voter.failed_node_id() > context_.state.get_nodes().size()) {
+    return false;
+  }
+  const NodeState& failed_node = context_.state.get_node(voter.failed_node_id());
+  return is_capacity_missing(failed_node) &&
+         failed_node.record.start_count() == voter.failed_start_count() &&
+         find_voter_index(group, failed_node) < 0;
+}
+
+uint64_t CopyEvictor::count_evicted_bytes(const NodeState& node) const {
+  uint64_t size_bytes = 0;
+  for (const Eviction& eviction : evictions_) {
+    size_bytes += eviction.member.node_id == node.record.id() ? eviction.size_bytes : 0;
+  }
+  return size_bytes;
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "manager/repair/group_reconciler.h"
+
+namespace steadydisk {
+
+// Returns the space of a rebuild to the guests. When a node is about to refuse writes, it gives up
+// third copies that it holds in place of a node which is still down. Their groups then wait for
+// space with two copies, as if the rebuild had never reached them.
+class CopyEvictor {
+ public:
+  CopyEvictor(const LeaderContext& context, NodeRegistry& nodes, MembershipPlanner& planner,
+              GroupReconciler& reconciler, const FailureDetector& detector);
+
+ private:
+  struct Eviction {
+    Member member;
+    uint64_t size_bytes = 0;
+    Instant deadline;
+  };
+
+  void run_tick();
+  // Returns false if `node` needs space and none is being freed.
+  bool free_space(const NodeState& node);
+  void evict_copies(const NodeState& node, uint64_t required_bytes);
+  bool is_substitute(const proto::GroupRecord& group, const proto::MemberRecord& voter) const;
+  uint64_t count_evicted_bytes(const NodeState& node) const;
+
+  const LeaderContext& context_;
+  NodeRegistry& nodes_;
+  MembershipPlanner& planner_;
+  GroupReconciler& reconciler_;
+  const FailureDetector& detector_;
+  std::vector<Eviction> evictions_;        // Whose members have not been deleted.
+  std::map<NodeId, Instant> retry_times_;  // Of the nodes that had no copy to evict.
+  size_t examined_group_count_ = 0;        // In the current tick.
+  size_t first_node_index_ = 0;            // Of the next tick.
+  Instant next_renewal_time_;
+  Timer timer_;
+};
+
+}  // namespace steadydisk
