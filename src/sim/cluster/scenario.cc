@@ -30,7 +30,8 @@ constexpr std::array<std::string_view, static_cast<size_t>(Fault::kCount)> kFaul
     "read_delay",
     "node_outage",
     "node_leave",
-    "slow_disk"};
+    "slow_disk",
+    "transient_device_errors"};
 
 constexpr std::array<std::string_view, static_cast<size_t>(Damage::kCount)> kDamageNames = {
     "none",        "data_rot",        "bit_rot",    "lost_writes",    "misdirected_writes",

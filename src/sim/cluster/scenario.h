@@ -33,6 +33,7 @@ enum class Fault : uint8_t {
   kNodeOutage,
   kNodeLeave,  // A drain or maintenance, which is cancelled later.
   kSlowDisk,
+  kTransientDeviceErrors,  // EAGAIN, EINTR and short transfers.
   kCount,
 };
 

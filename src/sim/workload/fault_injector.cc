@@ -148,6 +148,8 @@ void FaultInjector::inject_fault(Fault fault, Host& host) {
       return delay_reads();
     case Fault::kSlowDisk:
       return slow_down_disk();
+    case Fault::kTransientDeviceErrors:
+      return interrupt_device_operations();
     case Fault::kNodeOutage:
       for (const auto& node : cluster_.get_nodes()) {
         crash_host(*node, CrashKind::kKill);
@@ -272,6 +274,14 @@ void FaultInjector::delay_reads() {
   delay = random_.draw_duration(10ms, 3s);
   spdlog::info("delay the reads of {} by {} ms", node.get_name(), delay / 1ms);
   schedule_undo(draw_fault_duration(), [&delay] { delay = 0ns; });
+}
+
+void FaultInjector::interrupt_device_operations() {
+  NodeHost& node = *draw_element(random_, cluster_.get_nodes());
+  double& probability = node.get_disk().get_options().transient_error_probability;
+  probability = draw_one_of(random_, {0.05, 0.5});
+  spdlog::info("interrupt the device operations of {}", node.get_name());
+  schedule_undo(round_.duration / 2, [&probability] { probability = 0; });
 }
 
 void FaultInjector::inject_etcd_errors() {

@@ -30,6 +30,7 @@ class FaultInjector {
   void hang_disk();
   void slow_down_disk();
   void delay_reads();
+  void interrupt_device_operations();
   void inject_etcd_errors();
   void lose_state_file();
   void start_node_leave();

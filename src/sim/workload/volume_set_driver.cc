@@ -258,6 +258,9 @@ void VolumeSetDriver::detach_volumes(bool is_forced) {
 }
 
 void VolumeSetDriver::delete_volumes() {
+  if (!started_revert_snapshot_.empty()) {
+    return abort_revert();
+  }
   obsolete_snapshots_.merge(live_snapshots_);
   if (is_snapshot_request_pending_ || !obsolete_snapshots_.empty()) {
     return;

@@ -99,6 +99,7 @@ class VolumeSetDriver {
   void resize_volume();
   void regroup_volumes();
   void revert_volumes();
+  void abort_revert();
 
   Cluster& cluster_;
   Recorder& recorder_;
@@ -131,6 +132,7 @@ class VolumeSetDriver {
   std::optional<size_t> fenced_gateway_index_;
   bool is_revert_planned_ = false;
   std::string revert_snapshot_;  // Set from the first request of a revert until its success.
+  std::string started_revert_snapshot_;  // Of a revert that may be unfinished.
 };
 
 }  // namespace steadydisk::sim

@@ -201,14 +201,28 @@ void VolumeSetDriver::revert_volumes() {
   }
   proto::AdminRequest request;
   add_snapshot_names(revert_snapshot_, *request.mutable_revert_volumes());
+  started_revert_snapshot_ = revert_snapshot_;
   send_request(request, is_volume_request_pending_, [this](const auto& reply) {
-    if (reply) {
+    if (reply && mode_ == Mode::kChurn && random_.draw_chance(0.2)) {
+      abort_revert();  // The next step reverts the partly restored volumes again.
+    } else if (reply) {
       for (VolumeModel* volume : volumes_) {
         recorder_.record_restore(*volume, volume->snapshots.at(revert_snapshot_));
       }
       revert_snapshot_.clear();
       state_ = State::kAttaching;
       attach_volumes();
+    }
+  });
+}
+
+void VolumeSetDriver::abort_revert() {
+  proto::AdminRequest request;
+  add_snapshot_names(started_revert_snapshot_, *request.mutable_abort_reverts());
+  send_request(request, is_volume_request_pending_, [this](const auto& reply) {
+    if (reply || has_error(reply, ErrorCode::kFailedPrecondition) ||
+        has_error(reply, ErrorCode::kNotFound)) {
+      started_revert_snapshot_.clear();
     }
   });
 }
