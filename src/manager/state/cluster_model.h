@@ -144,6 +144,7 @@ struct MemberReport {
   bool is_verified = false;
   bool is_primary = false;
   bool needs_origin = false;
+  bool is_committed_voter = false;
   Term term = 0;
   uint64_t membership_version = 0;
   uint64_t used_bytes = 0;
