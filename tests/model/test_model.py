@@ -24,6 +24,7 @@ CONFIGURATIONS = {
     "gaps": "blocks.pml MAX_INDEX=4 BLOCK_COUNT=2 MAX_SKIP_COUNT=2",
     "deletion": "blocks.pml MAX_INDEX=3 BLOCK_COUNT=1 MAX_SKIP_COUNT=2 REPLACED_MEMBER=2",
     "migration": "migration.pml",
+    "attachment": "attachment.pml",
     "clone": "clone.pml MAX_GENERATION=4",
 }
 
@@ -72,6 +73,9 @@ RULE_CONFIGURATIONS = {
     "ABORT_AWAITS_RENEWAL": "migration",
     "FINISH_AWAITS_FENCE": "migration",
     "STANDBY_READ_COMMITS_BARRIER": "migration",
+    "OPENING_FENCE_IS_CONDITIONAL": "attachment",
+    "OPENING_READS_COMMITTED_FENCE": "attachment",
+    "OPENING_READS_ALL_GROUPS_FIRST": "attachment",
     "REPORT_NEEDS_DURABLE_COPY": "clone",
     "END_AWAITS_ALL_COPIES": "clone",
     "END_NAMES_GENERATION": "clone",
@@ -84,7 +88,7 @@ RULE_CONFIGURATIONS = {
 PROPERTY_VIOLATION = re.compile(
     r"assertion violated "
     r"(committed_entries_survive|one_primary_per_term|two_copies|no_stale_read"
-    r"|writers_do_not_interleave|fenced_writer_is_silent)\b"
+    r"|writers_do_not_interleave|fenced_writer_is_silent|successor_is_not_fenced|one_writer)\b"
 )
 
 
