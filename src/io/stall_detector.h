@@ -6,14 +6,23 @@
 
 namespace steadydisk {
 
+// The load of an event loop over an interval. A thread that is descheduled with work due is busy.
+struct LoopLoad {
+  double utilization = 0;  // The share of the time in iterations. Polling is idle time.
+  // The mean wait of an event that arrives at a random time for the end of the running iteration:
+  // sum(iteration duration^2) / (2 * interval).
+  Duration mean_delay{};
+};
+
 // Measures how long an event loop is unresponsive, whether a callback is slow or the thread is
 // descheduled. It reads no clock and has no timer.
 class StallDetector {
  public:
   static constexpr Duration kStallThreshold = 2ms;
+  static constexpr Duration kLoadWindow = 50ms;
 
   // Earlier work, such as formatting a store, does not count as a stall.
-  void start_detection(Instant now) { last_end_time_ = now; }
+  void start_detection(Instant now) { last_end_time_ = window_.start_time = now; }
   // For a daemon. A command has no client whom a stall could delay.
   void enable_warnings() { next_warning_time_ = {}; }
   // `due_time` is the start of the iteration, or the earliest timer deadline if that is earlier.
@@ -23,8 +32,20 @@ class StallDetector {
   const LatencyHistogram& get_iteration_latency() const { return iteration_latency_; }
   // The whole duration of the most recent stall, or zero if it ended before `start_time`.
   Duration get_stall_duration_since(Instant start_time) const;
+  // Of the latest complete window, which lasts kLoadWindow, or until the next iteration after that.
+  const LoopLoad& get_load() const { return load_; }
 
  private:
+  struct Window {
+    Instant start_time;
+    double busy_nanoseconds = 0;
+    double squared_nanoseconds = 0;
+  };
+
+  void record_load(Duration duration, Instant end_time);
+
+  Window window_;
+  LoopLoad load_;
   LatencyHistogram iteration_latency_;
   uint64_t stall_count_ = 0;
   Instant stall_start_time_;

@@ -27,5 +27,19 @@ TEST(StallDetectorTest, CountsAnOverdueTimerOnceAndJoinsConsecutiveStalls) {
   EXPECT_EQ(detector.get_iteration_latency().get_maximum(), 5ms);
 }
 
+TEST(StallDetectorTest, LoadTellsLongIterationsFromShortOnesOfEqualUtilization) {
+  for (const Duration duration : {Duration(20us), Duration(1ms)}) {
+    StallDetector detector;
+    detector.start_detection(kStart);
+    for (Instant time = kStart; time < kStart + 100ms; time += 2 * duration) {
+      detector.record_iteration(time + duration, time + 2 * duration);
+    }
+    EXPECT_EQ(detector.get_load().utilization, 0.5);
+    EXPECT_EQ(detector.get_load().mean_delay, duration / 4);
+    detector.record_iteration(kStart + 1s, kStart + 1s);
+    EXPECT_EQ(detector.get_load().utilization, 0);
+  }
+}
+
 }  // namespace
 }  // namespace steadydisk

@@ -17,7 +17,9 @@ SimulatedProcess::SimulatedProcess(SimulatedWorld& world, std::string name)
     : world_(world),
       name_(std::move(name)),
       random_(world.get_random().draw_bits()),
-      clock_offset_(world.get_random().draw_duration(1s, 1000h)) {}
+      clock_offset_(world.get_random().draw_duration(1s, 1000h)) {
+  get_stall_detector().start_detection(get_time());
+}
 
 SimulatedProcess::~SimulatedProcess() { crash(); }
 
@@ -45,6 +47,9 @@ void SimulatedProcess::restart() {
   is_crashed_ = false;
   lifetime_.reset();
   next_iteration_time_ = Duration::max();
+  oldest_callback_time_ = Instant::max();
+  get_stall_detector() = {};
+  get_stall_detector().start_detection(get_time());
   world_.get_network().power_on_host(name_);
 }
 
@@ -106,8 +111,13 @@ Result<std::unique_ptr<Listener>> SimulatedProcess::listen(
 void SimulatedProcess::enqueue_callback(std::vector<Callback<>>& queue, Callback<> callback) {
   if (!is_crashed_) {
     queue.push_back(std::move(callback));
+    oldest_callback_time_ = std::min(oldest_callback_time_, get_time());
     schedule_iteration();
   }
+}
+
+bool SimulatedProcess::has_queued_callbacks() const {
+  return !completions_.empty() || !deferred_.empty() || !submissions_.empty();
 }
 
 void SimulatedProcess::schedule_iteration(Duration min_timer_delay) {
@@ -115,7 +125,7 @@ void SimulatedProcess::schedule_iteration(Duration min_timer_delay) {
     return;
   }
   Duration delay = 0ns;
-  if (completions_.empty() && deferred_.empty() && submissions_.empty()) {
+  if (!has_queued_callbacks()) {
     if (timers_.empty()) {
       return;
     }
@@ -142,6 +152,9 @@ void SimulatedProcess::run_iteration() {
     return;
   }
   is_executing_ = true;
+  const Instant due_time =
+      std::min({get_time(), oldest_callback_time_,
+                timers_.empty() ? Instant::max() : timers_.begin()->first.first});
   run_callbacks(completions_);
   run_expired_timers();
   while (!deferred_.empty()) {
@@ -149,6 +162,8 @@ void SimulatedProcess::run_iteration() {
   }
   run_callbacks(submissions_);
   is_executing_ = false;
+  get_stall_detector().record_iteration(due_time, get_time());
+  oldest_callback_time_ = has_queued_callbacks() ? get_time() : Instant::max();
   schedule_iteration(kMinIterationInterval);
 }
 

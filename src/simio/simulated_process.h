@@ -73,6 +73,7 @@ class SimulatedProcess final : public EventLoop, public Network {
  private:
   void enqueue_callback(std::vector<Callback<>>& queue, Callback<> callback);
   void schedule_iteration(Duration min_timer_delay = 0ns);
+  bool has_queued_callbacks() const;
   void run_iteration();
   void run_callbacks(std::vector<Callback<>>& queue);
   void run_expired_timers();
@@ -86,6 +87,8 @@ class SimulatedProcess final : public EventLoop, public Network {
   Duration clock_offset_;
   Duration wall_clock_offset_{std::chrono::seconds(1'800'000'000)};
   Duration max_wake_delay_{0};
+  // When the oldest queued callback arrived. The stall detector counts the wait as busy time.
+  Instant oldest_callback_time_ = Instant::max();
   bool is_paused_ = false;
   bool is_crashed_ = false;
   bool is_executing_ = false;

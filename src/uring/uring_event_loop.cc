@@ -103,9 +103,9 @@ EventLoop::TimerId UringEventLoop::start_timer(Instant deadline, Callback<> call
 void UringEventLoop::run() {
   get_stall_detector().start_detection(get_time());
   do {
-    wait_for_events();
+    const Instant wake_time = wait_for_events();
     const Instant start_time = get_time();
-    const Instant due_time = std::min(start_time, timers_.get_next_deadline());
+    const Instant due_time = std::min(wake_time, timers_.get_next_deadline());
     ring_->deliver_completions();
     run_callbacks(completions_);
     run_expired_timers(start_time);
@@ -123,21 +123,25 @@ void UringEventLoop::run() {
   ring_->submit_and_wait(0s);  // The last iteration's sends.
 }
 
-void UringEventLoop::wait_for_events() {
+Instant UringEventLoop::wait_for_events() {
   const Instant now = get_time();
   const Instant deadline = std::clamp(timers_.get_next_deadline(), now, now + kMaxSleep);
   if (deadline == now || is_stop_requested_ || !completions_.empty() || !deferred_.empty() ||
       !submissions_.empty()) {
     ring_->submit_and_wait(0s);
-    return;
+    return now;
   }
   if (poll_policy_.should_poll(now, now)) {
     poll_for_events(now, deadline);
   }
+  const Instant poll_end_time = get_time();
+  const bool has_events = ring_->has_pending_events();
   if (!ring_->has_completions()) {
-    ring_->submit_and_wait(deadline - get_time());
+    ring_->submit_and_wait(deadline - poll_end_time);
   }
-  poll_policy_.record_wait(get_time() - now);
+  const Instant end_time = get_time();
+  poll_policy_.record_wait(end_time - now);
+  return has_events ? poll_end_time : end_time;
 }
 
 void UringEventLoop::poll_for_events(Instant start_time, Instant deadline) {

@@ -59,7 +59,8 @@ class UringEventLoop final : public EventLoop {
  private:
   UringEventLoop(EventLoopOptions options, std::unique_ptr<Ring> ring, int wake_descriptor);
 
-  void wait_for_events();
+  // Returns when the thread stopped being idle. The kernel's receives are not idle time.
+  Instant wait_for_events();
   void poll_for_events(Instant start_time, Instant deadline);
   void run_expired_timers(Instant now);
   void run_callbacks(std::vector<Callback<>>& queue);
