@@ -1,2 +1,6 @@
 find_package(OpenSSL 3 REQUIRED)
 add_component(tls DEPENDS steadydisk_config steadydisk_uring OpenSSL::SSL)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  find_library(IPSEC_MB_LIBRARY IPSec_MB REQUIRED)
+  target_link_libraries(steadydisk_tls PRIVATE ${IPSEC_MB_LIBRARY})
+endif()

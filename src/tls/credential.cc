@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/host_and_port.h"
+#include "tls/cipher_provider.h"
 
 namespace steadydisk::tls {
 namespace {
@@ -50,7 +51,8 @@ Result<Credential::Pointer> Credential::parse_files(CredentialFiles files) {
     return tl::unexpected(!key ? key.error() : (!chain ? chain : authorities).error());
   }
   auto credential = std::make_shared<Credential>();
-  credential->context_.reset(SSL_CTX_new(TLS_method()));
+  credential->context_.reset(
+      SSL_CTX_new_ex(get_library_context(), kCipherProviderQuery, TLS_method()));
   SSL_CTX* context = credential->context_.get();
   configure_context(context);
   for (const CertificateOwner& authority : *authorities) {

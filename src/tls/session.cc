@@ -33,7 +33,8 @@ Session::Session(Credential::Pointer credential, std::vector<PeerRole> peer_role
     if (std::ranges::count(peer_roles_, PeerRole::kNbdClient) > 0) {
       SSL_set_min_proto_version(ssl_.get(), TLS1_2_VERSION);
       // TLS 1.2 cannot update a key, so it prefers the cipher without a limit on records.
-      SSL_set_cipher_list(ssl_.get(), "ECDHE+CHACHA20:ECDHE+AESGCM");
+      // AES-128-GCM comes from cipher_provider.h, which serves TLS 1.3 only.
+      SSL_set_cipher_list(ssl_.get(), "ECDHE+CHACHA20:ECDHE+AESGCM:!AES128");
       SSL_set_options(ssl_.get(), SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION);
     }
     SSL_set_accept_state(ssl_.get());
