@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "io/stall_detector.h"
+
 namespace steadydisk {
 namespace {
 
@@ -9,14 +11,14 @@ constexpr double kBaselineQuantile = 0.95;
 // The relative change of the estimate for one sample. It starts high, to converge quickly.
 constexpr double kMinBaselineGain = 0.01;
 constexpr double kMaxBaselineGain = 0.5;
-// An operation is slow if it exceeds the baseline tail by this factor and by this delay. The delay
-// keeps a device that answers in microseconds from reacting to what no client could notice.
-constexpr double kSlowFactor = 1.1;
+// An operation is slow if it exceeds the baseline tail by the delay budget. The minimum keeps a
+// device that answers in microseconds from reacting to what no client could notice.
+constexpr double kDelayBudgetFraction = 0.1;
 constexpr Duration kNegligibleDelay = 25us;
 // A noisy device's tail hides what background work adds, so the median is bounded too.
 constexpr double kMedianFactor = 1.25;
 
-constexpr Duration kWindowDuration = 50ms;
+constexpr Duration kWindowDuration = StallDetector::kLoadWindow;
 constexpr uint32_t kMinWindowSamples = 100;
 constexpr Duration kMaxWindowDuration = 250ms;
 
@@ -46,14 +48,19 @@ void FeedbackController::Baseline::record_latency(Duration latency) {
   median_nanoseconds *= 1 + gain * (nanoseconds > median_nanoseconds ? 0.5 : -0.5);
 }
 
+Duration FeedbackController::Baseline::get_delay_budget() const {
+  return std::max(kNegligibleDelay,
+                  Duration(static_cast<int64_t>(kDelayBudgetFraction * tail_nanoseconds)));
+}
+
 void FeedbackController::record_sample(const Sample& sample) {
   Baseline& baseline = baselines_.at(static_cast<size_t>(sample.operation));
   if (is_stall_sample(sample, baseline)) {
     return;
   }
   const Duration tail(static_cast<int64_t>(baseline.tail_nanoseconds));
-  const bool is_slow = baseline.sample_count > 0 && sample.latency > tail * kSlowFactor &&
-                       sample.latency > tail + kNegligibleDelay;
+  const bool is_slow =
+      baseline.sample_count > 0 && sample.latency > tail + baseline.get_delay_budget();
   const Duration median(static_cast<int64_t>(baseline.median_nanoseconds));
   window_.above_median_count +=
       sample.overlaps_background && sample.latency > median * kMedianFactor + kNegligibleDelay ? 1
@@ -113,7 +120,7 @@ void FeedbackController::finish_window(Instant now) {
     rate_ = std::clamp(initial_rate_, rate_ * kDecayFactor, rate_ / kDecayFactor);
     reason_ = LimitReason::kDemand;
   } else if (excess <= kRaiseBelowFraction) {
-    rate_ = std::min(max_rate_, rate_ * kRaiseFactor);
+    rate_ *= kRaiseFactor;
     reason_ = LimitReason::kProbing;
   } else {
     reason_ = LimitReason::kForegroundLatency;

@@ -3,27 +3,39 @@
 #include <array>
 #include <cstdint>
 
-#include "sched/rate_controller.h"
+#include "base/time.h"
+#include "sched/background_scheduler.h"
 
 namespace steadydisk {
 
+// Finds the background rate that the device can carry, in cost bytes per second.
 // Raises the rate while few foreground operations are slower than the node's own baseline tail,
 // and cuts it when many are. It counts operations and ignores how slow they were, and the baseline
 // is measured, so neither a device stall nor a uniformly slow device lowers the rate.
 // Recording takes constant time. See journal/pacing.md.
-class FeedbackController final : public RateController {
+class FeedbackController {
  public:
-  // The rate stays within [min_rate, max_rate].
-  FeedbackController(double min_rate, double initial_rate, double max_rate)
-      : min_rate_(min_rate),
-        initial_rate_(initial_rate),
-        max_rate_(max_rate),
-        rate_(initial_rate) {}
+  struct Sample {
+    Instant end_time;
+    DeviceOperation operation;
+    Duration latency;
+    // Whether a background step was in flight when the operation started.
+    bool overlaps_background;
+  };
 
-  void record_sample(const Sample& sample) override;
-  void record_usage(double cost_bytes) override { window_.used_bytes += cost_bytes; }
-  double get_rate() const override { return rate_; }
-  LimitReason get_limit_reason() const override { return reason_; }
+  // The rate needs no maximum, because it rises only while it is used.
+  FeedbackController(double min_rate, double initial_rate)
+      : min_rate_(min_rate), initial_rate_(initial_rate), rate_(initial_rate) {}
+
+  void record_sample(const Sample& sample);
+  // Background work has used `cost_bytes` of the rate. A negative value is a refund.
+  void record_usage(double cost_bytes) { window_.used_bytes += cost_bytes; }
+  double get_rate() const { return rate_; }
+  // What background work may add to the latency of a foreground write.
+  Duration get_delay_budget() const {
+    return baselines_[static_cast<size_t>(DeviceOperation::kWrite)].get_delay_budget();
+  }
+  LimitReason get_limit_reason() const { return reason_; }
 
  private:
   // Streaming estimates of the latency without background work.
@@ -33,6 +45,7 @@ class FeedbackController final : public RateController {
     uint64_t sample_count = 0;
 
     void record_latency(Duration latency);
+    Duration get_delay_budget() const;
   };
 
   struct Window {
@@ -51,7 +64,6 @@ class FeedbackController final : public RateController {
 
   double min_rate_;
   double initial_rate_;
-  double max_rate_;
   double rate_;
   LimitReason reason_ = LimitReason::kDemand;
   std::array<Baseline, 2> baselines_;  // By DeviceOperation.

@@ -2,15 +2,13 @@
 
 #include <algorithm>
 
-#include "sched/feedback_controller.h"
-
 namespace steadydisk {
 namespace {
 
 constexpr size_t kIdleStepBytes = 128 << 10;
 constexpr size_t kLoadedStepBytes = 64 << 10;
 constexpr size_t kStepBytesPerRead = 16 << 10;
-constexpr size_t kSaturatedStepBytesPerRead = 4 << 10;
+constexpr size_t kMinReadBytes = 4 << 10;
 constexpr size_t kIdleInFlightBytes = 2 << 20;
 // Under load, the bytes in flight are what the rate delivers during a typical step, doubled.
 constexpr size_t kMinLoadedInFlightBytes = 128 << 10;
@@ -33,14 +31,6 @@ constexpr size_t kMaxBusyPeriodCount = 16;
 // The cost of the rebuild floor on contiguous data.
 constexpr double kMinRate = 60e6;
 constexpr double kInitialRate = 120e6;
-constexpr double kMaxRate = 4e9;
-
-std::unique_ptr<RateController> make_controller(const PacedSchedulerOptions& options) {
-  if (options.mode == PacingMode::kFeedback) {
-    return std::make_unique<FeedbackController>(kMinRate, kInitialRate, kMaxRate);
-  }
-  return std::make_unique<FixedRateController>(options.fixed_rate);
-}
 
 }  // namespace
 
@@ -109,11 +99,10 @@ void PacedScheduler::TokenBucket::charge_cost(size_t old_cost, size_t new_cost, 
 }
 
 PacedScheduler::PacedScheduler(EventLoop& loop, PacedSchedulerOptions options)
-    : PacedScheduler(loop, options, make_controller(options)) {}
-
-PacedScheduler::PacedScheduler(EventLoop& loop, PacedSchedulerOptions options,
-                               std::unique_ptr<RateController> controller)
-    : loop_(loop), options_(options), controller_(std::move(controller)), dispatch_timer_(loop) {}
+    : loop_(loop),
+      options_(options),
+      device_controller_(kMinRate, kInitialRate),
+      dispatch_timer_(loop) {}
 
 // Queued steps may own permits, which must not call back during destruction.
 PacedScheduler::~PacedScheduler() { self_.reset(); }
@@ -124,27 +113,47 @@ void PacedScheduler::submit_step(WorkClass work_class, size_t cost_bytes, Step s
   schedule_dispatch();
 }
 
-size_t PacedScheduler::get_step_bytes() const {
+// A step may occupy the thread for as long as requests already wait for it. Each stage of a step
+// has that wait too, so on a saturated thread only large steps reach the floors.
+size_t PacedScheduler::get_step_cost_limit() const {
   const bool is_loaded =
       options_.mode != PacingMode::kUnpaced && has_foreground_load(loop_.get_time());
-  return is_loaded && !is_thread_saturated() ? kLoadedStepBytes : kIdleStepBytes;
+  return std::max<size_t>(is_loaded ? kLoadedStepBytes : kIdleStepBytes,
+                          loop_.get_stall_detector().get_load().mean_delay / 1ns);
+}
+
+size_t PacedScheduler::get_step_bytes() const {
+  return std::min(kIdleStepBytes, get_step_cost_limit() / kMinReadBytes * kMinReadBytes);
 }
 
 size_t PacedScheduler::get_step_read_count() const {
-  return get_step_bytes() /
-         (is_thread_saturated() ? kSaturatedStepBytesPerRead : kStepBytesPerRead);
+  return std::min(kIdleStepBytes / kMinReadBytes, get_step_cost_limit() / kStepBytesPerRead);
 }
 
-// Each stage of a step then waits for the thread, so only large steps reach the floors. Requests
-// wait for it too, for longer than such a step holds the device.
-bool PacedScheduler::is_thread_saturated() const {
-  return 2 * late_dispatches_.count() > late_dispatches_.size();
+// The thread is a queue without preemption, and a cost byte takes about 1 ns of it. By the
+// Pollaczek-Khinchine formula, background work with a share b of the thread's time adds
+//
+//   b / (1 - utilization) * (step duration / 2 + mean_delay)
+//
+// to the wait of each event. This is the rate at which that equals the delay budget that the device
+// has too. The measured load includes the background work, so work that takes longer than its cost
+// lowers its own rate.
+double PacedScheduler::get_thread_rate() const {
+  const LoopLoad& load = loop_.get_stall_detector().get_load();
+  const auto residual_duration = kLoadedStepBytes * 0.5ns + load.mean_delay;
+  return 1e9 * (1 - load.utilization) * (device_controller_.get_delay_budget() / residual_duration);
+}
+
+double PacedScheduler::get_rate() const {
+  return options_.mode == PacingMode::kFeedback
+             ? std::clamp(get_thread_rate(), kMinRate, device_controller_.get_rate())
+             : static_cast<double>(options_.fixed_rate);
 }
 
 void PacedScheduler::record_foreground_latency(DeviceOperation operation, Duration latency) {
   const Instant now = loop_.get_time();
   foreground_load_end_time_ = now + kForegroundLoadDuration;
-  controller_->record_sample({
+  device_controller_.record_sample({
       .end_time = now,
       .operation = operation,
       .latency = latency,
@@ -153,9 +162,9 @@ void PacedScheduler::record_foreground_latency(DeviceOperation operation, Durati
   // A saturated loop postpones its timers for several iterations.
   if (dispatch_timer_.is_pending() && dispatch_time_ + kMaxBurstDuration < now) {
     dispatch_timer_.cancel();
-    loop_.defer([this, self = std::weak_ptr(self_), due_time = dispatch_time_] {
+    loop_.defer([this, self = std::weak_ptr(self_)] {
       if (!self.expired()) {
-        dispatch_steps(due_time);
+        dispatch_steps();
       }
     });
   }
@@ -185,7 +194,7 @@ bool PacedScheduler::was_step_in_flight(Instant time) const {
 }
 
 uint64_t PacedScheduler::get_rate_limit() const {
-  return is_rate_limited(loop_.get_time()) ? static_cast<uint64_t>(controller_->get_rate()) : 0;
+  return is_rate_limited(loop_.get_time()) ? static_cast<uint64_t>(get_rate()) : 0;
 }
 
 LimitReason PacedScheduler::get_limit_reason() const {
@@ -195,7 +204,8 @@ LimitReason PacedScheduler::get_limit_reason() const {
   if (!has_foreground_load(loop_.get_time())) {
     return LimitReason::kNoForegroundLoad;
   }
-  return is_thread_saturated() ? LimitReason::kSaturatedThread : controller_->get_limit_reason();
+  return get_thread_rate() < device_controller_.get_rate() ? LimitReason::kSaturatedThread
+                                                           : device_controller_.get_limit_reason();
 }
 
 bool PacedScheduler::is_rate_limited(Instant now) const {
@@ -221,8 +231,8 @@ Instant PacedScheduler::get_shared_start_time(Instant now) const {
   if (!is_rate_limited(now)) {
     return in_flight_bytes_ < kIdleInFlightBytes ? now : Instant::max();
   }
-  return in_flight_bytes_ < get_in_flight_limit(controller_->get_rate()) ? shared_bucket_.ready_time
-                                                                         : Instant::max();
+  return in_flight_bytes_ < get_in_flight_limit(get_rate()) ? shared_bucket_.ready_time
+                                                            : Instant::max();
 }
 
 size_t PacedScheduler::get_in_flight_limit(double rate) const {
@@ -242,15 +252,13 @@ void PacedScheduler::schedule_dispatch() {
   if (start_time != Instant::max() &&
       (!dispatch_timer_.is_pending() || start_time < dispatch_time_)) {
     dispatch_time_ = start_time;
-    dispatch_timer_.start(start_time - now, [this] { dispatch_steps(dispatch_time_); });
+    dispatch_timer_.start(start_time - now, [this] { dispatch_steps(); });
   }
 }
 
-void PacedScheduler::dispatch_steps(Instant due_time) {
+void PacedScheduler::dispatch_steps() {
   const std::weak_ptr<PacedScheduler*> self = self_;
   const Instant now = loop_.get_time();
-  late_dispatches_ <<= 1;
-  late_dispatches_[0] = now > due_time + kMaxBurstDuration;
   size_t total_cost = 0;
   while (total_cost < kMaxCostPerDispatch) {
     const std::optional<size_t> class_index = select_class(now);
@@ -304,8 +312,8 @@ void PacedScheduler::charge_shared_limit(size_t old_cost, size_t new_cost) {
   const Instant now = loop_.get_time();
   if (is_rate_limited(now)) {
     shared_bucket_.expire_credit(now - kMaxBurstDuration);
-    controller_->record_usage(static_cast<double>(new_cost) - static_cast<double>(old_cost));
-    shared_bucket_.charge_cost(old_cost, new_cost, controller_->get_rate(), now);
+    device_controller_.record_usage(static_cast<double>(new_cost) - static_cast<double>(old_cost));
+    shared_bucket_.charge_cost(old_cost, new_cost, get_rate(), now);
   }
 }
 

@@ -1,14 +1,13 @@
 #pragma once
 
 #include <array>
-#include <bitset>
 #include <deque>
 #include <memory>
 #include <optional>
 
 #include "io/event_loop.h"
 #include "sched/background_scheduler.h"
-#include "sched/rate_controller.h"
+#include "sched/feedback_controller.h"
 
 namespace steadydisk {
 
@@ -37,12 +36,14 @@ struct PacedSchedulerOptions {
 
 // A token bucket for the rate, and a limit on the bytes in flight. Without foreground load only the
 // latter applies. It has no timer while no step is queued.
+//
+// A step has one cost: its bytes plus kOperationCostBytes for each device operation. It occupies
+// the device and the thread, and the scarcer of the two sets the time until the next step:
+//
+//   interval = cost / min(device rate, thread rate)
 class PacedScheduler final : public BackgroundScheduler {
  public:
   explicit PacedScheduler(EventLoop& loop, PacedSchedulerOptions options = {});
-  // `controller` replaces the one that options.mode selects.
-  PacedScheduler(EventLoop& loop, PacedSchedulerOptions options,
-                 std::unique_ptr<RateController> controller);
   ~PacedScheduler() override;
 
   void submit_step(WorkClass work_class, size_t cost_bytes, Step step) override;
@@ -78,7 +79,9 @@ class PacedScheduler final : public BackgroundScheduler {
   };
 
   bool has_foreground_load(Instant now) const { return now < foreground_load_end_time_; }
-  bool is_thread_saturated() const;
+  size_t get_step_cost_limit() const;
+  double get_thread_rate() const;
+  double get_rate() const;
   void set_in_flight_bytes(size_t in_flight_bytes);
   bool was_step_in_flight(Instant time) const;
   bool is_rate_limited(Instant now) const;
@@ -87,14 +90,14 @@ class PacedScheduler final : public BackgroundScheduler {
   size_t get_in_flight_limit(double rate) const;
   std::optional<size_t> select_class(Instant now) const;
   void schedule_dispatch();
-  void dispatch_steps(Instant due_time);
+  void dispatch_steps();
   void start_step(size_t class_index, Instant now);
   void charge_floor(size_t class_index, size_t old_bytes, size_t new_bytes);
   void charge_shared_limit(size_t old_cost, size_t new_cost);
 
   EventLoop& loop_;
   PacedSchedulerOptions options_;
-  std::unique_ptr<RateController> controller_;
+  FeedbackController device_controller_;
   std::array<ClassState, kWorkClassCount> classes_;
   TokenBucket shared_bucket_;
   size_t in_flight_bytes_ = 0;
@@ -104,7 +107,6 @@ class PacedScheduler final : public BackgroundScheduler {
   Instant foreground_load_end_time_;
   Timer dispatch_timer_;
   Instant dispatch_time_;
-  std::bitset<32> late_dispatches_;  // The most recent is bit 0.
   // Permits and running steps hold it weakly, to learn whether the scheduler still exists.
   std::shared_ptr<PacedScheduler*> self_ = std::make_shared<PacedScheduler*>(this);
 };

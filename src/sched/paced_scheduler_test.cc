@@ -53,6 +53,15 @@ class NodeModel {
     });
   }
 
+  // Requests keep the thread busy for `utilization` of the time, in iterations of `duration`.
+  void set_thread_load(double utilization, Duration duration) {
+    thread_timer_.start(std::chrono::duration_cast<Duration>(duration / utilization), [=, this] {
+      set_thread_load(utilization, duration);
+      occupy_thread(duration);
+    });
+  }
+  void set_thread_time_per_byte(Duration duration) { thread_time_per_byte_ = duration; }
+
   void start_background_work(WorkClass work_class) {
     for (int index = 0; index < 16; ++index) {
       submit_background_step(work_class, /*is_write=*/index % 2 == 0);
@@ -75,6 +84,17 @@ class NodeModel {
   }
 
  private:
+  void occupy_thread(Duration duration) {
+    if (duration == 0ns) {
+      return;
+    }
+    busy_end_time_ = std::max(busy_end_time_, process_.get_time()) + duration;
+    process_.set_paused(true);
+    process_.post_completion([] {});  // A paused process is busy only while it has work.
+    world_.schedule_event(busy_end_time_ - process_.get_time(),
+                          [this] { process_.set_paused(process_.get_time() < busy_end_time_); });
+  }
+
   void start_operation(bool is_write, size_t size, Device::Completion on_done) {
     if (is_write) {
       device_.write(0, {data_.get_slice(0, size)}, Device::Durability::kDurable,
@@ -98,6 +118,7 @@ class NodeModel {
     const size_t size = scheduler_.get_step_bytes();
     scheduler_.submit_step(
         work_class, size + BackgroundScheduler::kOperationCostBytes, [=, this](auto permit) {
+          occupy_thread(static_cast<int64_t>(size) * thread_time_per_byte_);
           start_operation(is_write, size, [=, this, permit = std::move(permit)](const Result<>&) {
             megabytes_[static_cast<size_t>(work_class)] += static_cast<double>(size) / 1e6;
             submit_background_step(work_class, is_write);
@@ -112,6 +133,9 @@ class NodeModel {
   ProfiledDevice device_;
   PacedScheduler scheduler_;
   Timer arrival_timer_{process_};
+  Timer thread_timer_{process_};
+  Duration thread_time_per_byte_{};
+  Instant busy_end_time_;
   LatencyHistogram write_latencies_;
   LatencyHistogram read_latencies_;
   std::array<double, kWorkClassCount> megabytes_{};
@@ -167,6 +191,35 @@ TEST(PacedSchedulerTest, CutsRateOnLoadStepAndKeepsFloors) {
     EXPECT_GT(rates[index] * 1e6, 0.8 * PacedSchedulerOptions().floor_rates[index]) << index;
   }
   EXPECT_LT(rates[static_cast<size_t>(WorkClass::kScrub)], 1);
+}
+
+TEST(PacedSchedulerTest, RateFollowsTheThreadsIdleTimeAndKeepsTheFloor) {
+  NodeModel node;
+  node.set_thread_time_per_byte(1ns);
+  node.set_foreground_rate(12'000);
+  node.start_background_work(WorkClass::kRebuild);
+  const auto measure_rate = [&](double utilization) {
+    node.set_thread_load(utilization, 20us);
+    node.measure_interval(500ms);
+    return node.measure_interval(1s).megabytes_per_second[kRebuildIndex];
+  };
+  const double idle_rate = measure_rate(0.1);
+  EXPECT_GT(idle_rate, 150);
+  const double busy_rate = measure_rate(0.95);
+  EXPECT_LT(busy_rate, 70);
+  EXPECT_GT(busy_rate, 40);
+  EXPECT_EQ(node.get_scheduler().get_limit_reason(), LimitReason::kSaturatedThread);
+  EXPECT_GT(measure_rate(0.1), 0.75 * idle_rate);
+}
+
+TEST(PacedSchedulerTest, StepsGrowOnlyWithTheWaitForTheThread) {
+  NodeModel node;
+  node.set_foreground_rate(12'000);
+  for (const auto& [duration, expected_bytes] : {std::pair{50us, 64 << 10}, {1000us, 128 << 10}}) {
+    node.set_thread_load(0.95, duration);
+    node.measure_interval(200ms);
+    EXPECT_EQ(node.get_scheduler().get_step_bytes(), expected_bytes);
+  }
 }
 
 TEST(PacedSchedulerTest, FixedAndUnpacedModesIgnoreLatency) {

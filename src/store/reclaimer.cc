@@ -7,11 +7,6 @@ namespace {
 
 constexpr size_t kVersionsPerStep = 256;
 constexpr size_t kCostBytesPerVersion = 100;
-// The scheduler paces by device latency, which does not show a step that only computes. Under load,
-// a step is therefore followed by a pause of this multiple of its duration.
-constexpr int kPauseFactor = 7;
-// The step may have been descheduled.
-constexpr Duration kMaxPause = 2ms;
 constexpr size_t kVersionsPerRange = 8;  // The cost of finding a range.
 
 }  // namespace
@@ -54,10 +49,12 @@ void Reclaimer::run_step(BackgroundScheduler::Permit& permit) {
     version_count += kVersionsPerRange +
                      (state_.deleted_versions.empty() ? continue_scan() : free_deleted_range());
   }
-  permit.set_cost(version_count * kCostBytesPerVersion);
-  const Duration pause =
-      scheduler_.get_rate_limit() == 0 ? 0ns : (loop_.get_time() - start_time) * kPauseFactor;
-  pause_timer_.start(std::min(pause, kMaxPause), device_.bind_callback([this] {
+  // A cold map takes longer than the estimate. The upper bound excludes a descheduled thread.
+  const size_t estimated_cost = version_count * kCostBytesPerVersion;
+  const size_t measured_cost = (loop_.get_time() - start_time) / 1ns;
+  permit.set_cost(std::max(estimated_cost, std::min(measured_cost, scheduler_.get_step_bytes())));
+  permit.set_data_bytes(estimated_cost);
+  next_step_timer_.start(0ns, device_.bind_callback([this] {
     is_step_queued_ = false;
     schedule_step();
     if (!is_step_queued_) {

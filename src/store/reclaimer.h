@@ -17,7 +17,7 @@ class Reclaimer {
         scheduler_(scheduler),
         state_(state),
         journal_(journal),
-        pause_timer_(loop) {}
+        next_step_timer_(loop) {}
 
   // Starts on any work that changes have left in the state.
   void schedule_step();
@@ -43,8 +43,8 @@ class Reclaimer {
   Journal& journal_;
   std::map<MemberId, Scan> scans_;
   MemberId last_member_id_ = 0;  // Scans take turns.
-  bool is_step_queued_ = false;  // Also during the pause after a step.
-  Timer pause_timer_;
+  bool is_step_queued_ = false;  // Also while next_step_timer_ is pending.
+  Timer next_step_timer_;        // One iteration of the loop runs one step at most.
 };
 
 }  // namespace steadydisk
