@@ -15,6 +15,7 @@ constexpr uint64_t kLargeChangeDivisor = 16;
 void fill_repair_report(const RepairStatus& status, proto::RepairReport& report) {
   report.set_is_pending(status.is_pending);
   report.set_version_count(status.version_count);
+  report.set_doubtful_version_count(status.doubtful_version_count);
   report.mutable_first_blocks()->Add(status.first_blocks.begin(), status.first_blocks.end());
   report.mutable_awaited_member_ids()->Add(status.awaited_member_ids.begin(),
                                            status.awaited_member_ids.end());
@@ -42,6 +43,7 @@ void fill_report(const Replica& replica, proto::ReplicaReport& report) {
   report.set_retained_bytes(replica.get_retained_bytes());
   report.set_base_cursor(status.base_cursor);
   report.set_needs_origin(status.needs_origin);
+  report.set_is_committed_voter(status.is_committed_voter);
   report.set_revert_grant(status.revert_grant);
   report.set_revert_cursor(status.revert_cursor);
   report.mutable_lagging_member_ids()->Add(status.lagging_member_ids.begin(),

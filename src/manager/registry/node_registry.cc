@@ -74,6 +74,7 @@ bool store_report(GroupEntry& group, Member member, const proto::ReplicaReport& 
                       .is_verified = report.is_verified(),
                       .is_primary = report.is_primary(),
                       .needs_origin = report.needs_origin(),
+                      .is_committed_voter = report.is_committed_voter(),
                       .term = report.term(),
                       .membership_version = report.membership_version(),
                       .used_bytes = report.used_bytes(),
