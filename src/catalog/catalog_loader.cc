@@ -11,15 +11,6 @@ namespace {
 constexpr int kMaxRecordsPerStep = 2000;
 constexpr Duration kStepInterval = 1us;
 
-template <typename Record>
-Result<> decode_record(const EncodedCatalog::value_type& item, Record& record) {
-  if (!record.ParseFromString(item.second) || make_key(record) != item.first) {
-    return make_error(ErrorCode::kCorruption, "load catalog: key={} does not hold a valid {}",
-                      item.first, record.GetTypeName());
-  }
-  return {};
-}
-
 }  // namespace
 
 CatalogLoader::CatalogLoader(EventLoop& loop, const EncodedCatalog& records,
@@ -36,10 +27,26 @@ void CatalogLoader::decode_next_records() {
     }
   }
   if (next_ == records_.end()) {
+    if (checker_.needs_merge()) {
+      contents_.cluster->set_is_restoring(true);
+    }
     std::exchange(on_done_, nullptr)(std::move(contents_));
   } else {
     timer_.start(kStepInterval, [this] { decode_next_records(); });
   }
+}
+
+template <typename Record>
+Result<> CatalogLoader::decode_record(const EncodedCatalog::value_type& item, Record& record) {
+  if (!record.ParseFromString(item.second) || make_key(record) != item.first) {
+    return make_error(ErrorCode::kCorruption, "load catalog: key={} does not hold a valid {}",
+                      item.first, record.GetTypeName());
+  }
+  if (const char* field = checker_.find_invalid_field(record)) {
+    return make_error(ErrorCode::kCorruption, "load catalog: key={} has an invalid {} in {{{}}}",
+                      item.first, field, record.ShortDebugString());
+  }
+  return {};
 }
 
 Result<> CatalogLoader::decode_item(const EncodedCatalog::value_type& item) {

@@ -6,6 +6,7 @@
 
 #include "catalog/catalog.pb.h"
 #include "catalog/catalog_mirror.h"
+#include "catalog/record_checker.h"
 #include "io/event_loop.h"
 
 namespace steadydisk {
@@ -21,7 +22,8 @@ struct CatalogContents {
   std::vector<proto::Schedule> schedules;
 };
 
-// Decodes a catalog in steps. The records of one kind are in no particular order.
+// Decodes a catalog in steps. The records of one kind are in no particular order. It sets
+// is_restoring if the catalog has a defect that a merge repairs.
 class CatalogLoader {
  public:
   // `records` must not change before `on_done`, which fails with kCorruption or
@@ -31,12 +33,15 @@ class CatalogLoader {
 
  private:
   void decode_next_records();
+  template <typename Record>
+  Result<> decode_record(const EncodedCatalog::value_type& item, Record& record);
   Result<> decode_item(const EncodedCatalog::value_type& item);
 
   const EncodedCatalog& records_;
   EncodedCatalog::const_iterator next_;
   Callback<Result<CatalogContents>> on_done_;
   CatalogContents contents_;
+  RecordChecker checker_;
   Timer timer_;
 };
 

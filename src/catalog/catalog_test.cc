@@ -39,12 +39,14 @@ struct Candidate {
 proto::ClusterRecord make_cluster(uint32_t format_version = kCatalogFormatVersion) {
   proto::ClusterRecord record;
   record.set_format_version(format_version);
+  record.set_next_id(1 << 20);
   return record;
 }
 
 proto::VolumeRecord make_volume(uint64_t id) {
   proto::VolumeRecord record;
   record.set_id(id);
+  record.set_size_bytes(4096);
   return record;
 }
 

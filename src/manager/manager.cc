@@ -9,6 +9,13 @@
 #include "manager/leader.h"
 
 namespace steadydisk {
+namespace {
+
+// In leader timeouts. A standby needs one to take over, one to write its record and one to have it
+// read. Only then do the records describe the new leader.
+constexpr int kHandoverTimeoutCount = 3;
+
+}  // namespace
 
 Manager::Manager(Runtime runtime, KeyValueStore& store, ManagerOptions options,
                  Callback<const Error&> on_fatal_error)
@@ -16,8 +23,8 @@ Manager::Manager(Runtime runtime, KeyValueStore& store, ManagerOptions options,
       store_(store),
       options_(std::move(options)),
       on_fatal_error_(std::move(on_fatal_error)),
-      control_hosts_(std::make_unique<ControlHostMonitor>(runtime, store, options_)),
       server_(std::make_unique<ControlServer>(runtime, options_.audit_log)),
+      control_hosts_(std::make_unique<ControlHostMonitor>(runtime, store, *server_, options_)),
       election_(std::make_unique<LeaderElection>(runtime, store, options_.name,
                                                  options_.leader_timeout)) {
   if (Result<> listening = server_->listen_on(options_.listen_address); !listening) {
@@ -51,6 +58,8 @@ void Manager::handle_election(const Leadership& leadership) {
   spdlog::info("manager '{}' has won the election", options_.name);
   session_id_ = leadership.record.session_id();
   writer_->start_committing(leadership);
+  reachability_timer_.start(kHandoverTimeoutCount * options_.leader_timeout,
+                            [this] { resign_if_unreachable(); });
   if (leader_) {
     mirror_.reset();
     finish_takeover();
@@ -168,7 +177,21 @@ void Manager::finish_takeover() {
   server_->set_observer(leader_.get());
 }
 
+void Manager::resign_if_unreachable() {
+  const std::string* standby_name = control_hosts_->find_more_reachable_standby();
+  if (standby_name == nullptr) {
+    reachability_timer_.start(options_.leader_timeout, [this] { resign_if_unreachable(); });
+    return;
+  }
+  spdlog::warn("manager '{}' resigns, because more nodes and gateways reach manager '{}'",
+               options_.name, *standby_name);
+  stop_leading();
+  restart_timer_.start(kHandoverTimeoutCount * options_.leader_timeout,
+                       [this] { start_campaign(); });
+}
+
 void Manager::stop_leading() {
+  reachability_timer_.cancel();
   server_->set_observer(nullptr);
   is_leader_ = false;
   session_id_.reset();

@@ -23,7 +23,8 @@ class LeaderElection;
 
 // A manager daemon. It competes for leadership, and while it leads it serves nodes, gateways and
 // administrators. A standby mirrors the catalog, and prepares to lead as soon as the leader has
-// missed a renewal. Destroying it is a crash.
+// missed a renewal. A leader resigns if fewer daemons reach it than a standby. Destroying it is a
+// crash.
 class Manager {
  public:
   // `on_fatal_error` is called at most once, from the event loop, if the manager cannot listen or
@@ -46,6 +47,7 @@ class Manager {
   void load_catalog();
   void discard_preparation();
   void finish_takeover();
+  void resign_if_unreachable();
   void stop_leading();
   void report_fatal_error(const Error& error);
 
@@ -53,8 +55,8 @@ class Manager {
   KeyValueStore& store_;
   ManagerOptions options_;
   Callback<const Error&> on_fatal_error_;
-  std::unique_ptr<ControlHostMonitor> control_hosts_;
   std::unique_ptr<ControlServer> server_;
+  std::unique_ptr<ControlHostMonitor> control_hosts_;
   std::unique_ptr<LeaderElection> election_;
   std::optional<uint64_t> session_id_;  // Once elected.
   std::optional<std::string> silent_leader_value_;
@@ -68,6 +70,7 @@ class Manager {
   std::optional<Result<>> load_result_;
   std::unique_ptr<CatalogRestorer> restorer_;  // Instead of `leader_`.
   Timer restart_timer_{runtime_.loop};
+  Timer reachability_timer_{runtime_.loop};
   bool is_leader_ = false;
   Lifetime lifetime_;
 };

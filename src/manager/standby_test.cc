@@ -1,5 +1,6 @@
 #include "base/rare_path.h"
 #include "manager/manager_fixture.h"
+#include "simio/simulated_network.h"
 
 namespace steadydisk {
 namespace {
@@ -66,6 +67,25 @@ TEST_F(StandbyTest, NoticesAGapThatEndsWithItsOwnElection) {
   world_.run_for(10ms);
   etcd_.set_watches_skipping(false);
   fail_over_and_check_catalog(5s);
+}
+
+TEST_F(StandbyTest, LeaderResignsOnlyIfMoreDaemonsReachTheStandby) {
+  world_.get_network().set_partitioned("manager", "node-0", true);
+  EXPECT_FALSE(world_.run_until([&] { return !manager_->is_leader(); }, 60s));
+  for (const char* host : {"node-1", "node-2", "node-3", "gateway"}) {
+    world_.get_network().set_partitioned("manager", host, true);
+  }
+  ASSERT_TRUE(world_.run_until([&] { return standby_->is_leader(); }, 12s));
+  EXPECT_FALSE(world_.run_until([&] { return !standby_->is_leader(); }, 60s));
+  EXPECT_TRUE(wait_for_health("ok"));
+}
+
+TEST_F(StandbyTest, LeaderStaysWhileEveryNodeIsDown) {
+  for (int index = 0; index < 4; ++index) {
+    kill_node(index);
+  }
+  gateway_process_.set_paused(true);
+  EXPECT_FALSE(world_.run_until([&] { return !manager_->is_leader(); }, 60s));
 }
 
 TEST_F(StandbyTest, DiscardsItsPreparationWhenTheLeaderResumes) {

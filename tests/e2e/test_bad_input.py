@@ -62,6 +62,15 @@ def test_bad_command(intact_cluster, command, cause):
     assert_failure(intact_cluster.run_command(*command.split(), check=False), cause)
 
 
+@pytest.mark.parametrize("command", [
+    "volume create new", "volume create a/b --size 1M", "volume create new --size 1000",
+    "volume limit disk", "volume limit disk --iops many", "snapshot create disk",
+    "snapshot create disk@new --resume",
+    "snapshot schedule set s --all --every 1d --keep 1 --at 9"])
+def test_usage_error_exits_with_2(intact_cluster, command):
+    assert intact_cluster.run_command(*command.split(), check=False).returncode == 2
+
+
 def test_empty_selector_does_not_select_everything(intact_cluster):
     for arguments in (["snapshot", "delete", "--consistency-group", "", "old"],
                       ["snapshot", "delete", "--all", ""], ["volume", "show", ""]):

@@ -25,9 +25,19 @@ const char* ControlHostMonitor::Liveness::get_state(const char* live_state) cons
   return was_seen ? live_state : "unknown";
 }
 
-ControlHostMonitor::ControlHostMonitor(Runtime runtime, KeyValueStore& store,
+proto::EtcdMemberInfo ControlHostMonitor::ServerEntry::make_info() const {
+  proto::EtcdMemberInfo info;
+  info.set_endpoint(status.endpoint);
+  info.set_state(liveness.get_state("up"));
+  info.set_database_bytes(status.database_bytes);
+  info.mutable_alarms()->Add(status.alarms.begin(), status.alarms.end());
+  info.set_certificate_expiry_unix_seconds(status.certificate_expiry_unix_seconds);
+  return info;
+}
+
+ControlHostMonitor::ControlHostMonitor(Runtime runtime, KeyValueStore& store, ControlServer& server,
                                        const ManagerOptions& options)
-    : runtime_(runtime), store_(store), options_(options), timer_(runtime.loop) {
+    : runtime_(runtime), store_(store), server_(server), options_(options), timer_(runtime.loop) {
   start_checks();
 }
 
@@ -36,6 +46,8 @@ void ControlHostMonitor::start_checks() {
   proto::ManagerRecord record;
   record.set_certificate_expiry_unix_seconds(runtime_.network.get_certificate_expiry());
   *record.mutable_software() = describe_software(runtime_.versions);
+  record.set_waiting_peer_count(
+      server_.count_waiting_daemons(runtime_.loop.get_time() - options_.leader_timeout / 2));
   store_.commit_transaction(
       {}, {{std::string(kManagerKeyBegin) + options_.name, record.SerializeAsString()}},
       [](const auto&) {});
@@ -79,6 +91,26 @@ void ControlHostMonitor::record_servers(std::vector<KeyValueStore::ServerStatus>
     servers_[index].liveness.record_check(statuses[index].is_up);
     servers_[index].status = std::move(statuses[index]);
   }
+  // With a NOSPACE alarm no manager can lead, so only the standbys can report it.
+  proto::FromManager::NotLeader message;
+  for (const ServerEntry& entry : servers_) {
+    if (!entry.status.alarms.empty()) {
+      *message.add_alarmed_etcd_members() = entry.make_info();
+    }
+  }
+  server_.set_not_leader_message(std::move(message));
+}
+
+const std::string* ControlHostMonitor::find_more_reachable_standby() const {
+  const Instant threshold = runtime_.loop.get_time() - options_.leader_timeout;
+  for (const auto& [name, entry] : managers_) {
+    const size_t waiting_count = entry.record.waiting_peer_count();
+    if (name != options_.name && entry.liveness.was_seen && entry.liveness.missed_count == 0 &&
+        waiting_count > 0 && waiting_count > server_.count_served_daemons(threshold)) {
+      return &name;
+    }
+  }
+  return nullptr;
 }
 
 void ControlHostMonitor::add_control_hosts(proto::ClusterStatus& status) const {
@@ -99,12 +131,7 @@ void ControlHostMonitor::add_control_hosts(proto::ClusterStatus& status) const {
     }
   }
   for (const ServerEntry& entry : servers_) {
-    proto::EtcdMemberInfo& info = *status.add_etcd_members();
-    info.set_endpoint(entry.status.endpoint);
-    info.set_state(entry.liveness.get_state("up"));
-    info.set_database_bytes(entry.status.database_bytes);
-    info.mutable_alarms()->Add(entry.status.alarms.begin(), entry.status.alarms.end());
-    info.set_certificate_expiry_unix_seconds(entry.status.certificate_expiry_unix_seconds);
+    *status.add_etcd_members() = entry.make_info();
   }
 }
 

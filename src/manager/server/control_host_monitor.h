@@ -7,6 +7,7 @@
 #include "catalog/catalog_keys.h"
 #include "catalog/leader_election.h"
 #include "control/admin.pb.h"
+#include "manager/server/control_server.h"
 #include "manager/server/manager_options.h"
 
 namespace steadydisk {
@@ -16,14 +17,19 @@ namespace steadydisk {
 // own key in etcd, once in each `leader_timeout`. The referents must outlive the monitor.
 class ControlHostMonitor {
  public:
-  ControlHostMonitor(Runtime runtime, KeyValueStore& store, const ManagerOptions& options);
+  ControlHostMonitor(Runtime runtime, KeyValueStore& store, ControlServer& server,
+                     const ManagerOptions& options);
 
   // Call on the leader.
   void add_control_hosts(proto::ClusterStatus& status) const;
+  // Call on the leader. Returns the name of a standby at which more daemons wait than the leader
+  // serves, or null. Such a standby keeps the majority once it leads, so leadership cannot flap.
+  const std::string* find_more_reachable_standby() const;
   bool has_listed_managers() const { return !managers_.empty(); }
 
  private:
-  // It counts checks and not time, so an outage of etcd or a pause of this process accuses nobody.
+  // It counts checks and not time, so no host is marked down because of an etcd outage or a pause
+  // of this process.
   struct Liveness {
     bool was_seen = false;
     int missed_count = 0;
@@ -39,6 +45,8 @@ class ControlHostMonitor {
   struct ServerEntry {
     KeyValueStore::ServerStatus status;
     Liveness liveness;
+
+    proto::EtcdMemberInfo make_info() const;
   };
 
   void start_checks();
@@ -47,6 +55,7 @@ class ControlHostMonitor {
 
   Runtime runtime_;
   KeyValueStore& store_;
+  ControlServer& server_;
   const ManagerOptions& options_;
   std::map<std::string, ManagerEntry> managers_;
   std::vector<ServerEntry> servers_;

@@ -1,5 +1,6 @@
 #include "manager/server/control_server.h"
 
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -42,7 +43,7 @@ void ControlServer::announce_role(Peer& peer) {
     return;
   }
   proto::FromManager message;
-  message.mutable_not_leader();
+  *message.mutable_not_leader() = not_leader_;
   peer.channel->send(make_control_frame(message));
 }
 
@@ -75,10 +76,38 @@ const PeerIdentity* ControlServer::find_identity(ConnectionId id) const {
   return peer != peers_.end() ? peer->second.identity : nullptr;
 }
 
+size_t ControlServer::count_waiting_daemons(Instant threshold) const {
+  return count_daemons(
+      [&](const Peer& peer) { return peer.is_waiting && peer.accept_time < threshold; });
+}
+
+size_t ControlServer::count_served_daemons(Instant threshold) const {
+  return count_daemons([&](const Peer& peer) { return peer.last_message_time >= threshold; });
+}
+
+// A credential counts once, so that no client can outweigh the daemons with many connections.
+size_t ControlServer::count_daemons(absl::FunctionRef<bool(const Peer&)> is_selected) const {
+  size_t anonymous_count = 0;
+  std::set<std::pair<PeerRole, std::string_view>> identities;
+  for (const auto& [id, peer] : peers_) {
+    if (peer.rejection_time || !is_selected(peer)) {
+      continue;
+    }
+    if (peer.identity == nullptr) {
+      ++anonymous_count;
+    } else if (peer.identity->role == PeerRole::kNode ||
+               peer.identity->role == PeerRole::kGateway) {
+      identities.emplace(peer.identity->role, peer.identity->name);
+    }
+  }
+  return anonymous_count + identities.size();
+}
+
 void ControlServer::accept_connection(std::unique_ptr<Connection> connection) {
   const ConnectionId id = next_id_++;
   peers_[id].identity = connection->get_peer_identity();
   peers_[id].software = describe_first_release();
+  peers_[id].accept_time = runtime_.loop.get_time();
   peers_[id].channel = std::make_unique<Channel>(
       std::move(connection),
       Channel::Handlers{
@@ -104,6 +133,7 @@ void ControlServer::handle_message(ConnectionId id, const Message& message) {
     drop_connection(id);
     return;
   }
+  peer.last_message_time = runtime_.loop.get_time();
   const Result<> permission =
       peer.identity != nullptr ? authorize_control_message(*peer.identity, *request) : Result<>();
   if (!permission) {

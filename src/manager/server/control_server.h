@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <memory>
 #include <string>
@@ -45,6 +47,15 @@ class ControlServer {
   // Null if the connection is closed, or has no TLS.
   const PeerIdentity* find_identity(ConnectionId id) const;
 
+  // These count nodes and gateways: those that have waited here for a leader since before
+  // `threshold`, and those that have sent the observer a message after it.
+  size_t count_waiting_daemons(Instant threshold) const;
+  size_t count_served_daemons(Instant threshold) const;
+  // What a connection gets while there is no observer.
+  void set_not_leader_message(proto::FromManager::NotLeader message) {
+    not_leader_ = std::move(message);
+  }
+
  private:
   struct Peer {
     std::unique_ptr<Channel> channel;
@@ -52,8 +63,11 @@ class ControlServer {
     const PeerIdentity* identity = nullptr;  // The channel owns it. Null without TLS.
     bool is_waiting = true;                  // For an observer.
     proto::SoftwareVersion software;
+    Instant accept_time;
+    Instant last_message_time = Instant::min();  // For the observer.
   };
 
+  size_t count_daemons(absl::FunctionRef<bool(const Peer&)> is_selected) const;
   void accept_connection(std::unique_ptr<Connection> connection);
   void handle_message(ConnectionId id, const Message& message);
   void handle_audit_result(ConnectionId id, const proto::ToManager& request,
@@ -68,6 +82,7 @@ class ControlServer {
   Observer* observer_ = nullptr;
   std::unique_ptr<Listener> listener_;
   std::map<ConnectionId, Peer> peers_;
+  proto::FromManager::NotLeader not_leader_;
   ConnectionId next_id_ = 1;
   Timer timer_;
   Lifetime lifetime_;
