@@ -9,6 +9,19 @@ namespace steadydisk {
 
 using Status = AppendReply::Status;
 
+namespace {
+
+// The gaps are part of each metadata record and probe reply. Merging some would disown acknowledged
+// entries, so a member at the limit lags until its fill has ended, or the manager replaces it. A
+// finished scan needs one more install before it can close its gaps.
+bool may_add_gap(const ReplicaMetadata& metadata) {
+  constexpr size_t kMaxGapCount = 1024;
+  return metadata.gaps.get_intervals().size() < kMaxGapCount ||
+         metadata.fill.cursor.block >= kBlocksPerGroup;
+}
+
+}  // namespace
+
 void Backup::handle_append(ChannelId channel, AppendRequest&& request) {
   ReplicaLog& log = context_.log;
   select_stream({channel, request.header.sender.id, request.term, request.stream_id});
@@ -90,7 +103,8 @@ void Backup::handle_install(ChannelId channel, InstallRequest&& request) {
   }
   if (log.contains_position(position)) {
     log.commit_through(position.index);
-  } else if (position.index > log.get_commit_index() && !context_.node.is_store_backlogged()) {
+  } else if (position.index > log.get_commit_index() && !context_.node.is_store_backlogged() &&
+             may_add_gap(context_.get_metadata())) {
     count_rare_path<"replication.state_installed">();
     log.install_state(std::move(request.state));
   } else {

@@ -107,7 +107,8 @@ std::optional<Reason> Primary::admit_mutation(AttachmentEpoch attachment, Mutati
   if (!is_mutation_admissible(mutation, find_highest_space_level()) ||
       !append_operation(std::move(mutation))) {
     count_rare_path<"replication.write_refused_for_space">();
-    return Reason::kNoSpace;
+    return context_.node.get_time() < context_.node.space_wait_deadline ? Reason::kBusy
+                                                                        : Reason::kNoSpace;
   }
   return std::nullopt;
 }

@@ -1,0 +1,227 @@
+#include <gmock/gmock.h>
+
+#include "group/layout.h"
+#include "sim/scenarios/backup_fixture.h"
+
+namespace steadydisk::sim {
+namespace {
+
+using testing::HasSubstr;
+
+// Adds the volume "filler", whose writes alternate between its 64 groups.
+class FillerFixture : public BackupFixture {
+ protected:
+  using BackupFixture::BackupFixture;
+
+  void SetUp() override {
+    BackupFixture::SetUp();
+    ASSERT_TRUE(execute_request("create_volumes { names: 'filler' size_bytes: 549755813888 }"));
+    ASSERT_TRUE(execute_request("attach_volumes { names: 'filler' gateway: 'gateway0' }"));
+    filler = open_export("filler");
+  }
+
+  static uint64_t get_filler_offset(uint32_t index) {
+    return get_volume_block({index % 64, index / 64 * kChunkBlocks}) * kBlockSize;
+  }
+  bool extend_filler() {
+    std::optional<Result<>> result;
+    filler->write(get_filler_offset(filler_chunk_count), make_chunk(0, filler_chunk_count + 1),
+                  [&](Result<> outcome) { result = std::move(outcome); });
+    STEADYDISK_CHECK(world.run_until([&] { return result.has_value(); }, 60s));
+    EXPECT_TRUE(*result || result->error().code == ErrorCode::kNoSpace);
+    filler_chunk_count += *result ? 1 : 0;
+    return result->has_value();
+  }
+  void fill_cluster() {
+    while (extend_filler()) {
+    }
+    world.run_for(1s);
+  }
+  std::string get_failure(const std::string& request) {
+    const Result<proto::AdminReply> reply = execute_request(request);
+    return reply ? "" : reply.error().message;
+  }
+
+  std::unique_ptr<Volume> filler;
+  uint32_t filler_chunk_count = 0;
+};
+
+// Five nodes are at 82% of their write limit, and one has failed. The rebuild has filled the
+// others.
+class RebuildSpaceTest : public FillerFixture {
+ protected:
+  RebuildSpaceTest() : FillerFixture(5) {}
+
+  void SetUp() override {
+    FillerFixture::SetUp();
+    const uint64_t limit_bytes = get_status().nodes(0).statistics().write_limit_bytes();
+    while (kReplicaCount * (kExtentSize + uint64_t{filler_chunk_count} * kChunkBytes) <
+           5 * limit_bytes * 82 / 100) {
+      ASSERT_TRUE(extend_filler());
+    }
+    world.run_for(20s);
+    failed_node.crash(CrashKind::kPowerLoss);
+    world.run_for(20s);
+    ASSERT_GT(get_status().used_bytes(), 4 * limit_bytes * 95 / 100);
+  }
+
+  void verify_filler() {
+    for (uint32_t index = 0; index < filler_chunk_count; ++index) {
+      ++pending_count;
+      filler->read(
+          get_filler_offset(index), kBlockSize, [=, this](Result<std::vector<Buffer>> buffers) {
+            --pending_count;
+            EXPECT_TRUE(std::ranges::equal(buffers.value().front().get_bytes(),
+                                           make_chunk(0, index + 1).get_bytes().first(kBlockSize)));
+          });
+    }
+    EXPECT_TRUE(verify_volume());
+  }
+
+  NodeHost& failed_node = *cluster.get_nodes().back();
+};
+
+TEST_F(RebuildSpaceTest, ThirdCopiesYieldToWritesAndReturnWithTheNode) {
+  const uint64_t degraded_count = get_status().degraded_group_count();
+  for (uint32_t count = filler_chunk_count / 8; count > 0; --count) {
+    ASSERT_TRUE(extend_filler()) << count << " writes remain";
+  }
+  EXPECT_GT(get_status().degraded_group_count(), degraded_count);
+  EXPECT_EQ(get_status().single_copy_group_count(), 0);
+  verify_filler();
+
+  failed_node.start();
+  EXPECT_EQ(wait_until_healthy(), std::nullopt);
+  verify_filler();
+}
+
+TEST_F(RebuildSpaceTest, WritesFailOnceOnlyOriginalCopiesRemain) {
+  fill_cluster();
+  const proto::ClusterStatus status = get_status();
+  EXPECT_LT(status.degraded_group_count(), status.group_count() * 3 / 4);
+  EXPECT_EQ(status.single_copy_group_count(), 0);
+  verify_filler();
+}
+
+// Restoring v@old needs 4 MiB on each node, because v@new retains the current contents.
+class FullClusterOperationTest : public FillerFixture {
+ protected:
+  FullClusterOperationTest() : FillerFixture(3) {}
+
+  void SetUp() override {
+    FillerFixture::SetUp();
+    ASSERT_EQ(get_failure("create_snapshots" + kOld), "");
+    ASSERT_TRUE(write_all_chunks(2));
+    ASSERT_EQ(get_failure("create_snapshots" + kNew), "");
+  }
+
+  proto::VolumeInfo get_volume(const std::string& name) {
+    return execute_request("list_volumes { name: '" + name + "' }").value().volumes(0);
+  }
+  void fill_all_but_one_mebibyte() {
+    fill_cluster();
+    for (int count = 0; count < 16; ++count) {
+      filler->write_zeroes(get_filler_offset(--filler_chunk_count), kChunkBytes,
+                           [](const Result<>& result) { EXPECT_TRUE(result); });
+    }
+    world.run_for(1s);
+  }
+  void start_stalled_revert() {
+    fill_all_but_one_mebibyte();
+    volume.reset();
+    ASSERT_EQ(get_failure("detach_volumes { names: 'v' }"), "");
+    ASSERT_EQ(get_failure("revert_volumes" + kOld), "");
+    world.run_for(5s);
+    ASSERT_THAT(get_volume("v").copy().stall_cause(), HasSubstr("full"));
+  }
+
+  const std::string kOld = " { names { volume: 'v' snapshot: 'old' } }";
+  const std::string kNew = " { names { volume: 'v' snapshot: 'new' } }";
+};
+
+TEST_F(FullClusterOperationTest, EachOperationIsRefusedAtOnceOrFinishes) {
+  fill_cluster();
+  volume.reset();
+  for (const char* request :
+       {"migrate_volumes { names: 'v' gateway: 'gateway1' }",
+        "migrate_volumes { names: 'v' action: ABORT }",
+        "migrate_volumes { names: 'v' gateway: 'gateway1' }",
+        "migrate_volumes { names: 'v' action: FINISH }",
+        "set_consistency_group { names: 'v' consistency_group: 'g' }",
+        "detach_volumes { names: 'v' force: true }",
+        "attach_volumes { names: 'v' gateway: 'gateway0' }", "detach_volumes { names: 'v' }"}) {
+    EXPECT_EQ(get_failure(request), "");
+  }
+  const Duration start_time = world.get_elapsed_time();
+  for (const std::string& request : std::vector<std::string>{
+           "revert_volumes" + kOld, "create_snapshots { snapshot: 'more' }",
+           "create_volumes { names: 'a' size_bytes: 4194304 }",
+           "create_volumes { names: 'a' origin { volume: 'v' snapshot: 'old' } }",
+           "resize_volume { name: 'v' size_bytes: 8388608 }"}) {
+    EXPECT_THAT(get_failure(request), HasSubstr("space")) << request;
+  }
+  EXPECT_LT(world.get_elapsed_time() - start_time, 1s);
+  EXPECT_THAT(import_stream(export_stream("old", "")).error().message, HasSubstr("space"));
+
+  EXPECT_EQ(get_failure("delete_snapshots" + kOld), "");
+  world.run_for(2s);
+  EXPECT_TRUE(extend_filler());
+}
+
+TEST_F(FullClusterOperationTest, StalledRevertCanBeAborted) {
+  start_stalled_revert();
+  EXPECT_THAT(get_failure("delete_snapshots" + kOld), HasSubstr("snapshot revert --abort v@old"));
+  EXPECT_THAT(get_failure("abort_reverts" + kNew), HasSubstr("not to 'v@new'"));
+  ASSERT_EQ(get_failure("abort_reverts" + kOld), "");
+  EXPECT_TRUE(get_volume("v").is_revert_aborted());
+
+  // The freed space must not let the revert continue.
+  filler.reset();
+  ASSERT_EQ(get_failure("detach_volumes { names: 'filler' }"), "");
+  ASSERT_EQ(get_failure("delete_volumes { names: 'filler' }"), "");
+  world.run_for(5s);
+  ASSERT_EQ(get_failure("delete_snapshots" + kOld), "");
+  ASSERT_EQ(get_failure("attach_volumes { names: 'v' gateway: 'gateway0' }"), "");
+  volume = open_export("v");
+  start_read(*volume, 0, 1);
+  start_read(*volume, kChunkCount - 1, 2);
+  EXPECT_TRUE(wait_for_requests());
+}
+
+TEST_F(FullClusterOperationTest, StalledRevertFinishesOnceSpaceIsFreed) {
+  start_stalled_revert();
+  ASSERT_EQ(get_failure("delete_snapshots" + kNew), "");
+  world.run_for(10s);
+  EXPECT_THAT(get_failure("abort_reverts" + kOld), HasSubstr("no unfinished revert"));
+  ASSERT_EQ(get_failure("attach_volumes { names: 'v' gateway: 'gateway0' }"), "");
+  volume = open_export("v");
+  acknowledged_seeds.fill(1);
+  EXPECT_TRUE(verify_volume());
+}
+
+TEST_F(FullClusterOperationTest, DeletingAStalledCloneReleasesItsOrigin) {
+  fill_all_but_one_mebibyte();
+  ASSERT_EQ(get_failure("create_volumes { names: 'a' origin { volume: 'v' snapshot: 'old' } }"),
+            "");
+  fill_cluster();
+  EXPECT_THAT(get_failure("delete_snapshots" + kOld), HasSubstr("clones: a"));
+  EXPECT_EQ(get_failure("delete_volumes { names: 'a' }"), "");
+  EXPECT_EQ(get_failure("delete_snapshots" + kOld), "");
+}
+
+TEST_F(FullClusterOperationTest, ImportThatCannotBeUndoneCanBeAbandoned) {
+  ASSERT_TRUE(import_stream(export_stream("old", "")));
+  fill_all_but_one_mebibyte();
+  ASSERT_EQ(import_stream(export_stream("new", "old")).error().code, ErrorCode::kNoSpace);
+  fill_cluster();
+  EXPECT_THAT(backup::abort_import(environment, "copy").error().message, HasSubstr("--no-undo"));
+
+  ASSERT_TRUE(backup::abandon_import(environment, "copy"));
+  EXPECT_EQ(get_failure("delete_snapshots { names { volume: 'copy' snapshot: 'old' } }"), "");
+  EXPECT_EQ(get_failure("delete_volumes { names: 'copy' }"), "");
+  world.run_for(2s);
+  EXPECT_TRUE(extend_filler());
+}
+
+}  // namespace
+}  // namespace steadydisk::sim
