@@ -169,3 +169,24 @@ def test_top_shows_the_active_volume_and_its_nodes(cluster):
                     and any(node["commit_mean_us"] > 0 for node in frame["nodes"]))
         wait_until(is_activity_shown, "top shows the writes")
     assert "DEVICE_MEAN_US" in cluster.run_command("top", "--frames", 1, "--interval", 1).stdout
+
+
+def test_etcd_alarm_is_reported_although_no_manager_can_lead(secure):
+    cluster = secure.cluster
+    secure.start_exporter()
+    cluster.kill_processes("etcd-0")
+    run_steadydisk("cluster", "start", cluster.directory, "etcd-0", check=False,
+                   environment={"ETCD_QUOTA_BACKEND_BYTES": "1"})
+    wait_until(lambda: re.search(r"^steadydisk_manager_up 0$", text := scrape_metrics(secure), re.M)
+               and re.search(r"^steadydisk_etcd_alarms\S+ 1$", text, re.M), "it has a metric")
+    assert "NOSPACE" in cluster.run_command("status", check=False).stderr
+
+
+def test_status_shows_the_renewed_certificate_of_etcd(secure):
+    def get_expiry():
+        return secure.cluster.get_status()["etcd_members"][0]["certificate_expiry_unix_seconds"]
+    wait_until(lambda: secure.cluster.get_status()["etcd_members"] and get_expiry(), "it is known")
+    initial_expiry = get_expiry()
+    run_steadydisk("tls", "renew", secure.authority, secure.tls_directory / "etcd-0",
+                   "--validity", "10w")
+    wait_until(lambda: get_expiry() < initial_expiry, "the expiry has changed")
