@@ -103,3 +103,20 @@ found that the margin was then never added, so a silent gateway stayed unfenced.
 adds it.
 
 Not fixed: a consistency group's revert that reached no group of one volume is lost for that volume.
+
+## Limits and names after a merge
+
+Only a gateway reports a volume's consistency group. So if one volume left a full group and was detached,
+and another joined, the merge produced 64 volumes, and the next snapshot aborted every manager in turn. The
+merge now removes the excess, starting with detached volumes whose grant has risen since the backup.
+
+The same code had three more defects. A group lost its name if a volume with a lower id had joined. A volume
+that had left got a group of its own. A `recovered-N` name could equal an existing one.
+
+To find what else a catalog can do to a manager, a test changes one random field of one record and then sends
+14 requests. Reading the code had suggested ten checks. The test found three more crashes in its first 800
+seeds: an origin or revert reference without a volume, and a pending group change of a detached volume.
+
+A check can itself stop a cluster, so the loader refuses only values that would crash the manager. A zero
+node capacity was in the first list, and was dropped for that reason. Duplicate names and oversized groups
+start a merge instead, so a catalog that 0.1.0 has restored repairs itself.

@@ -38,3 +38,10 @@ request began.
 A deletion leaves nothing in which to store an id. The catalog keeps the last 256 deletion requests,
 each with the allocator's value at that time. A repeated request skips what is missing, and what has
 been created since under the same name.
+
+## Repeating a snapshot of all volumes
+
+0.1.0 took a second `snapshot create --all x` within an hour for a retry, and kept the existing snapshots. No
+time limit can tell a retry from a reuse, and a reuse succeeded without the writes in between, against P3.
+Replacing the old snapshots would destroy data that a backup may need. So a reused name is always refused, and
+`--resume` states the intent. It refuses a consistency group in which only some volumes have the name.
