@@ -30,7 +30,7 @@ constexpr double kNearlyFullRatio = 0.85;
 constexpr double kGrowthFraction = 0.1;
 constexpr Duration kReportPeriod = 1s;  // Until the status shows a change on a node.
 constexpr Duration kRebuildDuration = 3s;
-constexpr Duration kFullLoadDuration = 2s;
+constexpr Duration kFullLoadDuration = 1s;
 
 Violation check_history(const History& history) {
   if (Violation violation = check_integrity(history)) {

@@ -16,12 +16,12 @@ struct FeatureDefinition {
 constexpr auto kDefinitions = std::to_array<FeatureDefinition>({
     {Feature::kThinVolumes, "thin_volumes", 0.1},
     {Feature::kFreeSpaceTrims, "free_space_trims", 0, Feature::kThinVolumes},
-    {Feature::kHostLoss, "host_loss", 0},
-    {Feature::kSitePowerLoss, "site_power_loss", 0, Feature::kHostLoss},
+    {Feature::kHostLoss, "host_loss", 0.05},
+    {Feature::kSitePowerLoss, "site_power_loss", 0.1, Feature::kHostLoss},
     {Feature::kNearlyFullStores, "nearly_full_stores", 0, Feature::kHostLoss},
     {Feature::kFullStores, "full_stores", 0.05},
     {Feature::kUpgrade, "upgrade", 0.2},
-    {Feature::kDeletionWhileFull, "deletion_while_full", 0, Feature::kFullStores},
+    {Feature::kDeletionWhileFull, "deletion_while_full", 0.02, Feature::kFullStores},
     {Feature::kDelayedRequests, "delayed_requests", 0},
 });
 

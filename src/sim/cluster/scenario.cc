@@ -92,6 +92,8 @@ void apply_features(Random& random, Scenario& scenario) {
   if (scenario.has_feature(Feature::kHostLoss)) {
     scenario.rounds.back().damage =
         scenario.has_feature(Feature::kSitePowerLoss) ? Damage::kSitePowerLoss : Damage::kHostLoss;
+    // At cluster version 1, a torn write still waits for the lost host.
+    scenario.features.erase(Feature::kUpgrade);
     // A new group needs three hosts.
     if (scenario.fills_stores) {
       scenario.node_count = std::max<size_t>(scenario.node_count, 4);
