@@ -52,6 +52,10 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Node {{ $labels.node }} is {{ $labels.state }}"}
+      - alert: SteadydiskDuplicateProcess
+        expr: steadydisk_duplicate_processes > 0
+        labels: {severity: warning}
+        annotations: {summary: "A second process has started with the identity of a running daemon"}
       - alert: SteadydiskControlHostDown
         expr: steadydisk_control_up == 0
         for: 5m

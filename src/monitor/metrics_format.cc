@@ -95,6 +95,9 @@ void add_cluster(const proto::ClusterStatus& status, MetricSet& metrics) {
         "volume_unavailable", "1 for an attached volume that cannot serve.", 1,
         {{"volume", volume.name()}, {"gateway", volume.gateway()}, {"reason", volume.reason()}});
   }
+  metrics.add_value("duplicate_processes",
+                    "Daemons of which a clone was refused within ten minutes.",
+                    status.duplicate_processes_size());
   metrics.add_value("groups", "Replica groups.", status.group_count());
   metrics.add_value("degraded_groups", "Groups with fewer than three complete, reachable copies.",
                     status.degraded_group_count());
