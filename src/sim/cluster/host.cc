@@ -102,7 +102,9 @@ void GatewayHost::create_daemon() {
 }
 
 void GatewayHost::destroy_daemon(CrashKind) {
-  on_crash_();
+  for (Callback<>& on_crash : crash_handlers_) {
+    on_crash();
+  }
   gateway_.reset();
 }
 

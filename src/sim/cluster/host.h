@@ -106,7 +106,7 @@ class GatewayHost final : public Host {
   // Null unless the daemon is running.
   Gateway* get_gateway() { return gateway_.get(); }
   // `on_crash` runs just before the gateway is destroyed, and must close its handles.
-  void set_crash_handler(Callback<> on_crash) { on_crash_ = std::move(on_crash); }
+  void add_crash_handler(Callback<> on_crash) { crash_handlers_.push_back(std::move(on_crash)); }
 
  private:
   void create_daemon() override;
@@ -115,7 +115,7 @@ class GatewayHost final : public Host {
 
   SimulatedStateFile state_file_{get_process()};
   std::unique_ptr<Gateway> gateway_;
-  Callback<> on_crash_ = [] {};
+  std::vector<Callback<>> crash_handlers_;
 };
 
 class ManagerHost final : public Host {

@@ -56,7 +56,7 @@ Workload::Workload(Cluster& cluster, Recorder& recorder)
     for (size_t count = 0; count < scenario.clients_per_gateway; ++count) {
       clients_.emplace_back(scenario, recorder, host, index);
     }
-    host.set_crash_handler([this, index, first_client, end_client = clients_.size()] {
+    host.add_crash_handler([this, index, first_client, end_client = clients_.size()] {
       for (size_t client = first_client; client < end_client; ++client) {
         clients_[client].close_handle();
       }
