@@ -36,6 +36,7 @@ std::string get_body_name(const google::protobuf::Message& message) {
 bool is_read_only_request(const proto::AdminRequest& request) {
   switch (request.body_case()) {
     case proto::AdminRequest::kCheckNodeStop:
+    case proto::AdminRequest::kGetCatalogClock:
     case proto::AdminRequest::kGetStatus:
     case proto::AdminRequest::kListSnapshots:
     case proto::AdminRequest::kListVolumes:

@@ -1,2 +1,2 @@
-add_component(admin DEPENDS steadydisk_control steadydisk_tls absl::status
+add_component(admin DEPENDS steadydisk_access steadydisk_tls absl::status
                     TEST_DEPENDS steadydisk_simio)

@@ -4,10 +4,14 @@
 
 #include <algorithm>
 
+#include "access/manager_policy.h"
+
 namespace steadydisk {
 namespace {
 
 constexpr Duration kTimeoutCheckInterval = 100ms;
+// It is set in the id of each request, and clear in that of the request's GetCatalogClock.
+constexpr uint64_t kRequestIdBit = 1;
 
 double convert_to_seconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
@@ -28,13 +32,13 @@ AdminClient::AdminClient(Runtime runtime, std::vector<std::string> manager_addre
 
 void AdminClient::send_request(proto::AdminRequest request,
                                Callback<Result<proto::AdminReply>> on_done) {
-  const uint64_t request_id = runtime_.random.draw_bits() | 1;
+  const uint64_t request_id = runtime_.random.draw_bits() | kRequestIdBit;
   request.set_request_id(request_id);
   PendingRequest& pending = pending_requests_[request_id];
   *pending.message.mutable_admin_request() = std::move(request);
   pending.start_time = runtime_.loop.get_time();
   pending.on_done = std::move(on_done);
-  link_.send(pending.message);
+  start_attempt(pending);
   if (!timeout_timer_.is_pending()) {
     timeout_timer_.start(kTimeoutCheckInterval, [this] { check_timeouts(); });
   }
@@ -42,8 +46,29 @@ void AdminClient::send_request(proto::AdminRequest request,
 
 void AdminClient::repeat_requests() {
   for (const auto& [request_id, pending] : pending_requests_) {
-    link_.send(pending.message);
+    start_attempt(pending);
   }
+}
+
+void AdminClient::start_attempt(const PendingRequest& pending) {
+  const proto::AdminRequest& request = pending.message.admin_request();
+  if (is_read_only_request(request) || link_.get_version() < 2) {
+    link_.send(pending.message);
+    return;
+  }
+  proto::ToManager message;
+  message.mutable_admin_request()->set_request_id(request.request_id() ^ kRequestIdBit);
+  message.mutable_admin_request()->mutable_get_catalog_clock();
+  link_.send(message);
+}
+
+void AdminClient::send_with_clock(PendingRequest& pending, const proto::CatalogClock& clock) {
+  proto::AdminRequest& request = *pending.message.mutable_admin_request();
+  if (!request.has_issue_clock()) {
+    *request.mutable_issue_clock() = clock;
+  }
+  request.mutable_issue_clock()->set_leader_time_ns(clock.leader_time_ns());
+  link_.send(pending.message);
 }
 
 void AdminClient::handle_message(const proto::FromManager& message) {
@@ -51,9 +76,15 @@ void AdminClient::handle_message(const proto::FromManager& message) {
     return;
   }
   const proto::AdminReply& reply = message.admin_reply();
-  if (reply.has_failure()) {
-    complete_request(reply.request_id(), make_error(static_cast<ErrorCode>(reply.failure().code()),
-                                                    "{}", reply.failure().message()));
+  const uint64_t request_id = reply.request_id() | kRequestIdBit;
+  if (reply.has_catalog_clock()) {
+    if (const auto pending = pending_requests_.find(request_id);
+        pending != pending_requests_.end()) {
+      send_with_clock(pending->second, reply.catalog_clock());
+    }
+  } else if (reply.has_failure()) {
+    complete_request(request_id, make_error(static_cast<ErrorCode>(reply.failure().code()), "{}",
+                                            reply.failure().message()));
   } else {
     complete_request(reply.request_id(), reply);
   }

@@ -25,7 +25,8 @@ class AdminClient {
 
   // Assigns `request` its request_id, and repeats it under that id after each reconnect. A reply
   // with a failure becomes an error. After a timeout, which is kUnavailable, the request may still
-  // take effect. `on_done` never runs inside this call.
+  // take effect, unless a later one has changed its subjects. `on_done` never runs inside this
+  // call.
   void send_request(proto::AdminRequest request, Callback<Result<proto::AdminReply>> on_done);
   std::vector<proto::EtcdMemberInfo> list_alarmed_etcd_members() const {
     return link_.list_alarmed_etcd_members();
@@ -39,6 +40,8 @@ class AdminClient {
   };
 
   void repeat_requests();
+  void start_attempt(const PendingRequest& pending);
+  void send_with_clock(PendingRequest& pending, const proto::CatalogClock& clock);
   void handle_message(const proto::FromManager& message);
   void check_timeouts();
   void complete_request(uint64_t request_id, Result<proto::AdminReply> result);

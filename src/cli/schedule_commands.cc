@@ -28,7 +28,11 @@ std::string format_scope(const proto::Schedule& schedule) {
 
 void print_schedules(const CommandContext& context, const proto::AdminReply& reply) {
   if (context.is_json) {
-    print_json(convert_to_json(reply.schedules()));
+    Json schedules = convert_to_json(reply.schedules());
+    for (Json& schedule : schedules) {
+      schedule.erase("stamp");
+    }
+    print_json(schedules);
     return;
   }
   std::vector<TableRow> rows = {

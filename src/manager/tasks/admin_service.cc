@@ -11,6 +11,7 @@
 #include "manager/tasks/listing.h"
 #include "manager/tasks/migration_tasks.h"
 #include "manager/tasks/node_tasks.h"
+#include "manager/tasks/request_order.h"
 #include "manager/tasks/resize_task.h"
 #include "manager/tasks/revert_tasks.h"
 #include "manager/tasks/snapshot_protection.h"
@@ -75,13 +76,24 @@ void AdminService::handle_request(ConnectionId id, const proto::AdminRequest& re
       return;
     }
   }
+  if (Result<> timely = check_request_delay(request, context_.get_time()); !timely) {
+    Operation refusal{.connection_id = id, .first_error = timely.error()};
+    refusal.reply.set_request_id(request.request_id());
+    *refusal.reply.mutable_catalog_clock() =
+        read_catalog_clock(context_.state, context_.get_time());
+    send_reply(refusal);
+    return;
+  }
   start_operation({.connection_id = id}, request);
 }
 
 void AdminService::start_operation(Operation operation, const proto::AdminRequest& request) {
   operation.reply.set_request_id(request.request_id());
   operation.is_snapshot_deletion = request.has_delete_snapshots();
-  if (Result<AdminTasks> tasks = plan_request(request, operation.reply)) {
+  if (Result<AdminTasks> tasks = check_request_order(context_.state, request).and_then([&] {
+        return plan_request(request, operation.reply);
+      })) {
+    stamp_subjects(context_.state, request);
     operation.tasks = std::move(*tasks);
   } else {
     operation.first_error = tasks.error();
@@ -142,7 +154,7 @@ Result<AdminTasks> AdminService::plan_request(const proto::AdminRequest& request
     case proto::AdminRequest::kChangeImport:
       return plan_import_change(context_, request.change_import());
     case proto::AdminRequest::kChangeSchedules:
-      return scheduler_.change_schedules(request.change_schedules(), reply).map(make_no_tasks);
+      return scheduler_.change_schedules(request, reply).map(make_no_tasks);
     case proto::AdminRequest::kListVolumes:
       return plan_volume_listing(context_, request.list_volumes());
     case proto::AdminRequest::kListSnapshots:
@@ -150,6 +162,8 @@ Result<AdminTasks> AdminService::plan_request(const proto::AdminRequest& request
     case proto::AdminRequest::kFinalizeUpgrade:
       return finalize_upgrade(context_, reply).map(make_no_tasks);
     case proto::AdminRequest::kGetCatalogClock:
+      *reply.mutable_catalog_clock() = read_catalog_clock(context_.state, context_.get_time());
+      return AdminTasks{};
     case proto::AdminRequest::kGetStatus:
     case proto::AdminRequest::BODY_NOT_SET:
       break;

@@ -5,6 +5,7 @@
 
 #include "manager/state/names.h"
 #include "manager/tasks/listing.h"
+#include "manager/tasks/request_order.h"
 #include "manager/tasks/snapshot_protection.h"
 
 namespace steadydisk {
@@ -100,10 +101,22 @@ void SnapshotScheduler::load_schedules(const std::vector<proto::Schedule>& sched
   timer_.start(kCheckInterval, [this] { check_schedules(); });
 }
 
-Result<> SnapshotScheduler::change_schedules(const proto::ChangeSchedules& request,
+Result<> SnapshotScheduler::change_schedules(const proto::AdminRequest& admin_request,
                                              proto::AdminReply& reply) {
+  const proto::ChangeSchedules& request = admin_request.change_schedules();
+  if (const auto known = entries_.find(request.has_set_schedule() ? request.set_schedule().name()
+                                                                  : request.delete_name());
+      known != entries_.end()) {
+    if (Result<> ordered =
+            check_stamp(admin_request, known->second.record.stamp(), "schedule", known->first);
+        !ordered) {
+      return ordered;
+    }
+  }
   if (request.has_set_schedule()) {
-    if (Result<> result = set_schedule(request.set_schedule()); !result) {
+    proto::Schedule schedule = request.set_schedule();
+    *schedule.mutable_stamp() = make_stamp(context_.state, admin_request);
+    if (Result<> result = set_schedule(schedule); !result) {
       return result;
     }
   } else if (!request.delete_name().empty()) {

@@ -20,7 +20,7 @@ class SnapshotScheduler {
   SnapshotScheduler(const LeaderContext& context, Executor executor);
 
   void load_schedules(const std::vector<proto::Schedule>& schedules);
-  Result<> change_schedules(const proto::ChangeSchedules& request, proto::AdminReply& reply);
+  Result<> change_schedules(const proto::AdminRequest& admin_request, proto::AdminReply& reply);
 
  private:
   struct Entry {

@@ -1,0 +1,235 @@
+#include "manager/tasks/request_order.h"
+
+#include <functional>
+
+#include "base/export_name.h"
+#include "base/rare_path.h"
+
+namespace steadydisk {
+namespace {
+
+using Request = proto::AdminRequest;
+
+// Below AdminTimeouts::leader_timeout, for which a client waits after it has received the clock.
+constexpr Duration kMaxRequestDelay = 4s;
+
+// An object that a request concerns.
+struct Subject {
+  const char* kind;
+  std::string name;
+  bool is_newer = false;                 // It was created after the request was issued.
+  proto::RequestStamp* stamp = nullptr;  // Null if the request commutes with the others.
+  // Saves the record. A volume has none, because a request can name thousands, and its tasks save
+  // them at the catalog's pace.
+  std::function<void(CatalogWriter&)> save_record;
+};
+
+// Names that do not exist are omitted. Planning the request reports them.
+class SubjectCollector {
+ public:
+  SubjectCollector(ClusterState& state, const Request& request)
+      : state_(state), clock_(request.issue_clock()) {
+    add_volume_subjects(request);
+    add_snapshot_subjects(request);
+    for (NodeState& node : state.get_nodes()) {
+      if (!node.record.is_replaced() &&
+          std::ranges::count(request.change_nodes().names(), node.record.name()) > 0) {
+        subjects_.push_back({"node", node.record.name(), node.record.id() > clock_.node_count(),
+                             node.record.mutable_stamp(),
+                             [&node](CatalogWriter& writer) { writer.put_record(node.record); }});
+      }
+    }
+  }
+
+  std::vector<Subject> take_subjects() { return std::move(subjects_); }
+
+ private:
+  using VolumeStamp = proto::RequestStamp* (proto::VolumeRecord::*)();
+  using SnapshotStamp = proto::RequestStamp* (proto::SnapshotRecord::*)();
+  static constexpr VolumeStamp kAttachment = &proto::VolumeRecord::mutable_attachment_stamp;
+
+  // The bodies that `request` does not have are empty, and add nothing.
+  void add_volume_subjects(const Request& request) {
+    for (const auto* names :
+         {&request.attach_volumes().names(), &request.detach_volumes().names(),
+          &request.delete_volumes().names(), &request.set_consistency_group().names()}) {
+      for (const std::string& name : *names) {
+        add_export(name, kAttachment, &proto::SnapshotRecord::mutable_attachment_stamp);
+      }
+    }
+    for (const std::string& name : request.migrate_volumes().names()) {
+      if (VolumeState* volume = state_.find_volume(name)) {
+        for (VolumeState* peer : state_.list_epoch_peers(*volume)) {
+          add_volume(peer, kAttachment);
+        }
+      }
+    }
+    if (const GatewayState* gateway = state_.find_gateway(request.fence_gateway().name())) {
+      for (const VolumeId id : gateway->volume_ids) {
+        add_volume(state_.find_volume(id), kAttachment);
+      }
+    }
+    for (const std::string& name : request.limit_volumes().names()) {
+      add_volume(state_.find_volume(name), &proto::VolumeRecord::mutable_limit_stamp);
+    }
+    add_volume(state_.find_volume(request.resize_volume().name()), nullptr);
+    // The other actions name their grant.
+    if (const proto::ChangeImport& change = request.change_import(); change.grant() == 0) {
+      add_volume(state_.find_volume(change.volume()), kAttachment);
+    }
+    for (const proto::SnapshotName& name : request.create_snapshots().names()) {
+      add_volume(state_.find_volume(name.volume()), nullptr);
+    }
+  }
+
+  void add_snapshot_subjects(const Request& request) {
+    const proto::SnapshotName& origin = request.create_volumes().origin();
+    add_snapshot(state_.find_volume(origin.volume()), origin.snapshot(), nullptr);
+    for (const std::string& name : request.protect_snapshots().names()) {
+      add_export(name, nullptr, &proto::SnapshotRecord::mutable_protection_stamp);
+    }
+    visit_selection(request.delete_snapshots(), [&](VolumeState* volume, const std::string& name) {
+      add_snapshot(volume, name, nullptr);
+    });
+    visit_selection(request.abort_reverts(), [&](VolumeState* volume, const std::string&) {
+      add_volume(volume, kAttachment);
+    });
+    visit_selection(request.revert_volumes(), [&](VolumeState* volume, const std::string& name) {
+      add_volume(volume, kAttachment);
+      add_snapshot(volume, name, nullptr);
+    });
+  }
+
+  void visit_selection(const proto::SnapshotSelection& selection,
+                       absl::FunctionRef<void(VolumeState*, const std::string&)> visit) {
+    for (const proto::SnapshotName& name : selection.names()) {
+      visit(state_.find_volume(name.volume()), name.snapshot());
+    }
+    if (!selection.consistency_group().empty()) {
+      for (VolumeState* volume : state_.list_consistency_group(selection.consistency_group())) {
+        visit(volume, selection.snapshot());
+      }
+    } else if (!selection.snapshot().empty()) {
+      for (const auto& [name, volume] : state_.get_volumes()) {
+        visit(volume, selection.snapshot());
+      }
+    }
+  }
+
+  void add_export(const std::string& name, VolumeStamp volume_stamp, SnapshotStamp snapshot_stamp) {
+    const ExportName parts = split_export_name(name);
+    if (parts.snapshot) {
+      add_snapshot(state_.find_volume(parts.volume), *parts.snapshot, snapshot_stamp);
+    } else {
+      add_volume(state_.find_volume(name), volume_stamp);
+    }
+  }
+
+  void add_volume(VolumeState* volume, VolumeStamp get_stamp) {
+    if (volume != nullptr) {
+      proto::VolumeRecord& record = volume->record;
+      subjects_.push_back({"volume", record.name(), record.id() >= clock_.next_id(),
+                           get_stamp != nullptr ? (record.*get_stamp)() : nullptr});
+    }
+  }
+
+  void add_snapshot(VolumeState* volume, const std::string& name, SnapshotStamp get_stamp) {
+    if (volume != nullptr && volume->snapshots.contains(name)) {
+      proto::SnapshotRecord& record = volume->snapshots.at(name);
+      subjects_.push_back({"snapshot", volume->record.name() + "@" + name,
+                           record.id() >= clock_.next_id(),
+                           get_stamp != nullptr ? (record.*get_stamp)() : nullptr,
+                           [&record](CatalogWriter& writer) { writer.put_record(record); }});
+    }
+  }
+
+  ClusterState& state_;
+  const proto::CatalogClock& clock_;
+  std::vector<Subject> subjects_;
+};
+
+// Concurrent requests that ask for the same state both succeed. Attaching ends no attachment.
+bool is_idempotent(ClusterState& state, const Request& request, const Subject& subject) {
+  const VolumeState* volume = state.find_volume(subject.name);
+  const bool is_detached_volume = volume != nullptr && volume->record.gateway().empty();
+  return is_detached_volume ? request.has_detach_volumes() : request.has_attach_volumes();
+}
+
+Result<> refuse_outdated_request(std::string_view kind, std::string_view name,
+                                 std::string_view event) {
+  count_rare_path<"manager.outdated_request">();
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "another request has {} {} '{}' since this one was issued; check its state, and "
+      "repeat the command if it still applies",
+      event, kind, name);
+}
+
+}  // namespace
+
+proto::CatalogClock read_catalog_clock(const ClusterState& state, Instant now) {
+  proto::CatalogClock clock;
+  clock.set_leader_time_ns(now.time_since_epoch() / 1ns);
+  clock.set_next_id(state.get_next_id());
+  clock.set_node_count(state.get_nodes().size());
+  return clock;
+}
+
+Result<> check_request_delay(const Request& request, Instant now) {
+  const Duration delay = now.time_since_epoch() - Duration(request.issue_clock().leader_time_ns());
+  if (request.has_issue_clock() && delay > kMaxRequestDelay) {
+    count_rare_path<"manager.expired_request">();
+    return make_error(ErrorCode::kUnavailable, "the request has expired after delay_ms={}",
+                      delay / 1ms);
+  }
+  return {};
+}
+
+Result<> check_request_order(ClusterState& state, const Request& request) {
+  // A deletion that has been accepted before skips the newer objects by itself.
+  if (!request.has_issue_clock() || state.find_deletion(request.request_id()) != nullptr) {
+    return {};
+  }
+  for (const Subject& subject : SubjectCollector(state, request).take_subjects()) {
+    if (subject.is_newer) {
+      return refuse_outdated_request(subject.kind, subject.name, "created");
+    }
+    if (subject.stamp != nullptr && !is_idempotent(state, request, subject)) {
+      if (Result<> result = check_stamp(request, *subject.stamp, subject.kind, subject.name);
+          !result) {
+        return result;
+      }
+    }
+  }
+  return {};
+}
+
+void stamp_subjects(ClusterState& state, const Request& request) {
+  std::optional<proto::RequestStamp> stamp;
+  for (const Subject& subject : SubjectCollector(state, request).take_subjects()) {
+    if (subject.stamp != nullptr) {
+      *subject.stamp = stamp ? *stamp : stamp.emplace(make_stamp(state, request));
+      if (subject.save_record) {
+        subject.save_record(state.get_writer());
+      }
+    }
+  }
+}
+
+Result<> check_stamp(const Request& request, const proto::RequestStamp& stamp,
+                     std::string_view kind, std::string_view name) {
+  if (request.has_issue_clock() && stamp.id() >= request.issue_clock().next_id() &&
+      stamp.request_id() != request.request_id()) {
+    return refuse_outdated_request(kind, name, "changed");
+  }
+  return {};
+}
+
+proto::RequestStamp make_stamp(ClusterState& state, const Request& request) {
+  proto::RequestStamp stamp;
+  stamp.set_id(state.allocate_id());
+  stamp.set_request_id(request.request_id());
+  return stamp;
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "manager/state/cluster_state.h"
+
+// Makes a request act only on what it was issued against, however long the network delays it. The
+// client reads the catalog's clock before it sends the request. Each object records when it was
+// created, and when a request was last accepted for it.
+namespace steadydisk {
+
+proto::CatalogClock read_catalog_clock(const ClusterState& state, Instant now);
+
+// Fails if the request's client may have timed out. A client that is still waiting sends it again.
+Result<> check_request_delay(const proto::AdminRequest& request, Instant now);
+// Fails if another request has created or changed one of the subjects since `issue_clock`.
+Result<> check_request_order(ClusterState& state, const proto::AdminRequest& request);
+// Call once the request is accepted. A volume's stamp becomes durable with its next change.
+void stamp_subjects(ClusterState& state, const proto::AdminRequest& request);
+
+// The same for a subject that is not in the ClusterState.
+Result<> check_stamp(const proto::AdminRequest& request, const proto::RequestStamp& stamp,
+                     std::string_view kind, std::string_view name);
+proto::RequestStamp make_stamp(ClusterState& state, const proto::AdminRequest& request);
+
+}  // namespace steadydisk
