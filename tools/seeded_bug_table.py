@@ -189,7 +189,7 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
         Edit("manager/state/attachment_state.cc", "start_renewal(state, volume);", ""),
     ],
     "resize_grows_snapshots": [
-        Edit("manager/registry/gateway_registry.cc",
+        Edit("manager/registry/assignment_stream.cc",
              "snapshot_export.set_size_bytes(snapshot.size_bytes());",
              "snapshot_export.set_size_bytes(assignment.size_bytes());"),
     ],

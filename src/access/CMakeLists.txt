@@ -1,2 +1,2 @@
 find_package(OpenSSL 3 REQUIRED)
-add_component(access DEPENDS steadydisk_control OpenSSL::Crypto)
+add_component(access DEPENDS steadydisk_discovery OpenSSL::Crypto)

@@ -14,17 +14,14 @@ const TicketKeys kKeys = {"the signing key"};
 
 AccessTicket issue_ticket(const std::string& gateway_name, uint64_t grant,
                           const TicketKeys& keys = kKeys, ClusterId cluster_id = kClusterId) {
-  proto::AssignmentUpdate update;
-  proto::VolumeAssignment& assignment = *update.add_volumes();
+  proto::VolumeAssignment assignment;
   assignment.set_volume_id(kVolumeId);
   assignment.set_grant(grant);
   assignment.set_snapshot_epoch(9);
   assignment.add_snapshots()->set_epoch(7);
-  assignment.add_groups()->set_group_id(kGroupId);
-  add_tickets(keys, cluster_id, gateway_name, assignment);
-  TicketTable table;
-  update_tickets(update, table);
-  return table.find_tickets(kGroupId)->tickets.at(0).second;
+  AccessTicket permission = make_permission(assignment, /*is_origin=*/false);
+  permission.group_id = kGroupId;
+  return decode_ticket(sign_ticket(keys, cluster_id, gateway_name, permission)).value();
 }
 
 ReadRequest make_read(uint64_t grant, SnapshotEpoch epoch = 0, GroupId group_id = kGroupId) {
@@ -118,17 +115,14 @@ TEST_F(NodePolicyTest, OtherRoles) {
   }
 }
 
-TEST(TicketTableTest, DropsTheTicketsOfRemovedVolumes) {
+TEST(TicketTableTest, KeepsAGroupUntilItsLastHolderErasesIt) {
   TicketTable table;
-  table.set_tickets(1, {{.group_id = 10}, {.group_id = 11}});
-  table.set_tickets(2, {{.group_id = 11, .grant = 1}});
-  proto::AssignmentUpdate update;
-  update.add_removed_volume_ids(1);
-  update_tickets(update, table);
-  EXPECT_EQ(table.find_tickets(10), nullptr);
-  EXPECT_EQ(table.find_tickets(11)->tickets.size(), 1);
-  update.set_is_full(true);
-  update_tickets(update, table);
+  table.add_ticket(1, {.group_id = 11});
+  table.add_ticket(2, {.group_id = 11, .grant = 1});
+  table.erase_ticket(1, 11);
+  ASSERT_EQ(table.find_tickets(11)->tickets.size(), 1);
+  EXPECT_EQ(table.find_tickets(11)->tickets[0].second.grant, 1);
+  table.erase_ticket(2, 11);
   EXPECT_EQ(table.find_tickets(11), nullptr);
 }
 

@@ -3,6 +3,9 @@
 #include <algorithm>
 
 #include "base/callback.h"
+#include "control/control_frame.h"
+#include "discovery/daemon_identity.h"
+#include "discovery/discovery.pb.h"
 
 namespace steadydisk {
 namespace {
@@ -10,6 +13,14 @@ namespace {
 bool is_grant_covered(const AccessTicket& ticket, AttachmentEpoch attachment) {
   // A lower grant is harmless, because the group's fence refuses it.
   return ticket.grant != 0 && attachment.grant <= ticket.grant;
+}
+
+// With another identity, a gateway could keep that daemon from starting.
+bool is_discovery_permitted(const std::string& gateway_name, const Message& message) {
+  const auto parsed = parse_control_frame<proto::DiscoveryMessage>(message);
+  return parsed &&
+         (parsed->has_group_query() ||
+          parsed->identity().identity() == DaemonIdentity::make_gateway_key(gateway_name));
 }
 
 bool is_commit_covered(const AccessTicket& ticket, const CommitRequest& request) {
@@ -52,6 +63,9 @@ bool NodePolicy::is_permitted(const Message& message) const {
   }
   if (const RequestHeader* header = find_request_header(message)) {
     return is_unrestricted_client || is_gateway_request_permitted(header->group_id, message);
+  }
+  if (std::holds_alternative<ControlFrame>(message)) {
+    return peer_.role == PeerRole::kGateway && is_discovery_permitted(peer_.name, message);
   }
   const auto* hello = std::get_if<Hello>(&message);
   return (hello != nullptr && hello->sender_node_id == 0) || std::holds_alternative<Ping>(message);

@@ -44,27 +44,32 @@ IntervalSet list_readable_epochs(const proto::VolumeAssignment& assignment) {
 
 }  // namespace
 
-void add_tickets(const TicketKeys& keys, ClusterId cluster_id, std::string_view gateway_name,
-                 proto::VolumeAssignment& assignment) {
+AccessTicket make_permission(const proto::VolumeAssignment& assignment, bool is_origin) {
+  if (const SnapshotEpoch epoch = assignment.origin_snapshot_epoch(); is_origin) {
+    return {.snapshot_epochs = {{epoch, epoch + 1}}};
+  }
+  return {.grant = assignment.grant(), .snapshot_epochs = list_readable_epochs(assignment)};
+}
+
+std::string sign_ticket(const TicketKeys& keys, ClusterId cluster_id, std::string_view gateway_name,
+                        AccessTicket ticket) {
   if (keys.empty()) {
-    return;
+    return {};
   }
-  const auto add_ticket = [&](AccessTicket ticket) {
-    const Signature signature = compute_signature(keys.front(), cluster_id, gateway_name, ticket);
-    ticket.signature_low = signature[0];
-    ticket.signature_high = signature[1];
-    std::vector<std::byte> bytes;
-    Encoder(bytes).encode(ticket);
-    assignment.add_access_tickets(bytes.data(), bytes.size());
-  };
-  const IntervalSet epochs = list_readable_epochs(assignment);
-  for (const proto::GroupPlacement& group : assignment.groups()) {
-    add_ticket({group.group_id(), assignment.grant(), epochs});
+  const Signature signature = compute_signature(keys.front(), cluster_id, gateway_name, ticket);
+  ticket.signature_low = signature[0];
+  ticket.signature_high = signature[1];
+  std::vector<std::byte> bytes;
+  Encoder(bytes).encode(ticket);
+  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+}
+
+std::optional<AccessTicket> decode_ticket(const std::string& bytes) {
+  AccessTicket ticket;
+  if (!Decoder(std::as_bytes(std::span(bytes))).decode(ticket)) {
+    return std::nullopt;
   }
-  const SnapshotEpoch origin_epoch = assignment.origin_snapshot_epoch();
-  for (const proto::GroupPlacement& group : assignment.origin_groups()) {
-    add_ticket({group.group_id(), 0, {{origin_epoch, origin_epoch + 1}}});
-  }
+  return ticket;
 }
 
 bool is_ticket_authentic(const TicketKeys& keys, ClusterId cluster_id,
@@ -74,24 +79,6 @@ bool is_ticket_authentic(const TicketKeys& keys, ClusterId cluster_id,
     const Signature expected = compute_signature(key, cluster_id, gateway_name, ticket);
     return CRYPTO_memcmp(claimed.data(), expected.data(), sizeof(expected)) == 0;
   });
-}
-
-void update_tickets(const proto::AssignmentUpdate& update, TicketTable& table) {
-  for (const uint64_t volume_id :
-       update.is_full()
-           ? table.list_volume_ids()
-           : std::vector(update.removed_volume_ids().begin(), update.removed_volume_ids().end())) {
-    table.set_tickets(volume_id, {});
-  }
-  for (const proto::VolumeAssignment& assignment : update.volumes()) {
-    std::vector<AccessTicket> tickets;
-    for (const std::string& bytes : assignment.access_tickets()) {
-      if (AccessTicket ticket; Decoder(std::as_bytes(std::span(bytes))).decode(ticket)) {
-        tickets.push_back(std::move(ticket));
-      }
-    }
-    table.set_tickets(assignment.volume_id(), tickets);
-  }
 }
 
 }  // namespace steadydisk

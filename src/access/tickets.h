@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -13,14 +14,14 @@ namespace steadydisk {
 // Secrets that the managers and nodes share. The first signs, and each verifies.
 using TicketKeys = std::vector<std::string>;
 
-// Adds one ticket for each group that `assignment` names. Does nothing if `keys` is empty.
-void add_tickets(const TicketKeys& keys, ClusterId cluster_id, std::string_view gateway_name,
-                 proto::VolumeAssignment& assignment);
+// What `assignment` permits in each of its groups, or of its origin groups. It has no group_id.
+AccessTicket make_permission(const proto::VolumeAssignment& assignment, bool is_origin);
+// Returns the encoded ticket, or an empty string if `keys` is empty.
+std::string sign_ticket(const TicketKeys& keys, ClusterId cluster_id, std::string_view gateway_name,
+                        AccessTicket ticket);
+std::optional<AccessTicket> decode_ticket(const std::string& bytes);
 
 bool is_ticket_authentic(const TicketKeys& keys, ClusterId cluster_id,
                          std::string_view gateway_name, const AccessTicket& ticket);
-
-// Makes `table` hold the tickets of the assignments that remain after `update`.
-void update_tickets(const proto::AssignmentUpdate& update, TicketTable& table);
 
 }  // namespace steadydisk

@@ -64,6 +64,11 @@ std::vector<proto::EtcdMemberInfo> ManagerLink::list_alarmed_etcd_members() cons
   return {};
 }
 
+bool ManagerLink::have_all_managers_failed() const {
+  return std::ranges::none_of(endpoints_,
+                              [](const Endpoint& endpoint) { return endpoint.last_error.empty(); });
+}
+
 void ManagerLink::open_channel(Endpoint& endpoint) {
   endpoint.not_leader.Clear();
   endpoint.channel = std::make_unique<Channel>(

@@ -33,6 +33,8 @@ class ManagerLink {
 
   // The newest version that this process and the leader support. Valid from on_connect on.
   FormatVersion get_version() const { return version_; }
+  // True if no manager has announced itself since each was last tried.
+  bool have_all_managers_failed() const;
   // The latest failure or NotLeader, with its address. Empty if there was none.
   const std::string& get_last_error() const { return last_error_; }
   // The etcd members with an alarm, as a connected standby reports them.

@@ -96,6 +96,10 @@ Result<FileDescriptor> lock_data_directory(const std::filesystem::path& director
   return make_system_error(errno, "lock data directory", directory.string());
 }
 
+std::string describe_process_location() {
+  return fmt::format("host {}, pid {}", get_hostname(), getpid());
+}
+
 std::string get_hostname() {
   std::array<char, HOST_NAME_MAX + 1> name{};
   gethostname(name.data(), HOST_NAME_MAX);

@@ -59,5 +59,7 @@ class DaemonProcess {
 Result<FileDescriptor> lock_data_directory(const std::filesystem::path& directory);
 
 std::string get_hostname();
+// Names the host and the process, so that an operator can find a duplicate daemon.
+std::string describe_process_location();
 
 }  // namespace steadydisk

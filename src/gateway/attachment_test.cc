@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "gateway/export/gateway_state.pb.h"
 #include "gateway/gateway_fixture.h"
 
 namespace steadydisk {
@@ -17,12 +18,24 @@ TEST_F(AttachmentTest, RestartsWithoutAManager) {
   EXPECT_EQ(group.fence.attachment, (AttachmentEpoch{1, 2}));
 }
 
-TEST_F(AttachmentTest, FencesOnlyAfterTheRestartCountIsDurable) {
+TEST_F(AttachmentTest, NeverRepeatsAFenceThatItCouldNotRecord) {
   state_file.get_options().save_error_probability = 1;
-  restart_gateway();
+  for (const uint64_t restart_count : {2, 3}) {
+    restart_gateway();
+    world.run_for(1s);
+    EXPECT_EQ(group.fence.attachment, (AttachmentEpoch{1, restart_count}));
+    EXPECT_EQ(heartbeat.fencing_volume_ids_size(), 0);
+  }
+}
+
+TEST_F(AttachmentTest, RenewsOnlyAfterTheGrantIsDurable) {
+  state_file.get_options().save_error_probability = 1;
+  assignments.mutable_volumes(0)->set_first_grant(1);
+  assignments.mutable_volumes(0)->set_grant(2);
+  publish_assignments();
   world.run_for(1s);
+  EXPECT_TRUE(write_bytes(0, 512, 'a'));
   EXPECT_EQ(group.fence.attachment, (AttachmentEpoch{1, 1}));
-  EXPECT_EQ(heartbeat.applied_revision(), 0);
   EXPECT_THAT(heartbeat.fencing_volume_ids(), ElementsAre(1));
   EXPECT_EQ(heartbeat.alarms_size(), 1);
 
@@ -40,6 +53,48 @@ TEST_F(AttachmentTest, RaisesTheRestartCountAfterLosingTheStateFile) {
   volume = open_volume("v1");
   EXPECT_TRUE(write_bytes(0, 512, 'a'));
   EXPECT_EQ(group.fence.attachment, (AttachmentEpoch{1, 8}));
+}
+
+TEST_F(AttachmentTest, RestoresALargeVolumeFromTheStateFile) {
+  constexpr uint64_t kSize = 25 * kStripeSize;
+  add_volume(2, kSize);
+  publish_assignments();
+  // The groups of a resize have arrived, and its new size has not.
+  proto::FromManager message;
+  message.mutable_assignment_update()->set_revision(assignments.revision() + 1);
+  proto::GroupChange& change = *message.mutable_assignment_update()->add_group_changes();
+  change.set_volume_id(2);
+  change.set_index(get_group_count(kSize));
+  change.mutable_placement()->set_group_id(9000);
+  send_from_manager(message);
+  world.run_for(50ms);
+  proto::GatewayState state;
+  ASSERT_TRUE(state.ParseFromString(state_file.get_contents()));
+  state.mutable_volumes(1)->clear_access_tickets();
+  EXPECT_EQ(state.volumes(1).SerializeAsString(), assignments.volumes(1).SerializeAsString());
+
+  manager.get_process().crash();
+  restart_gateway();
+  volume = open_volume("v2");
+  EXPECT_TRUE(write_bytes(kSize - 512, 512, 'a'));
+  for (const proto::GroupPlacement& placement : assignments.volumes(1).groups()) {
+    EXPECT_EQ(nodes.groups[placement.group_id()].fence.attachment, (AttachmentEpoch{1, 2}));
+  }
+}
+
+TEST_F(AttachmentTest, ReportsFailingRequestsAndAnInvalidAssignment) {
+  refuse_requests<CommitRequest>(Reason::kNoSpace, [](NodeId, const CommitRequest& request) {
+    return std::get<Mutation>(request.operation).kind == Mutation::Kind::kWrite;
+  });
+  ASSERT_FALSE(write_bytes(0, 4096, 'a'));
+  add_volume(2).clear_groups();
+  publish_assignments();
+  world.run_for(1s);
+  ASSERT_EQ(heartbeat.volume_faults_size(), 2);
+  EXPECT_EQ(heartbeat.volume_faults(0).reason(), "requests_failing");
+  world.run_for(3s);
+  ASSERT_EQ(heartbeat.volume_faults_size(), 1);
+  EXPECT_EQ(heartbeat.volume_faults(0).reason(), "export_missing");
 }
 
 TEST_F(AttachmentTest, RefusesAnotherGatewaysStateFile) {

@@ -5,17 +5,21 @@
 #include <map>
 #include <optional>
 
-#include "access/tickets.h"
 #include "base/rare_path.h"
 #include "control/manager_link.h"
+#include "discovery/discovery_link.h"
 #include "gateway/export/export_table.h"
+#include "gateway/export/gateway_state.pb.h"
+#include "gateway/identity_guard.h"
 
 namespace steadydisk {
 namespace {
 
 constexpr Duration kHeartbeatInterval = 500ms;
+// Without a manager, the nodes are asked for a group that has not answered for this long.
+constexpr Duration kGroupSearchDelay = 1s;
 constexpr Duration kSaveRetryDelay = 200ms;
-// A save copies every assignment, so the pause after it grows with their number.
+// A save visits every assignment, so the pause after it grows with their number.
 constexpr Duration kSavePausePerVolume = 50us;
 
 // A corrupt file counts as a lost one: the manager and the groups know everything in it.
@@ -69,7 +73,9 @@ class Gateway::Implementation {
       update_directory(state->nodes());
       proto::AssignmentUpdate update;
       *update.mutable_volumes() = state->volumes();
-      apply_update(update);
+      exports_->apply_update(update);
+      StateFile::Parts saved_parts;
+      exports_->set_saved_grants(exports_->append_assignments(saved_parts));
     }
     manager_link_.emplace(
         runtime_, options_.manager_addresses,
@@ -118,6 +124,8 @@ class Gateway::Implementation {
     registration.set_cluster_id(cluster_id_);
     registration.set_name(options_.name);
     registration.set_session_id(session_id_);
+    registration.set_location(options_.location);
+    registration.set_accepts_group_changes(manager_link_->get_version() >= 2);
     const proto::GatewayInventory inventory = collect_inventory();
     for (const proto::VolumeAssignment& assignment : inventory.volumes()) {
       proto::RegisterGateway::AssignmentVersion& version = *registration.add_assignments();
@@ -147,16 +155,17 @@ class Gateway::Implementation {
       update_directory(message.directory_update().nodes());
     } else if (message.has_assignment_update()) {
       apply_update(message.assignment_update());
-      received_revision_ = message.assignment_update().revision();
-      mark_state_changed();
     } else if (message.has_release_request()) {
       answer_release_request(message.release_request());
     }
   }
 
   void apply_update(const proto::AssignmentUpdate& update) {
-    update_tickets(update, context_->pool.get_tickets());
     exports_->apply_update(update);
+    if (update.revision() != 0) {
+      received_revision_ = update.revision();
+      mark_state_changed();
+    }
   }
 
   // Managers that have lost their catalog must not stop a gateway, nor prevent its restart.
@@ -184,11 +193,77 @@ class Gateway::Implementation {
 
   void update_directory(const google::protobuf::RepeatedPtrField<proto::NodeAddress>& nodes) {
     for (const proto::NodeAddress& node : nodes) {
-      if (std::exchange(node_addresses_[node.node_id()], node.address()) != node.address()) {
-        context_->pool.set_node_address(node.node_id(), node.address());
-        mark_state_changed();
-      }
+      set_node_address(node.node_id(), node.is_replaced() ? "" : node.address());
     }
+    if (identity_guard_) {
+      identity_guard_->handle_change();
+    } else if (!node_addresses_.empty()) {
+      start_identity_guard();
+    }
+  }
+
+  // An empty address closes the connection.
+  void set_node_address(NodeId node_id, const std::string& address) {
+    if (std::exchange(node_addresses_[node_id], address) != address) {
+      context_->pool.set_node_address(node_id, address);
+      mark_state_changed();
+    }
+    if (address.empty()) {
+      node_addresses_.erase(node_id);
+    }
+  }
+
+  std::vector<std::string> list_node_addresses() const {
+    std::vector<std::string> addresses;
+    addresses.reserve(node_addresses_.size());
+    for (const auto& [node_id, address] : node_addresses_) {
+      addresses.push_back(address);
+    }
+    return addresses;
+  }
+
+  void start_identity_guard() {
+    identity_guard_.emplace(
+        runtime_,
+        DaemonIdentity{cluster_id_, DaemonIdentity::make_gateway_key(options_.name),
+                       options_.location},
+        IdentityGuard::Handlers{
+            .list_node_addresses = [this] { return list_node_addresses(); },
+            .is_awaiting_manager =
+                [this] { return !is_registered_ && !manager_link_->have_all_managers_failed(); },
+            .on_done =
+                [this](const Result<>& result) {
+                  if (result) {
+                    schedule_advance();
+                  } else {
+                    report_fatal_error(result.error());
+                  }
+                }});
+  }
+
+  void search_for_awaited_groups() {
+    const Instant threshold = runtime_.loop.get_time() - kGroupSearchDelay;
+    const bool has_manager = is_registered_ && manager_link_->get_last_leader_time() > threshold;
+    IntervalSet group_ids =
+        has_manager ? IntervalSet() : exports_->list_awaited_group_ids(threshold);
+    if (group_ids.empty() || !is_discovery_supported(runtime_)) {
+      group_search_.reset();
+      return;
+    }
+    if (!group_search_) {
+      group_search_.emplace(
+          runtime_, cluster_id_,
+          GroupSearch::Handlers{
+              .on_node_address =
+                  [this](NodeId node_id, const std::string& address) {
+                    if (!node_addresses_.contains(node_id)) {
+                      set_node_address(node_id, address);
+                    }
+                  },
+              .on_location =
+                  [this](const GroupLocation& location) { exports_->adopt_location(location); }});
+    }
+    group_search_->query_next_nodes(list_node_addresses(), std::move(group_ids));
   }
 
   void answer_release_request(const proto::ReleaseRequest& request) {
@@ -214,15 +289,14 @@ class Gateway::Implementation {
 
   void advance_state() {
     is_advance_scheduled_ = false;
-    const uint64_t required_restart_count = exports_->advance_attachments(durable_restart_count_);
-    if (required_restart_count > restart_count_) {
-      restart_count_ = required_restart_count;
+    if (identity_guard_ && identity_guard_->is_verified() &&
+        exports_->advance_attachments(restart_count_)) {
       is_state_changed_ = true;
     }
     if (is_state_changed_ && !is_saving_ && !save_timer_.is_pending()) {
       save_state();
     }
-    // Finding a new alarm takes a scan of all groups, which waits for the periodic heartbeat.
+    // Finding a new alarm takes a scan of all volumes, which waits for the periodic heartbeat.
     if (!alarms_.empty() || save_error_) {
       alarms_ = list_alarms();
     }
@@ -240,25 +314,26 @@ class Gateway::Implementation {
       node.set_node_id(node_id);
       node.set_address(address);
     }
-    std::string contents = state.SerializeAsString();
-    exports_->append_assignments(contents);
+    StateFile::Parts contents = {std::make_shared<const std::string>(state.SerializeAsString())};
+    ExportTable::Grants grants = exports_->append_assignments(contents);
 
     is_state_changed_ = false;
     is_saving_ = true;
     saving_revision_ = received_revision_;
-    state_file_.save(std::move(contents),
-                     lifetime_.bind([this, restart_count = restart_count_](const Result<>& result) {
-                       handle_save(result, restart_count);
-                     }));
+    state_file_.save_parts(
+        std::move(contents),
+        lifetime_.bind([this, grants = std::move(grants)](const Result<>& result) mutable {
+          handle_save(result, std::move(grants));
+        }));
   }
 
-  // A failure only delays new attachments. Stopping would stall the volumes that are being served.
-  void handle_save(const Result<>& result, uint64_t saved_restart_count) {
+  // A failure delays only the grants that would outdate one in the file.
+  void handle_save(const Result<>& result, ExportTable::Grants grants) {
     is_saving_ = false;
+    applied_revision_ = saving_revision_;
     if (result) {
       save_error_.reset();
-      durable_restart_count_ = saved_restart_count;
-      applied_revision_ = saving_revision_;
+      exports_->set_saved_grants(std::move(grants));
       save_timer_.start(kSavePausePerVolume * exports_->get_volume_count(),
                         [this] { schedule_advance(); });
     } else {
@@ -275,7 +350,8 @@ class Gateway::Implementation {
     heartbeat_timer_.start(kHeartbeatInterval, [this] { send_periodic_heartbeat(); });
     are_statistics_due_ = true;
     if (context_) {
-      volume_faults_ = exports_->list_faults();
+      volume_faults_ = exports_->detect_faults();
+      search_for_awaited_groups();
       context_->pool.ping_suspects();
     }
     alarms_ = list_alarms();
@@ -297,6 +373,9 @@ class Gateway::Implementation {
     heartbeat.mutable_alarms()->Add(alarms_.begin(), alarms_.end());
     heartbeat.set_has_stalled_volume(!alarms_.empty() && exports_->has_stalled_volume());
     context_->open_snapshots.copy_to(heartbeat);
+    if (identity_guard_) {
+      heartbeat.set_duplicate_location(identity_guard_->get_duplicate_location());
+    }
     // A large request causes many heartbeats a second, and the statistics visit every busy volume.
     if (std::exchange(are_statistics_due_, false)) {
       *heartbeat.mutable_statistics() = metrics_.get_statistics();
@@ -317,11 +396,12 @@ class Gateway::Implementation {
   std::map<NodeId, std::string> node_addresses_;
   std::unique_ptr<GatewayContext> context_;
   std::unique_ptr<ExportTable> exports_;
+  std::optional<IdentityGuard> identity_guard_;  // From the first known node on.
+  std::optional<GroupSearch> group_search_;
   bool is_advance_scheduled_ = false;
   std::shared_ptr<void> version_subscription_;
 
   uint64_t restart_count_ = 0;
-  uint64_t durable_restart_count_ = 0;  // Zero until this process has saved its own.
   bool is_state_changed_ = false;
   bool is_saving_ = false;
   std::optional<Error> save_error_;

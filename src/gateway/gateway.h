@@ -14,6 +14,7 @@ namespace steadydisk {
 struct GatewayOptions {
   std::string name;
   std::vector<std::string> manager_addresses;
+  std::string location = "an unknown host";  // Names this process if it is refused as a duplicate.
 };
 
 // Serves the volumes and snapshots that the manager has attached to this gateway. The exports in
@@ -21,7 +22,8 @@ struct GatewayOptions {
 class Gateway : public VolumeDirectory {
  public:
   // `on_fatal_error` runs at most once, never inside the constructor, and may destroy the gateway:
-  // the state file is unreadable or foreign, or the manager has refused the registration.
+  // the state file is unreadable or foreign, a running gateway has the same name, or the manager
+  // has refused the registration.
   Gateway(Runtime runtime, StateFile& state_file, GatewayOptions options,
           Callback<const Error&> on_fatal_error);
   ~Gateway() override;

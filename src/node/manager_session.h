@@ -4,6 +4,7 @@
 #include <string>
 
 #include "control/manager_link.h"
+#include "discovery/identity_announcer.h"
 #include "node/node_identity.h"
 #include "node/node_options.h"
 #include "node/node_transport.h"
@@ -20,6 +21,7 @@ class ManagerSession {
     NodeIdentity& identity;
     NodeTransport& transport;
     ReplicaSet& replicas;
+    IdentityAnnouncer& announcer;
   };
 
   // `options.advertised_address` is set.

@@ -2,10 +2,22 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/rare_path.h"
+#include "discovery/identity_check.h"
+#include "node/discovery_service.h"
 #include "node/manager_session.h"
 #include "node/scrubber.h"
 
 namespace steadydisk {
+namespace {
+
+std::vector<std::string> list_peer_addresses(const NodeIdentity& identity) {
+  std::vector<std::string> addresses;
+  std::ranges::transform(identity.peers, std::back_inserter(addresses), &PeerAddress::address);
+  return addresses;
+}
+
+}  // namespace
 
 // Everything that needs an open store, in order of dependency.
 struct Node::Services {
@@ -17,7 +29,11 @@ struct Node::Services {
         })),
         transport(node.runtime_, identity, *node.store_, node.options_.ticket_keys,
                   [this](ChannelId channel, Message&& message) {
-                    replicas.dispatch_message(channel, std::move(message));
+                    if (std::holds_alternative<ControlFrame>(message)) {
+                      discovery.handle_message(channel, message);
+                    } else {
+                      replicas.dispatch_message(channel, std::move(message));
+                    }
                   }),
         context{.runtime = node.runtime_,
                 .store = *node.store_,
@@ -27,7 +43,9 @@ struct Node::Services {
                 .on_status_change = [](MemberId) {},
                 .node_id = identity.node_id},
         replicas(context, {identity.start_count, node.store_->get_journal_sequence()}),
-        scrubber(context, replicas, node.options_.scrub_interval) {}
+        scrubber(context, replicas, node.options_.scrub_interval),
+        announcer(node.runtime_, node.make_daemon_identity(identity),
+                  [this] { return list_peer_addresses(identity); }) {}
 
   NodeIdentity identity;
   std::shared_ptr<void> version_subscription;
@@ -35,6 +53,8 @@ struct Node::Services {
   NodeContext context;
   ReplicaSet replicas;
   Scrubber scrubber;
+  DiscoveryService discovery{identity, transport, replicas};
+  IdentityAnnouncer announcer;
   std::optional<ManagerSession> session;
 };
 
@@ -55,7 +75,7 @@ Node::Node(Runtime runtime, Device& device, BackgroundScheduler& scheduler, Node
                                         return;
                                       }
                                       store_ = std::move(*store);
-                                      if (const Result<> result = start_services(); !result) {
+                                      if (const Result<> result = start_identity_check(); !result) {
                                         report_fatal_error(result.error());
                                       }
                                     });
@@ -63,7 +83,13 @@ Node::Node(Runtime runtime, Device& device, BackgroundScheduler& scheduler, Node
 
 Node::~Node() = default;
 
-Result<> Node::start_services() {
+DaemonIdentity Node::make_daemon_identity(const NodeIdentity& identity) const {
+  return {identity.cluster_id, DaemonIdentity::make_node_key(store_->get_store_id()),
+          options_.location};
+}
+
+// The members of a cloned store would announce a restart to their groups, and depose primaries.
+Result<> Node::start_identity_check() {
   Result<NodeIdentity> identity = NodeIdentity::load_from(*store_);
   if (!identity) {
     return tl::unexpected(identity.error());
@@ -75,7 +101,25 @@ Result<> Node::start_services() {
   }
   runtime_.versions.raise_cluster_version(identity->cluster_version);
   identity->cluster_version = runtime_.versions.get_cluster_version();
-  auto services = std::make_unique<Services>(*this, std::move(*identity));
+  const auto finish_check = [this, loaded = *identity](bool is_duplicate) {
+    identity_check_.reset();
+    if (is_duplicate) {
+      count_rare_path<"node.duplicate_refused">();
+      report_fatal_error({ErrorCode::kAlreadyExists,
+                          fmt::format("another running process has this store (store_id={}); "
+                                      "erase a cloned store, and give its node its own name",
+                                      store_->get_store_id())});
+    } else if (const Result<> result = start_services(loaded); !result) {
+      report_fatal_error(result.error());
+    }
+  };
+  identity_check_ = std::make_unique<IdentityCheck>(runtime_, make_daemon_identity(*identity),
+                                                    list_peer_addresses(*identity), finish_check);
+  return {};
+}
+
+Result<> Node::start_services(NodeIdentity identity) {
+  auto services = std::make_unique<Services>(*this, std::move(identity));
   const Result<std::string> address = services->transport.start_listening(options_.listen_address);
   if (!address) {
     return tl::unexpected(address.error());
@@ -84,9 +128,10 @@ Result<> Node::start_services() {
     options_.advertised_address = *address;
   }
   services_ = std::move(services);
-  services_->session.emplace(ManagerSession::Parts{services_->context, services_->identity,
-                                                   services_->transport, services_->replicas},
-                             options_, [this](const Error& error) { report_fatal_error(error); });
+  services_->session.emplace(
+      ManagerSession::Parts{services_->context, services_->identity, services_->transport,
+                            services_->replicas, services_->announcer},
+      options_, [this](const Error& error) { report_fatal_error(error); });
   services_->context.on_status_change = [this](MemberId member_id) {
     services_->session->report_replica(member_id);
   };
@@ -96,6 +141,7 @@ Result<> Node::start_services() {
 void Node::handle_store_failure(const Error& error) {
   spdlog::error("the store is out of service: {}", error.message);
   if (!services_) {
+    identity_check_.reset();
     report_fatal_error(error);
     return;
   }

@@ -10,6 +10,10 @@
 
 namespace steadydisk {
 
+class IdentityCheck;
+struct DaemonIdentity;
+struct NodeIdentity;
+
 // A storage daemon: one block store, its replicas, and their connections. Destroying it is a crash,
 // which loses nothing that was acknowledged.
 class Node {
@@ -28,7 +32,9 @@ class Node {
  private:
   struct Services;
 
-  Result<> start_services();
+  DaemonIdentity make_daemon_identity(const NodeIdentity& identity) const;
+  Result<> start_identity_check();
+  Result<> start_services(NodeIdentity identity);
   void handle_store_failure(const Error& error);
   void report_fatal_error(const Error& error);
 
@@ -38,6 +44,7 @@ class Node {
   Callback<const Error&> on_fatal_error_;
   std::shared_ptr<void> opening_store_;
   std::unique_ptr<BlockStore> store_;
+  std::unique_ptr<IdentityCheck> identity_check_;
   std::unique_ptr<Services> services_;
   Lifetime lifetime_;
 };

@@ -23,6 +23,7 @@ struct NodeOptions {
   // Off by default, and gains nothing: it makes every write wait for the slowest reachable copy.
   // Turn it on only to show that the benchmark detects this. See journal/replication.md.
   bool wait_for_all_copies = false;
+  std::string location = "an unknown host";  // Names this process if it is refused as a duplicate.
 };
 
 }  // namespace steadydisk

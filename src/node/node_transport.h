@@ -28,6 +28,7 @@ class NodeTransport final : public Transport {
   Result<std::string> start_listening(const std::string& address);
   void set_peer_address(NodeId node_id, const std::string& address);
   void close_accepted_channels();
+  bool is_channel_open(ChannelId channel) const { return channels_.contains(channel); }
 
   bool send_to_peer(NodeId node_id, const Message& message) override;
   bool send_fetch(NodeId node_id, const Message& message) override;

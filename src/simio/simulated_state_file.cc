@@ -16,7 +16,7 @@ Result<std::string> SimulatedStateFile::load() {
   return contents_;
 }
 
-void SimulatedStateFile::save(std::string contents, Callback<Result<>> on_done) {
+void SimulatedStateFile::save_parts(Parts contents, Callback<Result<>> on_done) {
   SimulatedWorld& world = process_.get_world();
   const Duration now = world.get_elapsed_time();
   last_save_time_ =
@@ -26,7 +26,7 @@ void SimulatedStateFile::save(std::string contents, Callback<Result<>> on_done) 
     if (process_.get_world().get_random().draw_chance(options_.save_error_probability)) {
       result = make_error(ErrorCode::kIoError, "simulated state file write error");
     } else {
-      set_contents(std::move(contents));
+      set_contents(join_parts(contents));
     }
     process_.post_completion(
         options_.latency.minimum,

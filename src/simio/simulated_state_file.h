@@ -26,7 +26,7 @@ class SimulatedStateFile final : public StateFile {
   void corrupt_contents() { is_corrupt_ = true; }
 
   Result<std::string> load() override;
-  void save(std::string contents, Callback<Result<>> on_done) override;
+  void save_parts(Parts contents, Callback<Result<>> on_done) override;
 
  private:
   SimulatedProcess& process_;

@@ -51,7 +51,7 @@ Result<std::string> AtomicStateFile::load() {
   return extract_contents(path_, std::move(*text));
 }
 
-void AtomicStateFile::save(std::string contents, Callback<Result<>> on_done) {
+void AtomicStateFile::save_parts(Parts contents, Callback<Result<>> on_done) {
   queued_contents_ = std::move(contents);
   queued_callbacks_.push_back(std::move(on_done));
   if (running_callbacks_.empty()) {
@@ -63,10 +63,10 @@ void AtomicStateFile::start_save() {
   running_callbacks_ = std::exchange(queued_callbacks_, {});
   auto on_done = lifetime_.bind([this](const Result<>& result) { finish_save(result); });
   writer_ = std::jthread([this, contents = std::move(queued_contents_), on_done] {
-    loop_.post(
-        [on_done = on_done, result = replace_file(path_, prepend_header(contents))]() mutable {
-          on_done(result);
-        });
+    loop_.post([on_done = on_done,
+                result = replace_file(path_, prepend_header(join_parts(contents)))]() mutable {
+      on_done(result);
+    });
   });
 }
 

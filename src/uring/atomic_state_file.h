@@ -16,7 +16,7 @@ class AtomicStateFile final : public StateFile {
   AtomicStateFile(UringEventLoop& loop, std::string path) : loop_(loop), path_(std::move(path)) {}
 
   Result<std::string> load() override;
-  void save(std::string contents, Callback<Result<>> on_done) override;
+  void save_parts(Parts contents, Callback<Result<>> on_done) override;
 
  private:
   void start_save();
@@ -24,7 +24,7 @@ class AtomicStateFile final : public StateFile {
 
   UringEventLoop& loop_;
   std::string path_;
-  std::string queued_contents_;
+  Parts queued_contents_;
   std::vector<Callback<Result<>>> queued_callbacks_;
   std::vector<Callback<Result<>>> running_callbacks_;
   Lifetime lifetime_;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
@@ -32,18 +31,19 @@ class TicketTable {
  public:
   struct GroupTickets {
     uint64_t revision = 0;  // Positive, and different after each change.
-    std::vector<std::pair<uint64_t, AccessTicket>> tickets;  // With their volume ids.
+    std::vector<std::pair<uint64_t, AccessTicket>> tickets;  // With their holder ids.
   };
 
-  // Replaces the tickets that came with the assignment of `volume_id`.
-  void set_tickets(uint64_t volume_id, const std::vector<AccessTicket>& tickets);
+  // A holder is one assignment's list of groups. It has at most one ticket for each.
+  uint64_t allocate_holder_id() { return ++last_holder_id_; }
+  void add_ticket(uint64_t holder_id, const AccessTicket& ticket);
+  void erase_ticket(uint64_t holder_id, GroupId group_id);
   // Null if the group has none.
   const GroupTickets* find_tickets(GroupId group_id) const;
-  std::vector<uint64_t> list_volume_ids() const;
 
  private:
   absl::flat_hash_map<GroupId, GroupTickets> groups_;
-  absl::btree_map<uint64_t, std::vector<AccessTicket>> volumes_;
+  uint64_t last_holder_id_ = 0;
   uint64_t last_revision_ = 0;
 };
 

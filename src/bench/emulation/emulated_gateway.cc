@@ -24,11 +24,12 @@ void EmulatedGateway::send_registration() {
   proto::ToManager message;
   message.mutable_register_gateway()->set_name(name_);
   message.mutable_register_gateway()->set_session_id(session_id_);
+  message.mutable_register_gateway()->set_accepts_group_changes(true);
   link_->send(message);
 }
 
 void EmulatedGateway::handle_message(const proto::FromManager& message) {
-  if (message.has_assignment_update()) {
+  if (message.assignment_update().revision() != 0) {
     applied_revision_ = message.assignment_update().revision();
     send_heartbeat();
   }

@@ -1,129 +1,117 @@
 #include "gateway/export/export_table.h"
 
 #include <absl/container/flat_hash_set.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
 #include "base/export_name.h"
 #include "base/rare_path.h"
 #include "control/volume_availability.h"
-#include "group/layout.h"
 
 namespace steadydisk {
 namespace {
 
-bool is_valid_assignment(const proto::VolumeAssignment& assignment) {
-  return assignment.size_bytes() > 0 &&
-         get_group_count(assignment.size_bytes()) ==
-             static_cast<uint32_t>(assignment.groups_size()) &&
-         std::ranges::all_of(assignment.snapshots(), [&](const proto::SnapshotExport& snapshot) {
-           return snapshot.epoch() != 0 && snapshot.size_bytes() <= assignment.size_bytes();
-         });
+using State = Attachment::State;
+
+bool holds_assigned_grant(const Attachment& attachment) {
+  const State state = attachment.get_state();
+  return (state == State::kStandby || state == State::kFenced || state == State::kServing) &&
+         attachment.get_grant().number == attachment.get_assigned_grant().number;
 }
 
 }  // namespace
 
-void ExportTable::apply_update(const proto::AssignmentUpdate& update) {
-  std::vector<uint64_t> removed_ids(update.removed_volume_ids().begin(),
-                                    update.removed_volume_ids().end());
-  if (update.is_full()) {
-    absl::flat_hash_set<uint64_t> listed_ids;
-    for (const proto::VolumeAssignment& assignment : update.volumes()) {
-      listed_ids.insert(assignment.volume_id());
-    }
-    for (const auto& [volume_id, entry] : entries_) {
-      if (!listed_ids.contains(volume_id)) {
-        removed_ids.push_back(volume_id);
-      }
+void ExportTable::Entry::visit_sessions(absl::FunctionRef<void(VolumeSession&)> visit) const {
+  if (session) {
+    visit(*session);
+  }
+  for (const auto& [epoch, reference] : snapshot_sessions) {
+    if (const std::shared_ptr<VolumeSession> snapshot_session = reference.lock()) {
+      visit(*snapshot_session);
     }
   }
-  for (const uint64_t volume_id : removed_ids) {
-    remove_volume(volume_id);
+}
+
+void ExportTable::handle_assignment(const Assignment& assignment) {
+  const proto::VolumeAssignment& header = assignment.header;
+  Entry& entry = entries_[header.volume_id()];
+  entry.assignment = &assignment;
+  update_sessions(entry);
+  entry.is_released &= header.is_release_pending() && entry.session != nullptr;
+  if (header.grant() != 0) {
+    starting_volume_ids_.insert(header.volume_id());
+    start_session(entry);
+  } else {
+    starting_volume_ids_.erase(header.volume_id());
   }
-  for (const proto::VolumeAssignment& assignment : update.volumes()) {
-    assign_volume(assignment);
-  }
+  encode_header(entry);
   on_change_();
 }
 
-void ExportTable::assign_volume(const proto::VolumeAssignment& assignment) {
-  if (!is_valid_assignment(assignment)) {
-    spdlog::error("ignoring an invalid assignment: volume={} size_bytes={} group_count={}",
-                  assignment.name(), assignment.size_bytes(), assignment.groups_size());
-    refused_grants_[assignment.volume_id()] = assignment.grant();
-    return;
+void ExportTable::handle_removal(uint64_t volume_id) {
+  if (auto node = entries_.extract(volume_id)) {
+    const Assignment empty_assignment;
+    node.mapped().assignment = &empty_assignment;
+    update_sessions(node.mapped());
   }
-  refused_grants_.erase(assignment.volume_id());
-  Entry& entry = entries_[assignment.volume_id()];
-  if (assignment.grant() != 0 && assignment.grant() < entry.assignment.grant()) {
-    return;  // From a former leader.
+  starting_volume_ids_.erase(volume_id);
+  promoted_volume_ids_.erase(volume_id);
+  on_change_();
+}
+
+void ExportTable::handle_moved_group(uint64_t volume_id, size_t index) {
+  if (const auto entry = entries_.find(volume_id); entry != entries_.end()) {
+    entry->second.visit_sessions(
+        [&](VolumeSession& session) { session.get_groups().update_client(index); });
   }
-  entry.assignment = assignment;
-  update_sessions(entry);
-  entry.is_released &= assignment.is_release_pending() && entry.session != nullptr;
-  if (assignment.grant() != 0) {
-    starting_volume_ids_.insert(assignment.volume_id());
-    start_session(entry);
-  }
-  encode_assignment(entry);
 }
 
 // A promotion is saved, so that a restart does not return to standby.
-void ExportTable::encode_assignment(Entry& entry) {
-  proto::GatewayState state;
-  proto::VolumeAssignment& saved = *state.add_volumes() = entry.assignment;
-  if (saved.is_standby() && entry.session && !entry.session->is_standby()) {
+void ExportTable::encode_header(Entry& entry) {
+  proto::VolumeAssignment saved = entry.get_header();
+  if (saved.is_standby() && entry.session && entry.session->get_attachment().has_claimed_grant()) {
     saved.set_is_standby(false);
     promoted_volume_ids_.insert(saved.volume_id());
   } else {
     promoted_volume_ids_.erase(saved.volume_id());
   }
-  entry.encoded_assignment = state.SerializeAsString();
+  entry.encoded_header = std::make_shared<const std::string>(saved.SerializeAsString());
 }
 
 // Gives the entry a session, unless it has one, and the clock of its consistency group.
 void ExportTable::start_session(Entry& entry) {
-  const proto::VolumeAssignment& assignment = entry.assignment;
+  const proto::VolumeAssignment& assignment = entry.get_header();
   if (!entry.session) {
     entry.session = std::make_shared<VolumeSession>(
-        context_, assignment, get_snapshot_clock(assignment.consistency_group_id()),
+        context_, steps_, *entry.assignment, get_snapshot_clock(assignment.consistency_group_id()),
         [this, volume_id = assignment.volume_id()] {
           starting_volume_ids_.insert(volume_id);
           on_change_();
         });
   } else if (entry.snapshot_clock_id != assignment.consistency_group_id()) {
     count_rare_path<"gateway.snapshot_clock_changed">();
-    entry.session->set_snapshot_clock(get_snapshot_clock(assignment.consistency_group_id()));
+    entry.session->get_groups().set_snapshot_clock(
+        get_snapshot_clock(assignment.consistency_group_id()));
   }
   entry.snapshot_clock_id = assignment.consistency_group_id();
-  SnapshotEpoch& snapshot_clock = *entry.session->get_snapshot_clock();
+  SnapshotEpoch& snapshot_clock = *entry.session->get_groups().get_snapshot_clock();
   snapshot_clock = std::max(snapshot_clock, assignment.snapshot_epoch());
 }
 
-void ExportTable::remove_volume(uint64_t volume_id) {
-  refused_grants_.erase(volume_id);
-  promoted_volume_ids_.erase(volume_id);
-  if (auto node = entries_.extract(volume_id)) {
-    node.mapped().assignment.Clear();
-    update_sessions(node.mapped());
-  }
-}
-
-// Ends the sessions that the assignment no longer covers, and gives the others its placement.
+// Ends the sessions that the assignment no longer covers, and updates the others.
 void ExportTable::update_sessions(Entry& entry) {
-  const proto::VolumeAssignment& assignment = entry.assignment;
-  if (entry.session && entry.session->can_continue(assignment)) {
-    entry.session->update_assignment(assignment);
+  const proto::VolumeAssignment& header = entry.get_header();
+  if (entry.session && entry.session->get_attachment().can_continue(header)) {
+    entry.session->update_assignment(*entry.assignment);
   } else if (entry.session) {
     std::exchange(entry.session, nullptr)
         ->end_session({ErrorCode::kFenced, "the volume was detached from this gateway"});
   }
   std::erase_if(entry.snapshot_sessions, [&](const auto& element) {
     const std::shared_ptr<VolumeSession> session = element.second.lock();
-    if (session && std::ranges::count(assignment.snapshots(), element.first,
-                                      &proto::SnapshotExport::epoch) > 0) {
-      session->update_assignment(assignment);
+    if (session &&
+        std::ranges::count(header.snapshots(), element.first, &proto::SnapshotExport::epoch) > 0) {
+      session->update_assignment(*entry.assignment);
       return false;
     }
     if (session) {
@@ -137,23 +125,35 @@ std::shared_ptr<SnapshotEpoch> ExportTable::get_snapshot_clock(
     uint64_t consistency_group_id) const {
   for (const auto& [volume_id, entry] : entries_) {
     if (entry.session && entry.snapshot_clock_id == consistency_group_id) {
-      return entry.session->get_snapshot_clock();
+      return entry.session->get_groups().get_snapshot_clock();
     }
   }
   return std::make_shared<SnapshotEpoch>();
 }
 
-// Concatenated protobuf messages parse as their merger.
-void ExportTable::append_assignments(std::string& state) const {
+ExportTable::Grants ExportTable::append_assignments(StateFile::Parts& state) const {
+  Grants grants;
   for (const auto& [volume_id, entry] : entries_) {
-    state += entry.encoded_assignment;
+    AssignmentTable::append_encoded(*entry.assignment, entry.encoded_header, state);
+    if (entry.session) {
+      grants.emplace_hint(grants.end(), volume_id, entry.get_header().grant());
+    }
   }
+  return grants;
+}
+
+proto::GatewayInventory ExportTable::collect_inventory() const {
+  proto::GatewayInventory inventory;
+  for (const auto& [volume_id, entry] : entries_) {
+    *inventory.add_volumes() = entry.get_header();
+  }
+  return inventory;
 }
 
 bool ExportTable::promote_standbys(uint64_t consistency_group_id) {
   std::vector<Entry*> standbys;
   for (auto& [volume_id, entry] : entries_) {
-    if (entry.session && entry.session->is_standby() &&
+    if (entry.session && entry.session->get_attachment().is_standby() &&
         entry.snapshot_clock_id == consistency_group_id) {
       standbys.push_back(&entry);
     }
@@ -163,69 +163,70 @@ bool ExportTable::promote_standbys(uint64_t consistency_group_id) {
   }
   for (Entry* entry : standbys) {
     entry->session->promote_standby();
-    encode_assignment(*entry);
-    starting_volume_ids_.insert(entry->assignment.volume_id());
+    encode_header(*entry);
+    starting_volume_ids_.insert(entry->get_header().volume_id());
   }
   return true;
 }
 
-proto::GatewayInventory ExportTable::collect_inventory() const {
-  proto::GatewayInventory inventory;
-  for (const auto& [volume_id, entry] : entries_) {
-    *inventory.add_volumes() = entry.assignment;
-  }
-  return inventory;
-}
-
-uint64_t ExportTable::advance_attachments(uint64_t durable_restart_count) {
-  uint64_t highest_required_count = 0;
+bool ExportTable::advance_attachments(uint64_t min_restart_count) {
+  bool has_promoted = false;
   for (const uint64_t volume_id : starting_volume_ids_) {
-    const auto element = entries_.find(volume_id);
-    if (element == entries_.end() || !element->second.session) {
-      continue;
-    }
-    Entry& entry = element->second;
-    if (!entry.session->can_continue(entry.assignment)) {
+    Entry& entry = entries_.at(volume_id);
+    const Attachment& attachment = entry.session->get_attachment();
+    if (!attachment.can_continue(entry.get_header())) {
       // Another writer has intervened, so the old clients must not continue under the new grant.
       count_rare_path<"gateway.renewal_refused">();
       entry.session.reset();
       start_session(entry);
-    } else if (entry.session->needs_promotion() && promote_standbys(entry.snapshot_clock_id)) {
-      // This makes the gateway save its state, for which the first write need not wait.
-      highest_required_count = durable_restart_count + 1;
+    } else if (attachment.is_standby() &&
+               (!entry.get_header().is_standby() || entry.session->needs_promotion())) {
+      has_promoted |= promote_standbys(entry.snapshot_clock_id);
     }
   }
-  // A volume whose fence was refused also blocks its consistency group, because its epochs are
-  // unknown. The update that removes it brings the highest epoch.
-  absl::flat_hash_set<uint64_t> blocked_consistency_group_ids;
-  std::vector<Entry*> fenced_entries;
-  for (const uint64_t volume_id : std::exchange(starting_volume_ids_, {})) {
-    const auto element = entries_.find(volume_id);
-    if (element == entries_.end() || !element->second.session) {
-      continue;
-    }
-    Entry& entry = element->second;
-    if (entry.session->is_fence_committed()) {
-      fenced_entries.push_back(&entry);
-      continue;
-    }
-    starting_volume_ids_.insert(volume_id);
-    blocked_consistency_group_ids.insert(entry.assignment.consistency_group_id());
-    const uint64_t required_count = entry.session->get_required_restart_count();
-    if (required_count != 0 && required_count <= durable_restart_count) {
-      entry.session->start_fence(durable_restart_count);
-    }
-    highest_required_count = std::max(highest_required_count, required_count);
-  }
-  for (const Entry* entry : fenced_entries) {
-    if (!entry->session->has_served_writes() &&
-        blocked_consistency_group_ids.contains(entry->assignment.consistency_group_id())) {
-      starting_volume_ids_.insert(entry->assignment.volume_id());
-    } else {
-      entry->session->start_serving();
+  // A volume's epochs are unknown until it has fenced its groups, so it blocks its consistency
+  // group also if its fence was refused. The update that removes it brings the highest epoch.
+  absl::flat_hash_set<uint64_t> blocked_clock_ids;
+  for (const uint64_t volume_id : starting_volume_ids_) {
+    Entry& entry = entries_.at(volume_id);
+    use_grant_if_ready(entry, min_restart_count);
+    const Attachment& attachment = entry.session->get_attachment();
+    if (!holds_assigned_grant(attachment) && attachment.get_state() != State::kFenced) {
+      blocked_clock_ids.insert(entry.snapshot_clock_id);
     }
   }
-  return highest_required_count;
+  std::erase_if(starting_volume_ids_, [&](uint64_t volume_id) {
+    Entry& entry = entries_.at(volume_id);
+    const Attachment& attachment = entry.session->get_attachment();
+    if (attachment.get_state() == State::kFenced) {
+      if (blocked_clock_ids.contains(entry.snapshot_clock_id)) {
+        return false;
+      }
+      entry.session->start_serving();
+      use_grant_if_ready(entry, min_restart_count);
+    }
+    return holds_assigned_grant(attachment);
+  });
+  return has_promoted;
+}
+
+void ExportTable::use_grant_if_ready(Entry& entry, uint64_t min_restart_count) {
+  VolumeSession& session = *entry.session;
+  const Attachment& attachment = session.get_attachment();
+  const Attachment::Grant grant =
+      attachment.is_renewal_due() ? attachment.get_assigned_grant() : attachment.get_grant();
+  // After a restart, the groups would refuse an older grant in the state file, and fail its
+  // clients.
+  const auto saved = saved_grants_.find(entry.get_header().volume_id());
+  if (!session.get_groups().is_complete() ||
+      (saved != saved_grants_.end() && saved->second < grant.number)) {
+    return;
+  }
+  if (attachment.get_state() == State::kPreparingStandby) {
+    session.start_standby();
+  } else if (attachment.get_state() == State::kPreparing || attachment.is_renewal_due()) {
+    session.start_fence(min_restart_count);
+  }
 }
 
 bool ExportTable::try_release(uint64_t volume_id, uint64_t grant) {
@@ -234,13 +235,13 @@ bool ExportTable::try_release(uint64_t volume_id, uint64_t grant) {
     return true;
   }
   Entry& entry = element->second;
+  const proto::VolumeAssignment& header = entry.get_header();
   // The request can overtake the update that renews the grant.
-  if (entry.assignment.grant() != grant &&
-      (entry.assignment.first_grant() == 0 || entry.assignment.first_grant() > grant)) {
+  if (header.grant() != grant && (header.first_grant() == 0 || header.first_grant() > grant)) {
     return true;
   }
-  if (entry.assignment.is_standby()) {
-    entry.is_released = entry.session->has_ended() || entry.session->is_standby();
+  if (header.is_standby()) {
+    entry.is_released = entry.session->has_ended() || entry.session->get_attachment().is_standby();
   } else {
     entry.is_released = (entry.session->has_ended() || !entry.session->has_handles()) &&
                         !entry.has_dependent_snapshot_client();
@@ -249,7 +250,7 @@ bool ExportTable::try_release(uint64_t volume_id, uint64_t grant) {
 }
 
 bool ExportTable::Entry::has_dependent_snapshot_client() const {
-  return std::ranges::any_of(assignment.snapshots(), [&](const proto::SnapshotExport& snapshot) {
+  return std::ranges::any_of(get_header().snapshots(), [&](const proto::SnapshotExport& snapshot) {
     const auto element = snapshot_sessions.find(snapshot.epoch());
     if (snapshot.is_attached() || element == snapshot_sessions.end()) {
       return false;
@@ -263,10 +264,10 @@ std::vector<std::string> ExportTable::list_names() const {
   std::vector<std::string> names;
   for (const auto& [volume_id, entry] : entries_) {
     if (entry.is_openable()) {
-      names.push_back(entry.assignment.name());
+      names.push_back(entry.get_header().name());
     }
-    for (const proto::SnapshotExport& snapshot : entry.assignment.snapshots()) {
-      names.push_back(entry.assignment.name() + "@" + snapshot.name());
+    for (const proto::SnapshotExport& snapshot : entry.get_header().snapshots()) {
+      names.push_back(entry.get_header().name() + "@" + snapshot.name());
     }
   }
   return names;
@@ -275,7 +276,7 @@ std::vector<std::string> ExportTable::list_names() const {
 Result<std::unique_ptr<Volume>> ExportTable::open_volume(const std::string& name) {
   const ExportName parts = split_export_name(name);
   for (auto& [volume_id, entry] : entries_) {
-    if (entry.assignment.name() != parts.volume) {
+    if (entry.get_header().name() != parts.volume) {
       continue;
     }
     if (!parts.snapshot) {
@@ -284,13 +285,13 @@ Result<std::unique_ptr<Volume>> ExportTable::open_volume(const std::string& name
       }
       continue;
     }
-    const auto& snapshots = entry.assignment.snapshots();
+    const auto& snapshots = entry.get_header().snapshots();
     const auto snapshot =
         std::ranges::find(snapshots, *parts.snapshot, &proto::SnapshotExport::name);
     if (snapshot != snapshots.end() && (snapshot->is_attached() || !entry.is_released)) {
       std::shared_ptr<VolumeSession> session = entry.snapshot_sessions[snapshot->epoch()].lock();
       if (!session) {
-        session = std::make_shared<VolumeSession>(context_, entry.assignment, *snapshot);
+        session = std::make_shared<VolumeSession>(context_, steps_, *entry.assignment, *snapshot);
         entry.snapshot_sessions[snapshot->epoch()] = session;
       }
       return VolumeSession::open_handle(std::move(session));
@@ -302,9 +303,7 @@ Result<std::unique_ptr<Volume>> ExportTable::open_volume(const std::string& name
 std::vector<uint64_t> ExportTable::list_fencing_volume_ids() const {
   std::vector<uint64_t> volume_ids;
   for (const uint64_t volume_id : starting_volume_ids_) {
-    const auto entry = entries_.find(volume_id);
-    if (entry != entries_.end() && entry->second.session &&
-        !entry->second.session->is_fence_committed()) {
+    if (!holds_assigned_grant(entries_.at(volume_id).session->get_attachment())) {
       volume_ids.push_back(volume_id);
     }
   }
@@ -315,17 +314,11 @@ void ExportTable::add_promotions(proto::GatewayHeartbeat& heartbeat) const {
   for (const uint64_t volume_id : promoted_volume_ids_) {
     proto::VolumeGrant& promotion = *heartbeat.add_promotions();
     promotion.set_volume_id(volume_id);
-    promotion.set_grant(entries_.at(volume_id).assignment.grant());
+    promotion.set_grant(entries_.at(volume_id).get_header().grant());
   }
 }
 
-bool ExportTable::has_stalled_volume() const {
-  return std::ranges::any_of(entries_, [](const auto& entry) {
-    return entry.second.session && entry.second.session->is_stalled();
-  });
-}
-
-std::vector<proto::VolumeFault> ExportTable::list_faults() const {
+std::vector<proto::VolumeFault> ExportTable::detect_faults() {
   std::vector<proto::VolumeFault> faults;
   const auto add_fault = [&](uint64_t volume_id, uint64_t grant, const ExportFault& found) {
     proto::VolumeFault& fault = faults.emplace_back();
@@ -335,14 +328,20 @@ std::vector<proto::VolumeFault> ExportTable::list_faults() const {
     fault.set_cause(found.cause);
   };
   for (const auto& [volume_id, entry] : entries_) {
-    if (const auto fault = entry.session ? entry.session->find_fault() : std::nullopt) {
-      add_fault(volume_id, entry.assignment.grant(), *fault);
+    if (const auto fault = entry.session ? entry.session->detect_fault() : std::nullopt) {
+      add_fault(volume_id, entry.get_header().grant(), *fault);
     }
   }
-  for (const auto& [volume_id, grant] : refused_grants_) {
+  for (const auto& [volume_id, grant] : assignments_.get_refused_grants()) {
     add_fault(volume_id, grant, {unavailability::kExportMissing, "the assignment is invalid"});
   }
   return faults;
+}
+
+bool ExportTable::has_stalled_volume() const {
+  return std::ranges::any_of(entries_, [](const auto& entry) {
+    return entry.second.session && entry.second.session->is_stalled();
+  });
 }
 
 std::vector<std::string> ExportTable::list_alarms() const {
@@ -353,6 +352,31 @@ std::vector<std::string> ExportTable::list_alarms() const {
     }
   }
   return alarms;
+}
+
+IntervalSet ExportTable::list_awaited_group_ids(Instant threshold) const {
+  IntervalSet group_ids;
+  for (const auto& element : entries_) {
+    const Assignment& assignment = *element.second.assignment;
+    element.second.visit_sessions([&](const VolumeSession& session) {
+      if (const auto wait = session.find_oldest_wait(); wait && wait->start_time <= threshold) {
+        group_ids.insert(assignment.groups->get_id_range());
+        if (assignment.origin_groups) {
+          group_ids.insert(assignment.origin_groups->get_id_range());
+        }
+      }
+    });
+  }
+  return group_ids;
+}
+
+void ExportTable::adopt_location(const GroupLocation& location) {
+  for (const auto& [volume_id, entry] : entries_) {
+    entry.visit_sessions([&](VolumeSession& session) {
+      session.get_groups().adopt_membership(location.group_index, location.group_id,
+                                            location.membership);
+    });
+  }
 }
 
 }  // namespace steadydisk

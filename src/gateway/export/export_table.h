@@ -6,73 +6,92 @@
 #include <string>
 #include <vector>
 
-#include "gateway/export/gateway_state.pb.h"
+#include "discovery/group_search.h"
 #include "gateway/export/volume_session.h"
 
 namespace steadydisk {
 
 // The volumes and snapshots that are assigned to a gateway, and their sessions.
-class ExportTable {
+class ExportTable final : private AssignmentTable::Observer {
  public:
+  using Grants = std::map<uint64_t, uint64_t>;  // By volume_id.
+
   // `on_change` asks for a later call of advance_attachments().
   ExportTable(GatewayContext& context, Callback<> on_change)
       : context_(context), on_change_(std::move(on_change)) {}
 
-  void apply_update(const proto::AssignmentUpdate& update);
-  // Appends the field `volumes` to a serialized GatewayState.
-  void append_assignments(std::string& state) const;
+  void apply_update(const proto::AssignmentUpdate& update) { assignments_.apply_update(update); }
+  // Appends the field `volumes` to a serialized GatewayState, and returns the grants in it.
+  Grants append_assignments(StateFile::Parts& state) const;
+  // Call with the grants that the state file holds.
+  void set_saved_grants(Grants grants) { saved_grants_ = std::move(grants); }
+  // It omits the groups.
   proto::GatewayInventory collect_inventory() const;
   size_t get_volume_count() const { return entries_.size(); }
 
-  // Starts the fences that `durable_restart_count` allows, and serves each consistency group whose
-  // fences have all committed. Returns the restart count that the remaining fences need.
-  uint64_t advance_attachments(uint64_t durable_restart_count);
+  // Makes every transition of an attachment that is due. No fence is sent without this call.
+  // Returns true if a standby was promoted, which the state file must record.
+  bool advance_attachments(uint64_t min_restart_count);
   // Refuses new clients of the grant, unless it has one. For a standby, it refuses the promotion,
   // unless that has begun. An assignment without is_release_pending undoes both.
   bool try_release(uint64_t volume_id, uint64_t grant);
 
   std::vector<std::string> list_names() const;
   Result<std::unique_ptr<Volume>> open_volume(const std::string& name);
+  // The volumes that do not yet hold their assigned grant, as the writer or as a standby.
   std::vector<uint64_t> list_fencing_volume_ids() const;
   // Lists the volumes that have been promoted, and are still assigned as standby.
   void add_promotions(proto::GatewayHeartbeat& heartbeat) const;
+
+  // Returns the attached volumes that cannot serve, and updates the results of the next two.
+  std::vector<proto::VolumeFault> detect_faults();
   std::vector<std::string> list_alarms() const;
   bool has_stalled_volume() const;
-  // The attached volumes that cannot serve.
-  std::vector<proto::VolumeFault> list_faults() const;
+
+  // Includes the group ids of every export that has waited for a group since `threshold`.
+  IntervalSet list_awaited_group_ids(Instant threshold) const;
+  // Tells the exports of the group where it has moved.
+  void adopt_location(const GroupLocation& location);
 
  private:
   struct Entry {
+    const proto::VolumeAssignment& get_header() const { return assignment->header; }
     bool is_openable() const { return session && !session->has_ended() && !is_released; }
     // True if a client reads a snapshot that is exported only because the volume is attached.
     bool has_dependent_snapshot_client() const;
+    void visit_sessions(absl::FunctionRef<void(VolumeSession&)> visit) const;
 
-    proto::VolumeAssignment assignment;
-    std::string encoded_assignment;          // A GatewayState that holds nothing else.
+    const Assignment* assignment = nullptr;
+    std::shared_ptr<const std::string> encoded_header;
     std::shared_ptr<VolumeSession> session;  // Null without a grant.
     bool is_released = false;
     uint64_t snapshot_clock_id = 0;  // The consistency_group_id of the session's clock.
     std::map<SnapshotEpoch, std::weak_ptr<VolumeSession>> snapshot_sessions;
   };
 
-  void assign_volume(const proto::VolumeAssignment& assignment);
-  void remove_volume(uint64_t volume_id);
+  void handle_assignment(const Assignment& assignment) override;
+  void handle_removal(uint64_t volume_id) override;
+  void handle_moved_group(uint64_t volume_id, size_t index) override;
+
   void start_session(Entry& entry);
-  void encode_assignment(Entry& entry);
+  void encode_header(Entry& entry);
+  static void update_sessions(Entry& entry);
+  std::shared_ptr<SnapshotEpoch> get_snapshot_clock(uint64_t consistency_group_id) const;
   // Promotes the standbys of a consistency group together, because they must share one writer.
   // Returns false if the manager has released one of them.
   bool promote_standbys(uint64_t consistency_group_id);
-  static void update_sessions(Entry& entry);
-  std::shared_ptr<SnapshotEpoch> get_snapshot_clock(uint64_t consistency_group_id) const;
+  void use_grant_if_ready(Entry& entry, uint64_t min_restart_count);
 
   GatewayContext& context_;
   Callback<> on_change_;
+  StepQueue steps_{context_.pool.get_runtime().loop};
+  AssignmentTable assignments_{context_.pool.get_tickets(), steps_, *this};
   std::map<uint64_t, Entry> entries_;  // By volume_id.
-  // Includes every volume whose session is not fenced or not serving, so that the work of an
-  // update does not depend on the number of volumes.
+  // Includes every volume whose attachment has a transition to make, so that the work of an update
+  // does not depend on the number of volumes. Each has a session.
   std::set<uint64_t> starting_volume_ids_;
   std::set<uint64_t> promoted_volume_ids_;
-  std::map<uint64_t, uint64_t> refused_grants_;  // Of the invalid assignments, by volume_id.
+  Grants saved_grants_;
 };
 
 }  // namespace steadydisk

@@ -14,11 +14,11 @@ StandbyGate::StandbyGate(const std::vector<std::unique_ptr<GroupClient>>& groups
     : groups_(groups),
       queue_(queue),
       grant_(grant),
-      on_promotion_needed_(std::move(on_promotion_needed)) {
-  for (const auto& group : groups) {
-    // Only a later grant refuses these reads.
-    group->get_stream().set_attachment({grant, std::numeric_limits<uint64_t>::max()});
-  }
+      on_promotion_needed_(std::move(on_promotion_needed)) {}
+
+void StandbyGate::start_serving() {
+  is_serving_ = true;
+  start_round();
 }
 
 void StandbyGate::submit_request(VolumeRequest request) {
@@ -45,7 +45,7 @@ void StandbyGate::release_requests() {
 }
 
 void StandbyGate::start_round() {
-  if (needs_promotion_ || pending_barrier_count_ > 0) {
+  if (!is_serving_ || needs_promotion_ || pending_barrier_count_ > 0) {
     return;
   }
   round_reads_ = std::exchange(waiting_requests_, {});
@@ -58,6 +58,8 @@ void StandbyGate::start_round() {
   }
   pending_barrier_count_ = group_indexes.size();
   for (const uint32_t index : group_indexes) {
+    // Only a later grant refuses these reads.
+    groups_[index]->get_stream().set_attachment({grant_, std::numeric_limits<uint64_t>::max()});
     groups_[index]->commit_barrier(
         lifetime_.bind([this](AttachmentEpoch attachment) { handle_barrier(attachment); }));
   }

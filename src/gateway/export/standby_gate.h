@@ -17,6 +17,8 @@ class StandbyGate {
   StandbyGate(const std::vector<std::unique_ptr<GroupClient>>& groups, RequestQueue& queue,
               uint64_t grant, Callback<> on_promotion_needed);
 
+  // Requests wait until this call.
+  void start_serving();
   void submit_request(VolumeRequest request);
   void cancel_requests(const Lifetime& client);
   bool needs_promotion() const { return needs_promotion_; }
@@ -32,6 +34,7 @@ class StandbyGate {
   RequestQueue& queue_;
   uint64_t grant_;
   Callback<> on_promotion_needed_;
+  bool is_serving_ = false;
   bool needs_promotion_ = false;
   std::vector<VolumeRequest> round_reads_;  // They wait for the barriers in flight.
   std::vector<VolumeRequest> waiting_requests_;

@@ -7,7 +7,6 @@
 #include "base/check.h"
 #include "base/rare_path.h"
 #include "control/volume_availability.h"
-#include "gateway/group/origin_read.h"
 #include "group/layout.h"
 
 namespace steadydisk {
@@ -16,14 +15,6 @@ namespace {
 // One allocation query fills the bulk window at most once.
 constexpr uint64_t kMaxAllocationQueryBytes = 32 * kExtentSize;
 
-std::vector<Member> list_members(const proto::GroupPlacement& placement) {
-  std::vector<Member> members;
-  for (const proto::Member& member : placement.members()) {
-    members.push_back({member.id(), member.node_id()});
-  }
-  return members;
-}
-
 }  // namespace
 
 class VolumeSession::Handle final : public Volume {
@@ -31,7 +22,7 @@ class VolumeSession::Handle final : public Volume {
   explicit Handle(std::shared_ptr<VolumeSession> session)
       : session_(std::move(session)), size_(session_->size_) {
     ++session_->handle_count_;
-    if (session_->is_snapshot_) {
+    if (session_->is_snapshot()) {
       snapshot_hold_.emplace(session_->open_snapshots_, session_->volume_id_,
                              session_->snapshot_epoch_);
     }
@@ -46,7 +37,7 @@ class VolumeSession::Handle final : public Volume {
   }
 
   uint64_t get_size() const override { return size_; }
-  bool is_read_only() const override { return session_->is_snapshot_; }
+  bool is_read_only() const override { return session_->is_snapshot(); }
 
   void read(uint64_t offset, uint32_t size, VolumeRequest::ReadCallback on_done) override {
     submit_request(offset, size, {}, std::move(on_done));
@@ -85,7 +76,7 @@ class VolumeSession::Handle final : public Volume {
   }
   void query_exclusive_versions(uint64_t offset, uint64_t size,
                                 ChangeQueue::ChangesCallback on_done) override {
-    STEADYDISK_CHECK(session_->is_snapshot_);
+    STEADYDISK_CHECK(session_->is_snapshot());
     check_range(offset, size);
     session_->change_queries_.submit(lifetime_, ReadRequest::Kind::kExclusiveVersions, "", 0,
                                      {offset, offset + size}, std::move(on_done));
@@ -107,7 +98,7 @@ class VolumeSession::Handle final : public Volume {
                           .on_done = decltype(VolumeRequest::on_done)(
                               std::in_place_type<Callback<Result<Value>>>, std::move(on_done)),
                           .is_background = is_background_};
-    if (session_->standby_gate_ && !session_->has_ended()) {
+    if (session_->standby_gate_) {
       session_->standby_gate_->submit_request(std::move(request));
     } else {
       session_->requests_.submit(std::move(request));
@@ -122,182 +113,147 @@ class VolumeSession::Handle final : public Volume {
   Lifetime lifetime_;
 };
 
-VolumeSession::VolumeSession(GatewayContext& context, const proto::VolumeAssignment& assignment,
+VolumeSession::VolumeSession(GatewayContext& context, StepQueue& steps,
+                             const Assignment& assignment,
                              std::shared_ptr<SnapshotEpoch> snapshot_clock, Callback<> on_change)
-    : VolumeSession(context, assignment, assignment.name(), assignment.size_bytes(), 0,
-                    std::move(snapshot_clock), std::move(on_change)) {
-  set_limits(assignment.limits());
-  if (assignment.is_standby()) {
-    standby_gate_ =
-        std::make_unique<StandbyGate>(groups_, requests_, grant_, [this] { on_change_(); });
-    required_restart_count_ = 0;
-    is_fence_committed_ = true;
+    : VolumeSession(context, steps, assignment.header.volume_id(), assignment.header.name(),
+                    assignment.header.size_bytes(), 0, std::move(snapshot_clock),
+                    std::move(on_change)) {
+  attachment_ = std::make_unique<Attachment>(assignment.header);
+  if (attachment_->is_standby()) {
+    standby_gate_ = std::make_unique<StandbyGate>(
+        groups_.get_clients(), requests_, assignment.header.grant(), [this] { on_change_(); });
   }
+  update_assignment(assignment);
 }
 
-VolumeSession::VolumeSession(GatewayContext& context, const proto::VolumeAssignment& assignment,
-                             const proto::SnapshotExport& snapshot)
-    : VolumeSession(context, assignment, assignment.name() + "@" + snapshot.name(),
-                    snapshot.size_bytes(), snapshot.epoch(), std::make_shared<SnapshotEpoch>(),
-                    [] {}) {
-  start_serving();
+VolumeSession::VolumeSession(GatewayContext& context, StepQueue& steps,
+                             const Assignment& assignment, const proto::SnapshotExport& snapshot)
+    : VolumeSession(context, steps, assignment.header.volume_id(),
+                    assignment.header.name() + "@" + snapshot.name(), snapshot.size_bytes(),
+                    snapshot.epoch(), std::make_shared<SnapshotEpoch>(),
+                    [this] { start_queues(); }) {
+  update_assignment(assignment);
 }
 
-VolumeSession::VolumeSession(GatewayContext& context, const proto::VolumeAssignment& assignment,
+VolumeSession::VolumeSession(GatewayContext& context, StepQueue& steps, uint64_t volume_id,
                              std::string name, uint64_t size, SnapshotEpoch snapshot_epoch,
                              std::shared_ptr<SnapshotEpoch> snapshot_clock, Callback<> on_change)
     : context_(context),
       open_snapshots_(context.open_snapshots),
-      volume_id_(assignment.volume_id()),
+      volume_id_(volume_id),
       snapshot_epoch_(snapshot_epoch),
       name_(std::move(name)),
       size_(size),
-      is_snapshot_(snapshot_epoch != 0),
-      grant_(assignment.grant()),
-      fence_grant_{grant_, size},
-      assigned_grant_(fence_grant_),
       session_id_(context.pool.get_runtime().random.draw_bits() | 1),
-      snapshot_clock_(std::move(snapshot_clock)),
       on_change_(std::move(on_change)),
-      is_assigned_as_owner_(!assignment.is_standby()),
-      requests_(context, groups_, name_, snapshot_epoch,
+      groups_(context, steps, *this, std::move(snapshot_clock),
+              [this] {
+                if (!has_ended()) {
+                  on_change_();
+                }
+              }),
+      requests_(context, groups_.get_clients(), name_, snapshot_epoch,
                 [this](const Error& error) { end_session(error); }),
-      change_queries_(context.pool.get_runtime().loop, groups_, snapshot_epoch) {
-  change_queries_.update_bases(assignment);
-  update_groups(assignment);
-}
+      change_queries_(context.pool.get_runtime().loop, groups_.get_clients(), snapshot_epoch) {}
 
 std::unique_ptr<Volume> VolumeSession::open_handle(std::shared_ptr<VolumeSession> session) {
   return std::make_unique<Handle>(std::move(session));
 }
 
-void VolumeSession::set_snapshot_clock(std::shared_ptr<SnapshotEpoch> snapshot_clock) {
-  *snapshot_clock = std::max(*snapshot_clock, *snapshot_clock_);
-  snapshot_clock_ = std::move(snapshot_clock);
-  for (const auto& group : groups_) {
-    group->set_snapshot_clock(*snapshot_clock_);
+void VolumeSession::update_assignment(const Assignment& assignment) {
+  const proto::VolumeAssignment& header = assignment.header;
+  change_queries_.update_bases(header);
+  if (attachment_) {
+    attachment_->update_assignment(header);
+    requests_.set_limits(header.limits().iops(), header.limits().bytes_per_second());
   }
+  groups_.update_assignment(assignment);
 }
 
-bool VolumeSession::can_continue(const proto::VolumeAssignment& assignment) const {
-  return assignment.grant() == grant_ ||
-         (assignment.grant() > grant_ && !has_ended() && !assignment.is_standby() &&
-          assignment.first_grant() != 0 && assignment.first_grant() <= grant_);
-}
-
-void VolumeSession::update_assignment(const proto::VolumeAssignment& assignment) {
-  change_queries_.update_bases(assignment);
-  set_limits(assignment.limits());
-  update_groups(assignment);
-  if (!is_snapshot_) {
-    assigned_grant_ = {assignment.grant(), assignment.size_bytes()};
-    is_assigned_as_owner_ |= !assignment.is_standby();
-    request_renewal_if_due();
-  }
-}
-
-void VolumeSession::update_groups(const proto::VolumeAssignment& assignment) {
-  for (int index = 0; index < assignment.groups_size(); ++index) {
-    const proto::GroupPlacement& placement = assignment.groups(index);
-    if (static_cast<size_t>(index) == groups_.size()) {
-      groups_.push_back(std::make_unique<GroupClient>(context_, static_cast<Owner&>(*this),
-                                                      *snapshot_clock_, placement.group_id(),
-                                                      std::vector<Member>{}));
-    }
-    GroupClient& group = *groups_[index];
-    group.set_placement(list_members(placement));
-    if (index >= assignment.origin_groups_size()) {
-      group.set_origin(nullptr);
-      continue;
-    }
-    const proto::GroupPlacement& origin = assignment.origin_groups(index);
-    if (!group.get_origin()) {
-      group.set_origin(std::make_shared<OriginGroup>(context_, origin.group_id(),
-                                                     assignment.origin_snapshot_epoch()));
-    }
-    group.get_origin()->get_client().set_placement(list_members(origin));
-  }
+void VolumeSession::start_standby() {
+  attachment_->start_standby();
+  pause_time_ = Instant::max();
+  requests_.start_serving();
+  standby_gate_->start_serving();
 }
 
 bool VolumeSession::needs_promotion() const {
-  return standby_gate_ && !has_ended() &&
-         (is_assigned_as_owner_ || standby_gate_->needs_promotion());
+  return standby_gate_ && standby_gate_->needs_promotion();
 }
 
 void VolumeSession::promote_standby() {
   count_rare_path<"gateway.standby_promoted">();
+  attachment_->promote_standby();
+  pause_time_ = std::min(pause_time_, context_.pool.get_time());
   requests_.pause_serving(nullptr);
-  pause_time_ = context_.pool.get_time();
   std::exchange(standby_gate_, nullptr)->release_requests();
-  is_fence_committed_ = false;
-  required_restart_count_ = has_ended() ? 0 : 1;
 }
 
-// The higher restart count makes the gateway save the assignment before the old one stops working.
-void VolumeSession::request_renewal_if_due() {
-  if (is_owner_ && is_fence_committed_ && assigned_grant_.number > grant_) {
-    count_rare_path<"gateway.attachment_renewed">();
-    fence_grant_ = assigned_grant_;
-    is_fence_committed_ = false;
-    required_restart_count_ = restart_count_ + 1;
-  }
-}
-
-void VolumeSession::set_limits(const proto::VolumeLimits& limits) {
-  if (!is_snapshot_) {
-    requests_.set_limits(limits.iops(), limits.bytes_per_second());
-  }
-}
-
-void VolumeSession::start_fence(uint64_t restart_count) {
-  required_restart_count_ = 0;
-  restart_count_ = restart_count;
+void VolumeSession::start_fence(uint64_t min_restart_count) {
+  attachment_->start_fence();
   pause_time_ = std::min(pause_time_, context_.pool.get_time());
   // A fence restarts the sequence numbers, so no mutation may be in flight.
-  requests_.pause_serving([this] {
-    context_.pool.get_runtime().loop.defer(lifetime_.bind([this] { send_fences(); }));
-  });
+  requests_.pause_serving(fence_lifetime_.bind([this, min_restart_count] {
+    context_.pool.get_runtime().loop.defer(
+        fence_lifetime_.bind([this, min_restart_count] { start_fence_round(min_restart_count); }));
+  }));
 }
 
-void VolumeSession::send_fences() {
-  unfenced_group_count_ = has_ended() ? 0 : get_group_count(fence_grant_.size_bytes);
-  for (size_t index = 0; index < unfenced_group_count_; ++index) {
-    groups_[index]->commit_fence({{fence_grant_.number, restart_count_}, session_id_}, is_owner_);
+void VolumeSession::start_fence_round(uint64_t min_restart_count) {
+  STEADYDISK_CHECK(!requests_.is_serving() && !attachment_->has_ended() && !fence_round_);
+  const Attachment::Grant grant = attachment_->get_grant();
+  const bool is_renewal = attachment_->get_state() == Attachment::State::kRenewing;
+  fence_round_ = std::make_unique<FenceRound>(
+      groups_.get_clients(),
+      FenceRound::Options{.fence = {{grant.number, min_restart_count}, session_id_},
+                          .group_count = get_group_count(grant.size_bytes),
+                          .owned_group_count = is_renewal ? get_group_count(size_) : 0},
+      [this](AttachmentEpoch attachment) { handle_newer_attachment(attachment); });
+}
+
+void VolumeSession::handle_fence_commit() {
+  if (!fence_round_->record_commit()) {
+    return;
   }
+  fence_round_.reset();
+  attachment_->commit_fence();
+  size_ = attachment_->get_grant().size_bytes;
+  if (attachment_->get_state() == Attachment::State::kServing) {
+    count_rare_path<"gateway.attachment_renewed">();
+    start_queues();
+  }
+  on_change_();
 }
 
 void VolumeSession::start_serving() {
-  pause_time_ = Instant::max();
-  if (!requests_.is_serving()) {
+  attachment_->start_serving();
+  start_queues();
+}
+
+void VolumeSession::start_queues() {
+  if (!has_ended()) {
+    pause_time_ = Instant::max();
     requests_.start_serving();
-  }
-  if (!standby_gate_ && !std::exchange(has_served_writes_, true)) {
     change_queries_.start_serving();
   }
 }
 
-void VolumeSession::handle_fence_commit() {
-  if (--unfenced_group_count_ > 0) {
-    return;
-  }
-  is_owner_ = is_fence_committed_ = true;
-  grant_ = fence_grant_.number;
-  size_ = fence_grant_.size_bytes;
-  request_renewal_if_due();
-  on_change_();
-}
-
 void VolumeSession::handle_newer_attachment(AttachmentEpoch attachment) {
-  if (is_owner_ || attachment.grant != grant_) {
+  const bool is_opening = fence_round_ && attachment_->get_state() == Attachment::State::kOpening;
+  if (is_opening && attachment.grant <= attachment_->get_grant().number) {
+    // Another fence has followed the round's read. No request has been served yet.
+    count_rare_path<"gateway.fence_round_repeated">();
+    cancel_group_operations();
+    start_fence_round(attachment.restart_count + 1);
+  } else if (is_opening && attachment_->try_adopt_grant(attachment)) {
+    count_rare_path<"gateway.saved_grant_outdated">();
+    cancel_group_operations();
+    on_change_();
+  } else {
     end_session({ErrorCode::kFenced, fmt::format("a group has grant={} restart_count={}",
                                                  attachment.grant, attachment.restart_count)});
-    return;
   }
-  // The state file was lost or is old. No request has been served under the refused attachment.
-  count_rare_path<"gateway.restart_count_outdated">();
-  cancel_group_operations();
-  required_restart_count_ = attachment.restart_count + 1;
-  on_change_();
 }
 
 void VolumeSession::end_session(const Error& error) {
@@ -307,43 +263,67 @@ void VolumeSession::end_session(const Error& error) {
   // `error` may belong to a request that is about to be destroyed.
   const Error failure{error.code, fmt::format("export {} has ended: {}", name_, error.message)};
   spdlog::info("{}", failure.message);
-  required_restart_count_ = 0;
+  if (attachment_) {
+    attachment_->end_attachment();
+  }
   cancel_group_operations();
   requests_.fail_requests(failure);
   change_queries_.fail_requests(failure);
   if (standby_gate_) {
-    standby_gate_->release_requests();
+    std::exchange(standby_gate_, nullptr)->release_requests();
   }
   on_change_();
 }
 
 void VolumeSession::cancel_group_operations() {
-  for (const auto& group : groups_) {
-    group->cancel_operations();
+  groups_.cancel_operations();
+  fence_round_.reset();
+  fence_lifetime_.reset();
+}
+
+GroupId VolumeSession::get_group_id(size_t index) const {
+  return groups_.get_clients()[index]->get_stream().get_group_id();
+}
+
+std::optional<VolumeSession::Wait> VolumeSession::find_oldest_wait() const {
+  if (fence_round_) {
+    return Wait{pause_time_, fence_round_->get_awaited_index()};
   }
+  if (const auto piece = requests_.find_oldest_piece()) {
+    return Wait{piece->start_time, locate_block(piece->offset / kBlockSize).group_index};
+  }
+  return std::nullopt;
 }
 
-bool VolumeSession::is_stalled() const {
-  return !has_ended() && std::ranges::any_of(groups_, &GroupClient::is_watermark_missing);
-}
-
-std::optional<ExportFault> VolumeSession::find_fault() const {
+std::optional<ExportFault> VolumeSession::detect_fault() {
   if (has_ended()) {
     return ExportFault{unavailability::kExportFenced, requests_.get_failure()->message};
   }
+  const std::optional<Wait> wait = find_oldest_wait();
+  if (wait) {
+    rolled_back_group_indexes_.insert(wait->group_index);
+  }
+  std::erase_if(rolled_back_group_indexes_, [&](size_t index) {
+    return !groups_.get_clients()[index]->is_watermark_missing();
+  });
+  if (is_stalled()) {
+    return ExportFault{unavailability::kRequestsStalled,
+                       fmt::format("group {} has lost committed writes",
+                                   get_group_id(*rolled_back_group_indexes_.begin()))};
+  }
   const Instant now = context_.pool.get_time();
   const Instant threshold = now - kUnavailabilityDelay;
-  if (const auto piece = requests_.find_oldest_piece(); piece && piece->start_time <= threshold) {
-    GroupClient& group = *groups_[locate_block(piece->offset / kBlockSize).group_index];
+  if (wait && wait->start_time <= threshold) {
     return ExportFault{
-        unavailability::kRequestsStalled,
-        fmt::format("the request at offset={} has waited {} s for group {}", piece->offset,
-                    (now - piece->start_time) / 1s, group.get_stream().get_group_id())};
+        fence_round_ ? unavailability::kExportOpening : unavailability::kRequestsStalled,
+        fmt::format("{} has waited {} s for group {}", fence_round_ ? "the fence" : "a request",
+                    (now - wait->start_time) / 1s, get_group_id(wait->group_index))};
   }
   if (pause_time_ <= threshold) {
-    return ExportFault{
-        unavailability::kExportOpening,
-        fmt::format("the export has waited {} s for its fence", (now - pause_time_) / 1s)};
+    return ExportFault{unavailability::kExportOpening,
+                       attachment_->get_state() == Attachment::State::kFenced
+                           ? "the export waits for another volume of its consistency group"
+                           : "the export waits for the state file or for the identity check"};
   }
   if (const auto& failed = requests_.get_last_failed_request();
       failed && failed->end_time > threshold) {
@@ -357,11 +337,9 @@ void VolumeSession::append_alarms(std::vector<std::string>& alarms) const {
     alarms.push_back(requests_.get_failure()->message);
     return;
   }
-  for (const auto& group : groups_) {
-    if (group->is_watermark_missing()) {
-      alarms.push_back(fmt::format("volume {} is stalled: group_id={} has lost committed writes",
-                                   name_, group->get_stream().get_group_id()));
-    }
+  for (const size_t index : rolled_back_group_indexes_) {
+    alarms.push_back(fmt::format("volume {} is stalled: group_id={} has lost committed writes",
+                                 name_, get_group_id(index)));
   }
 }
 

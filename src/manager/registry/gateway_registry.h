@@ -1,17 +1,13 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
 
+#include "manager/registry/assignment_stream.h"
 #include "manager/registry/node_registry.h"
 #include "manager/registry/registration.h"
 #include "manager/server/leader_context.h"
 
 namespace steadydisk {
-
-// The parts of an assignment that do not depend on its receiver.
-void fill_volume_layout(const VolumeState& volume, proto::VolumeAssignment& assignment);
-void add_snapshot_export(const proto::SnapshotRecord& snapshot,
-                         proto::VolumeAssignment& assignment);
 
 // Registers gateways, and sends each the changes to its volumes.
 class GatewayRegistry {
@@ -28,13 +24,23 @@ class GatewayRegistry {
   void schedule_updates();
 
  private:
+  struct Session {
+    Session(const LeaderContext& context, GatewayState& gateway, bool accepts_group_changes)
+        : assignments(context, gateway, accepts_group_changes), timer(context.runtime.loop) {}
+
+    AssignmentStream assignments;
+    bool is_update_scheduled = false;
+    Timer timer;
+    Lifetime lifetime;
+  };
+
   GatewayState* find_gateway(ConnectionId id);
-  void send_update(GatewayState& gateway, bool is_full);
+  void send_update(ConnectionId id);
   void record_attachment_progress(GatewayState& gateway);
 
   const LeaderContext& context_;
   NodeRegistry& nodes_;
-  absl::flat_hash_map<ConnectionId, GatewayState*> gateways_;
+  absl::node_hash_map<ConnectionId, Session> sessions_;
   Timer update_timer_;
 };
 

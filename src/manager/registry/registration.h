@@ -12,9 +12,9 @@ enum class Admission : uint8_t { kAdmitted, kUndecided };
 // Decides between a registering process and the one that holds its identity. The holder yields as
 // soon as its connection is closed or it has been silent for `timeout`. It wins if it is still
 // heard long after `arrival_time`, which a delayed message of a dead process cannot explain.
-inline Result<Admission> arbitrate_identity(const ProcessPresence& holder,
-                                            std::string_view holder_name, uint64_t session_id,
-                                            Instant arrival_time, Instant now, Duration timeout) {
+inline Result<Admission> arbitrate_identity(ProcessPresence& holder, std::string_view holder_name,
+                                            uint64_t session_id, Instant arrival_time, Instant now,
+                                            Duration timeout, const std::string& location = "") {
   constexpr Duration kDuplicateObservationTime = 2s;
   if (holder.connection_id == 0 || holder.session_id == session_id ||
       now - holder.last_message_time >= timeout) {
@@ -23,6 +23,7 @@ inline Result<Admission> arbitrate_identity(const ProcessPresence& holder,
   if (holder.last_message_time - arrival_time < kDuplicateObservationTime) {
     return Admission::kUndecided;
   }
+  holder.duplicate.record_location(location.empty() ? "an unknown host" : location, now);
   return make_error(ErrorCode::kAlreadyExists,
                     "another running process is registered with the name or the store of '{}'",
                     holder_name);

@@ -1,5 +1,6 @@
 #include "manager/state/attachment_state.h"
 
+#include "base/check.h"
 #include "base/rare_path.h"
 #include "manager/state/group_health.h"
 
@@ -26,15 +27,23 @@ Result<> check_not_migrating(const VolumeState& volume) {
 
 std::string describe_pending_fence(ClusterState& state, const VolumeState& volume) {
   const proto::VolumeRecord& record = volume.record;
-  if (record.is_fence_pending()) {
+  if (record.is_fence_pending() || record.gateway().empty()) {
     return fmt::format("the former gateway of volume '{}' is not yet fenced: {}", record.name(),
                        describe_stalled_volume(state, volume));
   }
+  const GatewayState& gateway = *state.find_gateway(record.gateway());
   return fmt::format("gateway '{}' has not yet renewed its attachment of volume '{}': {}",
                      record.gateway(), record.name(),
-                     state.find_gateway(record.gateway())->is_up()
-                         ? describe_stalled_volume(state, volume)
-                         : "it is down; start it, or use `gateway fence`");
+                     gateway.is_up() ? describe_unfenced_export(state, gateway, volume)
+                                     : "it is down; start it, or use `gateway fence`");
+}
+
+std::string describe_unfenced_export(const ClusterState& state, const GatewayState& gateway,
+                                     const VolumeState& volume) {
+  const std::string cause = describe_stalled_volume(state, volume);
+  const auto& alarms = gateway.heartbeat.alarms();
+  return alarms.empty() ? cause
+                        : fmt::format("it reports \"{}\", or {}", fmt::join(alarms, "; "), cause);
 }
 
 std::optional<uint64_t> find_consistency_group_id(const std::vector<VolumeState*>& peers) {
@@ -46,6 +55,17 @@ std::optional<uint64_t> find_consistency_group_id(const std::vector<VolumeState*
   return std::nullopt;
 }
 
+void start_attachment(ClusterState& state, VolumeState& volume, const std::string& gateway_name) {
+  proto::VolumeRecord& record = volume.record;
+  STEADYDISK_CHECK(record.gateway().empty() && !record.is_fence_pending(), "volume={} gateway={}",
+                   record.name(), record.gateway());
+  record.set_gateway(gateway_name);
+  record.set_grant(record.grant() + 1);
+  record.set_first_grant(record.grant());
+  state.save_volume(volume);
+  state.publish_volume(volume);
+}
+
 void request_fence(ClusterState& state, VolumeState& volume) {
   volume.record.set_is_fence_pending(true);
   state.save_volume(volume);
@@ -54,6 +74,7 @@ void request_fence(ClusterState& state, VolumeState& volume) {
 }
 
 void revoke_attachment(ClusterState& state, VolumeState& volume) {
+  STEADYDISK_CHECK(!volume.record.gateway().empty(), "volume={}", volume.record.name());
   if (is_migrating(volume)) {
     abort_migration(state, volume);
   }
@@ -83,6 +104,12 @@ void finish_renewal(ClusterState& state, VolumeState& volume) {
 }
 
 void start_migration(ClusterState& state, VolumeState& volume, const std::string& gateway_name) {
+  const proto::VolumeRecord& record = volume.record;
+  // A pending fence or renewal would take the standby's grant.
+  STEADYDISK_CHECK(
+      !record.gateway().empty() && record.gateway() != gateway_name && !is_migrating(volume) &&
+          !record.is_fence_pending() && !record.is_renewal_pending(),
+      "volume={} gateway={} standby={}", record.name(), record.gateway(), gateway_name);
   for (VolumeState* peer : reserve_attached_peers(state, volume)) {
     peer->record.set_standby_gateway(gateway_name);
     state.save_volume(*peer);
@@ -92,6 +119,7 @@ void start_migration(ClusterState& state, VolumeState& volume, const std::string
 
 // A fence by the manager would end the source's attachment too, so the source fences the standby.
 void abort_migration(ClusterState& state, VolumeState& volume, bool is_requested) {
+  STEADYDISK_CHECK(is_migrating(volume), "volume={}", volume.record.name());
   count_rare_path<"manager.migration_aborted">();
   for (VolumeState* peer : reserve_attached_peers(state, volume)) {
     if (is_requested) {
@@ -103,6 +131,7 @@ void abort_migration(ClusterState& state, VolumeState& volume, bool is_requested
 }
 
 void finish_migration(ClusterState& state, VolumeState& volume) {
+  STEADYDISK_CHECK(is_migrating(volume), "volume={}", volume.record.name());
   count_rare_path<"manager.migration_finished">();
   for (VolumeState* peer : reserve_attached_peers(state, volume)) {
     peer->record.set_grant(get_standby_grant(*peer));

@@ -13,9 +13,14 @@ inline uint64_t get_standby_grant(const VolumeState& volume) { return volume.rec
 Result<> check_not_migrating(const VolumeState& volume);
 // Says what a pending fence or renewal waits for, for an error message.
 std::string describe_pending_fence(ClusterState& state, const VolumeState& volume);
+// Says why the gateway does not yet hold the volume's grant.
+std::string describe_unfenced_export(const ClusterState& state, const GatewayState& gateway,
+                                     const VolumeState& volume);
 // The id of the snapshot clock that the volumes share. None if all of them are leaving.
 std::optional<uint64_t> find_consistency_group_id(const std::vector<VolumeState*>& peers);
 
+// The volume must be detached, and its former gateway fenced.
+void start_attachment(ClusterState& state, VolumeState& volume, const std::string& gateway_name);
 // Has the manager fence the volume's groups with its current grant.
 void request_fence(ClusterState& state, VolumeState& volume);
 // Detaches the volume by force. A migration of its consistency group is aborted.

@@ -439,9 +439,16 @@ void ClusterState::update_group(GroupEntry& group, proto::GroupRecord record) {
   mark_group_dirty(group, group.is_ready() ? kUrgent : kRoutine);
   save_stripe(*group.volume, group.index / kGroupsPerStripe);
   if (are_voters_changed) {
-    publish_volume(*group.volume);
+    const auto publish_group = [&](VolumeState& volume, IntervalSet ChangedGroups::*indexes) {
+      publish_volume(volume);
+      for (const std::string& name : volume.gateway_names) {
+        ChangedGroups& changed = gateways_.at(name).changed_groups[volume.record.id()];
+        (changed.*indexes).insert({group.index, group.index + 1});
+      }
+    };
+    publish_group(*group.volume, &ChangedGroups::indexes);
     for (const VolumeId clone_id : group.volume->clone_ids) {
-      publish_volume(*find_volume(clone_id));
+      publish_group(*find_volume(clone_id), &ChangedGroups::origin_indexes);
     }
   }
 }

@@ -143,11 +143,7 @@ class AttachTask final : public AdminTask {
           return wait_or_fail(is_expired, [&] { return describe_pending_fence(state_, *peer); });
         }
       }
-      volume.record.set_gateway(gateway_.name);
-      volume.record.set_grant(volume.record.grant() + 1);
-      volume.record.set_first_grant(volume.record.grant());
-      state_.save_volume(volume);
-      state_.publish_volume(volume);
+      start_attachment(state_, volume, gateway_.name);
     }
     grant_ = volume.record.first_grant();
     return Result<>{};
@@ -165,10 +161,10 @@ class AttachTask final : public AdminTask {
       return Result<>{};
     }
     return wait_or_fail(is_expired, [&] {
-      return fmt::format(
-          "'{}' is assigned to gateway '{}', which does not serve it yet: {}", export_.name,
-          gateway_.name,
-          is_applied ? describe_stalled_volume(state_, volume) : "the gateway has not answered");
+      return fmt::format("'{}' is assigned to gateway '{}', which does not serve it yet: {}",
+                         export_.name, gateway_.name,
+                         is_applied ? describe_unfenced_export(state_, gateway_, volume)
+                                    : "the gateway has not answered");
     });
   }
 

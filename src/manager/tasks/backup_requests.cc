@@ -1,7 +1,7 @@
 #include "manager/tasks/backup_requests.h"
 
 #include "control/volume_access.pb.h"
-#include "manager/registry/gateway_registry.h"
+#include "manager/registry/assignment_stream.h"
 #include "manager/registry/node_registry.h"
 #include "manager/state/names.h"
 #include "manager/state/volume_guards.h"

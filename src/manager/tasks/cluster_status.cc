@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "control/duplicate_report.h"
 #include "manager/state/group_health.h"
 #include "manager/state/group_stall.h"
 #include "manager/state/names.h"
@@ -105,6 +106,7 @@ class StatusService::StatusBuilder {
         continue;
       }
       *status_.add_nodes() = make_node_info(node);
+      add_duplicate("node", node.record.name(), node.presence);
       if (node.is_up()) {
         up_hosts.insert(node.record.host());
         add_live_node(node);
@@ -131,6 +133,7 @@ class StatusService::StatusBuilder {
       if (gateway.is_removed) {
         continue;
       }
+      add_duplicate("gateway", name, gateway.presence);
       proto::GatewayInfo& info = *status_.add_gateways();
       info.set_name(name);
       info.set_state(gateway.is_up() ? "up" : "down");
@@ -157,6 +160,10 @@ class StatusService::StatusBuilder {
       status_.add_failed_schedules(name);
     }
     context_.control_hosts.add_control_hosts(status_);
+    for (const proto::DuplicateProcess& duplicate : status_.duplicate_processes()) {
+      add_cause("a second process with the identity of {} {} was refused: {}", duplicate.role(),
+                duplicate.name(), duplicate.location());
+    }
     add_upgrade_status(context_, status_);
     is_degraded_ |= add_risk_causes(status_, context_.get_unix_seconds());
     status_.set_group_count(state_.get_group_count());
@@ -179,6 +186,11 @@ class StatusService::StatusBuilder {
   template <typename... Arguments>
   void add_cause(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
     status_.add_causes(fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+
+  void add_duplicate(const char* role, const std::string& name, const ProcessPresence& presence) {
+    add_duplicate_process(role, name, presence.duplicate.get_location(context_.get_time()),
+                          status_);
   }
 
   void add_unrepaired_group(const GroupEntry& group, const GroupHealth& health) {

@@ -42,7 +42,9 @@ Result<> check_migration(ClusterState& state, VolumeState& volume, const Request
 class MigrationTask final : public AdminTask {
  public:
   MigrationTask(const AdminContext& context, const VolumeState& volume, const Request& request)
-      : AdminTask(context, volume.record.name()), volume_id_(volume.record.id()) {
+      : AdminTask(context, volume.record.name()),
+        volume_id_(volume.record.id()),
+        first_grant_(volume.record.first_grant()) {
     request_.set_action(request.action());
     request_.set_gateway(request.gateway());
     request_.set_force(request.force());
@@ -57,13 +59,17 @@ class MigrationTask final : public AdminTask {
       if (Result<> allowed = check_migration(state_, *volume, request_); !allowed) {
         return allowed;
       }
+      if (volume->record.first_grant() != first_grant_) {
+        return make_error(ErrorCode::kFailedPrecondition,
+                          "volume '{}' was attached again by another request", get_subject());
+      }
       if (Outcome changed = change_migration(*volume, is_expired); !changed || !*changed) {
         return changed;
       }
       is_changed_ = true;
     }
     if (request_.action() == Request::START) {
-      return wait_for_standby(is_expired);
+      return wait_for_standby(*volume, is_expired);
     }
     if (Outcome fenced = wait_for_fences(*volume, is_expired); !fenced || !*fenced) {
       return fenced;
@@ -161,14 +167,20 @@ class MigrationTask final : public AdminTask {
     return Result<>{};
   }
 
-  Outcome wait_for_standby(bool is_expired) const {
-    if (state_.find_gateway(request_.gateway())->heartbeat.applied_revision() >=
-        standby_revision_) {
+  Outcome wait_for_standby(VolumeState& volume, bool is_expired) const {
+    const proto::GatewayHeartbeat& heartbeat = state_.find_gateway(request_.gateway())->heartbeat;
+    const auto is_preparing = [&](const VolumeState* peer) {
+      return std::ranges::count(heartbeat.fencing_volume_ids(), peer->record.id()) > 0;
+    };
+    if (heartbeat.applied_revision() >= standby_revision_ &&
+        std::ranges::none_of(state_.list_epoch_peers(volume), is_preparing)) {
       return Result<>{};
     }
     return wait_or_fail(is_expired, [&] {
-      return fmt::format("'{}' is migrating to gateway '{}', which has not answered", get_subject(),
-                         request_.gateway());
+      return fmt::format("'{}' is migrating to gateway '{}', which {}{}", get_subject(),
+                         request_.gateway(),
+                         heartbeat.alarms().empty() ? "has not answered" : "reports: ",
+                         fmt::join(heartbeat.alarms(), "; "));
     });
   }
 
@@ -182,6 +194,7 @@ class MigrationTask final : public AdminTask {
   }
 
   VolumeId volume_id_;
+  uint64_t first_grant_;  // Of the attachment that the request concerns.
   Request request_;
   bool is_changed_ = false;
   uint64_t standby_revision_ = 0;

@@ -1,0 +1,2 @@
+add_component(discovery DEPENDS steadydisk_control)
+add_protobuf_sources(discovery discovery.proto)

@@ -1,0 +1,64 @@
+#include "discovery/identity_announcer.h"
+
+#include "discovery/discovery_link.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr Duration kMinInterval = 1s;
+// Only a message reveals that a relay has lost its power, and the connection with it.
+constexpr Duration kMaxInterval = 10s;
+
+}  // namespace
+
+IdentityAnnouncer::IdentityAnnouncer(Runtime runtime, DaemonIdentity identity,
+                                     AddressSource list_node_addresses)
+    : runtime_(runtime),
+      identity_(std::move(identity)),
+      list_node_addresses_(std::move(list_node_addresses)),
+      version_subscription_(
+          runtime.versions.subscribe_to_rise([this] { schedule_announcement(); })) {
+  schedule_announcement();
+}
+
+IdentityAnnouncer::~IdentityAnnouncer() = default;
+
+void IdentityAnnouncer::schedule_announcement() {
+  const Instant now = runtime_.loop.get_time();
+  timer_.start(std::max(now, announcement_time_ + kMinInterval) - now,
+               [this] { announce_identity(); });
+}
+
+void IdentityAnnouncer::announce_identity() {
+  if (!is_discovery_supported(runtime_)) {
+    return;
+  }
+  announcement_time_ = runtime_.loop.get_time();
+  timer_.start(kMaxInterval, [this] { announce_identity(); });
+  proto::DiscoveryMessage message;
+  message.mutable_identity()->set_kind(proto::IdentityMessage::ANNOUNCE);
+  message.mutable_identity()->set_identity(identity_.key);
+  auto previous_links = std::exchange(links_, {});
+  for (const std::string& address : identity_.select_relays(list_node_addresses_())) {
+    std::unique_ptr<DiscoveryLink>& link = links_[address] = std::move(previous_links[address]);
+    if (!link) {
+      link = create_link(address);
+    }
+    link->send(message);
+  }
+}
+
+std::unique_ptr<DiscoveryLink> IdentityAnnouncer::create_link(const std::string& address) {
+  const auto answer_query = [this, address](const proto::DiscoveryMessage& query) {
+    if (query.identity().kind() == proto::IdentityMessage::QUERY) {
+      duplicate_.record_location(query.identity().location(), runtime_.loop.get_time());
+      proto::DiscoveryMessage answer = query;
+      answer.mutable_identity()->set_kind(proto::IdentityMessage::RUNNING);
+      links_.at(address)->send(answer);
+    }
+  };
+  return std::make_unique<DiscoveryLink>(runtime_, identity_.cluster_id, address, answer_query,
+                                         [this] { schedule_announcement(); });
+}
+
+}  // namespace steadydisk

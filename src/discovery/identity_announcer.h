@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "control/duplicate_sighting.h"
+#include "discovery/daemon_identity.h"
+#include "io/runtime.h"
+
+namespace steadydisk {
+
+class DiscoveryLink;
+
+// Keeps a running daemon reachable through its relays, and answers the IdentityCheck of a clone.
+class IdentityAnnouncer {
+ public:
+  using AddressSource = absl::AnyInvocable<std::vector<std::string>()>;
+
+  IdentityAnnouncer(Runtime runtime, DaemonIdentity identity, AddressSource list_node_addresses);
+  ~IdentityAnnouncer();
+
+  // Call when the list of nodes has changed.
+  void schedule_announcement();
+  // Of the last process that was told that this one is running. Empty if that was long ago.
+  std::string get_duplicate_location() const {
+    return duplicate_.get_location(runtime_.loop.get_time());
+  }
+
+ private:
+  void announce_identity();
+  std::unique_ptr<DiscoveryLink> create_link(const std::string& address);
+
+  Runtime runtime_;
+  DaemonIdentity identity_;
+  AddressSource list_node_addresses_;
+  std::map<std::string, std::unique_ptr<DiscoveryLink>> links_;  // By address.
+  DuplicateSighting duplicate_;
+  Instant announcement_time_ = Instant::min();
+  Timer timer_{runtime_.loop};
+  std::shared_ptr<void> version_subscription_;
+};
+
+}  // namespace steadydisk
