@@ -32,7 +32,8 @@ def test_old_catalog_is_merged_while_a_client_keeps_writing(cluster):
         etcd_directory = cluster.get_processes()["etcd-0"]["data_directory"]
         cluster.kill_processes("etcd-0", "manager-0")
         shutil.rmtree(etcd_directory)
-        run_program("etcdctl", "snapshot", "restore", backup_path, "--data-dir", etcd_directory)
+        run_program(shutil.which("etcdutl") or "etcdctl", "snapshot", "restore", backup_path,
+                    "--data-dir", etcd_directory)
         cluster.start_process("etcd-0")
         cluster.start_process("manager-0")
 
