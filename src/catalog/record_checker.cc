@@ -52,6 +52,12 @@ const char* RecordChecker::find_invalid_field(const proto::VolumeRecord& record)
       (record.target_size_bytes() != 0 && record.target_size_bytes() < record.size_bytes())) {
     return "target_size_bytes";
   }
+  if (record.has_origin() && record.origin().volume_id() == 0) {
+    return "origin";
+  }
+  if (record.has_revert() && record.revert().volume_id() != record.id()) {
+    return "revert";
+  }
   const bool needs_gateway = !record.gateway().empty() || !record.standby_gateway().empty();
   if (needs_gateway && is_unknown_gateway(record.gateway())) {
     return "gateway";
