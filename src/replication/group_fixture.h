@@ -6,6 +6,7 @@
 #include <set>
 
 #include "replication/test_member.h"
+#include "store/test_corruption.h"
 
 namespace steadydisk {
 
@@ -53,13 +54,7 @@ class GroupFixture : public testing::Test {
 
   // Flips a bit in the stored copy of the write of `seed` to block 0.
   void corrupt_write(NodeId id, uint64_t seed) {
-    SimulatedDisk& disk = get_member(id).get_disk();
-    const Buffer data = make_test_data({0, 1}, seed);
-    const auto slot = std::ranges::find_if(disk.get_image(), [&](const auto& entry) {
-      return std::ranges::equal(entry.second.get_bytes(), data.get_bytes());
-    });
-    ASSERT_NE(slot, disk.get_image().end());
-    disk.corrupt_block(slot->first * kBlockSize);
+    ASSERT_EQ(corrupt_test_data(get_member(id).get_disk(), 0, seed), 1);
   }
 
   // Cuts the power of a member whose disk hangs. None of its pending writes takes effect.

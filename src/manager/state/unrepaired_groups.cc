@@ -31,11 +31,13 @@ bool is_repair_pending(const GroupHealth& health) {
 std::string describe_unrepaired_versions(const ClusterState& state, const GroupEntry& group,
                                          const GroupHealth& health) {
   uint32_t version_count = 0;
+  uint32_t doubtful_count = 0;
   std::set<uint64_t> offsets;
   std::set<MemberId> awaited_ids;
   for (const MemberHealth& voter : health.voters) {
     const proto::RepairReport& report = get_repair_report(voter);
     version_count = std::max(version_count, report.version_count());
+    doubtful_count = std::max(doubtful_count, report.doubtful_version_count());
     for (const BlockNumber block : report.first_blocks()) {
       offsets.insert(get_volume_block({group.index, block}) * kBlockSize);
     }
@@ -60,6 +62,13 @@ std::string describe_unrepaired_versions(const ClusterState& state, const GroupE
   }
   if (node_names.empty()) {
     return blocks + " are corrupt and being repaired";
+  }
+  if (doubtful_count > 0) {
+    return fmt::format(
+        "{} wait for {}, which decides whether {} of them, in doubt since a torn or corrupt write, "
+        "hold the old or the new data; start it, overwrite them, or use `node remove --force` if "
+        "its disk is lost",
+        blocks, format_name_list(node_names), doubtful_count);
   }
   return fmt::format(
       "{} are corrupt and wait for {}; start it, or use `node remove --force` if its disk is lost",

@@ -78,11 +78,15 @@ Result<> check_forced_removal(const ClusterState& state, const NodeState& node) 
   for (const GroupId id : node.group_ids) {
     const GroupEntry& group = *state.find_group(id);
     const GroupHealth health = assess_group(state, group);
-    // Until the catalog's membership has committed, a retired member may still be needed to vote.
+    // Until the catalog's membership has committed, the group also needs a quorum of the last
+    // committed one, to which a replacement does not belong.
     const auto is_current = [&](const MemberHealth& voter) {
-      return voter.report != nullptr &&
-             voter.report->membership_version ==
-                 Membership::get_final_version(group.record.generation());
+      const MemberReport* report = voter.report;
+      return report != nullptr &&
+             (report->membership_version ==
+                  Membership::get_final_version(group.record.generation()) ||
+              (report->is_committed_voter &&
+               (report->membership_version + 1) / 2 == (health.membership_version + 1) / 2));
     };
     if (std::ranges::count_if(health.voters, is_current) < 2 ||
         std::ranges::none_of(health.voters, [&](const MemberHealth& voter) {

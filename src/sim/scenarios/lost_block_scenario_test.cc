@@ -2,6 +2,7 @@
 
 #include "sim/cluster/random_choice.h"
 #include "sim/scenarios/cluster_fixture.h"
+#include "store/test_corruption.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -33,25 +34,12 @@ class LostBlockTest : public ClusterFixture {
     ASSERT_TRUE(execute_request("create_snapshots { snapshot: 's' }"));
     world.run_for(2s);
     intact_node->crash(CrashKind::kPowerLoss);
-    ASSERT_EQ(corrupt_block(*corrupt_node, kBlock, 2), 1);
+    ASSERT_EQ(corrupt_test_data(corrupt_node->get_disk(), kBlock, 2), 1);
     for (const auto& node : cluster.get_nodes()) {
       node->get_disk().set_hanging(false);
     }
     voters[2]->start();
     world.run_for(30s);
-  }
-
-  // Returns the number of slots that held the version.
-  static int corrupt_block(NodeHost& node, BlockNumber block, uint64_t seed) {
-    const Buffer data = make_test_data({block, 1}, seed);
-    int slot_count = 0;
-    for (const auto& [slot, contents] : SimulatedDisk::Image(node.get_disk().get_image())) {
-      if (std::ranges::equal(contents.get_bytes(), data.get_bytes())) {
-        node.get_disk().corrupt_block(slot * kBlockSize);
-        ++slot_count;
-      }
-    }
-    return slot_count;
   }
 
   Result<proto::AdminReply> remove_node(const NodeHost& node, bool is_forced) {
