@@ -394,22 +394,21 @@ void Replica::update_restart_check() {
 }
 
 void Replica::update_gap_filler() {
+  if (!context_.get_metadata().gaps.empty()) {
+    if (!gap_filler_) {
+      gap_filler_ = std::make_unique<GapFiller>(context_);
+    }
+    // A cancelled replacement would compete with the catch-up of the member that has returned.
+    const bool is_suspended =
+        fill_delay_timer_.is_pending() ||
+        !contains_member(context_.log.get_head().membership.voters, context_.self.id);
+    gap_filler_->set_suspended(is_suspended);
+    if (!is_suspended) {
+      gap_filler_->close_scanned_gaps();
+    }
+  }
   if (context_.get_metadata().gaps.empty()) {
     gap_filler_.reset();
-  } else if (fill_delay_timer_.is_pending() ||
-             !contains_member(context_.log.get_head().membership.voters, context_.self.id)) {
-    // A cancelled replacement would compete with the catch-up of the member that has returned.
-    if (std::exchange(gap_filler_, nullptr)) {
-      count_rare_path<"replication.fill_suspended">();
-    }
-  } else if (!gap_filler_) {
-    gap_filler_ = std::make_unique<GapFiller>(context_);
-  }
-  if (gap_filler_) {
-    gap_filler_->close_scanned_gaps();
-    if (context_.get_metadata().gaps.empty()) {
-      gap_filler_.reset();
-    }
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <map>
 #include <utility>
@@ -20,9 +21,15 @@ class FillQueue {
   // Withdraws the member, whether it is waiting, admitted or neither.
   void remove(MemberId member_id);
   size_t count_active_fills(bool is_critical) const;
+  // How many steps an admitted member may have in flight.
+  size_t get_steps_per_fill() const {
+    return std::max<size_t>(1, kMaxStepCount / std::max<size_t>(1, active_.size()));
+  }
 
  private:
   static constexpr size_t kMaxActiveCount = 16;
+  // Shared by the admitted members. At 64 KiB a step, it covers 4 ms at 500 MB/s.
+  static constexpr size_t kMaxStepCount = 2 * kMaxActiveCount;
 
   void admit_waiting_members();
 

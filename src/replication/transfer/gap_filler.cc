@@ -10,31 +10,42 @@ namespace {
 
 constexpr Duration kMinRetryDelay = 10ms;
 constexpr Duration kMaxRetryDelay = 500ms;
-// Covers the wait in the source's scheduler at its floor rate.
-constexpr Duration kFetchTimeout = 3s;
-constexpr Duration kPriorityInterval = 500ms;
-constexpr size_t kStepsPerSave = 64;
-constexpr uint32_t kSlowDeviceMarginUs = 2000;
+constexpr Duration kReviewInterval = 500ms;
 
 }  // namespace
 
 GapFiller::GapFiller(MemberContext& context)
     : context_(context),
-      transfer_(context),
-      progress_(context.get_metadata().fill),
       retry_delay_(kMinRetryDelay),
       timer_(context.node.runtime.loop),
-      priority_timer_(context.node.runtime.loop) {
-  if (progress_.cursor.block < kBlocksPerGroup) {
-    probe_sources();
+      review_timer_(context.node.runtime.loop) {
+  const FillProgress& saved = context.get_metadata().fill;
+  if (!saved.indexes.empty()) {
+    start_scan(saved);
   }
 }
 
 GapFiller::~GapFiller() { context_.node.fill_queue.remove(context_.self.id); }
 
+void GapFiller::set_suspended(bool is_suspended) {
+  if (std::exchange(is_suspended_, is_suspended) == is_suspended) {
+    return;
+  }
+  if (is_suspended) {
+    count_rare_path<"replication.fill_suspended">();
+    leave_queue();
+    timer_.cancel();
+    if (scan_) {
+      scan_->suspend_steps();
+    }
+  } else if (!scan_ || !scan_->is_finished()) {
+    probe_sources();
+  }
+}
+
 void GapFiller::send_probes() {
   nonce_ = context_.node.runtime.random.draw_bits() | 1;
-  sources_.clear();
+  answers_.clear();
   expected_reply_count_ = 0;
   for (const Member& member : context_.list_version_sources()) {
     expected_reply_count_ += context_.send_fill_probe(member, nonce_) ? 1 : 0;
@@ -43,7 +54,7 @@ void GapFiller::send_probes() {
 
 void GapFiller::probe_sources() {
   send_probes();
-  timer_.start(2 * retry_delay_, [this] { choose_source(); });
+  timer_.start(2 * retry_delay_, [this] { start_fill(); });
 }
 
 void GapFiller::handle_probe_reply(const ProbeReply& reply) {
@@ -57,46 +68,72 @@ void GapFiller::handle_probe_reply(const ProbeReply& reply) {
     indexes = {};  // The member has diverged, and awaits its replacement.
   }
   const bool is_complete = reply.gaps.empty() && indexes == gaps;
-  sources_.push_back(
-      {reply.header.sender, std::move(indexes), is_complete,
-       reply.device_delay_us > context_.node.get_device_delay_us() + kSlowDeviceMarginUs});
-  if (!priority_timer_.is_pending() && sources_.size() >= expected_reply_count_) {
-    choose_source();
+  answers_.push_back({reply.header.sender, std::move(indexes), is_complete});
+  if (!review_timer_.is_pending() && answers_.size() >= expected_reply_count_) {
+    start_fill();
   }
 }
 
-void GapFiller::choose_source() {
-  nonce_ = 0;
+void GapFiller::handle_fetch_reply(FetchReply& reply) {
+  if (scan_) {
+    scan_->handle_reply(reply);
+  }
+}
+
+void GapFiller::start_fill() {
   timer_.cancel();
+  sources_ = answers_;
   std::erase_if(sources_, [](const Source& source) { return source.indexes.empty(); });
-  if (sources_.empty()) {
+  const bool can_resume = !list_usable_sources().empty();
+  // A scan of other indexes starts at block 0, so a short silence does not end the current one.
+  const bool awaits_source =
+      scan_ && scan_->get_progress().cursor.block > 0 && retry_delay_ < kMaxRetryDelay;
+  if (sources_.empty() || (!can_resume && awaits_source)) {
     retry_later();
     return;
   }
-  const auto can_resume = [&](const Source& source) {
-    return !progress_.indexes.empty() && source.indexes.contains_all(progress_.indexes);
-  };
-  // Ties are broken at random, which spreads a rebuild over all survivors.
-  std::ranges::shuffle(sources_, context_.node.runtime.random.get_engine());
-  const bool is_retry = retry_delay_ > kMinRetryDelay;
-  const Source& source = *std::ranges::max_element(sources_, {}, [&](const Source& candidate) {
-    return std::tuple(can_resume(candidate), !is_retry || candidate.member != source_,
-                      candidate.is_complete, !candidate.is_slow);
-  });
-  if (can_resume(source)) {
+  if (can_resume) {
     count_rare_path<"replication.fill_resumed">();
   } else {
+    const Source& source = *std::ranges::max_element(sources_, {}, &Source::is_complete);
     if (source.indexes != context_.get_metadata().gaps) {
       count_rare_path<"replication.partial_fill">();
     }
-    progress_ = {.indexes = source.indexes};
+    start_scan({.indexes = source.indexes});
   }
-  source_ = source.member;
-  has_other_source_ = sources_.size() > 1;
   is_critical_ = has_single_copy();
-  priority_timer_.start(kPriorityInterval, [this] { review_priority(); });
-  context_.node.fill_queue.enqueue(context_.self.id, is_critical_,
-                                   [this] { timer_.start(0s, [this] { fetch_next_step(); }); });
+  review_timer_.start(kReviewInterval, [this] { review_sources(); });
+  context_.node.fill_queue.enqueue(context_.self.id, is_critical_, [this] {
+    timer_.start(0s, [this] {
+      is_admitted_ = true;
+      list_usable_sources().empty() ? retry_later() : update_scan();
+    });
+  });
+}
+
+std::vector<Member> GapFiller::list_usable_sources() const {
+  std::vector<Member> members;
+  for (const Source& source : sources_) {
+    if (scan_ && source.indexes.contains_all(scan_->get_progress().indexes)) {
+      members.push_back(source.member);
+    }
+  }
+  return members;
+}
+
+void GapFiller::start_scan(FillProgress progress) {
+  scan_.emplace(context_, std::move(progress), [this] { handle_idle_scan(); });
+}
+
+// Without any answer the scan keeps its sources, whose link may only be slow.
+void GapFiller::update_scan() {
+  std::vector<Member> members = list_usable_sources();
+  if (is_admitted_ && !members.empty()) {
+    // The first step goes to the first source, so this spreads small groups over all survivors.
+    std::ranges::shuffle(members, context_.node.runtime.random.get_engine());
+    scan_->set_sources(std::move(members),
+                       is_critical_ ? WorkClass::kCriticalRebuild : WorkClass::kRebuild);
+  }
 }
 
 bool GapFiller::has_single_copy() const {
@@ -104,63 +141,36 @@ bool GapFiller::has_single_copy() const {
 }
 
 // A fill can wait and run for minutes, during which its group may lose or regain a copy.
-void GapFiller::review_priority() {
+void GapFiller::review_sources() {
+  sources_ = answers_;
   if (has_single_copy() != is_critical_) {
     count_rare_path<"replication.fill_priority_changed">();
     is_critical_ = !is_critical_;
     context_.node.fill_queue.set_critical(context_.self.id, is_critical_);
   }
+  update_scan();
   send_probes();
-  priority_timer_.start(kPriorityInterval, [this] { review_priority(); });
+  review_timer_.start(kReviewInterval, [this] { review_sources(); });
+}
+
+void GapFiller::handle_idle_scan() {
+  if (const VersionCursor cursor = scan_->get_progress().cursor;
+      std::exchange(retry_cursor_, cursor) != cursor || scan_->is_finished()) {
+    retry_delay_ = kMinRetryDelay;
+  }
+  if (scan_->is_finished()) {
+    leave_queue();
+    context_.on_change();
+  } else {
+    retry_later();
+  }
 }
 
 void GapFiller::leave_queue() {
   nonce_ = 0;
-  priority_timer_.cancel();
+  is_admitted_ = false;
+  review_timer_.cancel();
   context_.node.fill_queue.remove(context_.self.id);
-}
-
-void GapFiller::fetch_next_step() {
-  if (progress_.cursor.block >= kBlocksPerGroup) {
-    leave_queue();
-    save_progress();
-    context_.on_change();
-    return;
-  }
-  const auto step_blocks =
-      static_cast<uint32_t>(context_.node.scheduler.get_step_bytes() / kBlockSize);
-  transfer_.start_step(
-      {.source = source_,
-       .query = {.indexes = progress_.indexes,
-                 .start = progress_.cursor,
-                 .max_data_blocks = step_blocks},
-       .work_class = is_critical_ ? WorkClass::kCriticalRebuild : WorkClass::kRebuild,
-       // A retry has preferred the other source.
-       .accepts_placeholders = !has_other_source_ || retry_delay_ > kMinRetryDelay,
-       .timeout = kFetchTimeout},
-      [this](const std::optional<VersionTransfer::Outcome>& outcome) {
-        if (outcome) {
-          record_step(*outcome);
-        } else {
-          retry_later();
-        }
-      });
-}
-
-void GapFiller::record_step(const VersionTransfer::Outcome& outcome) {
-  context_.node.statistics.rebuild_received_bytes += outcome.data_bytes;
-  retry_delay_ = kMinRetryDelay;
-  progress_.cursor = outcome.next;
-  progress_.required_index = std::max(progress_.required_index, outcome.source_applied_index);
-  if (++unsaved_step_count_ >= kStepsPerSave) {
-    save_progress();
-  }
-  // The last step can destroy this object, so it must not run inside the transfer's callback.
-  if (progress_.cursor.block >= kBlocksPerGroup) {
-    timer_.start(0s, [this] { fetch_next_step(); });
-  } else {
-    fetch_next_step();
-  }
 }
 
 void GapFiller::close_scanned_gaps() {
@@ -173,15 +183,11 @@ void GapFiller::close_scanned_gaps() {
     metadata.gaps.erase_all(metadata.fill.indexes);
     metadata.fill = {};
   });
-  progress_ = {};
+  scan_.reset();
+  leave_queue();
   if (!context_.get_metadata().gaps.empty()) {
     probe_sources();
   }
-}
-
-void GapFiller::save_progress() {
-  unsaved_step_count_ = 0;
-  context_.update_metadata([&](ReplicaMetadata& metadata) { metadata.fill = progress_; });
 }
 
 void GapFiller::retry_later() {

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "replication/transfer/version_transfer.h"
+#include "replication/transfer/parallel_scan.h"
 
 namespace steadydisk {
 
@@ -14,7 +14,9 @@ class GapFiller {
   ~GapFiller();
 
   void handle_probe_reply(const ProbeReply& reply);
-  void handle_fetch_reply(FetchReply& reply) { transfer_.handle_reply(reply); }
+  void handle_fetch_reply(FetchReply& reply);
+  // A filler starts suspended, and keeps its progress while it is.
+  void set_suspended(bool is_suspended);
   // Closes the scanned gaps if the member has applied far enough. Call when it may have.
   void close_scanned_gaps();
 
@@ -23,33 +25,34 @@ class GapFiller {
     Member member;
     IntervalSet indexes;  // The part of the gaps that it holds.
     bool is_complete;
-    bool is_slow;
   };
 
   void send_probes();
   void probe_sources();
-  void choose_source();
+  void start_fill();
+  // The answering members that hold all indexes of the scan.
+  std::vector<Member> list_usable_sources() const;
+  void start_scan(FillProgress progress);
+  void update_scan();
   bool has_single_copy() const;
-  void review_priority();
-  void fetch_next_step();
+  void review_sources();
+  void handle_idle_scan();
   void leave_queue();
-  void record_step(const VersionTransfer::Outcome& outcome);
-  void save_progress();
   void retry_later();
 
   MemberContext& context_;
-  VersionTransfer transfer_;
-  FillProgress progress_;
-  size_t unsaved_step_count_ = 0;
+  std::optional<ParallelScan> scan_;
   uint64_t nonce_ = 0;  // Zero unless probes are outstanding.
   size_t expected_reply_count_ = 0;
-  std::vector<Source> sources_;
-  Member source_;
-  bool has_other_source_ = false;
+  std::vector<Source> answers_;  // To the outstanding probes.
+  std::vector<Source> sources_;  // The answers to the previous probes.
   bool is_critical_ = false;
+  bool is_suspended_ = true;
+  bool is_admitted_ = false;
+  VersionCursor retry_cursor_;  // Of the scan at the last retry.
   Duration retry_delay_;
   Timer timer_;
-  Timer priority_timer_;  // Pending while the member is in the FillQueue.
+  Timer review_timer_;  // Pending while the member is in the FillQueue.
 };
 
 }  // namespace steadydisk

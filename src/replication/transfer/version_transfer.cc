@@ -7,10 +7,9 @@
 namespace steadydisk {
 
 void VersionTransfer::start_step(Step step, Callback<std::optional<Outcome>> on_done) {
-  lifetime_.reset();
+  cancel_step();
   step_ = std::move(step);
   on_done_ = std::move(on_done);
-  nonce_ = 0;
   window_slot_.emplace(get_window(), step_.work_class == WorkClass::kCriticalRebuild, [this] {
     // A saturated loop runs its timers late, and the slot would be unused until then.
     timer_.cancel();
@@ -21,6 +20,13 @@ void VersionTransfer::start_step(Step step, Callback<std::optional<Outcome>> on_
   } else {
     start_timeout(step_.timeout);
   }
+}
+
+void VersionTransfer::cancel_step() {
+  lifetime_.reset();
+  timer_.cancel();
+  nonce_ = 0;
+  window_slot_.reset();
 }
 
 FetchWindow& VersionTransfer::get_window() const {
@@ -50,7 +56,7 @@ void VersionTransfer::start_timeout(Duration timeout) {
 }
 
 void VersionTransfer::handle_reply(FetchReply& reply) {
-  if (nonce_ == 0 || reply.nonce != nonce_) {
+  if (!expects_reply(reply)) {
     return;
   }
   nonce_ = 0;

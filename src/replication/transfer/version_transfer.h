@@ -38,8 +38,10 @@ class VersionTransfer {
       : context_(context), timer_(context.node.runtime.loop) {}
 
   // `on_done` receives nothing if the source refused or was silent, or the store is full. It never
-  // runs inside this call.
+  // runs inside this call, and may destroy the transfer.
   void start_step(Step step, Callback<std::optional<Outcome>> on_done);
+  void cancel_step();
+  bool expects_reply(const FetchReply& reply) const { return nonce_ != 0 && reply.nonce == nonce_; }
   // Ignores the reply, and leaves it unchanged, if it belongs to another step.
   void handle_reply(FetchReply& reply);
 

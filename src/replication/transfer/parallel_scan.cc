@@ -1,0 +1,114 @@
+#include "replication/transfer/parallel_scan.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace steadydisk {
+namespace {
+
+// The last step of a range is half empty on average, and a restart repeats all but the first range.
+constexpr uint64_t kStepsPerRange = 16;
+constexpr size_t kStepsPerSave = 64;
+
+}  // namespace
+
+ParallelScan::ParallelScan(MemberContext& context, FillProgress progress, Callback<> on_idle)
+    : context_(context),
+      progress_(std::move(progress)),
+      on_idle_(std::move(on_idle)),
+      idle_timer_(context.node.runtime.loop) {
+  if (progress_.cursor.block < kBlocksPerGroup) {
+    ranges_.emplace_back(context_, progress_.cursor);
+  }
+}
+
+void ParallelScan::set_sources(std::vector<Member> sources, WorkClass work_class) {
+  STEADYDISK_CHECK(!sources.empty(), "member_id={}", context_.self.id);
+  sources_ = std::move(sources);
+  work_class_ = work_class;
+  idle_timer_.cancel();
+  for (Range& range : ranges_) {
+    if (range.source && !contains_member(sources_, range.source->id)) {
+      range.source.reset();
+    }
+  }
+  start_steps();
+}
+
+void ParallelScan::suspend_steps() {
+  idle_timer_.cancel();
+  for (Range& range : ranges_) {
+    range.transfer.cancel_step();
+    range.source.reset();
+  }
+}
+
+void ParallelScan::handle_reply(FetchReply& reply) {
+  const auto range = std::ranges::find_if(
+      ranges_, [&](const Range& other) { return other.transfer.expects_reply(reply); });
+  if (range != ranges_.end()) {
+    range->transfer.handle_reply(reply);
+  }
+}
+
+void ParallelScan::start_steps() {
+  for (auto range = ranges_.begin(); !sources_.empty() && range != ranges_.end(); ++range) {
+    if (!range->source) {
+      start_step(range);
+    }
+  }
+  if (std::ranges::none_of(ranges_, [](const Range& range) { return range.source.has_value(); })) {
+    idle_timer_.start(0s, [this] { on_idle_(); });
+  }
+}
+
+// A faster source finishes its steps sooner, and so gets more of them.
+void ParallelScan::start_step(RangeIterator range) {
+  range->source = std::ranges::min(sources_, {}, [&](const Member& source) {
+    return std::ranges::count(ranges_, std::optional(source), &Range::source);
+  });
+  const auto step_blocks =
+      static_cast<uint32_t>(context_.node.scheduler.get_step_bytes() / kBlockSize);
+  range->transfer.start_step(
+      {.source = *range->source,
+       .query = {progress_.indexes, range->cursor, range->end_block, step_blocks},
+       .work_class = work_class_,
+       .accepts_placeholders = range->has_step_failed || sources_.size() == 1},
+      [this, range](const std::optional<VersionTransfer::Outcome>& outcome) {
+        const Member source = *std::exchange(range->source, std::nullopt);
+        range->has_step_failed = !outcome;
+        if (outcome) {
+          record_step(range, *outcome);
+        } else {
+          std::erase(sources_, source);
+        }
+        start_steps();
+      });
+}
+
+void ParallelScan::record_step(RangeIterator range, const VersionTransfer::Outcome& outcome) {
+  context_.node.statistics.rebuild_received_bytes += outcome.data_bytes;
+  progress_.required_index = std::max(progress_.required_index, outcome.source_applied_index);
+  const uint64_t step_blocks = std::max<BlockNumber>(1, outcome.next.block - range->cursor.block);
+  const uint64_t split_block = outcome.next.block + kStepsPerRange * step_blocks;
+  range->cursor = outcome.next;
+  if (range->cursor.block >= range->end_block) {
+    ranges_.erase(range);
+  } else if (range->end_block == kBlocksPerGroup && split_block < kBlocksPerGroup &&
+             ranges_.size() < context_.node.fill_queue.get_steps_per_fill()) {
+    range->end_block = split_block;
+    ranges_.emplace_back(context_, VersionCursor{.block = range->end_block});
+  }
+  const VersionCursor cursor =
+      ranges_.empty() ? VersionCursor{.block = kBlocksPerGroup} : ranges_.front().cursor;
+  STEADYDISK_CHECK(cursor >= progress_.cursor, "block={} previous_block={}", cursor.block,
+                   progress_.cursor.block);
+  progress_.cursor = cursor;
+  if (++unsaved_step_count_ >= kStepsPerSave || is_finished()) {
+    unsaved_step_count_ = 0;
+    context_.update_metadata([&](ReplicaMetadata& metadata) { metadata.fill = progress_; });
+  }
+}
+
+}  // namespace steadydisk
