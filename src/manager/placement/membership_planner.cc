@@ -34,16 +34,10 @@ proto::GroupRecord swap_voter(proto::GroupRecord group, int voter_index,
   return group;
 }
 
-// The member whose return cancels the replacement of the voter. A voter that is replaced on a live
-// node has none, or it would be reinstated at once.
-MemberId get_returnable_member_id(const proto::GroupRecord& group, int voter_index,
-                                  bool is_absent) {
-  const proto::MemberRecord& voter = group.voters(voter_index);
-  if (std::ranges::count(group.retired(), voter.replaced_member_id(), &proto::MemberRecord::id) >
-      0) {
-    return voter.replaced_member_id();
-  }
-  return is_absent ? voter.id() : 0;
+// The member whose return cancels the replacement of `voter`. A voter that is replaced on a live
+// node passes on its own, or it would be reinstated at once.
+MemberId get_returnable_member_id(const proto::MemberRecord& voter, bool is_absent) {
+  return is_absent ? voter.id() : voter.replaced_member_id();
 }
 
 // While a voter is silent, every write waits for both others, and stops if one of them fails. So
@@ -106,7 +100,7 @@ std::optional<proto::GroupRecord> MembershipPlanner::plan_repair(const GroupEntr
     if (!is_absent && group.voters(index).id() != expired_member_id) {
       continue;
     }
-    const MemberId returnable_id = get_returnable_member_id(group, index, is_absent);
+    const MemberId returnable_id = get_returnable_member_id(group.voters(index), is_absent);
     // Reinstating needs no quorum of the catalog's voters: their generation may never have
     // committed, and then the retired member still votes.
     const bool is_evicting = group.voters(index).is_vacant() &&
@@ -115,7 +109,10 @@ std::optional<proto::GroupRecord> MembershipPlanner::plan_repair(const GroupEntr
     for (const proto::MemberRecord& retired : group.retired()) {
       if (!is_evicting && can_reinstate(entry, index, retired)) {
         count_rare_path<"manager.retired_member_reinstated">();
-        return swap_voter(group, index, retired, retired.id() == returnable_id ? 0 : returnable_id);
+        const bool is_predecessor =
+            std::ranges::count(list_predecessors(group, index), &retired) > 0;
+        return swap_voter(group, index, retired,
+                          is_predecessor ? retired.replaced_member_id() : returnable_id);
       }
     }
     if (!are_other_voters_voting(health, index) ||
@@ -130,15 +127,22 @@ std::optional<proto::GroupRecord> MembershipPlanner::plan_repair(const GroupEntr
   }
   for (int index = 0; index < group.voters_size(); ++index) {
     const MemberHealth& voter = health.voters[index];
-    const auto original = std::ranges::find(
-        group.retired(), group.voters(index).replaced_member_id(), &proto::MemberRecord::id);
     const bool is_rebuilding = voter.report == nullptr
                                    ? voter.condition == MemberCondition::kUncreated
                                    : !voter.report->is_complete;
-    if (original != group.retired().end() && is_rebuilding &&
-        are_other_voters_voting(health, index) && can_reinstate(entry, index, *original)) {
-      count_rare_path<"manager.replacement_cancelled">();
-      return swap_voter(group, index, *original, 0);
+    if (!is_rebuilding || !are_other_voters_voting(health, index)) {
+      continue;
+    }
+    const std::vector<const proto::MemberRecord*> predecessors = list_predecessors(group, index);
+    for (const proto::MemberRecord* predecessor : predecessors) {
+      // The first has a whole copy. A later one is an interrupted replacement, which resumes its
+      // fill unless the voter has overtaken it.
+      if (can_reinstate(entry, index, *predecessor) &&
+          (predecessor == predecessors.front() || voter.report == nullptr ||
+           entry.find_report(*predecessor)->used_bytes > voter.report->used_bytes)) {
+        count_rare_path<"manager.replacement_cancelled">();
+        return swap_voter(group, index, *predecessor, predecessor->replaced_member_id());
+      }
     }
   }
   return std::nullopt;

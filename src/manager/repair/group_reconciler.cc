@@ -230,19 +230,16 @@ void GroupReconciler::defer_backfills(const GroupEntry& group, const GroupHealth
   const auto index =
       std::ranges::find_if_not(health.voters, &MemberHealth::has_all_data) - health.voters.begin();
   const proto::MemberRecord& voter = record.voters(static_cast<int>(index));
-  const auto replaced =
-      std::ranges::find(record.retired(), voter.replaced_member_id(), &proto::MemberRecord::id);
-  if (replaced == record.retired().end() ||
-      assess_member(state_, group, *replaced).condition == MemberCondition::kLost) {
-    return;
+  Duration duration{};
+  for (const proto::MemberRecord* replaced : list_predecessors(record, static_cast<int>(index))) {
+    const NodeState& node = state_.get_node(replaced->node_id());
+    if (assess_member(state_, group, *replaced).condition != MemberCondition::kLost &&
+        node.liveness != NodeState::Liveness::kFailed && (!node.is_up() || node.is_late)) {
+      duration = std::max(duration, node.is_in_maintenance() || detector_.is_mass_failure()
+                                        ? kFillDeferralLease
+                                        : detector_.get_down_time(node) - context_.get_time());
+    }
   }
-  const NodeState& node = state_.get_node(replaced->node_id());
-  if (node.liveness == NodeState::Liveness::kFailed || (node.is_up() && !node.is_late)) {
-    return;
-  }
-  const Duration duration = node.is_in_maintenance() || detector_.is_mass_failure()
-                                ? kFillDeferralLease
-                                : detector_.get_down_time(node) - context_.get_time();
   if (duration > Duration::zero()) {
     nodes_.defer_fill(make_member(voter), duration);
   }

@@ -81,6 +81,19 @@ GroupHealth assess_group(const ClusterState& state, const GroupEntry& group) {
   return health;
 }
 
+std::vector<const proto::MemberRecord*> list_predecessors(const proto::GroupRecord& group,
+                                                          int voter_index) {
+  std::vector<const proto::MemberRecord*> predecessors;
+  for (MemberId id = group.voters(voter_index).replaced_member_id();;) {
+    const auto member = std::ranges::find(group.retired(), id, &proto::MemberRecord::id);
+    if (member == group.retired().end() || std::ranges::count(predecessors, &*member) > 0) {
+      return predecessors;
+    }
+    predecessors.insert(predecessors.begin(), &*member);
+    id = member->replaced_member_id();
+  }
+}
+
 bool is_moving(const ClusterState& state, const GroupEntry& group, const GroupHealth& health) {
   if (group.record.retired_size() != 1) {
     return false;

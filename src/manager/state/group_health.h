@@ -50,6 +50,10 @@ MemberHealth assess_member(const ClusterState& state, const GroupEntry& group,
                            const proto::MemberRecord& member);
 GroupHealth assess_group(const ClusterState& state, const GroupEntry& group);
 
+// The retired members that had the voter's position in turn until they fell silent, oldest first.
+std::vector<const proto::MemberRecord*> list_predecessors(const proto::GroupRecord& group,
+                                                          int voter_index);
+
 // True if the group is incomplete only because of a planned move, whose original copy is intact.
 bool is_moving(const ClusterState& state, const GroupEntry& group, const GroupHealth& health);
 

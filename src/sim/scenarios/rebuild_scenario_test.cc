@@ -7,14 +7,15 @@ namespace {
 // part of the group.
 class RebuildTest : public ClusterFixture {
  protected:
-  RebuildTest() : ClusterFixture(4) {}
+  explicit RebuildTest(size_t node_count = 4) : ClusterFixture(node_count) {}
 
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(ClusterFixture::SetUp());
     cluster.set_message_observer([this](Host& receiver, MessageType type) {
-      if (type == get_message_type<FetchRequest>()) {
+      if (type == get_message_type<FetchRequest>() && &receiver != target) {
         source = &receiver;
-      } else if (type == get_message_type<FetchReply>()) {
+      } else if (type == get_message_type<FetchReply>() && (!target || &receiver == target)) {
+        // A restarted source also fetches, for its own catch-up.
         target = &receiver;
         ++step_count_;
       }
@@ -37,6 +38,29 @@ class RebuildTest : public ClusterFixture {
  private:
   size_t step_count_ = 0;
 };
+
+class PausedTargetTest : public RebuildTest {
+ protected:
+  PausedTargetTest() : RebuildTest(6) {}
+};
+
+TEST_F(PausedTargetTest, ResumesItsFillAfterItsEarlyReplacement) {
+  Host* const paused_node = target;
+  paused_node->get_process().set_paused(true);
+  world.run_for(500ms);
+  ASSERT_EQ(std::ranges::count(list_voters(), paused_node), 0);
+  paused_node->get_process().set_paused(false);
+  world.run_for(10s);
+  EXPECT_EQ(std::ranges::count(list_voters(), paused_node), 1);
+  EXPECT_EQ(get_group().complete_copy_count(), 3);
+  uint64_t received_bytes = 0;
+  const proto::ClusterStatus status = get_status();
+  for (const proto::NodeInfo& node : status.nodes()) {
+    received_bytes += node.statistics().rebuild_received_bytes();
+  }
+  EXPECT_EQ(received_bytes, kExtentSize);
+  EXPECT_TRUE(verify_volume());
+}
 
 class InterruptedRebuildTest : public RebuildTest, public testing::WithParamInterface<Duration> {};
 
