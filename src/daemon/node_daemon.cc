@@ -1,6 +1,7 @@
 #include "daemon/node_daemon.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <map>
 #include <optional>
@@ -143,6 +144,8 @@ void NodeDaemon::add_settings(SettingTable& table) {
   table.add_setting("capacity", capacity_bytes, "Size of the data file; required to create it");
   table.add_setting("scrub_interval", node.scrub_interval,
                     "Shortest time for one verification of all data");
+  table.add_setting("memory_budget", node.memory.budget_bytes,
+                    "Memory for the whole process; default: derived from the device's size");
   table.add_setting("log_cache_size", node.log_cache_bytes,
                     "Memory for entries that lagging copies have yet to receive");
   table.add_setting("device_profile", device_profile,
@@ -172,6 +175,7 @@ Result<> NodeDaemon::run_daemon() {
   if (!lock) {
     return tl::unexpected(lock.error());
   }
+  node.memory.host_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
   node.format_if_blank = device_path.empty();
   FaultSignalListener::block_signals();
   return DaemonProcess::create(daemon, *security)

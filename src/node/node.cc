@@ -11,6 +11,9 @@
 namespace steadydisk {
 namespace {
 
+// For code, connections and requests in flight. A node with TLS and 400 peers used 135 MiB.
+constexpr uint64_t kBaseMemoryBytes = uint64_t{192} << 20;
+
 std::vector<std::string> list_peer_addresses(const NodeIdentity& identity) {
   std::vector<std::string> addresses;
   std::ranges::transform(identity.peers, std::back_inserter(addresses), &PeerAddress::address);
@@ -68,6 +71,8 @@ Node::Node(Runtime runtime, Device& device, BackgroundScheduler& scheduler, Node
     runtime_.loop.defer(lifetime_.bind([this, error] { handle_store_failure(error); }));
   }};
   store_options.format_if_blank = options_.format_if_blank;
+  store_options.memory = options_.memory;
+  store_options.memory.process_bytes += kBaseMemoryBytes + options_.log_cache_bytes;
   opening_store_ = open_block_store(runtime, device, scheduler, std::move(store_options),
                                     [this](Result<std::unique_ptr<BlockStore>> store) {
                                       if (!store) {

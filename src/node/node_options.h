@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "store/memory_budget.h"
 
 namespace steadydisk {
 
@@ -20,6 +21,8 @@ struct NodeOptions {
   Duration scrub_interval = 24h * 7;
   // Memory for applied entries that lagging members have yet to receive.
   size_t log_cache_bytes = size_t{32} << 20;
+  // The node adds its own needs to `memory.process_bytes`.
+  MemoryOptions memory;
   // Off by default, and gains nothing: it makes every write wait for the slowest reachable copy.
   // Turn it on only to show that the benchmark detects this. See journal/replication.md.
   bool wait_for_all_copies = false;

@@ -11,6 +11,7 @@
 #include "io/device.h"
 #include "io/runtime.h"
 #include "sched/background_scheduler.h"
+#include "store/memory_budget.h"
 #include "store/stored_replica.h"
 
 namespace steadydisk {
@@ -22,6 +23,13 @@ struct StoreStatistics {
   uint64_t used_bytes = 0;
   uint64_t retained_bytes = 0;         // The part of used_bytes that is not a newest version.
   uint64_t reclaim_backlog_bytes = 0;  // An upper estimate of what deletions have yet to examine.
+  // SpaceLevel::kFull also begins above each of these two limits.
+  uint64_t metadata_bytes = 0;
+  uint64_t metadata_limit_bytes = 0;
+  uint64_t memory_bytes = 0;  // Of the replicas and their block maps.
+  uint64_t memory_limit_bytes = 0;
+  uint64_t memory_budget_bytes = 0;  // Of the whole process.
+  uint64_t replica_count = 0;
   uint64_t device_read_bytes = 0;
   uint64_t device_written_bytes = 0;
   uint64_t checkpoint_count = 0;
@@ -81,6 +89,8 @@ struct StoreOptions {
   // Applied to a device whose superblock area is all zero. Any other unrecognized device is
   // refused.
   bool format_if_blank = true;
+  // A store whose maps exceed their share opens, so that space can be freed, and admits no write.
+  MemoryOptions memory;
 };
 
 // Stands for any position when the damaged record could not be read at all.

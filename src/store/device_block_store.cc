@@ -51,7 +51,7 @@ Result<StoredReplica*> DeviceBlockStore::create_replica(GroupId group_id, Member
                       "create_replica: member_id={} is zero or in use (group_id={})", member_id,
                       group_id);
   }
-  if (Result<> space = core_->check_space(0, StoreCore::kMetadataCriticalPercent); !space) {
+  if (Result<> space = core_->check_space(0, ResourceUsage::Threshold::kCritical); !space) {
     return tl::unexpected(space.error());
   }
   core_->commit_change(change::DefineReplica{member_id, group_id, std::move(state)},
@@ -68,12 +68,19 @@ void DeviceBlockStore::delete_replica(MemberId member_id) {
 
 StoreStatistics DeviceBlockStore::get_statistics() const {
   const SlotAllocator& allocator = core_->data_area->get_allocator();
+  const SpaceAccount account = core_->get_account();
   return {.capacity_bytes = allocator.get_slot_count() * kBlockSize,
           .write_limit_bytes = core_->geometry->get_write_limit_slot_count() * kBlockSize,
           .reserve_bytes = core_->geometry->get_reserve_slot_count() * kBlockSize,
           .used_bytes = (allocator.get_slot_count() - allocator.get_free_count()) * kBlockSize,
           .retained_bytes = core_->state.get_usage().retained_slot_count * kBlockSize,
           .reclaim_backlog_bytes = core_->reclaimer->count_backlog_slots() * kBlockSize,
+          .metadata_bytes = account.metadata.used_bytes,
+          .metadata_limit_bytes = account.metadata.get_limit_bytes(ResourceUsage::Threshold::kFull),
+          .memory_bytes = account.memory.used_bytes,
+          .memory_limit_bytes = account.memory.get_limit_bytes(ResourceUsage::Threshold::kFull),
+          .memory_budget_bytes = core_->memory_budget.total_bytes,
+          .replica_count = replicas_.size(),
           .device_read_bytes = core_->device.get_read_bytes(),
           .device_written_bytes = core_->device.get_written_bytes(),
           .checkpoint_count = core_->checkpointer->get_checkpoint_count(),

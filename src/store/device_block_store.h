@@ -27,7 +27,7 @@ class DeviceBlockStore final : public BlockStore {
 
   size_t get_pending_bytes() const override { return core_->journal->get_pending_bytes(); }
   Duration get_device_delay() const override { return core_->device.get_delay(); }
-  SpaceLevel get_space_level() const override { return core_->get_space_level(); }
+  SpaceLevel get_space_level() const override { return core_->get_account().get_level(); }
   StoreStatistics get_statistics() const override;
   Result<> check_consistency() const override { return core_->check_consistency(); }
 

@@ -67,8 +67,8 @@ Result<> DeviceReplica::store_entry(LogEntry entry, bool is_replacement) {
       mutation != nullptr && mutation->kind != Mutation::Kind::kEmpty) {
     const bool is_write = mutation->kind == Mutation::Kind::kWrite;
     const size_t slot_count = is_write ? mutation->blocks.count : 0;
-    if (auto space = core_.check_space(slot_count, is_write ? StoreCore::kMetadataWritePercent
-                                                            : StoreCore::kMetadataTrimPercent);
+    if (auto space = core_.check_space(slot_count, is_write ? ResourceUsage::Threshold::kExhausted
+                                                            : ResourceUsage::Threshold::kCapacity);
         !space) {
       return space;
     }
@@ -95,6 +95,12 @@ LogEntry DeviceReplica::apply_next_entry() {
 void DeviceReplica::install_state(GroupState state, ReplicaMetadata metadata) {
   core_.commit_change(change::InstallState{get_member_id(), std::move(state), std::move(metadata)},
                       Journal::Commit::kAtOnce);
+}
+
+bool DeviceReplica::can_trim_free_space(BlockRange blocks) const {
+  const ExtentVersions* extent = state_.get_versions().find_extent(blocks.first);
+  const uint32_t offset = blocks.first % kBlocksPerExtent;
+  return extent != nullptr && extent->can_trim_free_space(offset, offset + blocks.count);
 }
 
 LogIndex DeviceReplica::get_oldest_version_index(BlockRange blocks, LogIndex as_of_index) const {
@@ -164,7 +170,7 @@ void DeviceReplica::merge_versions(VersionBatch batch, bool is_repair, Callback<
   };
   const size_t slot_count = std::ranges::count_if(batch.versions, is_written);
   if (Result<> result = check_merge(batch, is_repair).and_then([&] {
-        return core_.check_space(slot_count, StoreCore::kMetadataTrimPercent);
+        return core_.check_space(slot_count, ResourceUsage::Threshold::kCapacity);
       });
       !result) {
     core_.device.defer_callback(
@@ -225,7 +231,7 @@ Result<> DeviceReplica::check_merge(const VersionBatch& batch, bool is_repair) c
                         version.index, applied_index, get_member_id());
     }
   }
-  if (!is_repair && core_.get_space_level() >= SpaceLevel::kCritical) {
+  if (!is_repair && core_.get_account().get_level() >= SpaceLevel::kCritical) {
     return make_error(ErrorCode::kNoSpace,
                       "merge_versions: only the store's reserve is free (member_id={})",
                       get_member_id());
@@ -245,9 +251,11 @@ void DeviceReplica::commit_merge(const std::vector<change::MergedVersion>& versi
                                  bool is_repair) {
   for (std::span rest(versions); !rest.empty();) {
     const auto part = rest.first(std::min(rest.size(), kMaxVersionsPerChange));
-    core_.commit_change(
-        change::MergeVersions{get_member_id(), is_repair, {part.begin(), part.end()}},
-        Journal::Commit::kOnSync);
+    core_.commit_change(change::MergeVersions{get_member_id(),
+                                              is_repair,
+                                              {part.begin(), part.end()},
+                                              core_.state.get_format_version()},
+                        Journal::Commit::kOnSync);
     rest = rest.subspan(part.size());
   }
 }

@@ -31,6 +31,7 @@ class DeviceReplica final : public StoredReplica {
   LogEntry apply_next_entry() override;
   void install_state(GroupState state, ReplicaMetadata metadata) override;
 
+  bool can_trim_free_space(BlockRange blocks) const override;
   LogIndex get_oldest_version_index(BlockRange blocks, LogIndex as_of_index) const override;
   IntervalSet list_allocated_blocks(BlockRange blocks, LogIndex as_of_index) const override;
   void read_blocks(BlockRange blocks, LogIndex as_of_index, Callback<BlockData> on_done) override {

@@ -66,6 +66,7 @@ void Reclaimer::run_step(BackgroundScheduler::Permit& permit) {
 size_t Reclaimer::free_deleted_range() {
   auto& [versions, next_block] = state_.deleted_versions.front();
   const std::optional<BlockRange> blocks = versions.find_step_range(next_block, kVersionsPerStep);
+  state_.deleted_memory_bytes -= versions.get_usage().memory_bytes;
   if (!blocks) {
     state_.deleted_versions.pop_front();
     return 0;
@@ -73,6 +74,7 @@ size_t Reclaimer::free_deleted_range() {
   std::vector<Slot> slots;
   const size_t version_count = versions.collect_slots(*blocks, slots);
   versions.erase_range(*blocks);
+  state_.deleted_memory_bytes += versions.get_usage().memory_bytes;
   next_block = blocks->get_end();
   journal_.release_slots(std::move(slots));
   return version_count;

@@ -8,13 +8,13 @@
 #include "store/device_block_store.h"
 #include "store/persistence/checkpoint_replay.h"
 #include "store/persistence/inline_replay.h"
+#include "store/persistence/journal_loader.h"
 #include "store/persistence/superblock_loader.h"
 #include "store/persistence/torn_write_detector.h"
 
 namespace steadydisk {
 namespace {
 
-constexpr uint64_t kBlocksPerRead = 256;
 constexpr size_t kTailReadDepth = 32;
 constexpr size_t kRecordsPerStep = 256;
 
@@ -59,33 +59,29 @@ class Recovery {
     core_->versions.raise_cluster_version(superblock.format_version);
     superblock_ = superblock;
     const Geometry& geometry = core_->geometry.emplace(superblock.block_count);
+    const Result<MemoryBudget> memory_budget = plan_memory_budget(options_.memory, geometry);
+    if (!check_result(memory_budget)) {
+      return;
+    }
+    core_->memory_budget = *memory_budget;
     core_->data_area.emplace(core_->device, geometry.first_slot, geometry.slot_count);
     checkpoint_replay_.emplace(
         core_->loop, core_->device, superblock, core_->state, [this](ReplayStarts replay_starts) {
           checkpoint_replay_.reset();
           core_->checkpointer.emplace(core_->device, core_->scheduler, core_->state, superblock_,
                                       std::move(replay_starts));
-          read_journal(Buffer::allocate(core_->geometry->journal.block_count * kBlockSize), 0);
+          read_journal();
         });
   }
 
-  void read_journal(const Buffer& journal, size_t offset) {
-    if (offset == journal.size()) {
-      journal_reader_.emplace(journal,
+  void read_journal() {
+    journal_loader_.emplace(core_->device, core_->geometry->journal, [this](Buffer journal) {
+      journal_reader_.emplace(std::move(journal),
                               JournalIdentity{superblock_.store_id, superblock_.generation},
                               superblock_.journal_start);
       torn_write_detector_.emplace(*journal_reader_);
       replay_journal();
-      return;
-    }
-    const size_t size = std::min(journal.size() - offset, kBlocksPerRead * kBlockSize);
-    core_->device.read_blocks(core_->geometry->journal.get_block(offset / kBlockSize),
-                              journal.get_slice(offset, size), IoClass::kBackground,
-                              [this, journal, end = offset + size](const Result<>& result) {
-                                if (check_result(result)) {
-                                  read_journal(journal, end);
-                                }
-                              });
+    });
   }
 
   void replay_journal() {
@@ -112,6 +108,9 @@ class Recovery {
       return;
     }
     is_journal_damaged_ = *end == JournalReader::End::kDamaged;
+    if (is_journal_damaged_ && !check_result(journal_loader_->check_damaged_end())) {
+      return;
+    }
     journal_end_ = journal_reader_->get_position();
     journal_reader_.reset();
     // Only the final tails are verified. The slots of other replayed entries may have been reused.
@@ -288,6 +287,7 @@ class Recovery {
 
   std::optional<CheckpointReplay> checkpoint_replay_;
 
+  std::optional<JournalLoader> journal_loader_;
   std::optional<JournalReader> journal_reader_;
   std::optional<TornWriteDetector> torn_write_detector_;
   InlineReplay inline_replay_;

@@ -19,7 +19,8 @@ void recover_input(std::span<const std::byte> input) {
   struct Parameters {
     uint16_t frame_size;
     uint16_t damaged_sector;
-    uint16_t inline_block_count;
+    uint8_t inline_block_count;
+    uint8_t format_version;
   } parameters{};
   if (input.size() < sizeof(parameters) || input.size() > 16384) {
     return;
@@ -31,6 +32,7 @@ void recover_input(std::span<const std::byte> input) {
   StoreTestHarness harness;
   const Geometry& geometry = harness.geometry;
   Superblock superblock{.store_id = 1, .block_count = Geometry::kMinBlockCount};
+  superblock.format_version = kNewestVersion - parameters.format_version % kNewestVersion;
   std::vector<std::byte> frame;
   Encoder(frame).encode(std::vector(changes.begin(), changes.end()));
   superblock.log_end = count_pages(frame.size());

@@ -1,7 +1,6 @@
 #include "store/store_core.h"
 
 #include "base/check.h"
-#include "base/rare_path.h"
 
 namespace steadydisk {
 namespace {
@@ -26,16 +25,6 @@ bool has_unneeded_version(const ReplicaState& replica) {
   return false;
 }
 
-size_t measure_image(const StoreState& state) {
-  std::vector<std::byte> bytes;
-  Encoder encoder(bytes);
-  PassCursor cursor;
-  do {
-    state.encode_next_image(cursor, encoder);
-  } while (cursor.is_active);
-  return bytes.size();
-}
-
 }  // namespace
 
 void StoreCore::commit_change(Change change, Journal::Commit commit) {
@@ -47,41 +36,19 @@ void StoreCore::commit_change(Change change, Journal::Commit commit) {
   reclaimer->schedule_step();
 }
 
-SpaceLevel StoreCore::get_space_level() const {
-  if (is_metadata_above(kMetadataWritePercent)) {
-    return SpaceLevel::kExhausted;
-  }
-  const uint64_t free_count = data_area->get_allocator().get_free_count();
-  if (free_count <= geometry->get_reserve_slot_count() ||
-      is_metadata_above(kMetadataCriticalPercent)) {
-    return SpaceLevel::kCritical;
-  }
-  return geometry->slot_count - free_count >= geometry->get_write_limit_slot_count() ||
-                 is_metadata_above(kMetadataFullPercent)
-             ? SpaceLevel::kFull
-             : SpaceLevel::kAvailable;
+SpaceAccount StoreCore::get_account() const {
+  return {.geometry = *geometry,
+          .free_slot_count = data_area->get_allocator().get_free_count(),
+          .metadata = {state.get_image_bytes(), geometry->get_max_image_bytes()},
+          .memory = {state.get_memory_bytes(), memory_budget.map_bytes}};
 }
 
-bool StoreCore::is_metadata_above(uint64_t percent, uint64_t added_bytes) const {
-  return (state.get_usage().image_bytes + added_bytes) * 100 >
-         geometry->get_max_image_bytes() * percent;
-}
-
-Result<> StoreCore::check_space(size_t slot_count, uint64_t metadata_percent) {
-  const uint64_t free_count = data_area->get_allocator().get_free_count();
-  if (slot_count > free_count) {
-    count_rare_path<"store.no_free_slot">();
+Result<> StoreCore::check_space(size_t slot_count, ResourceUsage::Threshold threshold) {
+  const SpaceAccount account = get_account();
+  if (slot_count > account.free_slot_count) {
     journal->request_submission();  // Lazy records may hold slots back.
-    return make_error(ErrorCode::kNoSpace, "the store is full: slot_count={} free_slot_count={}",
-                      slot_count, free_count);
   }
-  if (is_metadata_above(metadata_percent)) {
-    count_rare_path<"store.metadata_full">();
-    return make_error(ErrorCode::kNoSpace,
-                      "the store's metadata area is full: metadata_bytes={} max_metadata_bytes={}",
-                      state.get_usage().image_bytes, geometry->get_max_image_bytes());
-  }
-  return {};
+  return account.check_space(slot_count, threshold);
 }
 
 Result<> StoreCore::check_consistency() const {
@@ -95,12 +62,12 @@ Result<> StoreCore::check_consistency() const {
     }
   }
   constexpr size_t kEmptyImageBytes = 5;
-  const size_t image_bytes = measure_image(state);
+  const size_t image_bytes = state.encode_pass().size();
   if (slots.size() != state.get_usage().slot_count ||
-      image_bytes > state.get_usage().image_bytes + kEmptyImageBytes) {
+      image_bytes > state.get_image_bytes() + kEmptyImageBytes) {
     return make_error(ErrorCode::kCorruption,
                       "slot_count={} and image_bytes={} are accounted as {} and {}", slots.size(),
-                      image_bytes, state.get_usage().slot_count, state.get_usage().image_bytes);
+                      image_bytes, state.get_usage().slot_count, state.get_image_bytes());
   }
 
   for (const DeletedVersions& deleted : state.deleted_versions) {

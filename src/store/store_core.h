@@ -6,6 +6,7 @@
 #include "store/block_store.h"
 #include "store/metadata_scrubber.h"
 #include "store/reclaimer.h"
+#include "store/space_account.h"
 
 namespace steadydisk {
 
@@ -19,19 +20,10 @@ struct StoreCore {
 
   // Applies and journals `change`, and starts any reclamation that it causes.
   void commit_change(Change change, Journal::Commit commit);
-  SpaceLevel get_space_level() const;
-  // True if the metadata would exceed `percent` of its limit after growing by `added_bytes`.
-  bool is_metadata_above(uint64_t percent, uint64_t added_bytes = 0) const;
-  // Fails with kNoSpace unless `slot_count` slots are free and the metadata is within
-  // `metadata_percent` of its limit.
-  Result<> check_space(size_t slot_count, uint64_t metadata_percent);
+  SpaceAccount get_account() const;
+  // Like SpaceAccount::check_space(). It also hastens the release of slots if too few are free.
+  Result<> check_space(size_t slot_count, ResourceUsage::Threshold threshold);
   Result<> check_consistency() const;
-
-  // Thresholds of the metadata, in percent of its limit.
-  static constexpr uint64_t kMetadataFullPercent = 75;
-  static constexpr uint64_t kMetadataCriticalPercent = 82;
-  static constexpr uint64_t kMetadataWritePercent = 88;
-  static constexpr uint64_t kMetadataTrimPercent = 100;
 
   EventLoop& loop;
   VersionState& versions;
@@ -39,6 +31,7 @@ struct StoreCore {
   StoreDevice device;
   StoreState state;
   std::optional<Geometry> geometry;
+  MemoryBudget memory_budget;
   std::optional<DataArea> data_area;
   std::optional<Checkpointer> checkpointer;
   std::optional<Journal> journal;

@@ -47,7 +47,7 @@ struct Model {
 };
 
 constexpr uint32_t kUsedBlocks = 24;
-// Writes and partial trims stay within these ranges.
+// Writes stay within these ranges.
 constexpr BlockNumber kRangeStarts[] = {0, kBlocksPerExtent - kUsedBlocks, 5 * kBlocksPerExtent};
 
 template <typename T>
@@ -75,7 +75,12 @@ class ModelRun : StoreTestHarness {
       fill_store();
     }
     const double crash_probability = random_.draw_chance(0.5) ? 0.02 : 0.003;
+    // A quarter of the runs stay in the oldest format.
+    const int rise_count = static_cast<int>(random_.draw_below(4)) * (operation_count / 3 + 1);
     for (int count = 0; count < operation_count && !testing::Test::HasFailure(); ++count) {
+      if (count >= rise_count) {
+        process.get_runtime().versions.raise_cluster_version(kNewestVersion);
+      }
       run_operation();
       if (random_.draw_chance(0.5)) {
         world.run_for(random_.draw_duration(0us, 150us));
@@ -139,7 +144,9 @@ class ModelRun : StoreTestHarness {
     }
     Mutation mutation = make_trim(
         choice < 16 ? BlockRange{start - start % kBlocksPerExtent, kBlocksPerExtent} : blocks);
-    if (choice >= 30) {
+    if (choice >= 16 && choice < 21) {  // From the first range into the second.
+      mutation.blocks = {offset, kBlocksPerExtent - offset - blocks.count};
+    } else if (choice >= 30) {
       mutation = make_write(blocks, ++last_seed_);
       mutation.sequence = last_seed_;
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -41,12 +42,13 @@ class StoreTestHarness {
       : world(seed), disk(world, size_bytes), geometry(size_bytes / kBlockSize) {}
 
   void start_opening() {
-    device_ = disk.open_device(process);
+    device_ = wrap_device(disk.open_device(process));
     scheduler_.emplace(process);
     open_result_.reset();
     opening_ = open_block_store(
         process.get_runtime(), *device_, *scheduler_,
-        {.on_failure = [this](const Error& error) { failures.push_back(error); }},
+        {.on_failure = [this](const Error& error) { failures.push_back(error); },
+         .memory = memory_options},
         [this](Result<std::unique_ptr<BlockStore>> result) {
           open_result_ = std::move(result).map([this](auto opened) { store = std::move(opened); });
           opening_.reset();
@@ -114,6 +116,9 @@ class StoreTestHarness {
   SimulatedDisk disk;
   Geometry geometry;
   std::vector<Error> failures;
+  // These apply from the next opening.
+  MemoryOptions memory_options;
+  std::function<std::unique_ptr<Device>(std::unique_ptr<Device>)> wrap_device = std::identity();
 
  private:
   std::unique_ptr<Device> device_;

@@ -67,6 +67,10 @@ class StoredReplica {
   // versions stay, except those that no snapshot of `state` retains.
   virtual void install_state(GroupState state, ReplicaMetadata metadata) = 0;
 
+  // True if the applied versions of `blocks`, which lie in one extent, include data, or two runs of
+  // tombstones that a trim would merge.
+  virtual bool can_trim_free_space(BlockRange blocks) const = 0;
+
   // In the next three methods, `as_of_index` is the applied index or a live snapshot's index, and
   // each block resolves to its newest version at or below it. `blocks` lies in one extent.
 
@@ -90,7 +94,8 @@ class StoredReplica {
   // Resolves one step of a scan during the call, then reads and verifies the data. It skips
   // extents by their highest index, and bounds its CPU time, so a batch may be empty. Returns the
   // step's cost for Permit::set_cost(). A trim of a whole extent is returned whole, by every step
-  // that touches the extent, even for blocks that have since been written.
+  // that touches the extent, even for blocks that have since been written. Other trims may also
+  // repeat, and reach beyond the step.
   virtual size_t read_versions(const VersionQuery& query, Callback<VersionData> on_done) = 0;
   // Adds committed versions, none above the applied index, in any order and any number of times.
   // It keeps for each block the newest version and those that live snapshots retain. A version

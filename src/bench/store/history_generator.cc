@@ -78,7 +78,7 @@ class HistoryGenerator {
         const uint32_t offset = unit * kBlocksPerUnit + block;
         for (StoredVersion& version : versions) {
           if (&version == &versions.back()) {
-            newest.set_version(offset, version);
+            newest.set_run({offset, offset + 1, version});
           } else {
             KeyedVersion::make_from_version(offset, version).append_words(image.retained);
           }

@@ -12,6 +12,7 @@ void StoreHost::open_store(std::unique_ptr<Device> device, DeviceProfile profile
                            PacingMode pacing_mode) {
   device_.emplace(*loop_, get_random(), std::move(device), ProfiledDeviceOptions{profile});
   scheduler_.emplace(*loop_, PacedSchedulerOptions{.mode = pacing_mode});
+  runtime_.get_runtime().versions.raise_cluster_version(kNewestVersion);
   const auto opening = open_block_store(
       runtime_.get_runtime(), *device_, *scheduler_,
       {.on_failure = [](const Error& error) { unwrap_result<void>(tl::unexpected(error)); }},

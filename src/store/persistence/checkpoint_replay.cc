@@ -12,6 +12,10 @@ constexpr size_t kWindowCount = 2;
 constexpr uint64_t kPagesPerRead = 256;
 constexpr size_t kPagesPerTask = 256;
 
+uint64_t get_max_window_pages(const BlockRing& ring) {
+  return std::min(ring.block_count / kMinWindowsPerRing, kMaxWindowPages);
+}
+
 MemberId get_member_id(const Change& change) {
   return std::visit(
       [](const auto& alternative) -> MemberId {
@@ -36,12 +40,21 @@ CheckpointReplay::CheckpointReplay(EventLoop& loop, StoreDevice& device,
       on_done_(std::move(on_done)),
       read_position_(superblock.log_start),
       position_(superblock.log_start) {
-  const uint64_t page_count = std::min({ring_.block_count / kMinWindowsPerRing, kMaxWindowPages,
-                                        superblock.log_end - superblock.log_start});
+  state_.set_format_version(superblock.format_version);
+  for (StoreState& shard : shards_) {
+    shard.set_format_version(superblock.format_version);
+  }
+  const uint64_t page_count =
+      std::min(get_max_window_pages(ring_), superblock.log_end - superblock.log_start);
   for (size_t count = 0; count < kWindowCount; ++count) {
     read_window(Buffer::allocate(page_count * kBlockSize));
   }
   device_.defer_callback([this] { start_window(); });
+}
+
+uint64_t CheckpointReplay::get_max_memory_bytes(const Geometry& geometry) {
+  // `payload_` takes two windows while it grows, and `sections_` less than one.
+  return (kWindowCount + 3) * get_max_window_pages(geometry.checkpoint_log) * kBlockSize;
 }
 
 void CheckpointReplay::read_window(const Buffer& memory) {

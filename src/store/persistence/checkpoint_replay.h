@@ -17,6 +17,9 @@ class CheckpointReplay {
   CheckpointReplay(EventLoop& loop, StoreDevice& device, const Superblock& superblock,
                    StoreState& state, Callback<ReplayStarts> on_done);
 
+  // An estimate of the most memory that a replay needs beside the state.
+  static uint64_t get_max_memory_bytes(const Geometry& geometry);
+
  private:
   // A prime, because the member ids of a node may share a factor.
   static constexpr size_t kShardCount = 61;

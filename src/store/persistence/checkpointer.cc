@@ -20,6 +20,10 @@ constexpr size_t kUnpacedQueueCheckpoints = 10;
 constexpr size_t kFullQueueCheckpoints = 16;
 constexpr size_t kUnpacedStepBytes = size_t{128} << 10;
 
+size_t get_max_checkpoint_bytes(const Geometry& geometry) {
+  return std::min(geometry.checkpoint_log.block_count * kBlockSize / 32, kMaxCheckpointBytes);
+}
+
 }  // namespace
 
 Checkpointer::Checkpointer(StoreDevice& device, BackgroundScheduler& scheduler,
@@ -30,12 +34,15 @@ Checkpointer::Checkpointer(StoreDevice& device, BackgroundScheduler& scheduler,
       state_(state),
       superblock_(superblock),
       geometry_(superblock.block_count),
-      max_checkpoint_bytes_(
-          std::min(geometry_.checkpoint_log.block_count * kBlockSize / 32, kMaxCheckpointBytes)),
+      max_checkpoint_bytes_(get_max_checkpoint_bytes(geometry_)),
       replay_starts_(std::move(replay_starts)),
       pass_cursor_(superblock.pass_cursor),
       image_debt_bytes_(kPaddingDebtBytes),
       durable_position_(superblock.journal_start) {}
+
+uint64_t Checkpointer::get_max_queue_bytes(const Geometry& geometry) {
+  return kFullQueueCheckpoints * get_max_checkpoint_bytes(geometry);
+}
 
 void Checkpointer::add_payload(std::span<const std::byte> payload, uint64_t journal_end) {
   Frame& frame = frames_.emplace_back();
@@ -188,7 +195,7 @@ bool Checkpointer::start_checkpoint() {
     device_.report_failure(
         make_error(ErrorCode::kNoSpace,
                    "the checkpoint log is exhausted: metadata_bytes={} max_metadata_bytes={}",
-                   state_.get_usage().image_bytes, geometry_.get_max_image_bytes())
+                   state_.get_image_bytes(), geometry_.get_max_image_bytes())
             .value());
     return false;
   }

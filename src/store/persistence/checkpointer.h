@@ -21,6 +21,9 @@ class Checkpointer {
   Checkpointer(StoreDevice& device, BackgroundScheduler& scheduler, const StoreState& state,
                const Superblock& superblock, ReplayStarts replay_starts);
 
+  // The size of the queued frames at which batches wait.
+  static uint64_t get_max_queue_bytes(const Geometry& geometry);
+
   // Runs after each checkpoint. The next one waits for a call of set_journal_progress().
   void set_checkpoint_handler(Callback<> handler) { on_checkpoint_ = std::move(handler); }
 

@@ -41,7 +41,10 @@ Journal::Journal(EventLoop& loop, StoreDevice& device, DataArea& data_area, Stor
       sync_position_(durable_position_),
       lazy_timer_(loop) {
   open_batch_.position = durable_position_;
-  checkpointer_.set_checkpoint_handler([this] { submit_batches(); });
+  checkpointer_.set_checkpoint_handler([this] {
+    state_.set_format_version(checkpointer_.get_superblock().format_version);
+    submit_batches();
+  });
 }
 
 SlotList Journal::allocate_slots(size_t count) {

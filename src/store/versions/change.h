@@ -85,8 +85,12 @@ struct MergeVersions {
   MemberId member_id = 0;
   bool is_repair = false;
   std::vector<MergedVersion> versions;
+  // The store's format at the time. Version 1 releases the slots below a merged trim at once, and a
+  // replay must do the same, because they may have been reused.
+  FormatVersion format_version = kOldestVersion;
 
   STEADYDISK_FIELDS(member_id, is_repair, versions)
+  STEADYDISK_FIELDS_SINCE(2, format_version)
 };
 
 // Drops the versions of `blocks` that no snapshot retains.
@@ -97,7 +101,8 @@ struct ReclaimVersions {
   STEADYDISK_FIELDS(member_id, blocks)
 };
 
-// Replaces all versions of `blocks`. It occurs only in the checkpoint log.
+// Replaces the versions of `blocks` other than retained trims. It occurs only in the checkpoint
+// log.
 struct DefineVersions {
   MemberId member_id = 0;
   BlockRange blocks;
@@ -111,6 +116,25 @@ struct Padding {
   STEADYDISK_FIELDS()
 };
 
+// Acts as a DefineVersions for each of several whole extents. It occurs only in the checkpoint log.
+struct DefineThinExtents {
+  MemberId member_id = 0;
+  std::vector<uint64_t> words;  // See thin_image.h.
+
+  STEADYDISK_FIELDS(member_id, words)
+  static FormatVersion get_min_version() { return kSparseFormatVersion; }
+};
+
+// Follows the DefineVersions of each range that the trims overlap.
+struct AddRetainedTrims {
+  MemberId member_id = 0;
+  uint32_t extent_number = 0;
+  std::vector<uint64_t> words;  // See RetainedTrims::make_image().
+
+  STEADYDISK_FIELDS(member_id, extent_number, words)
+  static FormatVersion get_min_version() { return kSparseFormatVersion; }
+};
+
 }  // namespace steadydisk::change
 
 namespace steadydisk {
@@ -118,6 +142,7 @@ namespace steadydisk {
 using Change = std::variant<change::SetNodeMetadata, change::DefineReplica, change::DeleteReplica,
                             change::SetMetadata, change::AppendEntry, change::TruncateLog,
                             change::ApplyEntry, change::InstallState, change::MergeVersions,
-                            change::ReclaimVersions, change::DefineVersions, change::Padding>;
+                            change::ReclaimVersions, change::DefineVersions, change::Padding,
+                            change::DefineThinExtents, change::AddRetainedTrims>;
 
 }  // namespace steadydisk

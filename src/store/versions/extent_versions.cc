@@ -2,15 +2,38 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+#include "store/versions/thin_image.h"
+
 namespace steadydisk {
 namespace {
 
 constexpr size_t kImageHeaderBytes = 32;
+// With the header of the DefineThinExtents that may follow the extent.
+constexpr size_t kSparseImageHeaderBytes = kImageHeaderBytes + kThinRecordHeaderBytes;
+constexpr size_t kTrimsHeaderBytes = 20;
+// The header word, and a share of the header of its DefineThinExtents.
+constexpr size_t kThinImageHeaderBytes = 9;
 constexpr size_t kImageVersionBytes = 16;
+constexpr LogIndex kNoSuccessor = kMaxLogIndex + 1;
 
-void release_slot(Slot slot, RetentionContext context) {
-  if (slot != kNoSlot) {
-    context.released_slots.push_back(slot);
+bool is_needed_before(LogIndex index, LogIndex successor_index, const GroupState& state) {
+  return successor_index == kNoSuccessor || state.is_version_retained(index, successor_index);
+}
+
+// The end of the blocks from `first` that one retained entry can hold.
+uint32_t get_entry_end(uint32_t first, uint32_t end, FormatVersion format_version) {
+  return format_version >= kSparseFormatVersion ? RetainedTrims::get_segment_end(first, end)
+                                                : first + 1;
+}
+
+void release_slot(const StoredVersion& version, const RetentionContext& context) {
+  if (!version.has_data()) {
+    return;
+  }
+  context.released_slots.push_back(version.slot);
+  if (context.on_release != nullptr) {
+    (*context.on_release)(version.slot, version.checksum);
   }
 }
 
@@ -22,9 +45,13 @@ StoredVersion ExtentVersions::resolve_block(uint32_t offset, LogIndex as_of_inde
     return newest;
   }
   StoredVersion version;
-  if (auto trim = std::ranges::upper_bound(whole_trims_, as_of_index);
+  if (const auto* trim = std::ranges::upper_bound(whole_trims_, as_of_index);
       trim != whole_trims_.begin()) {
     version.index = *--trim;
+  }
+  if (retained_trims_) {
+    version.index =
+        std::max(version.index, retained_trims_->find_last_index(offset, offset + 1, as_of_index));
   }
   if (auto entry = retained_.find_upper_bound(KeyedVersion::make_key(offset, as_of_index));
       entry != retained_.begin() && (--entry)->get_offset() == offset &&
@@ -44,33 +71,39 @@ bool ExtentVersions::is_version_needed(uint32_t offset, LogIndex index,
   if (index >= std::max(newest_index, get_last_whole_trim())) {
     return true;
   }
-  const auto successor = retained_.find_upper_bound(KeyedVersion::make_key(offset, index));
-  return is_needed_before(index, get_index_or_newest(successor, offset), state);
+  return is_needed_before(index, find_successor_index(offset, index), state);
 }
 
 bool ExtentVersions::is_whole_trim_needed(LogIndex index, const GroupState& state) const {
-  const auto successor = std::ranges::upper_bound(whole_trims_, index);
+  const auto* successor = std::ranges::upper_bound(whole_trims_, index);
   return successor == whole_trims_.end() || state.is_version_retained(index, *successor);
+}
+
+bool ExtentVersions::can_trim_free_space(uint32_t first, uint32_t end) const {
+  size_t inner_run_count = 0;
+  // The adjacent blocks show whether a run reaches beyond the range.
+  return !newest_.visit_runs(
+      std::max(first, 1U) - 1, std::min(end + 1, kBlocksPerExtent), [&](const VersionRun& run) {
+        const bool is_inner = run.first >= first && run.end <= end;
+        return !is_inner || (!run.version.has_data() && ++inner_run_count < 2);
+      });
 }
 
 bool ExtentVersions::visit_versions(uint32_t first, LogIndex first_index, uint32_t end,
                                     Visitor visitor) const {
   auto entry = retained_.find_lower_bound(KeyedVersion::make_key(first, first_index));
-  for (uint32_t offset = newest_.find_populated_offset(first);;
-       offset = newest_.find_populated_offset(offset + 1)) {
-    for (; entry != retained_.end() && entry->get_offset() < std::min(offset + 1, end); ++entry) {
-      if (!visitor(entry->get_offset(), entry->get_version())) {
+  const auto visit_retained = [&](uint32_t end_offset) {
+    for (; entry != retained_.end() && entry->get_offset() < end_offset; ++entry) {
+      if (!visitor({entry->get_offset(), entry->get_offset() + 1, entry->get_version()})) {
         return false;
       }
     }
-    if (offset >= end) {
-      return true;
-    }
-    const StoredVersion version = newest_.get_version(offset);
-    if ((offset > first || version.index >= first_index) && !visitor(offset, version)) {
-      return false;
-    }
-  }
+    return true;
+  };
+  const bool is_first_skipped = newest_.get_version(first).index < first_index;
+  return newest_.visit_runs(first + (is_first_skipped ? 1 : 0), end, [&](const VersionRun& run) {
+    return visit_retained(run.first + 1) && visitor(run);
+  }) && visit_retained(end);
 }
 
 bool ExtentVersions::has_unneeded_version(uint32_t first, uint32_t end,
@@ -80,6 +113,9 @@ bool ExtentVersions::has_unneeded_version(uint32_t first, uint32_t end,
     if (!is_retained_needed(entry, state)) {
       return true;
     }
+  }
+  if (retained_trims_ && retained_trims_->has_unneeded_trim(first, end, state)) {
+    return true;
   }
   return first == 0 && !std::ranges::all_of(whole_trims_, [&](LogIndex index) {
            return is_whole_trim_needed(index, state);
@@ -99,72 +135,109 @@ size_t ExtentVersions::collect_slots(uint32_t first, uint32_t end, std::vector<S
   return version_count;
 }
 
+bool ExtentVersions::is_thin() const {
+  return whole_trims_.size() + newest_.get_run_count() + retained_.size() <= kMaxThinEntryCount &&
+         !retained_trims_;
+}
+
 VersionUsage ExtentVersions::get_usage() const {
-  // The extra byte of a retained version pays for the header of each further range.
+  // The extra byte of a retained version pays for the headers of each further range.
+  const size_t version_bytes =
+      whole_trims_.size() * sizeof(LogIndex) + newest_.get_run_count() * kImageVersionBytes +
+      (retained_.size() + count_retained_trims()) * (kImageVersionBytes + 1);
   return {.slot_count = newest_.get_slot_count() + retained_slot_count_,
           .retained_slot_count = retained_slot_count_,
-          .image_bytes = kImageHeaderBytes + whole_trims_.size() * sizeof(LogIndex) +
-                         newest_.get_run_count() * kImageVersionBytes +
-                         retained_.size() * (kImageVersionBytes + 1)};
+          .image_bytes = kImageHeaderBytes + version_bytes,
+          .sparse_image_bytes = (is_thin() ? kThinImageHeaderBytes : kSparseImageHeaderBytes) +
+                                count_trim_overhead_bytes() + version_bytes,
+          .memory_bytes = round_to_size_class(sizeof(ExtentVersions)) + newest_.get_memory_bytes() +
+                          whole_trims_.get_memory_bytes() + retained_.get_memory_bytes() +
+                          (retained_trims_ ? retained_trims_->get_memory_bytes() : 0)};
+}
+
+size_t ExtentVersions::count_trim_overhead_bytes() const {
+  if (!retained_trims_) {
+    return 0;
+  }
+  // A trim is repeated for each boundary between two ranges that it crosses. Each range but the
+  // last has at least as many entries as cross its start.
+  const size_t trim_count = retained_trims_->size();
+  const size_t boundary_count =
+      trim_count / kRetainedVersionsPerImage + retained_.size() / kRetainedVersionsPerImage;
+  return kTrimsHeaderBytes + kImageVersionBytes * std::min(boundary_count * trim_count,
+                                                           retained_.size() + 2 * trim_count);
 }
 
 uint32_t ExtentVersions::find_step_end(uint32_t first, size_t retained_count) const {
+  if (retained_trims_) {
+    retained_count = std::max(retained_count, retained_trims_->count_crossing_trims(first));
+  }
+  const uint32_t end =
+      retained_trims_ ? retained_trims_->find_step_end(first, retained_count) : kBlocksPerExtent;
   if (retained_.size() <= retained_count) {
-    return kBlocksPerExtent;
+    return end;
   }
   const auto entry = retained_.skip_versions(retained_.find_offset(first), retained_count);
-  return entry == retained_.end() ? kBlocksPerExtent : entry->get_offset() + 1;
+  return entry == retained_.end() ? end : std::min(end, entry->get_offset() + 1);
 }
 
 void ExtentVersions::insert_version(uint32_t offset, StoredVersion version, bool is_repair,
-                                    RetentionContext context) {
+                                    const RetentionContext& context) {
   const StoredVersion newest = newest_.get_version(offset);
   if (version.index > std::max(newest.index, get_last_whole_trim())) {
-    replace_newest(offset, version, version.index, context);
+    replace_newest({offset, offset + 1, version}, context);
     return;
   }
   if (const StoredVersion held = resolve_block(offset, version.index);
       held.index == version.index) {
     if (!is_repair || !held.has_data() || !version.has_data()) {
-      release_slot(version.slot, context);
+      release_slot(version, context);
       return;
     }
-    release_slot(held.slot, context);
+    release_slot(held, context);
     if (newest.index == version.index) {
-      set_newest(offset, version);
+      newest_.set_run({offset, offset + 1, version});
     } else {
       retained_.insert_version(KeyedVersion::make_from_version(offset, version));
     }
     return;
   }
   if (!is_version_needed(offset, version.index, context.state)) {
-    release_slot(version.slot, context);
+    release_slot(version, context);
     return;
   }
   add_retained(offset, version);
-  if (auto entry = retained_.find_lower_bound(KeyedVersion::make_key(offset, version.index));
-      entry != retained_.begin() && (--entry)->get_offset() == offset) {
-    reclaim_retained(entry, context);
-  }
+  reclaim_predecessors(offset, version.index, context);
 }
 
-void ExtentVersions::insert_whole_trim(LogIndex index, RetentionContext context) {
-  const auto successor = std::ranges::lower_bound(whole_trims_, index);
-  if (successor != whole_trims_.end() && *successor == index) {
-    return;
+bool ExtentVersions::insert_trim(uint32_t first, uint32_t end, LogIndex index,
+                                 const RetentionContext& context) {
+  if (end - first == kBlocksPerExtent) {
+    const bool needs_reclaim = index <= highest_index_ && count_retained_versions() > 0;
+    insert_whole_trim(index, context);
+    return needs_reclaim;
   }
-  whole_trims_.insert(successor, index);
-  highest_index_ = std::max(highest_index_, index);
-  reclaim_whole_trims(context.state);
-  for (uint32_t offset = newest_.find_populated_offset(0); offset < kBlocksPerExtent;
-       offset = newest_.find_populated_offset(offset + 1)) {
-    if (newest_.get_version(offset).index <= index) {
-      replace_newest(offset, {}, index, context);
+  if (index <= get_last_whole_trim()) {
+    return insert_replaced_trim({first, end, {index}},
+                                *std::ranges::lower_bound(whole_trims_, index), context);
+  }
+  bool needs_reclaim = false;
+  while (first < end) {
+    const VersionRun newer = find_newer_blocks(first, end, index);
+    if (newer.first > first) {
+      replace_newest({first, newer.first, {index}}, context);
     }
+    if (newer.version.index > index) {
+      needs_reclaim |=
+          insert_replaced_trim({newer.first, newer.end, {index}}, newer.version.index, context);
+    }
+    first = newer.end;
   }
+  return needs_reclaim;
 }
 
-void ExtentVersions::reclaim_versions(uint32_t first, uint32_t end, RetentionContext context) {
+void ExtentVersions::reclaim_versions(uint32_t first, uint32_t end,
+                                      const RetentionContext& context) {
   if (first == 0) {
     reclaim_whole_trims(context.state);
   }
@@ -172,12 +245,18 @@ void ExtentVersions::reclaim_versions(uint32_t first, uint32_t end, RetentionCon
   while (entry != retained_.end() && entry->get_offset() < end) {
     entry = reclaim_retained(entry, context);
   }
+  reclaim_retained_trims(first, end, context.state);
+}
+
+void ExtentVersions::erase_versions(uint32_t first, uint32_t end) {
+  STEADYDISK_CHECK(load_image(first, end, {}));
+  reclaim_retained_trims(first, end, GroupState{});
 }
 
 ExtentImage ExtentVersions::make_image(uint32_t first, uint32_t end) const {
   ExtentImage image;
   if (first == 0) {
-    image.whole_trims = whole_trims_;
+    image.whole_trims.assign(whole_trims_.begin(), whole_trims_.end());
   }
   newest_.encode_image(first, end, image);
   image.retained.reserve(2 * std::min(retained_.size(), 2 * kRetainedVersionsPerImage));
@@ -195,7 +274,7 @@ bool ExtentVersions::load_image(uint32_t first, uint32_t end, const ExtentImage&
     return false;
   }
   if (first == 0) {
-    whole_trims_ = image.whole_trims;
+    whole_trims_.replace_range(whole_trims_.begin(), whole_trims_.end(), image.whole_trims);
     highest_index_ = std::max(highest_index_, get_last_whole_trim());
   }
   auto entry = retained_.find_offset(first);
@@ -220,43 +299,132 @@ bool ExtentVersions::load_image(uint32_t first, uint32_t end, const ExtentImage&
   return true;
 }
 
-bool ExtentVersions::is_needed_before(LogIndex index, LogIndex successor_index,
-                                      const GroupState& state) const {
-  if (const auto trim = std::ranges::upper_bound(whole_trims_, index);
-      trim != whole_trims_.end() && (successor_index == 0 || *trim < successor_index)) {
-    successor_index = *trim;
+bool ExtentVersions::load_retained_trims(std::span<const uint64_t> words) {
+  return !words.empty() && create_retained_trims().load_image(words);
+}
+
+LogIndex ExtentVersions::find_successor_index(uint32_t offset, LogIndex index,
+                                              RetainedVersions::Iterator next_entry) const {
+  LogIndex successor_index = next_entry != retained_.end() && next_entry->get_offset() == offset
+                                 ? next_entry->get_index()
+                                 : newest_.get_version(offset).index;
+  if (successor_index == 0) {
+    successor_index = kNoSuccessor;
   }
-  return successor_index == 0 || state.is_version_retained(index, successor_index);
+  if (const auto* trim = std::ranges::upper_bound(whole_trims_, index);
+      trim != whole_trims_.end()) {
+    successor_index = std::min(successor_index, *trim);
+  }
+  return retained_trims_
+             ? retained_trims_->find_next_index(offset, offset + 1, index, successor_index)
+             : successor_index;
+}
+
+LogIndex ExtentVersions::find_successor_index(uint32_t offset, LogIndex index) const {
+  return find_successor_index(offset, index,
+                              retained_.find_upper_bound(KeyedVersion::make_key(offset, index)));
 }
 
 bool ExtentVersions::is_retained_needed(RetainedVersions::Iterator entry,
                                         const GroupState& state) const {
   const KeyedVersion& version = *entry;
-  return is_needed_before(version.get_index(), get_index_or_newest(++entry, version.get_offset()),
+  return is_needed_before(version.get_index(),
+                          find_successor_index(version.get_offset(), version.get_index(), ++entry),
                           state);
 }
 
-LogIndex ExtentVersions::get_index_or_newest(RetainedVersions::Iterator entry,
-                                             uint32_t offset) const {
-  return entry != retained_.end() && entry->get_offset() == offset
-             ? entry->get_index()
-             : newest_.get_version(offset).index;
-}
-
-void ExtentVersions::set_newest(uint32_t offset, StoredVersion version) {
-  newest_.set_version(offset, version);
-  highest_index_ = std::max(highest_index_, version.index);
-}
-
-void ExtentVersions::replace_newest(uint32_t offset, StoredVersion version,
-                                    LogIndex successor_index, RetentionContext context) {
-  const StoredVersion replaced = newest_.get_version(offset);
-  if (replaced.index != 0 && context.state.is_version_retained(replaced.index, successor_index)) {
-    add_retained(offset, replaced);
-  } else {
-    release_slot(replaced.slot, context);
+void ExtentVersions::insert_whole_trim(LogIndex index, const RetentionContext& context) {
+  const auto* successor = std::ranges::lower_bound(whole_trims_, index);
+  if (successor != whole_trims_.end() && *successor == index) {
+    return;
   }
-  set_newest(offset, version);
+  whole_trims_.replace_range(successor, successor, {&index, 1});
+  highest_index_ = std::max(highest_index_, index);
+  reclaim_whole_trims(context.state);
+  std::exchange(newest_, {}).visit_runs(0, kBlocksPerExtent, [&](const VersionRun& run) {
+    run.version.index > index ? newest_.set_run(run) : retire_run(run, index, context);
+    return true;
+  });
+}
+
+VersionRun ExtentVersions::find_newer_blocks(uint32_t first, uint32_t end, LogIndex index) const {
+  VersionRun newer{end, end};
+  newest_.visit_runs(first, end, [&](const VersionRun& run) {
+    if (newer.empty()) {
+      newer = run.version.index >= index ? run : newer;
+      return run.version.index != index;
+    }
+    if (run.first != newer.end || run.version.index <= index) {
+      return false;
+    }
+    newer = {newer.first, run.end, {std::max(newer.version.index, run.version.index)}};
+    return true;
+  });
+  return newer;
+}
+
+// The division into entries must not depend on the retained versions, of which a replay can hold
+// unneeded ones. If it split a segment into single blocks, load_image() would drop those.
+bool ExtentVersions::insert_replaced_trim(const VersionRun& run, LogIndex max_successor_index,
+                                          const RetentionContext& context) {
+  const LogIndex index = run.version.index;
+  bool needs_reclaim = false;
+  for (uint32_t first = run.first, end = 0; first < run.end; first = end) {
+    end = get_entry_end(first, run.end, context.format_version);
+    if (end == first + 1) {
+      insert_version(first, run.version, false, context);
+    } else if (!retained_trims_ || retained_trims_->find_last_index(first, end, index) != index) {
+      retire_run({first, end, run.version},
+                 retained_trims_
+                     ? retained_trims_->find_next_index(first, end, index, max_successor_index)
+                     : max_successor_index,
+                 context);
+      needs_reclaim |= retained_.find_offset(first) != retained_.find_offset(end);
+    }
+  }
+  return needs_reclaim;
+}
+
+void ExtentVersions::replace_newest(const VersionRun& run, const RetentionContext& context) {
+  newest_.visit_runs(run.first, run.end, [&](const VersionRun& replaced) {
+    retire_run(replaced, run.version.index, context);
+    return true;
+  });
+  newest_.set_run(run);
+  highest_index_ = std::max(highest_index_, run.version.index);
+}
+
+void ExtentVersions::retire_run(const VersionRun& run, LogIndex successor_index,
+                                const RetentionContext& context) {
+  if (!context.state.is_version_retained(run.version.index, successor_index)) {
+    release_slot(run.version, context);
+    return;
+  }
+  for (uint32_t first = run.first, end = 0; first < run.end; first = end) {
+    end = get_entry_end(first, run.end, context.format_version);
+    if (end == first + 1) {
+      add_retained(first, run.version);
+    } else {
+      create_retained_trims().insert_trim({first, end, run.version.index, successor_index},
+                                          context.state);
+    }
+  }
+}
+
+RetainedTrims& ExtentVersions::create_retained_trims() {
+  if (!retained_trims_) {
+    retained_trims_ = std::make_unique<RetainedTrims>();
+  }
+  return *retained_trims_;
+}
+
+void ExtentVersions::reclaim_retained_trims(uint32_t first, uint32_t end, const GroupState& state) {
+  if (retained_trims_) {
+    retained_trims_->reclaim_trims(first, end, state);
+    if (retained_trims_->size() == 0) {
+      retained_trims_.reset();
+    }
+  }
 }
 
 void ExtentVersions::add_retained(uint32_t offset, StoredVersion version) {
@@ -270,12 +438,30 @@ RetainedVersions::Iterator ExtentVersions::erase_retained(RetainedVersions::Iter
 }
 
 RetainedVersions::Iterator ExtentVersions::reclaim_retained(RetainedVersions::Iterator entry,
-                                                            RetentionContext context) {
+                                                            const RetentionContext& context) {
   if (is_retained_needed(entry, context.state)) {
     return ++entry;
   }
-  release_slot(entry->slot, context);
+  release_slot(entry->get_version(), context);
   return erase_retained(entry);
+}
+
+// A replay must release every slot that the original change did. It can hold a single tombstone
+// where the original had a segment, so the search for the data version passes over tombstones.
+void ExtentVersions::reclaim_predecessors(uint32_t offset, LogIndex index,
+                                          const RetentionContext& context) {
+  auto entry = retained_.find_lower_bound(KeyedVersion::make_key(offset, index));
+  for (bool is_adjacent = true; entry != retained_.begin() && (--entry)->get_offset() == offset;
+       is_adjacent = false) {
+    const bool has_data = entry->slot != kNoSlot;
+    if ((is_adjacent || has_data) && !is_retained_needed(entry, context.state)) {
+      release_slot(entry->get_version(), context);
+      entry = erase_retained(entry);
+    }
+    if (has_data || context.format_version < kSparseFormatVersion) {
+      return;
+    }
+  }
 }
 
 void ExtentVersions::reclaim_whole_trims(const GroupState& state) {
@@ -283,7 +469,7 @@ void ExtentVersions::reclaim_whole_trims(const GroupState& state) {
   for (size_t trim = 0; trim < whole_trims_.size(); ++trim) {
     if (trim + 1 == whole_trims_.size() ||
         state.is_version_retained(whole_trims_[trim], whole_trims_[trim + 1])) {
-      whole_trims_[kept_count++] = whole_trims_[trim];
+      whole_trims_.begin()[kept_count++] = whole_trims_[trim];
     }
   }
   whole_trims_.resize(kept_count);

@@ -9,12 +9,13 @@
 namespace steadydisk {
 namespace {
 
-using VersionTuple = std::tuple<uint32_t, LogIndex, Slot, Checksum>;
+using VersionTuple = std::tuple<uint32_t, uint32_t, LogIndex, Slot, Checksum>;
 
 std::vector<VersionTuple> list_versions(const ExtentVersions& extent) {
   std::vector<VersionTuple> versions;
-  extent.visit_versions(0, 0, kBlocksPerExtent, [&](uint32_t offset, const StoredVersion& version) {
-    versions.emplace_back(offset, version.index, version.slot, version.checksum);
+  extent.visit_versions(0, 0, kBlocksPerExtent, [&](const VersionRun& run) {
+    versions.emplace_back(run.first, run.end, run.version.index, run.version.slot,
+                          run.version.checksum);
     return true;
   });
   return versions;
@@ -77,7 +78,9 @@ TEST_P(ExtentImageTest, ImagesReproduceSparseAndDenseExtents) {
       ASSERT_TRUE(copy.load_image(first, end, image));
     }
     ASSERT_EQ(list_versions(copy), list_versions(extent));
-    ASSERT_EQ(copy.get_usage(), extent.get_usage());
+    VersionUsage expected_usage = extent.get_usage();
+    expected_usage.memory_bytes = copy.get_usage().memory_bytes;  // Chunks are packed differently.
+    ASSERT_EQ(copy.get_usage(), expected_usage);
     ASSERT_EQ(copy.get_highest_index(), index);
   }
   EXPECT_GT(dense_image_count, 0);

@@ -3,6 +3,10 @@
 #include <sanitizer/asan_interface.h>
 #include <sys/mman.h>
 
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <mutex>
 #include <new>
 #include <utility>
 
@@ -10,48 +14,147 @@ namespace steadydisk {
 namespace {
 
 constexpr size_t kHugePageBytes = size_t{2} << 20;
-// Objects of 1 and 12 KiB fill it exactly.
-constexpr size_t kSlabBytes = 3 * kHugePageBytes;
-constexpr std::align_val_t kSlabAlignment{kHugePageBytes};
+constexpr size_t kSlabBytes = 4 * kHugePageBytes;
 // A small store keeps small pages, so that it uses only the memory that it touches.
-constexpr size_t kSmallPageSlabCount = 4;
+constexpr size_t kSmallPageSlabCount = 3;
+constexpr size_t kMinObjectBytes = round_to_size_class(1);
+
+struct SpanHeader {
+  // The list of empty spans, or that of the size class's spans that have a free object.
+  SpanHeader* next;
+  SpanHeader* previous;
+  void* first_free_object;  // Each freed object starts with a pointer to the next.
+  uint32_t used_bytes;
+};
+
+// Its alignment lets an object's address identify its SpanHeader.
+struct alignas(kSlabBytes) Slab {
+  static constexpr size_t kSpanCount = kSlabBytes / (kPoolSpanBytes + sizeof(SpanHeader));
+
+  static size_t get_offset(const void* address) {
+    return reinterpret_cast<uintptr_t>(address) % kSlabBytes;
+  }
+  static Slab& find_slab(void* address) {
+    return *reinterpret_cast<Slab*>(static_cast<std::byte*>(address) - get_offset(address));
+  }
+  static std::byte* get_span_memory(SpanHeader& header) {
+    Slab& slab = find_slab(&header);
+    return slab.spans[&header - slab.headers.data()].data();
+  }
+
+  std::array<std::array<std::byte, kPoolSpanBytes>, kSpanCount> spans;
+  std::array<SpanHeader, kSpanCount> headers;
+};
+
+class MemoryPool {
+ public:
+  void* allocate_object(size_t object_bytes) {
+    const std::lock_guard lock(mutex_);
+    SpanHeader*& list = partial_spans_[object_bytes / kMinObjectBytes];
+    if (list == nullptr) {
+      link_span(list, take_empty_span());
+    }
+    SpanHeader& span = *list;
+    // Without a freed object, the objects in use are a prefix of the span.
+    const bool is_reused = span.first_free_object != nullptr;
+    void* object =
+        is_reused ? span.first_free_object : Slab::get_span_memory(span) + span.used_bytes;
+    ASAN_UNPOISON_MEMORY_REGION(object, object_bytes);
+    if (is_reused) {
+      span.first_free_object = *static_cast<void**>(object);
+    }
+    span.used_bytes += object_bytes;
+    if (span.used_bytes == kPoolSpanBytes) {
+      unlink_span(list, span);
+    }
+    return object;
+  }
+
+  void free_object(void* object, size_t object_bytes) {
+    const std::lock_guard lock(mutex_);
+    SpanHeader*& list = partial_spans_[object_bytes / kMinObjectBytes];
+    SpanHeader& span = Slab::find_slab(object).headers[Slab::get_offset(object) / kPoolSpanBytes];
+    *static_cast<void**>(object) = std::exchange(span.first_free_object, object);
+    ASAN_POISON_MEMORY_REGION(object, object_bytes);
+    if (span.used_bytes == kPoolSpanBytes) {
+      link_span(list, span);
+    }
+    span.used_bytes -= object_bytes;
+    if (span.used_bytes == 0) {
+      unlink_span(list, span);
+      link_span(empty_spans_, span);
+    }
+  }
+
+  size_t get_peak_bytes() {
+    const std::lock_guard lock(mutex_);
+    return span_count_ * kPoolSpanBytes;
+  }
+
+ private:
+  static void link_span(SpanHeader*& list, SpanHeader& span) {
+    span.previous = nullptr;
+    span.next = std::exchange(list, &span);
+    if (span.next != nullptr) {
+      span.next->previous = &span;
+    }
+  }
+
+  static void unlink_span(SpanHeader*& list, SpanHeader& span) {
+    (span.previous != nullptr ? span.previous->next : list) = span.next;
+    if (span.next != nullptr) {
+      span.next->previous = span.previous;
+    }
+  }
+
+  SpanHeader& take_empty_span() {
+    SpanHeader* span = empty_spans_;
+    if (span != nullptr) {
+      unlink_span(empty_spans_, *span);
+    } else {
+      if (span_count_ % Slab::kSpanCount == 0) {
+        slabs_.push_back(std::make_unique_for_overwrite<Slab>());
+        if (slabs_.size() > kSmallPageSlabCount) {
+          request_huge_pages(slabs_.back().get(), kSlabBytes);
+        }
+      }
+      span = &slabs_.back()->headers[span_count_++ % Slab::kSpanCount];
+    }
+    return *span = {};
+  }
+
+  std::mutex mutex_;  // Recovery allocates on several threads.
+  std::vector<std::unique_ptr<Slab>> slabs_;
+  size_t span_count_ = 0;  // Those that have ever been in use.
+  SpanHeader* empty_spans_ = nullptr;
+  std::array<SpanHeader*, kPoolSpanBytes / kMinObjectBytes + 1> partial_spans_{};
+};
+
+MemoryPool& get_pool() {
+  static MemoryPool pool;
+  return pool;
+}
 
 }  // namespace
+
+void* allocate_pooled_bytes(size_t size_bytes) {
+  const size_t object_bytes = round_to_size_class(size_bytes);
+  return object_bytes > kPoolSpanBytes ? operator new(object_bytes)
+                                       : get_pool().allocate_object(object_bytes);
+}
+
+void free_pooled_bytes(void* object, size_t size_bytes) {
+  const size_t object_bytes = round_to_size_class(size_bytes);
+  object_bytes > kPoolSpanBytes ? operator delete(object)
+                                : get_pool().free_object(object, object_bytes);
+}
+
+size_t get_peak_pooled_bytes() { return get_pool().get_peak_bytes(); }
 
 void request_huge_pages(void* memory, size_t size_bytes) {
   if (std::align(kHugePageBytes, kHugePageBytes, memory, size_bytes) != nullptr) {
     madvise(memory, size_bytes - size_bytes % kHugePageBytes, MADV_HUGEPAGE);
   }
-}
-
-MemoryPool::~MemoryPool() {
-  for (std::byte* slab : slabs_) {
-    operator delete(slab, kSlabAlignment);
-  }
-}
-
-void* MemoryPool::allocate_object() {
-  const std::lock_guard lock(mutex_);
-  if (first_free_object_ != nullptr) {
-    ASAN_UNPOISON_MEMORY_REGION(first_free_object_, object_bytes_);
-    return std::exchange(first_free_object_, *static_cast<void**>(first_free_object_));
-  }
-  if (unused_bytes_ < object_bytes_) {
-    unused_memory_ =
-        slabs_.emplace_back(static_cast<std::byte*>(operator new(kSlabBytes, kSlabAlignment)));
-    unused_bytes_ = kSlabBytes;
-    if (slabs_.size() > kSmallPageSlabCount) {
-      request_huge_pages(unused_memory_, kSlabBytes);
-    }
-  }
-  unused_bytes_ -= object_bytes_;
-  return std::exchange(unused_memory_, unused_memory_ + object_bytes_);
-}
-
-void MemoryPool::free_object(void* object) {
-  const std::lock_guard lock(mutex_);
-  *static_cast<void**>(object) = std::exchange(first_free_object_, object);
-  ASAN_POISON_MEMORY_REGION(object, object_bytes_);
 }
 
 }  // namespace steadydisk

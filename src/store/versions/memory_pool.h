@@ -1,55 +1,68 @@
 #pragma once
 
+#include <algorithm>
+#include <bit>
 #include <cstddef>
-#include <memory>
-#include <mutex>
-#include <type_traits>
 #include <vector>
 
+// The allocator of the block maps, which have millions of objects: malloc takes milliseconds to
+// sort that many free blocks, and its small pages make every lookup miss the TLB.
+//
+// Each span of 12 KiB holds objects of one size class, and an empty span serves any class. Memory
+// that a dense volume has freed is therefore available to a thin one. It is returned to the kernel
+// only when the process ends. All functions are thread-safe.
 namespace steadydisk {
+
+inline constexpr size_t kPoolSpanBytes = size_t{12} << 10;
+
+// The bytes that an allocation of `size_bytes` occupies. The classes are the divisors of a span.
+constexpr size_t round_to_size_class(size_t size_bytes) {
+  if (size_bytes <= 32) {
+    return (size_bytes + 15) / 16 * 16;
+  }
+  if (size_bytes > kPoolSpanBytes / 2) {
+    size_bytes = std::max(size_bytes, kPoolSpanBytes);
+  }
+  const size_t power = std::bit_ceil(size_bytes);
+  return size_bytes <= power / 4 * 3 ? power / 4 * 3 : power;
+}
+
+// `size_bytes` is positive. An object that exceeds a span comes from operator new.
+void* allocate_pooled_bytes(size_t size_bytes);
+// `size_bytes` is in the size class of the allocation.
+void free_pooled_bytes(void* object, size_t size_bytes);
+// The largest size that the spans in use have had in this process.
+size_t get_peak_pooled_bytes();
 
 // Asks for huge pages for the aligned part of a region that is not yet in use.
 void request_huge_pages(void* memory, size_t size_bytes);
 
-// Allocates the objects of one size. A block map has millions of them: malloc takes
-// milliseconds to sort that many free blocks, and its small pages make every lookup miss the TLB.
-// Freed objects are reused, and the memory is released only when the process ends.
-class MemoryPool {
- public:
-  explicit MemoryPool(size_t object_bytes) : object_bytes_(object_bytes) {}
-  MemoryPool(const MemoryPool&) = delete;
-  MemoryPool& operator=(const MemoryPool&) = delete;
-  ~MemoryPool();
-
-  void* allocate_object();
-  void free_object(void* object);
-
- private:
-  const size_t object_bytes_;
-  std::mutex mutex_;  // Recovery allocates on several threads.
-  std::vector<std::byte*> slabs_;
-  std::byte* unused_memory_ = nullptr;  // The rest of the last slab.
-  size_t unused_bytes_ = 0;
-  void* first_free_object_ = nullptr;  // Each free object starts with a pointer to the next.
+// Makes `new` and `delete` of the derived class T use the pool.
+template <typename T>
+struct PooledObject {
+  static void* operator new(size_t size_bytes) { return allocate_pooled_bytes(size_bytes); }
+  static void operator delete(void* object) { free_pooled_bytes(object, sizeof(T)); }
 };
 
 template <typename T>
-struct PoolDeleter {
-  static MemoryPool& get_pool() {
-    static MemoryPool pool(sizeof(T));
-    return pool;
-  }
-  void operator()(T* object) const { get_pool().free_object(object); }
+struct PoolAllocator {
+  using value_type = T;
+
+  PoolAllocator() = default;
+  template <typename Other>
+  explicit PoolAllocator(const PoolAllocator<Other>& /*other*/) {}
+
+  T* allocate(size_t count) { return static_cast<T*>(allocate_pooled_bytes(count * sizeof(T))); }
+  void deallocate(T* objects, size_t count) { free_pooled_bytes(objects, count * sizeof(T)); }
+  bool operator==(const PoolAllocator&) const = default;
 };
 
 template <typename T>
-using PooledPointer = std::unique_ptr<T, PoolDeleter<T>>;
+using PooledVector = std::vector<T, PoolAllocator<T>>;
 
-// The object is not initialized.
 template <typename T>
-PooledPointer<T> allocate_pooled() {
-  static_assert(std::is_trivial_v<T>);
-  return PooledPointer<T>(new (PoolDeleter<T>::get_pool().allocate_object()) T);
+size_t count_allocated_bytes(const PooledVector<T>& values) {
+  return round_to_size_class(values.capacity() * sizeof(T));
 }
 
 }  // namespace steadydisk

@@ -1,14 +1,16 @@
 #include "store/versions/newest_versions.h"
 
-#include <bit>
 #include <cstring>
 
 namespace steadydisk {
 namespace {
 
-constexpr uint32_t kBlocksPerMaskBit = kBlocksPerExtent / 64;
+// One more run would need the size class of the dense array.
+constexpr uint32_t kMaxSparseRunCount = kPoolSpanBytes / 2 / sizeof(KeyedVersion);
+// The margin keeps alternating writes and trims from converting the extent each time.
+constexpr uint32_t kMinDenseRunCount = kMaxSparseRunCount * 2 / 3;
 // From this many runs on, the dense image is smaller than 16 bytes a run.
-constexpr uint32_t kMinDenseRunCount = 800;
+constexpr uint32_t kMinDenseImageRunCount = 800;
 
 size_t count_words(size_t size_bytes) {
   return (size_bytes + sizeof(uint64_t) - 1) / sizeof(uint64_t);
@@ -16,28 +18,39 @@ size_t count_words(size_t size_bytes) {
 
 }  // namespace
 
-uint32_t NewestVersions::find_populated_offset(uint32_t first) const {
-  for (uint32_t offset = first; offset < kBlocksPerExtent;) {
-    const uint64_t mask = populated_mask_ >> (offset / kBlocksPerMaskBit);
-    if ((mask & 1) == 0) {
-      offset = (offset / kBlocksPerMaskBit + std::countr_zero(mask)) * kBlocksPerMaskBit;
-    } else if (get_version(offset).index != 0) {
-      return offset;
-    } else {
-      ++offset;
+VersionRun NewestVersions::find_run(uint32_t first, uint32_t end) const {
+  if (!dense_) {
+    const KeyedVersion* entry = first < end ? find_sparse_run(first) : runs_.end();
+    if (entry == runs_.end() || entry->get_offset() >= end) {
+      return {end, end};
+    }
+    return entry->get_run().get_intersection(first, end);
+  }
+  for (; first < end; ++first) {
+    if (VersionRun run{first, first + 1, get_version(first)}; run.version.index != 0) {
+      while (!run.version.has_data() && run.end < end && get_version(run.end) == run.version) {
+        ++run.end;
+      }
+      return run;
     }
   }
-  return kBlocksPerExtent;
+  return {end, end};
 }
 
 size_t NewestVersions::collect_slots(uint32_t first, uint32_t end, std::vector<Slot>& slots) const {
-  if (!entries_) {
-    return 0;
+  if (!dense_) {
+    const std::span<const KeyedVersion> entries = list_sparse_runs(first, end);
+    for (const KeyedVersion& entry : entries) {
+      if (entry.slot != kNoSlot) {
+        slots.push_back(entry.slot);
+      }
+    }
+    return entries.size();
   }
   size_t slot_count = slots.size();
   slots.resize(slot_count + end - first);
   for (uint32_t offset = first; offset < end; ++offset) {
-    const Slot slot = (*entries_)[offset].slot;
+    const Slot slot = dense_->entries[offset].slot;
     slots[slot_count] = slot;
     slot_count += slot != kNoSlot ? 1 : 0;
   }
@@ -45,50 +58,87 @@ size_t NewestVersions::collect_slots(uint32_t first, uint32_t end, std::vector<S
   return end - first;
 }
 
-void NewestVersions::set_version(uint32_t offset, StoredVersion version) {
-  store_version(offset, version);
-  free_arrays_if_empty();
+void NewestVersions::set_run(const VersionRun& run) {
+  store_run(run);
+  choose_representation();
 }
 
 void NewestVersions::encode_image(uint32_t first, uint32_t end, ExtentImage& image) const {
-  image.is_newest_dense = run_count_ >= kMinDenseRunCount && !high_indexes_;
+  image.is_newest_dense = run_count_ >= kMinDenseImageRunCount && !high_indexes_;
   if (image.is_newest_dense) {
     const size_t size = (end - first) * sizeof(Entry);
     image.newest.resize(count_words(size));
-    std::memcpy(image.newest.data(), &(*entries_)[first], size);
+    std::memcpy(image.newest.data(), &dense_->entries[first], size);
     return;
   }
   image.newest.reserve(size_t{2} * run_count_);
-  for (uint32_t offset = find_populated_offset(first); offset < end;
-       offset = find_populated_offset(offset + 1)) {
-    const StoredVersion version = get_version(offset);
-    if (offset == first || is_run_start(offset)) {
-      KeyedVersion::make_from_version(offset, version).append_words(image.newest);
-    }
-    if (!version.has_data()) {
-      ++image.newest.back();
-    }
-  }
+  visit_runs(first, end, [&](const VersionRun& run) {
+    KeyedVersion::make_from_run(run).append_words(image.newest);
+    return true;
+  });
 }
 
 bool NewestVersions::load_image(uint32_t first, uint32_t end, const ExtentImage& image,
                                 LogIndex& highest_index) {
-  for (uint32_t offset = find_populated_offset(first); offset < end;
-       offset = find_populated_offset(offset + 1)) {
-    store_version(offset, {});
+  if (!find_run(first, end).empty()) {
+    set_run({first, end});
   }
   const bool is_valid = image.is_newest_dense
                             ? load_dense_image(first, end, image.newest, highest_index)
                             : load_sparse_image(first, end, image.newest, highest_index);
-  free_arrays_if_empty();
+  if (is_valid) {
+    choose_representation();
+  }
   return is_valid;
 }
 
-void NewestVersions::allocate_entries() {
-  if (!entries_) {
-    entries_ = allocate_pooled<Entries>();
-    std::memset(entries_.get(), 0, sizeof(Entries));
+void NewestVersions::store_run(const VersionRun& run) {
+  if (!dense_) {
+    set_sparse_run(run);
+    return;
   }
+  for (uint32_t offset = run.first; offset < run.end; ++offset) {
+    set_dense_version(offset, run.version);
+  }
+}
+
+const KeyedVersion* NewestVersions::find_sparse_run(uint32_t offset) const {
+  return std::ranges::partition_point(
+      runs_, [&](const KeyedVersion& entry) { return entry.get_run().end <= offset; });
+}
+
+std::span<const KeyedVersion> NewestVersions::list_sparse_runs(uint32_t first, uint32_t end) const {
+  const KeyedVersion* start = first < end ? find_sparse_run(first) : runs_.end();
+  return {start, std::find_if(start, runs_.end(), [&](const KeyedVersion& entry) {
+            return entry.get_offset() >= end;
+          })};
+}
+
+void NewestVersions::set_sparse_run(VersionRun run) {
+  // The adjacent runs are included, since tombstones of the same index join `run`.
+  const auto replaced = list_sparse_runs(std::max(run.first, 1U) - 1, run.end + 1);
+  VersionRun left;
+  VersionRun right;
+  if (!replaced.empty() && replaced.front().get_offset() < run.first) {
+    left = replaced.front().get_run();
+    left.end = run.first =
+        !run.version.has_data() && left.version == run.version ? left.first : run.first;
+  }
+  if (!replaced.empty() && replaced.back().get_run().end > run.end) {
+    right = replaced.back().get_run();
+    right.first = run.end =
+        !run.version.has_data() && right.version == run.version ? right.end : run.end;
+  }
+  absl::InlinedVector<KeyedVersion, 3> entries;
+  for (const VersionRun& part : {left, run, right}) {
+    if (!part.empty() && part.version.index != 0) {
+      entries.push_back(KeyedVersion::make_from_run(part));
+      slot_count_ += part.version.has_data() ? 1 : 0;
+    }
+  }
+  slot_count_ -= replaced.size() - std::ranges::count(replaced, kNoSlot, &KeyedVersion::slot);
+  runs_.replace_range(replaced.data(), replaced.data() + replaced.size(), entries);
+  run_count_ = runs_.size();
 }
 
 bool NewestVersions::is_run_start(uint32_t offset) const {
@@ -103,25 +153,42 @@ bool NewestVersions::is_run_start(uint32_t offset) const {
   return predecessor.has_data() || predecessor.index != version.index;
 }
 
-void NewestVersions::store_version(uint32_t offset, StoredVersion version) {
-  allocate_entries();
+void NewestVersions::set_dense_version(uint32_t offset, StoredVersion version) {
   if (!high_indexes_ && version.index >> 32 != 0) {
-    high_indexes_ = std::make_unique<std::array<uint32_t, kBlocksPerExtent>>();
+    high_indexes_ = std::make_unique<HighIndexes>();
   }
-  Entry& entry = (*entries_)[offset];
+  Entry& entry = dense_->entries[offset];
   run_count_ -= is_run_start(offset) + is_run_start(offset + 1);
   slot_count_ += version.has_data() - (entry.slot != kNoSlot);
   entry = {static_cast<uint32_t>(version.index), version.slot, version.checksum};
   if (high_indexes_) {
-    (*high_indexes_)[offset] = version.index >> 32;
+    high_indexes_->values[offset] = version.index >> 32;
   }
   run_count_ += is_run_start(offset) + is_run_start(offset + 1);
-  populated_mask_ |= uint64_t{1} << (offset / kBlocksPerMaskBit);
 }
 
-void NewestVersions::free_arrays_if_empty() {
-  if (run_count_ == 0) {
-    *this = {};
+void NewestVersions::convert_to_dense() {
+  if (dense_) {
+    return;
+  }
+  const NewestVersions sparse = std::exchange(*this, {});
+  dense_ = std::make_unique<DenseEntries>();
+  for (const KeyedVersion& entry : sparse.runs_) {
+    store_run(entry.get_run());
+  }
+}
+
+void NewestVersions::choose_representation() {
+  if (run_count_ > kMaxSparseRunCount) {
+    convert_to_dense();
+  } else if (dense_ && run_count_ < kMinDenseRunCount) {
+    runs_.resize(run_count_);
+    visit_runs(0, kBlocksPerExtent, [entry = runs_.begin()](const VersionRun& run) mutable {
+      *entry++ = KeyedVersion::make_from_run(run);
+      return true;
+    });
+    dense_.reset();
+    high_indexes_.reset();
   }
 }
 
@@ -132,16 +199,15 @@ bool NewestVersions::load_dense_image(uint32_t first, uint32_t end,
   if (words.size() != count_words(size)) {
     return false;
   }
-  allocate_entries();
+  convert_to_dense();
   run_count_ -= is_run_start(end);
-  std::memcpy(&(*entries_)[first], words.data(), size);
+  std::memcpy(&dense_->entries[first], words.data(), size);
   run_count_ += is_run_start(end);
-  populated_mask_ = ~uint64_t{0};
 
   uint32_t slot_count = 0;
   uint32_t highest_low_index = 0;
   for (uint32_t offset = first; offset < end; ++offset) {
-    const Entry& entry = (*entries_)[offset];
+    const Entry& entry = dense_->entries[offset];
     if (entry.slot != kNoSlot && entry.low_index != 0) {
       ++slot_count;
     } else if (entry.slot == kNoSlot && entry.checksum == 0) {
@@ -160,18 +226,18 @@ bool NewestVersions::load_dense_image(uint32_t first, uint32_t end,
 bool NewestVersions::load_sparse_image(uint32_t first, uint32_t end,
                                        const std::vector<uint64_t>& words,
                                        LogIndex& highest_index) {
+  if (const size_t run_count = run_count_ + words.size() / 2; run_count > kMaxSparseRunCount) {
+    convert_to_dense();
+  } else if (!dense_) {
+    runs_.reserve(run_count);
+  }
   for (size_t word = 0; word + 1 < words.size(); word += 2) {
-    const KeyedVersion entry = KeyedVersion::parse_words(&words[word]);
-    const uint32_t offset = entry.get_offset();
-    StoredVersion version = entry.get_version();
-    const uint32_t count = version.has_data() ? 1 : std::exchange(version.checksum, 0);
-    if (version.index == 0 || offset < first || uint64_t{offset} + count > end) {
+    const VersionRun run = KeyedVersion::parse_words(&words[word]).get_run();
+    if (run.version.index == 0 || run.first < first || run.end <= run.first || run.end > end) {
       return false;
     }
-    for (uint32_t block = offset; block < offset + count; ++block) {
-      store_version(block, version);
-    }
-    highest_index = std::max(highest_index, version.index);
+    store_run(run);
+    highest_index = std::max(highest_index, run.version.index);
   }
   return words.size() % 2 == 0;
 }

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/callback.h"
+#include "group/replica_cost.h"
+#include "store/versions/thin_image.h"
 
 namespace steadydisk {
 namespace {
@@ -32,8 +34,8 @@ VersionUsage get_entry_usage(const LogEntry& entry, const SlotList& slots) {
       entry.operation);
   const size_t doubt_bytes =
       entry.is_doubtful() ? get_image_bytes(*entry.get_mutation()->doubt) : 0;
-  return {.slot_count = slots.size(),
-          .image_bytes = kEntryImageBytes + variable_bytes + doubt_bytes};
+  return VersionUsage::make_for_record(kEntryImageBytes + variable_bytes + doubt_bytes,
+                                       slots.size());
 }
 
 bool has_valid_layout(const LogEntry& entry, const SlotList& slots) {
@@ -70,14 +72,17 @@ bool is_any_cut_removed(const std::vector<SnapshotCut>& old_cuts,
 VersionUsage ReplicaState::get_usage() const {
   VersionUsage usage = versions_.get_usage();
   usage.replace_part({}, tail_usage_);
-  usage.image_bytes += kReplicaImageBytes + get_image_bytes(applied_state_.head.membership) +
-                       applied_state_.snapshots.size() * sizeof(SnapshotCut) +
-                       applied_state_.term_starts.size() * sizeof(LogPosition) +
-                       get_image_bytes(metadata_.gaps) + get_image_bytes(metadata_.fill.indexes) +
-                       get_image_bytes(metadata_.unrepaired_blocks);
+  size_t record_bytes = kReplicaImageBytes + get_image_bytes(applied_state_.head.membership) +
+                        applied_state_.snapshots.size() * sizeof(SnapshotCut) +
+                        applied_state_.term_starts.size() * sizeof(LogPosition) +
+                        get_image_bytes(metadata_.gaps) + get_image_bytes(metadata_.fill.indexes) +
+                        get_image_bytes(metadata_.unrepaired_blocks);
   for (const DoubtfulWrite& write : applied_state_.head.doubtful_writes) {
-    usage.image_bytes += get_image_bytes(write.doubt);
+    record_bytes += get_image_bytes(write.doubt);
   }
+  usage.replace_part({}, {.image_bytes = record_bytes,
+                          .sparse_image_bytes = record_bytes + kThinRecordHeaderBytes,
+                          .memory_bytes = record_bytes + kReplicaMemoryBytes});
   return usage;
 }
 
@@ -186,6 +191,7 @@ bool ReplicaState::apply_change(change::InstallState& change, Effects& effects) 
 }
 
 bool ReplicaState::apply_change(change::MergeVersions& change, Effects& effects) {
+  effects.format_version = std::min(effects.format_version, change.format_version);
   for (const auto& [blocks, version] : change.versions) {
     if (version.index == 0 || version.index > kMaxLogIndex ||
         !blocks.is_valid(version.has_data() ? 1 : kBlocksPerExtent) ||
@@ -203,8 +209,7 @@ bool ReplicaState::apply_change(change::ReclaimVersions& change, Effects& effect
   }
   const uint32_t offset = change.blocks.first % kBlocksPerExtent;
   versions_.modify_extent(change.blocks.first, [&](ExtentVersions& extent) {
-    extent.reclaim_versions(offset, offset + change.blocks.count,
-                            {applied_state_, effects.released_slots});
+    extent.reclaim_versions(offset, offset + change.blocks.count, make_context(effects));
   });
   return true;
 }
@@ -215,6 +220,32 @@ bool ReplicaState::apply_change(change::DefineVersions& change, Effects& /*effec
     const uint32_t offset = change.blocks.first % kBlocksPerExtent;
     versions_.modify_extent(change.blocks.first, [&](ExtentVersions& extent) {
       is_valid = extent.load_image(offset, offset + change.blocks.count, change.image);
+    });
+  }
+  return is_valid;
+}
+
+bool ReplicaState::apply_change(change::DefineThinExtents& change, Effects& effects) {
+  change::DefineVersions extent;
+  for (std::span<const uint64_t> words = change.words; !words.empty();) {
+    const std::optional<uint32_t> number = take_thin_image(words, extent.image);
+    if (!number) {
+      return false;
+    }
+    extent.blocks = {*number * kBlocksPerExtent, kBlocksPerExtent};
+    if (!apply_change(extent, effects)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+bool ReplicaState::apply_change(change::AddRetainedTrims& change, Effects& effects) {
+  bool is_valid =
+      effects.format_version >= kSparseFormatVersion && change.extent_number < kExtentsPerGroup;
+  if (is_valid) {
+    versions_.modify_extent(change.extent_number * kBlocksPerExtent, [&](ExtentVersions& extent) {
+      is_valid = extent.load_retained_trims(change.words);
     });
   }
   return is_valid;
@@ -241,16 +272,13 @@ void ReplicaState::truncate_tail(LogIndex first_index, Effects& effects) {
 
 void ReplicaState::insert_versions(BlockRange blocks, StoredVersion version, bool is_repair,
                                    Effects& effects) {
-  const RetentionContext context{applied_state_, effects.released_slots};
+  const uint32_t offset = blocks.first % kBlocksPerExtent;
   versions_.modify_extent(blocks.first, [&](ExtentVersions& extent) {
-    if (blocks.count == kBlocksPerExtent) {
+    if (version.has_data()) {
+      extent.insert_version(offset, version, is_repair, make_context(effects));
+    } else {
       effects.needs_reclaim |=
-          version.index <= extent.get_highest_index() && extent.count_retained_versions() > 0;
-      extent.insert_whole_trim(version.index, context);
-      return;
-    }
-    for (BlockNumber block = blocks.first; block < blocks.get_end(); ++block) {
-      extent.insert_version(block % kBlocksPerExtent, version, is_repair, context);
+          extent.insert_trim(offset, offset + blocks.count, version.index, make_context(effects));
     }
   });
 }

@@ -14,6 +14,9 @@ class ReplicaState {
   // What applying a change asks of the rest of the store.
   struct Effects {
     std::vector<Slot>& released_slots;
+    // As in RetentionContext.
+    FormatVersion format_version = kOldestVersion;
+    const ReleaseObserver* on_release = nullptr;
     bool needs_reclaim = false;  // Some retained versions may no longer be needed.
   };
 
@@ -42,6 +45,8 @@ class ReplicaState {
   bool apply_change(change::MergeVersions& change, Effects& effects);
   bool apply_change(change::ReclaimVersions& change, Effects& effects);
   bool apply_change(change::DefineVersions& change, Effects& effects);
+  bool apply_change(change::DefineThinExtents& change, Effects& effects);
+  bool apply_change(change::AddRetainedTrims& change, Effects& effects);
 
   // Recovery attaches the data that it has read to the write at `tail_offset`.
   void set_tail_data(size_t tail_offset, Buffer data);
@@ -49,6 +54,9 @@ class ReplicaState {
   VersionMap take_versions(Effects& effects);
 
  private:
+  RetentionContext make_context(Effects& effects) const {
+    return {applied_state_, effects.released_slots, effects.format_version, effects.on_release};
+  }
   void truncate_tail(LogIndex first_index, Effects& effects);
   void insert_versions(BlockRange blocks, StoredVersion version, bool is_repair, Effects& effects);
 

@@ -6,7 +6,6 @@ namespace {
 constexpr size_t kMaxNeighborhoodChunks = 3;
 // A repacked neighborhood has room for at least this many versions in each chunk.
 constexpr size_t kMinSpareVersions = 1;
-constexpr size_t kVersionsPerCacheLine = 64 / sizeof(KeyedVersion);
 
 }  // namespace
 
@@ -25,10 +24,10 @@ RetainedVersions::Iterator RetainedVersions::find_offset(uint32_t offset) const 
 RetainedVersions::Iterator RetainedVersions::skip_versions(Iterator entry, size_t count) const {
   count += entry.entry_index_;
   for (const Chunk* chunk = entry.chunk_; chunk != end().chunk_; ++chunk) {
-    if (count < chunk->size) {
+    if (count < chunk->entries.size()) {
       return {chunk, count};
     }
-    count -= chunk->size;
+    count -= chunk->entries.size();
   }
   return end();
 }
@@ -40,22 +39,20 @@ bool RetainedVersions::insert_version(const KeyedVersion& version) {
   }
   const auto chunk = std::ranges::lower_bound(chunks_.begin(), chunks_.end() - 1, version.key, {},
                                               &Chunk::last_key);
-  KeyedVersion* const entry = chunk->entries->data() + chunk->find_lower_bound(version.key);
-  KeyedVersion* const entries_end = chunk->entries->data() + chunk->size;
-  if (entry != entries_end && entry->key == version.key) {
+  const size_t index = chunk->find_lower_bound(version.key);
+  if (KeyedVersion* entry = chunk->entries.begin() + index;
+      entry != chunk->entries.end() && entry->key == version.key) {
     *entry = version;
     return false;
   }
-  if (chunk->size == kChunkVersions) {
+  if (chunk->entries.size() == kChunkVersions) {
     const std::span<Chunk> neighborhood = get_neighborhood(&*chunk);
     const bool has_capacity =
         count_versions(neighborhood) <= neighborhood.size() * (kChunkVersions - kMinSpareVersions);
     repack_chunks(neighborhood, neighborhood.size() + (has_capacity ? 0 : 1));
     return insert_version(version);
   }
-  std::copy_backward(entry, entries_end, entries_end + 1);
-  *entry = version;
-  chunk->set_size(chunk->size + 1);
+  chunk->replace_entries(index, 0, {&version, 1});
   ++size_;
   return true;
 }
@@ -79,39 +76,34 @@ void RetainedVersions::insert_versions(std::span<const KeyedVersion> versions) {
 RetainedVersions::Iterator RetainedVersions::erase_version(Iterator entry) {
   Chunk& chunk = chunks_[entry.chunk_ - chunks_.data()];
   const uint64_t key = entry->key;
-  KeyedVersion* const entries = chunk.entries->data();
-  std::copy(entries + entry.entry_index_ + 1, entries + chunk.size, entries + entry.entry_index_);
-  chunk.set_size(chunk.size - 1);
+  chunk.replace_entries(entry.entry_index_, 1, {});
   --size_;
   const std::span<Chunk> neighborhood = get_neighborhood(&chunk);
   // The margin keeps an insertion from undoing the merge at once.
   if (count_versions(neighborhood) <=
           (neighborhood.size() - 1) * (kChunkVersions - 2 * kMinSpareVersions) ||
-      chunk.size == 0) {
+      chunk.entries.size() == 0) {
     repack_chunks(neighborhood, neighborhood.size() - 1);
     return find_lower_bound(key);
   }
-  return entry.entry_index_ < chunk.size ? entry : Iterator(&chunk + 1, 0);
+  return entry.entry_index_ < chunk.entries.size() ? entry : Iterator(&chunk + 1, 0);
 }
 
 size_t RetainedVersions::Chunk::find_lower_bound(uint64_t key) const {
-  // The lines of a cold chunk then arrive together, not one for each comparison.
-  for (size_t index = 0; index < size; index += kVersionsPerCacheLine) {
-    __builtin_prefetch(&(*entries)[index]);
-  }
-  const KeyedVersion* const first = entries->data();
-  return std::ranges::lower_bound(first, first + size, key, {}, &KeyedVersion::key) - first;
+  entries.prefetch_values();
+  return std::ranges::lower_bound(entries, key, {}, &KeyedVersion::key) - entries.begin();
 }
 
-void RetainedVersions::Chunk::set_size(size_t new_size) {
-  size = new_size;
-  last_key = size > 0 ? (*entries)[size - 1].key : 0;
+void RetainedVersions::Chunk::replace_entries(size_t index, size_t count,
+                                              std::span<const KeyedVersion> versions) {
+  entries.replace_range(entries.begin() + index, entries.begin() + index + count, versions);
+  last_key = entries.empty() ? 0 : entries.back().key;
 }
 
 size_t RetainedVersions::count_versions(std::span<const Chunk> chunks) {
   size_t count = 0;
   for (const Chunk& chunk : chunks) {
-    count += chunk.size;
+    count += chunk.entries.size();
   }
   return count;
 }
@@ -120,8 +112,7 @@ void RetainedVersions::distribute_versions(std::span<const KeyedVersion> version
                                            std::span<Chunk> chunks) {
   for (; !chunks.empty(); chunks = chunks.subspan(1)) {
     const size_t count = versions.size() / chunks.size();
-    std::ranges::copy(versions.first(count), chunks.front().entries->begin());
-    chunks.front().set_size(count);
+    chunks.front().replace_entries(0, chunks.front().entries.size(), versions.first(count));
     versions = versions.subspan(count);
   }
 }
@@ -137,9 +128,10 @@ void RetainedVersions::insert_empty_chunks(size_t index, size_t count) {
   if (chunks_.size() + count > chunks_.capacity()) {
     chunks_.reserve(chunks_.size() + count + chunks_.size() / 4);
   }
+  const bool is_lone_chunk = chunks_.size() + count == 1;
   for (; count > 0; --count) {
-    chunks_.insert(chunks_.begin() + static_cast<ptrdiff_t>(index++),
-                   {.entries = allocate_pooled<Chunk::Entries>()});
+    const auto chunk = chunks_.emplace(chunks_.begin() + static_cast<ptrdiff_t>(index++));
+    chunk->entries.reserve(is_lone_chunk ? 0 : kChunkVersions);
   }
 }
 
@@ -147,7 +139,7 @@ void RetainedVersions::repack_chunks(std::span<Chunk> chunks, size_t new_count) 
   std::array<KeyedVersion, kMaxNeighborhoodChunks * kChunkVersions> versions;
   KeyedVersion* versions_end = versions.data();
   for (const Chunk& chunk : chunks) {
-    versions_end = std::copy_n(chunk.entries->begin(), chunk.size, versions_end);
+    versions_end = std::copy_n(chunk.entries.begin(), chunk.entries.size(), versions_end);
   }
   const ptrdiff_t index = chunks.data() - chunks_.data();
   if (new_count > chunks.size()) {

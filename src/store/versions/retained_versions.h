@@ -4,43 +4,41 @@
 #include <span>
 #include <vector>
 
-#include "store/versions/memory_pool.h"
+#include "store/versions/pooled_array.h"
 #include "store/versions/stored_version.h"
 
 namespace steadydisk {
 
 // The versions of one extent that are not a block's newest, in key order. They lie in sorted chunks
 // of 1 KiB. A full chunk first shares with its neighbors, which keeps the chunks about 90% full.
-// A change invalidates all iterators.
+// A lone chunk is only as large as its versions. A change invalidates all iterators.
 class RetainedVersions {
  private:
   static constexpr size_t kChunkVersions = 64;
 
   struct Chunk {
-    using Entries = std::array<KeyedVersion, kChunkVersions>;
-
     size_t find_lower_bound(uint64_t key) const;
-    void set_size(size_t new_size);
+    // Replaces the `count` entries from `index` on.
+    void replace_entries(size_t index, size_t count, std::span<const KeyedVersion> versions);
 
-    PooledPointer<Entries> entries;
-    size_t size = 0;  // Never zero between two calls.
+    PooledArray<KeyedVersion> entries;  // Never empty between two calls.
     uint64_t last_key = 0;
   };
 
  public:
   class Iterator {
    public:
-    const KeyedVersion& operator*() const { return (*chunk_->entries)[entry_index_]; }
+    const KeyedVersion& operator*() const { return chunk_->entries[entry_index_]; }
     const KeyedVersion* operator->() const { return &**this; }
     Iterator& operator++() {
-      if (++entry_index_ == chunk_->size) {
+      if (++entry_index_ == chunk_->entries.size()) {
         *this = {chunk_ + 1, 0};
       }
       return *this;
     }
     Iterator& operator--() {
       if (entry_index_ == 0) {
-        *this = {chunk_ - 1, chunk_[-1].size};
+        *this = {chunk_ - 1, chunk_[-1].entries.size()};
       }
       --entry_index_;
       return *this;
@@ -56,6 +54,11 @@ class RetainedVersions {
   };
 
   size_t size() const { return size_; }
+  size_t get_memory_bytes() const {
+    return count_allocated_bytes(chunks_) +
+           (chunks_.size() == 1 ? chunks_.front().entries.get_memory_bytes()
+                                : chunks_.size() * kChunkVersions * sizeof(KeyedVersion));
+  }
   Iterator begin() const { return {chunks_.data(), 0}; }
   Iterator end() const { return {chunks_.data() + chunks_.size(), 0}; }
   // The first version whose key is not below `key`.
@@ -75,8 +78,7 @@ class RetainedVersions {
     const Iterator last = find_offset(end);
     for (Iterator entry = find_offset(first); entry != last;) {
       const auto rest =
-          std::span<const KeyedVersion>(entry.chunk_->entries->data(), entry.chunk_->size)
-              .subspan(entry.entry_index_);
+          std::span<const KeyedVersion>(entry.chunk_->entries).subspan(entry.entry_index_);
       const bool is_last = entry.chunk_ == last.chunk_;
       function(is_last ? rest.first(last.entry_index_ - entry.entry_index_) : rest);
       entry = is_last ? last : Iterator(entry.chunk_ + 1, 0);
@@ -99,7 +101,7 @@ class RetainedVersions {
   // Spreads the versions of `chunks` evenly over as many chunks, or one more or fewer.
   void repack_chunks(std::span<Chunk> chunks, size_t new_count);
 
-  std::vector<Chunk> chunks_;
+  PooledVector<Chunk> chunks_;
   size_t size_ = 0;
 };
 

@@ -5,7 +5,7 @@
 namespace steadydisk {
 
 template <typename ReplicaChange>
-bool StoreState::apply_replica_change(ReplicaChange& change, std::vector<Slot>& released_slots) {
+bool StoreState::apply_replica_change(ReplicaChange& change, ReplicaState::Effects effects) {
   auto entry = replicas_.find(change.member_id);
   if (entry == replicas_.end()) {
     if (!std::is_same_v<ReplicaChange, change::DefineReplica>) {
@@ -15,10 +15,10 @@ bool StoreState::apply_replica_change(ReplicaChange& change, std::vector<Slot>& 
     usage_.replace_part({}, entry->second.get_usage());
   }
   ReplicaState& replica = entry->second;
-  ReplicaState::Effects effects{released_slots};
   usage_.replace_part(replica.get_usage(), {});
   if constexpr (std::is_same_v<ReplicaChange, change::DeleteReplica>) {
     deleted_versions.push_back({replica.take_versions(effects)});
+    deleted_memory_bytes += deleted_versions.back().versions.get_usage().memory_bytes;
     replicas_.erase(entry);
     return true;
   } else {
@@ -31,32 +31,36 @@ bool StoreState::apply_replica_change(ReplicaChange& change, std::vector<Slot>& 
   }
 }
 
-bool StoreState::apply_change(Change& change, std::vector<Slot>& released_slots) {
+bool StoreState::apply_change(Change& change, std::vector<Slot>& released_slots,
+                              const ReleaseObserver* on_release) {
   return std::visit(Overloaded{[&](change::SetNodeMetadata& update) {
-                                 usage_.image_bytes +=
-                                     update.metadata.size() - node_metadata_.size();
+                                 usage_.replace_part(
+                                     VersionUsage::make_for_record(node_metadata_.size()),
+                                     VersionUsage::make_for_record(update.metadata.size()));
                                  node_metadata_ = std::move(update.metadata);
                                  return true;
                                },
                                [](change::Padding& /*padding*/) { return true; },
                                [&](auto& replica_change) {
-                                 return apply_replica_change(replica_change, released_slots);
+                                 return apply_replica_change(
+                                     replica_change, {released_slots, format_version_, on_release});
                                }},
                     change);
 }
 
-bool StoreState::replay_changes(std::span<const std::byte> bytes) {
+bool StoreState::replay_changes(std::span<const std::byte> bytes, ReleaseObserver on_release) {
   Decoder decoder(bytes);
   // Recovery derives the free slots from the final state.
   thread_local std::vector<Slot> released_slots;
   Change change;
   while (decoder.get_remaining_size() > 0) {
-    if (!decoder.decode(change) || !apply_change(change, released_slots)) {
+    if (!decoder.decode(change) || !apply_change(change, released_slots, &on_release)) {
       return false;
     }
     released_slots.clear();
   }
   deleted_versions.clear();
+  deleted_memory_bytes = 0;
   return true;
 }
 
@@ -72,16 +76,10 @@ void StoreState::encode_next_image(PassCursor& cursor, Encoder& encoder) const {
     cursor = {.pass_number = cursor.pass_number + 1, .is_active = true};
     return;
   }
-  if (const auto current = replicas_.find(cursor.member_id); current != replicas_.end()) {
-    const VersionMap& versions = current->second.get_versions();
-    if (const auto blocks = versions.find_step_range(cursor.next_block)) {
-      const uint32_t offset = blocks->first % kBlocksPerExtent;
-      encoder.encode(Change(change::DefineVersions{
-          cursor.member_id, *blocks,
-          versions.find_extent(blocks->first)->make_image(offset, offset + blocks->count)}));
-      cursor.next_block = blocks->get_end();
-      return;
-    }
+  if (const auto current = replicas_.find(cursor.member_id);
+      current != replicas_.end() &&
+      encode_next_versions(current->second.get_versions(), cursor, encoder)) {
+    return;
   }
   const auto next = replicas_.upper_bound(cursor.member_id);
   if (next == replicas_.end()) {
@@ -90,6 +88,43 @@ void StoreState::encode_next_image(PassCursor& cursor, Encoder& encoder) const {
   }
   encoder.encode(Change(next->second.make_image()));
   cursor = {.pass_number = cursor.pass_number, .is_active = true, .member_id = next->first};
+}
+
+std::vector<std::byte> StoreState::encode_pass() const {
+  std::vector<std::byte> bytes;
+  Encoder encoder(bytes);
+  PassCursor cursor;
+  do {
+    encode_next_image(cursor, encoder);
+  } while (cursor.is_active);
+  return bytes;
+}
+
+bool StoreState::encode_next_versions(const VersionMap& versions, PassCursor& cursor,
+                                      Encoder& encoder) const {
+  if (format_version_ >= kSparseFormatVersion) {
+    if (auto words = versions.make_thin_images(cursor.next_block); !words.empty()) {
+      encoder.encode(Change(change::DefineThinExtents{cursor.member_id, std::move(words)}));
+      return true;
+    }
+  }
+  const std::optional<BlockRange> blocks = versions.find_step_range(cursor.next_block);
+  if (!blocks) {
+    return false;
+  }
+  const ExtentVersions& extent = *versions.find_extent(blocks->first);
+  const uint32_t first = blocks->first % kBlocksPerExtent;
+  const uint32_t end = first + blocks->count;
+  encoder.encode(
+      Change(change::DefineVersions{cursor.member_id, *blocks, extent.make_image(first, end)}));
+  if (const RetainedTrims* trims = extent.get_retained_trims()) {
+    if (auto words = trims->make_image(first, end); !words.empty()) {
+      encoder.encode(Change(change::AddRetainedTrims{
+          cursor.member_id, blocks->first / kBlocksPerExtent, std::move(words)}));
+    }
+  }
+  cursor.next_block = blocks->get_end();
+  return true;
 }
 
 }  // namespace steadydisk

@@ -31,28 +31,47 @@ class StoreState {
  public:
   // Appends the slots that lose their owner to `released_slots`. A change of an unknown replica
   // does nothing: replay starts before the pass has defined it. False if `change` is malformed.
-  [[nodiscard]] bool apply_change(Change& change, std::vector<Slot>& released_slots);
-  // Decodes and applies a sequence of changes. False if it is malformed.
-  [[nodiscard]] bool replay_changes(std::span<const std::byte> bytes);
+  [[nodiscard]] bool apply_change(Change& change, std::vector<Slot>& released_slots,
+                                  const ReleaseObserver* on_release = nullptr);
+  // Decodes and applies a sequence of changes, and calls `on_release` for each block version whose
+  // slot they release. False if the sequence is malformed.
+  [[nodiscard]] bool replay_changes(
+      std::span<const std::byte> bytes, ReleaseObserver on_release = [](Slot, Checksum) {});
   // Adds the replicas of `shard`, which this state lacks, and its node metadata if it has any.
   void merge_shard(StoreState shard);
   // Encodes the piece at `cursor` and advances it. An inactive cursor starts a pass, and the cursor
   // becomes inactive at the end of the pass.
   void encode_next_image(PassCursor& cursor, Encoder& encoder) const;
+  // A whole pass. Slow, for checks.
+  std::vector<std::byte> encode_pass() const;
 
+  // `version` must be that of a durable superblock, so that a replay of any later change has it
+  // too.
+  void set_format_version(FormatVersion version) { format_version_ = version; }
+
+  FormatVersion get_format_version() const { return format_version_; }
   const std::string& get_node_metadata() const { return node_metadata_; }
   std::map<MemberId, ReplicaState>& get_replicas() { return replicas_; }
   const std::map<MemberId, ReplicaState>& get_replicas() const { return replicas_; }
   const VersionUsage& get_usage() const { return usage_; }
+  // An upper bound on the size of a pass.
+  uint64_t get_image_bytes() const {
+    return format_version_ >= kSparseFormatVersion ? usage_.sparse_image_bytes : usage_.image_bytes;
+  }
+  uint64_t get_memory_bytes() const { return usage_.memory_bytes + deleted_memory_bytes; }
 
   // Work that changes leave for the Reclaimer, which consumes it.
   std::set<MemberId> reclaim_requests;
   std::deque<DeletedVersions> deleted_versions;
+  uint64_t deleted_memory_bytes = 0;  // Of `deleted_versions`.
 
  private:
   template <typename ReplicaChange>
-  bool apply_replica_change(ReplicaChange& change, std::vector<Slot>& released_slots);
+  bool apply_replica_change(ReplicaChange& change, ReplicaState::Effects effects);
+  // Returns false if the replica has no versions from `cursor` on.
+  bool encode_next_versions(const VersionMap& versions, PassCursor& cursor, Encoder& encoder) const;
 
+  FormatVersion format_version_ = kOldestVersion;
   std::string node_metadata_;
   std::map<MemberId, ReplicaState> replicas_;
   VersionUsage usage_;

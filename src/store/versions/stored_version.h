@@ -25,7 +25,21 @@ struct StoredVersion {
   Checksum checksum = 0;
 
   STEADYDISK_FIELDS(index, slot, checksum)
+  bool operator==(const StoredVersion&) const = default;
   bool has_data() const { return slot != kNoSlot; }
+};
+
+// The version of the blocks [first, end) of one extent. A version with data has one block.
+struct VersionRun {
+  uint32_t first = 0;
+  uint32_t end = 0;
+  StoredVersion version;
+
+  bool empty() const { return first == end; }
+  // The run must overlap [range_first, range_end).
+  VersionRun get_intersection(uint32_t range_first, uint32_t range_end) const {
+    return {std::max(first, range_first), std::min(end, range_end), version};
+  }
 };
 
 // A version with its block's offset in the extent. Keys order by offset, then by index.
@@ -37,6 +51,11 @@ struct KeyedVersion {
   static KeyedVersion make_from_version(uint32_t offset, const StoredVersion& version) {
     return {make_key(offset, version.index), version.checksum, version.slot};
   }
+  // The length of a run of tombstones replaces the checksum.
+  static KeyedVersion make_from_run(const VersionRun& run) {
+    return {make_key(run.first, run.version.index),
+            run.version.has_data() ? run.version.checksum : run.end - run.first, run.version.slot};
+  }
   static KeyedVersion parse_words(const uint64_t* words) {
     return {words[0], static_cast<Checksum>(words[1]), static_cast<Slot>(words[1] >> 32)};
   }
@@ -44,6 +63,11 @@ struct KeyedVersion {
   uint32_t get_offset() const { return key >> kLogIndexBits; }
   LogIndex get_index() const { return key & kMaxLogIndex; }
   StoredVersion get_version() const { return {get_index(), slot, checksum}; }
+  // The inverse of make_from_run().
+  VersionRun get_run() const {
+    return slot != kNoSlot ? VersionRun{get_offset(), get_offset() + 1, get_version()}
+                           : VersionRun{get_offset(), get_offset() + checksum, {get_index()}};
+  }
   void append_words(std::vector<uint64_t>& words) const {
     words.push_back(key);
     words.push_back(uint64_t{slot} << 32 | checksum);
@@ -54,9 +78,9 @@ struct KeyedVersion {
   Slot slot;
 };
 
-// All versions of a range of one extent, as a checkpoint stores them. A version is the two words
-// of a KeyedVersion. In `newest`, a tombstone stands for a run of blocks, whose length replaces the
-// checksum. A dense `newest` is instead a 32-bit index, slot and checksum for every block.
+// The versions of a range of one extent other than its RetainedTrims, as a checkpoint stores them.
+// A version is the two words of a KeyedVersion, which in `newest` is made from a run. A dense
+// `newest` is instead a 32-bit index, slot and checksum for every block.
 struct ExtentImage {
   std::vector<LogIndex> whole_trims;  // Only in the range that starts the extent.
   bool is_newest_dense = false;

@@ -4,13 +4,16 @@
 
 #include <algorithm>
 
-#include "base/check.h"
+#include "store/versions/thin_image.h"
 
 namespace steadydisk {
 namespace {
 
 constexpr size_t kMaxVisitsPerScan = 4096;
 constexpr size_t kMaxVersionsPerScan = 256;
+// The receiver merges a partial trim block by block if the extent is dense or has replaced it.
+constexpr size_t kMaxTrimmedBlocksPerScan = size_t{16} * kBlocksPerExtent;
+constexpr size_t kThinImageWordsPerStep = 512;
 
 // Builds one VersionScan, extent by extent.
 class VersionScanner {
@@ -35,20 +38,34 @@ class VersionScanner {
       }
     }
     tombstone_runs_.clear();
-    const bool is_complete = extent.visit_versions(
-        start.block - base, start.index, end_block - base,
-        [&](uint32_t offset, const StoredVersion& version) {
-          scan_.next = {base + offset, version.index};
-          if (is_full() || (query_.indexes.contains(version.index) &&
-                            extent.is_version_needed(offset, version.index, state_) &&
-                            !add_version(base + offset, version))) {
-            return false;
-          }
-          ++scan_.visited_count;
-          return true;
-        });
-    ++scan_.visited_count;
-    return is_complete;
+    // The retained trims cut the blocks into ranges, each of which only its first block's trims
+    // overlap. A step that starts inside a trim repeats it, as another source may have begun the
+    // scan.
+    const RetainedTrims* trims = extent.get_retained_trims();
+    const uint32_t end = end_block - base;
+    for (uint32_t first = start.block - base, min_first = 0; first < end; min_first = first) {
+      if (trims != nullptr) {
+        if (min_first > 0 && is_full()) {
+          scan_.next = {base + first, 0};
+          return false;
+        }
+        add_retained_trims(*trims, base + first, min_first);
+      }
+      // The trims at the cursor do not count, or many snapshots would leave one version a step.
+      if (scan_.visited_count == 0) {
+        max_version_count_ += scan_.versions.size();
+        trimmed_block_count_ = 0;
+      }
+      const uint32_t range_end = trims != nullptr ? trims->find_next_start(first + 1, end) : end;
+      if (!extent.visit_versions(
+              first, std::exchange(start.index, 0), range_end,
+              [&](const VersionRun& run) { return visit_run(extent, base, run); })) {
+        return false;
+      }
+      ++scan_.visited_count;
+      first = range_end;
+    }
+    return true;
   }
 
   VersionScan& get_scan() { return scan_; }
@@ -57,14 +74,37 @@ class VersionScanner {
   // Never true before the first visit, so that the cursor advances.
   bool is_full() const {
     return scan_.visited_count >= kMaxVisitsPerScan ||
-           (scan_.visited_count > 0 && scan_.versions.size() >= kMaxVersionsPerScan);
+           (scan_.visited_count > 0 && (scan_.versions.size() >= max_version_count_ ||
+                                        trimmed_block_count_ >= kMaxTrimmedBlocksPerScan));
   }
 
-  bool add_version(BlockNumber block, const StoredVersion& version) {
+  void add_retained_trims(const RetainedTrims& trims, BlockNumber block, uint32_t min_first) {
+    const uint32_t offset = block % kBlocksPerExtent;
+    trims.visit_trims(offset, min_first, [&](const RetainedTrims::Trim& trim) {
+      if (query_.indexes.contains(trim.index) && trim.is_needed(state_)) {
+        add_version({block - offset + trim.first, trim.end - trim.first}, {trim.index});
+      }
+    });
+  }
+
+  // Returns false if the step is full. `base` is the first block of `extent`.
+  bool visit_run(const ExtentVersions& extent, BlockNumber base, const VersionRun& run) {
+    scan_.next = {base + run.first, run.version.index};
+    if (is_full() || (query_.indexes.contains(run.version.index) &&
+                      extent.is_version_needed(run.first, run.version.index, state_) &&
+                      !add_version({base + run.first, run.end - run.first}, run.version))) {
+      return false;
+    }
+    ++scan_.visited_count;
+    return true;
+  }
+
+  bool add_version(BlockRange blocks, const StoredVersion& version) {
     if (!version.has_data()) {
+      trimmed_block_count_ += blocks.count;
       const auto [run, is_new] = tombstone_runs_.try_emplace(version.index);
-      if (!is_new && scan_.versions[run->second].blocks.get_end() == block) {
-        ++scan_.versions[run->second].blocks.count;
+      if (!is_new && scan_.versions[run->second].blocks.get_end() == blocks.first) {
+        scan_.versions[run->second].blocks.count += blocks.count;
         return true;
       }
       run->second = scan_.versions.size();
@@ -78,7 +118,7 @@ class VersionScanner {
       scan_.read_count += starts_read ? 1 : 0;
       data.push_back(version);
     }
-    scan_.versions.push_back({{block, 1}, version.index, !version.has_data(), version.checksum});
+    scan_.versions.push_back({blocks, version.index, !version.has_data(), version.checksum});
     return true;
   }
 
@@ -86,14 +126,15 @@ class VersionScanner {
   const ScanLimits limits_;
   const GroupState& state_;
   VersionScan scan_;
+  size_t max_version_count_ = kMaxVersionsPerScan;
+  size_t trimmed_block_count_ = 0;                        // Without whole trims.
   absl::flat_hash_map<LogIndex, size_t> tombstone_runs_;  // The last run of each index.
 };
 
 }  // namespace
 
 const ExtentVersions* VersionMap::find_extent(BlockNumber block) const {
-  const size_t number = block / kBlocksPerExtent;
-  return number < extents_.size() ? extents_[number].get() : nullptr;
+  return extents_.find_extent(block / kBlocksPerExtent);
 }
 
 StoredVersion VersionMap::resolve_block(BlockNumber block, LogIndex as_of_index) const {
@@ -104,14 +145,12 @@ StoredVersion VersionMap::resolve_block(BlockNumber block, LogIndex as_of_index)
 
 std::optional<BlockRange> VersionMap::find_step_range(BlockNumber first,
                                                       size_t retained_count) const {
-  for (uint32_t number = first / kBlocksPerExtent; number < extents_.size(); ++number) {
-    if (extents_[number]) {
-      first = std::max(first, number * kBlocksPerExtent);
-      const uint32_t offset = first % kBlocksPerExtent;
-      return BlockRange{first, extents_[number]->find_step_end(offset, retained_count) - offset};
-    }
+  first = std::max(first, extents_.find_next_number(first / kBlocksPerExtent) * kBlocksPerExtent);
+  if (first >= kBlocksPerGroup) {
+    return std::nullopt;
   }
-  return std::nullopt;
+  const uint32_t offset = first % kBlocksPerExtent;
+  return BlockRange{first, find_extent(first)->find_step_end(offset, retained_count) - offset};
 }
 
 size_t VersionMap::collect_slots(BlockRange blocks, std::vector<Slot>& slots) const {
@@ -119,18 +158,31 @@ size_t VersionMap::collect_slots(BlockRange blocks, std::vector<Slot>& slots) co
   return find_extent(blocks.first)->collect_slots(offset, offset + blocks.count, slots);
 }
 
+std::vector<uint64_t> VersionMap::make_thin_images(BlockNumber& next_block) const {
+  std::vector<uint64_t> words;
+  for (auto blocks = find_step_range(next_block);
+       blocks && blocks->count == kBlocksPerExtent && find_extent(blocks->first)->is_thin() &&
+       words.size() < kThinImageWordsPerStep;
+       blocks = find_step_range(next_block)) {
+    append_thin_image(blocks->first / kBlocksPerExtent,
+                      find_extent(blocks->first)->make_image(0, kBlocksPerExtent), words);
+    next_block = blocks->get_end();
+  }
+  return words;
+}
+
 VersionScan VersionMap::scan_versions(const VersionQuery& query, ScanLimits limits,
                                       const GroupState& state) const {
   VersionScanner scanner(query, limits, state);
-  const auto end_block = std::min<BlockNumber>(query.end_block, extents_.size() * kBlocksPerExtent);
-  for (VersionCursor start = query.start; start.block < end_block;) {
-    const BlockNumber extent_end = (start.block / kBlocksPerExtent + 1) * kBlocksPerExtent;
-    const ExtentVersions* extent = find_extent(start.block);
-    if (extent != nullptr &&
-        !scanner.scan_extent(*extent, start, std::min(extent_end, end_block))) {
+  const BlockNumber end_block = std::min(query.end_block, kBlocksPerGroup);
+  for (uint32_t number = extents_.find_next_number(query.start.block / kBlocksPerExtent);
+       std::max(number * kBlocksPerExtent, query.start.block) < end_block;
+       number = extents_.find_next_number(number + 1)) {
+    const BlockNumber base = number * kBlocksPerExtent;
+    if (!scanner.scan_extent(*extents_.find_extent(number), std::max(query.start, {base, 0}),
+                             std::min(base + kBlocksPerExtent, end_block))) {
       return std::move(scanner.get_scan());
     }
-    start = {extent_end, 0};
   }
   scanner.get_scan().next = std::max(VersionCursor{query.end_block, 0},
                                      VersionCursor{query.start.block, query.start.index + 1});
@@ -141,13 +193,20 @@ void VersionMap::erase_range(BlockRange blocks) {
   const uint32_t offset = blocks.first % kBlocksPerExtent;
   if (offset + blocks.count < kBlocksPerExtent) {
     modify_extent(blocks.first, [&](ExtentVersions& extent) {
-      STEADYDISK_CHECK(extent.load_image(offset, offset + blocks.count, {}));
+      extent.erase_versions(offset, offset + blocks.count);
     });
     return;
   }
-  std::unique_ptr<ExtentVersions>& extent = extents_[blocks.first / kBlocksPerExtent];
-  usage_.replace_part(extent->get_usage(), {});
-  extent.reset();
+  usage_.replace_part(find_extent(blocks.first)->get_usage(), {});
+  extents_.erase_extent(blocks.first / kBlocksPerExtent);
+}
+
+ExtentVersions& VersionMap::create_extent(uint32_t number) {
+  usage_.memory_bytes -= extents_.get_memory_bytes();
+  ExtentVersions& extent = extents_.create_extent(number);
+  usage_.memory_bytes += extents_.get_memory_bytes();
+  usage_.replace_part({}, extent.get_usage());
+  return extent;
 }
 
 }  // namespace steadydisk

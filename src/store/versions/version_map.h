@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "group/block_version.h"
-#include "store/versions/extent_versions.h"
+#include "store/versions/extent_table.h"
 
 namespace steadydisk {
 
@@ -38,19 +38,20 @@ class VersionMap {
   // Appends the slots of all versions of `blocks`, which lie in an existing extent. Returns the
   // number of entries examined.
   size_t collect_slots(BlockRange blocks, std::vector<Slot>& slots) const;
+  // Returns the images of consecutive thin extents from `next_block` on, up to about 4 KiB, and
+  // moves `next_block` behind them.
+  std::vector<uint64_t> make_thin_images(BlockNumber& next_block) const;
   VersionScan scan_versions(const VersionQuery& query, ScanLimits limits,
                             const GroupState& state) const;
 
   // Calls `function` with the extent of `block`, which it creates if necessary.
   template <typename Function>
   void modify_extent(BlockNumber block, Function function) {
-    const size_t number = block / kBlocksPerExtent;
-    extents_.resize(std::max(extents_.size(), number + 1));
-    std::unique_ptr<ExtentVersions>& extent = extents_[number];
-    const VersionUsage old_usage = extent ? extent->get_usage() : VersionUsage{};
-    if (!extent) {
-      extent = std::make_unique<ExtentVersions>();
+    ExtentVersions* extent = extents_.find_extent(block / kBlocksPerExtent);
+    if (extent == nullptr) {
+      extent = &create_extent(block / kBlocksPerExtent);
     }
+    const VersionUsage old_usage = extent->get_usage();
     function(*extent);
     usage_.replace_part(old_usage, extent->get_usage());
   }
@@ -58,7 +59,9 @@ class VersionMap {
   void erase_range(BlockRange blocks);
 
  private:
-  std::vector<std::unique_ptr<ExtentVersions>> extents_;
+  ExtentVersions& create_extent(uint32_t number);
+
+  ExtentTable extents_;
   VersionUsage usage_;
 };
 

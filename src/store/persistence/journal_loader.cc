@@ -1,0 +1,62 @@
+#include "store/persistence/journal_loader.h"
+
+#include <spdlog/spdlog.h>
+
+namespace steadydisk {
+namespace {
+
+constexpr uint64_t kBlocksPerRead = 256;
+// A transient error must not turn an intact record into a damaged one.
+constexpr size_t kMaxAttemptCount = 3;
+// Above it the device has failed, not some of its sectors. A failed read can take seconds.
+constexpr size_t kMaxUnreadableBlockCount = 32;
+
+}  // namespace
+
+JournalLoader::JournalLoader(StoreDevice& device, const BlockRing& ring, Callback<Buffer> on_done)
+    : device_(device),
+      ring_(ring),
+      on_done_(std::move(on_done)),
+      journal_(Buffer::allocate(ring.block_count * kBlockSize)) {
+  read_next_blocks();
+}
+
+Result<> JournalLoader::check_damaged_end() const {
+  return unreadable_block_count_ > 1 ? tl::unexpected(last_error_) : Result<>();
+}
+
+void JournalLoader::read_next_blocks() {
+  if (position_ == ring_.block_count) {
+    on_done_(std::exchange(journal_, {}));
+    return;
+  }
+  const uint64_t block_count =
+      position_ < failed_read_end_ ? 1 : std::min(ring_.block_count - position_, kBlocksPerRead);
+  device_.read_blocks(
+      ring_.get_block(position_),
+      journal_.get_slice(position_ * kBlockSize, block_count * kBlockSize), IoClass::kBackground,
+      [this, block_count](const Result<>& result) { finish_read(block_count, result); });
+}
+
+void JournalLoader::finish_read(uint64_t block_count, const Result<>& result) {
+  if (result) {
+    position_ += block_count;
+    attempt_count_ = 0;
+  } else if (block_count > 1) {
+    failed_read_end_ = position_ + block_count;
+  } else if (++attempt_count_ == kMaxAttemptCount) {
+    last_error_ = result.error();
+    if (++unreadable_block_count_ > kMaxUnreadableBlockCount) {
+      device_.report_failure(result.error());
+      return;
+    }
+    spdlog::warn("the journal is unreadable at device block={}: {}", ring_.get_block(position_),
+                 last_error_.message);
+    std::ranges::fill(journal_.get_bytes().subspan(position_++ * kBlockSize, kBlockSize),
+                      std::byte{0});
+    attempt_count_ = 0;
+  }
+  read_next_blocks();
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "group/space_level.h"
+#include "store/persistence/superblock.h"
+
+namespace steadydisk {
+
+// The use of the metadata area or of the maps' memory. Both have the same thresholds.
+struct ResourceUsage {
+  // In percent of `capacity_bytes`.
+  enum class Threshold : uint8_t { kFull = 75, kCritical = 82, kExhausted = 88, kCapacity = 100 };
+
+  uint64_t used_bytes = 0;
+  uint64_t capacity_bytes = 0;
+
+  uint64_t get_limit_bytes(Threshold threshold) const {
+    return capacity_bytes / 100 * static_cast<uint64_t>(threshold);
+  }
+  bool is_above(Threshold threshold) const { return used_bytes > get_limit_bytes(threshold); }
+};
+
+// The three resources of a store at one moment. Every admission decision derives from it.
+struct SpaceAccount {
+  const Geometry& geometry;
+  uint64_t free_slot_count = 0;
+  ResourceUsage metadata;
+  ResourceUsage memory;
+
+  // That of the scarcest resource.
+  SpaceLevel get_level() const;
+  // Fails with a kNoSpace that names the resource, unless `slot_count` slots are free and the other
+  // two are within `threshold`.
+  Result<> check_space(size_t slot_count, ResourceUsage::Threshold threshold) const;
+};
+
+}  // namespace steadydisk
