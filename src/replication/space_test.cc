@@ -48,15 +48,17 @@ TEST_F(SpaceTest, WritesThatWaitForAFullBackupFitItsReserve) {
 }
 
 TEST_F(SpaceTest, TrimsAreRefusedOnlyWhenABackupIsExhausted) {
+  ASSERT_TRUE(commit_operation(1, make_next_write({0, 2}, 1)));
   Mutation trim = make_trim({0, 1});
-  trim.sequence = 1;
+  trim.sequence = ++last_sequence;
   get_member(1).set_peer_space_level(SpaceLevel::kCritical);
   EXPECT_TRUE(commit_operation(1, trim));
 
-  trim.sequence = 2;
+  trim.blocks = {1, 1};
+  trim.sequence = ++last_sequence;
   get_member(1).set_peer_space_level(SpaceLevel::kExhausted);
   EXPECT_EQ(get_reason(wait_for_reply(send_operation(1, trim))), Reason::kNoSpace);
-  EXPECT_TRUE(commit_operation(1, Mutation{.sequence = 2}));
+  EXPECT_TRUE(commit_operation(1, Mutation{.sequence = last_sequence}));
   EXPECT_TRUE(commit_operation(1, SnapshotUpdate{}));
 }
 

@@ -1,1 +1,1 @@
-add_component(replication_consensus DEPENDS steadydisk_replication_member)
+add_component(replication_consensus DEPENDS steadydisk_replication_transfer)

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/rare_path.h"
+#include "replication/consensus/redundant_trim.h"
 #include "wire/microseconds.h"
 
 namespace steadydisk {
@@ -99,6 +100,11 @@ std::optional<Reason> Primary::admit_mutation(AttachmentEpoch attachment, Mutati
     // Only the client can tell a hung device from an overloaded cluster, by comparing the nodes.
     count_rare_path<"replication.primary_backlogged">();
     return Reason::kBusy;
+  }
+  if (is_redundant_trim(context_, mutation)) {
+    count_rare_path<"replication.redundant_trim">();
+    mutation.kind = Mutation::Kind::kEmpty;
+    mutation.blocks = {};
   }
   if (!mutation.data.empty() && !has_space_credit(mutation.data.size())) {
     count_rare_path<"replication.uncommitted_limit_reached">();

@@ -23,6 +23,23 @@ Contents collect_contents(const SnapshotRecord& snapshot) {
   return contents;
 }
 
+// A trim of holes is no change. True if one of `sectors` held data in every order of the writes.
+bool has_replaced_data(const History& history, const WriteRecord& trim,
+                       const IntervalSet& sectors) {
+  return std::ranges::any_of(history.writes, [&](const WriteRecord& write) {
+    if (write.is_zeroes || write.acknowledged > trim.issued || !sectors.intersects(write.sectors)) {
+      return false;
+    }
+    IntervalSet data_sectors = sectors.get_intersection({write.sectors});
+    for (const WriteRecord& other : history.writes) {
+      if (other.is_zeroes && &other != &trim && !other.precedes(write) && !trim.precedes(other)) {
+        data_sectors.erase(other.sectors);
+      }
+    }
+    return !data_sectors.empty();
+  });
+}
+
 Violation check_against_writes(const History& history, const ChangeRecord& record) {
   const SnapshotRecord& base = history.snapshots[record.base_index];
   const SnapshotRecord& target = history.snapshots[record.target_index];
@@ -33,7 +50,11 @@ Violation check_against_writes(const History& history, const ChangeRecord& recor
                            std::min(write.sectors.end, record.sectors.end)};
     if (write.issued > base.acknowledged && write.acknowledged < target.requested &&
         !record.changed_sectors.contains_all({sectors})) {
-      return "omits " + format_write(history, id);
+      IntervalSet omitted{sectors};
+      omitted.erase_all(record.changed_sectors);
+      if (!write.is_zeroes || has_replaced_data(history, write, omitted)) {
+        return "omits " + format_write(history, id);
+      }
     }
     if (write.acknowledged > base.requested && write.issued < target.acknowledged) {
       unexplained.erase(

@@ -31,6 +31,16 @@ TEST_F(ChangeCheckerTest, RejectsOmittedAndInventedBlocks) {
   EXPECT_THAT(check_answer({{0, 24}}), Optional(HasSubstr("unwritten")));
 }
 
+TEST_F(ChangeCheckerTest, RejectsAnOmittedTrimOnlyIfItReplacedData) {
+  history.writes.push_back({{16, 24}, 320, 330, /*is_zeroes=*/true});
+  EXPECT_EQ(check_answer({{0, 8}}), std::nullopt);
+  history.writes.push_back({{17, 19}, 10, 20});
+  history.writes.push_back({{17, 18}, 30, 40, /*is_zeroes=*/true});
+  EXPECT_THAT(check_answer({{0, 8}}), Optional(HasSubstr("omits zeroes")));
+  history.writes.back().sectors = {17, 19};
+  EXPECT_EQ(check_answer({{0, 8}}), std::nullopt);
+}
+
 TEST_F(ChangeCheckerTest, RejectsAnAnswerThatContradictsTheContents) {
   history.snapshots[0].reads = {{8, 900, 901, {kZeroValue}}};
   history.snapshots[1].reads = {{8, 900, 901, {2}}};
