@@ -90,6 +90,21 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "The cluster is {{ $value | humanizePercentage }} full"}
+      - alert: SteadydiskMetadataLow
+        expr: steadydisk_node_metadata_bytes / steadydisk_node_metadata_limit_bytes > 0.8
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Node {{ $labels.node }} has used {{ $value | humanizePercentage }} of its metadata limit"}
+      - alert: SteadydiskMemoryLow
+        expr: steadydisk_node_memory_bytes / steadydisk_node_memory_limit_bytes > 0.8
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Node {{ $labels.node }} has used {{ $value | humanizePercentage }} of its memory limit"}
+      - alert: SteadydiskReclaimBacklog
+        expr: steadydisk_node_reclaim_backlog_bytes > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "Node {{ $labels.node }} has been freeing deleted snapshots or volumes for an hour"}
       - alert: SteadydiskScheduleFailing
         expr: steadydisk_failed_schedules > 0
         for: 10m

@@ -48,6 +48,11 @@ proto::NodeStatistics collect_statistics(const NodeContext& context) {
   statistics.set_write_limit_bytes(store.write_limit_bytes);
   statistics.set_retained_bytes(store.retained_bytes);
   statistics.set_reclaim_backlog_bytes(store.reclaim_backlog_bytes);
+  statistics.set_metadata_bytes(store.metadata_bytes);
+  statistics.set_metadata_limit_bytes(store.metadata_limit_bytes);
+  statistics.set_memory_bytes(store.memory_bytes);
+  statistics.set_memory_limit_bytes(store.memory_limit_bytes);
+  statistics.set_memory_budget_bytes(store.memory_budget_bytes);
   statistics.set_is_full(context.store.get_space_level() != SpaceLevel::kAvailable);
   statistics.set_device_delay_us(context.get_device_delay_us());
   statistics.set_device_read_bytes(store.device_read_bytes);

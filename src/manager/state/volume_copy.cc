@@ -5,6 +5,7 @@
 #include "group/layout.h"
 #include "group/space_level.h"
 #include "manager/state/names.h"
+#include "manager/state/node_space.h"
 #include "manager/state/unrepaired_groups.h"
 #include "manager/state/volume_guards.h"
 
@@ -25,8 +26,7 @@ std::string describe_stalled_copy(const ClusterState& state, const GroupEntry& g
     const NodeState& node = state.get_node(voter.node_id());
     if (node.statistics.is_full() ||
         (is_clone && node.get_used_fraction() >= kMaxUsedFractionForCopy)) {
-      return fmt::format("node '{}' is {:.0f}% full", node.record.name(),
-                         100 * node.get_used_fraction());
+      return describe_fullness(node);
     }
     if (is_clone && node.is_down()) {
       return fmt::format("node '{}' is down", node.record.name());

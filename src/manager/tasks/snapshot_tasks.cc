@@ -5,6 +5,7 @@
 #include "base/rare_path.h"
 #include "manager/state/attachment_state.h"
 #include "manager/state/names.h"
+#include "manager/state/node_space.h"
 #include "manager/state/volume_guards.h"
 #include "manager/tasks/backup_requests.h"
 #include "manager/tasks/growth_checks.h"
@@ -89,11 +90,10 @@ Result<> check_space(const ClusterState& state, const VolumeState& volume) {
   for (const GroupEntry& group : volume.groups) {
     for (const proto::MemberRecord& voter : group.record.voters()) {
       const NodeState& node = state.get_node(voter.node_id());
-      if (node.is_up() &&
-          (node.statistics.is_full() || node.get_used_fraction() >= kMaxUsedFraction)) {
-        return make_error(ErrorCode::kNoSpace,
-                          "no space for a snapshot of volume '{}': node '{}' is {:.0f}% full",
-                          volume.record.name(), node.record.name(), 100 * node.get_used_fraction());
+      if (node.is_up() && (node.statistics.is_full() ||
+                           find_scarcest_resource(node).used_fraction >= kMaxUsedFraction)) {
+        return make_error(ErrorCode::kNoSpace, "no space for a snapshot of volume '{}': {}",
+                          volume.record.name(), describe_fullness(node));
       }
     }
   }
