@@ -22,6 +22,7 @@ class NodePolicy {
   bool may_raise_cluster_version() const {
     return peer_.role == PeerRole::kNode || peer_.role == PeerRole::kManager;
   }
+  size_t count_permitted_groups() const { return permissions_.size(); }
 
  private:
   bool is_permitted(const Message& message) const;

@@ -8,6 +8,9 @@ namespace {
 constexpr size_t kMaxQueuedPeerBytes = size_t{4} << 20;
 // A client that leaves this much unread has stopped, and will resend its requests.
 constexpr size_t kMaxQueuedReplyBytes = size_t{128} << 20;
+// A connection keeps the tickets of deleted and moved groups at both ends, and no message withdraws
+// one. It is closed at this many, about 1 MB, and the gateway presents its current ones again.
+constexpr size_t kMaxStaleTicketCount = 8192;
 constexpr Duration kSpacePollInterval = 100ms;
 constexpr Duration kHelloTimeout = 10s;
 constexpr Duration kMaxBulkOpenDelay = 3s;
@@ -218,6 +221,12 @@ void NodeTransport::handle_accepted_message(ChannelId channel, Message&& message
     if (const Result<> result = accepted.policy->authorize_message(identity_.cluster_id, message);
         !result) {
       refuse_message(channel, message, result.error());
+      return;
+    }
+    if (const size_t group_count = accepted.policy->count_permitted_groups();
+        group_count > kMaxStaleTicketCount && std::holds_alternative<AccessTicket>(message) &&
+        group_count > kMaxStaleTicketCount + store_.get_statistics().replica_count) {
+      close_channel(channel);
       return;
     }
   }

@@ -101,5 +101,34 @@ TEST_F(NodeTransportTest, DoesNotPiggybackBehindALargeEntry) {
   EXPECT_THAT(routes, ElementsAre(Route::kRequestConnection, Route::kRequestConnection));
 }
 
+using TicketLimitTest = StoreFixture;
+
+TEST_F(TicketLimitTest, ConnectionWithTicketsOfManyFormerGroupsIsClosed) {
+  const TicketKeys keys{"key"};
+  const NodeIdentity identity{.cluster_id = 1, .node_id = 1};
+  NodeTransport transport(process.get_runtime(), identity, *store, keys,
+                          [](ChannelId, Message&&) {});
+  ASSERT_TRUE(transport.start_listening("node:1"));
+  SimulatedProcess gateway(world, "gateway");
+  gateway.set_identity({PeerRole::kGateway, "gateway"});
+  bool is_closed = false;
+  Dialer dialer(gateway.get_runtime(), Hello{1},
+                {[](Message&&) {}, [&](const Error&) { is_closed = true; }});
+  dialer.set_address("node:1");
+
+  GroupId group_id = 0;
+  while (!is_closed && ++group_id < 10000) {
+    proto::VolumeAssignment assignment;
+    assignment.add_groups()->set_group_id(group_id);
+    add_tickets(keys, identity.cluster_id, "gateway", assignment);
+    AccessTicket ticket;
+    ASSERT_TRUE(Decoder(std::as_bytes(std::span(assignment.access_tickets(0)))).decode(ticket));
+    dialer.send(ticket);
+    world.run_for(100us);
+  }
+  EXPECT_TRUE(is_closed);
+  EXPECT_GT(group_id, 8192);
+}
+
 }  // namespace
 }  // namespace steadydisk
