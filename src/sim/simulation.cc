@@ -1,5 +1,6 @@
 #include "sim/simulation.h"
 
+#include "sim/cluster/availability_checker.h"
 #include "sim/cluster/redundancy_checker.h"
 #include "sim/cluster/replica_checker.h"
 #include "sim/cluster/simulation_log.h"
@@ -69,6 +70,7 @@ class Simulation {
     wait_until_passing("start", [&] { return workload_.check_settled(); });
     wait_until_passing("start", [&] { return check_health(); });
     for (const Round& round : scenario_.rounds) {
+      AvailabilityChecker availability_checker(cluster_, violations_);
       run_round(round);
     }
     if (scenario_.has_feature(Feature::kUpgrade)) {
@@ -261,6 +263,7 @@ class Simulation {
   ViolationLog violations_;
   Recorder recorder_{world_, violations_};
   Cluster cluster_{world_, scenario_, violations_};
+  SpaceChecker space_checker_{cluster_, violations_};
   Workload workload_{cluster_, recorder_};
   UpgradeDriver upgrade_{cluster_};
 };

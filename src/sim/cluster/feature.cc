@@ -22,7 +22,7 @@ constexpr auto kDefinitions = std::to_array<FeatureDefinition>({
     {Feature::kFullStores, "full_stores", 0.05},
     {Feature::kUpgrade, "upgrade", 0.2},
     {Feature::kDeletionWhileFull, "deletion_while_full", 0.02, Feature::kFullStores},
-    {Feature::kDelayedRequests, "delayed_requests", 0},
+    {Feature::kDelayedRequests, "delayed_requests", 0.03},
 });
 
 }  // namespace

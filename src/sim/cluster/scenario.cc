@@ -88,6 +88,13 @@ void apply_features(Random& random, Scenario& scenario) {
     scenario.node_count = draw_between(random, 4, 5);
     scenario.device_size = 16 << 20;
     scenario.rounds.resize(1);
+  } else if (scenario.fills_stores) {
+    // Full stores leave groups with two copies, so a later loss can leave only one.
+    scenario.features.erase(Feature::kHostLoss);
+    scenario.features.erase(Feature::kSitePowerLoss);
+  }
+  if (scenario.has_feature(Feature::kDelayedRequests)) {
+    scenario.rounds.front().duration += 6s;  // Other requests must follow the client's timeout.
   }
   if (scenario.has_feature(Feature::kHostLoss)) {
     scenario.rounds.back().damage =
@@ -95,9 +102,7 @@ void apply_features(Random& random, Scenario& scenario) {
     // At cluster version 1, a torn write still waits for the lost host.
     scenario.features.erase(Feature::kUpgrade);
     // A new group needs three hosts.
-    if (scenario.fills_stores) {
-      scenario.node_count = std::max<size_t>(scenario.node_count, 4);
-    } else if (scenario.node_count == 3) {
+    if (scenario.node_count == 3) {
       scenario.recreates_volumes = scenario.clones_volumes = scenario.resizes_volumes = false;
     }
   }

@@ -19,7 +19,7 @@ class RequestDelayer {
                     Callback<Result<proto::AdminReply>> on_done);
 
  private:
-  void set_links_blocked(bool is_blocked);
+  void set_links_blocked(bool is_outgoing_blocked, bool is_incoming_blocked);
 
   Cluster& cluster_;
   SimulatedProcess process_;
