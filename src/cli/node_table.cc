@@ -19,7 +19,7 @@ std::vector<TableRow> make_node_rows(const proto::ClusterStatus& status) {
                                  "CAPACITY", "REPLICAS", "PRIMARIES", "RELEASE", "NOTE"}};
   for (const proto::NodeInfo& node : status.nodes()) {
     std::vector<std::string> notes = {describe_mode(node), node.failure(),
-                                      node.is_slow() ? "slow" : "",
+                                      node.is_slow() ? "slow: " + node.slow_cause() : "",
                                       node.statistics().is_full() ? "full" : ""};
     std::erase(notes, "");
     rows.push_back({node.name(), fmt::to_string(node.id()), node.host(), node.rack(),

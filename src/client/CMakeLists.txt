@@ -1,1 +1,1 @@
-add_component(client DEPENDS steadydisk_wire TEST_DEPENDS steadydisk_simio)
+add_component(client DEPENDS steadydisk_health steadydisk_wire TEST_DEPENDS steadydisk_simio)

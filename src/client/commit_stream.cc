@@ -2,8 +2,9 @@
 
 #include <algorithm>
 
+#include "base/backoff.h"
+#include "base/check.h"
 #include "base/rare_path.h"
-#include "client/backoff.h"
 
 namespace steadydisk {
 namespace {
@@ -28,11 +29,18 @@ CommitStream::CommitStream(NodePool& pool, GroupId group_id, std::vector<Member>
       observer_(observer),
       locator_(pool, std::move(placement)),
       exchange_(pool, *this),
-      deadline_(pool.get_deadlines(), [this] { handle_deadline(); }),
+      timer_(pool.get_runtime().loop),
       minimum_timeout_(commit_timeout),
       timeout_(commit_timeout) {}
 
 void CommitStream::submit(Operation operation) {
+  const auto* mutation = std::get_if<Mutation>(&operation);
+  const auto* previous = operations_.empty() ? nullptr : std::get_if<Mutation>(&operations_.back());
+  // A reply acknowledges all lower sequence numbers, so a gap would acknowledge an unsent write.
+  STEADYDISK_CHECK(
+      mutation == nullptr || previous == nullptr || mutation->sequence == previous->sequence + 1,
+      "group_id={} sequence={} previous_sequence={}", group_id_, mutation->sequence,
+      previous->sequence);
   operations_.push_back(std::move(operation));
   if (operations_.size() == 1) {
     leave_slow_primary(Urgency::kRoutine);
@@ -40,12 +48,14 @@ void CommitStream::submit(Operation operation) {
   } else if (!is_retry_scheduled_) {
     send_operations();
   }
+  check_invariants();
 }
 
 void CommitStream::clear() {
   operations_.clear();
   exchange_.close();
-  deadline_.cancel();
+  timer_.cancel();
+  sent_count_ = 0;
   retry_count_ = 0;
 }
 
@@ -58,6 +68,8 @@ void CommitStream::start_attempt() {
     schedule_retry(RetryCause::kNoReachableMember);
     return;
   }
+  STEADYDISK_CHECK(locator_.get_term() >= replaced_term_, "group_id={} term={} replaced_term={}",
+                   group_id_, locator_.get_term(), replaced_term_);
   replaced_term_ = locator_.get_term();
   if (primary_id_ != 0 && target->id != primary_id_) {
     observer_.handle_takeover_request();
@@ -65,7 +77,7 @@ void CommitStream::start_attempt() {
   target_ = *target;
   exchange_.open(target_.node_id);
   trace_.attempt_time = progress_time_ = pool_.get_time();
-  deadline_.start(timeout_);
+  start_timer(timeout_);
   send_operations();
 }
 
@@ -109,10 +121,11 @@ void CommitStream::schedule_retry(RetryCause cause) {
     delay = pool_.get_runtime().random.draw_duration(delay / 2, delay);
   }
   ++retry_count_;
-  deadline_.start(delay);
+  start_timer(delay);
 }
 
 void CommitStream::handle_reply(uint16_t tag, Message&& message) {
+  check_invariants();
   const size_t index = static_cast<uint16_t>(tag - first_tag_);
   if (index >= sent_count_) {
     return;
@@ -125,6 +138,10 @@ void CommitStream::handle_reply(uint16_t tag, Message&& message) {
 }
 
 void CommitStream::handle_commit(const CommitReply& reply, size_t index) {
+  // Only mutations are pipelined, so only their replies acknowledge earlier operations.
+  STEADYDISK_CHECK(index == 0 || (std::holds_alternative<Mutation>(operations_.front()) &&
+                                  std::holds_alternative<Mutation>(operations_[index])),
+                   "group_id={} index={}", group_id_, index);
   const size_t count = index + 1;
   operations_.erase(operations_.begin(), operations_.begin() + static_cast<ptrdiff_t>(count));
   first_tag_ += count;
@@ -147,6 +164,7 @@ void CommitStream::handle_commit(const CommitReply& reply, size_t index) {
   } else if (!is_retry_scheduled_) {
     send_operations();
   }
+  check_invariants();
   observer_.handle_commit(reply, count);
 }
 
@@ -206,7 +224,23 @@ void CommitStream::handle_suspicion(bool is_connection_lost) {
   }
 }
 
+void CommitStream::start_timer(Duration delay) {
+  timer_.start(delay, [this] { handle_deadline(); });
+}
+
+// Pending operations always have a timer, so that no lost message stalls them for ever.
+void CommitStream::check_invariants() const {
+  STEADYDISK_CHECK(
+      sent_count_ <= operations_.size() && window_size_ >= 1 && sent_count_ <= kMaxWindowSize,
+      "group_id={} sent_count={} operation_count={} window_size={}", group_id_, sent_count_,
+      operations_.size(), window_size_);
+  STEADYDISK_CHECK(
+      timer_.is_pending() != operations_.empty() && (sent_count_ == 0 || exchange_.is_open()),
+      "group_id={} sent_count={} operation_count={}", group_id_, sent_count_, operations_.size());
+}
+
 void CommitStream::handle_deadline() {
+  STEADYDISK_CHECK(!operations_.empty(), "group_id={}", group_id_);
   if (is_retry_scheduled_) {
     start_attempt();
     if (is_retry_scheduled_) {
@@ -222,11 +256,11 @@ void CommitStream::handle_deadline() {
   const Duration remaining_time = progress_time_ + std::max(timeout_, overload_timeout) - now;
   if (remaining_time > Duration::zero()) {
     is_timeout_extended_ = false;
-    deadline_.start(remaining_time);
+    start_timer(remaining_time);
     return;
   }
   if (!std::exchange(is_timeout_extended_, true)) {
-    deadline_.start(minimum_timeout_ / 4);
+    start_timer(minimum_timeout_ / 4);
     return;
   }
   count_rare_path<"client.commit_timeout">();

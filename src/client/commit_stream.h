@@ -62,6 +62,8 @@ class CommitStream : private Exchange::Observer {
   void handle_suspicion(bool is_connection_lost) override;
   void handle_commit(const CommitReply& reply, size_t index);
   void handle_rejection(const Rejection& rejection, size_t index);
+  void start_timer(Duration delay);
+  void check_invariants() const;
   void handle_deadline();
   bool is_superseded(const Rejection& rejection, const Operation& operation) const;
   void start_attempt();
@@ -74,7 +76,7 @@ class CommitStream : private Exchange::Observer {
   Observer& observer_;
   PrimaryLocator locator_;
   Exchange exchange_;
-  Deadline deadline_;
+  Timer timer_;
   AttachmentEpoch attachment_;
   LogPosition watermark_;
 
@@ -86,7 +88,7 @@ class CommitStream : private Exchange::Observer {
   Member target_;
   MemberId primary_id_ = 0;  // The sender of the last CommitReply.
   Term replaced_term_ = 0;
-  // The attempt has ended. Its commits still count, until `deadline_` starts the next one.
+  // The attempt has ended. Its commits still count, until `timer_` starts the next one.
   bool is_retry_scheduled_ = false;
   uint32_t retry_count_ = 0;
   Duration minimum_timeout_;

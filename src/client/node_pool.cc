@@ -1,16 +1,18 @@
 #include "client/node_pool.h"
 
 #include <algorithm>
-#include <cmath>
 
+#include "base/check.h"
 #include "client/node_link.h"
 
 namespace steadydisk {
 
 NodePool::NodePool(Runtime runtime, ClusterId cluster_id, NodePoolOptions options)
-    : runtime_(runtime), cluster_id_(cluster_id), options_(options), deadlines_(runtime.loop) {}
+    : runtime_(runtime), cluster_id_(cluster_id), options_(options) {}
 
-NodePool::~NodePool() = default;
+NodePool::~NodePool() {
+  STEADYDISK_CHECK(exchanges_.empty(), "exchange_count={}", exchanges_.size());
+}
 
 void NodePool::set_node_address(NodeId node_id, const std::string& address) {
   std::string& known_address = addresses_[node_id];
@@ -25,10 +27,15 @@ void NodePool::set_node_address(NodeId node_id, const std::string& address) {
 
 void NodePool::set_node_down(NodeId node_id, bool is_down) { get_link(node_id).set_down(is_down); }
 
+void NodePool::set_slow_nodes(absl::flat_hash_set<NodeId> node_ids, Duration lifetime) {
+  slow_node_ids_ = std::move(node_ids);
+  slow_nodes_expiry_time_ = get_time() + lifetime;
+}
+
 NodeHealth NodePool::poll_health(NodeId node_id) { return get_link(node_id).poll_health(); }
 
-std::optional<Duration> NodePool::poll_maximum_delay(NodeId node_id) {
-  return get_link(node_id).poll_maximum_delay();
+std::optional<Duration> NodePool::poll_device_delay(NodeId node_id) {
+  return get_link(node_id).poll_device_delay();
 }
 
 void NodePool::ping_suspects() {
@@ -77,7 +84,7 @@ void NodePool::notify_exchanges(NodeId node_id, bool is_connection_lost) {
 
 void NodePool::ping_reference_node(const NodeLink& silent_link) {
   for (size_t count = 0; count < links_.size(); ++count) {
-    NodeLink& link = *links_[witness_index_++ % links_.size()];
+    NodeLink& link = *links_[reference_index_++ % links_.size()];
     if (&link != &silent_link && !link.is_suspect()) {
       link.send_ping();
       return;
@@ -86,17 +93,15 @@ void NodePool::ping_reference_node(const NodeLink& silent_link) {
   ping_suspects();
 }
 
-// An isolated false suspicion costs 0.5 ms of detection time. At more than about one a second, as
-// on an overloaded machine or an erratic network, the penalty grows until the rate falls.
-void NodePool::record_false_suspicion() {
-  timeout_penalty_ = std::min<Duration>(get_timeout_penalty() * 3 / 2 + 500us, 500ms);
-  timeout_penalty_time_ = get_time();
-}
-
-Duration NodePool::get_timeout_penalty() const {
-  constexpr std::chrono::duration<double> kHalfLife = 2s;
-  return std::chrono::duration_cast<Duration>(
-      timeout_penalty_ * std::exp2((timeout_penalty_time_ - get_time()) / kHalfLife));
+void NodePool::sample_inconclusive_node(NodeLink& link, Instant now) {
+  if (now < next_fast_sample_time_) {
+    return;
+  }
+  next_fast_sample_time_ = now + kFastSamplingInterval;
+  link.send_ping();
+  for (const NodeId node_id : estimator_.list_references(link.get_node_id())) {
+    get_link(node_id).send_ping();
+  }
 }
 
 void Exchange::open(NodeId node_id) {
@@ -114,6 +119,9 @@ void Exchange::close() {
   }
 }
 
-bool Exchange::send(const Message& message) { return link_->send_request(message); }
+bool Exchange::send(const Message& message) {
+  STEADYDISK_CHECK(is_open(), "message_type={}", message.index());
+  return link_->send_request(message);
+}
 
 }  // namespace steadydisk

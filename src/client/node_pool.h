@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <cstdint>
 #include <memory>
@@ -10,7 +11,7 @@
 
 #include "client/contention_signal.h"
 #include "client/deadline_queue.h"
-#include "client/typical_latency.h"
+#include "health/health_estimator.h"
 #include "io/runtime.h"
 #include "wire/message.h"
 
@@ -28,11 +29,10 @@ struct NodePoolOptions {
 
 struct NodeHealth {
   bool is_suspect = false;
-  Duration device_delay{};
+  bool is_slow = false;     // By this client's estimate or the manager's.
+  Duration device_delay{};  // In the node's latest reply.
   Duration round_trip{};
   uint32_t exchange_count = 0;
-  // The lowest sum of the device delay and the round trip over the last 100 to 200 ms.
-  Duration minimum_delay{};
 };
 
 // A client's connections to the nodes, and its failure detector. A node is suspect from the moment
@@ -44,16 +44,18 @@ class NodePool {
   NodePool(Runtime runtime, ClusterId cluster_id, NodePoolOptions options = {});
   ~NodePool();
 
+  // An empty address closes the connection, and the node gets no further message.
   void set_node_address(NodeId node_id, const std::string& address);
   // Reports outside knowledge, such as missed heartbeats. Commands leave a node that is down at
   // once, and return when it is up or answers a ping. No callback runs inside this call.
   void set_node_down(NodeId node_id, bool is_down);
+  // Replaces the manager's verdicts. They apply for `lifetime`.
+  void set_slow_nodes(absl::flat_hash_set<NodeId> node_ids, Duration lifetime);
 
   // Also pings the node if the answer may be out of date. The first call opens the connection.
   NodeHealth poll_health(NodeId node_id);
-  // The counterpart of NodeHealth::minimum_delay. Empty if the node is suspect, or if it has not
-  // reported recently, in which case it is pinged.
-  std::optional<Duration> poll_maximum_delay(NodeId node_id);
+  // Empty if the node is suspect, or if it has not reported recently, in which case it is pinged.
+  std::optional<Duration> poll_device_delay(NodeId node_id);
   // Pings the suspects, so that a client without requests also learns of their recovery.
   void ping_suspects();
   // `on_suspicion` runs when a node's exchanges are told that it is suspect.
@@ -63,9 +65,11 @@ class NodePool {
 
   // Timeouts grow with the typical latency of commits, because a takeover only adds to an overload.
   void record_commit_latency(Duration latency) {
-    commit_latency_.record_latency(get_time(), latency);
+    estimator_.record_commit_latency(get_time(), latency);
   }
-  Duration get_commit_latency() const { return commit_latency_.get_estimate(get_time()); }
+  Duration get_commit_latency() const { return estimator_.get_commit_latency(get_time()); }
+  bool is_overloaded() const { return estimator_.is_overloaded(get_time()); }
+  const HealthEstimator& get_estimator() const { return estimator_; }
 
   const Runtime& get_runtime() const { return runtime_; }
   Instant get_time() const { return runtime_.loop.get_time(); }
@@ -83,13 +87,17 @@ class NodePool {
   void notify_exchanges(NodeId node_id, bool is_connection_lost);
   // Pings a node other than `silent_link`, to learn whether the client can hear any node.
   void ping_reference_node(const NodeLink& silent_link);
-  void record_false_suspicion();
-  Duration get_timeout_penalty() const;
+  // Pings the node and its references. The whole pool does so once in a kFastSamplingInterval.
+  void sample_inconclusive_node(NodeLink& link, Instant now);
 
   Runtime runtime_;
   ClusterId cluster_id_;
   NodePoolOptions options_;
-  DeadlineQueue deadlines_;
+  DeadlineQueue deadlines_{runtime_.loop};
+  HealthEstimator estimator_;
+  Instant next_fast_sample_time_;
+  absl::flat_hash_set<NodeId> slow_node_ids_;  // From set_slow_nodes().
+  Instant slow_nodes_expiry_time_;
   ContentionSignal contention_;
   TicketTable tickets_;
   Callback<NodeId> on_suspicion_;
@@ -98,11 +106,8 @@ class NodePool {
   std::vector<std::unique_ptr<NodeLink>> links_;
   absl::flat_hash_map<uint64_t, Exchange*> exchanges_;
   uint64_t next_exchange_id_ = 1;
-  size_t witness_index_ = 0;
+  size_t reference_index_ = 0;
   Instant last_message_time_;
-  TypicalLatency commit_latency_;
-  Duration timeout_penalty_{};
-  Instant timeout_penalty_time_;
 };
 
 // Requests to one node that await replies. While it is open, the pool watches the node.

@@ -6,17 +6,6 @@
 #include "base/rare_path.h"
 
 namespace steadydisk {
-namespace {
-
-// A slow node's delay exceeds both this floor and a multiple of its peers' delays.
-constexpr Duration kMinSlowDelay = 3ms;
-constexpr int kSlowDelayRatio = 2;
-constexpr Duration kOverloadLatency = 10ms;
-constexpr int kOverloadDelayRatio = 4;
-constexpr Duration kRoutineHandoffInterval = 10s;
-constexpr Duration kBlockedHandoffInterval = 100ms;
-
-}  // namespace
 
 bool PrimaryLocator::adopt_membership(const Membership& membership) {
   if (!membership.is_valid() || membership.get_version() <= membership_.get_version()) {
@@ -61,30 +50,41 @@ bool PrimaryLocator::has_alternative() {
   });
 }
 
-// The target's lowest recent delay is compared with its peers' highest, so neither a short stall
-// nor an overload that moves between nodes causes a handoff. A blocked client cannot wait for that.
+bool PrimaryLocator::has_healthy_successor() {
+  bool has_successor = false;
+  for (const Member& voter : membership_.voters) {
+    const NodeHealth health = pool_.poll_health(voter.node_id);
+    if (health.is_suspect) {
+      return false;  // The election would wait for the slow node's vote.
+    }
+    has_successor |= !health.is_slow;
+  }
+  return has_successor;
+}
+
+bool PrimaryLocator::is_device_late(Duration device_delay) {
+  const auto is_late = [&](Duration reference_delay) {
+    return is_delay_late(device_delay, kMinLateDeviceDelay, reference_delay);
+  };
+  const auto is_comparable = [&](const Member& voter) {
+    return voter != target_ &&
+           !is_late(pool_.poll_device_delay(voter.node_id).value_or(device_delay));
+  };
+  // Counting polls every peer, so that all their pings leave together.
+  return is_late(pool_.get_commit_latency()) && !membership_.voters.empty() &&
+         std::ranges::count_if(membership_.voters, is_comparable) == 0;
+}
+
+// A blocked client cannot wait for the estimator's verdict, so one late sample suffices.
 bool PrimaryLocator::leave_slow_target(Urgency urgency) {
   if (!target_ || is_restricted_) {
     return false;
   }
   const bool is_blocked = urgency == Urgency::kBlocked;
   const NodeHealth health = pool_.poll_health(target_->node_id);
-  const Duration delay = is_blocked ? health.device_delay : health.minimum_delay;
-  const Duration interval = is_blocked ? kBlockedHandoffInterval : kRoutineHandoffInterval;
-  // Under overload every node is the slowest in turn.
-  const Duration commit_latency = pool_.get_commit_latency();
-  const Duration overload_delay =
-      commit_latency > kOverloadLatency ? kOverloadDelayRatio * commit_latency : 0ns;
-  if (delay < std::max(kMinSlowDelay, overload_delay) || membership_.voters.empty() ||
-      (handoff_time_ && pool_.get_time() - *handoff_time_ < interval)) {
-    return false;
-  }
-  const auto is_comparable = [&](const Member& voter) {
-    return voter != target_ &&
-           kSlowDelayRatio * pool_.poll_maximum_delay(voter.node_id).value_or(delay) >= delay;
-  };
-  // Counting polls every peer, so that all their pings leave together.
-  if (std::ranges::count_if(membership_.voters, is_comparable) > 0) {
+  const bool should_leave = (health.is_slow && has_healthy_successor()) ||
+                            (is_blocked && is_device_late(health.device_delay));
+  if (!should_leave || (handoff_time_ && pool_.get_time() - *handoff_time_ < kSlowPeriod)) {
     return false;
   }
   if (is_blocked) {
@@ -134,16 +134,15 @@ void PrimaryLocator::record_failure() {
 }
 
 std::optional<Member> PrimaryLocator::find_best_candidate() {
-  // Smaller differences in device delay are noise, and leave the choice to the placement's order.
-  constexpr Duration kDelayResolution = 1ms;
   std::optional<Member> best_member;
-  std::tuple<bool, int64_t> best_rank;
+  std::tuple<bool, bool, int64_t> best_rank;
   for (const Member& member : list_members()) {
     const NodeHealth health = pool_.poll_health(member.node_id);
-    // The first contact only asks for the primary, so the device does not matter.
-    const std::tuple<bool, int64_t> rank{
+    // The first contact only asks for the primary, so the device does not matter. Small
+    // differences in device delay are noise, and leave the choice to the placement's order.
+    const std::tuple<bool, bool, int64_t> rank{
         membership_.generation != 0 && !contains_member(membership_.voters, member.id),
-        term_ == 0 ? 0 : health.device_delay / kDelayResolution};
+        health.is_slow, term_ == 0 ? 0 : health.device_delay / kMinLateResponseDelay};
     if (!health.is_suspect && !has_failed(member.id) && (!best_member || rank < best_rank)) {
       best_member = member;
       best_rank = rank;

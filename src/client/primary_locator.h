@@ -37,8 +37,8 @@ class PrimaryLocator {
   std::optional<Member> select_target();
   // True if a member other than the target is not suspect.
   bool has_alternative();
-  // Drops the target, so that another voter takes over, if its node is much slower than that of
-  // every other voter. A minimum interval between handoffs prevents flapping.
+  // Drops the target, so that another voter takes over, if its node is slow and another's is not. A
+  // minimum interval limits the repetitions of a handoff that fails.
   bool leave_slow_target(Urgency urgency);
 
   void record_commit(const CommitReply& reply);
@@ -49,6 +49,9 @@ class PrimaryLocator {
 
  private:
   std::optional<Member> find_best_candidate();
+  bool has_healthy_successor();
+  // Compares the target's delay with the typical commit and with every other voter's device.
+  bool is_device_late(Duration device_delay);
   bool has_failed(MemberId member_id) const;
 
   NodePool& pool_;

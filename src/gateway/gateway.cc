@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/rare_path.h"
+#include "control/health_report.h"
 #include "control/manager_link.h"
 #include "discovery/discovery_link.h"
 #include "gateway/export/export_table.h"
@@ -151,6 +152,9 @@ class Gateway::Implementation {
       manager_link_->send(reply);
     } else if (!is_registered_) {
       return;
+    } else if (message.has_health_notice()) {
+      const auto& node_ids = message.health_notice().slow_node_ids();
+      context_->pool.set_slow_nodes({node_ids.begin(), node_ids.end()}, kHealthNoticeLifetime);
     } else if (message.has_directory_update()) {
       update_directory(message.directory_update().nodes());
     } else if (message.has_assignment_update()) {
@@ -378,6 +382,8 @@ class Gateway::Implementation {
     }
     // A large request causes many heartbeats a second, and the statistics visit every busy volume.
     if (std::exchange(are_statistics_due_, false)) {
+      *heartbeat.mutable_health() =
+          make_health_report(context_->pool.get_estimator(), runtime_.loop.get_time());
       *heartbeat.mutable_statistics() = metrics_.get_statistics();
       heartbeat.mutable_statistics()->set_certificate_expiry_unix_seconds(
           runtime_.network.get_certificate_expiry());

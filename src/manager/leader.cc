@@ -39,9 +39,10 @@ Leader::Leader(Runtime runtime, const ManagerOptions& options, ControlServer& se
       gateways_(context_, nodes_),
       planner_(state_, runtime.random),
       detector_(context_),
+      health_monitor_(context_),
       reconciler_(context_, nodes_, planner_, detector_),
       copy_balancer_(context_, planner_, reconciler_, detector_),
-      primary_balancer_(context_),
+      primary_balancer_(context_, health_monitor_),
       admin_({context_, nodes_, planner_}, detector_),
       load_timer_(runtime.loop),
       registration_timer_(runtime.loop) {}
@@ -101,6 +102,9 @@ void Leader::handle_message(ConnectionId id, const proto::ToManager& message) {
       break;
     case proto::ToManager::kGatewayHeartbeat:
       gateways_.handle_heartbeat(id, message.gateway_heartbeat());
+      if (message.gateway_heartbeat().has_health()) {
+        health_monitor_.record_report(id, message.gateway_heartbeat().health());
+      }
       break;
     case proto::ToManager::kReleaseReply:
       gateways_.handle_release_reply(id, message.release_reply());
@@ -118,6 +122,7 @@ void Leader::handle_message(ConnectionId id, const proto::ToManager& message) {
 void Leader::handle_node_heartbeat(ConnectionId id, const proto::NodeHeartbeat& heartbeat) {
   nodes_.handle_heartbeat(id, heartbeat);
   if (const NodeState* node = nodes_.find_node(id)) {
+    health_monitor_.record_heartbeat(*node, heartbeat);
     if (const auto evidence = find_mergeable_volume(state_, node->record.id(), heartbeat)) {
       start_restore(*evidence);
     }

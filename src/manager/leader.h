@@ -55,6 +55,7 @@ class Leader final : public ControlServer::Observer {
   GatewayRegistry gateways_;
   MembershipPlanner planner_;
   FailureDetector detector_;
+  HealthMonitor health_monitor_;
   GroupReconciler reconciler_;
   CopyBalancer copy_balancer_;
   CopyEvictor copy_evictor_{context_, nodes_, planner_, reconciler_, detector_};

@@ -157,6 +157,10 @@ void add_node(const proto::NodeInfo& node, MetricSet& metrics) {
                      {"state", node.state()},
                      {"mode", node.mode()}});
   metrics.add_value("node_up", "1 if the node is serving.", node.state() == "up", labels);
+  if (!node.slow_cause().empty()) {
+    metrics.add_value("node_slow_cause", "Always 1. Present while the node is slow.", 1,
+                      {labels[0], {"cause", node.slow_cause()}});
+  }
   if (node.state() != "up") {
     return;  // Its statistics are stale.
   }
@@ -164,7 +168,8 @@ void add_node(const proto::NodeInfo& node, MetricSet& metrics) {
   const auto add_value = [&](std::string_view name, const char* help, auto value) {
     metrics.add_value(name, help, value, labels);
   };
-  add_value("node_slow", "1 if the device is much slower than its peers.", node.is_slow());
+  add_value("node_slow", "1 if the device, CPU or network is much slower than the other nodes'.",
+            node.is_slow());
   add_value("node_full", "1 if the node refuses writes for lack of space.", statistics.is_full());
   add_value("node_replicas", "Copies on the node.", node.replica_count());
   add_value("node_primaries", "Groups that the node leads.", node.primary_count());

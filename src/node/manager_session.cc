@@ -5,6 +5,7 @@
 #include "control/heartbeat_timing.h"
 #include "node/inventory.h"
 #include "node/statistics.h"
+#include "wire/microseconds.h"
 
 namespace steadydisk {
 namespace {
@@ -146,6 +147,8 @@ void ManagerSession::handle_message(const proto::FromManager& message) {
     proto::ToManager reply;
     *reply.mutable_node_inventory() = collect_inventory(parts_.context.store, parts_.identity);
     link_.send(reply);
+  } else if (message.has_health_notice()) {
+    handle_health_notice(message.health_notice());
   } else if (message.has_directory_update()) {
     handle_directory(message.directory_update());
   }
@@ -224,7 +227,18 @@ void ManagerSession::handle_directory(const proto::DirectoryUpdate& update) {
   }
 }
 
+void ManagerSession::handle_health_notice(const proto::HealthNotice& notice) {
+  prober_.apply_notice(notice);
+  is_slow_ = std::ranges::count(notice.slow_node_ids(), parts_.identity.node_id) > 0;
+}
+
 void ManagerSession::handle_heartbeat_timer() {
+  // An idle device reports no delay. A journal write measures whether it is still slow.
+  if (BlockStore& store = parts_.context.store;
+      is_slow_ && failure_.empty() && store.get_device_delay() == 0ns) {
+    parts_.identity.save_to(store);
+    store.sync([] {});
+  }
   send_heartbeat({});
   refresh_used_bytes();
 }
@@ -297,6 +311,9 @@ void ManagerSession::send_heartbeat(proto::NodeHeartbeat heartbeat) {
   heartbeat.mutable_mark()->set_start_count(durable_start_count_);
   heartbeat.mutable_mark()->set_journal_sequence(store.get_journal_sequence());
   heartbeat.set_failure(failure_);
+  *heartbeat.mutable_health() = prober_.make_report();
+  heartbeat.set_event_loop_delay_us(
+      count_microseconds(parts_.context.runtime.loop.get_stall_detector().get_load().mean_delay));
   *heartbeat.mutable_statistics() = collect_statistics(parts_.context);
   proto::ToManager message;
   *message.mutable_node_heartbeat() = std::move(heartbeat);

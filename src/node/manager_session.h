@@ -8,6 +8,7 @@
 #include "node/node_identity.h"
 #include "node/node_options.h"
 #include "node/node_transport.h"
+#include "node/peer_prober.h"
 #include "node/replica_set.h"
 
 namespace steadydisk {
@@ -40,6 +41,7 @@ class ManagerSession {
   void handle_message(const proto::FromManager& message);
   void handle_registered(const proto::NodeRegistered& registered);
   void handle_commands(const proto::NodeCommands& commands);
+  void handle_health_notice(const proto::HealthNotice& notice);
   void handle_directory(const proto::DirectoryUpdate& update);
 
   void handle_heartbeat_timer();
@@ -61,6 +63,8 @@ class ManagerSession {
   uint64_t heartbeat_journal_sequence_ = 0;  // At the last periodic heartbeat.
   Timer heartbeat_timer_;  // Pending once the full report has been sent on this connection.
   Timer report_timer_;
+  PeerProber prober_{parts_.context.runtime, parts_.identity};
+  bool is_slow_ = false;  // By the manager's last notice.
   Lifetime connection_lifetime_;
   ManagerLink link_;
 };

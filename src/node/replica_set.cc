@@ -96,6 +96,8 @@ void ReplicaSet::dispatch_message(ChannelId channel, Message&& message) {
           }
         } else if constexpr (std::same_as<T, Ping>) {
           context_.transport.send_reply(channel, answer_ping(body));
+        } else if constexpr (std::same_as<T, Echo>) {
+          context_.transport.send_reply(channel, body);
         }
       },
       message);

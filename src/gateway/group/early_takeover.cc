@@ -10,30 +10,34 @@ namespace {
 
 // Lets the writes in flight have their elections first, and a short false suspicion end.
 constexpr Duration kScanDelay = 1ms;
-// With a faster device, a vote and a commit together make no late write.
-constexpr Duration kSlowDeviceDelay = 3ms;
+constexpr size_t kMaxGroupsPerStep = 1024;
 
 }  // namespace
 
-EarlyTakeover::EarlyTakeover(NodePool& pool)
-    : pool_(pool), deadline_(pool.get_deadlines(), [this] { request_takeovers(); }) {
+EarlyTakeover::EarlyTakeover(NodePool& pool) : pool_(pool), timer_(pool.get_runtime().loop) {
   pool.set_suspicion_handler([this](NodeId node_id) {
     suspect_ids_.insert(node_id);
-    if (!deadline_.is_pending()) {
-      deadline_.start(kScanDelay);
+    unscanned_count_ = groups_.size();
+    if (!timer_.is_pending()) {
+      timer_.start(kScanDelay, [this] { request_takeovers(); });
     }
   });
 }
 
+// Each step rotates the groups that it has examined to the end of the list.
 void EarlyTakeover::request_takeovers() {
-  std::set<NodeId> suspect_ids = std::exchange(suspect_ids_, {});
-  std::erase_if(suspect_ids, [&](NodeId id) { return !pool_.poll_health(id).is_suspect; });
-  // If the typical commit is slow too, the cluster is overloaded, and elections would add to that.
-  if (suspect_ids.empty() || pool_.get_commit_latency() >= kSlowDeviceDelay) {
+  std::erase_if(suspect_ids_, [&](NodeId id) { return !pool_.poll_health(id).is_suspect; });
+  const size_t group_count = std::min({unscanned_count_, groups_.size(), kMaxGroupsPerStep});
+  if (suspect_ids_.empty() || group_count == 0 || pool_.is_overloaded()) {
+    suspect_ids_.clear();
     return;
   }
-  for (GroupClient* group : groups_) {
-    if (suspect_ids.contains(group->get_stream().get_locator().get_likely_primary().node_id) &&
+  unscanned_count_ -= group_count;
+  timer_.start(0ns, [this] { request_takeovers(); });
+  for (size_t count = 0; count < group_count; ++count) {
+    GroupClient* group = groups_.front();
+    groups_.splice(groups_.end(), groups_, groups_.begin());
+    if (suspect_ids_.contains(group->get_stream().get_locator().get_likely_primary().node_id) &&
         group->is_idle_writer() && has_slow_survivor(*group)) {
       count_rare_path<"gateway.early_takeover">();
       group->request_barrier();
@@ -42,11 +46,13 @@ void EarlyTakeover::request_takeovers() {
 }
 
 bool EarlyTakeover::has_slow_survivor(GroupClient& group) {
-  return std::ranges::any_of(group.get_stream().get_locator().get_membership().voters,
-                             [&](const Member& voter) {
-                               const NodeHealth health = pool_.poll_health(voter.node_id);
-                               return !health.is_suspect && health.device_delay >= kSlowDeviceDelay;
-                             });
+  return std::ranges::any_of(
+      group.get_stream().get_locator().get_membership().voters, [&](const Member& voter) {
+        const NodeHealth health = pool_.poll_health(voter.node_id);
+        return !health.is_suspect &&
+               (health.is_slow || is_delay_late(health.device_delay, kMinLateDeviceDelay,
+                                                pool_.get_commit_latency()));
+      });
 }
 
 }  // namespace steadydisk

@@ -10,7 +10,7 @@ namespace steadydisk {
 class GroupClient;
 
 // Starts the takeovers of a suspect's idle groups before their next write, but only where the
-// election has to wait for a slow device. That write would otherwise wait for the device twice.
+// election has to wait for a slow node. That write would otherwise wait for the node twice.
 // Other groups are left alone, so that a false suspicion moves few primaries.
 // See journal/failover.md.
 class EarlyTakeover {
@@ -37,8 +37,9 @@ class EarlyTakeover {
 
   NodePool& pool_;
   std::list<GroupClient*> groups_;
-  std::set<NodeId> suspect_ids_;  // Since the last scan.
-  Deadline deadline_;
+  std::set<NodeId> suspect_ids_;  // Of the current scan.
+  size_t unscanned_count_ = 0;
+  Timer timer_;
 };
 
 }  // namespace steadydisk

@@ -121,7 +121,7 @@ void GroupClient::handle_handoff() { context_.metrics.count_handoff(); }
 
 absl::InlinedVector<Member, kReplicaCount> GroupClient::rank_read_members(bool is_snapshot) {
   struct Candidate {
-    std::tuple<bool, Instant, Duration, MemberId> rank;
+    std::tuple<bool, Instant, bool, Duration, MemberId> rank;
     Member member;
   };
   std::erase_if(avoided_members_, [&](const AvoidedMember& avoided) {
@@ -133,6 +133,7 @@ absl::InlinedVector<Member, kReplicaCount> GroupClient::rank_read_members(bool i
     const auto avoided = std::ranges::find(avoided_members_, member.id, &AvoidedMember::member_id);
     candidates.push_back(
         {{health.is_suspect, avoided == avoided_members_.end() ? Instant::min() : avoided->end_time,
+          health.is_slow,
           health.device_delay + health.round_trip + health.exchange_count * kCostPerExchange,
           member.id},
          member});

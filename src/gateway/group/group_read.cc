@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "base/backoff.h"
 #include "base/rare_path.h"
-#include "client/backoff.h"
 #include "gateway/group/origin_read.h"
 
 namespace steadydisk {
@@ -62,7 +62,7 @@ GroupRead::GroupRead(GroupClient& group, Kind kind, BlockRange blocks, SnapshotE
       on_done_(std::move(on_done)),
       watermark_(group.get_stream().get_watermark()),
       start_time_(pool_.get_time()),
-      deadline_(pool_.get_deadlines(), [this] { handle_deadline(); }),
+      timer_(pool_.get_runtime().loop),
       sources_{Source(*this), Source(*this), Source(*this)} {
   start_round();
 }
@@ -93,7 +93,7 @@ void GroupRead::start_round() {
   data_reply_.reset();
   needs_barrier_ = false;
   phase_ = Phase::kHedging;
-  deadline_.start(get_hedge_delay().get_delay());
+  start_timer(get_hedge_delay().get_delay());
   send_missing_requests();
 }
 
@@ -112,8 +112,8 @@ void GroupRead::end_round() {
   phase_ = Phase::kBackingOff;
   // Under overload, rounds at a fixed rate would alone keep the members busy with refusing them.
   const Duration hedge_delay = options_.is_background ? 0ns : get_hedge_delay().get_delay();
-  deadline_.start(compute_backoff(std::max(kInitialRetryDelay, hedge_delay / 4), round_count_++,
-                                  std::clamp(16 * hedge_delay, kMaxRetryDelay, kMaxRoundTimeout)));
+  start_timer(compute_backoff(std::max(kInitialRetryDelay, hedge_delay / 4), round_count_++,
+                              std::clamp(16 * hedge_delay, kMaxRetryDelay, kMaxRoundTimeout)));
 }
 
 // Keeps one request for data, and enough for two confirmations, pending at members that are not
@@ -193,13 +193,17 @@ void GroupRead::hedge_requests() {
     if (!std::exchange(is_hedged_, true)) {
       group_.get_context().metrics.count_hedged_read();
     }
-    deadline_.start(2 * get_hedge_delay().get_delay());
+    start_timer(2 * get_hedge_delay().get_delay());
   } else {
     phase_ = Phase::kAwaitingReplies;
     // A new round discards the replies that are on their way, which would add to an overload.
     const Duration timeout = std::max(kInitialRoundTimeout, 4 * get_hedge_delay().get_delay());
-    deadline_.start(compute_backoff(timeout, round_count_, kMaxRoundTimeout));
+    start_timer(compute_backoff(timeout, round_count_, kMaxRoundTimeout));
   }
+}
+
+void GroupRead::start_timer(Duration delay) {
+  timer_.start(delay, [this] { handle_deadline(); });
 }
 
 void GroupRead::handle_deadline() {
@@ -341,7 +345,7 @@ void GroupRead::read_origin() {
     end_round();  // The copy has ended since the reply arrived.
     return;
   }
-  deadline_.cancel();
+  timer_.cancel();
   origin_read_ = std::make_unique<OriginRead>(
       group_.get_origin(), blocks_, *std::exchange(data_reply_, std::nullopt), options_,
       compute_backoff(kInitialOriginTimeout, round_count_, kMaxOriginTimeout),

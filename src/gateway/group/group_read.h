@@ -55,6 +55,7 @@ class GroupRead {
   void send_request(Source& source, ReadRequest::Kind kind);
   bool request_data_from_next_source();
   void hedge_requests();
+  void start_timer(Duration delay);
   void handle_deadline();
   void handle_read_reply(Source& source, bool is_confirm, ReadReply&& reply);
   void handle_rejection(Source& source, const Rejection& rejection);
@@ -74,7 +75,7 @@ class GroupRead {
   LogPosition watermark_;
   Instant start_time_;
   Instant round_start_time_;
-  Deadline deadline_;
+  Timer timer_;
   uint32_t round_count_ = 0;
   std::optional<Instant> corruption_start_time_;
 

@@ -14,11 +14,7 @@ OriginRead::OriginRead(std::shared_ptr<OriginGroup> origin, BlockRange blocks, R
       blocks_(blocks),
       reply_(std::move(reply)),
       on_done_(std::move(on_done)),
-      deadline_(origin_->get_client().get_context().pool.get_deadlines(),
-                [this] {
-                  count_rare_path<"gateway.origin_read_timeout">();
-                  on_done_(make_error(ErrorCode::kUnavailable, "the origin does not answer"));
-                }),
+      timer_(origin_->get_client().get_context().pool.get_runtime().loop),
       read_(
           origin_->get_client(), reply_.kind, blocks, origin_->get_snapshot_epoch(),
           [this](Result<ReadReply> origin_reply) {
@@ -29,7 +25,10 @@ OriginRead::OriginRead(std::shared_ptr<OriginGroup> origin, BlockRange blocks, R
           },
           options) {
   count_rare_path<"gateway.origin_read">();
-  deadline_.start(timeout);
+  timer_.start(timeout, [this] {
+    count_rare_path<"gateway.origin_read_timeout">();
+    on_done_(make_error(ErrorCode::kUnavailable, "the origin does not answer"));
+  });
 }
 
 void OriginRead::merge_reply(const ReadReply& origin_reply) {

@@ -41,7 +41,7 @@ class OriginRead {
   BlockRange blocks_;
   ReadReply reply_;
   Callback<Result<ReadReply>> on_done_;
-  Deadline deadline_;
+  Timer timer_;
   GroupRead read_;
 };
 

@@ -31,13 +31,9 @@ constexpr Duration kMassFailureHoldTime = 30s;
 constexpr int kJitterRatio = 4;
 constexpr Duration kJitterDecayTime = 6400ms;
 constexpr Duration kIdleAllowance = 20ms;  // The most that a cluster without overload shows.
-// A slow node's mean device delay exceeds both this floor and a multiple of the median.
-constexpr double kMinSlowDelayUs = 3000;
-constexpr double kSlowDelayRatio = 5;
 
 // Reorders `values`, which is not empty.
-template <typename Value>
-Value find_median(std::vector<Value>& values) {
+Duration find_median(std::vector<Duration>& values) {
   const auto median = values.begin() + (std::ssize(values) - 1) / 2;
   std::ranges::nth_element(values, median);
   return *median;
@@ -51,7 +47,7 @@ void set_liveness(const LeaderContext& context, NodeState& node, NodeState::Live
   }
   const bool was_down = node.is_down();
   node.liveness = liveness;
-  node.last_irregularity_time = node.last_absence_time = context.get_time();
+  node.last_absence_time = context.get_time();
   if (node.is_down()) {
     spdlog::warn("node '{}' is {}", node.record.name(),
                  liveness == NodeState::Liveness::kDown ? "down" : "failed: " + node.failure);
@@ -185,7 +181,7 @@ void FailureDetector::detect_silence() {
       context_.state.mark_node_dirty(node);
     }
     if (node.is_late) {
-      node.last_irregularity_time = node.last_absence_time = now;
+      node.last_absence_time = now;
     }
     if (now >= get_down_time(node)) {
       set_liveness(context_, node, NodeState::Liveness::kDown);
@@ -258,7 +254,6 @@ bool FailureDetector::track_outage() {
 void FailureDetector::sample_statistics() {
   const Instant now = context_.get_time();
   const std::chrono::duration<double> elapsed = now - std::exchange(last_sample_time_, now);
-  std::vector<double> delays_us;
   for (NodeState& node : context_.state.get_nodes()) {
     const uint64_t total = node.statistics.rebuild_received_bytes();
     const uint64_t previous = std::exchange(node.sampled_rebuild_bytes, total);
@@ -267,19 +262,6 @@ void FailureDetector::sample_statistics() {
         has_interval
             ? static_cast<uint64_t>(static_cast<double>(total - previous) / elapsed.count())
             : 0;
-    if (node.is_up()) {
-      delays_us.push_back(node.mean_device_delay_us);
-    }
-  }
-  if (delays_us.empty()) {
-    return;
-  }
-  const double limit_us = std::max(kMinSlowDelayUs, kSlowDelayRatio * find_median(delays_us));
-  for (NodeState& node : context_.state.get_nodes()) {
-    node.is_slow = node.is_up() && node.mean_device_delay_us > limit_us;
-    if (node.is_slow) {
-      node.last_irregularity_time = now;
-    }
   }
 }
 

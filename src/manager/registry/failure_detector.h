@@ -13,8 +13,8 @@ void set_liveness(const LeaderContext& context, NodeState& node, NodeState::Live
 // Call when a heartbeat arrives, before its time is recorded.
 void record_heartbeat_delay(const LeaderContext& context, NodeState& node);
 
-// Periodically finds the nodes and gateways that are silent and the nodes that are slow, and saves
-// the nodes' marks. Its work depends on the number of processes, not of groups.
+// Periodically finds the nodes and gateways that are silent, and saves the nodes' marks. Its work
+// depends on the number of processes, not of groups.
 class FailureDetector {
  public:
   explicit FailureDetector(const LeaderContext& context);

@@ -17,7 +17,6 @@ constexpr size_t kMaxLabelLength = 255;
 constexpr int kMaxRecentStarts = 4;
 // Nodes that join together then cost each process a few updates, not one for each node.
 constexpr Duration kMinDirectoryInterval = 200ms;
-constexpr double kDeviceDelayGain = 0.05;
 
 // A session keeps its count even if a delayed registration of its predecessor has intervened.
 uint64_t issue_start_count(proto::NodeRecord& record, const proto::RegisterNode& request) {
@@ -319,9 +318,6 @@ void NodeRegistry::handle_heartbeat(ConnectionId id, const proto::NodeHeartbeat&
   raise_mark(*node, heartbeat.mark());
   node->failure = heartbeat.failure();
   node->statistics = heartbeat.statistics();
-  node->mean_device_delay_us +=
-      kDeviceDelayGain *
-      (static_cast<double>(node->statistics.device_delay_us()) - node->mean_device_delay_us);
 
   if (heartbeat.is_full_report()) {
     node->has_full_report = true;

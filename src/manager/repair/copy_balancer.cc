@@ -24,7 +24,12 @@ constexpr size_t kMaxMovesPerDrainingNode = 128;
 constexpr double kToleranceOfMean = 0.08;
 constexpr double kMinTolerance = 0.02;
 // A copy on a slow node costs latency, which only a lack of space justifies.
-constexpr double kMinSourceFractionForSlowTarget = 0.8;
+constexpr double kScarceSpaceFraction = 0.8;
+// In multiples of member_timeout: how long a node is slow before it loses its copies.
+constexpr int kSlowNodeTimeoutRatio = 10;
+constexpr size_t kMaxMovesPerSlowNode = 2;
+// More than one slow node in this many suggests a common cause, which no move would remove.
+constexpr size_t kNodesPerSlowNode = 10;
 
 // A move in such a group would keep the node from being stopped.
 bool has_voter_in_maintenance(const ClusterState& state, const proto::GroupRecord& group) {
@@ -67,6 +72,9 @@ void CopyBalancer::run_tick() {
                load.used_fraction > targets_.front()->used_fraction + tolerance_) {
       full_sources.push_back(&load);
     }
+  }
+  if (NodeLoad* source = choose_slow_source()) {
+    start_moves(*source, Reason::kSlowNode);
   }
   if (NodeLoad& load = loads_[rack_cursor_++ % loads_.size()];
       is_stable(*load.node) && !load.node->record.rack().empty()) {
@@ -127,9 +135,30 @@ bool CopyBalancer::is_stable(const NodeState& node) const {
          context_.get_time() - node.last_absence_time >= context_.options.rebalance_delay;
 }
 
+// One node at a time, starting with the one that has been slow for longest.
+CopyBalancer::NodeLoad* CopyBalancer::choose_slow_source() {
+  NodeLoad* source = nullptr;
+  Instant start_time =
+      context_.get_time() - kSlowNodeTimeoutRatio * context_.options.member_timeout;
+  size_t slow_count = 0;
+  for (NodeLoad& load : loads_) {
+    const NodeState& node = *load.node;
+    if (node.is_slow && node.is_up()) {
+      ++slow_count;
+      if (node.voter_count > 0 && !node.is_leaving() && node.slow_start_time <= start_time) {
+        source = &load;
+        start_time = node.slow_start_time;
+      }
+    }
+  }
+  return slow_count <= 1 + targets_.size() / kNodesPerSlowNode ? source : nullptr;
+}
+
 bool CopyBalancer::start_moves(NodeLoad& source, Reason reason) {
-  const size_t max_move_count =
-      reason == Reason::kDrain ? kMaxMovesPerDrainingNode : kMaxMovesPerNode;
+  size_t max_move_count = reason == Reason::kDrain ? kMaxMovesPerDrainingNode : kMaxMovesPerNode;
+  if (reason == Reason::kSlowNode) {
+    max_move_count = kMaxMovesPerSlowNode;
+  }
   if (source.move_count >= max_move_count || remaining_check_count_ <= 0) {
     return true;
   }
@@ -189,7 +218,8 @@ CopyBalancer::NodeLoad* CopyBalancer::choose_target(const NodeLoad& source,
     return nullptr;
   }
   const bool may_share_rack = is_rack_shared && reason != Reason::kSharedRack;
-  const bool may_be_slow = source.used_fraction > kMinSourceFractionForSlowTarget;
+  const bool may_be_slow =
+      reason != Reason::kSlowNode && source.used_fraction > kScarceSpaceFraction;
   NodeLoad* busy_target = nullptr;
   NodeLoad* fallback_target = nullptr;  // Of a drain, which must finish.
   for (NodeLoad* target : targets_) {
@@ -205,11 +235,13 @@ CopyBalancer::NodeLoad* CopyBalancer::choose_target(const NodeLoad& source,
                                  target->get_fraction(request.copy_bytes));
     if ((reason == Reason::kImbalance &&
          source.used_fraction - target->used_fraction <= min_difference) ||
+        (reason == Reason::kSlowNode &&
+         target->used_fraction + target->get_fraction(request.copy_bytes) > kScarceSpaceFraction) ||
         !placement.is_eligible(node, request)) {
       continue;
     }
-    const bool is_suitable =
-        (may_share_rack || !placement.shares_rack(node, request)) && (may_be_slow || !node.is_slow);
+    const bool is_suitable = (may_share_rack || !placement.shares_rack(node, request)) &&
+                             (may_be_slow || context_.get_time() >= node.probation_end_time);
     if (is_suitable && !target->is_busy()) {
       return target;
     }

@@ -7,9 +7,9 @@
 
 namespace steadydisk {
 
-// Moves healthy copies: off draining nodes, out of a rack that holds another copy, and from fuller
-// nodes to emptier ones. A move is an ordinary replacement, so the nodes pace it and the original
-// stays until three copies are complete. See journal/placement.md.
+// Moves healthy copies: off draining nodes and those that stay slow, out of a rack that holds
+// another copy, and from fuller nodes to emptier ones. A move is an ordinary replacement, so the
+// nodes pace it and the original stays until three copies are complete. See journal/placement.md.
 class CopyBalancer {
  public:
   CopyBalancer(const LeaderContext& context, MembershipPlanner& planner,
@@ -34,12 +34,14 @@ class CopyBalancer {
       return static_cast<double>(size_bytes) / static_cast<double>(node->record.capacity_bytes());
     }
   };
-  enum class Reason : uint8_t { kDrain, kSharedRack, kImbalance };
+  enum class Reason : uint8_t { kDrain, kSlowNode, kSharedRack, kImbalance };
 
   void run_tick();
   void forget_finished_moves();
   void compute_loads();
   bool is_stable(const NodeState& node) const;
+  // Null if no node should lose its copies.
+  NodeLoad* choose_slow_source();
   void account_move(const Move& move);
   // Returns false if no group that it examined had a target, not even a busy one.
   bool start_moves(NodeLoad& source, Reason reason);

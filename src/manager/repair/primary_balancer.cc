@@ -12,9 +12,6 @@ namespace {
 
 // Longer than the delay of a node's report, so each tick sees the transfers of the one before.
 constexpr Duration kTickInterval = 250ms;
-// Longer than the interval between a gateway's handoffs of one group.
-constexpr Duration kReversalWindow = 15s;
-constexpr Duration kMaxBackoff = 1h;
 constexpr size_t kMaxTransferCount = 256;
 constexpr size_t kMaxSourcesPerTick = 16;
 // Each transfer delays the writes in flight in its group by about one more write.
@@ -24,10 +21,12 @@ constexpr size_t kGroupsSampledPerTransfer = 32;
 // Two nodes are balanced if their primary fractions differ by less than 8% of the even one.
 constexpr double kTolerance = 0.08 / kReplicaCount;
 
+bool should_lead_no_group(const NodeState& node) { return node.is_leaving() || node.is_slow; }
+
 }  // namespace
 
-PrimaryBalancer::PrimaryBalancer(const LeaderContext& context)
-    : context_(context), timer_(context.runtime.loop) {
+PrimaryBalancer::PrimaryBalancer(const LeaderContext& context, const HealthMonitor& monitor)
+    : context_(context), monitor_(monitor), timer_(context.runtime.loop) {
   timer_.start(kTickInterval, [this] { run_tick(); });
 }
 
@@ -35,7 +34,6 @@ void PrimaryBalancer::run_tick() {
   timer_.start(kTickInterval, [this] { run_tick(); });
   const std::deque<NodeState>& nodes = context_.state.get_nodes();
   primary_count_changes_.assign(nodes.size(), 0);
-  detect_reversed_transfers();
   double lowest_fraction = 1;
   for (const NodeState& node : nodes) {
     if (is_stable(node) && node.voter_count > 0) {
@@ -45,40 +43,23 @@ void PrimaryBalancer::run_tick() {
   std::vector<const NodeState*> sources;
   for (const NodeState& node : nodes) {
     if (node.is_up() && node.primary_count > 0 &&
-        (node.is_leaving() || get_primary_fraction(node) > lowest_fraction + kTolerance)) {
+        (should_lead_no_group(node) || get_primary_fraction(node) > lowest_fraction + kTolerance)) {
       sources.push_back(&node);
     }
   }
   std::ranges::shuffle(sources, context_.runtime.random.get_engine());
-  std::ranges::stable_partition(sources, &NodeState::is_leaving);
+  std::ranges::stable_partition(sources,
+                                [](const NodeState* node) { return should_lead_no_group(*node); });
   sources.resize(std::min(sources.size(), kMaxSourcesPerTick));
   for (const NodeState* source : sources) {
-    start_transfers(*source,
-                    source->is_leaving() ? kTransfersPerLeavingNode : kTransfersPerBalancedNode);
-  }
-}
-
-void PrimaryBalancer::detect_reversed_transfers() {
-  const Instant now = context_.get_time();
-  histories_.resize(context_.state.get_nodes().size());
-  for (const NodeState& node : context_.state.get_nodes()) {
-    TargetHistory& history = histories_[node.record.id() - 1];
-    if (node.primary_count < std::exchange(history.primary_count, node.primary_count) &&
-        now < history.reversal_end_time) {
-      count_rare_path<"manager.primary_transfer_reversed">();
-      const bool is_repeated = now < history.resume_time + 4 * kReversalWindow;
-      history.backoff = std::max(context_.options.rebalance_delay,
-                                 is_repeated ? std::min(4 * history.backoff, kMaxBackoff) : 0ns);
-      history.resume_time = now + history.backoff;
-      history.reversal_end_time = now;
-    }
+    start_transfers(*source, should_lead_no_group(*source) ? kTransfersPerLeavingNode
+                                                           : kTransfersPerBalancedNode);
   }
 }
 
 bool PrimaryBalancer::is_stable(const NodeState& node) const {
-  return node.is_up() && !node.is_leaving() &&
-         context_.get_time() >= histories_[node.record.id() - 1].resume_time &&
-         context_.get_time() - node.last_irregularity_time >= context_.options.rebalance_delay;
+  return node.is_up() && !node.is_leaving() && context_.get_time() >= node.probation_end_time &&
+         context_.get_time() - node.last_absence_time >= context_.options.rebalance_delay;
 }
 
 double PrimaryBalancer::get_primary_fraction(const NodeState& node, int change) const {
@@ -116,13 +97,17 @@ const proto::MemberRecord* PrimaryBalancer::choose_successor(const GroupEntry& e
         node.is_leaving()) {
       continue;
     }
+    // The volume's gateway would hand the group off again.
+    const bool is_slow = node.is_slow || monitor_.is_slow_for_gateway(
+                                             entry.volume->record.gateway(), node.record.id());
     // A transfer that would reverse the order of the two nodes could be undone by the next.
     const bool improves_balance =
         is_stable(node) && health.is_complete() &&
         get_primary_fraction(source) > get_primary_fraction(node) + kTolerance &&
         get_primary_fraction(source, -1) >= get_primary_fraction(node, 1);
-    const std::pair rank(node.is_slow, get_primary_fraction(node));
-    if ((source.is_leaving() || improves_balance) && (successor == nullptr || rank < lowest_rank)) {
+    const std::pair rank(is_slow, get_primary_fraction(node));
+    const bool is_better = !is_slow && (improves_balance || source.is_slow);
+    if ((source.is_leaving() || is_better) && (successor == nullptr || rank < lowest_rank)) {
       successor = &group.voters(index);
       lowest_rank = rank;
     }
@@ -134,8 +119,6 @@ void PrimaryBalancer::start_transfer(GroupId group_id, const NodeState& source, 
   count_rare_path<"manager.primary_transfer">();
   --primary_count_changes_[source.record.id() - 1];
   ++primary_count_changes_[successor.node_id - 1];
-  histories_[source.record.id() - 1].reversal_end_time = context_.get_time();
-  histories_[successor.node_id - 1].reversal_end_time = context_.get_time() + kReversalWindow;
   transfers_[group_id] =
       std::make_unique<GroupCommand>(context_.pool, group_id, successor,
                                      [this, group_id, successor](const Result<CommitReply>& reply) {

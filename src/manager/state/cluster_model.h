@@ -55,17 +55,19 @@ struct NodeState {
   proto::NodeRecord record;
   ProcessPresence presence;
   Liveness liveness = Liveness::kUnknown;
-  Instant deadline;                // It is down if it stays silent until then.
-  Instant last_absence_time;       // When it was last late, or changed its liveness.
-  Instant last_irregularity_time;  // The same, or slow.
-  Duration heartbeat_jitter{};     // A decaying peak of the delay of its heartbeats.
-  bool is_late = false;            // Silent for a third of the timeout, or longer after jitter.
+  Instant deadline;             // It is down if it stays silent until then.
+  Instant last_absence_time;    // When it was last late, or changed its liveness.
+  Duration heartbeat_jitter{};  // A decaying peak of the delay of its heartbeats.
+  bool is_late = false;         // Silent for a third of the timeout, or longer after jitter.
   bool is_slow = false;
+  SlowCause slow_cause = SlowCause::kNone;
+  Duration slow_delay{};  // The measurement that shows slow_cause.
+  Instant slow_start_time;
+  Instant probation_end_time;  // A node that has been slow gets no primary or copy until then.
   bool is_mark_dirty = false;
   bool has_full_report = false;  // On the current connection.
   std::string failure;
   proto::NodeStatistics statistics;
-  double mean_device_delay_us = 0;
   uint64_t sampled_rebuild_bytes = 0;
   uint64_t rebuild_bytes_per_second = 0;
 

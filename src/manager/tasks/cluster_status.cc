@@ -107,6 +107,10 @@ class StatusService::StatusBuilder {
       }
       *status_.add_nodes() = make_node_info(node);
       add_duplicate("node", node.record.name(), node.presence);
+      if (node.is_slow) {  // A link that drops large packets can also keep it down.
+        add_cause("node {} is slow: {}", node.record.name(),
+                  describe_cause(node.slow_cause, node.slow_delay));
+      }
       if (node.is_up()) {
         up_hosts.insert(node.record.host());
         add_live_node(node);
@@ -236,6 +240,7 @@ class StatusService::StatusBuilder {
     info.set_replica_count(node.voter_count);
     info.set_primary_count(node.is_up() ? node.primary_count : 0);
     info.set_is_slow(node.is_slow);
+    info.set_slow_cause(std::string(get_cause_name(node.slow_cause)));
     *info.mutable_statistics() = node.statistics;
     return info;
   }
@@ -256,10 +261,6 @@ class StatusService::StatusBuilder {
     if (node.statistics.is_full()) {
       is_degraded_ = true;
       add_cause("node {} is full, so its groups refuse writes", name);
-    }
-    if (node.is_slow) {
-      add_cause("node {} is slow: its device delay averages {:.1f} ms", name,
-                node.mean_device_delay_us / 1000);
     }
     if (!node.unknown_member_ids.empty()) {
       add_cause("node {} holds {} replicas that the catalog does not know; they are kept", name,

@@ -12,9 +12,9 @@ namespace steadydisk::sim {
 
 bool is_group_message(MessageType type) {
   return type != get_message_type<Hello>() && type != get_message_type<Ping>() &&
-         type != get_message_type<Pong>() && type != get_message_type<SpaceNotice>() &&
-         type != get_message_type<ControlFrame>() && type != get_message_type<AccessTicket>() &&
-         type != get_message_type<Echo>();
+         type != get_message_type<Pong>() && type != get_message_type<Echo>() &&
+         type != get_message_type<SpaceNotice>() && type != get_message_type<ControlFrame>() &&
+         type != get_message_type<AccessTicket>() && type != get_message_type<Echo>();
 }
 
 class FrameTap::TappedConnection final : public Connection {

@@ -1,0 +1,1 @@
+add_component(health DEPENDS steadydisk_group)

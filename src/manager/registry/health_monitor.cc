@@ -1,0 +1,203 @@
+#include "manager/registry/health_monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/backoff.h"
+#include "base/rare_path.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr Duration kTickInterval = 500ms;  // That of the gateways' reports.
+constexpr size_t kObserversPerNode = 5;
+// In multiples of rebalance_delay: how soon a repetition is a relapse, and the longest probation.
+constexpr int kRelapseWindow = 10;
+constexpr int kMaxProbation = 32;
+
+}  // namespace
+
+HealthMonitor::HealthMonitor(const LeaderContext& context)
+    : context_(context), timer_(context.runtime.loop) {}
+
+void HealthMonitor::record_heartbeat(const NodeState& node, const proto::NodeHeartbeat& heartbeat) {
+  const auto device_delay_us = static_cast<uint32_t>(
+      std::min<uint64_t>(heartbeat.statistics().device_delay_us(), UINT32_MAX));
+  estimator_.record_sample(node.record.id(), context_.get_time(),
+                           {std::chrono::microseconds(heartbeat.event_loop_delay_us()),
+                            std::chrono::microseconds(device_delay_us)});
+  if (heartbeat.has_health()) {
+    record_report(node.presence.connection_id, heartbeat.health());
+  }
+  if (!timer_.is_pending()) {
+    timer_.start(kTickInterval, [this] { run_tick(); });
+  }
+}
+
+void HealthMonitor::record_report(ConnectionId id, const proto::HealthReport& report) {
+  Observer& observer = observers_[id];
+  observer.report = report;
+  observer.report_time = context_.get_time();
+}
+
+const proto::HealthReport* HealthMonitor::find_report(const ProcessPresence& presence) const {
+  const auto observer = observers_.find(presence.connection_id);
+  return observer != observers_.end() ? &observer->second.report : nullptr;
+}
+
+bool HealthMonitor::is_slow_for_gateway(const std::string& gateway_name, NodeId node_id) const {
+  const auto gateway = context_.state.get_gateways().find(gateway_name);
+  const proto::HealthReport* report = gateway != context_.state.get_gateways().end()
+                                          ? find_report(gateway->second.presence)
+                                          : nullptr;
+  return report != nullptr && std::ranges::count(report->slow_nodes(), node_id,
+                                                 &proto::HealthReport::SlowNode::node_id) > 0;
+}
+
+void HealthMonitor::run_tick() {
+  timer_.start(kTickInterval, [this] { run_tick(); });
+  absl::erase_if(observers_, [now = context_.get_time()](const auto& entry) {
+    return now - entry.second.report_time > kHealthReportLifetime;
+  });
+  std::vector<const proto::HealthReport*> peer_reports;
+  for (const NodeState& node : context_.state.get_nodes()) {
+    peer_reports.push_back(find_report(node.presence));
+  }
+  std::vector<const proto::HealthReport*> gateway_reports;
+  for (const auto& [name, gateway] : context_.state.get_gateways()) {
+    gateway_reports.push_back(find_report(gateway.presence));
+  }
+  std::erase(peer_reports, nullptr);
+  std::erase(gateway_reports, nullptr);
+  // Separate quorums, because the gateways' small pings miss faults that the few peers detect.
+  const Verdicts peer_verdicts = combine_reports(peer_reports);
+  const Verdicts gateway_verdicts = combine_reports(gateway_reports);
+
+  histories_.resize(context_.state.get_nodes().size());
+  for (NodeState& node : context_.state.get_nodes()) {
+    // A lack of CPU time also delays round trips, so the node's own measurements come first.
+    HealthVerdict verdict = get_own_verdict(node);
+    for (const Verdicts* verdicts : {&peer_verdicts, &gateway_verdicts}) {
+      if (const auto entry = verdicts->find(node.record.id());
+          verdict.cause == SlowCause::kNone && entry != verdicts->end()) {
+        verdict = entry->second;
+      }
+    }
+    apply_verdict(node, verdict);
+  }
+  assign_probe_targets();
+  send_notices(peer_verdicts, gateway_verdicts);
+}
+
+HealthVerdict HealthMonitor::get_own_verdict(const NodeState& node) {
+  estimator_.set_reachable(node.record.id(), node.is_up());
+  const NodeEstimate& estimate = estimator_.get_estimate(node.record.id());
+  if (!node.is_up() || !estimate.is_slow()) {
+    return {};
+  }
+  return {estimate.slow_cause == SlowCause::kDevice ? SlowCause::kDevice : SlowCause::kCpu,
+          estimate.slow_delay};
+}
+
+void HealthMonitor::apply_verdict(NodeState& node, HealthVerdict verdict) {
+  node.slow_delay = verdict.delay;
+  if (std::exchange(node.slow_cause, verdict.cause) != verdict.cause) {
+    if (verdict.cause == SlowCause::kNone) {
+      spdlog::info("node '{}' is no longer slow", node.record.name());
+    } else {
+      count_rare_path<"manager.slow_node">();
+      spdlog::warn("node '{}' is slow: {}", node.record.name(),
+                   describe_cause(verdict.cause, verdict.delay));
+    }
+  }
+  const bool was_slow = std::exchange(node.is_slow, verdict.cause != SlowCause::kNone);
+  if (!node.is_slow) {
+    return;
+  }
+  // A node that is slow only under load would otherwise regain that load at a fixed interval.
+  const Instant now = context_.get_time();
+  const Duration delay = context_.options.rebalance_delay;
+  NodeHistory& history = histories_[node.record.id() - 1];
+  if (!was_slow) {
+    node.slow_start_time = now;
+    if (history.probation_end_time && now > *history.probation_end_time) {
+      const bool is_relapse = now < *history.probation_end_time + kRelapseWindow * delay;
+      history.relapse_count = is_relapse ? history.relapse_count + 1 : 0;
+    }
+  }
+  history.probation_end_time = node.probation_end_time =
+      now + kTickInterval + compute_backoff(delay, history.relapse_count, kMaxProbation * delay);
+}
+
+// The nodes form a ring in a fixed pseudorandom order. Each is probed by the next nodes that are
+// up and on distinct other hosts, so a change of one node changes few assignments.
+void HealthMonitor::assign_probe_targets() {
+  constexpr uint32_t kGoldenRatio = 0x9e3779b9;  // Separates consecutive ids.
+  std::vector<const NodeState*> ring;
+  for (const NodeState& node : context_.state.get_nodes()) {
+    histories_[node.record.id() - 1].probe_target_ids.clear();
+    if (!node.record.is_replaced()) {
+      ring.push_back(&node);
+    }
+  }
+  std::ranges::sort(ring, {},
+                    [](const NodeState* node) { return node->record.id() * kGoldenRatio; });
+  // Bounds the work when most nodes are down.
+  const size_t end_offset = std::min(ring.size(), 8 * kObserversPerNode);
+  for (size_t index = 0; index < ring.size(); ++index) {
+    absl::InlinedVector<std::string_view, kObserversPerNode + 1> hosts = {
+        ring[index]->record.host()};
+    for (size_t offset = 1; offset < end_offset && hosts.size() <= kObserversPerNode; ++offset) {
+      const NodeState& observer = *ring[(index + offset) % ring.size()];
+      if (observer.is_up() && std::ranges::count(hosts, observer.record.host()) == 0) {
+        hosts.push_back(observer.record.host());
+        histories_[observer.record.id() - 1].probe_target_ids.push_back(ring[index]->record.id());
+      }
+    }
+  }
+}
+
+void HealthMonitor::send_notices(const Verdicts& peer_verdicts, const Verdicts& gateway_verdicts) {
+  proto::HealthNotice gateway_notice;
+  for (const NodeState& node : context_.state.get_nodes()) {
+    proto::HealthNotice notice;
+    if (node.is_slow) {
+      gateway_notice.add_slow_node_ids(node.record.id());
+      notice.add_slow_node_ids(node.record.id());
+    }
+    for (const NodeId target_id : histories_[node.record.id() - 1].probe_target_ids) {
+      notice.add_probe_target_ids(target_id);
+      if (peer_verdicts.contains(target_id) || gateway_verdicts.contains(target_id)) {
+        notice.add_slow_node_ids(target_id);
+      }
+    }
+    send_notice(node.presence, notice);
+  }
+  for (const auto& [name, gateway] : context_.state.get_gateways()) {
+    send_notice(gateway.presence, gateway_notice);
+  }
+  const auto& node_ids = gateway_notice.slow_node_ids();
+  context_.pool.set_slow_nodes({node_ids.begin(), node_ids.end()}, kHealthNoticeLifetime);
+}
+
+// Only a process that reports gets notices, so none of version 1 does.
+void HealthMonitor::send_notice(const ProcessPresence& presence,
+                                const proto::HealthNotice& notice) {
+  const auto entry = observers_.find(presence.connection_id);
+  if (entry == observers_.end()) {
+    return;
+  }
+  Observer& observer = entry->second;
+  std::string encoded_notice = notice.SerializeAsString();
+  if (encoded_notice != observer.encoded_notice || context_.get_time() >= observer.renewal_time) {
+    observer.renewal_time =
+        encoded_notice.empty() ? Instant::max() : context_.get_time() + kHealthNoticeLifetime / 3;
+    observer.encoded_notice = std::move(encoded_notice);
+    proto::FromManager message;
+    *message.mutable_health_notice() = notice;
+    context_.server.send_message(presence.connection_id, message);
+  }
+}
+
+}  // namespace steadydisk

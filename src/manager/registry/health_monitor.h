@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "manager/registry/health_quorum.h"
+#include "manager/server/leader_context.h"
+
+namespace steadydisk {
+
+// Decides which nodes are slow and why, and is the only writer of those fields of NodeState. A
+// node's heartbeats show its device and CPU. Its network is judged by the peers that probe it and
+// by the gateways that use it. The monitor assigns those peers, and tells the gateways its
+// verdicts. Its work depends on the number of processes, not of groups.
+class HealthMonitor {
+ public:
+  explicit HealthMonitor(const LeaderContext& context);
+
+  void record_heartbeat(const NodeState& node, const proto::NodeHeartbeat& heartbeat);
+  // It counts only while a node or gateway is registered on connection `id`.
+  void record_report(ConnectionId id, const proto::HealthReport& report);
+  // True if that gateway would hand off a primary on the node, whatever the others have measured.
+  bool is_slow_for_gateway(const std::string& gateway_name, NodeId node_id) const;
+
+ private:
+  // The dialogue with one node or gateway.
+  struct Observer {
+    proto::HealthReport report;
+    Instant report_time;
+    std::string encoded_notice;  // The last one sent.
+    Instant renewal_time;
+  };
+  struct NodeHistory {
+    std::vector<NodeId> probe_target_ids;
+    // When the node may get primaries and copies again after it was last slow.
+    std::optional<Instant> probation_end_time;
+    uint32_t relapse_count = 0;
+  };
+  using Verdicts = std::map<NodeId, HealthVerdict>;
+
+  void run_tick();
+  const proto::HealthReport* find_report(const ProcessPresence& presence) const;
+  HealthVerdict get_own_verdict(const NodeState& node);
+  void apply_verdict(NodeState& node, HealthVerdict verdict);
+  void assign_probe_targets();
+  void send_notices(const Verdicts& peer_verdicts, const Verdicts& gateway_verdicts);
+  void send_notice(const ProcessPresence& presence, const proto::HealthNotice& notice);
+
+  const LeaderContext& context_;
+  HealthEstimator estimator_;  // Its response delays are those of the nodes' event loops.
+  absl::flat_hash_map<ConnectionId, Observer> observers_;
+  std::vector<NodeHistory> histories_;  // By node id - 1.
+  Timer timer_;
+};
+
+}  // namespace steadydisk

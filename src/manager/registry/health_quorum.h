@@ -1,0 +1,21 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "control/health_report.h"
+
+namespace steadydisk {
+
+struct HealthVerdict {
+  SlowCause cause = SlowCause::kNone;
+  Duration delay{};
+};
+
+// Combines the reports of independent observers about the nodes' networks. The result has each
+// node that any of them finds slow. Its cause is kNone unless at least two do, and they outnumber
+// those that have measured it to be healthy.
+std::map<NodeId, HealthVerdict> combine_reports(
+    const std::vector<const proto::HealthReport*>& reports);
+
+}  // namespace steadydisk

@@ -1,0 +1,110 @@
+#include "sim/scenarios/gray_fixture.h"
+
+namespace steadydisk::sim {
+namespace {
+
+struct Condition {
+  std::string name;
+  std::string cause;
+  NetworkProfile profile;
+};
+
+class GrayConditionTest : public GrayFixture, public testing::WithParamInterface<Condition> {
+ protected:
+  void set_fault_active(bool is_active) {
+    const Condition& condition = GetParam();
+    victim.set_network_profile(is_active ? condition.profile : NetworkProfile());
+    set_cpu_limited(is_active && condition.cause == "cpu");
+    const Duration device_delay = is_active && condition.cause == "device" ? 5ms : 0ms;
+    victim.get_disk().get_options().latency = {device_delay + 20us, device_delay + 200us};
+  }
+};
+
+TEST_P(GrayConditionTest, NodeIsNamedAndLeadsNoGroupUntilItIsMeasuredToBeHealthy) {
+  const Causes expected_causes = {{victim.get_name(), GetParam().cause}};
+  set_fault_active(true);
+  run_load(1s);
+  expect_idle_latency(run_load(5s));
+  expect_idle_latency(run_load(4s));
+  EXPECT_EQ(list_slow_causes(), expected_causes);
+  for (int count = 0; count < 20; ++count) {  // Without any traffic.
+    world.run_for(1s);
+    ASSERT_TRUE(get_victim_info().is_slow()) << "count=" << count;
+    ASSERT_EQ(get_victim_info().primary_count(), 0);
+  }
+  EXPECT_EQ(list_slow_causes(), expected_causes);
+  EXPECT_EQ(get_status().degraded_group_count(), 0);
+
+  set_fault_active(false);
+  run_load(30s, /*mean_interval=*/20ms);
+  EXPECT_EQ(list_slow_causes(), Causes());
+  const proto::NodeInfo node = get_victim_info();
+  EXPECT_TRUE(node.primary_count() > 0 || node.replica_count() == 0);
+  EXPECT_EQ(wait_until_healthy(), std::nullopt);
+}
+
+TEST_P(GrayConditionTest, GatewaysRestoreTheLatencyInASecondWithoutAManager) {
+  cluster.get_managers()[0]->crash(CrashKind::kKill);
+  set_fault_active(true);
+  run_load(1s);
+  expect_idle_latency(run_load(5s));
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Conditions, GrayConditionTest,
+    testing::Values(Condition{"Delay2Ms", "network_delay", {.delay = 2ms}},
+                    Condition{"Delay10Ms", "network_delay", {.delay = 10ms}},
+                    Condition{"Delay40Ms", "network_delay", {.delay = 40ms}},
+                    Condition{"PacketLoss", "packet_loss", {.loss_probability = 0.02}},
+                    Condition{"Bandwidth", "bandwidth", {.bits_per_second = 100'000'000}},
+                    Condition{"Cpu", "cpu"}, Condition{"Device", "device"}),
+    [](const auto& parameter) { return parameter.param.name; });
+
+using GrayTest = GrayFixture;
+
+TEST_F(GrayTest, ObserversWithBadLinksMakeNoOtherNodeSlow) {
+  get_gateway(0).set_network_profile({.delay = 10ms});
+  get_gateway(1).set_network_profile({.loss_probability = 0.02});
+  victim.set_network_profile({.delay = 5ms, .loss_probability = 0.02});
+  for (int count = 0; count < 20; ++count) {
+    run_load(1s, /*mean_interval=*/4ms);
+    Causes causes = list_slow_causes();
+    causes.erase(victim.get_name());
+    ASSERT_EQ(causes, Causes());
+  }
+  EXPECT_TRUE(get_victim_info().is_slow());
+}
+
+TEST_F(GrayTest, UniformlySlowClusterHasNoSlowNodeAndNoHandoff) {
+  for (const Duration delay : {10ms, 0ms}) {
+    for (const auto& node : cluster.get_nodes()) {
+      node->set_network_profile({.delay = delay});
+      node->get_disk().get_options().latency = {delay, 2 * delay + 200us};
+    }
+    for (int count = 0; count < 5; ++count) {
+      run_load(1s, /*mean_interval=*/4ms);
+      ASSERT_EQ(list_slow_causes(), Causes());
+    }
+  }
+  EXPECT_EQ(count_handoffs(), 0);
+}
+
+TEST_F(GrayTest, NodeThatStaysSlowLosesItsCopiesTwoAtATime) {
+  const uint32_t replica_count = get_victim_info().replica_count();
+  victim.set_network_profile({.delay = 10ms});
+  world.run_for(295s);
+  EXPECT_EQ(get_victim_info().replica_count(), replica_count);
+  for (int count = 0; count < 1000 && get_victim_info().replica_count() > 0; ++count) {
+    world.run_for(20ms);
+    const proto::ClusterStatus status = get_status();
+    ASSERT_LE(status.moving_group_count(), 2);
+    ASSERT_EQ(status.degraded_group_count(), 0);
+  }
+  world.run_for(10s);
+  EXPECT_EQ(get_victim_info().replica_count(), 0);
+  EXPECT_TRUE(get_victim_info().is_slow());
+  EXPECT_TRUE(verify_volume());
+}
+
+}  // namespace
+}  // namespace steadydisk::sim
