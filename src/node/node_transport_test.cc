@@ -118,12 +118,7 @@ TEST_F(TicketLimitTest, ConnectionWithTicketsOfManyFormerGroupsIsClosed) {
 
   GroupId group_id = 0;
   while (!is_closed && ++group_id < 10000) {
-    proto::VolumeAssignment assignment;
-    assignment.add_groups()->set_group_id(group_id);
-    add_tickets(keys, identity.cluster_id, "gateway", assignment);
-    AccessTicket ticket;
-    ASSERT_TRUE(Decoder(std::as_bytes(std::span(assignment.access_tickets(0)))).decode(ticket));
-    dialer.send(ticket);
+    dialer.send(*decode_ticket(sign_ticket(keys, identity.cluster_id, "gateway", {group_id})));
     world.run_for(100us);
   }
   EXPECT_TRUE(is_closed);
