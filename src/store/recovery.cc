@@ -65,23 +65,24 @@ class Recovery {
     }
     core_->memory_budget = *memory_budget;
     core_->data_area.emplace(core_->device, geometry.first_slot, geometry.slot_count);
-    checkpoint_replay_.emplace(
-        core_->loop, core_->device, superblock, core_->state, [this](ReplayStarts replay_starts) {
-          checkpoint_replay_.reset();
-          core_->checkpointer.emplace(core_->device, core_->scheduler, core_->state, superblock_,
-                                      std::move(replay_starts));
-          read_journal();
-        });
-  }
-
-  void read_journal() {
     journal_loader_.emplace(core_->device, core_->geometry->journal, [this](Buffer journal) {
       journal_reader_.emplace(std::move(journal),
                               JournalIdentity{superblock_.store_id, superblock_.generation},
                               superblock_.journal_start);
       torn_write_detector_.emplace(*journal_reader_);
-      replay_journal();
+      replay_checkpoint_log();
     });
+  }
+
+  void replay_checkpoint_log() {
+    checkpoint_replay_.emplace(core_->loop, core_->device, superblock_, core_->state, on_release_,
+                               [this](ReplayStarts replay_starts) {
+                                 checkpoint_replay_.reset();
+                                 core_->checkpointer.emplace(core_->device, core_->scheduler,
+                                                             core_->state, superblock_,
+                                                             std::move(replay_starts));
+                                 replay_journal();
+                               });
   }
 
   void replay_journal() {
@@ -91,7 +92,8 @@ class Recovery {
         finish_journal_replay();
         return;
       }
-      if (!core_->state.replay_changes(record->payload) || !inline_replay_.add_record(*record)) {
+      if (!core_->state.replay_changes(record->payload, on_release_) ||
+          !inline_replay_.add_record(*record)) {
         check_result<void>(make_error(ErrorCode::kCorruption,
                                       "the journal has a malformed change before position={}",
                                       journal_reader_->get_position()));
@@ -285,11 +287,14 @@ class Recovery {
   Timer step_timer_;
   Superblock superblock_;
 
+  std::optional<TornWriteDetector> torn_write_detector_;
+  const std::function<void(Slot, Checksum)> on_release_ = [this](Slot slot, Checksum checksum) {
+    torn_write_detector_->record_released_slot(slot, checksum);
+  };
   std::optional<CheckpointReplay> checkpoint_replay_;
 
   std::optional<JournalLoader> journal_loader_;
   std::optional<JournalReader> journal_reader_;
-  std::optional<TornWriteDetector> torn_write_detector_;
   InlineReplay inline_replay_;
   uint64_t journal_end_ = 0;
   bool is_journal_damaged_ = false;

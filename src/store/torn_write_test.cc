@@ -33,6 +33,44 @@ TEST_F(TornWriteTest, UnusedSlotIsProof) {
   expect_recovery(0, /*is_damaged=*/false);
 }
 
+// The write of seed 3 reuses the slots of the write of seed 1. The parameter is whether a
+// checkpoint lies between them.
+class ReusedSlotTest : public TornWriteTest, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    commit_operation(make_write({0, kWriteBlocks}, 1));
+    slot = find_slot(0, 1);
+    // A large image keeps the checkpoint log from releasing these changes at once.
+    for (BlockNumber first = 32; first < 1024; first += 32) {
+      commit_operation(make_write({first, 32}, 1));
+    }
+    commit_operation(make_write({0, kWriteBlocks}, 2));
+    world.run_for(1s);
+    if (GetParam()) {
+      ASSERT_TRUE(restart_store());
+    }
+    old_image = disk.get_image();
+    append_write(3);
+    sync_store();
+    ASSERT_EQ(find_slot(0, 3), slot);
+  }
+
+  uint64_t slot = 0;
+};
+
+TEST_P(ReusedSlotTest, PreviousContentsAreProof) {
+  undo_slot_write(3);
+  expect_recovery(0, /*is_damaged=*/false);
+}
+
+TEST_P(ReusedSlotTest, ZerosAreDamage) {
+  old_image.erase(slot);
+  undo_slot_write(3);
+  expect_recovery(1, /*is_damaged=*/true);
+}
+
+INSTANTIATE_TEST_SUITE_P(Checkpoint, ReusedSlotTest, testing::Bool());
+
 TEST_F(TornWriteTest, UnwrittenSlotIsProofForALaterBatchInFlight) {
   disk.get_options().latency = {1ms, 1ms};
   append_write(1);

@@ -31,12 +31,13 @@ MemberId get_member_id(const Change& change) {
 
 CheckpointReplay::CheckpointReplay(EventLoop& loop, StoreDevice& device,
                                    const Superblock& superblock, StoreState& state,
-                                   Callback<ReplayStarts> on_done)
+                                   ReleaseObserver on_release, Callback<ReplayStarts> on_done)
     : loop_(loop),
       device_(device),
       superblock_(superblock),
       ring_(Geometry(superblock.block_count).checkpoint_log),
       state_(state),
+      on_release_(on_release),
       on_done_(std::move(on_done)),
       read_position_(superblock.log_start),
       position_(superblock.log_start) {
@@ -156,7 +157,7 @@ void CheckpointReplay::apply_changes() {
   const auto apply_shard = [this](size_t shard_index) {
     return std::ranges::all_of(sections_, [&](const Section& section) {
       return std::ranges::all_of(section.changes[shard_index], [&](Bytes change) {
-        return shards_[shard_index].replay_changes(change);
+        return shards_[shard_index].replay_changes(change, on_release_);
       });
     });
   };

@@ -14,8 +14,9 @@ namespace steadydisk {
 class CheckpointReplay {
  public:
   // Moves the result into `state` before `on_done`. An error is reported to `device` instead.
+  // `on_release` runs on several threads, and its target must outlive the replay.
   CheckpointReplay(EventLoop& loop, StoreDevice& device, const Superblock& superblock,
-                   StoreState& state, Callback<ReplayStarts> on_done);
+                   StoreState& state, ReleaseObserver on_release, Callback<ReplayStarts> on_done);
 
   // An estimate of the most memory that a replay needs beside the state.
   static uint64_t get_max_memory_bytes(const Geometry& geometry);
@@ -52,6 +53,7 @@ class CheckpointReplay {
   const Superblock superblock_;
   const BlockRing ring_;
   StoreState& state_;
+  ReleaseObserver on_release_;
   Callback<ReplayStarts> on_done_;
 
   uint64_t read_position_;
