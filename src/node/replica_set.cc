@@ -41,7 +41,7 @@ Replica* ReplicaSet::find_next_replica(MemberId member_id) {
 
 Result<> ReplicaSet::create_replica(GroupId group_id, MemberId member_id, GroupState state,
                                     ReplicaLabel label) {
-  if (is_stopped_ || index_.contains(member_id) || deleted_member_ids_.contains(member_id)) {
+  if (is_stopped_ || index_.contains(member_id) || deleted_members_.contains_member(member_id)) {
     return {};
   }
   return context_.store.create_replica(group_id, member_id, std::move(state))
@@ -52,7 +52,7 @@ Result<> ReplicaSet::create_replica(GroupId group_id, MemberId member_id, GroupS
 }
 
 void ReplicaSet::delete_replica(MemberId member_id) {
-  deleted_member_ids_.insert(member_id);
+  deleted_members_.add_member(member_id);
   if (index_.erase(member_id) > 0) {
     replicas_.erase(member_id);
     context_.store.delete_replica(member_id);
@@ -106,7 +106,7 @@ void ReplicaSet::dispatch_message(ChannelId channel, Message&& message) {
 void ReplicaSet::start_replica(StoredReplica& stored, std::optional<StoreMark> restart_mark) {
   const MemberId member_id = stored.get_member_id();
   STEADYDISK_CHECK(
-      !is_stopped_ && !index_.contains(member_id) && !deleted_member_ids_.contains(member_id),
+      !is_stopped_ && !index_.contains(member_id) && !deleted_members_.contains_member(member_id),
       "member_id={} is_stopped={}", member_id, is_stopped_);
   index_[member_id] =
       &replicas_.try_emplace(member_id, context_, stored, restart_mark).first->second;

@@ -1,11 +1,11 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <map>
 #include <memory>
 
+#include "node/deleted_members.h"
 #include "replication/replica.h"
 
 namespace steadydisk {
@@ -39,7 +39,7 @@ class ReplicaSet {
   NodeContext& context_;
   std::map<MemberId, Replica> replicas_;
   absl::flat_hash_map<MemberId, Replica*> index_;
-  absl::flat_hash_set<MemberId> deleted_member_ids_;
+  DeletedMembers deleted_members_;
   bool is_stopped_ = false;
   Instant contention_end_time_;
 };
