@@ -176,6 +176,17 @@ void add_node(const proto::NodeInfo& node, MetricSet& metrics) {
   add_value("node_capacity_bytes", "Capacity of the store.", statistics.capacity_bytes());
   add_value("node_used_bytes", "Space in use.", statistics.used_bytes());
   add_value("node_retained_bytes", "Space that only snapshots hold.", statistics.retained_bytes());
+  add_value("node_reclaim_backlog_bytes", "Space that deletions have yet to examine.",
+            statistics.reclaim_backlog_bytes());
+  add_value("node_metadata_bytes", "Metadata in use.", statistics.metadata_bytes());
+  add_value("node_metadata_limit_bytes", "Metadata above which writes are refused.",
+            statistics.metadata_limit_bytes());
+  add_value("node_memory_bytes", "Memory of the replicas and their block maps.",
+            statistics.memory_bytes());
+  add_value("node_memory_limit_bytes", "Block map memory above which writes are refused.",
+            statistics.memory_limit_bytes());
+  add_value("node_memory_budget_bytes", "Memory budget of the whole process.",
+            statistics.memory_budget_bytes());
   add_value("node_device_read_bytes_total", "Bytes read from the device.",
             statistics.device_read_bytes());
   add_value("node_device_written_bytes_total", "Bytes written to the device.",

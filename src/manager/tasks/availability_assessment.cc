@@ -3,6 +3,7 @@
 #include "control/volume_availability.h"
 #include "manager/state/attachment_state.h"
 #include "manager/state/group_stall.h"
+#include "manager/state/node_space.h"
 
 namespace steadydisk {
 namespace {
@@ -51,8 +52,8 @@ size_t AvailabilityAssessment::add_node(const NodeState& node) {
     if (group.is_ready() && std::ranges::count(group.record.voters(), node.record.id(),
                                                &proto::MemberRecord::node_id) > 0) {
       add_volume(*group.volume, unavailability::kNodeFull, [&] {
-        return fmt::format("group {} refuses writes, because node {} is full", id,
-                           node.record.name());
+        return fmt::format("group {} refuses writes, because node {} is full ({})", id,
+                           node.record.name(), find_scarcest_resource(node).name);
       });
     }
   }

@@ -8,6 +8,7 @@
 #include "manager/state/group_health.h"
 #include "manager/state/group_stall.h"
 #include "manager/state/names.h"
+#include "manager/state/node_space.h"
 #include "manager/state/unrepaired_groups.h"
 #include "manager/tasks/availability_assessment.h"
 #include "manager/tasks/node_tasks.h"
@@ -260,7 +261,8 @@ class StatusService::StatusBuilder {
     }
     if (node.statistics.is_full()) {
       is_degraded_ = true;
-      add_cause("node {} is full, so its groups refuse writes", name);
+      add_cause("node {} is full ({}), so its groups refuse writes", name,
+                find_scarcest_resource(node).name);
     }
     if (!node.unknown_member_ids.empty()) {
       add_cause("node {} holds {} replicas that the catalog does not know; they are kept", name,

@@ -1,0 +1,104 @@
+"""Trims and thin volumes against the account of data, metadata and memory."""
+
+import json
+import random
+import re
+from pathlib import Path
+
+import nbd
+import pytest
+
+from support.cluster import MIB, REPOSITORY, assert_failure, run_program, wait_until
+
+GIB = 1 << 30
+BLOCK = b"\x01" * 4096
+EXTENT_SIZE = 4 * MIB
+
+
+def get_node_statistics(cluster):
+    return cluster.get_status()["nodes"][0]["statistics"]
+
+
+def read_peak_resident_bytes(cluster):
+    status = Path(f"/proc/{cluster.get_pids()['node-0']}/status").read_text()
+    return int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) * 1024
+
+
+def test_discard_of_a_never_written_volume_uses_no_space(make_cluster):
+    cluster = make_cluster()
+    cluster.start_cluster(nodes=3, capacity="64MiB")
+    cluster.create_attached_volume("disk", 80 * GIB)
+    with cluster.open_export("disk") as handle:
+        for offset in range(0, 80 * GIB, GIB):
+            handle.trim(GIB, offset)
+        handle.pwrite(BLOCK, 0)
+    wait_until(lambda: get_node_statistics(cluster)["used_bytes"] > 0, "the write is reported")
+    assert get_node_statistics(cluster)["metadata_bytes"] < 64 << 10
+
+
+def test_nightly_trims_and_snapshots_cost_what_they_replace(make_cluster):
+    cluster = make_cluster()
+    cluster.start_cluster(nodes=3, capacity="64MiB")
+    cluster.create_attached_volume("disk", 128 * MIB)
+    with cluster.open_export("disk") as handle:
+        handle.pwrite(BLOCK, 0)
+        for night in range(10):
+            for offset in range(0, 128 * MIB, EXTENT_SIZE):
+                handle.pwrite(BLOCK, offset + MIB)
+                handle.trim(EXTENT_SIZE - len(BLOCK), offset + len(BLOCK))
+            cluster.run_command("snapshot", "create", f"disk@night-{night}")
+    with cluster.open_export("disk@night-3") as handle:
+        assert handle.pread(EXTENT_SIZE, 0) == BLOCK.ljust(EXTENT_SIZE, b"\0")
+    assert get_node_statistics(cluster)["metadata_bytes"] < 100 << 10
+
+
+def test_memory_budget_refuses_writes_until_the_volume_is_deleted(make_cluster):
+    budget_bytes = 248 * MIB  # It leaves 9 MiB for the block maps.
+    cluster = make_cluster()
+    cluster.start_cluster(nodes=3)
+    cluster.stop_cluster()
+    manifest_path = cluster.directory / "cluster.json"
+    manifest = json.loads(manifest_path.read_text())
+    manifest["node_settings"]["memory_budget"] = str(budget_bytes)
+    manifest_path.write_text(json.dumps(manifest))
+    cluster.resume_cluster()
+    cluster.create_attached_volume("other", MIB)
+    cluster.create_attached_volume("thin", 4096 * GIB)
+    offsets = random.Random(1).sample(range(0, 4096 * GIB, len(BLOCK)), 20000)
+    with cluster.open_export("thin") as handle:
+        with pytest.raises(nbd.Error, match="ENOSPC"):
+            for write_count, offset in enumerate(offsets):
+                handle.pwrite(BLOCK, offset)
+        assert write_count > 500
+        handle.trim(len(BLOCK), offsets[0])
+        assert handle.pread(len(BLOCK), offsets[1]) == BLOCK
+    wait_until(lambda: "is full (memory)" in cluster.run_command("status").stdout, "status is full")
+    assert_failure(cluster.run_command("snapshot", "create", "other@s", check=False),
+                   "100% full (memory)")
+    assert read_peak_resident_bytes(cluster) < budget_bytes
+
+    cluster.run_command("volume", "detach", "thin")
+    cluster.run_command("volume", "delete", "thin")
+    cluster.wait_until_healthy()
+    cluster.write_export("other", BLOCK)
+
+
+def test_space_alerts_fire_only_for_their_nodes(tmp_path):
+    values = {"metadata_bytes": (81, 79, 0), "metadata_limit_bytes": (100, 100, 0),
+              "memory_bytes": (79, 81, 0), "memory_limit_bytes": (100, 100, 0),
+              "reclaim_backlog_bytes": (0, 0, 1)}
+    alerts = ["MetadataLow", "MemoryLow", "ReclaimBacklog"]
+    (tmp_path / "test.yml").write_text(json.dumps({
+        "rule_files": [str(REPOSITORY / "packaging/monitoring/alerts.yml")],
+        "tests": [{
+            "interval": "1m",
+            "input_series": [
+                {"series": f'steadydisk_node_{name}{{node="{index}"}}', "values": f"{value}+0x70"}
+                for name, node_values in values.items() for index, value in enumerate(node_values)],
+            "promql_expr_test": [{
+                "expr": 'count by (alertname, node) (ALERTS{alertstate="firing",node!=""})',
+                "eval_time": "70m",
+                "exp_samples": [
+                    {"labels": f'{{alertname="Steadydisk{name}",node="{index}"}}', "value": 1}
+                    for index, name in enumerate(alerts)]}]}]}))
+    run_program("promtool", "test", "rules", tmp_path / "test.yml")
