@@ -5,6 +5,7 @@ install(TARGETS steadydisk DESTINATION bin)
 install(PROGRAMS steadydisk-etcdctl DESTINATION bin)
 install(FILES ${PROJECT_SOURCE_DIR}/README.md TYPE DOC)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs examples monitoring TYPE DOC)
+install(FILES ${PROJECT_SOURCE_DIR}/src/api/steadydisk_v1.proto DESTINATION share/steadydisk)
 install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME steadydisk.conf)
 install(FILES tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME steadydisk.conf)
 install(FILES systemd/steadydisk-gateway.socket systemd/steadydisk.slice

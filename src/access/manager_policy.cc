@@ -1,7 +1,33 @@
 #include "access/manager_policy.h"
 
+#include "access/tenant_policy.h"
+
 namespace steadydisk {
 namespace {
+
+bool is_backup_request(const proto::AdminRequest& request) {
+  const proto::SnapshotSelection& creation = request.create_snapshots();
+  return is_read_only_request(request) || request.has_access_snapshots() ||
+         (request.has_create_snapshots() && creation.schedule().empty() &&
+          creation.import_grant() == 0);
+}
+
+bool is_request_permitted(const PeerIdentity& caller, const proto::AdminRequest& request) {
+  switch (caller.role) {
+    case PeerRole::kAdmin:
+      return true;
+    case PeerRole::kReadOnly:
+      return is_read_only_request(request);
+    case PeerRole::kBackup:
+      return is_backup_request(request);
+    case PeerRole::kProvisioner:
+      return is_tenant_request(caller.name, request);
+    case PeerRole::kApi:
+      return request.has_get_catalog_clock();
+    default:
+      return false;
+  }
+}
 
 bool is_permitted(const PeerIdentity& peer, const proto::ToManager& message) {
   switch (message.body_case()) {
@@ -18,8 +44,7 @@ bool is_permitted(const PeerIdentity& peer, const proto::ToManager& message) {
     case proto::ToManager::kReleaseReply:
       return peer.role == PeerRole::kGateway;
     case proto::ToManager::kAdminRequest:
-      return peer.role == PeerRole::kAdmin ||
-             (peer.role == PeerRole::kReadOnly && is_read_only_request(message.admin_request()));
+      return is_request_permitted(peer, message.admin_request());
     default:
       return false;
   }
@@ -39,6 +64,7 @@ bool is_read_only_request(const proto::AdminRequest& request) {
     case proto::AdminRequest::kGetCatalogClock:
     case proto::AdminRequest::kGetStatus:
     case proto::AdminRequest::kListSnapshots:
+    case proto::AdminRequest::kListTenants:
     case proto::AdminRequest::kListVolumes:
       return true;
     case proto::AdminRequest::kChangeSchedules:
@@ -46,6 +72,16 @@ bool is_read_only_request(const proto::AdminRequest& request) {
     default:
       return false;
   }
+}
+
+PeerIdentity identify_caller(const PeerIdentity& peer, const proto::AdminRequest& request) {
+  const proto::Caller& caller = request.caller();
+  const auto* role_name = std::ranges::find(kPeerRoleNames, caller.role());
+  if (peer.role != PeerRole::kApi || role_name == kPeerRoleNames.end()) {
+    return peer;
+  }
+  return {static_cast<PeerRole>(role_name - kPeerRoleNames.begin()), caller.name(),
+          caller.serial_number()};
 }
 
 std::string get_request_name(const proto::ToManager& message) {

@@ -16,4 +16,7 @@ std::string get_request_name(const proto::ToManager& message);
 // Decides what `peer` may send to a manager. Whatever no rule permits is denied.
 Result<> authorize_control_message(const PeerIdentity& peer, const proto::ToManager& message);
 
+// Who a request is from: `peer`, or the client in whose name the API daemon forwards it.
+PeerIdentity identify_caller(const PeerIdentity& peer, const proto::AdminRequest& request);
+
 }  // namespace steadydisk

@@ -58,10 +58,15 @@ bool NodePolicy::is_permitted(const Message& message) const {
   }
   const bool is_unrestricted_client =
       peer_.role == PeerRole::kManager || peer_.role == PeerRole::kAdmin;
-  if (!is_unrestricted_client && peer_.role != PeerRole::kGateway) {
+  if (!is_unrestricted_client && peer_.role != PeerRole::kGateway &&
+      peer_.role != PeerRole::kBackup) {
     return false;
   }
   if (const RequestHeader* header = find_request_header(message)) {
+    if (peer_.role == PeerRole::kBackup) {
+      const auto* read = std::get_if<ReadRequest>(&message);
+      return read != nullptr && read->snapshot_epoch != 0 && !read->is_salvage();
+    }
     return is_unrestricted_client || is_gateway_request_permitted(header->group_id, message);
   }
   if (std::holds_alternative<ControlFrame>(message)) {

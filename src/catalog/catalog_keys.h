@@ -44,6 +44,12 @@ inline std::string make_key(const proto::SnapshotRecord& record) {
 inline std::string make_key(const proto::Schedule& record) {
   return fmt::format("{}schedule/{}", kRecordKeyBegin, record.name());
 }
+inline std::string make_key(const proto::TenantRecord& record) {
+  return fmt::format("{}tenant/{}", kRecordKeyBegin, record.name());
+}
+inline std::string make_key(const proto::RequestRecord& record) {
+  return fmt::format("{}request/{} {}", kRecordKeyBegin, record.caller(), record.retry_key());
+}
 inline std::string make_key(const proto::DeletionRecord& record) {
   return fmt::format("{}deletion/{}", kRecordKeyBegin, record.sequence() % kDeletionRecordCount);
 }

@@ -87,6 +87,12 @@ Result<> CatalogLoader::decode_item(const EncodedCatalog::value_type& item) {
   if (kind == "schedule") {
     return decode_record(item, contents_.schedules.emplace_back());
   }
+  if (kind == "tenant") {
+    return decode_record(item, contents_.tenants.emplace_back());
+  }
+  if (kind == "request") {
+    return decode_record(item, contents_.requests.emplace_back());
+  }
   if (kind == "deletion") {
     return decode_record(item, contents_.deletions.emplace_back());
   }

@@ -20,6 +20,8 @@ struct CatalogContents {
   std::vector<proto::SnapshotRecord> snapshots;
   std::vector<proto::DeletionRecord> deletions;
   std::vector<proto::Schedule> schedules;
+  std::vector<proto::TenantRecord> tenants;
+  std::vector<proto::RequestRecord> requests;
 };
 
 // Decodes a catalog in steps. The records of one kind are in no particular order. It sets

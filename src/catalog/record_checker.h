@@ -18,9 +18,11 @@ class RecordChecker {
   const char* find_invalid_field(const proto::DeletionRecord& /*record*/) { return nullptr; }
   const char* find_invalid_field(const proto::GatewayRecord& record);
   const char* find_invalid_field(const proto::NodeRecord& /*record*/) { return nullptr; }
+  const char* find_invalid_field(const proto::RequestRecord& /*record*/) { return nullptr; }
   const char* find_invalid_field(const proto::Schedule& record);
   const char* find_invalid_field(const proto::SnapshotRecord& record);
   const char* find_invalid_field(const proto::StripeRecord& record);
+  const char* find_invalid_field(const proto::TenantRecord& /*record*/) { return nullptr; }
   const char* find_invalid_field(const proto::VolumeRecord& record);
 
   // True if two volumes share a name or a consistency group is too large. A merge repairs both.

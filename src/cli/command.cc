@@ -31,6 +31,7 @@ Result<ClientConfig> CommandContext::load_config() const {
 }
 
 Result<proto::AdminReply> CommandContext::send_request(proto::AdminRequest request) const {
+  request.set_retry_key(request_id);
   return load_config().and_then(
       [&](const ClientConfig& config) { return send_admin_request(config, std::move(request)); });
 }

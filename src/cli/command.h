@@ -17,6 +17,7 @@ namespace steadydisk {
 struct CommandContext {
   std::optional<std::string> config_path;
   bool is_json = false;
+  std::string request_id;  // Of the change that send_request() sends. Empty for none.
   std::function<Result<>()> selected_action;
 
   // Adds a subcommand whose `action` runs after the whole command line has been parsed.

@@ -7,6 +7,7 @@
 
 #include "base/version.h"
 #include "cli/command.h"
+#include "cli/tenant_commands.h"
 #include "cli/upgrade_commands.h"
 
 namespace steadydisk {
@@ -53,12 +54,17 @@ int run_command_line(int argc, const char* const* argv) {
                  "(default: $STEADYDISK_CONFIG)")
       ->type_name("FILE");
   app.add_flag("--json", context.is_json, "Print JSON");
+  app.add_option("--request-id", context.request_id,
+                 "Repeating a change with the same ID has one effect and the same answer")
+      ->type_name("ID")
+      ->check(make_name_validator());
 
   add_cluster_commands(app, context);
   CLI::App& volume_group = add_command_group(app, "volume", "Manage volumes");
   add_volume_commands(volume_group, context);
   add_salvage_command(volume_group, context);
   add_snapshot_commands(app, context);
+  add_tenant_commands(app, context);
   add_status_command(app, context);
   add_top_command(app, context);
   add_upgrade_commands(app, context);

@@ -2,6 +2,7 @@
 #include <memory>
 
 #include "cli/command.h"
+#include "daemon/api_daemon.h"
 #include "daemon/exporter_daemon.h"
 #include "daemon/gateway_daemon.h"
 #include "daemon/manager_daemon.h"
@@ -76,6 +77,7 @@ void add_daemon_commands(CLI::App& app, CommandContext& context) {
                                     "Run an NBD gateway in the foreground");
   add_daemon_command<ExporterDaemon>(app, context, "exporter",
                                      "Serve metrics to Prometheus in the foreground");
+  add_daemon_command<ApiDaemon>(app, context, "api", "Serve the gRPC API in the foreground");
   add_daemon_command<ManagerDaemon>(app, context, "manager", "Run a manager in the foreground");
 }
 

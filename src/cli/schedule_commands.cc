@@ -11,6 +11,7 @@ namespace {
 
 struct ScheduleArguments {
   std::string name;
+  bool if_exists = false;
   bool selects_all = false;
   std::vector<std::string> volumes;
   std::string consistency_group;
@@ -78,6 +79,14 @@ Result<> run_set(const CommandContext& context, const ScheduleArguments& argumen
   return send_change(context, change);
 }
 
+Result<> run_delete(const CommandContext& context, const ScheduleArguments& arguments) {
+  proto::ChangeSchedules change;
+  change.set_delete_name(arguments.name);
+  const Result<> result = send_change(context, change);
+  const bool is_missing = !result && result.error().code == ErrorCode::kNotFound;
+  return is_missing && arguments.if_exists ? send_change(context, {}) : result;
+}
+
 }  // namespace
 
 void add_schedule_commands(CLI::App& snapshot_group, CommandContext& context) {
@@ -107,16 +116,10 @@ void add_schedule_commands(CLI::App& snapshot_group, CommandContext& context) {
   set.add_option("--keep", arguments->keep_count, "How many of its snapshots each volume keeps")
       ->required();
 
-  context
-      .add_command(group, "delete", "Delete a schedule, but not its snapshots",
-                   [&context, arguments] {
-                     proto::ChangeSchedules change;
-                     change.set_delete_name(arguments->name);
-                     return send_change(context, change);
-                   })
-      .add_option("NAME", arguments->name)
-      ->required()
-      ->check(name_validator);
+  CLI::App& remove = context.bind_command_group(group, arguments)(
+      "delete", "Delete a schedule, but not its snapshots", run_delete);
+  remove.add_option("NAME", arguments->name)->required()->check(name_validator);
+  remove.add_flag("--if-exists", arguments->if_exists, "Accept a schedule that does not exist");
   context.add_command(group, "list", "List the schedules",
                       [&context] { return send_change(context, {}); });
 }

@@ -15,6 +15,8 @@ struct SnapshotArguments {
   bool selects_all = false;
   bool is_wait_skipped = false;
   bool is_forced = false;
+  bool if_not_exists = false;
+  bool if_exists = false;
   bool is_abort = false;
   bool is_resumed = false;
   std::string consistency_group;
@@ -23,6 +25,8 @@ struct SnapshotArguments {
 
 Result<proto::SnapshotSelection> parse_selection(const SnapshotArguments& arguments) {
   proto::SnapshotSelection selection;
+  selection.set_if_not_exists(arguments.if_not_exists);
+  selection.set_if_exists(arguments.if_exists);
   if (arguments.selects_all || !arguments.consistency_group.empty()) {
     if (arguments.names.size() != 1 || arguments.names.front().find('@') != std::string::npos) {
       return make_error(ErrorCode::kInvalidArgument,
@@ -166,6 +170,10 @@ void add_snapshot_commands(CLI::App& app, CommandContext& context) {
       ->add_flag("--resume", arguments->is_resumed,
                  "Finish a run that failed part-way: omit the volumes that have the snapshot")
       ->needs("--all");
+  group.get_subcommand("create")->add_flag("--if-not-exists", arguments->if_not_exists,
+                                           "Accept an existing snapshot, however old it is");
+  group.get_subcommand("delete")->add_flag("--if-exists", arguments->if_exists,
+                                           "Accept a snapshot that does not exist");
   group.get_subcommand("delete")->add_flag("--force", arguments->is_forced,
                                            "Even while it is being read; the reader then fails");
   for (CLI::App* command :

@@ -1,8 +1,10 @@
 #include "cli/command.h"
 #include "cli/node_table.h"
 #include "cli/output.h"
+#include "cli/tenant_commands.h"
 #include "cli/upgrade_commands.h"
 #include "config/units.h"
+#include "group/types.h"
 
 namespace steadydisk {
 namespace {
@@ -19,6 +21,12 @@ std::vector<TableRow> make_summary_rows(const proto::ClusterStatus& status) {
                               status.single_copy_group_count(), status.unavailable_group_count())});
   rows.push_back({"Used:", fmt::format("{} of {}", format_size(status.used_bytes()),
                                        format_size(status.capacity_bytes()))});
+  if (status.provisioned_bytes() > 0) {
+    rows.push_back(
+        {"Provisioned:",
+         fmt::format("{}, which as three copies is {}", format_size(status.provisioned_bytes()),
+                     format_size(kReplicaCount * status.provisioned_bytes()))});
+  }
   if (status.reclaim_backlog_bytes() > 0) {
     rows.push_back({"Reclaiming:", "up to " + format_size(status.reclaim_backlog_bytes())});
   }
@@ -76,6 +84,9 @@ Result<> run_status(const CommandContext& context) {
       fmt::print("{}\n{}\n{}\n{}", format_table(make_summary_rows(status)),
                  format_table(make_node_rows(status)), format_table(make_gateway_rows(status)),
                  format_table(make_control_rows(status)));
+      if (!status.tenants().empty()) {
+        fmt::print("\n{}", format_table(make_tenant_rows(status.tenants())));
+      }
     }
   });
 }

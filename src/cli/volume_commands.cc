@@ -19,6 +19,8 @@ struct VolumeArguments {
   std::string consistency_group;
   std::string gateway;
   bool is_forced = false;
+  bool if_not_exists = false;
+  bool if_exists = false;
   std::optional<uint64_t> iops;
   std::optional<uint64_t> bandwidth;
 };
@@ -47,6 +49,7 @@ Result<> run_create(const CommandContext& context, const VolumeArguments& argume
     *body.mutable_origin() = std::move(*origin);
   }
   body.set_size_bytes(arguments.size_bytes.value_or(0));
+  body.set_if_not_exists(arguments.if_not_exists);
   return change_volumes(context, std::move(request), arguments.names, "created");
 }
 
@@ -70,6 +73,7 @@ Result<> run_delete(const CommandContext& context, const VolumeArguments& argume
   proto::AdminRequest request;
   request.mutable_delete_volumes()->mutable_names()->Add(arguments.names.begin(),
                                                          arguments.names.end());
+  request.mutable_delete_volumes()->set_if_exists(arguments.if_exists);
   return change_volumes(context, std::move(request), arguments.names, "deleted");
 }
 
@@ -222,6 +226,9 @@ void add_volume_commands(CLI::App& group, CommandContext& context) {
       ->type_name("COUNT");
   add_size_option(limit, "--bandwidth", arguments->bandwidth,
                   "Bytes read and written per second, such as 200MiB, or 0 for no limit");
+  create.add_flag("--if-not-exists", arguments->if_not_exists,
+                  "Accept an existing volume with this size and consistency group");
+  remove.add_flag("--if-exists", arguments->if_exists, "Accept a volume that does not exist");
   detach.add_flag("--force", arguments->is_forced, "Fence a gateway that is busy or silent");
 }
 

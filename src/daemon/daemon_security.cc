@@ -9,9 +9,11 @@ namespace {
 std::vector<PeerRole> list_client_roles(PeerRole server_role) {
   switch (server_role) {
     case PeerRole::kManager:
-      return {PeerRole::kAdmin, PeerRole::kReadOnly, PeerRole::kNode, PeerRole::kGateway};
+      return {PeerRole::kAdmin, PeerRole::kReadOnly,    PeerRole::kNode,  PeerRole::kGateway,
+              PeerRole::kApi,   PeerRole::kProvisioner, PeerRole::kBackup};
     case PeerRole::kNode:
-      return {PeerRole::kAdmin, PeerRole::kManager, PeerRole::kNode, PeerRole::kGateway};
+      return {PeerRole::kAdmin, PeerRole::kManager, PeerRole::kNode, PeerRole::kGateway,
+              PeerRole::kBackup};
     case PeerRole::kReadOnly:  // The exporter.
       return {PeerRole::kAdmin, PeerRole::kReadOnly};
     default:

@@ -8,10 +8,22 @@
 namespace steadydisk {
 
 // What a credential is for. docs/security.md lists the permissions of each.
-enum class PeerRole : uint8_t { kAdmin, kReadOnly, kManager, kNode, kGateway, kNbdClient, kEtcd };
+enum class PeerRole : uint8_t {
+  kAdmin,
+  kReadOnly,
+  kManager,
+  kNode,
+  kGateway,
+  kNbdClient,
+  kEtcd,
+  kApi,
+  kProvisioner,
+  kBackup,
+};
 
-inline constexpr std::array<std::string_view, 7> kPeerRoleNames = {
-    "admin", "read-only", "manager", "node", "gateway", "nbd-client", "etcd"};
+inline constexpr std::array<std::string_view, 10> kPeerRoleNames = {
+    "admin",      "read-only", "manager", "node",        "gateway",
+    "nbd-client", "etcd",      "api",     "provisioner", "backup"};
 
 inline std::string_view get_role_name(PeerRole role) {
   return kPeerRoleNames[static_cast<size_t>(role)];

@@ -64,13 +64,13 @@ void Leader::load_catalog(CatalogContents contents, Callback<Result<>> on_done) 
     });
     return;
   }
-  loaded_schedules_ = std::move(contents.schedules);
+  remaining_contents_ = std::move(contents);
   on_done(is_loaded.map([](bool) {}));
 }
 
 void Leader::start_leading() {
   detector_.start_detection();
-  admin_.load_schedules(std::exchange(loaded_schedules_, {}));
+  admin_.load_records(std::exchange(remaining_contents_, {}));
 }
 
 void Leader::handle_message(ConnectionId id, const proto::ToManager& message) {

@@ -62,8 +62,8 @@ class Leader final : public ControlServer::Observer {
   PrimaryBalancer primary_balancer_;
   AdminService admin_;
   std::map<ConnectionId, Registration> undecided_registrations_;
-  std::vector<proto::Schedule> loaded_schedules_;
-  int admission_count_ = 0;  // In the current interval.
+  CatalogContents remaining_contents_;  // For `admin_`, from the load until start_leading().
+  int admission_count_ = 0;             // In the current interval.
   Timer load_timer_;
   Timer registration_timer_;
 };

@@ -92,7 +92,7 @@ Result<> write_role_files(const fs::path& authority_directory, const CredentialR
 
 Result<> check_request(const CredentialRequest& request, const fs::path& output_directory) {
   const bool is_server = request.role == PeerRole::kManager || request.role == PeerRole::kNode ||
-                         request.role == PeerRole::kEtcd;
+                         request.role == PeerRole::kEtcd || request.role == PeerRole::kApi;
   if (is_server && request.addresses.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "role {} needs --address: the host name or IP address that others connect to",

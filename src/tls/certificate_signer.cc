@@ -7,6 +7,7 @@
 #include <regex>
 
 #include "base/check.h"
+#include "base/tenant_name.h"
 
 namespace steadydisk::tls {
 namespace {
@@ -100,8 +101,14 @@ KeyPair create_root(const std::string& name) {
 }
 
 Result<KeyPair> create_leaf(const KeyPair& root, const CredentialRequest& request) {
+  // An nbd-client is named after its volume, which may be TENANT/NAME.
+  std::string name = request.name;
+  if (const size_t index = get_tenant(name).size();
+      index > 0 && request.role == PeerRole::kNbdClient) {
+    name[index] = '-';
+  }
   // X.509 limits a CN to 64 characters.
-  if (!std::regex_match(request.name, std::regex("[A-Za-z0-9_][A-Za-z0-9_.@-]{0,63}"))) {
+  if (!std::regex_match(name, std::regex("[A-Za-z0-9_][A-Za-z0-9_.@-]{0,63}"))) {
     return make_error(ErrorCode::kInvalidArgument,
                       "invalid name {:?}: a certificate's name has 1 to 64 letters, digits, '.', "
                       "'_', '-' or '@', and starts with a letter, a digit or '_'",

@@ -16,3 +16,19 @@ def test_failure_prints_a_json_error(shared_cluster, command, code, exit_status)
     message = result.stderr.removeprefix("error: ").removesuffix("\n")
     assert json.loads(result.stdout) == {"error": {"code": code, "message": message}}
     assert result.returncode == exit_status
+
+
+@pytest.mark.parametrize("group, selection", [
+    ("named", ["named@s"]), ("grouped", ["--consistency-group", "grouped", "s"])])
+def test_conditional_commands_can_be_repeated(shared_cluster, group, selection):
+    for command, flag in [
+        (["volume", "create", group, "--size", "1M", "--consistency-group", group], "not-exists"),
+        (["snapshot", "create", *selection], "not-exists"),
+        (["snapshot", "delete", *selection], "exists"),
+        (["volume", "delete", group], "exists"),
+    ]:
+        shared_cluster.run_command(*command, f"--if-{flag}")
+        snapshots = shared_cluster.query_json("snapshot", "list")
+        shared_cluster.run_command(*command, f"--if-{flag}")
+        assert shared_cluster.run_command(*command, check=False).returncode == 1
+        assert shared_cluster.query_json("snapshot", "list") == snapshots

@@ -44,9 +44,9 @@ def send_nbd_option(connection: socket.socket, option: int) -> int:
 class TlsCluster:
     """Adds credentials and extra daemons to a cluster. `stack` stops those daemons."""
 
-    def __init__(self, stack: contextlib.ExitStack, cluster: Cluster) -> None:
+    def __init__(self, stack: contextlib.ExitStack, cluster: Cluster, *options: object) -> None:
         run_steadydisk("cluster", "up", cluster.directory, "--tls", "--nodes", 3,
-                       "--capacity", "256MiB")
+                       "--capacity", "256MiB", *options)
         self.stack = stack
         self.cluster = cluster
         self.tls_directory = cluster.directory / "tls"
@@ -85,7 +85,8 @@ class TlsCluster:
         """Runs a daemon that listens on a free port of the cluster's own loopback address."""
         with socket.create_server((self.host, 0)) as probe:
             address = self.addresses[kind] = probe.getsockname()
-        self.start_daemon(kind, address, *arguments, "--managers", self.manager_address,
+        managers = tomllib.loads(self.cluster.config_path.read_text())["managers"]
+        self.start_daemon(kind, address, *arguments, "--managers", ",".join(managers),
                           flag, f"{address[0]}:{address[1]}")
 
     def start_tcp_gateway(self, name: str) -> None:

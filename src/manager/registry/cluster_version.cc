@@ -30,6 +30,16 @@ void send_cluster_version(const LeaderContext& context, ConnectionId id) {
   }
 }
 
+Result<> require_cluster_version(const LeaderContext& context, FormatVersion version,
+                                 std::string_view feature) {
+  if (context.runtime.versions.get_cluster_version() < version) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} needs cluster_version={}: run `steadydisk upgrade finalize`", feature,
+                      version);
+  }
+  return {};
+}
+
 Result<> check_peer_version(const LeaderContext& context, ConnectionId id) {
   const proto::SoftwareVersion* software = context.server.find_software(id);
   const uint32_t cluster_version = context.state.get_cluster_record().format_version();

@@ -11,6 +11,11 @@ void raise_cluster_version(const LeaderContext& context, FormatVersion version);
 // Tells a node or gateway the cluster version. Call it after the check of its cluster_id.
 void send_cluster_version(const LeaderContext& context, ConnectionId id);
 
+// Fails with kFailedPrecondition while the cluster version is below `version`. `feature` is the
+// subject of the error message.
+Result<> require_cluster_version(const LeaderContext& context, FormatVersion version,
+                                 std::string_view feature);
+
 // Fails with kUnsupportedVersion if the peer of connection `id` is older than the cluster version.
 Result<> check_peer_version(const LeaderContext& context, ConnectionId id);
 

@@ -134,16 +134,21 @@ void ControlServer::handle_message(ConnectionId id, const Message& message) {
     return;
   }
   peer.last_message_time = runtime_.loop.get_time();
+  const PeerIdentity caller = peer.identity != nullptr
+                                  ? identify_caller(*peer.identity, request->admin_request())
+                                  : PeerIdentity();
   const Result<> permission =
-      peer.identity != nullptr ? authorize_control_message(*peer.identity, *request) : Result<>();
+      peer.identity != nullptr ? authorize_control_message(caller, *request) : Result<>();
   if (!permission) {
     count_rare_path<"manager.permission_denied">();
-    auditor_.record_denial(*peer.identity, *request, permission.error());
+    auditor_.record_denial(caller, *request, permission.error());
     send_failure(id, *request, permission.error());
-    peer.rejection_time = runtime_.loop.get_time();
-    observer_->handle_close(id);
+    if (peer.identity->role != PeerRole::kApi) {  // Its connection also serves other callers.
+      peer.rejection_time = runtime_.loop.get_time();
+      observer_->handle_close(id);
+    }
   } else if (auditor_.needs_record(*request)) {
-    auditor_.record_request(peer.identity, *request,
+    auditor_.record_request(peer.identity != nullptr ? &caller : nullptr, *request,
                             lifetime_.bind([this, id, request = *request](const Result<>& result) {
                               handle_audit_result(id, request, result);
                             }));

@@ -164,6 +164,7 @@ Result<> ClusterState::finish_loading_volume(VolumeState& volume) {
       volume.inherited_snapshot_names[snapshot.epoch()] = name;
     }
   }
+  tenants_.account_volume(volume);
   publish_volume(volume);
   return {};
 }
@@ -304,6 +305,7 @@ void ClusterState::grow_volume(VolumeState& volume, uint64_t size_bytes,
 
 void ClusterState::place_new_groups(VolumeState& volume,
                                     absl::FunctionRef<proto::GroupRecord()> place_group) {
+  tenants_.account_volume(volume);
   const uint32_t first_index = volume.get_ready_group_count();
   for (GroupEntry& group : std::views::drop(volume.groups, first_index)) {
     group.record = place_group();
@@ -339,6 +341,7 @@ void ClusterState::clear_origin(VolumeState& volume) {
 
 std::vector<Member> ClusterState::erase_volume(VolumeState& volume) {
   snapshot_count_ -= volume.snapshots.size();
+  tenants_.remove_volume(volume);
   writer_.erase_record(volume.record);
   for (uint32_t index = 0; index < get_stripe_count(volume); ++index) {
     writer_.erase_record(make_empty_stripe(volume, index));
@@ -361,6 +364,7 @@ void ClusterState::put_snapshot(VolumeState& volume, const proto::SnapshotRecord
   writer_.put_record(snapshot);
   volume.live_epochs.insert({snapshot.epoch(), snapshot.epoch() + 1});
   snapshot_count_ += volume.snapshots.insert_or_assign(snapshot.name(), snapshot).second ? 1 : 0;
+  tenants_.account_volume(volume);
   publish_volume(volume);
 }
 
@@ -375,6 +379,7 @@ void ClusterState::erase_snapshot(VolumeState& volume, const std::string& name) 
   request_snapshot_update(volume);
   writer_.erase_record(snapshot->second);
   volume.snapshots.erase(snapshot);
+  tenants_.account_volume(volume);
   publish_volume(volume);
 }
 

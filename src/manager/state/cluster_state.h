@@ -12,6 +12,7 @@
 #include "catalog/catalog_writer.h"
 #include "catalog/id_ranges.h"
 #include "manager/state/cluster_model.h"
+#include "manager/state/tenant_table.h"
 
 namespace steadydisk {
 
@@ -120,6 +121,8 @@ class ClusterState {
   // By name. SnapshotScheduler maintains it for the status.
   absl::btree_set<std::string>& get_failed_schedules() { return failed_schedules_; }
 
+  TenantTable& get_tenants() { return tenants_; }
+
   const proto::DeletionRecord* find_deletion(uint64_t request_id) const;
   void add_deletion(uint64_t request_id);
 
@@ -138,6 +141,7 @@ class ClusterState {
   Handlers handlers_;
   proto::ClusterRecord cluster_;
   std::deque<NodeState> nodes_;
+  TenantTable tenants_;
   std::map<std::string, GatewayState> gateways_;
   absl::btree_set<std::string> dirty_gateway_names_;
   absl::btree_set<std::string> failed_schedules_;

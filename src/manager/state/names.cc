@@ -4,10 +4,16 @@
 
 #include <algorithm>
 
+#include "base/tenant_name.h"
+
 namespace steadydisk {
+namespace {
+
+constexpr size_t kMaxNameLength = 128;
+
+}  // namespace
 
 Result<> validate_name(std::string_view kind, std::string_view name) {
-  constexpr size_t kMaxNameLength = 128;
   const auto is_allowed = [](char character) {
     return absl::ascii_isalnum(character) || character == '.' || character == '_' ||
            character == '-';
@@ -18,6 +24,25 @@ Result<> validate_name(std::string_view kind, std::string_view name) {
                       "invalid {} name '{}': a name has 1 to {} letters, digits, '.', '_' or '-', "
                       "and does not start with '-' or '.'",
                       kind, name, kMaxNameLength);
+  }
+  return {};
+}
+
+Result<> validate_owned_name(std::string_view kind, std::string_view name) {
+  const std::string_view tenant = get_tenant(name);
+  if (!tenant.empty() && name.size() <= kMaxNameLength && validate_name(kind, tenant) &&
+      validate_name(kind, name.substr(tenant.size() + 1))) {
+    return {};
+  }
+  return validate_name(kind, name);
+}
+
+Result<> validate_group_tenant(std::string_view volume, std::string_view consistency_group) {
+  if (!consistency_group.empty() && get_tenant(volume) != get_tenant(consistency_group)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid consistency group name '{}': it and volume '{}' must have the same "
+                      "tenant, as TENANT/NAME, or none",
+                      consistency_group, volume);
   }
   return {};
 }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "access/manager_policy.h"
+#include "access/tenant_policy.h"
 #include "manager/registry/cluster_version.h"
 #include "manager/state/names.h"
 #include "manager/tasks/attachment_tasks.h"
@@ -24,6 +26,7 @@ namespace steadydisk {
 namespace {
 
 constexpr size_t kMaxOperations = 4096;
+constexpr int kMaxOperationsPerTenant = 256;
 // One operation runs 256 tasks at a time, or 2 for each node if that is more.
 constexpr size_t kMinTaskWindow = 256;
 constexpr size_t kWindowTasksPerNode = 2;
@@ -43,6 +46,13 @@ constexpr Duration kMaxPollInterval = 50ms;
 // them. With polls every millisecond, the manager and etcd use a core at any rate.
 constexpr Duration kLargeRequestPollInterval = 25ms;
 
+Result<> get_result(const proto::AdminReply& reply) {
+  const proto::Failure& failure = reply.failure();
+  return reply.has_failure()
+             ? make_error(static_cast<ErrorCode>(failure.code()), "{}", failure.message())
+             : Result<>();
+}
+
 }  // namespace
 
 AdminService::AdminService(const AdminContext& context, const FailureDetector& detector)
@@ -51,45 +61,70 @@ AdminService::AdminService(const AdminContext& context, const FailureDetector& d
       scheduler_(context_,
                  [this](proto::AdminRequest request, Callback<Result<>> on_done) {
                    request.set_request_id(context_.runtime.random.draw_bits() | 1);
-                   start_operation({.on_done = std::move(on_done)}, request);
+                   auto on_reply = [on_done = std::move(on_done)](const auto& reply) mutable {
+                     on_done(get_result(reply));
+                   };
+                   start_operation({.on_reply = std::move(on_reply)}, request);
                  }),
       timer_(context.runtime.loop) {}
 
-void AdminService::handle_request(ConnectionId id, const proto::AdminRequest& request) {
+void AdminService::handle_request(ConnectionId id, proto::AdminRequest request) {
   if (request.has_get_status()) {
     status_.handle_request(id, request.request_id());
     return;
   }
+  const Result<> timely = check_request_delay(request, context_.get_time());
+  if (const Result<> result = timely.and_then([&] { return admit_request(id, request); });
+      !result) {
+    Operation refusal{.connection_id = id, .first_error = result.error()};
+    refusal.reply.set_request_id(request.request_id());
+    if (!timely) {
+      *refusal.reply.mutable_catalog_clock() =
+          read_catalog_clock(context_.state, context_.get_time());
+    }
+    send_reply(refusal);
+  }
+}
+
+Result<> AdminService::admit_request(ConnectionId id, proto::AdminRequest& request) {
   // The nodes would refuse the data connections that follow these requests.
   if (request.has_access_snapshots() || request.has_change_import() ||
       request.has_locate_volume()) {
-    if (const Result<> result = check_peer_version(context_, id); !result) {
-      Operation refusal{.connection_id = id, .first_error = result.error()};
-      refusal.reply.set_request_id(request.request_id());
-      send_reply(refusal);
-      return;
+    if (Result<> result = check_peer_version(context_, id); !result) {
+      return result;
     }
+  }
+  const PeerIdentity* peer = context_.server.find_identity(id);
+  const PeerIdentity caller =
+      peer != nullptr ? identify_caller(*peer, request) : PeerIdentity{PeerRole::kAdmin};
+  const std::string tenant = caller.role == PeerRole::kProvisioner ? caller.name : "";
+  if (!tenant.empty()) {
+    if (std::ranges::count(operations_, tenant, &Operation::tenant) >= kMaxOperationsPerTenant) {
+      return make_error(ErrorCode::kUnavailable, "tenant '{}' is already running {} requests",
+                        tenant, kMaxOperationsPerTenant);
+    }
+    restrict_listing(tenant, request);
+  }
+  if (!request.retry_key().empty() && !is_read_only_request(request)) {
+    return ledger_.handle_request(id, caller, request, [&](const auto& attempt, auto on_reply) {
+      start_operation({.tenant = tenant, .on_reply = std::move(on_reply)}, attempt);
+    });
   }
   for (Operation& operation : operations_) {
-    if (request.request_id() != 0 && operation.reply.request_id() == request.request_id()) {
+    if (request.request_id() != 0 && operation.reply.request_id() == request.request_id() &&
+        operation.tenant == tenant) {
       operation.connection_id = id;
-      return;
+      return {};
     }
   }
-  if (Result<> timely = check_request_delay(request, context_.get_time()); !timely) {
-    Operation refusal{.connection_id = id, .first_error = timely.error()};
-    refusal.reply.set_request_id(request.request_id());
-    *refusal.reply.mutable_catalog_clock() =
-        read_catalog_clock(context_.state, context_.get_time());
-    send_reply(refusal);
-    return;
-  }
-  start_operation({.connection_id = id}, request);
+  start_operation({.connection_id = id, .tenant = tenant}, request);
+  return {};
 }
 
 void AdminService::start_operation(Operation operation, const proto::AdminRequest& request) {
   operation.reply.set_request_id(request.request_id());
   operation.is_snapshot_deletion = request.has_delete_snapshots();
+  operation.is_listing = request.has_list_volumes() && request.list_volumes().name().empty();
   if (Result<AdminTasks> tasks = check_request_order(context_.state, request).and_then([&] {
         return plan_request(request, operation.reply);
       })) {
@@ -156,9 +191,15 @@ Result<AdminTasks> AdminService::plan_request(const proto::AdminRequest& request
     case proto::AdminRequest::kChangeSchedules:
       return scheduler_.change_schedules(request, reply).map(make_no_tasks);
     case proto::AdminRequest::kListVolumes:
-      return plan_volume_listing(context_, request.list_volumes());
+      return plan_volume_listing(context_, request.list_volumes(), reply);
     case proto::AdminRequest::kListSnapshots:
       return list_snapshots(context_.state, request.list_snapshots(), reply).map(make_no_tasks);
+    case proto::AdminRequest::kChangeTenant:
+      return tenants_.change_tenant(request.change_tenant()).map(make_no_tasks);
+    case proto::AdminRequest::kListTenants:
+      context_.state.get_tenants().list_tenants(request.list_tenants().name(),
+                                                *reply.mutable_tenants());
+      return AdminTasks{};
     case proto::AdminRequest::kFinalizeUpgrade:
       return finalize_upgrade(context_, reply).map(make_no_tasks);
     case proto::AdminRequest::kGetCatalogClock:
@@ -210,14 +251,15 @@ void AdminService::advance_operation(Operation& operation, int slowdown) {
   const Duration start_interval =
       slowdown * Duration(1s) /
       std::max(kMinTasksPerSecond, kTasksPerSecondPerNode * std::ssize(context_.state.get_nodes()));
-  operation.next_start_time = std::max(operation.next_start_time, now - kMaxStartBurst);
+  Instant& next_start_time = operation.is_listing ? next_listing_time_ : operation.next_start_time;
+  next_start_time = std::max(next_start_time, now - kMaxStartBurst);
   have_nodes_reported_ = have_nodes_reported_ || !context_.state.has_unreported_node();
   while (have_nodes_reported_ && operation.started_count < operation.tasks.size() &&
-         operation.next_start_time <= now &&
+         next_start_time <= now &&
          operation.running.size() <
              std::max(kMinTaskWindow, kWindowTasksPerNode * context_.state.get_nodes().size()) &&
          context_.state.get_writer().get_backlog() < kMaxCatalogBacklog) {
-    operation.next_start_time += start_interval;
+    next_start_time += start_interval;
     std::unique_ptr<AdminTask> task = std::move(operation.tasks[operation.started_count++]);
     if (!advance_task(operation, *task, /*is_expired=*/false)) {
       operation.running.push_back({std::move(task), now});
@@ -250,8 +292,8 @@ void AdminService::send_reply(Operation& operation) {
     }
     *operation.reply.mutable_failure() = make_failure(error);
   }
-  if (operation.on_done) {
-    operation.on_done(operation.first_error ? tl::unexpected(*operation.first_error) : Result<>());
+  if (operation.on_reply) {
+    operation.on_reply(std::move(operation.reply));
     return;
   }
   proto::FromManager message;

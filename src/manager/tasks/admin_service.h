@@ -4,7 +4,9 @@
 
 #include "manager/tasks/admin_task.h"
 #include "manager/tasks/cluster_status.h"
+#include "manager/tasks/request_ledger.h"
 #include "manager/tasks/snapshot_scheduler.h"
+#include "manager/tasks/tenant_service.h"
 
 namespace steadydisk {
 
@@ -14,9 +16,12 @@ class AdminService {
  public:
   AdminService(const AdminContext& context, const FailureDetector& detector);
 
-  void handle_request(ConnectionId id, const proto::AdminRequest& request);
-  void load_schedules(const std::vector<proto::Schedule>& schedules) {
-    scheduler_.load_schedules(schedules);
+  void handle_request(ConnectionId id, proto::AdminRequest request);
+  // Takes the records that ClusterState does not hold.
+  void load_records(CatalogContents contents) {
+    tenants_.load_tenants(contents.tenants);
+    ledger_.load_records(std::move(contents.requests));
+    scheduler_.load_schedules(contents.schedules);
   }
 
  private:
@@ -29,14 +34,17 @@ class AdminService {
     proto::AdminReply reply;
     AdminTasks tasks;
     bool is_snapshot_deletion = false;
+    bool is_listing = false;
+    std::string tenant;  // If the caller is a provisioner.
     size_t started_count = 0;
     Instant next_start_time = Instant::min();
     std::list<RunningTask> running;
     std::vector<std::string> failed_subjects;
     std::optional<Error> first_error;
-    Callback<Result<>> on_done;  // Replaces the reply, for a request of the manager itself.
+    Callback<proto::AdminReply> on_reply;  // Receives the reply instead of the connection.
   };
 
+  Result<> admit_request(ConnectionId id, proto::AdminRequest& request);
   void start_operation(Operation operation, const proto::AdminRequest& request);
   Result<AdminTasks> plan_request(const proto::AdminRequest& request, proto::AdminReply& reply);
   void poll_operations();
@@ -49,10 +57,14 @@ class AdminService {
   AdminContext context_;
   StatusService status_;
   SnapshotScheduler scheduler_;
+  TenantService tenants_{context_};
+  RequestLedger ledger_{context_};
   std::list<Operation> operations_;
   // Tasks wait for it: the reports may show that the catalog is old, and its next epochs used.
   bool have_nodes_reported_ = false;
   Instant last_progress_time_;
+  // All listings share one rate, so their number does not lengthen a poll.
+  Instant next_listing_time_ = Instant::min();
   Timer timer_;
 };
 

@@ -179,7 +179,12 @@ class ConsistencyGroupTask final : public AdminTask {
 Result<AdminTasks> plan_consistency_group_change(const AdminContext& context,
                                                  const proto::SetConsistencyGroup& request) {
   const std::string& group = request.consistency_group();
-  return (group.empty() ? Result<>{} : validate_name("consistency group", group))
+  for (const std::string& name : request.names()) {
+    if (Result<> valid = validate_group_tenant(name, group); !valid) {
+      return tl::unexpected(valid.error());
+    }
+  }
+  return (group.empty() ? Result<>{} : validate_owned_name("consistency group", group))
       .and_then([&] { return find_ready_volumes(context.state, request.names()); })
       .map([&](const Volumes& volumes) {
         AdminTasks tasks;

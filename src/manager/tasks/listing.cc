@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/export_name.h"
+#include "base/tenant_name.h"
 #include "manager/state/group_health.h"
 #include "manager/state/names.h"
 #include "manager/state/volume_copy.h"
@@ -13,12 +15,21 @@ namespace {
 // At this count, a reply with the longest names still fits in one control frame.
 constexpr size_t kMaxListedSnapshots = 200'000;
 
-Result<std::vector<const VolumeState*>> select_volumes(ClusterState& state,
-                                                       const std::string& name) {
+// A page token is the VOLUME or VOLUME@SNAPSHOT at which the page begins.
+Result<std::vector<const VolumeState*>> select_volumes(ClusterState& state, const std::string& name,
+                                                       const proto::ListPage& page,
+                                                       proto::AdminReply& reply) {
   std::vector<const VolumeState*> volumes;
   if (name.empty()) {
-    for (const auto& [volume_name, volume] : state.get_volumes()) {
-      volumes.push_back(volume);
+    const std::string prefix = page.tenant().empty() ? "" : page.tenant() + kTenantSeparator;
+    const std::string first_name(split_export_name(page.token()).volume);
+    for (auto next = state.get_volumes().lower_bound(std::max(prefix, first_name));
+         next != state.get_volumes().end() && next->first.starts_with(prefix); ++next) {
+      if (page.size() != 0 && volumes.size() == page.size()) {
+        reply.set_next_page_token(next->first);
+        break;
+      }
+      volumes.push_back(next->second);
     }
   } else if (const VolumeState* volume = state.find_volume(name)) {
     volumes.push_back(volume);
@@ -26,6 +37,23 @@ Result<std::vector<const VolumeState*>> select_volumes(ClusterState& state,
     return make_error(ErrorCode::kNotFound, "volume '{}' does not exist", name);
   }
   return volumes;
+}
+
+void fill_snapshot_page(const std::vector<const VolumeState*>& volumes, const proto::ListPage& page,
+                        proto::AdminReply& reply) {
+  const ExportName first = split_export_name(page.token());
+  for (const VolumeState* volume : volumes) {
+    const std::string& name = volume->record.name();
+    for (auto next =
+             volume->snapshots.lower_bound(name == first.volume ? first.snapshot.value_or("") : "");
+         next != volume->snapshots.end(); ++next) {
+      if (std::cmp_equal(reply.snapshots_size(), page.size())) {
+        reply.set_next_page_token(name + "@" + next->first);
+        return;
+      }
+      *reply.add_snapshots() = make_snapshot_info(*volume, next->second);
+    }
+  }
 }
 
 const char* get_state_name(const proto::VolumeRecord& volume) {
@@ -177,19 +205,22 @@ proto::SnapshotInfo make_snapshot_info(const VolumeState& volume,
 }
 
 Result<AdminTasks> plan_volume_listing(const AdminContext& context,
-                                       const proto::ListVolumes& request) {
-  return select_volumes(context.state, request.name()).map([&](const auto& volumes) {
-    AdminTasks tasks;
-    for (size_t index = 0; index < volumes.size();) {
-      std::vector<VolumeId> ids;
-      for (size_t count = 0; count < kGroupsPerListingTask && index < volumes.size(); ++index) {
-        ids.push_back(volumes[index]->record.id());
-        count += volumes[index]->groups.size();
-      }
-      tasks.push_back(std::make_unique<ListVolumesTask>(context, std::move(ids), request.name()));
-    }
-    return tasks;
-  });
+                                       const proto::ListVolumes& request,
+                                       proto::AdminReply& reply) {
+  return select_volumes(context.state, request.name(), request.page(), reply)
+      .map([&](const auto& volumes) {
+        AdminTasks tasks;
+        for (size_t index = 0; index < volumes.size();) {
+          std::vector<VolumeId> ids;
+          for (size_t count = 0; count < kGroupsPerListingTask && index < volumes.size(); ++index) {
+            ids.push_back(volumes[index]->record.id());
+            count += volumes[index]->groups.size();
+          }
+          tasks.push_back(
+              std::make_unique<ListVolumesTask>(context, std::move(ids), request.name()));
+        }
+        return tasks;
+      });
 }
 
 Result<> locate_volume(ClusterState& state, const proto::LocateVolume& request,
@@ -220,9 +251,13 @@ Result<> locate_volume(ClusterState& state, const proto::LocateVolume& request,
 
 Result<> list_snapshots(ClusterState& state, const proto::ListSnapshots& request,
                         proto::AdminReply& reply) {
-  const auto volumes = select_volumes(state, request.volume());
+  const auto volumes = select_volumes(state, request.volume(), request.page(), reply);
   if (!volumes) {
     return tl::unexpected(volumes.error());
+  }
+  if (request.page().size() != 0) {
+    fill_snapshot_page(*volumes, request.page(), reply);
+    return {};
   }
   size_t count = 0;
   for (const VolumeState* volume : *volumes) {

@@ -23,7 +23,7 @@ proto::SnapshotInfo make_snapshot_info(const VolumeState& volume,
                                        const proto::SnapshotRecord& snapshot);
 
 Result<AdminTasks> plan_volume_listing(const AdminContext& context,
-                                       const proto::ListVolumes& request);
+                                       const proto::ListVolumes& request, proto::AdminReply& reply);
 Result<> locate_volume(ClusterState& state, const proto::LocateVolume& request,
                        proto::AdminReply& reply);
 Result<> list_snapshots(ClusterState& state, const proto::ListSnapshots& request,

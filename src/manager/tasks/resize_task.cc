@@ -85,6 +85,11 @@ class ResizeTask final : public AdminTask {
         return capacity;
       }
     }
+    if (Result<> allowed = state_.get_tenants().check_quota(
+            volume.record.name(), {.provisioned_bytes = size_bytes_ - volume.get_planned_size()});
+        !allowed) {
+      return allowed;
+    }
     volume.record.set_initial_snapshot_epoch(volume.record.snapshot_epoch());
     state_.grow_volume(volume, size_bytes_,
                        [&] { return context_.planner.plan_new_group().value(); });

@@ -110,7 +110,8 @@ class CreateSnapshotsTask final : public AdminTask {
         targets_(std::move(targets)),
         schedule_(request.schedule()),
         import_grant_(request.import_grant()),
-        request_id_(request_id) {}
+        request_id_(request_id),
+        accepts_existing_(request.if_not_exists() && targets_.size() == 1) {}
 
   Outcome advance_task(bool is_expired) override {
     if (revisions_.empty() && !is_ready_ && !adopt_finished_snapshots()) {
@@ -162,8 +163,9 @@ class CreateSnapshotsTask final : public AdminTask {
     is_ready_ = std::ranges::all_of(targets_, [&](const SnapshotTarget& target) {
       const proto::SnapshotRecord* snapshot = target.find_by_name(state_);
       return snapshot != nullptr && snapshot->is_ready() &&
-             (schedule_.empty() ? request_id_ != 0 && snapshot->create_request_id() == request_id_
-                                : snapshot->schedule() == schedule_);
+             (accepts_existing_ ||
+              (schedule_.empty() ? request_id_ != 0 && snapshot->create_request_id() == request_id_
+                                 : snapshot->schedule() == schedule_));
     });
     for (size_t index = 0; is_ready_ && index < targets_.size(); ++index) {
       targets_[index].snapshot_id = targets_[index].find_by_name(state_)->id();
@@ -197,7 +199,12 @@ class CreateSnapshotsTask final : public AdminTask {
         return allowed;
       }
     }
-    return {};
+    // A pending snapshot of the same name is replaced. All targets have one tenant.
+    const uint64_t added_count = std::ranges::count_if(targets_, [&](const SnapshotTarget& target) {
+      return target.find_by_name(state_) == nullptr;
+    });
+    return state_.get_tenants().check_quota(targets_.front().volume_name,
+                                            {.snapshot_count = added_count});
   }
 
   // Only the import's own client knows that the volume has its stream's contents.
@@ -304,6 +311,7 @@ class CreateSnapshotsTask final : public AdminTask {
   std::string schedule_;
   uint64_t import_grant_;
   uint64_t request_id_;
+  bool accepts_existing_;
   std::vector<uint64_t> revisions_;  // That the groups of each target must commit.
   bool is_ready_ = false;
   GatewayWait gateway_wait_;
@@ -442,9 +450,10 @@ Result<AdminTasks> plan_snapshot_creation(const AdminContext& context,
       const auto [entry, is_new] = cut_indexes.try_emplace(
           {(*volume)->record.consistency_group_id(), name_counts[target.volume_id]++}, cuts.size());
       (is_new ? cuts.emplace_back() : cuts[entry->second]).push_back(std::move(target));
-    } else if (request_id != 0 && existing->create_request_id() == request_id) {
+    } else if ((request_id != 0 && existing->create_request_id() == request_id) ||
+               (request.if_not_exists() && request.names_size() == 1)) {
       tasks.push_back(std::make_unique<ConfirmSnapshotTask>(context, target));
-    } else if (!is_for_all || !request.resume()) {
+    } else if (!request.if_not_exists() && (!is_for_all || !request.resume())) {
       // An existing snapshot lacks the writes that were acknowledged since, which would break P3.
       return make_error(ErrorCode::kAlreadyExists, "snapshot '{}' already exists{}",
                         target.format_name(),
@@ -475,7 +484,8 @@ Result<AdminTasks> plan_snapshot_deletion(const AdminContext& context,
   AdminTasks tasks;
   for (SnapshotTarget& target : *targets) {
     const proto::SnapshotRecord* snapshot = target.find_by_name(state);
-    if (snapshot == nullptr && first_attempt == nullptr && !request.names().empty()) {
+    if (snapshot == nullptr && first_attempt == nullptr && !request.names().empty() &&
+        !request.if_exists()) {
       return make_error(ErrorCode::kNotFound, "snapshot '{}' does not exist", target.format_name());
     }
     if (snapshot == nullptr ||
@@ -492,11 +502,12 @@ Result<AdminTasks> plan_snapshot_deletion(const AdminContext& context,
     tasks.push_back(std::make_unique<DeleteSnapshotTask>(context, std::move(target), readers));
   }
   // A repeated request that has already deleted one of its names has passed the check.
-  if (request.force() || tasks.size() < static_cast<size_t>(request.names_size())) {
+  if (request.force() ||
+      (!request.if_exists() && tasks.size() < static_cast<size_t>(request.names_size()))) {
     readers->skip_check();
   }
   if (first_attempt == nullptr) {
-    if (tasks.empty()) {
+    if (tasks.empty() && !request.if_exists()) {
       return make_error(ErrorCode::kNotFound, "no selected volume has a snapshot '{}'",
                         request.snapshot());
     }

@@ -18,10 +18,21 @@ void erase_volume(const AdminContext& context, VolumeState& volume) {
 }
 
 // A volume that this request has already created is no conflict.
-Result<> check_name_is_free(const VolumeState* volume, uint64_t request_id) {
-  if (volume != nullptr && (request_id == 0 || volume->record.create_request_id() != request_id)) {
-    return make_error(ErrorCode::kAlreadyExists, "volume '{}' already exists",
-                      volume->record.name());
+Result<> check_name_is_free(const VolumeState* volume, const proto::CreateVolumes& request,
+                            uint64_t request_id) {
+  if (volume == nullptr || (request_id != 0 && volume->record.create_request_id() == request_id)) {
+    return {};
+  }
+  const proto::VolumeRecord& record = volume->record;
+  if (!request.if_not_exists()) {
+    return make_error(ErrorCode::kAlreadyExists, "volume '{}' already exists", record.name());
+  }
+  const bool has_origin_size = request.has_origin() && request.size_bytes() == 0;
+  if ((!has_origin_size && request.size_bytes() != record.size_bytes()) ||
+      request.consistency_group() != record.consistency_group()) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "volume '{}' already exists, with size_bytes={} and consistency_group='{}'",
+                      record.name(), record.size_bytes(), record.consistency_group());
   }
   return {};
 }
@@ -72,8 +83,11 @@ Result<> check_deletable(const VolumeState& volume) {
 
 class CreateVolumeTask final : public AdminTask {
  public:
-  CreateVolumeTask(const AdminContext& context, proto::VolumeRecord record)
-      : AdminTask(context, record.name()), record_(std::move(record)) {
+  CreateVolumeTask(const AdminContext& context, std::shared_ptr<const proto::CreateVolumes> request,
+                   proto::VolumeRecord record)
+      : AdminTask(context, record.name()),
+        request_(std::move(request)),
+        record_(std::move(record)) {
     if (record_.has_origin()) {
       origin_id_ = get_referenced_snapshot(state_, record_.origin()).id();
     }
@@ -136,12 +150,16 @@ class CreateVolumeTask final : public AdminTask {
   Result<> add_volume() {
     if (const VolumeState* existing = state_.find_volume(record_.name())) {
       record_.set_id(existing->record.id());
-      return check_name_is_free(existing, record_.create_request_id());
+      return check_name_is_free(existing, *request_, record_.create_request_id());
     }
     Result<> allowed =
         check_consistency_group_size(state_, record_.consistency_group(), 1).and_then([&] {
           return check_new_volume(context_, record_.size_bytes());
         });
+    allowed = allowed.and_then([&] {
+      return state_.get_tenants().check_quota(
+          record_.name(), {.provisioned_bytes = record_.size_bytes(), .volume_count = 1});
+    });
     if (!allowed) {
       return allowed;
     }
@@ -157,6 +175,7 @@ class CreateVolumeTask final : public AdminTask {
     return {};
   }
 
+  std::shared_ptr<const proto::CreateVolumes> request_;
   proto::VolumeRecord record_;
   uint64_t origin_id_ = 0;
 };
@@ -183,16 +202,17 @@ Result<> validate_creation(ClusterState& state, const proto::CreateVolumes& requ
   size_t new_count = 0;
   for (const std::string& name : request.names()) {
     const VolumeState* existing = state.find_volume(name);
-    Result<> valid = validate_name("volume", name).and_then([&] {
-      return check_name_is_free(existing, request_id);
-    });
+    Result<> valid =
+        validate_owned_name("volume", name)
+            .and_then([&] { return validate_group_tenant(name, request.consistency_group()); })
+            .and_then([&] { return check_name_is_free(existing, request, request_id); });
     if (!valid) {
       return valid;
     }
     new_count += existing == nullptr ? 1 : 0;
   }
   if (const std::string& group = request.consistency_group(); !group.empty()) {
-    return validate_name("consistency group", group).and_then([&] {
+    return validate_owned_name("consistency group", group).and_then([&] {
       return check_consistency_group_size(state, group, new_count);
     });
   }
@@ -226,6 +246,7 @@ Result<AdminTasks> plan_volume_creation(const AdminContext& context,
   return validate_name_list({request.names().begin(), request.names().end()})
       .and_then([&] { return validate_creation(context.state, request, request_id); })
       .and_then([&]() -> Result<AdminTasks> {
+        const auto shared_request = std::make_shared<proto::CreateVolumes>(request);
         AdminTasks tasks;
         for (const std::string& name : request.names()) {
           // If an earlier attempt has created the volume, its origin may be gone by now.
@@ -237,7 +258,8 @@ Result<AdminTasks> plan_volume_creation(const AdminContext& context,
           }
           record->set_name(name);
           record->set_create_request_id(request_id);
-          tasks.push_back(std::make_unique<CreateVolumeTask>(context, std::move(*record)));
+          tasks.push_back(
+              std::make_unique<CreateVolumeTask>(context, shared_request, std::move(*record)));
         }
         return tasks;
       });
@@ -255,6 +277,9 @@ Result<AdminTasks> plan_volume_deletion(const AdminContext& context,
     const VolumeState* volume = context.state.find_volume(name);
     if (first_attempt != nullptr &&
         (volume == nullptr || volume->record.id() >= first_attempt->next_id())) {
+      continue;
+    }
+    if (volume == nullptr && request.if_exists()) {
       continue;
     }
     if (volume == nullptr) {

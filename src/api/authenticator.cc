@@ -1,0 +1,65 @@
+#include "api/authenticator.h"
+
+#include <grpc/grpc_security_constants.h>
+
+namespace steadydisk::api {
+namespace {
+
+constexpr Duration kReloadInterval = 1s;
+
+// gRPC 1.51 has no option for the lowest TLS version. OpenSSL calls this for each new SSL_CTX.
+void disable_tls_1_2(void* context, void* /*data*/, CRYPTO_EX_DATA* /*all_data*/, int /*index*/,
+                     long /*number*/, void* /*pointer*/) {
+  SSL_CTX_set_options(static_cast<SSL_CTX*>(context), SSL_OP_NO_TLSv1_2);
+}
+
+}  // namespace
+
+std::shared_ptr<grpc::ServerCredentials> Authenticator::make_server_credentials() {
+  const tls::Credential::Pointer credential = get_current_credential();
+  if (!credential) {
+    return grpc::InsecureServerCredentials();
+  }
+  SSL_CTX_get_ex_new_index(0, nullptr, disable_tls_1_2, nullptr, nullptr);
+  const std::filesystem::path& directory = credential->get_files().directory;
+  grpc::experimental::TlsServerCredentialsOptions options(
+      std::make_shared<grpc::experimental::FileWatcherCertificateProvider>(
+          directory / tls::kKeyFile, directory / tls::kCertificateFile,
+          directory / tls::kAuthorityFile, kReloadInterval / 1s));
+  options.watch_identity_key_cert_pairs();
+  options.watch_root_certs();
+  options.set_cert_request_type(GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
+  return grpc::experimental::TlsServerCredentials(options);
+}
+
+Result<PeerIdentity> Authenticator::identify_caller(const grpc::ServerContext& context) {
+  const tls::Credential::Pointer credential = get_current_credential();
+  if (!credential) {
+    return PeerIdentity{PeerRole::kAdmin};
+  }
+  const auto texts = context.auth_context()->FindPropertyValues(GRPC_X509_PEM_CERT_PROPERTY_NAME);
+  const std::string text = texts.empty() ? "" : std::string(texts[0].data(), texts[0].size());
+  return tls::parse_certificates(text, "the client's certificate")
+      .and_then([](const auto& certificates) { return tls::inspect_certificate(*certificates[0]); })
+      .and_then([&](const tls::CertificateInfo& info) -> Result<PeerIdentity> {
+        if (credential->is_revoked(info.identity)) {
+          return make_error(ErrorCode::kPermissionDenied, "the certificate of {} is revoked",
+                            info.identity.format_identity());
+        }
+        return info.identity;
+      });
+}
+
+// The process's TlsNetwork reads the same directory, and logs why a reload has failed.
+tls::Credential::Pointer Authenticator::get_current_credential() {
+  const std::lock_guard lock(mutex_);
+  if (const Instant now = std::chrono::steady_clock::now();
+      credential_ && now >= next_reload_time_) {
+    next_reload_time_ = now + kReloadInterval;
+    credential_ =
+        tls::Credential::load_directory(credential_->get_files().directory).value_or(credential_);
+  }
+  return credential_;
+}
+
+}  // namespace steadydisk::api

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <grpcpp/security/server_credentials.h>
+#include <grpcpp/server_context.h>
+
+#include <mutex>
+
+#include "base/time.h"
+#include "tls/credential.h"
+
+namespace steadydisk::api {
+
+// Mutual TLS 1.3 for a gRPC server. Like every daemon, it reads its TLS directory again each
+// second. Thread-safe.
+class Authenticator {
+ public:
+  // Without a `credential` there is no TLS, and every caller is an administrator.
+  explicit Authenticator(tls::Credential::Pointer credential)
+      : credential_(std::move(credential)) {}
+
+  std::shared_ptr<grpc::ServerCredentials> make_server_credentials();
+  // Fails if the caller's certificate is revoked or has no role.
+  Result<PeerIdentity> identify_caller(const grpc::ServerContext& context);
+
+ private:
+  tls::Credential::Pointer get_current_credential();
+
+  std::mutex mutex_;
+  tls::Credential::Pointer credential_;
+  Instant next_reload_time_;
+};
+
+}  // namespace steadydisk::api

@@ -1,0 +1,225 @@
+#include "api/provisioning_service.h"
+
+#include "api/steadydisk_v1.grpc.pb.h"
+
+namespace steadydisk::api {
+namespace {
+
+using grpc::ServerContext;
+using grpc::Status;
+
+constexpr uint32_t kMaxPageSize = 1000;
+
+void convert_volume(const proto::VolumeInfo& info, v1::Volume& volume) {
+  volume.set_name(info.name());
+  volume.set_size_bytes(info.size_bytes());
+  volume.set_state(info.state());
+  volume.set_gateway(info.gateway());
+  volume.set_consistency_group(info.consistency_group());
+  volume.set_used_bytes(info.used_bytes());
+  volume.set_snapshot_count(info.snapshot_count());
+  volume.set_copy_source(info.copy().snapshot());
+}
+
+void convert_snapshot(const proto::SnapshotInfo& info, v1::Snapshot& snapshot) {
+  snapshot.set_volume(info.volume());
+  snapshot.set_name(info.name());
+  snapshot.set_size_bytes(info.size_bytes());
+  snapshot.set_is_ready(info.state() == "ready");
+  snapshot.set_created_unix_seconds(info.created_unix_seconds());
+  snapshot.set_is_protected(info.is_protected());
+}
+
+// For the responses that have no field.
+void fill_response(const proto::AdminReply& /*reply*/, google::protobuf::Message& /*response*/) {}
+
+void fill_response(const proto::AdminReply& reply, v1::Volume& response) {
+  for (const proto::VolumeInfo& info : reply.volumes()) {
+    convert_volume(info, response);
+  }
+}
+
+void fill_response(const proto::AdminReply& reply, v1::Snapshot& response) {
+  for (const proto::SnapshotInfo& info : reply.snapshots()) {
+    convert_snapshot(info, response);
+  }
+}
+
+void fill_response(const proto::AdminReply& reply, v1::ListVolumesResponse& response) {
+  for (const proto::VolumeInfo& info : reply.volumes()) {
+    convert_volume(info, *response.add_volumes());
+  }
+  response.set_next_page_token(reply.next_page_token());
+}
+
+void fill_response(const proto::AdminReply& reply, v1::ListSnapshotsResponse& response) {
+  for (const proto::SnapshotInfo& info : reply.snapshots()) {
+    convert_snapshot(info, *response.add_snapshots());
+  }
+  response.set_next_page_token(reply.next_page_token());
+}
+
+void fill_response(const proto::AdminReply& reply, v1::ListTenantsResponse& response) {
+  for (const proto::TenantInfo& info : reply.tenants()) {
+    v1::Tenant& tenant = *response.add_tenants();
+    tenant.set_name(info.name());
+    tenant.set_provisioned_bytes(info.provisioned_bytes());
+    tenant.set_used_bytes(info.used_bytes());
+    tenant.set_volume_count(info.volume_count());
+    tenant.set_snapshot_count(info.snapshot_count());
+    tenant.set_max_provisioned_bytes(info.quota().provisioned_bytes());
+    tenant.set_max_volume_count(info.quota().volume_count());
+    tenant.set_max_snapshot_count(info.quota().snapshot_count());
+  }
+}
+
+void fill_response(const proto::AdminReply& reply, v1::Status& response) {
+  const proto::ClusterStatus& status = reply.status();
+  response.set_health(status.health());
+  *response.mutable_causes() = status.causes();
+  response.set_volume_count(status.volume_count());
+  response.set_provisioned_bytes(status.provisioned_bytes());
+  response.set_used_bytes(status.used_bytes());
+  response.set_capacity_bytes(status.capacity_bytes());
+}
+
+void select_page(const auto& input, proto::ListPage& page) {
+  page.set_tenant(input.tenant());
+  page.set_token(input.page_token());
+  page.set_size(input.page_size() == 0 ? kMaxPageSize : std::min(input.page_size(), kMaxPageSize));
+}
+
+void select_snapshot(const auto& input, proto::SnapshotSelection& selection) {
+  proto::SnapshotName& name = *selection.add_names();
+  name.set_volume(input.volume());
+  name.set_snapshot(input.name());
+}
+
+class ProvisioningService final : public v1::Provisioning::Service {
+ public:
+  explicit ProvisioningService(RequestForwarder& forwarder) : forwarder_(forwarder) {}
+
+  Status CreateVolume(ServerContext* context, const v1::CreateVolumeRequest* input,
+                      v1::Volume* response) override {
+    proto::AdminRequest request;
+    proto::CreateVolumes& body = *request.mutable_create_volumes();
+    body.add_names(input->name());
+    body.set_size_bytes(input->size_bytes());
+    body.set_consistency_group(input->consistency_group());
+    body.set_if_not_exists(input->if_not_exists());
+    if (!input->source_volume().empty() || !input->source_snapshot().empty()) {
+      body.mutable_origin()->set_volume(input->source_volume());
+      body.mutable_origin()->set_snapshot(input->source_snapshot());
+    }
+    return run_request(*context, *input, std::move(request), *response);
+  }
+
+  Status GetVolume(ServerContext* context, const v1::GetVolumeRequest* input,
+                   v1::Volume* response) override {
+    if (input->name().empty()) {
+      return {grpc::INVALID_ARGUMENT, "the request has no name"};
+    }
+    proto::AdminRequest request;
+    request.mutable_list_volumes()->set_name(input->name());
+    return run_request(*context, *input, std::move(request), *response);
+  }
+
+  Status ListVolumes(ServerContext* context, const v1::ListVolumesRequest* input,
+                     v1::ListVolumesResponse* response) override {
+    proto::AdminRequest request;
+    select_page(*input, *request.mutable_list_volumes()->mutable_page());
+    return run_request(*context, *input, std::move(request), *response);
+  }
+
+  Status ResizeVolume(ServerContext* context, const v1::ResizeVolumeRequest* input,
+                      v1::Volume* response) override {
+    proto::AdminRequest request;
+    request.mutable_resize_volume()->set_name(input->name());
+    request.mutable_resize_volume()->set_size_bytes(input->size_bytes());
+    return run_request(*context, *input, std::move(request), *response);
+  }
+
+  Status DeleteVolume(ServerContext* context, const v1::DeleteVolumeRequest* input,
+                      v1::DeleteVolumeResponse* response) override {
+    proto::AdminRequest request;
+    request.mutable_delete_volumes()->add_names(input->name());
+    request.mutable_delete_volumes()->set_if_exists(input->if_exists());
+    return run_request(*context, *input, std::move(request), *response);
+  }
+
+  Status AttachVolume(ServerContext* context, const v1::AttachVolumeRequest* input,
+                      v1::AttachVolumeResponse* response) override {
+    proto::AdminRequest request;
+    request.mutable_attach_volumes()->add_names(input->name());
+    request.mutable_attach_volumes()->set_gateway(input->gateway());
+    return run_request(*context, *input, std::move(request), *response);
+  }
+
+  Status DetachVolume(ServerContext* context, const v1::DetachVolumeRequest* input,
+                      v1::DetachVolumeResponse* response) override {
+    proto::AdminRequest request;
+    request.mutable_detach_volumes()->add_names(input->name());
+    request.mutable_detach_volumes()->set_force(input->force());
+    return run_request(*context, *input, std::move(request), *response);
+  }
+
+  Status CreateSnapshot(ServerContext* context, const v1::CreateSnapshotRequest* input,
+                        v1::Snapshot* response) override {
+    proto::AdminRequest request;
+    select_snapshot(*input, *request.mutable_create_snapshots());
+    request.mutable_create_snapshots()->set_if_not_exists(input->if_not_exists());
+    return run_request(*context, *input, std::move(request), *response);
+  }
+
+  Status ListSnapshots(ServerContext* context, const v1::ListSnapshotsRequest* input,
+                       v1::ListSnapshotsResponse* response) override {
+    proto::AdminRequest request;
+    request.mutable_list_snapshots()->set_volume(input->volume());
+    select_page(*input, *request.mutable_list_snapshots()->mutable_page());
+    return run_request(*context, *input, std::move(request), *response);
+  }
+
+  Status DeleteSnapshot(ServerContext* context, const v1::DeleteSnapshotRequest* input,
+                        v1::DeleteSnapshotResponse* response) override {
+    proto::AdminRequest request;
+    select_snapshot(*input, *request.mutable_delete_snapshots());
+    request.mutable_delete_snapshots()->set_if_exists(input->if_exists());
+    return run_request(*context, *input, std::move(request), *response);
+  }
+
+  Status ListTenants(ServerContext* context, const v1::ListTenantsRequest* input,
+                     v1::ListTenantsResponse* response) override {
+    proto::AdminRequest request;
+    request.mutable_list_tenants();
+    return run_request(*context, *input, std::move(request), *response);
+  }
+
+  Status GetStatus(ServerContext* context, const v1::GetStatusRequest* input,
+                   v1::Status* response) override {
+    proto::AdminRequest request;
+    request.mutable_get_status();
+    return run_request(*context, *input, std::move(request), *response);
+  }
+
+ private:
+  Status run_request(const ServerContext& context, [[maybe_unused]] const auto& input,
+                     proto::AdminRequest request, auto& response) {
+    if constexpr (requires { input.request_id(); }) {
+      request.set_retry_key(input.request_id());
+    }
+    proto::AdminReply reply;
+    Status status = forwarder_.forward_request(context, std::move(request), reply);
+    fill_response(reply, response);
+    return status;
+  }
+
+  RequestForwarder& forwarder_;
+};
+
+}  // namespace
+
+std::unique_ptr<grpc::Service> make_provisioning_service(RequestForwarder& forwarder) {
+  return std::make_unique<ProvisioningService>(forwarder);
+}
+
+}  // namespace steadydisk::api

@@ -1,0 +1,76 @@
+#include "api/request_forwarder.h"
+
+#include <future>
+
+#include "admin/status_code.h"
+
+namespace steadydisk::api {
+namespace {
+
+constexpr Duration kCancellationCheckInterval = 100ms;
+
+}  // namespace
+
+RequestForwarder::RequestForwarder(UringEventLoop& loop, Runtime runtime,
+                                   std::vector<std::string> manager_addresses,
+                                   Authenticator& authenticator)
+    : loop_(loop), client_(runtime, std::move(manager_addresses)), authenticator_(authenticator) {}
+
+grpc::Status RequestForwarder::forward_request(const grpc::ServerContext& context,
+                                               proto::AdminRequest request,
+                                               proto::AdminReply& reply) {
+  const Result<PeerIdentity> identity = authenticator_.identify_caller(context);
+  if (!identity) {
+    return {grpc::UNAUTHENTICATED, identity.error().message};
+  }
+  const std::string caller = identity->format_identity();
+  if (!admit_request(caller)) {
+    return {grpc::UNAVAILABLE,
+            fmt::format("too many concurrent requests: the limits are {} for {}, and {} in total",
+                        kMaxRequestsPerCaller, caller, kMaxRequests)};
+  }
+  request.mutable_caller()->set_role(std::string(get_role_name(identity->role)));
+  request.mutable_caller()->set_name(identity->name);
+  request.mutable_caller()->set_serial_number(identity->serial_number);
+
+  const auto promise = std::make_shared<std::promise<Result<proto::AdminReply>>>();
+  std::future<Result<proto::AdminReply>> future = promise->get_future();
+  loop_.post([this, caller, promise, request = std::move(request)]() mutable {
+    client_.send_request(std::move(request),
+                         [this, caller, promise](Result<proto::AdminReply> result) {
+                           release_request(caller);
+                           promise->set_value(std::move(result));
+                         });
+  });
+  while (future.wait_for(kCancellationCheckInterval) != std::future_status::ready) {
+    if (context.IsCancelled()) {
+      return {grpc::UNAVAILABLE, "the call was cancelled; the request may still take effect"};
+    }
+  }
+  Result<proto::AdminReply> result = future.get();
+  if (!result) {
+    return {static_cast<grpc::StatusCode>(get_status_code(result.error().code)),
+            result.error().message};
+  }
+  reply = std::move(*result);
+  return grpc::Status::OK;
+}
+
+bool RequestForwarder::admit_request(const std::string& caller) {
+  const std::lock_guard lock(mutex_);
+  int& count = request_counts_[caller];
+  if (count == kMaxRequestsPerCaller || total_request_count_ == kMaxRequests) {
+    return false;
+  }
+  ++count;
+  ++total_request_count_;
+  return true;
+}
+
+void RequestForwarder::release_request(const std::string& caller) {
+  const std::lock_guard lock(mutex_);
+  --request_counts_[caller];
+  --total_request_count_;
+}
+
+}  // namespace steadydisk::api

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "admin/admin_client.h"
+#include "api/authenticator.h"
+#include "uring/uring_event_loop.h"
+
+namespace steadydisk::api {
+
+// Passes requests from gRPC's threads to the leading manager, in the name of their callers. The
+// manager authorizes, audits and runs them. A request beyond the concurrency limits is refused
+// here, so a flood never reaches the manager.
+class RequestForwarder {
+ public:
+  static constexpr int kMaxRequests = 128;
+  static constexpr int kMaxRequestsPerCaller = kMaxRequests / 4;
+
+  // Call on the thread of `loop`. The referents outlive the forwarder, and `loop` does not run
+  // after its destruction.
+  RequestForwarder(UringEventLoop& loop, Runtime runtime,
+                   std::vector<std::string> manager_addresses, Authenticator& authenticator);
+
+  // Blocks until the manager has replied or the call is cancelled. Thread-safe.
+  grpc::Status forward_request(const grpc::ServerContext& context, proto::AdminRequest request,
+                               proto::AdminReply& reply);
+
+ private:
+  bool admit_request(const std::string& caller);
+  void release_request(const std::string& caller);
+
+  UringEventLoop& loop_;
+  AdminClient client_;
+  Authenticator& authenticator_;
+  std::mutex mutex_;
+  // Until the manager's reply, also if the call is cancelled earlier.
+  std::map<std::string, int> request_counts_;  // By caller.
+  int total_request_count_ = 0;
+};
+
+}  // namespace steadydisk::api

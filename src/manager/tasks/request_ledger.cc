@@ -1,0 +1,147 @@
+#include "manager/tasks/request_ledger.h"
+
+#include <absl/strings/ascii.h>
+
+#include "base/checksum.h"
+#include "manager/registry/cluster_version.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr size_t kMaxKeyLength = 128;
+// The answer to a request for hundreds of volumes is not recorded. Repeating it runs it again.
+constexpr size_t kMaxRecordedReplyBytes = 32 << 10;
+constexpr size_t kMaxWaiterCount = 256;
+
+uint64_t hash_parameters(proto::AdminRequest request) {
+  request.clear_request_id();
+  request.clear_issue_clock();
+  request.clear_caller();
+  const std::string bytes = request.SerializeAsString();
+  return compute_hash(std::as_bytes(std::span(bytes)));
+}
+
+// The first attempt found its subjects, or it would have recorded kNotFound as its answer.
+void tolerate_finished_deletion(proto::AdminRequest& request) {
+  if (request.has_delete_volumes()) {
+    request.mutable_delete_volumes()->set_if_exists(true);
+  } else if (request.has_delete_snapshots()) {
+    request.mutable_delete_snapshots()->set_if_exists(true);
+  } else if (request.has_change_tenant()) {
+    request.mutable_change_tenant()->set_if_exists(true);
+  }
+}
+
+}  // namespace
+
+void RequestLedger::load_records(std::vector<proto::RequestRecord> records) {
+  std::ranges::sort(records, {}, &proto::RequestRecord::sequence);
+  for (proto::RequestRecord& record : records) {
+    insert_record(std::move(record));
+  }
+}
+
+Result<> RequestLedger::handle_request(ConnectionId id, const PeerIdentity& caller,
+                                       proto::AdminRequest request, Runner run_request) {
+  const std::string& key = request.retry_key();
+  if (key.size() > kMaxKeyLength || !std::ranges::all_of(key, absl::ascii_isprint)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid request id {:?}: it has up to {} printable ASCII characters", key,
+                      kMaxKeyLength);
+  }
+  if (Result<> allowed = require_cluster_version(context_, 2, "a request id"); !allowed) {
+    return allowed;
+  }
+  proto::RequestRecord record;
+  record.set_caller(fmt::format("{}:{}", get_role_name(caller.role), caller.name));
+  record.set_retry_key(key);
+  record.set_parameter_hash(hash_parameters(request));
+  const Waiter waiter{id, request.request_id()};
+
+  const auto found = entries_.find(make_key(record));
+  Entry* entry = found != entries_.end() ? &found->second : nullptr;
+  if (entry == nullptr) {
+    erase_old_records(record.caller());
+    record.set_sequence(entries_by_sequence_.empty() ? 1
+                                                     : entries_by_sequence_.rbegin()->first + 1);
+    record.set_created_unix_seconds(context_.get_unix_seconds());
+    record.set_request_id(context_.runtime.random.draw_bits() | 1);
+    if (request.has_issue_clock()) {
+      *record.mutable_issue_clock() = request.issue_clock();
+    }
+    context_.state.get_writer().put_record(record);
+    entry = &insert_record(std::move(record));
+  } else if (entry->record.parameter_hash() != record.parameter_hash()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "request id '{}' was used for a request with other parameters", key);
+  } else if (entry->record.has_reply()) {
+    send_reply(waiter, entry->record.reply());
+    return {};
+  } else if (entry->waiters.size() == kMaxWaiterCount) {
+    return make_error(ErrorCode::kUnavailable, "the request with id '{}' is still running", key);
+  } else {
+    tolerate_finished_deletion(request);
+  }
+
+  entry->waiters.push_back(waiter);
+  if (entry->waiters.size() == 1) {
+    request.set_request_id(entry->record.request_id());
+    if (entry->record.has_issue_clock()) {
+      *request.mutable_issue_clock() = entry->record.issue_clock();
+    }
+    run_request(request,
+                [this, entry](const proto::AdminReply& reply) { finish_request(*entry, reply); });
+  }
+  return {};
+}
+
+RequestLedger::Entry& RequestLedger::insert_record(proto::RequestRecord record) {
+  Entry& entry = entries_[make_key(record)];
+  entries_by_sequence_[record.sequence()] = &entry;
+  entries_by_caller_[record.caller()].push_back(&entry);
+  entry.record = std::move(record);
+  return entry;
+}
+
+void RequestLedger::finish_request(Entry& entry, const proto::AdminReply& reply) {
+  if (static_cast<ErrorCode>(reply.failure().code()) != ErrorCode::kUnavailable &&
+      reply.ByteSizeLong() <= kMaxRecordedReplyBytes) {
+    *entry.record.mutable_reply() = reply;
+    context_.state.get_writer().put_record(entry.record);
+  }
+  for (const Waiter waiter : std::exchange(entry.waiters, {})) {
+    send_reply(waiter, reply);
+  }
+}
+
+void RequestLedger::send_reply(Waiter waiter, const proto::AdminReply& reply) const {
+  proto::FromManager message;
+  *message.mutable_admin_reply() = reply;
+  message.mutable_admin_reply()->set_request_id(waiter.request_id);
+  context_.send_when_durable(waiter.connection_id, std::move(message));
+}
+
+// It precedes each insertion, so erasing two expired records makes their number fall.
+void RequestLedger::erase_old_records(const std::string& caller) {
+  for (int count = 0; count < 2 && !entries_by_sequence_.empty(); ++count) {
+    const proto::RequestRecord& oldest = entries_by_sequence_.begin()->second->record;
+    if (entries_by_caller_[caller].size() >= kMaxRecordsPerCaller) {
+      erase_oldest_record(caller);
+    } else if (context_.get_unix_seconds() - oldest.created_unix_seconds() > kRetention / 1s) {
+      erase_oldest_record(oldest.caller());
+    }
+  }
+}
+
+void RequestLedger::erase_oldest_record(const std::string& caller) {
+  std::deque<Entry*>& entries = entries_by_caller_.at(caller);
+  const Entry& entry = *entries.front();
+  if (entry.waiters.empty()) {
+    context_.state.get_writer().erase_record(entry.record);
+    entries.pop_front();
+    entries_by_sequence_.erase(entry.record.sequence());
+    entries_.erase(make_key(entry.record));
+  }
+}
+
+}  // namespace steadydisk

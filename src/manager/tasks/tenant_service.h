@@ -1,0 +1,25 @@
+#pragma once
+
+#include "manager/server/leader_context.h"
+
+namespace steadydisk {
+
+// Changes the tenants, and keeps their used_bytes current. `context` outlives it.
+class TenantService {
+ public:
+  explicit TenantService(const LeaderContext& context)
+      : context_(context), refresh_timer_(context.runtime.loop) {}
+
+  void load_tenants(const std::vector<proto::TenantRecord>& records);
+  Result<> change_tenant(const proto::ChangeTenant& request);
+
+ private:
+  Result<> delete_tenant(const proto::ChangeTenant& request);
+  void refresh_next_volumes();
+
+  const LeaderContext& context_;
+  std::string last_refreshed_name_;
+  Timer refresh_timer_;
+};
+
+}  // namespace steadydisk

@@ -1,0 +1,71 @@
+"""A client of the gRPC API, generated from the published schema alone."""
+
+import functools
+import importlib
+import shutil
+import sys
+import tempfile
+import time
+from pathlib import Path
+from typing import Any, Iterator
+
+import grpc
+
+from support.cluster import REPOSITORY, TIMEOUT_SECONDS, run_program
+
+SCHEMA = REPOSITORY / "src/api/steadydisk_v1.proto"
+RETRYABLE_CODES = (grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.DEADLINE_EXCEEDED)
+
+
+@functools.cache
+def generate_modules() -> tuple[Any, Any]:
+    """Returns the modules of the messages and of the service."""
+    with tempfile.TemporaryDirectory() as directory:
+        shutil.copy(SCHEMA, directory)
+        run_program("protoc", "--python_out=.", "--grpc_python_out=.", SCHEMA.name,
+                    f"--plugin=protoc-gen-grpc_python={shutil.which('grpc_python_plugin')}",
+                    cwd=directory)
+        sys.path.append(directory)
+        return (importlib.import_module("steadydisk_v1_pb2"),
+                importlib.import_module("steadydisk_v1_pb2_grpc"))
+
+
+class ApiClient:
+    def __init__(self, address: tuple[str, int], credential: Path) -> None:
+        self.messages, service = generate_modules()
+        credentials = grpc.ssl_channel_credentials(
+            *((credential / name).read_bytes() for name in ("ca-cert.pem", "key.pem", "cert.pem")))
+        self.channel = grpc.secure_channel(
+            "%s:%d" % address, credentials, [("grpc.enable_http_proxy", 0)])
+        self.stub = service.ProvisioningStub(self.channel)
+        self.retry_count = 0
+
+    def start_call(self, method: str, timeout: float = TIMEOUT_SECONDS, **fields: Any) -> Any:
+        """Returns a future."""
+        request = getattr(self.messages, f"{method}Request")(**fields)
+        return getattr(self.stub, method).future(request, timeout=timeout)
+
+    def call_method(self, method: str, **fields: Any) -> Any:
+        return self.start_call(method, **fields).result()
+
+    def get_code(self, method: str, **fields: Any) -> str:
+        return str(self.start_call(method, **fields).code().name)
+
+    def retry_call(self, method: str, **fields: Any) -> Any:
+        """Repeats the call without checking whether an earlier attempt has taken effect."""
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while (call := self.start_call(method, timeout=1, **fields)).code() in RETRYABLE_CODES:
+            assert time.monotonic() < deadline, f"{method}({fields}): {call.details()}"
+            self.retry_count += 1
+            time.sleep(0.05)
+        return call.result()
+
+    def list_items(self, kind: str, **fields: Any) -> Iterator[Any]:
+        """Yields all "volumes" or "snapshots", page by page."""
+        token = ""
+        while True:
+            page = self.retry_call(f"List{kind.capitalize()}", page_token=token, **fields)
+            assert len(getattr(page, kind)) <= fields.get("page_size", 1000)
+            yield from getattr(page, kind)
+            if not (token := page.next_page_token):
+                return
