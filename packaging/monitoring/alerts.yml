@@ -80,7 +80,7 @@ groups:
         expr: steadydisk_node_slow == 1
         for: 15m
         labels: {severity: warning}
-        annotations: {summary: "The device of node {{ $labels.node }} is slow"}
+        annotations: {summary: "The device, CPU or network of node {{ $labels.node }} is slow"}
       - alert: SteadydiskCorruptBlocks
         expr: increase(steadydisk_node_corrupt_blocks_total[1h]) + increase(steadydisk_node_damaged_metadata_blocks_total[1h]) > 0
         labels: {severity: warning}
