@@ -35,6 +35,11 @@ def test_volume_serves_and_the_missing_node_ends_the_doubt(make_cluster):
 
     wait_until(lambda: any("in doubt" in cause and missing in cause
                            for cause in cluster.get_status()["causes"]), "status names the doubt")
+    image_path = cluster.directory / "salvaged.raw"
+    report = cluster.query_json("volume", "salvage", "disk", "--output", image_path,
+                                "--allow-inexact")
+    assert report["damaged_ranges"] == [{"offset": 0, "size_bytes": WRITE_BYTES}]
+    assert image_path.read_bytes() == make_image(1)
     with cluster.open_export("disk") as handle:
         assert handle.pread(MIB - WRITE_BYTES, WRITE_BYTES) == make_image(1)[WRITE_BYTES:]
         handle.pwrite(make_image(3)[WRITE_BYTES:], WRITE_BYTES)
