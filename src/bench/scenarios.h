@@ -19,6 +19,7 @@ void run_commit(Report& report, const BenchOptions& options);
 void run_database(Report& report, const BenchOptions& options);
 void run_neighbor(Report& report, const BenchOptions& options);
 void run_gray(Report& report, const BenchOptions& options);
+void run_large(Report& report, const BenchOptions& options);
 void run_backup(Report& report, const BenchOptions& options);
 void run_restart(Report& report, const BenchOptions& options);
 void run_pacing(Report& report, const BenchOptions& options);
@@ -34,7 +35,7 @@ struct Scenario {
   bool has_storm_fault;  // Whether is_victim_slow and pauses_second_node apply.
 };
 
-inline constexpr std::array<Scenario, 16> kScenarios = {{
+inline constexpr std::array<Scenario, 17> kScenarios = {{
     {"storm", "Lose a node, snapshot every disk and delete the older snapshots", run_storm, true},
     {"storm-disk", "The storm on the real disk, with 6 nodes", run_storm_disk, true},
     {"failover", "The longest write when a node dies, pauses or hangs", run_failover, false},
@@ -45,6 +46,7 @@ inline constexpr std::array<Scenario, 16> kScenarios = {{
      true},
     {"neighbor", "Latency beside two disks that write or read at full speed", run_neighbor, false},
     {"gray", "Latency while one node has a bad link or little CPU time", run_gray, false},
+    {"large", "The rebuild of groups of 1.5 GiB, beside two 64 TiB volumes", run_large, false},
     {"backup", "Latency while four exports run at full speed", run_backup, false},
     {"restart", "Latency while the nodes restart one after another", run_restart, false},
     {"pacing", "The rebuild rate while the load changes in steps", run_pacing, false},

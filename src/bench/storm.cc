@@ -51,7 +51,8 @@ void run_idle_phase(ClusterRun& run, const BenchOptions& options, const std::str
 }
 
 StormEvents run_storm_phase(ClusterRun& run, const BenchOptions& options,
-                            std::optional<int> fault_signal) {
+                            std::optional<int> fault_signal,
+                            const std::function<void()>& on_rebuild) {
   StormEvents events;
   if (run.is_aborted()) {
     return events;
@@ -77,6 +78,7 @@ StormEvents run_storm_phase(ClusterRun& run, const BenchOptions& options,
       wait_for_rebuild_start(run, initial_rebuild_bytes);
       pause_second_node(run);
     }
+    on_rebuild();
     run.wait_for_redundancy(1);
     run.add_phase("rebuild", {start_time, run.mark_event("redundancy restored")}, run.get_disks());
   }

@@ -33,8 +33,10 @@ void run_idle_phase(ClusterRun& run, const BenchOptions& options, const std::str
 
 // Follows run_idle_phase(). Sends `fault_signal` to one node for good, snapshots all disks and
 // deletes the older snapshots. Adds the phases "storm" and "rebuild", which may outlast it.
-StormEvents run_storm_phase(ClusterRun& run, const BenchOptions& options,
-                            std::optional<int> fault_signal);
+// `on_rebuild` runs once the snapshots are acknowledged, before the wait for the rebuild.
+StormEvents run_storm_phase(
+    ClusterRun& run, const BenchOptions& options, std::optional<int> fault_signal,
+    const std::function<void()>& on_rebuild = [] {});
 
 // Waits until the cluster's count of rebuilt bytes exceeds `initial_bytes`, or aborts the run.
 void wait_for_rebuild_start(ClusterRun& run, uint64_t initial_bytes);

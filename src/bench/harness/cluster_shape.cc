@@ -12,7 +12,8 @@ ClusterShape scale_shape(ClusterShape shape, const BenchOptions& options) {
     return std::max<uint64_t>(1, std::llround(size_bytes / step_bytes)) * step_bytes;
   };
   const double total_bytes = options.scale * shape.disk_count * shape.disk_bytes;
-  shape.disk_count = std::max(kMinimumDiskCount, scale_count(shape.disk_count, options));
+  shape.disk_count = std::max(std::min(kMinimumDiskCount, shape.disk_count),
+                              scale_count(shape.disk_count, options));
   shape.disk_bytes = round_size(total_bytes / shape.disk_count, std::min(kMiB, shape.disk_bytes));
   shape.capacity_bytes =
       std::max(kMinimumCapacityBytes, round_size(options.scale * shape.capacity_bytes, kMiB));

@@ -52,14 +52,16 @@ void LoadRun::verify_disks(DiskRange disks, const std::string& step_name) {
 }
 
 void LoadRun::scan_disks(DiskRange disks, double write_fraction) {
-  start_traffic(ClosedLoopTraffic{.queue_depth = 4,
-                                  .write_fraction = write_fraction,
-                                  .request_bytes = 128 << 10,
-                                  .is_sequential = true,
-                                  .pass_count = 1,
-                                  .thread_queue_depth = 16,
-                                  .is_measured = false},
-                disks);
+  constexpr uint32_t kThreadQueueDepth = 16;
+  start_traffic(
+      ClosedLoopTraffic{.queue_depth = kThreadQueueDepth / std::clamp(disks.count, 1U, 4U),
+                        .write_fraction = write_fraction,
+                        .request_bytes = 128 << 10,
+                        .is_sequential = true,
+                        .pass_count = 1,
+                        .thread_queue_depth = kThreadQueueDepth,
+                        .is_measured = false},
+      disks);
   drain_traffic();
 }
 
