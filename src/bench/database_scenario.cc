@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "bench/database.h"
 #include "bench/scenarios.h"
 #include "bench/storm.h"
 
@@ -9,8 +10,6 @@ namespace {
 
 constexpr uint32_t kDatabaseCount = 12;
 constexpr uint32_t kDatabaseMebibytes = 256;
-// The log, an eighth of the disk, must hold a write of 1 MiB.
-constexpr uint32_t kMinimumDatabaseMebibytes = 8;
 constexpr Duration kSweepStepDuration = 300ms;
 // The largest drop in throughput from one request size to the next that does not count as a step.
 constexpr double kMaxSweepRatio = 1.5;
@@ -60,30 +59,6 @@ void report_sweep(Report& report, const ClusterRun& run, DiskRange disk, const s
   report.add_target(name + "_step_ratio", worst_ratio, Bound::kAtMost, kMaxSweepRatio);
 }
 
-void report_log_writes(Report& report, const ClusterRun& run, const std::string& name,
-                       Interval interval, bool requires_checkpoint) {
-  for (const auto& [maximum_kibibytes, limit_ms] : {std::pair{256U, 3.0}, {1024U, 10.0}}) {
-    std::vector<float> latencies;
-    std::vector<float> service_times;
-    for (const Sample& sample : run.get_samples()) {
-      const bool is_selected = sample.operation == Operation::kLogWriteInCheckpoint ||
-                               (sample.operation == Operation::kLogWrite && !requires_checkpoint);
-      if (is_selected && sample.size_bytes <= maximum_kibibytes << 10 &&
-          sample.intended_time >= interval.start && sample.intended_time < interval.end) {
-        latencies.push_back(sample.latency_ms);
-        service_times.push_back(sample.latency_ms - sample.send_lag_ms);
-      }
-    }
-    const std::string prefix = fmt::format("{}_log_{}_kib", name, maximum_kibibytes);
-    const Distribution distribution = compute_distribution(std::move(latencies));
-    report.add_measurement(prefix + "_count", static_cast<double>(distribution.count));
-    report.add_measurement(prefix + "_p50_ms", distribution.p50);
-    report.add_measurement(prefix + "_service_p99_ms",
-                           compute_distribution(std::move(service_times)).p99);
-    report.add_target(prefix + "_p99_ms", distribution.p99, Bound::kAtMost, limit_ms);
-  }
-}
-
 }  // namespace
 
 void run_database(Report& report, const BenchOptions& options) {
@@ -92,16 +67,14 @@ void run_database(Report& report, const BenchOptions& options) {
   ClusterRun run(report, options, scale_shape(shape, options));
   const uint32_t count = scale_count(kDatabaseCount, options);
   const uint64_t disk_bytes =
-      kMiB * std::max(kMinimumDatabaseMebibytes,
-                      scale_count(kDatabaseCount * kDatabaseMebibytes, options) / count);
-  const DiskRange databases = run.add_volumes(
-      count, disk_bytes, {.unit_bytes = kSectorBytes, .has_dedicated_thread = true});
+      std::max(kDatabaseDiskOptions.minimum_size_bytes,
+               kMiB * (scale_count(kDatabaseCount * kDatabaseMebibytes, options) / count));
+  const DiskRange databases = run.add_volumes(count, disk_bytes, kDatabaseDiskOptions);
   run.start_traffic(run.get_shape().get_default_traffic(), run.get_disks());
-  run.start_traffic(DatabaseTraffic{.checkpoint_interval = scale_duration(10s, options),
-                                    .checkpoint_bytes = disk_bytes / 16},
-                    databases);
-  run.start_traffic(
-      ClosedLoopTraffic{.write_fraction = 0, .request_bytes = kMiB, .is_sequential = true},
+  start_database_traffic(
+      run,
+      {.checkpoint_interval = scale_duration(DatabaseTraffic().checkpoint_interval, options),
+       .checkpoint_bytes = disk_bytes / 16},
       databases);
   run_idle_phase(run, options);
   const StormEvents events = run_storm_phase(run, options, SIGSTOP);
@@ -111,15 +84,7 @@ void run_database(Report& report, const BenchOptions& options) {
   run.finish_run();
 
   report_storm(report, run, events);
-  const Interval idle = report.get_phase("idle").interval;
-  const Interval storm = report.get_phase("storm").interval;
-  const Interval both{idle.start, storm.end};
-  report.add_measurement("scan_mb_per_second",
-                         summarize_phase("scan", run.get_samples(), both, databases).read_bytes /
-                             both.get_seconds() / 1e6);
-  report_log_writes(report, run, "idle", idle, /*requires_checkpoint=*/false);
-  report_log_writes(report, run, "storm", storm, /*requires_checkpoint=*/false);
-  report_log_writes(report, run, "checkpoint", both, /*requires_checkpoint=*/true);
+  report_databases(report, run, databases, {"idle", "storm"});
   report_sweep(report, run, sweep_disk, "sizes_at_depth_1", shallow_steps);
   report_sweep(report, run, sweep_disk, "sizes_at_depth_16", deep_steps);
   add_p5_targets(report, "idle");

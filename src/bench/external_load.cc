@@ -1,7 +1,9 @@
 #include "bench/external_load.h"
 
+#include <algorithm>
 #include <numeric>
 
+#include "bench/database.h"
 #include "bench/harness/host.h"
 #include "bench/harness/load_run.h"
 #include "bench/report/second_histograms.h"
@@ -43,13 +45,27 @@ void run_external_load(Report& report, const ExternalLoadOptions& options) {
     report.setup["offered_iops"] = options.iops;
   }
   report.details["uris"] = options.uris;
+  if (options.database_count >= options.uris.size()) {
+    report.correctness.add_failure(
+        fmt::format("--database-disks={} must be below the number of URIs, which is {}",
+                    options.database_count, options.uris.size()));
+    return;
+  }
   LoadRun run(report, options.thread_count, options.seed);
   run.check_result(check_available_memory(estimate_memory_bytes(options)));
-  const DiskRange disks =
-      run.add_disks(options.uris, {.unit_bytes = std::gcd(options.request_bytes, 4096U),
-                                   .minimum_size_bytes = options.request_bytes,
-                                   .maximum_size_bytes = options.maximum_size_bytes});
+  const auto first_database = options.uris.end() - options.database_count;
+  const DiskRange disks = run.add_disks({options.uris.begin(), first_database},
+                                        {.unit_bytes = std::gcd(options.request_bytes, 4096U),
+                                         .minimum_size_bytes = options.request_bytes,
+                                         .maximum_size_bytes = options.maximum_size_bytes});
+  DiskOptions database_options = kDatabaseDiskOptions;
+  database_options.maximum_size_bytes = options.maximum_size_bytes;
+  const DiskRange databases =
+      options.database_count == 0
+          ? DiskRange()
+          : run.add_disks({first_database, options.uris.end()}, database_options);
   run.start_traffic(make_traffic(options), disks);
+  start_database_traffic(run, {}, databases);
   if (options.warm_up_duration > 0s) {
     run.warm_up(options.warm_up_duration);
   }
@@ -60,8 +76,13 @@ void run_external_load(Report& report, const ExternalLoadOptions& options) {
   const Interval measured_interval{start_time, get_time()};
   run.stop_traffic();
   run.drain_traffic();
-  run.verify_disks(disks, "verifying disks");
+  run.verify_disks({0, disks.count + databases.count}, "verifying disks");
   run.finish_run(disks);
+  if (databases.count > 0) {
+    std::vector<std::string> phase_names(options.phases.size());
+    std::ranges::transform(options.phases, phase_names.begin(), &ExternalLoadOptions::Phase::name);
+    report_databases(report, run, databases, phase_names);
+  }
   report.details["seconds"] =
       encode_second_histograms(report, run.get_samples(), measured_interval, disks);
 }

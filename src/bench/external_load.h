@@ -24,6 +24,7 @@ struct ExternalLoadOptions {
   double write_fraction = 0.5;
   uint32_t request_bytes = kDefaultRequestBytes;
   uint64_t maximum_size_bytes = std::numeric_limits<uint64_t>::max();
+  uint32_t database_count = 0;  // The last of `uris` get a database's traffic instead. Not all.
   uint32_t thread_count = 4;
   uint64_t seed = 1;
 };

@@ -231,6 +231,9 @@ void add_load_command(CLI::App& parent, CommandContext& context,
       ->required();
   add_timing_options(command, options);
   add_traffic_options(command, options);
+  command.add_option(
+      "--database-disks", options.database_count,
+      "Send the database scenario's traffic to this many of the last exports instead");
   command.add_option("--seed", options.seed, "Seed of arrivals and offsets")->capture_default_str();
   command.add_option("--threads", options.thread_count, "Threads of the load generator")
       ->check(CLI::Range(1, 256))

@@ -65,6 +65,7 @@ def assert_cluster_removed(directory):
     (["snapshots"], "read_oldest_snapshot", True),
     (["aged"], "rebuild", True),
     (["commit"], "rebuild", True),
+    (["database"], "rebuild", True),
     (["neighbor"], "with_neighbors", True),
     (["gray", "--condition", "packet_loss"], "packet_loss", True),
     (["backup"], "with_exports", True),
@@ -145,6 +146,20 @@ def test_load_accepts_overlapping_requests_and_plots_them(directory, cluster):
         report = read_report(bench, expected_status=0)
     assert report["phases"]["second"]["read"]["count"] > 0
     assert "second" in ElementTree.parse(plot).getroot().itertext()
+
+
+def test_load_sends_database_traffic_to_the_last_exports(cluster):
+    for name in ("disk", "database"):
+        cluster.create_attached_volume(name, 8 << 20)
+    arguments = ["load", "--overwrite", "--duration", "1s", "--iops", "100", "--uri",
+                 cluster.get_nbd_uri("disk"), cluster.get_nbd_uri("database"), "--database-disks"]
+    with start_bench(*arguments, "1") as bench:
+        measurements = read_report(bench, expected_status=0)["measurements"]
+    assert measurements["load_log_1024_kib_count"] > 0
+    assert measurements["scan_mb_per_second"] > 0
+    with start_bench(*arguments, "2") as bench:
+        report = read_report(bench, expected_status=1)
+    assert "--database-disks=2" in report["correctness"]["failures"][0]
 
 
 @pytest.mark.parametrize("expected_failure, damage_image", [

@@ -51,8 +51,8 @@ struct CommitTraffic {
 // 512 KiB at random offsets, at queue depth 16. Both sizes are log-uniform. The disks need at least
 // 8 MiB, and a unit size of kSectorBytes.
 struct DatabaseTraffic {
-  Duration checkpoint_interval{};
-  uint64_t checkpoint_bytes = 0;
+  Duration checkpoint_interval = 10s;
+  uint64_t checkpoint_bytes = 16 << 20;
 };
 
 using TrafficPattern =
