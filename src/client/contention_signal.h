@@ -1,34 +1,41 @@
 #pragma once
 
+#include <algorithm>
+
+#include "client/recent_rate.h"
 #include "wire/client_messages.h"
+#include "wire/peak_request_rate.h"
 
 namespace steadydisk {
 
-// Whether bulk requests would delay latency-sensitive ones, of this client or of another. A client
-// reports its own in each Ping, and a node answers whether any client has. See journal/fairness.md.
+// How many latency-sensitive requests a queue would delay, of this client or of another. A client
+// reports its own rate in each Ping, and a node answers with the highest of its clients' rates.
 class ContentionSignal {
  public:
-  void record_sensitive_request(Instant now) { local_end_time_ = now + kRequestLifetime; }
-  bool has_sensitive_requests(Instant now) const { return now < local_end_time_; }
+  void record_sensitive_request(Instant now) { local_rate_.add_amount(1, now); }
+  void record_node_report(uint32_t rate, Instant now) { remote_rate_.record_rate(rate, now); }
 
-  void record_node_report(bool is_contended, Instant now) {
-    report_end_time_ = now + kContentionPeriod;
-    if (is_contended) {
-      remote_end_time_ = report_end_time_;
-    }
+  Ping make_ping(uint64_t token, Instant now) const {
+    const uint32_t rate = get_local_rate(now);
+    return {.token = token, .has_sensitive_requests = rate > 0, .sensitive_request_rate = rate};
   }
 
-  // Without a recent report the cluster counts as contended, which lasts one round trip.
-  bool is_contended(Instant now) const {
-    return has_sensitive_requests(now) || now < remote_end_time_ || now >= report_end_time_;
+  // The queueing delay that holds up one sensitive request on average, by Little's law.
+  Duration get_tolerated_delay(Instant now) const {
+    const uint32_t rate = std::max({get_local_rate(now), remote_rate_.get_rate(now), 1U});
+    return std::min(kMaxToleratedDelay, Duration(1s) / rate);
   }
 
  private:
-  static constexpr Duration kRequestLifetime = 100ms;
+  // Keeps a device or an event loop busy, and is a tenth of a database's write timeout.
+  static constexpr Duration kMaxToleratedDelay = 1ms;
 
-  Instant local_end_time_;
-  Instant remote_end_time_;
-  Instant report_end_time_;
+  uint32_t get_local_rate(Instant now) const {
+    return static_cast<uint32_t>(local_rate_.get_rate(now));
+  }
+
+  RecentRate local_rate_;
+  PeakRequestRate remote_rate_;
 };
 
 }  // namespace steadydisk

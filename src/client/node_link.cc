@@ -81,9 +81,8 @@ bool NodeLink::is_ping_due(Instant now, Duration interval) const {
 
 void NodeLink::send_ping() {
   last_ping_time_ = pool_.get_time();
-  send_message(
-      Ping{.token = static_cast<uint64_t>(last_ping_time_->time_since_epoch().count()),
-           .has_sensitive_requests = pool_.contention_.has_sensitive_requests(*last_ping_time_)});
+  send_message(pool_.contention_.make_ping(
+      static_cast<uint64_t>(last_ping_time_->time_since_epoch().count()), *last_ping_time_));
 }
 
 bool NodeLink::send_request(const Message& message) {
@@ -130,7 +129,7 @@ void NodeLink::handle_message(Message&& message) {
 void NodeLink::handle_pong(const Pong& pong) {
   record_device_delay(pong.device_delay_us);
   const Instant now = pool_.get_time();
-  pool_.contention_.record_node_report(pong.is_contended, now);
+  pool_.contention_.record_node_report(pong.sensitive_request_rate, now);
   const Instant send_time{Duration(static_cast<int64_t>(pong.token))};
   // The pings that queued up during one pause count as one sample.
   if (send_time > now || send_time < estimate_.sample_time) {

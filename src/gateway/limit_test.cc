@@ -55,25 +55,6 @@ TEST_F(LimitTest, NewLimitAppliesToWaitingRequestsAndSurvivesARestart) {
   EXPECT_NEAR(completed_count, 110, 2);
 }
 
-TEST_F(LimitTest, DeepQueueYieldsOnlyBesideAnotherVolume) {
-  add_volume(2);
-  publish_assignments();
-  const auto quiet_volume = open_volume("v2");
-  const auto count_reads = [&](bool has_quiet_request) {
-    completed_count = 0;
-    for (int round = 0; round < 200; ++round) {
-      start_reads(1000 - pending_count, kBlockSize);
-      if (has_quiet_request) {
-        start_read(*quiet_volume, 0, kBlockSize);
-      }
-      world.run_for(1ms);
-    }
-    return completed_count;
-  };
-  const double initial_count = count_reads(false);
-  EXPECT_LT(count_reads(true), initial_count / 2);
-}
-
 TEST_F(LimitTest, ThrottledWriteOfAClosedHandleNeverLands) {
   set_limits(1, 0);
   ASSERT_TRUE(write_bytes(0, kBlockSize, 'a'));

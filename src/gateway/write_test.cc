@@ -165,14 +165,6 @@ TEST_F(WriteTest, ZeroesATebibyteAndReportsAllocation) {
   EXPECT_TRUE(query_allocation().empty());
 }
 
-TEST_F(WriteTest, ASmallWriteOvertakesBulkWrites) {
-  ASSERT_TRUE(write_bytes(0, 4096, 'a'));
-  const auto bulk_write = start_write(*volume, 1 << 20, 3 << 20, 'b');
-  ASSERT_TRUE(write_bytes(0, 4096, 'c'));
-  EXPECT_EQ(group.mutations.at(2).blocks, (BlockRange{0, 1}));
-  EXPECT_TRUE(wait_for(bulk_write));
-}
-
 TEST_F(WriteTest, AStalledGroupDoesNotBlockAnotherVolumesBulkWrites) {
   add_volume(2);
   publish_assignments();
@@ -181,28 +173,6 @@ TEST_F(WriteTest, AStalledGroupDoesNotBlockAnotherVolumesBulkWrites) {
   const auto stalled_volume = open_volume("v2");
   start_write(*stalled_volume, 0, 4 << 20, 'x');
   EXPECT_TRUE(write_bytes(0, 3 << 20, 'a'));
-}
-
-TEST_F(WriteTest, OnlyASustainedFlowOfLargeWritesIsPacedBesideSmallOnes) {
-  const auto count_entries = [&] {
-    EXPECT_TRUE(write_bytes(0, 4096, 'a'));
-    const size_t initial_count = group.mutations.size();
-    EXPECT_TRUE(write_bytes(0, 1 << 20, 'b'));
-    return group.mutations.size() - initial_count;
-  };
-  EXPECT_EQ(count_entries(), 8);
-  EXPECT_EQ(count_entries(), 8);
-  EXPECT_GT(count_entries(), 8);
-  world.run_for(1s);
-  EXPECT_EQ(count_entries(), 8);
-}
-
-TEST_F(WriteTest, BulkWritesToOneGroupEndOneAfterAnother) {
-  const auto first_write = start_write(*volume, 0, 5 << 19, 'a');
-  const auto second_write = start_write(*volume, 5 << 19, 1 << 20, 'b');
-  EXPECT_TRUE(wait_for(first_write));
-  EXPECT_FALSE(second_write->has_value());
-  EXPECT_TRUE(wait_for(second_write));
 }
 
 }  // namespace

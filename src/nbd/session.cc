@@ -13,8 +13,9 @@
 namespace steadydisk::nbd {
 namespace {
 
-// Copying a larger payload at once would delay other exports by over 100 us.
-constexpr size_t kMaxUnthrottledPayloadBytes = 128 << 10;
+// Twice what a volume can have in flight. Further payloads would only wait in its queue, so they
+// are copied in small steps. Below this, a log write must not wait behind them in the socket.
+constexpr size_t kMaxUnthrottledBytes = 8 << 20;
 
 // The memory that a valid request holds, apart from a constant.
 size_t get_charged_bytes(const Request& request, const Export& target) {
@@ -211,7 +212,7 @@ void Session::admit_request() {
   }
   // An invalid write still has a payload, which is discarded.
   const size_t payload_size = request_.command == Command::kWrite ? request_.size : 0;
-  connection_->set_receiving_throttled(payload_size > kMaxUnthrottledPayloadBytes);
+  connection_->set_receiving_throttled(account_.get_bytes() > kMaxUnthrottledBytes);
   payload_ = Buffer::allocate(request_failure_ ? 0 : payload_size);
   payload_start_time_ = context_.loop.get_time();
   expect_input(State::kRequestPayload, payload_.data(), payload_size);

@@ -7,6 +7,7 @@
 
 #include "node/deleted_members.h"
 #include "replication/replica.h"
+#include "wire/peak_request_rate.h"
 
 namespace steadydisk {
 
@@ -41,7 +42,7 @@ class ReplicaSet {
   absl::flat_hash_map<MemberId, Replica*> index_;
   DeletedMembers deleted_members_;
   bool is_stopped_ = false;
-  Instant contention_end_time_;
+  PeakRequestRate sensitive_request_rate_;
 };
 
 }  // namespace steadydisk

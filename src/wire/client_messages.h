@@ -22,21 +22,21 @@ struct Hello {
 // Answered at once from the event loop, without any device operation.
 struct Ping {
   uint64_t token = 0;
-  bool has_sensitive_requests = false;  // See ContentionSignal.
+  bool has_sensitive_requests = false;  // For version 1, which lacks the next field.
+  uint32_t sensitive_request_rate = 0;  // Per second. See ContentionSignal.
 
   STEADYDISK_FIELDS(token, has_sensitive_requests)
+  STEADYDISK_FIELDS_SINCE(2, sensitive_request_rate)
 };
-
-// Covers two of the intervals at which a client with requests pings a node.
-inline constexpr Duration kContentionPeriod = 250ms;
 
 struct Pong {
   uint64_t token = 0;
-  uint32_t device_delay_us = 0;  // BlockStore::get_device_delay().
-  bool is_contended =
-      false;  // A Ping with has_sensitive_requests arrived within kContentionPeriod.
+  uint32_t device_delay_us = 0;         // BlockStore::get_device_delay().
+  bool is_contended = false;            // For version 1, which lacks the next field.
+  uint32_t sensitive_request_rate = 0;  // The highest of recent Pings.
 
   STEADYDISK_FIELDS(token, device_delay_us, is_contended)
+  STEADYDISK_FIELDS_SINCE(2, sensitive_request_rate)
 };
 
 struct RequestHeader {

@@ -127,32 +127,6 @@ def test_rebuild_finishes_under_saturation_and_status_describes_it(
     cluster.assert_contents("disk", data)
 
 
-def test_bulk_writer_uses_small_pieces_only_beside_another_gateways_small_writes(
-        make_cluster: Callable[[], Cluster]) -> None:
-    cluster = make_cluster()
-    # A smaller store refuses 1 MiB of uncommitted writes, and the resent ones would count twice.
-    cluster.start_cluster(nodes=3, gateways=2, capacity="768MiB")
-    size = 32 * MIB
-    cluster.create_attached_volume("quiet", size)
-    cluster.create_attached_volume("bulk", size, "gateway-1")
-
-    def measure_piece_bytes(quiet_offsets: list[int], seed: int) -> float:
-        """Returns the mean size of the bulk writer's log entries."""
-        time.sleep(0.5)  # Heartbeats carry the counts.
-        initial_count = count_commits(cluster) - len(quiet_offsets)
-        data = random.Random(seed).randbytes(size)
-        with cluster.open_export("bulk", "gateway-1") as handle:
-            handle.pwrite(data, 0)
-        time.sleep(0.5)
-        piece_count = count_commits(cluster) - len(quiet_offsets) - initial_count
-        cluster.assert_contents("bulk", data, "gateway-1")
-        return size / piece_count
-
-    with write_serially(cluster, "quiet") as offsets:
-        assert measure_piece_bytes(offsets, 1) < 80 << 10
-    assert measure_piece_bytes([], 2) > 80 << 10
-
-
 def test_queued_unaligned_sequential_writes_share_log_entries(
         make_cluster: Callable[[], Cluster]) -> None:
     cluster = make_cluster()

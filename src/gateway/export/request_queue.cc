@@ -8,16 +8,15 @@
 namespace steadydisk {
 namespace {
 
-// One step of a node's scheduler under load.
-constexpr uint64_t kBackgroundPieceBytes = 64 << 10;
-
-constexpr Duration kDeepQueuePeriod = 100ms;
-
-// Large requests are occasional, and served like small ones, up to 20 MB/s in bursts of 2 MiB.
-constexpr Duration kOccasionalTimePerByte = 50ns;
-constexpr Duration kOccasionalBurst = kOccasionalTimePerByte * (2 << 20);
-// Bounds the search for a request whose group has room.
-constexpr ptrdiff_t kMaxSearchedRequests = 64;
+// A limited flow keeps one piece queued for each device that a piece waits for.
+constexpr size_t kQueuedReadCost = get_transfer_cost(kMaxPieceBytes);
+constexpr size_t kQueuedWriteCost = 2 * kQueuedReadCost;
+// Fixed, because the nodes' schedulers delay background reads on purpose.
+constexpr size_t kBackgroundLimit = DispatchWindow::kMaxLimit / 2;
+// The cost that may overtake for each unit of cost that is served in turn.
+constexpr int64_t kOvertakingRatio = 3;
+// Bounds the time to select a request. It is the queue depth of one NBD connection.
+constexpr ptrdiff_t kMaxSearchedRequests = 256;
 
 template <typename Kind>
 bool has_kind(const VolumeRequest& request) {
@@ -32,20 +31,24 @@ bool transfers_data(const VolumeRequest& request) {
 uint64_t round_down(uint64_t value, uint64_t unit) { return value - value % unit; }
 
 // The end of the piece of `request` that starts at `offset`.
-uint64_t find_piece_end(const VolumeRequest& request, uint64_t offset, size_t max_data_bytes) {
+uint64_t find_piece_end(const VolumeRequest& request, uint64_t offset) {
   const uint64_t end = std::min(request.end_offset, round_down(offset, kExtentSize) + kExtentSize);
   const uint64_t block_offset = round_down(offset, kBlockSize);
   if (has_kind<VolumeRequest::AllocationCallback>(request)) {
     return end;
   }
-  if (has_kind<VolumeRequest::ReadCallback>(request) && request.is_background) {
-    return std::min(end, block_offset + kBackgroundPieceBytes);
-  }
   if (transfers_data(request)) {
-    return std::min(end, block_offset + max_data_bytes);
+    return end - offset <= kMaxPieceBytes ? end : block_offset + kMaxPieceBytes;
   }
   const bool is_partial_block = offset != block_offset || end - offset < kBlockSize;
   return is_partial_block ? std::min(end, block_offset + kBlockSize) : round_down(end, kBlockSize);
+}
+
+// One primary commits less than a gateway can send, so the groups of a volume take turns. Reads of
+// a guest are limited by the gateway, and taking turns would only make their replies a burst.
+uint32_t get_turn(const VolumeRequest& request, uint64_t offset) {
+  const bool takes_turns = request.is_background || has_kind<VolumeRequest::WriteCallback>(request);
+  return takes_turns ? locate_block(offset / kBlockSize).group_index : 0;
 }
 
 }  // namespace
@@ -59,9 +62,9 @@ RequestQueue::RequestQueue(GatewayContext& context,
       name_(std::move(name)),
       snapshot_epoch_(snapshot_epoch),
       on_fenced_(std::move(on_fenced)),
-      throttle_deadline_(context.pool.get_deadlines(), [this] { admit_throttled_requests(); }) {}
-
-RequestQueue::~RequestQueue() { abandon_writes(nullptr); }
+      throttle_timer_(context.pool.get_runtime().loop),
+      flows_{Flow(context, kQueuedWriteCost), Flow(context, kQueuedWriteCost),
+             Flow(context, kQueuedReadCost), Flow(context, 0, kBackgroundLimit)} {}
 
 void RequestQueue::submit(VolumeRequest volume_request) {
   Request& request = requests_.emplace_back(Request{std::move(volume_request)});
@@ -76,8 +79,7 @@ void RequestQueue::submit(VolumeRequest volume_request) {
     admit_request(std::prev(requests_.end()));
     return;
   }
-  request.window = &throttled_window_;
-  throttled_window_.requests.push_back(std::prev(requests_.end()));
+  throttled_requests_.push_back(std::prev(requests_.end()));
   admit_throttled_requests();
 }
 
@@ -90,16 +92,16 @@ void RequestQueue::set_limits(uint64_t iops, uint64_t bytes_per_second) {
 
 void RequestQueue::admit_throttled_requests() {
   const Instant now = context_.pool.get_time();
-  while (!throttled_window_.requests.empty()) {
+  while (!throttled_requests_.empty()) {
     const Duration delay =
         std::max(iops_limiter_.get_delay(now), bandwidth_limiter_.get_delay(now));
     if (delay > Duration::zero()) {
       count_rare_path<"gateway.request_throttled">();
-      throttle_deadline_.start(delay);
+      throttle_timer_.start(delay, [this] { admit_throttled_requests(); });
       return;
     }
-    const auto request = throttled_window_.requests.front();
-    throttled_window_.requests.pop_front();
+    const auto request = throttled_requests_.front();
+    throttled_requests_.pop_front();
     iops_limiter_.charge_tokens(1, now);
     if (transfers_data(*request)) {
       bandwidth_limiter_.charge_tokens(request->end_offset - request->offset, now);
@@ -108,50 +110,45 @@ void RequestQueue::admit_throttled_requests() {
   }
 }
 
+RequestQueue::FlowIndex RequestQueue::select_flow(const Request& request) const {
+  if (!has_kind<VolumeRequest::WriteCallback>(request)) {
+    return request.is_background ? kBackgroundFlow : kReadFlow;
+  }
+  // Another flow would let it overtake an earlier write to the same bytes.
+  for (const FlowIndex index : {kWriteFlow, kAppendFlow}) {
+    if (std::ranges::any_of(flows_[index].waiting, [&](const WaitingRequest& earlier) {
+          return earlier.request->overlaps(request);
+        })) {
+      return index;
+    }
+  }
+  return !request.data.empty() && append_detector_.is_append(request.offset, request.end_offset)
+             ? kAppendFlow
+             : kWriteFlow;
+}
+
 void RequestQueue::admit_request(std::list<Request>::iterator request) {
   const Instant now = request->start_time = context_.pool.get_time();
-  const uint64_t size = request->end_offset - request->offset;
-  const bool is_small = size <= kMaxSmallRequestBytes;
-  const bool is_bulk = !is_small && (!transfers_data(*request) || request->is_background ||
-                                     !charge_large_request(size, now));
-  Window& window = is_bulk ? bulk_window_ : small_window_;
-  if (is_small && window.piece_count >= window.contended_capacity) {
-    deep_queue_end_time_ = now + kDeepQueuePeriod;
-  } else if (is_small && !request->is_background && now >= deep_queue_end_time_) {
-    context_.bulk_limiter.record_sensitive_request(now);
+  Flow& flow = flows_[select_flow(*request)];
+  request->flow = &flow;
+  flow.waiting.push_back(
+      {request->end_offset - request->offset, get_turn(*request, request->offset), request});
+  dispatch_pieces(flow);
+  if (&flow == &flows_[kBackgroundFlow]) {
+    return;
   }
-  request->window = &window;
-  window.requests.push_back(request);
-  fill_window(window);
-}
-
-// Returns whether the request is occasional. Bulk ones are charged too, so a flow stays bulk.
-bool RequestQueue::charge_large_request(uint64_t size, Instant now) {
-  large_request_end_time_ = std::min(
-      std::max(large_request_end_time_, now) + kOccasionalTimePerByte * static_cast<int64_t>(size),
-      now + 4 * kOccasionalBurst);
-  return large_request_end_time_ <= now + kOccasionalBurst;
-}
-
-bool RequestQueue::is_paced(const Request& request) const {
-  return request.window == &bulk_window_ && transfers_data(request) && !request.is_background;
-}
-
-bool RequestQueue::can_start_piece(const Request& request) {
-  if (!is_paced(request)) {
-    return true;
+  if (!flow.waiting.empty()) {
+    backlog_end_time_ = now + RecentRate::kTimeConstant;
+  } else if (now >= backlog_end_time_) {
+    context_.pool.get_contention().record_sensitive_request(now);
   }
-  const uint32_t group_index = locate_block(request.next_offset / kBlockSize).group_index;
-  return paced_piece_counts_[group_index] <
-         context_.bulk_limiter.get_group_piece_limit(
-             {groups_[group_index]->get_stream().get_locator().get_likely_primary().node_id,
-              has_kind<VolumeRequest::WriteCallback>(request)});
 }
 
 void RequestQueue::start_serving() {
   is_serving_ = true;
-  fill_window(small_window_);
-  fill_window(bulk_window_);
+  for (Flow& flow : flows_) {
+    dispatch_pieces(flow);
+  }
 }
 
 void RequestQueue::pause_serving(Callback<> on_idle) {
@@ -161,96 +158,108 @@ void RequestQueue::pause_serving(Callback<> on_idle) {
 }
 
 void RequestQueue::report_if_idle() {
-  if (on_idle_ && small_window_.piece_count + bulk_window_.piece_count == 0) {
+  if (on_idle_ && std::ranges::all_of(flows_, &DispatchWindow::is_empty, &Flow::window)) {
     std::exchange(on_idle_, nullptr)();
   }
 }
 
-// Requests take turns, so that zeroing a whole volume does not hold up the requests behind it.
-// Paced ones do not: they would all end together, and their successors would arrive as one burst.
-void RequestQueue::fill_window(Window& window) {
-  const auto has_capacity = [&] {
-    // Smaller pieces must not shrink the bytes in flight, which a long path needs.
-    const size_t piece_count =
-        is_paced(*window.requests.front())
-            ? window.piece_count * context_.bulk_limiter.get_piece_bytes() / kMaxPieceBytes
-            : window.piece_count;
-    return piece_count < window.capacity && window.flow.has_capacity() &&
-           (piece_count < window.contended_capacity || !context_.bulk_limiter.is_contended());
-  };
-  while (is_serving_ && !window.requests.empty() && has_capacity()) {
-    const auto end =
-        window.requests.begin() + std::min(std::ssize(window.requests), kMaxSearchedRequests);
-    const auto position = std::find_if(window.requests.begin(), end,
-                                       [&](auto request) { return can_start_piece(*request); });
-    if (position == end) {
+RequestQueue::Selection RequestQueue::select_request(Flow& flow) {
+  const auto oldest = flow.waiting.begin();
+  const auto end = oldest + std::min(std::ssize(flow.waiting), kMaxSearchedRequests);
+  // The unsigned difference wraps around, which makes the order cyclic.
+  const auto next = std::ranges::min_element(oldest, end, {}, [&](const WaitingRequest& waiting) {
+    return waiting.turn - flow.next_turn;
+  });
+  const auto smallest = std::ranges::min_element(oldest, end, {}, &WaitingRequest::size_bytes);
+  const bool is_overtaking =
+      smallest != next && flow.overtaking_credit > 0 &&
+      smallest->size_bytes < next->request->end_offset - next->request->next_offset;
+  const auto selected = is_overtaking ? smallest : next;
+  // Overlapping writes lock their blocks in the order of their arrival.
+  const bool overlaps_earlier = has_kind<VolumeRequest::WriteCallback>(*selected->request) &&
+                                std::any_of(oldest, selected, [&](const WaitingRequest& earlier) {
+                                  return earlier.request->overlaps(*selected->request);
+                                });
+  return {overlaps_earlier ? oldest : selected, is_overtaking};
+}
+
+void RequestQueue::dispatch_pieces(Flow& flow) {
+  while (is_serving_ && !flow.waiting.empty()) {
+    const auto [waiting, is_overtaking] = select_request(flow);
+    const auto request = waiting->request;
+    const uint64_t end = find_piece_end(*request, request->next_offset);
+    const size_t cost =
+        get_transfer_cost(transfers_data(*request) ? end - request->next_offset : 0);
+    const Instant now = context_.pool.get_time();
+    if (const Instant start_time = flow.window.get_start_time(cost); start_time > now) {
+      if (start_time != Instant::max()) {
+        count_rare_path<"gateway.flow_paused">();
+        flow.pause_timer.start(start_time - now, [this, &flow] { dispatch_pieces(flow); });
+      }
       return;
     }
-    const auto request = *position;
-    start_piece(request);
-    if (request->next_offset == request->end_offset) {
-      window.requests.erase(position);
-    } else if (!is_paced(*request)) {
-      window.requests.erase(position);
-      window.requests.push_back(request);
+    if (is_overtaking) {
+      flow.overtaking_credit -= static_cast<int64_t>(cost);
+    } else {
+      flow.overtaking_credit = std::min<int64_t>(flow.overtaking_credit, 0) +
+                               kOvertakingRatio * static_cast<int64_t>(cost);
+      flow.next_turn = waiting->turn + 1;
     }
+    if (end == request->end_offset) {
+      flow.waiting.erase(waiting);
+    } else {
+      waiting->turn = get_turn(*request, end);
+    }
+    start_piece(request, end, cost);
   }
 }
 
-void RequestQueue::start_piece(std::list<Request>::iterator request) {
-  const uint64_t offset = request->next_offset;
-  const bool is_bulk = request->window == &bulk_window_;
-  const uint64_t end = request->next_offset = find_piece_end(
-      *request, offset, is_bulk ? context_.bulk_limiter.get_piece_bytes() : kMaxPieceBytes);
+void RequestQueue::start_piece(std::list<Request>::iterator request, uint64_t end, size_t cost) {
+  const uint64_t offset = std::exchange(request->next_offset, end);
   const BlockLocation location = locate_block(offset / kBlockSize);
-  GroupClient& group = *groups_[location.group_index];
-  ++request->window->piece_count;
 
   const auto piece = request->pieces.emplace(request->pieces.end());
   piece->request = request;
-  piece->charge.emplace(request->window->flow, transfers_data(*request) ? end - offset : 0,
-                        context_.pool.get_time());
+  piece->group = groups_[location.group_index].get();
   piece->offset = offset;
   piece->start_time = context_.pool.get_time();
-  if (is_paced(*request)) {
-    piece->group_piece_count = &++paced_piece_counts_[location.group_index];
-  }
+  piece->cost = cost;
+  request->flow->window.add_piece(cost, piece->start_time);
   piece->range = {.blocks = {location.block, static_cast<uint32_t>((end - 1) / kBlockSize -
                                                                    offset / kBlockSize + 1)},
                   .offset = static_cast<uint32_t>(offset % kBlockSize),
                   .size = static_cast<uint32_t>(end - offset)};
   if (has_kind<VolumeRequest::WriteCallback>(*request)) {
     piece->operation.emplace<GroupWrite>(
-        group, piece->range,
+        *piece->group, piece->range,
         request->data.empty() ? Buffer()
                               : request->data.get_slice(offset - request->offset, end - offset),
-        is_bulk, [this, piece](Result<> result) { handle_write(piece, std::move(result)); });
+        [this, piece](Result<> result) { handle_write(piece, std::move(result)); });
     return;
   }
-  if (has_kind<VolumeRequest::ReadCallback>(*request)) {
+  const bool is_data = has_kind<VolumeRequest::ReadCallback>(*request);
+  if (is_data) {
     piece->buffer_index = request->buffers.size();
     request->buffers.emplace_back();
-    if (is_paced(*request)) {
-      // The member that will answer is not yet known, so the primary stands for the group.
-      piece->read_permit.emplace(
-          context_.bulk_limiter,
-          BulkLimiter::Path{group.get_stream().get_locator().get_likely_primary().node_id, false},
-          piece->range.size, [this, piece] { start_read(piece); });
-    }
   }
-  if (!piece->read_permit || piece->read_permit->is_granted()) {
-    start_read(piece);
-  }
+  piece->operation.emplace<GroupRead>(
+      *piece->group, is_data ? ReadRequest::Kind::kData : ReadRequest::Kind::kAllocation,
+      piece->range.blocks, snapshot_epoch_,
+      [this, piece](Result<ReadReply> reply) { handle_read(piece, std::move(reply)); },
+      GroupRead::Options{.is_background = request->is_background});
 }
 
-void RequestQueue::start_read(std::list<Piece>::iterator piece) {
-  const bool is_data = has_kind<VolumeRequest::ReadCallback>(*piece->request);
-  piece->operation.emplace<GroupRead>(
-      *groups_[locate_block(piece->offset / kBlockSize).group_index],
-      is_data ? ReadRequest::Kind::kData : ReadRequest::Kind::kAllocation, piece->range.blocks,
-      snapshot_epoch_,
-      [this, piece](Result<ReadReply> reply) { handle_read(piece, std::move(reply)); },
-      GroupRead::Options{.is_background = piece->request->is_background});
+void RequestQueue::record_latency(const Piece& piece, BaseLatency& base_latency, Duration latency) {
+  const Instant now = context_.pool.get_time();
+  const Request& request = *piece.request;
+  request.flow->window.record_sample(
+      {.cost = piece.cost,
+       .request_bytes = transfers_data(request) ? request.end_offset - request.offset : 0,
+       .latency = latency,
+       .base_latency = base_latency.record_latency(latency, now),
+       .tolerated_delay = context_.pool.get_contention().get_tolerated_delay(now),
+       .has_backlog = !request.flow->waiting.empty()},
+      now);
 }
 
 void RequestQueue::handle_read(std::list<Piece>::iterator piece, Result<ReadReply> reply) {
@@ -258,10 +267,12 @@ void RequestQueue::handle_read(std::list<Piece>::iterator piece, Result<ReadRepl
     finish_piece(piece, tl::unexpected(std::move(reply.error())));
     return;
   }
-  if (piece->read_permit) {
-    piece->read_permit->record_completion();
-  }
   Request& request = *piece->request;
+  if (!request.is_background) {
+    const NodeId node_id = piece->group->get_stream().get_locator().get_likely_primary().node_id;
+    record_latency(*piece, context_.base_read_latencies[node_id],
+                   context_.pool.get_time() - piece->start_time);
+  }
   const ByteRange& range = piece->range;
   if (has_kind<VolumeRequest::ReadCallback>(request)) {
     request.buffers[piece->buffer_index] = reply->data.get_slice(range.offset, range.size);
@@ -281,10 +292,16 @@ void RequestQueue::handle_read(std::list<Piece>::iterator piece, Result<ReadRepl
 
 void RequestQueue::handle_write(std::list<Piece>::iterator piece, Result<> result) {
   const Request& request = *piece->request;
+  const WriteTrace& trace = std::get<GroupWrite>(piece->operation).get_trace();
+  if (result) {
+    record_latency(*piece, context_.base_write_latencies[trace.primary_node_id],
+                   trace.commit_time - trace.sequence_time);
+  }
   if (result && !request.error && !request.data.empty() && request.pieces.size() == 1 &&
       request.next_offset == request.end_offset) {
-    context_.metrics.record_write(name_, request.data.size(), request.start_time,
-                                  std::get<GroupWrite>(piece->operation).get_trace());
+    append_detector_.record_acknowledgement(request.offset, request.end_offset,
+                                            request.flow == &flows_[kAppendFlow]);
+    context_.metrics.record_write(name_, request.data.size(), request.start_time, trace);
   }
   finish_piece(piece, std::move(result));
 }
@@ -299,42 +316,33 @@ void RequestQueue::finish_piece(std::list<Piece>::iterator piece, Result<> resul
     request->error = std::move(result.error());
     stop_splitting(request);
   }
-  Window& window = *request->window;
-  --window.piece_count;
-  // A background read waits for a node's scheduler without any overload.
-  if (!request->is_background) {
-    piece->charge->record_completion(context_.pool.get_time());
-  }
+  Flow& flow = *request->flow;
+  RangeLock::Table& lock_table = piece->group->get_lock_table();
+  flow.window.remove_piece(piece->cost);
   request->pieces.erase(piece);
+  lock_table.notify_granted_locks();
   if (request->pieces.empty() && request->next_offset == request->end_offset) {
     complete_request(*request);
     requests_.erase(request);
   }
-  fill_window(window);
+  dispatch_pieces(flow);
   report_if_idle();
 }
 
 void RequestQueue::stop_splitting(std::list<Request>::iterator request) {
-  if (std::exchange(request->next_offset, request->end_offset) != request->end_offset) {
-    auto& waiting_requests = request->window->requests;
-    waiting_requests.erase(std::ranges::find(waiting_requests, request));
+  if (std::exchange(request->next_offset, request->end_offset) == request->end_offset) {
+    return;
   }
-}
-
-// A null `client` stands for all.
-void RequestQueue::abandon_writes(const Lifetime* client) {
-  for (Request& request : requests_) {
-    for (Piece& piece : request.pieces) {
-      auto* write = std::get_if<GroupWrite>(&piece.operation);
-      if (write != nullptr && (client == nullptr || request.client == client)) {
-        write->abandon();
-      }
-    }
+  if (request->flow == nullptr) {
+    throttled_requests_.erase(std::ranges::find(throttled_requests_, request));
+  } else {
+    std::deque<WaitingRequest>& waiting = request->flow->waiting;
+    waiting.erase(std::ranges::find(waiting, request, &WaitingRequest::request));
   }
 }
 
 void RequestQueue::cancel_requests(const Lifetime& client) {
-  abandon_writes(&client);
+  std::vector<RangeLock::Table*> lock_tables;
   for (auto request = requests_.begin(); request != requests_.end();) {
     if (request->client != &client) {
       ++request;
@@ -343,27 +351,37 @@ void RequestQueue::cancel_requests(const Lifetime& client) {
     count_rare_path<"gateway.request_cancelled">();
     request->client = nullptr;
     stop_splitting(request);
-    request->window->piece_count -= request->pieces.remove_if([](const Piece& piece) {
+    request->pieces.remove_if([&](const Piece& piece) {
       const auto* write = std::get_if<GroupWrite>(&piece.operation);
-      return write == nullptr || !write->is_sequenced();
+      if (write != nullptr && write->is_sequenced()) {
+        return false;
+      }
+      request->flow->window.remove_piece(piece.cost);
+      lock_tables.push_back(&piece.group->get_lock_table());
+      return true;
     });
     request = request->pieces.empty() ? requests_.erase(request) : std::next(request);
   }
+  // Only now, because a grant would sequence a write of the client that is yet to be dropped.
+  for (RangeLock::Table* lock_table : lock_tables) {
+    lock_table->notify_granted_locks();
+  }
   report_if_idle();
-  fill_window(small_window_);
-  fill_window(bulk_window_);
+  for (Flow& flow : flows_) {
+    dispatch_pieces(flow);
+  }
 }
 
 void RequestQueue::fail_requests(const Error& error) {
   failure_ = error;
-  abandon_writes(nullptr);
   for (Request& request : requests_) {
     request.error = error;
     complete_request(request);
   }
-  throttled_window_.requests.clear();
-  small_window_.requests.clear();
-  bulk_window_.requests.clear();
+  throttled_requests_.clear();
+  for (Flow& flow : flows_) {
+    flow.waiting.clear();
+  }
   requests_.clear();
 }
 

@@ -1,14 +1,16 @@
 #pragma once
 
+#include <array>
 #include <deque>
 #include <list>
-#include <map>
 #include <memory>
 #include <optional>
 #include <string>
 #include <variant>
 #include <vector>
 
+#include "gateway/export/append_detector.h"
+#include "gateway/export/dispatch_window.h"
 #include "gateway/export/rate_limiter.h"
 #include "gateway/group/group_read.h"
 #include "gateway/group/group_write.h"
@@ -29,10 +31,9 @@ struct VolumeRequest {
   bool is_background = false;  // For a read.
 };
 
-// Executes one export's requests. It splits each into pieces of one message, only as fast as a
-// bounded window allows. A sustained flow of large requests is bulk: it has its own window and is
-// paced, so it never delays small ones. Before that, requests wait in FIFO order for the volume's
-// IOPS and bandwidth limits.
+// Executes one export's requests. They wait in FIFO order for the volume's IOPS and bandwidth
+// limits, and are then split into pieces of one message, as fast as their flow's window allows.
+// Within a flow, smaller requests overtake larger ones, which keep a quarter of the window.
 class RequestQueue {
  public:
   struct PendingPiece {
@@ -47,7 +48,6 @@ class RequestQueue {
   // `snapshot_epoch` is zero for the volume itself. `on_fenced` must call fail_requests().
   RequestQueue(GatewayContext& context, const std::vector<std::unique_ptr<GroupClient>>& groups,
                std::string name, SnapshotEpoch snapshot_epoch, Callback<const Error&> on_fenced);
-  ~RequestQueue();
 
   // Callbacks are deferred, so they never find the queue in the middle of an update.
   void submit(VolumeRequest request);
@@ -72,31 +72,46 @@ class RequestQueue {
  private:
   struct Request;
   struct Piece {
-    ~Piece() {
-      if (group_piece_count != nullptr) {
-        --*group_piece_count;
-      }
-    }
-
     std::list<Request>::iterator request;
     Instant start_time;
+    GroupClient* group = nullptr;
     uint64_t offset = 0;
     ByteRange range;
+    size_t cost = 0;
     size_t buffer_index = 0;
-    uint32_t* group_piece_count = nullptr;  // In `paced_piece_counts_`, if the piece is paced.
-    std::optional<CongestionLimit::Charge> charge;
-    std::optional<BulkLimiter::Permit> read_permit;
     std::variant<std::monostate, GroupRead, GroupWrite> operation;
   };
-  struct Window {
-    size_t capacity;
-    size_t contended_capacity;
-    CongestionLimit::Flow flow;
-    size_t piece_count = 0;
-    std::deque<std::list<Request>::iterator> requests;  // Not yet split to their end.
+  // A request that is not yet split to its end.
+  struct WaitingRequest {
+    uint64_t size_bytes;
+    uint32_t turn;  // Requests with different values take turns.
+    std::list<Request>::iterator request;
+  };
+  struct Selection {
+    std::deque<WaitingRequest>::iterator waiting;
+    bool is_overtaking;
+  };
+  // Each has its own window, so a log write waits for neither a checkpoint nor a scan.
+  enum FlowIndex : uint8_t { kAppendFlow, kWriteFlow, kReadFlow, kBackgroundFlow, kFlowCount };
+  struct Flow {
+    Flow(GatewayContext& context, size_t queued_cost,
+         size_t initial_limit = DispatchWindow::kBurstLimit)
+        : window(context.limited_flows, queued_cost, initial_limit),
+          pause_timer(context.pool.get_runtime().loop) {}
+
+    DispatchWindow window;
+    Timer pause_timer;
+    std::deque<WaitingRequest> waiting;  // Oldest first.
+    uint32_t next_turn = 0;
+    int64_t overtaking_credit = 0;  // In cost. Requests overtake only while it is positive.
   };
   struct Request : VolumeRequest {
-    Window* window = nullptr;
+    // Compares the parts that are not yet split.
+    bool overlaps(const Request& other) const {
+      return next_offset < other.end_offset && other.next_offset < end_offset;
+    }
+
+    Flow* flow = nullptr;  // Null while it waits for the volume's limits.
     Instant start_time;
     uint64_t next_offset = 0;
     std::list<Piece> pieces;
@@ -107,17 +122,15 @@ class RequestQueue {
 
   void admit_throttled_requests();
   void admit_request(std::list<Request>::iterator request);
-  bool charge_large_request(uint64_t size, Instant now);
-  bool is_paced(const Request& request) const;
-  bool can_start_piece(const Request& request);
-  void fill_window(Window& window);
-  void start_piece(std::list<Request>::iterator request);
-  void start_read(std::list<Piece>::iterator piece);
+  FlowIndex select_flow(const Request& request) const;
+  static Selection select_request(Flow& flow);
+  void dispatch_pieces(Flow& flow);
+  void start_piece(std::list<Request>::iterator request, uint64_t end, size_t cost);
+  void record_latency(const Piece& piece, BaseLatency& base_latency, Duration latency);
   void handle_read(std::list<Piece>::iterator piece, Result<ReadReply> reply);
   void handle_write(std::list<Piece>::iterator piece, Result<> result);
   void finish_piece(std::list<Piece>::iterator piece, Result<> result);
   void stop_splitting(std::list<Request>::iterator request);
-  void abandon_writes(const Lifetime* client);
   void complete_request(Request& request);
   void report_if_idle();
 
@@ -132,21 +145,12 @@ class RequestQueue {
   std::optional<FailedRequest> last_failed_;
   RateLimiter iops_limiter_;
   RateLimiter bandwidth_limiter_;
-  Deadline throttle_deadline_;
-  Window throttled_window_{.capacity = 0,
-                           .contended_capacity = 0,
-                           .flow = CongestionLimit::Flow(context_.congestion_limit)};
-  Window small_window_{.capacity = 256,
-                       .contended_capacity = 64,
-                       .flow = CongestionLimit::Flow(context_.congestion_limit)};
-  Window bulk_window_{.capacity = 32,
-                      .contended_capacity = 32,
-                      .flow = CongestionLimit::Flow(context_.congestion_limit)};
-  // Until then the volume's queue counts as deep: it wants throughput, not latency.
-  Instant deep_queue_end_time_;
-  // When the large requests so far would end at the rate that counts as occasional.
-  Instant large_request_end_time_;
-  std::map<uint32_t, uint32_t> paced_piece_counts_;  // By group index.
+  Timer throttle_timer_;
+  std::deque<std::list<Request>::iterator> throttled_requests_;
+  std::array<Flow, kFlowCount> flows_;
+  // Until then the volume counts as limited by throughput, so its requests are not sensitive.
+  Instant backlog_end_time_;
+  AppendDetector append_detector_;
   std::list<Request> requests_;
 };
 

@@ -1,2 +1,2 @@
-add_component(gateway_group DEPENDS steadydisk_access steadydisk_gateway_metrics steadydisk_sched
+add_component(gateway_group DEPENDS steadydisk_access steadydisk_gateway_metrics
               steadydisk_volume TEST_DEPENDS steadydisk_simio)

@@ -1,8 +1,7 @@
 #pragma once
 
 #include "client/node_pool.h"
-#include "gateway/group/bulk_limiter.h"
-#include "gateway/group/congestion_limit.h"
+#include "gateway/group/base_latency.h"
 #include "gateway/group/early_takeover.h"
 #include "gateway/group/hedge_delay.h"
 #include "gateway/group/open_snapshots.h"
@@ -10,8 +9,8 @@
 
 namespace steadydisk {
 
-// Requests above this size are bulk: they yield to smaller ones, and are not atomic.
-inline constexpr uint32_t kMaxSmallRequestBytes = 64 << 10;
+// Reads above this size have their own hedge delay.
+inline constexpr uint32_t kMaxSmallRequestBytes = 32 << 10;
 
 // What all volumes of one gateway share.
 struct GatewayContext {
@@ -28,8 +27,10 @@ struct GatewayContext {
 
   NodePool pool;
   GatewayMetrics& metrics;
-  BulkLimiter bulk_limiter{pool};
-  CongestionLimit congestion_limit;
+  // By the group's primary.
+  absl::flat_hash_map<NodeId, BaseLatency> base_write_latencies;
+  absl::flat_hash_map<NodeId, BaseLatency> base_read_latencies;
+  RecentRate limited_flows;  // See DispatchWindow.
   EarlyTakeover early_takeover{pool};
   HedgeDelay small_read_hedge;
   HedgeDelay large_read_hedge;

@@ -7,13 +7,11 @@
 
 namespace steadydisk {
 
-GroupWrite::GroupWrite(GroupClient& group, ByteRange range, Buffer data, bool is_bulk,
-                       Callback<Result<>> on_done)
+GroupWrite::GroupWrite(GroupClient& group, ByteRange range, Buffer data, Callback<Result<>> on_done)
     : RangeLock(group.get_lock_table(), range.blocks, [this] { handle_lock_grant(); }),
       group_(group),
       range_(range),
       data_(std::move(data)),
-      is_bulk_(is_bulk),
       on_done_(std::move(on_done)),
       trace_{.group_id = group.get_stream().get_group_id(),
              .admission_time = group.get_context().pool.get_time()},
@@ -34,7 +32,7 @@ GroupWrite::GroupWrite(GroupClient& group, ByteRange range, Buffer data, bool is
 }
 
 void GroupWrite::handle_lock_grant() {
-  if (is_abandoned_ || is_sequenced_) {
+  if (is_sequenced_) {
     return;
   }
   trace_.lock_time = group_.get_context().pool.get_time();
@@ -76,7 +74,7 @@ void GroupWrite::merge_if_fetched() {
   GatewayContext& context = group_.get_context();
   if (!range_.is_aligned()) {
     const bool is_zeroing = data_.empty();
-    if (!is_zeroing && !is_bulk_) {
+    if (!is_zeroing) {
       collect_followers();
     }
     data_ = merge_blocks();
@@ -86,30 +84,20 @@ void GroupWrite::merge_if_fetched() {
       data_ = {};
     }
   }
-  trace_.merge_time = context.pool.get_time();
-
-  if (is_bulk_ && !data_.empty()) {
-    permit_.emplace(
-        context.bulk_limiter,
-        BulkLimiter::Path{group_.get_stream().get_locator().get_likely_primary().node_id, true},
-        data_.size(), [this] { sequence_mutation(); });
-  }
-  if (!permit_ || permit_->is_granted()) {
-    sequence_mutation();
-  }
+  sequence_mutation();
 }
 
 // Whether this write starts inside the last block of `predecessor`, exactly where that ends, and
 // needs no other block's old contents that it has yet to fetch.
 bool GroupWrite::can_follow(const GroupWrite& predecessor) const {
   return range_.offset != 0 && range_.get_first_byte() == predecessor.range_.get_end_byte() &&
-         !is_bulk_ && !is_abandoned_ && !data_.empty() &&
+         !data_.empty() &&
          (partial_blocks_.size() == 1 || !partial_blocks_.back().old_data.empty());
 }
 
 // The entry is sequenced in the same call, so a follower cannot be withdrawn from it.
 void GroupWrite::collect_followers() {
-  const RangeLock::Table& table = group_.get_lock_table();
+  const std::vector<RangeLock*>& table = group_.get_lock_table().get_locks();
   const GroupWrite* last_write = this;
   for (auto lock = std::ranges::find(table, static_cast<RangeLock*>(this)) + 1; lock != table.end();
        ++lock) {
@@ -176,10 +164,6 @@ void GroupWrite::handle_commit(const Result<>& result) {
   trace_.primary_node_id = locator.get_likely_primary().node_id;
   trace_.commit = group_.get_stream().get_trace();
   group_.get_context().pool.record_commit_latency(trace_.commit_time - trace_.sequence_time);
-
-  if (permit_ && result) {
-    permit_->record_completion();
-  }
 
   // After kNoSpace the blocks hold either version, since an earlier copy may have committed.
   group_.get_cache().erase_blocks(entry_blocks_);

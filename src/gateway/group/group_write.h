@@ -28,14 +28,12 @@ struct ByteRange {
 class GroupWrite : private RangeLock {
  public:
   // Empty `data` zeroes the range, which must then be aligned or inside one block. `on_done` never
-  // runs inside the constructor, and must destroy the write.
-  GroupWrite(GroupClient& group, ByteRange range, Buffer data, bool is_bulk,
-             Callback<Result<>> on_done);
+  // runs inside the constructor, and must destroy the write. After destroying writes, call
+  // notify_granted_locks() on the group's lock table.
+  GroupWrite(GroupClient& group, ByteRange range, Buffer data, Callback<Result<>> on_done);
 
   // A sequenced write may be destroyed early only after GroupClient::cancel_operations().
   bool is_sequenced() const { return is_sequenced_; }
-  // Prevents sequencing. Destroying one write can grant another its lock, so abandon all first.
-  void abandon() { is_abandoned_ = true; }
   const WriteTrace& get_trace() const { return trace_; }
 
  private:
@@ -59,15 +57,12 @@ class GroupWrite : private RangeLock {
   GroupClient& group_;
   ByteRange range_;
   Buffer data_;
-  bool is_bulk_;
   Callback<Result<>> on_done_;
-  bool is_abandoned_ = false;
   bool is_sequenced_ = false;
   WriteTrace trace_;
   BlockRange entry_blocks_;             // `range_.blocks`, extended over the followers.
   std::vector<GroupWrite*> followers_;  // In ascending order.
   absl::InlinedVector<PartialBlock, 2> partial_blocks_;
-  std::optional<BulkLimiter::Permit> permit_;
 };
 
 }  // namespace steadydisk

@@ -12,7 +12,6 @@ struct WriteTrace {
   GroupId group_id = 0;
   Instant admission_time;
   Instant lock_time;
-  Instant merge_time;
   Instant sequence_time;
   Instant commit_time;
   NodeId primary_node_id = 0;

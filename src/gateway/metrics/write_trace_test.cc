@@ -11,7 +11,6 @@ constexpr Instant kStart{1s};
 WriteTrace make_trace(CommitTiming timing) {
   return {.admission_time = kStart,
           .lock_time = kStart + 1ms,
-          .merge_time = kStart + 1ms,
           .sequence_time = kStart + 1ms,
           .commit_time = kStart + 21ms,
           .primary_node_id = 1,

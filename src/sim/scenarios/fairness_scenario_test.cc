@@ -3,89 +3,132 @@
 namespace steadydisk::sim {
 namespace {
 
-// The volume "bulk" is alone on gateway1, and reads or writes 1 MiB requests without a pause. Each
-// node leads one of its groups.
-class FairnessTest : public ClusterFixture, public testing::WithParamInterface<bool> {
+struct BulkTraffic {
+  bool is_write;
+  uint32_t request_bytes;
+  uint32_t queue_depth;
+
+  friend std::ostream& operator<<(std::ostream& stream, const BulkTraffic& traffic) {
+    return stream << (traffic.is_write ? "write_" : "read_") << traffic.request_bytes;
+  }
+};
+
+// The volume "bulk" sends requests without a pause, and "quiet" sends 50 a second. Both are on
+// gateway1, whose link is the bottleneck.
+class FairnessTest : public ClusterFixture, public testing::WithParamInterface<BulkTraffic> {
  protected:
+  static constexpr int kBusyIops = 10'000;
+  static constexpr uint64_t kLinkBytesPerSecond = 250'000'000;
+
+  struct Measurement {
+    double link_utilization = 0;
+    Duration mean_quiet_latency{};
+  };
+
   FairnessTest() : ClusterFixture(3, uint64_t{4} << 30) {}
 
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(ClusterFixture::SetUp());
-    ASSERT_TRUE(execute_request("create_volumes { names: 'bulk' size_bytes: 20971520 }"));
-    ASSERT_TRUE(execute_request("attach_volumes { names: 'bulk' gateway: 'gateway1' }"));
-    restart_bulk_requests(0s);
-    world.run_for(300ms);
-  }
-
-  void restart_bulk_requests(Duration pause) {
-    bulk_volume_.reset();
-    world.run_for(pause);
+    ASSERT_TRUE(
+        execute_request("create_volumes { names: ['bulk', 'quiet'] size_bytes: 25165824 }"));
+    ASSERT_TRUE(execute_request("attach_volumes { names: ['bulk', 'quiet'] gateway: 'gateway1' }"));
     bulk_volume_ = open_export("bulk", 1);
-    for (uint64_t index = 0; index < 5; ++index) {
-      start_bulk_request(index * kExtentSize);
+    quiet_volume_ = open_export("quiet", 1);
+    for (uint64_t index = 0; index < GetParam().queue_depth; ++index) {
+      for (Volume* target : {bulk_volume_.get(), quiet_volume_.get()}) {
+        ++pending_count;
+        target->write(get_offset(index), data_, [this](const Result<>&) { --pending_count; });
+      }
+    }
+    ASSERT_TRUE(wait_for_requests());
+    get_gateway(1).set_network_profile({.bits_per_second = 8 * kLinkBytesPerSecond});
+    for (uint64_t index = 0; index < GetParam().queue_depth; ++index) {
+      start_bulk_request(get_offset(index));
     }
   }
 
-  // Returns the bulk requests that complete in 50 ms.
-  size_t count_bulk_requests() {
-    const size_t initial_count = bulk_count_;
-    world.run_for(50ms);
-    return bulk_count_ - initial_count;
+  // Measures 400 ms after `settling_time`. Meanwhile gateway0 reads one block at `remote_iops`.
+  Measurement measure_traffic(int remote_iops, Duration settling_time) {
+    run_small_requests(remote_iops, settling_time);
+    bulk_bytes_ = 0;
+    quiet_count_ = 0;
+    quiet_latency_sum_ = {};
+    run_small_requests(remote_iops, 400ms);
+    return {bulk_bytes_ / 0.4 / kLinkBytesPerSecond, quiet_latency_sum_ / quiet_count_};
   }
 
  private:
-  static constexpr uint32_t kRequestBytes = 1 << 20;
+  static uint64_t get_offset(uint64_t index) {
+    return index % 6 * kExtentSize + index / 6 * 2 * GetParam().request_bytes;
+  }
 
-  void start_bulk_request(uint64_t offset) {
-    const auto on_done = [this, offset](const auto& result) {
+  void start_request(Volume& target, uint64_t offset, uint32_t size_bytes, auto on_success) {
+    const auto on_done = [on_success](const auto& result) {
       EXPECT_TRUE(result);
-      ++bulk_count_;
-      start_bulk_request(offset);
+      on_success();
     };
-    if (GetParam()) {
-      bulk_volume_->write(offset, data_, on_done);
+    if (GetParam().is_write) {
+      target.write(offset, data_.get_slice(0, size_bytes), on_done);
     } else {
-      bulk_volume_->read(offset, kRequestBytes, on_done);
+      target.read(offset, size_bytes, on_done);
     }
   }
 
-  Buffer data_ = Buffer::allocate_zeroed(kRequestBytes);
-  size_t bulk_count_ = 0;
+  void start_bulk_request(uint64_t offset) {
+    start_request(*bulk_volume_, offset, GetParam().request_bytes, [this, offset] {
+      bulk_bytes_ += GetParam().request_bytes;
+      start_bulk_request(offset);
+    });
+  }
+
+  void run_small_requests(int remote_iops, Duration duration) {
+    for (int64_t index = 0; index < duration * kBusyIops / 1s; ++index) {
+      if (remote_iops > 0 && index % (kBusyIops / remote_iops) == 0) {
+        volume->read(0, kBlockSize, [](const auto& result) { EXPECT_TRUE(result); });
+      }
+      if (index % (kBusyIops / 50) == 0) {
+        start_request(*quiet_volume_, get_offset(quiet_count_ % 6), kBlockSize,
+                      [this, start_time = world.get_elapsed_time()] {
+                        quiet_latency_sum_ += world.get_elapsed_time() - start_time;
+                        ++quiet_count_;
+                      });
+      }
+      world.run_for(Duration(1s) / kBusyIops);
+    }
+  }
+
+  Buffer data_ = make_test_data({0, GetParam().request_bytes / kBlockSize}, 1);
+  double bulk_bytes_ = 0;
+  int64_t quiet_count_ = 0;
+  Duration quiet_latency_sum_{};
   std::unique_ptr<Volume> bulk_volume_;
+  std::unique_ptr<Volume> quiet_volume_;
 };
 
-TEST_P(FairnessTest, BulkVolumeYieldsOnlyWhileAnotherGatewayHasSmallRequests) {
-  const size_t initial_count = count_bulk_requests();
-  ASSERT_TRUE(write_chunk(0, 2));
-  world.run_for(110ms);
-  ASSERT_TRUE(write_chunk(0, 3));
-  const size_t contended_count = count_bulk_requests();
-  EXPECT_GT(contended_count, 0);
-  EXPECT_LT(contended_count, initial_count / 4);
-  world.run_for(650ms);
-  EXPECT_GT(count_bulk_requests(), initial_count * 3 / 4);
+TEST_P(FairnessTest, BulkVolumeShortensItsQueueOnlyWhileAnotherGatewayIsBusy) {
+  const Measurement sparse = measure_traffic(50, 500ms);
+  EXPECT_GT(sparse.link_utilization, 0.9);
+  EXPECT_LT(sparse.mean_quiet_latency, 3ms);
+  const Measurement busy = measure_traffic(kBusyIops, 500ms);
+  EXPECT_GT(busy.link_utilization, 0.5);
+  EXPECT_LT(busy.mean_quiet_latency, sparse.mean_quiet_latency - 400us);
+  EXPECT_GT(measure_traffic(0, 650ms).link_utilization, 0.9);
 }
 
 TEST_P(FairnessTest, ContendedRateDoesNotFallWithTheRoundTrip) {
-  for (const Duration round_trip : {500us, 2000us, 6000us}) {
+  // The default would limit each connection to a third of the link.
+  world.get_network().get_options().window_bytes = 4 << 20;
+  for (const Duration round_trip : {2ms, 6ms}) {
     world.get_network().get_options().latency = {round_trip / 2, round_trip / 2 + 50us};
-    size_t request_count = 0;
-    // The base latency is measured again after 10 s without a sample.
-    restart_bulk_requests(11s);
-    for (int interval = 0; interval < 14; ++interval) {
-      start_write(0, 2);
-      const size_t count = count_bulk_requests();
-      request_count += interval >= 10 ? count : 0;
-    }
-    const double megabytes_per_second = static_cast<double>(request_count) * 1.048576 / 0.2;
-    // The limit of each of the three primaries.
-    const double max_rate = 3 * (GetParam() ? 44 : 88);
-    EXPECT_GT(megabytes_per_second, 0.7 * max_rate) << "round_trip_us=" << round_trip / 1us;
-    EXPECT_LT(megabytes_per_second, 1.1 * max_rate) << "round_trip_us=" << round_trip / 1us;
+    EXPECT_GT(measure_traffic(kBusyIops, 3s).link_utilization, 0.9)
+        << "round_trip_us=" << round_trip / 1us;
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(IsWrite, FairnessTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Traffic, FairnessTest,
+                         testing::Values(BulkTraffic{true, 1 << 20, 6},
+                                         BulkTraffic{false, 1 << 20, 6},
+                                         BulkTraffic{false, 8 << 10, 256}));
 
 }  // namespace
 }  // namespace steadydisk::sim

@@ -1,0 +1,87 @@
+#include "gateway/export/dispatch_window.h"
+#include "gateway/gateway_fixture.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr size_t kBurstPieceCount = DispatchWindow::kBurstLimit / get_transfer_cost(kMaxPieceBytes);
+
+class DispatchTest : public GatewayTest {
+ protected:
+  // The index in the first group's log of the first entry that starts at `offset`.
+  size_t find_entry_index(uint64_t offset) const {
+    const auto get_first_block = [](const Mutation& mutation) { return mutation.blocks.first; };
+    return std::ranges::find(group.mutations, offset / kBlockSize, get_first_block) -
+           group.mutations.begin();
+  }
+  // Fills the window of ordinary writes with pieces that the second group refuses.
+  void block_write_flow() {
+    refuse_requests<CommitRequest>(
+        Reason::kBusy, [](NodeId, const auto& request) { return request.header.group_id == 1001; });
+    start_write(*volume, kExtentSize, 3 << 20, 'x');
+  }
+};
+
+TEST_F(DispatchTest, ASmallerWriteOvertakesThePiecesThatWait) {
+  const auto large_write = start_write(*volume, 1 << 20, 3 << 20, 'a');
+  ASSERT_TRUE(write_bytes(0, 80 << 10, 'b'));
+  EXPECT_EQ(find_entry_index(0), kBurstPieceCount);
+  EXPECT_EQ(find_entry_index(kMaxPieceBytes), kBurstPieceCount + 1);
+  EXPECT_TRUE(wait_for(large_write));
+}
+
+TEST_F(DispatchTest, SmallWritesLeaveALargeOneAQuarterOfTheWindow) {
+  const auto large_write = start_write(*volume, 0, 1 << 20, 'a');
+  for (uint64_t offset = 1 << 20; offset < kExtentSize; offset += kMaxPieceBytes) {
+    start_write(*volume, offset, kMaxPieceBytes, 'b');
+  }
+  ASSERT_TRUE(wait_for(large_write));
+  EXPECT_NEAR(find_entry_index(15 * kMaxPieceBytes) + 1,
+              kBurstPieceCount + 4 * (16 - kBurstPieceCount), 3);
+}
+
+TEST_F(DispatchTest, EqualWritesToOneGroupEndInOrder) {
+  start_write(*volume, 0, 2 << 20, 'a');
+  ASSERT_TRUE(write_bytes(2 << 20, 2 << 20, 'b'));
+  EXPECT_EQ(find_entry_index(2 << 20), (2 << 20) / kMaxPieceBytes);
+}
+
+TEST_F(DispatchTest, GroupsTakeTurns) {
+  start_write(*volume, 0, 2 << 20, 'a');
+  start_write(*volume, 2 << 20, 2 << 20, 'b');
+  ASSERT_TRUE(write_bytes(kExtentSize, 2 << 20, 'c'));
+  EXPECT_LT(group.mutations.size(), kExtentSize / kMaxPieceBytes);
+}
+
+TEST_F(DispatchTest, ASmallWriteDoesNotOvertakeAnOverlappingWriteOrAppend) {
+  for (const uint64_t offset : {0, 2 << 20}) {
+    const auto large_write = start_write(*volume, offset, 2 << 20, 'a');
+    ASSERT_TRUE(write_bytes(offset + (1 << 20), 4096, 'b'));
+    ASSERT_TRUE(wait_for(large_write));
+    EXPECT_EQ(read_sectors(offset + (1 << 20), kSectorSize).value(), "b") << "offset=" << offset;
+    ASSERT_TRUE(write_bytes((2 << 20) - 4096, 4096, 'c'));  // The next large write extends it.
+  }
+}
+
+TEST_F(DispatchTest, AppendsAndReadsDoNotWaitForOtherWrites) {
+  for (const uint64_t offset : {0, 8192, 2 << 20, (2 << 20) + 8192}) {
+    ASSERT_TRUE(write_bytes(offset, 8192, 'a'));
+  }
+  for (uint64_t index = 0; index < 10; ++index) {
+    ASSERT_TRUE(write_bytes((3 << 20) + index * 16384, 8192, 'b'));
+  }
+  block_write_flow();
+  const auto other_write = start_write(*volume, 7 << 19, kMaxPieceBytes, 'c');
+  EXPECT_TRUE(write_bytes(16384, 1 << 20, 'd'));
+  EXPECT_TRUE(write_bytes((2 << 20) + 8192, kMaxPieceBytes, 'e'));  // Rewrites the log's last page.
+  EXPECT_TRUE(read_sectors(0, 1 << 20));
+  EXPECT_FALSE(other_write->has_value());
+}
+
+TEST_F(DispatchTest, AnUnalignedWriteOf64KibIsOneEntry) {
+  ASSERT_TRUE(write_bytes(512, 64 << 10, 'a'));
+  EXPECT_EQ(group.mutations.size(), 1);
+}
+
+}  // namespace
+}  // namespace steadydisk
