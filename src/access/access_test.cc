@@ -101,13 +101,24 @@ TEST_F(NodePolicyTest, AcceptsEveryKeyDuringARotation) {
   EXPECT_TRUE(is_permitted(issue_ticket("gateway-0", 3)));
 }
 
+TEST_F(NodePolicyTest, BackupRoleOnlyReadsSnapshots) {
+  peer.role = PeerRole::kBackup;
+  ReadRequest read = make_read(0, 7);
+  EXPECT_TRUE(is_permitted(read));
+  read.kind = ReadRequest::Kind::kSalvageData;
+  EXPECT_FALSE(is_permitted(read));
+  EXPECT_FALSE(is_permitted(make_read(3)));
+  EXPECT_FALSE(is_permitted(make_commit(Mutation{})));
+}
+
 TEST_F(NodePolicyTest, OtherRoles) {
   for (const PeerRole role : {PeerRole::kAdmin, PeerRole::kManager}) {
     peer.role = role;
     EXPECT_TRUE(is_permitted(make_commit(Membership{})));
     EXPECT_FALSE(is_permitted(VoteRequest{}));
   }
-  for (const PeerRole role : {PeerRole::kReadOnly, PeerRole::kNbdClient, PeerRole::kEtcd}) {
+  for (const PeerRole role : {PeerRole::kReadOnly, PeerRole::kNbdClient, PeerRole::kEtcd,
+                              PeerRole::kApi, PeerRole::kProvisioner}) {
     peer.role = role;
     EXPECT_FALSE(is_permitted(Hello{kClusterId, 0}));
     EXPECT_FALSE(is_permitted(issue_ticket("gateway-0", 3)));
@@ -136,16 +147,25 @@ std::vector<std::string_view> list_permitted_roles(const proto::ToManager& messa
   return names;
 }
 
+TEST(ManagerPolicyTest, OnlyTheApiDaemonMayNameAnotherCaller) {
+  proto::AdminRequest request;
+  request.mutable_caller()->set_role("admin");
+  EXPECT_EQ(identify_caller({PeerRole::kApi}, request).role, PeerRole::kAdmin);
+  EXPECT_EQ(identify_caller({PeerRole::kProvisioner}, request).role, PeerRole::kProvisioner);
+}
+
 TEST(ManagerPolicyTest, PermitsEachMessageToItsRolesOnly) {
   using testing::ElementsAre;
   proto::ToManager message;
   EXPECT_THAT(list_permitted_roles(message), ElementsAre());
   message.mutable_admin_request();  // A request that this version does not know.
   EXPECT_THAT(list_permitted_roles(message), ElementsAre("admin"));
-  message.mutable_admin_request()->mutable_delete_volumes();
+  message.mutable_admin_request()->mutable_delete_volumes()->add_names("own/a");
+  EXPECT_THAT(list_permitted_roles(message), ElementsAre("admin", "provisioner"));
+  message.mutable_admin_request()->mutable_delete_volumes()->add_names("own");
   EXPECT_THAT(list_permitted_roles(message), ElementsAre("admin"));
   message.mutable_admin_request()->mutable_get_status();
-  EXPECT_THAT(list_permitted_roles(message), ElementsAre("admin", "read-only"));
+  EXPECT_THAT(list_permitted_roles(message), ElementsAre("admin", "read-only", "backup"));
   message.mutable_register_node()->set_name("own");
   EXPECT_THAT(list_permitted_roles(message), ElementsAre("node"));
   message.mutable_register_node()->set_name("other");

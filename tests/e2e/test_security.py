@@ -352,12 +352,13 @@ def test_change_is_refused_while_it_cannot_be_audited(secure):
     assert read_audit_records(log_path.read_text())[0]["action"] == "delete_volumes"
 
 
-@pytest.mark.parametrize("kind", ["manager", "node"])
-def test_listener_answers_another_wire_version_with_its_own(shared, kind):
+@pytest.mark.parametrize("kind, version", [("manager", 1), ("node", 2)])
+def test_listener_answers_another_wire_version_with_its_own(shared, kind, version):
+    """A control frame always has version 1, and a data frame at least the cluster version."""
     with shared.connect_tls(kind, shared.tls_directory / "admin") as connection:
         connection.sendall(struct.pack("<HH16x", 0xD15C, 999))
         reply = b"".join(iter(lambda: connection.recv(4096), b""))
-    assert struct.unpack_from("<HH", reply) == (0xD15C, 1)
+    assert struct.unpack_from("<HH", reply) == (0xD15C, version)
     wait_until(lambda: "wire version=999" in shared.read_log(f"{kind}-0"), "it logs the version")
 
 

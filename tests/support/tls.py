@@ -44,9 +44,10 @@ def send_nbd_option(connection: socket.socket, option: int) -> int:
 class TlsCluster:
     """Adds credentials and extra daemons to a cluster. `stack` stops those daemons."""
 
-    def __init__(self, stack: contextlib.ExitStack, cluster: Cluster, *options: object) -> None:
+    def __init__(self, stack: contextlib.ExitStack, cluster: Cluster, *options: object,
+                 capacity: str = "256MiB") -> None:
         run_steadydisk("cluster", "up", cluster.directory, "--tls", "--nodes", 3,
-                       "--capacity", "256MiB", *options)
+                       "--capacity", capacity, *options)
         self.stack = stack
         self.cluster = cluster
         self.tls_directory = cluster.directory / "tls"

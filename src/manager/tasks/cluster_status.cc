@@ -170,6 +170,8 @@ class StatusService::StatusBuilder {
                 duplicate.name(), duplicate.location());
     }
     add_upgrade_status(context_, status_);
+    status_.set_provisioned_bytes(context_.state.get_tenants().get_provisioned_bytes());
+    context_.state.get_tenants().list_tenants("", *status_.mutable_tenants());
     is_degraded_ |= add_risk_causes(status_, context_.get_unix_seconds());
     status_.set_group_count(state_.get_group_count());
     status_.set_volume_count(state_.get_volumes().size());
