@@ -113,6 +113,10 @@ void add_cluster(const proto::ClusterStatus& status, MetricSet& metrics) {
                     status.failed_schedules_size());
   metrics.add_value("used_bytes", "Space in use on the live nodes.", status.used_bytes());
   metrics.add_value("capacity_bytes", "Capacity of the live nodes.", status.capacity_bytes());
+  metrics.add_value("used_ratio_after_failure",
+                    "Share of the remaining capacity that three copies need after the loss of the "
+                    "largest host or rack.",
+                    status.used_fraction_after_failure());
   metrics.add_value("rebuild_remaining_bytes", "Data that rebuilds have yet to copy.",
                     status.rebuild_remaining_bytes());
 }

@@ -27,8 +27,7 @@ constexpr Duration kIdlePeriod = 1500ms;
 constexpr Duration kMarkRecordingDelay = 3200ms;
 // Of a store's write limit. With five nodes, the copies of one then exceed the others' free space.
 constexpr double kNearlyFullRatio = 0.85;
-// Of the data at kNearlyFullRatio. This growth fits unless a rebuild keeps the space.
-constexpr double kGrowthFraction = 0.1;
+constexpr double kGrownRatio = 0.95;    // Guests must reach it in spite of the rebuild.
 constexpr Duration kReportPeriod = 1s;  // Until the status shows a change on a node.
 constexpr Duration kRebuildDuration = 3s;
 constexpr Duration kFullLoadDuration = 1s;
@@ -177,11 +176,12 @@ class Simulation {
     for (; result && get_highest_fill_ratio(cluster_) < kNearlyFullRatio; ++write_count) {
       result = workload_.extend_filler();
     }
+    run_for(kRebuildDuration);  // The manager learns the sizes, and its moves end.
+    const double growth_factor = kGrownRatio / get_highest_fill_ratio(cluster_);
+    const auto final_count = static_cast<size_t>(growth_factor * static_cast<double>(write_count));
     damage.inject_damage();
     run_for(kRebuildDuration);
-    const auto growth_count =
-        static_cast<size_t>(kGrowthFraction * static_cast<double>(write_count));
-    for (size_t count = 0; result && count < growth_count; ++count) {
+    for (; result && write_count < final_count; ++write_count) {
       result = workload_.extend_filler();
     }
     return result ? Violation() : "growth: " + result.error().message;

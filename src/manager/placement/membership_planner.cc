@@ -78,14 +78,18 @@ proto::MemberRecord MembershipPlanner::make_new_member(NodeId node_id) {
   return member;
 }
 
-proto::MemberRecord MembershipPlanner::make_successor(const proto::MemberRecord& voter,
-                                                      NodeId node_id) {
-  proto::MemberRecord successor = make_new_member(node_id);
+proto::MemberRecord MembershipPlanner::mark_successor(const proto::MemberRecord& voter,
+                                                      proto::MemberRecord successor) const {
   const NodeState& node = state_.get_node(voter.node_id());
   const bool has_failed = node.is_down() || node.is_late;
   successor.set_failed_node_id(has_failed ? voter.node_id() : voter.failed_node_id());
   successor.set_failed_start_count(has_failed ? node.record.start_count()
                                               : voter.failed_start_count());
+  successor.set_failed_member_id(has_failed ? voter.id() : voter.failed_member_id());
+  // A manager of version 1 would delete that member without clearing the field.
+  if (state_.get_cluster_record().format_version() < 2) {
+    successor.clear_failed_member_id();
+  }
   return successor;
 }
 
@@ -122,7 +126,8 @@ std::optional<proto::GroupRecord> MembershipPlanner::plan_repair(const GroupEntr
     // A member on a late node would be replaced at once, so two late nodes would alternate.
     if (const NodeId node_id = placement_.choose_node(make_placement_request(group, health, index));
         node_id != 0 && (voter.is_gone() || !state_.get_node(node_id).is_late)) {
-      return swap_voter(group, index, make_successor(group.voters(index), node_id), returnable_id);
+      return swap_voter(group, index, mark_successor(group.voters(index), make_new_member(node_id)),
+                        returnable_id);
     }
   }
   for (int index = 0; index < group.voters_size(); ++index) {
@@ -150,9 +155,18 @@ std::optional<proto::GroupRecord> MembershipPlanner::plan_repair(const GroupEntr
 
 proto::GroupRecord MembershipPlanner::plan_move(const proto::GroupRecord& group, int voter_index,
                                                 NodeId target_id) {
-  proto::MemberRecord successor = make_successor(group.voters(voter_index), target_id);
+  proto::MemberRecord successor =
+      mark_successor(group.voters(voter_index), make_new_member(target_id));
   successor.set_moved_member_id(group.voters(voter_index).id());
   return swap_voter(group, voter_index, std::move(successor), /*replaced_member_id=*/0);
+}
+
+proto::GroupRecord MembershipPlanner::plan_move_cancellation(const proto::GroupRecord& group,
+                                                             int voter_index) {
+  const proto::MemberRecord& original = group.retired(0);
+  STEADYDISK_CHECK(group.voters(voter_index).moved_member_id() == original.id(), "group_id={}",
+                   group.id());
+  return swap_voter(group, voter_index, original, /*replaced_member_id=*/0);
 }
 
 proto::GroupRecord MembershipPlanner::plan_eviction(const proto::GroupRecord& group,
@@ -160,7 +174,9 @@ proto::GroupRecord MembershipPlanner::plan_eviction(const proto::GroupRecord& gr
   const NodeId failed_node_id = group.voters(voter_index).failed_node_id();
   STEADYDISK_CHECK(state_.get_node(failed_node_id).is_down(), "failed_node_id={}", failed_node_id);
   proto::MemberRecord vacancy;
-  vacancy.set_id(state_.allocate_id());
+  // Under its former id, the failed node's copy votes as soon as the node returns.
+  const MemberId failed_member_id = group.voters(voter_index).failed_member_id();
+  vacancy.set_id(failed_member_id != 0 ? failed_member_id : state_.allocate_id());
   vacancy.set_node_id(failed_node_id);
   vacancy.set_is_vacant(true);
   return swap_voter(group, voter_index, std::move(vacancy), /*replaced_member_id=*/0);

@@ -29,6 +29,12 @@ class MembershipPlanner {
   // Returns the next generation, in which a vacant voter on the failed node replaces the voter that
   // was rebuilt for that node.
   proto::GroupRecord plan_eviction(const proto::GroupRecord& group, int voter_index);
+  // Returns the next generation, in which the original of the group's move is a voter again.
+  static proto::GroupRecord plan_move_cancellation(const proto::GroupRecord& group,
+                                                   int voter_index);
+  // Records in `successor` the failure of the voter's node, or the one that `voter` makes up for.
+  proto::MemberRecord mark_successor(const proto::MemberRecord& voter,
+                                     proto::MemberRecord successor) const;
   // The constraints on a successor of the voter.
   PlacementRequest make_placement_request(const proto::GroupRecord& group,
                                           const GroupHealth& health, int voter_index) const;
@@ -36,7 +42,6 @@ class MembershipPlanner {
 
  private:
   proto::MemberRecord make_new_member(NodeId node_id);
-  proto::MemberRecord make_successor(const proto::MemberRecord& voter, NodeId node_id);
   // True if the retired member can vote, and shares a host with no voter but `voter_index`.
   bool can_reinstate(const GroupEntry& entry, int voter_index,
                      const proto::MemberRecord& retired) const;

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <limits>
-#include <set>
+#include <map>
 #include <utility>
+
+#include "group/replica_cost.h"
 
 namespace steadydisk {
 namespace {
@@ -16,6 +18,9 @@ constexpr size_t kMaxSearchLength = 64;
 constexpr int kSharedRackPenalty = 4;
 constexpr double kNearlyFullFraction = 0.85;
 constexpr uint64_t kRebuildMarginPercent = 1;
+// Of the limits of metadata and memory. The margin is wider, because a copy's cost there is
+// unknown.
+constexpr double kMaxAccountFractionForRebuild = 0.95;
 // A node that is fuller by 10% of its capacity ranks like one with 40% more members.
 constexpr double kUsedFractionWeight = 4;
 // Avoiding a slow node forgoes its capacity, so only a node with more to spare is preferred to it.
@@ -26,6 +31,26 @@ double get_projected_fraction(const NodeState& node) {
   return std::max(
       node.get_used_fraction(node.incoming_bytes),
       static_cast<double>(node.expected_bytes) / static_cast<double>(node.record.capacity_bytes()));
+}
+
+// The number of empty replicas that would take the node to kMaxCopiesPerNode, or its metadata or
+// memory to `max_fraction` of the limit. A node of version 1 reports neither limit.
+int64_t count_free_copies(const NodeState& node, double max_fraction = kNearlyFullFraction) {
+  const int64_t uncreated_count =
+      std::max<int64_t>(0, node.voter_count - std::ssize(node.replicas));
+  int64_t count = int64_t{kMaxCopiesPerNode} - node.voter_count;
+  const auto apply_limit = [&](uint64_t used_bytes, uint64_t limit_bytes, uint64_t replica_bytes) {
+    if (limit_bytes != 0) {
+      const auto max_bytes = static_cast<uint64_t>(max_fraction * static_cast<double>(limit_bytes));
+      const uint64_t free_bytes = max_bytes - std::min(max_bytes, used_bytes);
+      count = std::min(count, static_cast<int64_t>(free_bytes / replica_bytes) - uncreated_count);
+    }
+  };
+  const proto::NodeStatistics& statistics = node.statistics;
+  apply_limit(statistics.metadata_bytes(), statistics.metadata_limit_bytes(),
+              kReplicaMetadataBytes);
+  apply_limit(statistics.memory_bytes(), statistics.memory_limit_bytes(), kReplicaMemoryBytes);
+  return std::max<int64_t>(count, 0);
 }
 
 bool is_nearly_full(const NodeState& node, const PlacementRequest& request) {
@@ -43,7 +68,8 @@ bool has_capacity_for_copy(const NodeState& node, const PlacementRequest& reques
   if (request.is_second_copy) {
     return final_bytes <= statistics.write_limit_bytes() + margin_bytes;
   }
-  return !statistics.is_full() && final_bytes + margin_bytes <= statistics.write_limit_bytes();
+  return !statistics.is_full() && count_free_copies(node, kMaxAccountFractionForRebuild) > 0 &&
+         final_bytes + margin_bytes <= statistics.write_limit_bytes();
 }
 
 }  // namespace
@@ -53,8 +79,7 @@ uint64_t get_rebuild_margin_bytes(const NodeState& node) {
 }
 
 bool Placement::is_eligible(const NodeState& node, const PlacementRequest& request) const {
-  return node.is_up() && (node.voter_count < kMaxCopiesPerNode || request.copy_bytes > 0) &&
-         has_capacity_for_copy(node, request) &&
+  return node.is_up() && has_capacity_for_copy(node, request) &&
          std::ranges::count(request.excluded_node_ids, node.record.id()) == 0 &&
          std::ranges::none_of(request.peer_node_ids, [&](NodeId peer_id) {
            return get_node(peer_id).record.host() == node.record.host();
@@ -72,8 +97,8 @@ int Placement::get_penalty(const NodeState& node, const PlacementRequest& reques
   // A rebuild writes at once, so for it a slow device matters until the nodes are nearly full.
   const bool is_space_scarce =
       request.copy_bytes == 0 && get_projected_fraction(node) > kLowUsageFraction;
-  return (node.is_late ? 16 : 0) + (node.is_leaving() ? 8 : 0) +
-         (shares_rack(node, request) ? kSharedRackPenalty : 0) +
+  return (count_free_copies(node) == 0 ? 32 : 0) + (node.is_late ? 16 : 0) +
+         (node.is_leaving() ? 8 : 0) + (shares_rack(node, request) ? kSharedRackPenalty : 0) +
          (is_nearly_full(node, request) ? 2 : int{node.is_slow || is_space_scarce});
 }
 
@@ -143,28 +168,28 @@ NodeId Placement::choose_node(const PlacementRequest& request) {
   return best_id;
 }
 
-// Three hosts that could each take every group stay eligible whatever the random choices.
 Result<> Placement::check_capacity(uint32_t group_count) {
-  std::set<std::string_view> hosts;
-  std::set<std::string_view> hosts_below_limit;
+  std::map<std::string_view, int64_t> copy_counts_by_host;  // At most one copy of each group.
+  const int64_t required_count = int64_t{kReplicaCount} * group_count;
+  int64_t free_count = 0;
   for (const NodeState& node : nodes_) {
-    if (node.is_up() && has_capacity_for_copy(node, {})) {
-      hosts.insert(node.record.host());
-      if (node.voter_count + group_count <= kMaxCopiesPerNode) {
-        hosts_below_limit.insert(node.record.host());
-      }
+    if (is_eligible(node, {})) {
+      int64_t& host_count = copy_counts_by_host[node.record.host()];
+      const int64_t count = std::min(count_free_copies(node), group_count - host_count);
+      host_count += count;
+      free_count += count;
     }
-    if (hosts_below_limit.size() == kReplicaCount) {
+    if (free_count >= required_count) {
       return {};
     }
   }
-  if (hosts.size() < kReplicaCount) {
+  if (copy_counts_by_host.size() < kReplicaCount) {
     return choose_group_nodes().map([](const std::vector<NodeId>&) {});
   }
   return make_error(ErrorCode::kNoSpace,
-                    "only {} hosts have a node that can take group_count={} more copies; the limit "
-                    "is {} copies for each node",
-                    hosts_below_limit.size(), group_count, kMaxCopiesPerNode);
+                    "group_count={} needs {} copies, but the nodes have space for {} more within "
+                    "their metadata, their memory and the limit of {} copies each",
+                    group_count, required_count, free_count, kMaxCopiesPerNode);
 }
 
 Result<std::vector<NodeId>> Placement::choose_group_nodes() {

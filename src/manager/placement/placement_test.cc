@@ -5,6 +5,8 @@
 
 #include <set>
 
+#include "group/replica_cost.h"
+
 namespace steadydisk {
 namespace {
 
@@ -67,6 +69,21 @@ TEST_F(PlacementTest, RefusesGroupsBeyondTheLimitOfANode) {
   nodes_[0].voter_count = kMaxCopiesPerNode - 8;
   EXPECT_TRUE(placement_.check_capacity(8));
   EXPECT_THAT(placement_.check_capacity(9).error().message, testing::HasSubstr("131072 copies"));
+}
+
+TEST_F(PlacementTest, EmptyGroupsCannotExhaustTheMemoryOfANode) {
+  add_nodes(4, 4);
+  for (NodeState& node : nodes_) {
+    node.statistics.set_memory_limit_bytes(100 * kReplicaMemoryBytes);
+  }
+  nodes_[0].statistics.set_memory_bytes(70 * kReplicaMemoryBytes);
+  EXPECT_THAT(placement_.check_capacity(91).error().message, testing::HasSubstr("for 270 more"));
+  ASSERT_TRUE(placement_.check_capacity(80));
+  for (int index = 0; index < 80; ++index) {
+    place_group();
+  }
+  EXPECT_EQ(nodes_[0].voter_count, 15);
+  EXPECT_FALSE(placement_.check_capacity(11));
 }
 
 TEST_F(PlacementTest, UsesDistinctRacks) {

@@ -42,12 +42,13 @@ class NodeRegistry {
   void announce_space_wait(Duration duration);
 
   NodeState* find_node(ConnectionId id);
+  // The node must register and send a full report again.
+  void disconnect_node(NodeState& node);
 
  private:
   Result<> validate_registration(const proto::RegisterNode& request) const;
   Result<> validate_host_change(const NodeState& node, const std::string& host) const;
   void retire_node(NodeState& node);
-  void disconnect_node(NodeState& node);
   void admit_node(NodeState& node, ConnectionId id, const proto::RegisterNode& request);
   void broadcast_directory_update();
   void record_report(NodeState& node, const proto::ReplicaReport& report);

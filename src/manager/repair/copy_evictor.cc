@@ -57,7 +57,11 @@ void CopyEvictor::run_tick() {
     return now >= eviction.deadline ||
            !context_.state.get_node(eviction.member.node_id).replicas.contains(eviction.member.id);
   });
-  if (detector_.is_mass_failure() || std::ranges::none_of(nodes, is_capacity_missing)) {
+  const auto has_activity = [](const NodeState& node) {
+    return is_capacity_missing(node) || node.incoming_bytes > 0;
+  };
+  if (detector_.is_mass_failure() ||
+      (evictions_.empty() && std::ranges::none_of(nodes, has_activity))) {
     return;
   }
   examined_group_count_ = 0;
@@ -99,44 +103,59 @@ void CopyEvictor::evict_copies(const NodeState& node, uint64_t required_bytes) {
     GroupEntry* group;
     int voter_index;
     MemberReport report;
+    bool is_move;
   };
   std::vector<Candidate> candidates;
-  bool has_substitute = false;
+  bool has_removable_copy = false;
   examined_group_count_ += node.group_ids.size();
   for (const GroupId id : node.group_ids) {
     GroupEntry& group = *context_.state.find_group(id);
     const int index = find_voter_index(group.record, node);
-    if (index < 0 || !is_substitute(group.record, group.record.voters(index))) {
+    const bool may_evict = index >= 0 && is_substitute(group.record, group.record.voters(index));
+    const bool is_move_target =
+        index >= 0 && group.record.retired_size() == 1 &&
+        group.record.voters(index).moved_member_id() == group.record.retired(0).id();
+    if (!may_evict && !is_move_target) {
       continue;
     }
-    has_substitute = true;
+    has_removable_copy = true;
     const GroupHealth health = assess_group(context_.state, group);
     const MemberReport* report = health.voters[index].report;
-    if (report != nullptr && report->used_bytes > 0 && is_voter_redundant(health, index)) {
-      candidates.push_back({&group, index, *report});
+    if (report == nullptr || health.used_bytes == 0 || !is_voter_redundant(health, index)) {
+      continue;
+    }
+    const bool is_move =
+        is_move_target && !report->is_complete && is_moving(context_.state, group, health);
+    if (may_evict || is_move) {
+      candidates.push_back({&group, index, *report, is_move});
+      // The report of an unfinished copy can be far behind its size.
+      candidates.back().report.used_bytes = health.used_bytes;
     }
   }
-  if (!has_substitute) {
+  if (!has_removable_copy) {
     retry_times_[node.record.id()] = context_.get_time() + kSpaceWaitLease;
   }
   // An unfinished copy protects least, a primary's removal delays writes, and large copies degrade
   // the fewest groups.
   std::ranges::stable_sort(candidates, std::greater(), [](const Candidate& candidate) {
     const MemberReport& report = candidate.report;
-    return std::tuple(!report.is_complete, !report.is_primary, report.used_bytes);
+    return std::tuple(candidate.is_move, !report.is_complete, !report.is_primary,
+                      report.used_bytes);
   });
-  for (const auto& [group, voter_index, report] : candidates) {
+  for (const auto& [group, voter_index, report, is_move] : candidates) {
     if (required_bytes == 0) {
       break;
     }
     count_rare_path<"manager.copy_evicted">();
-    spdlog::warn(
-        "node '{}' is nearly full and gives up a rebuilt third copy (group_id={} used_bytes={})",
-        node.record.name(), group->record.id(), report.used_bytes);
+    spdlog::warn("node '{}' is nearly full and gives up a {} copy (group_id={} used_bytes={})",
+                 node.record.name(), is_move ? "moving" : "rebuilt third", group->record.id(),
+                 report.used_bytes);
     required_bytes -= std::min(required_bytes, report.used_bytes);
     evictions_.push_back(
         {report.member, report.used_bytes, context_.get_time() + kEvictionTimeout});
-    reconciler_.change_voters(*group, planner_.plan_eviction(group->record, voter_index));
+    reconciler_.change_voters(
+        *group, is_move ? MembershipPlanner::plan_move_cancellation(group->record, voter_index)
+                        : planner_.plan_eviction(group->record, voter_index));
   }
 }
 

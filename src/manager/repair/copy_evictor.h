@@ -9,7 +9,8 @@ namespace steadydisk {
 
 // Returns the space of a rebuild to the guests. When a node is about to refuse writes, it gives up
 // third copies that it holds in place of a node which is still down. Their groups then wait for
-// space with two copies, as if the rebuild had never reached them.
+// space with two copies, as if the rebuild had never reached them. It also cancels the unfinished
+// moves of a drain or a rebalance to that node.
 class CopyEvictor {
  public:
   CopyEvictor(const LeaderContext& context, NodeRegistry& nodes, MembershipPlanner& planner,

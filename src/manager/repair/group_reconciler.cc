@@ -129,6 +129,7 @@ void GroupReconciler::reconcile_new_group(GroupEntry& group) {
 
 void GroupReconciler::reconcile_group(GroupEntry& group) {
   track_group_stall(state_, group, context_.get_time());
+  update_failure_marks(group);
   GroupHealth health = assess_group(state_, group);
   if (auto record = planner_.plan_repair(group, health, track_impairment(group, health),
                                          detector_.is_mass_failure())) {
@@ -168,7 +169,7 @@ void GroupReconciler::reconcile_group(GroupEntry& group) {
   } else if (health.is_complete()) {
     delete_retired_members(group);
     // Status examines only unsettled groups.
-    if (health.has_primary() && !has_unrepaired_versions(health)) {
+    if (health.has_primary() && !has_unrepaired_versions(health) && group.dropped_members.empty()) {
       state_.mark_group_settled(group);
     }
   } else {
@@ -342,6 +343,46 @@ void GroupReconciler::answer_repair_reports(const GroupEntry& group, const Group
   }
 }
 
+// A vacancy ends when its member reports. A move whose source has failed continues as a rebuild.
+void GroupReconciler::update_failure_marks(GroupEntry& group) {
+  for (int index = 0; index < group.record.voters_size(); ++index) {
+    const proto::MemberRecord& voter = group.record.voters(index);
+    const auto source = std::ranges::find(group.record.retired(), voter.moved_member_id(),
+                                          &proto::MemberRecord::id);
+    const bool is_filled =
+        voter.is_vacant() && assess_member(state_, group, voter).report != nullptr;
+    if (is_filled ||
+        (source != group.record.retired().end() && source->node_id() != voter.failed_node_id() &&
+         state_.get_node(source->node_id()).is_down())) {
+      proto::GroupRecord record = group.record;
+      if (is_filled) {
+        record.mutable_voters(index)->clear_is_vacant();
+      } else {
+        *record.mutable_voters(index) = planner_.mark_successor(*source, voter);
+      }
+      state_.update_group(group, std::move(record));
+    }
+  }
+}
+
+// A deletion can be delayed, so no eviction may make its member a voter again.
+void GroupReconciler::forget_failed_member(GroupEntry& group, MemberId member_id) {
+  proto::GroupRecord record = group.record;
+  bool is_changed = false;
+  for (auto* members : {record.mutable_voters(), record.mutable_retired()}) {
+    for (proto::MemberRecord& member : *members) {
+      if (member.failed_member_id() == member_id) {
+        member.clear_failed_member_id();
+        is_changed = true;
+      }
+    }
+  }
+  if (is_changed) {
+    state_.update_group(group, std::move(record));
+    ++action_count_;
+  }
+}
+
 // Two complete voters that have applied the final membership hold every earlier entry, and no later
 // entry commits without both. The failed node's own copy is kept, so that it can catch up.
 void GroupReconciler::delete_evicted_members(GroupEntry& group, const GroupHealth& health) {
@@ -370,7 +411,17 @@ void GroupReconciler::delete_retired_members(GroupEntry& group, NodeId kept_node
     ++action_count_;
   }
   for (const Member member : std::exchange(group.dropped_members, {})) {
-    nodes_.delete_replica(member);
+    // A node that is down keeps the member, and reports it again when it returns.
+    NodeState& node = state_.get_node(member.node_id);
+    if (node.liveness == NodeState::Liveness::kDown && node.has_full_report) {
+      nodes_.disconnect_node(node);
+    }
+    if (node.is_up() && node.is_late) {
+      group.dropped_members.push_back(member);
+    } else if (node.has_full_report && !group.has_member(member)) {
+      forget_failed_member(group, member.id);
+      nodes_.delete_replica(member);
+    }
   }
 }
 

@@ -34,6 +34,8 @@ class GroupReconciler {
   void advance_copy(GroupEntry& group, const GroupHealth& health);
   void announce_lost_members(const GroupEntry& group);
   void answer_repair_reports(const GroupEntry& group, const GroupHealth& health);
+  void update_failure_marks(GroupEntry& group);
+  void forget_failed_member(GroupEntry& group, MemberId member_id);
   void delete_evicted_members(GroupEntry& group, const GroupHealth& health);
   // Keeps a member with data on `kept_node_id`.
   void delete_retired_members(GroupEntry& group, NodeId kept_node_id = 0);

@@ -84,22 +84,26 @@ void add_certificate_cause(proto::ClusterStatus& status, int64_t unix_seconds) {
   }
 }
 
+using Statistic = uint64_t (proto::NodeStatistics::*)() const;
+
 // A failure that leaves fewer than three hosts starts no rebuild, and so takes no space.
-void add_rebuild_space_cause(proto::ClusterStatus& status) {
+void add_rebuild_space_cause(proto::ClusterStatus& status, std::string_view resource,
+                             Statistic get_used_bytes, Statistic get_capacity_bytes,
+                             uint64_t unbuilt_bytes = 0) {
   struct FailureDomain {
     uint64_t capacity_bytes = 0;
     std::set<std::string_view> hosts;
   };
   FailureDomain cluster;
   std::map<std::string, FailureDomain> domains;
-  uint64_t used_bytes = status.rebuild_remaining_bytes();
+  uint64_t used_bytes = unbuilt_bytes;
   for (const proto::NodeInfo& node : status.nodes()) {
     if (node.state() != "up") {
       continue;
     }
-    used_bytes += node.statistics().used_bytes();
+    used_bytes += (node.statistics().*get_used_bytes)();
     const auto add_node = [&](FailureDomain& domain) {
-      domain.capacity_bytes += node.statistics().capacity_bytes();
+      domain.capacity_bytes += (node.statistics().*get_capacity_bytes)();
       domain.hosts.insert(node.host());
     };
     if (!node.mode().starts_with("drain")) {
@@ -123,11 +127,11 @@ void add_rebuild_space_cause(proto::ClusterStatus& status) {
     return;
   }
   const double fraction = static_cast<double>(used_bytes) / static_cast<double>(remaining_bytes);
-  status.set_used_fraction_after_failure(fraction);
+  status.set_used_fraction_after_failure(std::max(fraction, status.used_fraction_after_failure()));
   if (fraction > kMaxUsedFractionForCopy) {
-    status.add_causes(fmt::format(
-        "space is low: if {} fails, three copies need {:.0f}% of the remaining capacity",
-        largest_name, 100 * fraction));
+    status.add_causes(
+        fmt::format("space is low: if {} fails, three copies need {:.0f}% of the remaining {}",
+                    largest_name, 100 * fraction, resource));
   }
 }
 
@@ -138,7 +142,13 @@ bool add_risk_causes(proto::ClusterStatus& status, int64_t unix_seconds) {
   add_control_host_causes(status);
   const bool is_degraded = status.causes_size() > first_index;
   add_shared_address_causes(status);
-  add_rebuild_space_cause(status);
+  using Statistics = proto::NodeStatistics;
+  add_rebuild_space_cause(status, "capacity", &Statistics::used_bytes, &Statistics::capacity_bytes,
+                          status.rebuild_remaining_bytes());
+  add_rebuild_space_cause(status, "metadata space", &Statistics::metadata_bytes,
+                          &Statistics::metadata_limit_bytes);
+  add_rebuild_space_cause(status, "memory", &Statistics::memory_bytes,
+                          &Statistics::memory_limit_bytes);
   add_certificate_cause(status, unix_seconds);
   for (const proto::EtcdMemberInfo& member : status.etcd_members()) {
     if (member.database_bytes() > kMaxDatabaseBytes) {

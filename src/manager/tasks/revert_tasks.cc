@@ -5,6 +5,7 @@
 #include "base/rare_path.h"
 #include "manager/state/attachment_state.h"
 #include "manager/state/names.h"
+#include "manager/state/node_space.h"
 #include "manager/state/volume_guards.h"
 #include "manager/tasks/listing.h"
 
@@ -36,8 +37,8 @@ Result<> check_revert_space(const ClusterState& state, const VolumeState& volume
     for (const proto::MemberRecord& voter : group.record.voters()) {
       const NodeState& node = state.get_node(voter.node_id());
       if (node.is_up() && node.statistics.is_full()) {
-        return make_error(ErrorCode::kNoSpace, "no space to revert volume '{}': node '{}' is full",
-                          volume.record.name(), node.record.name());
+        return make_error(ErrorCode::kNoSpace, "no space to revert volume '{}': {}",
+                          volume.record.name(), describe_fullness(node));
       }
     }
   }

@@ -15,10 +15,10 @@ struct FeatureDefinition {
 
 constexpr auto kDefinitions = std::to_array<FeatureDefinition>({
     {Feature::kThinVolumes, "thin_volumes", 0.1},
-    {Feature::kFreeSpaceTrims, "free_space_trims", 0, Feature::kThinVolumes},
+    {Feature::kFreeSpaceTrims, "free_space_trims", 0.06, Feature::kThinVolumes},
     {Feature::kHostLoss, "host_loss", 0.05},
     {Feature::kSitePowerLoss, "site_power_loss", 0.1, Feature::kHostLoss},
-    {Feature::kNearlyFullStores, "nearly_full_stores", 0, Feature::kHostLoss},
+    {Feature::kNearlyFullStores, "nearly_full_stores", 0.04, Feature::kHostLoss},
     {Feature::kFullStores, "full_stores", 0.05},
     {Feature::kUpgrade, "upgrade", 0.2},
     {Feature::kDeletionWhileFull, "deletion_while_full", 0.02, Feature::kFullStores},

@@ -75,7 +75,7 @@ class RebuildSpaceTest : public FillerFixture {
                                            make_chunk(0, index + 1).get_bytes().first(kBlockSize)));
           });
     }
-    EXPECT_TRUE(verify_volume());
+    EXPECT_TRUE(verify_volume()) << fmt::format("{}", fmt::join(get_status().causes(), "; "));
   }
 
   NodeHost& failed_node = *cluster.get_nodes().back();
@@ -92,6 +92,14 @@ TEST_F(RebuildSpaceTest, ThirdCopiesYieldToWritesAndReturnWithTheNode) {
 
   failed_node.start();
   EXPECT_EQ(wait_until_healthy(), std::nullopt);
+  verify_filler();
+}
+
+TEST_F(RebuildSpaceTest, ReturningNodeRestoresTheQuorumOfEvictedGroups) {
+  fill_cluster();
+  cluster.get_nodes().front()->crash(CrashKind::kPowerLoss);
+  world.run_for(5s);
+  failed_node.start();
   verify_filler();
 }
 
