@@ -86,9 +86,10 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Node {{ $labels.node }} has read corrupt blocks"}
       - alert: SteadydiskSpaceLow
-        expr: steadydisk_used_bytes / steadydisk_capacity_bytes > 0.8
+        expr: steadydisk_used_ratio_after_failure > 0.85 or steadydisk_used_bytes / steadydisk_capacity_bytes > 0.8
         for: 15m
         labels: {severity: warning}
+<<<<<<< ours
         annotations: {summary: "The cluster is {{ $value | humanizePercentage }} full"}
       - alert: SteadydiskMetadataLow
         expr: steadydisk_node_metadata_bytes / steadydisk_node_metadata_limit_bytes > 0.8
@@ -105,6 +106,9 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations: {summary: "Node {{ $labels.node }} has been freeing deleted snapshots or volumes for an hour"}
+=======
+        annotations: {summary: "The cluster is {{ $value | humanizePercentage }} full, now or after the loss of its largest host or rack"}
+>>>>>>> theirs
       - alert: SteadydiskScheduleFailing
         expr: steadydisk_failed_schedules > 0
         for: 10m
