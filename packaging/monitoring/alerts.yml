@@ -89,8 +89,7 @@ groups:
         expr: steadydisk_used_ratio_after_failure > 0.85 or steadydisk_used_bytes / steadydisk_capacity_bytes > 0.8
         for: 15m
         labels: {severity: warning}
-<<<<<<< ours
-        annotations: {summary: "The cluster is {{ $value | humanizePercentage }} full"}
+        annotations: {summary: "The cluster is {{ $value | humanizePercentage }} full, now or after the loss of its largest host or rack"}
       - alert: SteadydiskMetadataLow
         expr: steadydisk_node_metadata_bytes / steadydisk_node_metadata_limit_bytes > 0.8
         for: 15m
@@ -106,9 +105,6 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations: {summary: "Node {{ $labels.node }} has been freeing deleted snapshots or volumes for an hour"}
-=======
-        annotations: {summary: "The cluster is {{ $value | humanizePercentage }} full, now or after the loss of its largest host or rack"}
->>>>>>> theirs
       - alert: SteadydiskScheduleFailing
         expr: steadydisk_failed_schedules > 0
         for: 10m
