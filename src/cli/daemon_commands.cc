@@ -6,6 +6,7 @@
 #include "daemon/exporter_daemon.h"
 #include "daemon/gateway_daemon.h"
 #include "daemon/manager_daemon.h"
+#include "daemon/memcpy_tunable.h"
 #include "daemon/node_daemon.h"
 
 namespace steadydisk {
@@ -59,6 +60,9 @@ void add_daemon_command(CLI::App& app, CommandContext& context, const std::strin
   const auto state = std::make_shared<State>();
   state->daemon.add_settings(state->table);
   CLI::App& command = context.add_command(app, name, description, [&context, state] {
+    if (std::is_same_v<Daemon, NodeDaemon> || std::is_same_v<Daemon, GatewayDaemon>) {
+      restart_with_vector_memcpy();
+    }
     return load_settings(context, state->flag_values, state->table).and_then([&] {
       return state->daemon.run_daemon();
     });

@@ -1,0 +1,24 @@
+"""Nodes and gateways restart themselves with a glibc tunable on AMD processors."""
+
+from pathlib import Path
+
+import pytest
+
+TUNABLE = "glibc.cpu.x86_rep_movsb_threshold"
+DEFAULT_SETTING = f"{TUNABLE}={1 << 30}"
+
+
+@pytest.mark.skipif("AuthenticAMD" not in Path("/proc/cpuinfo").read_text(),
+                    reason="needs an AMD processor")
+def test_daemons_set_the_tunable_and_keep_the_operators_tunables(cluster, monkeypatch):
+    def read_environment(name):
+        return Path(f"/proc/{cluster.get_pids()[name]}/environ").read_text(errors="replace")
+
+    for name in ("node-0", "gateway-0"):
+        assert read_environment(name).count(DEFAULT_SETTING) == 1
+    for setting, expected_count in [("glibc.malloc.arena_max=2", 1), (f"{TUNABLE}=4096", 0)]:
+        monkeypatch.setenv("GLIBC_TUNABLES", setting)
+        cluster.kill_processes("node-0")
+        cluster.start_process("node-0")
+        assert read_environment("node-0").count(setting) == 1
+        assert read_environment("node-0").count(DEFAULT_SETTING) == expected_count
