@@ -80,6 +80,8 @@ void draw_workload(Random& random, Scenario& scenario) {
 void apply_features(Random& random, Scenario& scenario) {
   if (scenario.has_feature(Feature::kFreeSpaceTrims)) {
     scenario.takes_snapshots = true;
+    // At cluster version 1, a snapshot still retains a trim block by block.
+    scenario.features.erase(Feature::kUpgrade);
   }
   if (scenario.has_feature(Feature::kDeletionWhileFull)) {
     scenario.takes_snapshots = scenario.reverts_volumes = true;
