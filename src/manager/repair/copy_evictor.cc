@@ -90,15 +90,15 @@ bool CopyEvictor::free_space(const NodeState& node) {
     return true;
   }
   if (context_.get_time() >= retry_times_[node.record.id()]) {
-    if (examined_group_count_ >= kMaxGroupsPerTick) {
+    if (examined_group_count_ >= kMaxGroupsPerTick ||
+        evict_copies(node, excess_bytes - count_pending_bytes())) {
       return true;
     }
-    evict_copies(node, excess_bytes - count_pending_bytes());
   }
   return count_pending_bytes() > 0;
 }
 
-void CopyEvictor::evict_copies(const NodeState& node, uint64_t required_bytes) {
+bool CopyEvictor::evict_copies(const NodeState& node, uint64_t required_bytes) {
   struct Candidate {
     GroupEntry* group;
     int voter_index;
@@ -107,10 +107,17 @@ void CopyEvictor::evict_copies(const NodeState& node, uint64_t required_bytes) {
   };
   std::vector<Candidate> candidates;
   bool has_removable_copy = false;
+  bool awaits_late_node = false;
   examined_group_count_ += node.group_ids.size();
   for (const GroupId id : node.group_ids) {
     GroupEntry& group = *context_.state.find_group(id);
     const int index = find_voter_index(group.record, node);
+    awaits_late_node |=
+        index >= 0 && std::ranges::any_of(group.record.retired(), [&](const auto& member) {
+          const NodeState& other = context_.state.get_node(member.node_id());
+          return member.node_id() == group.record.voters(index).failed_node_id() && other.is_late &&
+                 !other.is_down();
+        });
     const bool may_evict = index >= 0 && is_substitute(group.record, group.record.voters(index));
     const bool is_move_target =
         index >= 0 && group.record.retired_size() == 1 &&
@@ -132,7 +139,7 @@ void CopyEvictor::evict_copies(const NodeState& node, uint64_t required_bytes) {
       candidates.back().report.used_bytes = health.used_bytes;
     }
   }
-  if (!has_removable_copy) {
+  if (!has_removable_copy && !awaits_late_node) {
     retry_times_[node.record.id()] = context_.get_time() + kSpaceWaitLease;
   }
   // An unfinished copy protects least, a primary's removal delays writes, and large copies degrade
@@ -157,6 +164,7 @@ void CopyEvictor::evict_copies(const NodeState& node, uint64_t required_bytes) {
         *group, is_move ? MembershipPlanner::plan_move_cancellation(group->record, voter_index)
                         : planner_.plan_eviction(group->record, voter_index));
   }
+  return awaits_late_node;
 }
 
 bool CopyEvictor::is_substitute(const proto::GroupRecord& group,

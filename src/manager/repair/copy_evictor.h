@@ -26,7 +26,8 @@ class CopyEvictor {
   void run_tick();
   // Returns false if `node` needs space and none is being freed.
   bool free_space(const NodeState& node);
-  void evict_copies(const NodeState& node, uint64_t required_bytes);
+  // Returns true if another copy becomes evictable unless a late node answers within its timeout.
+  bool evict_copies(const NodeState& node, uint64_t required_bytes);
   bool is_substitute(const proto::GroupRecord& group, const proto::MemberRecord& voter) const;
   uint64_t count_evicted_bytes(const NodeState& node) const;
 
