@@ -36,11 +36,16 @@ TEST(GoldenTest, BinaryVersion1) {
   expect_equal_examples(read_golden_file("binary-1.txt"), make_binary_examples<1>());
 }
 
-TEST(GoldenTest, ProtobufVersion1) {
-  const Examples golden = read_golden_file("protobuf-1.txt");
-  Examples actual = make_protobuf_examples();
-  std::erase_if(actual, [&](const auto& entry) { return !golden.contains(entry.first); });
-  expect_equal_examples(golden, actual);
+TEST(GoldenTest, BinaryVersion2) {
+  static_assert(kNewestVersion == 2, "add golden files for the new version");
+  expect_equal_examples(read_golden_file("binary-2.txt"), make_binary_examples<2>());
+}
+
+// Each file has the fields that its version has added.
+TEST(GoldenTest, Protobuf) {
+  Examples golden = read_golden_file("protobuf-1.txt");
+  golden.merge(read_golden_file("protobuf-2.txt"));
+  expect_equal_examples(golden, make_protobuf_examples());
 }
 
 }  // namespace

@@ -2,9 +2,11 @@
 
 #include <google/protobuf/text_format.h>
 
+#include "api/steadydisk_v1.pb.h"
 #include "base/check.h"
 #include "catalog/catalog.pb.h"
 #include "control/volume_access.pb.h"
+#include "discovery/discovery.pb.h"
 #include "formats/record_fixture.h"
 #include "gateway/export/gateway_state.pb.h"
 
@@ -55,13 +57,14 @@ inline void add_message_examples(const google::protobuf::Descriptor& type, Examp
   }
 }
 
-// The control messages, the catalog's records and a gateway's state file.
+// The control messages, the catalog's records, a gateway's state file and the gRPC API.
 inline Examples make_protobuf_examples() {
   Examples examples;
   for (const google::protobuf::Descriptor* type :
        {proto::AdminRequest::descriptor(), proto::Schedule::descriptor(),
         proto::ToManager::descriptor(), proto::VolumeAccess::descriptor(),
-        proto::ClusterRecord::descriptor(), proto::GatewayState::descriptor()}) {
+        proto::ClusterRecord::descriptor(), proto::GatewayState::descriptor(),
+        proto::DiscoveryMessage::descriptor(), v1::Volume::descriptor()}) {
     for (int index = 0; index < type->file()->message_type_count(); ++index) {
       add_message_examples(*type->file()->message_type(index), examples);
     }

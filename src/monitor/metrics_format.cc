@@ -121,6 +121,25 @@ void add_cluster(const proto::ClusterStatus& status, MetricSet& metrics) {
                     status.rebuild_remaining_bytes());
 }
 
+void add_tenants(const proto::ClusterStatus& status, MetricSet& metrics) {
+  metrics.add_value("provisioned_bytes", "The sum of the volumes' sizes.",
+                    status.provisioned_bytes());
+  for (const proto::TenantInfo& tenant : status.tenants()) {
+    const auto add_value = [&](std::string_view name, const char* help, uint64_t value) {
+      metrics.add_value(name, help, value, {{"tenant", tenant.name()}});
+    };
+    const proto::TenantQuota& quota = tenant.quota();
+    add_value("tenant_provisioned_bytes", "The sum of its volumes' sizes.",
+              tenant.provisioned_bytes());
+    add_value("tenant_used_bytes", "Space that one copy of its data uses.", tenant.used_bytes());
+    add_value("tenant_volumes", "Its volumes.", tenant.volume_count());
+    add_value("tenant_snapshots", "Its snapshots.", tenant.snapshot_count());
+    add_value("tenant_max_provisioned_bytes", "The quota, or 0.", quota.provisioned_bytes());
+    add_value("tenant_max_volumes", "The quota, or 0.", quota.volume_count());
+    add_value("tenant_max_snapshots", "The quota, or 0.", quota.snapshot_count());
+  }
+}
+
 void add_versions(const proto::ClusterStatus& status, MetricSet& metrics) {
   if (status.has_upgrade()) {
     metrics.add_value("cluster_version", "The version of the formats in use.",
@@ -259,6 +278,7 @@ std::string format_metrics(const proto::ClusterStatus* status,
                     status != nullptr);
   if (status != nullptr) {
     add_cluster(*status, metrics);
+    add_tenants(*status, metrics);
     add_versions(*status, metrics);
     add_control_hosts(*status, metrics);
     for (const proto::NodeInfo& node : status->nodes()) {

@@ -71,6 +71,20 @@ def test_volume_lifecycle_with_typed_errors_and_pages(secure):
     snapshots = client.list_items("snapshots", volume="red/a", page_size=1)
     assert [item.name for item in snapshots] == ["r", "s"]
 
+    status = secure.connect_client("read-only", "viewer").call_method("GetStatus")
+    assert (status.volume_count, status.provisioned_bytes) == (6, 7 * MIB)
+    wait_until(lambda: client.call_method("ListTenants").tenants[0].used_bytes == 3 * MIB,
+               "the tenant's used_bytes is current")
+    tenant, = cluster.get_status()["tenants"]
+    assert (tenant["provisioned_bytes"], tenant["snapshot_count"]) == (5 * MIB, 5)
+    secure.start_exporter()
+    with secure.connect_tls("metrics", secure.tls_directory / "admin") as connection:
+        connection.sendall(b"GET /metrics HTTP/1.0\r\n\r\n")
+        metrics = connection.makefile().read()
+    assert f'steadydisk_tenant_provisioned_bytes{{tenant="red"}} {5 * MIB}\n' in metrics
+    assert "steadydisk_cluster_version 2\n" in metrics
+    assert 'steadydisk_supported_version{role="node",name="node-0",release=' in metrics
+
 
 def test_repeated_request_has_one_effect_and_the_same_answer(secure):
     cluster, client = secure.cluster, secure.add_tenant("red")

@@ -98,7 +98,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path, help="keeps the data and logs")
     parser.add_argument("--volumes", type=int, default=50_000)
-    parser.add_argument("--capacity", default="4GiB", help="of each of the three nodes")
+    parser.add_argument("--capacity", default="13GiB", help="of each node; it limits the copies")
     options = parser.parse_args()
     cluster = Cluster(options.directory)
     with contextlib.ExitStack() as stack:

@@ -12,11 +12,13 @@ import shutil
 import tarfile
 import tempfile
 from pathlib import Path
+from urllib.parse import quote
 
 from support.cluster import MIB, Cluster
 
 SECTOR_BYTES = 512
 STABLE_VOLUME_FIELDS = ("name", "size_bytes", "state", "gateway", "consistency_group", "limits")
+RECORDED_COMMAND = ("volume", "create", "tenant/thin", "--size", "1M", "--request-id", "stored")
 
 
 def describe_catalog(cluster):
@@ -108,6 +110,14 @@ def run_workload(cluster):
     cluster.run_command("volume", "limit", "log", "--iops", 50_000)
     cluster.run_command("snapshot", "schedule", "set", "nightly", "--volume", "clone",
                         "--every", "1d", "--keep", 7)
+    cluster.run_command("tenant", "set", "tenant", "--max-volumes", 1)
+    cluster.run_command(*RECORDED_COMMAND)
+    cluster.run_command("volume", "attach", "tenant/thin", "--gateway", "gateway-0")
+    block = workload.make_payload(0, 8 * SECTOR_BYTES)
+    cluster.write_export("tenant/thin", block)
+    images["tenant/thin"] = block.ljust(MIB, b"\0")
+    # Moves the trim and the sparse extents above from the journal into checkpoints.
+    workload.change_volume("log", 600)
     workload.change_volume("data", 50)
     return images
 
@@ -132,7 +142,7 @@ def write_archive(output_file, work_directory):
         shutil.rmtree(cluster.directory / generated_directory)
     (contents / "expected").mkdir()
     for export, image in images.items():
-        (contents / "expected" / export).write_bytes(image)
+        (contents / "expected" / quote(export, safe="@")).write_bytes(image)
     with tarfile.open(output_file, "x:xz") as archive:
         archive.add(contents, arcname=".")
 

@@ -3,15 +3,17 @@
 import json
 import tarfile
 from pathlib import Path
+from urllib.parse import unquote
 
 import pytest
 
-from formats.archive import describe_catalog
+from formats.archive import RECORDED_COMMAND, describe_catalog
 from support.cluster import MIB, assert_failure, run_steadydisk
 
 NODE_NAMES = ("node-0", "node-1", "node-2")
+EXPORT_COUNTS = {"version-1.tar.xz": 8, "version-2.tar.xz": 9}
 
-pytestmark = pytest.mark.parametrize("archive_name", ["version-1.tar.xz"])
+pytestmark = pytest.mark.parametrize("archive_name", EXPORT_COUNTS)
 
 
 @pytest.fixture
@@ -39,8 +41,8 @@ def verify_copies(cluster, images):
 def test_stored_cluster_opens_whole(archive_name, stored_cluster, tmp_path):
     """One test, because every copy of the cluster listens on the same address."""
     cluster = stored_cluster
-    images = {path.name: path.read_bytes() for path in (tmp_path / "expected").iterdir()}
-    assert len(images) == 8
+    images = {unquote(path.name): path.read_bytes() for path in (tmp_path / "expected").iterdir()}
+    assert len(images) == EXPORT_COUNTS[archive_name]
 
     cluster.resume_cluster()
     cluster.wait_until_healthy()
@@ -55,6 +57,10 @@ def test_stored_cluster_opens_whole(archive_name, stored_cluster, tmp_path):
         cluster.resume_cluster()
         cluster.wait_until_healthy()
         verify_copies(cluster, images)
+    if upgrade["cluster_version"] >= 2:
+        cluster.run_command(*RECORDED_COMMAND)
+        assert_failure(cluster.run_command(
+            "volume", "create", "tenant/second", "--size", "1M", check=False), "quota")
 
     assert_failure(
         cluster.run_command("snapshot", "delete", "data@tuesday", check=False), "protected")
