@@ -98,12 +98,12 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path, help="keeps the data and logs")
     parser.add_argument("--volumes", type=int, default=50_000)
-    parser.add_argument("--capacity", default="13GiB", help="of each node; it limits the copies")
     options = parser.parse_args()
     cluster = Cluster(options.directory)
     with contextlib.ExitStack() as stack:
         stack.callback(cluster.stop_cluster)
-        run_phases(ApiCluster(stack, cluster, capacity=options.capacity), options.volumes)
+        # A store of this capacity is full at about 35,000 copies.
+        run_phases(ApiCluster(stack, cluster, node_count=6, capacity="8GiB"), options.volumes)
 
 
 if __name__ == "__main__":

@@ -11,7 +11,7 @@ from support.tls import TlsCluster
 
 class ApiCluster(TlsCluster):
     def __init__(self, stack: contextlib.ExitStack, cluster: Cluster, *options: object,
-                 **keywords: str) -> None:
+                 **keywords: Any) -> None:
         super().__init__(stack, cluster, *options, **keywords)
         self.api_credential = self.issue_credential("api", "api")
         self.start_listener("api", "--listen", "api", "--tls-directory", self.api_credential)

@@ -45,8 +45,8 @@ class TlsCluster:
     """Adds credentials and extra daemons to a cluster. `stack` stops those daemons."""
 
     def __init__(self, stack: contextlib.ExitStack, cluster: Cluster, *options: object,
-                 capacity: str = "256MiB") -> None:
-        run_steadydisk("cluster", "up", cluster.directory, "--tls", "--nodes", 3,
+                 node_count: int = 3, capacity: str = "256MiB") -> None:
+        run_steadydisk("cluster", "up", cluster.directory, "--tls", "--nodes", node_count,
                        "--capacity", capacity, *options)
         self.stack = stack
         self.cluster = cluster
