@@ -264,7 +264,7 @@ void CommitStream::handle_deadline() {
     return;
   }
   count_rare_path<"client.commit_timeout">();
-  timeout_ = std::min(2 * timeout_, kMaxCommitTimeout);
+  timeout_ = compute_backoff(timeout_, 1, kMaxCommitTimeout);
   locator_.record_failure();
   schedule_retry(RetryCause::kCommitTimeout);
   observer_.handle_retry(nullptr);

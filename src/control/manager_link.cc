@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/backoff.h"
 #include "control/control_frame.h"
 
 namespace steadydisk {
@@ -92,7 +93,7 @@ void ManagerLink::handle_message(Endpoint& endpoint, const Message& message) {
   } else if (parsed->has_not_leader() && leader_ != nullptr) {
     reopen_channel(endpoint, kNotLeaderReason);
   } else if (parsed->has_not_leader()) {
-    endpoint.retry_delay = {};
+    endpoint.failure_count = 0;
     restart_silence_timer(endpoint);
     endpoint.not_leader = parsed->not_leader();
     record_error(endpoint, describe_standby(endpoint.not_leader));
@@ -129,7 +130,7 @@ void ManagerLink::handle_leader_message(Endpoint& endpoint, const proto::FromMan
 void ManagerLink::select_leader(Endpoint& leader) {
   leader_ = &leader;
   for (Endpoint& endpoint : endpoints_) {
-    endpoint.retry_delay = {};
+    endpoint.failure_count = 0;
     endpoint.last_error.clear();
     if (&endpoint != leader_) {
       endpoint.timer.cancel();
@@ -158,8 +159,7 @@ void ManagerLink::reopen_channel(Endpoint& endpoint, std::string_view reason) {
   leader_ = nullptr;
   record_error(endpoint, reason);
   endpoint.channel.reset();
-  const Duration delay = std::clamp(2 * endpoint.retry_delay, kMinRetryDelay, kMaxRetryDelay);
-  endpoint.retry_delay = delay;
+  const Duration delay = compute_backoff(kMinRetryDelay, endpoint.failure_count++, kMaxRetryDelay);
   endpoint.timer.start(runtime_.random.draw_duration(delay, 2 * delay),
                        [this, &endpoint] { open_channel(endpoint); });
 }

@@ -50,7 +50,7 @@ class ManagerLink {
     std::string address;
     Timer timer;  // The silence timeout while there is a channel, otherwise the connect delay.
     std::unique_ptr<Channel> channel;
-    Duration retry_delay{};
+    uint32_t failure_count = 0;
     std::string last_error;
     proto::FromManager::NotLeader not_leader;  // The last one on `channel`.
   };

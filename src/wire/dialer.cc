@@ -1,6 +1,6 @@
 #include "wire/dialer.h"
 
-#include <algorithm>
+#include "base/backoff.h"
 
 namespace steadydisk {
 namespace {
@@ -51,7 +51,7 @@ size_t Dialer::get_queued_bytes() const { return channel_ ? channel_->get_queued
 
 void Dialer::reset_connection() {
   channel_.reset();
-  retry_delay_ = {};
+  failure_count_ = 0;
   next_connect_time_ = Instant::min();
 }
 
@@ -69,7 +69,7 @@ void Dialer::open_channel() {
 
 // A node answers only after it has checked the cluster_id in `hello_`.
 void Dialer::handle_message(Message&& message) {
-  retry_delay_ = {};
+  failure_count_ = 0;
   runtime_.versions.raise_cluster_version(channel_->get_peer_cluster_version());
   handlers_.on_message(std::move(message));
 }
@@ -77,10 +77,9 @@ void Dialer::handle_message(Message&& message) {
 void Dialer::handle_close(const Error& error) {
   const Instant now = runtime_.loop.get_time();
   if (now - connect_time_ >= kStableConnectionAge) {
-    retry_delay_ = {};
+    failure_count_ = 0;
   }
-  retry_delay_ = std::clamp(2 * retry_delay_, kMinRetryDelay, kMaxRetryDelay);
-  next_connect_time_ = now + retry_delay_;
+  next_connect_time_ = now + compute_backoff(kMinRetryDelay, failure_count_++, kMaxRetryDelay);
   channel_.reset();
   handlers_.on_close(error);
 }

@@ -46,7 +46,7 @@ class Dialer {
   const TicketTable* tickets_;
   absl::flat_hash_map<GroupId, uint64_t> presented_revisions_;  // On this connection.
   std::string address_;
-  Duration retry_delay_{};
+  uint32_t failure_count_ = 0;
   Instant connect_time_;
   Instant next_connect_time_ = Instant::min();
   std::unique_ptr<Channel> channel_;
