@@ -178,6 +178,19 @@ void GroupReconciler::reconcile_group(GroupEntry& group) {
 }
 
 MemberId GroupReconciler::track_impairment(GroupEntry& group, const GroupHealth& health) {
+  // A copy on a slow node can fall behind and catch up in turn, and so never reach the timeout.
+  if (group.record.retired().empty() &&
+      health.count_voters(MemberCondition::kComplete) == kReplicaCount - 1) {
+    for (int index = 0; index < group.record.voters_size(); ++index) {
+      const NodeState& node = state_.get_node(group.record.voters(index).node_id());
+      if (node.is_slow && health.voters[index].condition >= MemberCondition::kLagging &&
+          !health.voters[index].has_all_data() &&
+          context_.get_time() - node.slow_start_time >= context_.options.member_timeout / 3) {
+        count_rare_path<"manager.slow_member_expired">();
+        return group.record.voters(index).id();
+      }
+    }
+  }
   MemberId member_id = 0;
   // While a second voter is unusable, the first may be waiting for it through no fault of its own.
   if (std::ranges::count_if(health.voters, &MemberHealth::is_voting) == kReplicaCount - 1) {

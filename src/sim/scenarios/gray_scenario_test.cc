@@ -56,6 +56,7 @@ INSTANTIATE_TEST_SUITE_P(
                     Condition{"Delay10Ms", "network_delay", {.delay = 10ms}},
                     Condition{"Delay40Ms", "network_delay", {.delay = 40ms}},
                     Condition{"PacketLoss", "packet_loss", {.loss_probability = 0.02}},
+                    Condition{"PacketSize", "packet_size", {.max_packet_bytes = 1500}},
                     Condition{"Bandwidth", "bandwidth", {.bits_per_second = 100'000'000}},
                     Condition{"Cpu", "cpu"}, Condition{"Device", "device"}),
     [](const auto& parameter) { return parameter.param.name; });
@@ -73,6 +74,43 @@ TEST_F(GrayTest, ObserversWithBadLinksMakeNoOtherNodeSlow) {
     ASSERT_EQ(causes, Causes());
   }
   EXPECT_TRUE(get_victim_info().is_slow());
+}
+
+TEST_F(GrayTest, BalancerReturnsNoPrimaryThatOneGatewayFindsSlow) {
+  // The path delivers only once in 3 ms, which is below the timeout for a silent node.
+  const auto run_with_slow_path = [&](Duration duration) {
+    for (Duration time = 0ms; time < duration; time += 3ms) {
+      for (const bool is_blocked : {true, false}) {
+        world.schedule_event(is_blocked ? time : time + 2800us, [this, is_blocked] {
+          world.get_network().set_link_blocked(victim.get_name(), "gateway0", is_blocked);
+        });
+      }
+    }
+    run_load(duration, /*mean_interval=*/4ms);
+    return count_handoffs();
+  };
+  const uint64_t handoff_count = run_with_slow_path(5s);
+  EXPECT_GT(handoff_count, 0);
+  EXPECT_EQ(run_with_slow_path(10s), handoff_count);
+  EXPECT_EQ(list_slow_causes(), Causes());
+}
+
+TEST_F(GrayTest, EachRelapseDelaysTheReturnOfPrimariesFurther) {
+  std::vector<Duration> delays;
+  for (int count = 0; count < 6; ++count) {
+    victim.set_network_profile({.delay = 10ms});
+    world.run_for(5s);
+    ASSERT_EQ(get_victim_info().primary_count(), 0);
+    victim.set_network_profile({});
+    Duration& delay = delays.emplace_back();
+    for (; delay < 1min && get_victim_info().primary_count() == 0; delay += 500ms) {
+      world.run_for(500ms);
+    }
+  }
+  // The simulator's rebalance_delay is 0.5 s.
+  EXPECT_LT(delays.front(), 8s);
+  EXPECT_GT(delays.back(), 16s);
+  EXPECT_LT(delays.back(), 24s);
 }
 
 TEST_F(GrayTest, UniformlySlowClusterHasNoSlowNodeAndNoHandoff) {
@@ -104,6 +142,16 @@ TEST_F(GrayTest, NodeThatStaysSlowLosesItsCopiesTwoAtATime) {
   EXPECT_EQ(get_victim_info().replica_count(), 0);
   EXPECT_TRUE(get_victim_info().is_slow());
   EXPECT_TRUE(verify_volume());
+}
+
+// The link carries half of the writes that the node's groups receive.
+TEST_F(GrayTest, CopiesThatASlowNodeCannotKeepCurrentAreReplaced) {
+  victim.set_network_profile({.bits_per_second = 6'000'000});
+  run_load(25s);
+  for (int count = 0; count < 5; ++count) {
+    run_load(1s);
+    EXPECT_EQ(get_status().degraded_group_count(), 0);
+  }
 }
 
 }  // namespace

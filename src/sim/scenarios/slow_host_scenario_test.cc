@@ -67,7 +67,6 @@ TEST_F(SlowHostTest, SlowPrimaryHandsOffOnceAndStaysAVoter) {
   EXPECT_TRUE(is_voter(voters[0]));
 }
 
-// The manager does not see the link, so it finds the node fit to lead.
 TEST_F(SlowHostTest, BalancerStopsReturningPrimariesToANodeBehindASlowLink) {
   ASSERT_TRUE(execute_request("create_volumes { names: 'wide' size_bytes: 33554432 }"));
   ASSERT_TRUE(execute_request("attach_volumes { names: 'wide' gateway: 'gateway0' }"));
