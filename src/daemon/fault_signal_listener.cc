@@ -1,7 +1,6 @@
 #include "daemon/fault_signal_listener.h"
 
 #include <pthread.h>
-#include <spdlog/spdlog.h>
 
 #include <csignal>
 
@@ -29,11 +28,7 @@ FaultSignalListener::FaultSignalListener(UringEventLoop& loop, Callback<bool> se
         const sigset_t signals = make_signal_set();
         int signal_number = 0;
         while (sigwait(&signals, &signal_number) == 0 && !stop_token.stop_requested()) {
-          loop.post([this, is_active = signal_number == SIGUSR1] {
-            spdlog::warn(is_active ? "SIGUSR1: the injected fault begins"
-                                   : "SIGUSR2: the injected fault ends");
-            set_fault_active_(is_active);
-          });
+          loop.post([this, is_active = signal_number == SIGUSR1] { set_fault_active_(is_active); });
         }
       }) {}
 

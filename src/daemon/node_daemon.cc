@@ -109,6 +109,7 @@ Result<> run_node(DaemonProcess& process, std::unique_ptr<Device> device,
   std::optional<FaultSignalListener> fault_signal_listener;
   if (process.has_network_fault()) {
     fault_signal_listener.emplace(process.get_loop(), [&process](bool is_active) {
+      spdlog::warn(is_active ? "SIGUSR1: applying network_fault" : "SIGUSR2: ending network_fault");
       process.set_network_fault_active(is_active);
     });
   }
@@ -116,8 +117,10 @@ Result<> run_node(DaemonProcess& process, std::unique_ptr<Device> device,
     auto profiled = std::make_unique<ProfiledDevice>(runtime.loop, runtime.random,
                                                      std::move(device), device_options);
     if (!fault_signal_listener) {
-      fault_signal_listener.emplace(
-          process.get_loop(), [&model = *profiled](bool is_active) { model.set_hung(is_active); });
+      fault_signal_listener.emplace(process.get_loop(), [&model = *profiled](bool is_active) {
+        spdlog::warn(is_active ? "SIGUSR1: hanging the device" : "SIGUSR2: resuming the device");
+        model.set_hung(is_active);
+      });
     }
     device = std::move(profiled);
   }
