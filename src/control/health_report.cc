@@ -8,7 +8,10 @@ proto::HealthReport make_health_report(const HealthEstimator& estimator, Instant
   proto::HealthReport report;
   std::string& bitmap = *report.mutable_healthy_node_bitmap();
   for (const NodeEstimate& estimate : estimator.get_estimates()) {
-    if (!estimate.sample_time || now - *estimate.sample_time > kHealthReportLifetime) {
+    // An observer with few samples takes minutes to reverse a verdict, and abstains meanwhile.
+    const std::optional<Instant> time =
+        estimate.is_slow() ? estimate.slow_delay_time : estimate.sample_time;
+    if (!time || now - *time > kHealthReportLifetime) {
       continue;
     }
     if (!estimate.is_slow()) {

@@ -29,7 +29,6 @@ void DelaySignal::record_sample(Duration delay, Duration weight, Duration min_la
     }
     ++late_run_length_;
     late_duration_ += weight;
-    late_delay_ = delay;
     peak_late_share_ = late_share_;
     is_share_outlier_ = late_share_ > kOutlierRatio * reference_share;
     is_slow_ |= reference && late_share_ > slow_share && late_duration_ >= min_late_duration_;

@@ -45,8 +45,8 @@ class DelaySignal {
                      const std::optional<Reference>& reference);
 
   Duration get_latest_delay() const { return latest_delay_; }
-  Duration get_late_delay() const { return late_delay_; }  // Of the last late sample.
   double get_late_share() const { return late_share_; }
+  bool is_latest_sample_late() const { return late_run_length_ > 0 && prompt_duration_ == 0ns; }
   bool is_slow() const { return is_slow_; }
   // True if the last late samples had prompt ones between them.
   bool is_intermittent() const;
@@ -56,7 +56,6 @@ class DelaySignal {
  private:
   Duration min_late_duration_;
   Duration latest_delay_{};
-  Duration late_delay_{};
   double late_share_ = 0;       // An exponential moving average.
   double peak_late_share_ = 0;  // At the last late sample.
   Duration prompt_duration_{};  // The weight of the samples since then.

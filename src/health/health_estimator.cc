@@ -89,10 +89,13 @@ void HealthEstimator::record_sample(NodeId node_id, Instant now, const HealthSam
   if (response.is_slow()) {
     estimate.slow_cause =
         response.is_intermittent() ? SlowCause::kPacketLoss : SlowCause::kNetworkDelay;
-    estimate.slow_delay = response.get_late_delay();
   } else {
     estimate.slow_cause = device.is_slow() ? SlowCause::kDevice : SlowCause::kNone;
-    estimate.slow_delay = device.get_late_delay();
+  }
+  if (const DelaySignal& signal = response.is_slow() ? response : device;
+      signal.is_latest_sample_late()) {
+    estimate.slow_delay = signal.get_latest_delay();
+    estimate.slow_delay_time = now;
   }
 }
 

@@ -24,6 +24,7 @@ struct NodeEstimate {
   // kNone, kDevice, kNetworkDelay or kPacketLoss. An observer may know more about the last two.
   SlowCause slow_cause = SlowCause::kNone;
   Duration slow_delay{};  // The measurement that shows slow_cause.
+  Instant slow_delay_time;
   // The observer should sample the node and its references every kFastSamplingInterval.
   bool is_inconclusive = false;
 

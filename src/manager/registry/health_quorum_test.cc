@@ -54,6 +54,17 @@ TEST_F(HealthQuorumTest, IgnoresRepeatedEntriesAndUnknownCauses) {
   EXPECT_EQ(get_verdict().cause, SlowCause::kNone);
 }
 
+TEST(HealthReportTest, OmitsASlowNodeWithoutARecentLateSample) {
+  HealthEstimator estimator;
+  Instant now;
+  estimator.record_sample(1, now, {100us});
+  for (int count = 0; count < 20; ++count) {
+    estimator.record_sample(kVictimId, now += 1s, {count < 16 ? 10ms : 100us});
+  }
+  ASSERT_TRUE(estimator.get_estimate(kVictimId).is_slow());
+  EXPECT_EQ(make_health_report(estimator, now).ByteSizeLong(), 0);
+}
+
 TEST_F(HealthQuorumTest, ReportOnAThousandNodesIsSmall) {
   EXPECT_LT(add_report(10ms, /*node_count=*/1000).ByteSizeLong(), 150);
 }
