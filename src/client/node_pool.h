@@ -10,7 +10,6 @@
 #include <vector>
 
 #include "client/contention_signal.h"
-#include "client/deadline_queue.h"
 #include "health/health_estimator.h"
 #include "io/runtime.h"
 #include "wire/message.h"
@@ -75,7 +74,6 @@ class NodePool {
   Instant get_time() const { return runtime_.loop.get_time(); }
   // A gateway's requests carry these.
   TicketTable& get_tickets() { return tickets_; }
-  DeadlineQueue& get_deadlines() { return deadlines_; }
   ContentionSignal& get_contention() { return contention_; }
 
  private:
@@ -93,7 +91,6 @@ class NodePool {
   Runtime runtime_;
   ClusterId cluster_id_;
   NodePoolOptions options_;
-  DeadlineQueue deadlines_{runtime_.loop};
   HealthEstimator estimator_;
   Instant next_fast_sample_time_;
   absl::flat_hash_set<NodeId> slow_node_ids_;  // From set_slow_nodes().

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <array>
+#include <bit>
+
 #include "client/node_pool.h"
 #include "gateway/group/base_latency.h"
 #include "gateway/group/early_takeover.h"
@@ -8,9 +11,6 @@
 #include "gateway/metrics/gateway_metrics.h"
 
 namespace steadydisk {
-
-// Reads above this size have their own hedge delay.
-inline constexpr uint32_t kMaxSmallRequestBytes = 32 << 10;
 
 // What all volumes of one gateway share.
 struct GatewayContext {
@@ -32,8 +32,8 @@ struct GatewayContext {
   absl::flat_hash_map<NodeId, BaseLatency> base_read_latencies;
   RecentRate limited_flows;  // See DispatchWindow.
   EarlyTakeover early_takeover{pool};
-  HedgeDelay small_read_hedge;
-  HedgeDelay large_read_hedge;
+  // By the bit width of the number of blocks that the reply carries.
+  std::array<HedgeDelay, std::bit_width(kMaxTransferBlocks) + 1> read_hedges;
   HedgeDelay background_read_hedge{1s, 10s};
   Buffer zeroes;
   OpenSnapshots open_snapshots;

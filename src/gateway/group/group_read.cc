@@ -73,8 +73,8 @@ HedgeDelay& GroupRead::get_hedge_delay() const {
   if (options_.is_background) {
     return group_.get_context().background_read_hedge;
   }
-  const bool is_large = kind_ == Kind::kData && blocks_.count * kBlockSize > kMaxSmallRequestBytes;
-  return is_large ? group_.get_context().large_read_hedge : group_.get_context().small_read_hedge;
+  return group_.get_context().read_hedges.at(kind_ == Kind::kData ? std::bit_width(blocks_.count)
+                                                                  : 0);
 }
 
 void GroupRead::start_round() {
