@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_join.h>
 
+#include <algorithm>
 #include <deque>
 #include <fstream>
 #include <functional>
@@ -12,6 +13,7 @@
 #include "admin/blocking_admin.h"
 #include "cluster/detached_process.h"
 #include "cluster/socket_probe.h"
+#include "control/volume_availability.h"
 
 namespace steadydisk {
 namespace {
@@ -81,7 +83,13 @@ Result<> check_status(const ClusterLayout& layout, const proto::ClusterStatus& s
       return make_error(ErrorCode::kUnavailable, "{} is not up", id.get_name());
     }
   }
-  if (status.health() == "unavailable") {
+  // A full cluster must start, or nothing could free its space.
+  const bool is_only_full =
+      status.unavailable_group_count() == 0 && !status.unavailable_volumes().empty() &&
+      std::ranges::all_of(status.unavailable_volumes(), [](const proto::UnavailableVolume& volume) {
+        return volume.reason() == unavailability::kNodeFull;
+      });
+  if (status.health() == "unavailable" && !is_only_full) {
     return make_error(ErrorCode::kUnavailable, "the cluster is unavailable: {}",
                       absl::StrJoin(status.causes(), "; "));
   }

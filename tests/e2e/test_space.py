@@ -63,8 +63,8 @@ def test_memory_budget_refuses_writes_until_the_volume_is_deleted(make_cluster):
     manifest_path.write_text(json.dumps(manifest))
     cluster.resume_cluster()
     cluster.create_attached_volume("other", MIB)
-    cluster.create_attached_volume("thin", 4096 * GIB)
-    offsets = random.Random(1).sample(range(0, 4096 * GIB, len(BLOCK)), 20000)
+    cluster.create_attached_volume("thin", 3712 * GIB)
+    offsets = random.Random(1).sample(range(0, 3712 * GIB, len(BLOCK)), 20000)
     with cluster.open_export("thin") as handle:
         with pytest.raises(nbd.Error, match="ENOSPC"):
             for write_count, offset in enumerate(offsets):
@@ -75,6 +75,9 @@ def test_memory_budget_refuses_writes_until_the_volume_is_deleted(make_cluster):
     wait_until(lambda: "is full (memory)" in cluster.run_command("status").stdout, "status is full")
     assert_failure(cluster.run_command("snapshot", "create", "other@s", check=False),
                    "100% full (memory)")
+    assert read_peak_resident_bytes(cluster) < budget_bytes
+    cluster.kill_processes(*cluster.get_pids())
+    cluster.resume_cluster()
     assert read_peak_resident_bytes(cluster) < budget_bytes
 
     cluster.run_command("volume", "detach", "thin")
