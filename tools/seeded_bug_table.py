@@ -238,10 +238,27 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
              "mutation.uncorrectable_mask |= uint32_t{1} << offset;",
              ""),
     ],
+    "redundant_trim_ignores_gaps": [
+        Edit("replication/consensus/redundant_trim.cc", "(gaps.empty() ||", "(true ||"),
+    ],
+    "redundant_trim_ignores_origin": [
+        Edit("replication/consensus/redundant_trim.cc",
+             "list_uncopied_blocks(context, blocks, applied_index).empty()", "true"),
+    ],
+    "redundant_trim_ignores_tail": [
+        disable_condition("replication/consensus/redundant_trim.cc",
+                          "other->blocks.overlaps(mutation.blocks)"),
+    ],
 }
 
 # Bugs whose interleaving the simulator rarely reaches, with the unit test that must fail instead.
 UNIT_TESTS: dict[str, UnitTest] = {
+    "redundant_trim_ignores_gaps": UnitTest(
+        "replication_test", "RedundantTrimTest.WriteInAGapOfThePrimaryIsTrimmed"),
+    "redundant_trim_ignores_origin": UnitTest(
+        "replication_test", "CloneTrimTest.UncopiedBlockIsTrimmed"),
+    "redundant_trim_ignores_tail": UnitTest(
+        "replication_test", "RedundantTrimTest.UnappliedWriteIsTrimmed"),
     "corrupt_entry_counts_as_torn": UnitTest(
         "replication_test", "DoubtTest.CommittedWriteIsRepairedFromTheSilentVoter"),
     "substitute_is_readable": UnitTest(

@@ -22,17 +22,19 @@ class GroupFixture : public testing::Test {
   void SetUp() override {
     const Membership membership{.generation = 1, .voters = {{1, 1}, {2, 2}, {3, 3}}};
     for (NodeId id = 1; id <= 4; ++id) {
-      members_.try_emplace(id, world, id, get_device_size(id),
-                           id <= 3 ? GroupState::make_initial(membership, 0) : GroupState{},
-                           [this, id](NodeId destination, const Message& message) {
-                             route_message(id, destination, message);
-                           });
+      members_.try_emplace(
+          id, world, id, get_device_size(id),
+          id <= 3 ? GroupState::make_initial(membership, 0, get_base_state()) : GroupState{},
+          [this, id](NodeId destination, const Message& message) {
+            route_message(id, destination, message);
+          });
     }
     world.run_for(10ms);
     ASSERT_TRUE(commit_operation(1, kFence, /*replaced_term=*/1));
     world.run_for(100ms);
   }
 
+  virtual BaseState get_base_state() const { return BaseState::kNone; }
   virtual uint64_t get_device_size(NodeId) const { return 64 << 20; }
 
   TestMember& get_member(NodeId id) { return members_.at(id); }

@@ -78,5 +78,15 @@ TEST_F(RedundantTrimTest, WriteInAGapOfThePrimaryIsTrimmed) {
   expect_hole_in_all_voters(5);
 }
 
+class CloneTrimTest : public RedundantTrimTest {
+  BaseState get_base_state() const override { return BaseState::kCopying; }
+};
+
+TEST_F(CloneTrimTest, UncopiedBlockIsTrimmed) {
+  ASSERT_TRUE(commit_operation(1, make_next_trim({0, 10})));
+  EXPECT_TRUE(std::get<ReadReply>(read_block(2, 9).value()).uncopied_blocks.empty());
+  EXPECT_FALSE(std::get<ReadReply>(read_block(2, 10).value()).uncopied_blocks.empty());
+}
+
 }  // namespace
 }  // namespace steadydisk

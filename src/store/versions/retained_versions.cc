@@ -82,7 +82,7 @@ RetainedVersions::Iterator RetainedVersions::erase_version(Iterator entry) {
   // The margin keeps an insertion from undoing the merge at once.
   if (count_versions(neighborhood) <=
           (neighborhood.size() - 1) * (kChunkVersions - 2 * kMinSpareVersions) ||
-      chunk.entries.size() == 0) {
+      chunk.entries.empty()) {
     repack_chunks(neighborhood, neighborhood.size() - 1);
     return find_lower_bound(key);
   }
