@@ -1,0 +1,87 @@
+# Memory that follows the data, and one account for admission
+
+## The problem
+
+Every extent with a version had an array of 12 KiB, and no limit counted memory. The steps: three
+local nodes of 2 GiB, a 16 TiB volume, 100,000 random writes of 4 KiB, then as many random trims.
+
+| Resident MiB of a node | `b206e4c` | Now | The change that gains it |
+| --- | --- | --- | --- |
+| With the empty volume | 63 | 64 | |
+| After the writes | 1,281 | 87 | Sparse extents, and the extent table |
+| After the trims | 2,423 | 92 | [Trims of holes](trims.md) |
+| Peak of a restart | 2,415 | 83 | |
+
+## Representation
+
+These sizes are calculated, for an extent with one block.
+
+| Part | Before | Now |
+| --- | --- | --- |
+| Newest versions | 12,288 | 16, as a sorted array of runs |
+| Its first retained version | 1,024 | 16 |
+| The replica's table, at 49 of 2,048 extents | Over 330 | 21, as a bitmap with counts and a packed array |
+| Checkpoint | 48 | 25, in a record that holds many extents |
+
+An extent becomes dense above 384 runs, where the next size class is the dense array's anyway, and
+sparse again below 256.
+
+The old pool had a free list for each of two sizes and never moved memory between them. With 18
+sizes, deleting a dense volume and filling a thin one would have doubled the resident size while the
+account stayed level. `malloc` would reuse it, but its stalls were the reason for a
+pool. The pool now hands out spans of 12 KiB, and an empty span serves any size.
+
+The dense path did not change measurably. `steadydisk_store_benchmark`, on 8 reserved cores of a VM
+whose other cores were compiling, alternating the two programs:
+
+| | `b206e4c` | Now |
+| --- | --- | --- |
+| `metadata --capacity 256GiB`: GiB per TiB after 1.6 million writes | 4.39, 4.39, 4.41 | 4.31 in all four |
+| The same after a restart | 4.21, 4.21, 4.23 | 4.24, 4.24, 4.23, 4.26 |
+| Seconds for those writes | 7.9, 7.5, 10.1 | 7.4, 6.8, 9.2, 10.3 |
+| Restart, s | 2.2, 2.1, 5.4 | 2.3, 2.2, 3.3, 3.1 |
+| Write p99, ms | 0.69, 0.65, 0.74 | 0.66, 0.70, 0.67, 0.68 |
+| The same during a deletion | 0.69, 0.67, 0.72 | 0.75, 0.69, 0.78, 0.76 |
+| `traffic --capacity 2GiB --profile none`: thousand IOPS | 82, 131 | 111, 115 |
+
+The first two runs of `metadata` on the right used format 1. The half percent after a restart matches the
+spans' headers and the larger extent object. The p99 during a deletion may be 7% worse; the runs overlap.
+
+## The account
+
+Memory has the thresholds that metadata had, so the replication protocol needed no change: a
+store's level is that of its scarcest resource. The account adds up size classes. It does not read
+the resident size, which never falls after a deletion and differs between runs of the simulator.
+
+The default budget gives a slot 24 bytes before writes stop, against 12 to 18 in a dense volume. A
+fixed share of the host was rejected: half of a 24 GiB host would have made a full 4 TB node refuse
+writes after its upgrade. A store that exceeds its budget opens all the same, because nothing could
+free its space otherwise.
+
+Two things are allowed for but not enforced: free objects in partly used spans, and the buffers of
+connections.
+
+## Growth over volume lifecycles
+
+Batches of 100 volumes were created, attached, written, snapshotted and deleted on three nodes.
+
+| Resident MiB after | 1,100 | 5,100 | 15,100 | 25,100 |
+| --- | --- | --- | --- | --- |
+| `b206e4c`, no TLS (the third figure is at 14,100) | 48 | 51 | 54 | |
+| `b206e4c`, TLS | 54 | 59 | 67 | |
+| Now, TLS | 62 | 65 | 68 | 69 |
+
+The first guess, the set of deleted member ids, explained only about 2 MiB. The larger part needs TLS: both
+ends of a gateway's connection kept a ticket for every group that it had ever used. Both are now
+bounded. The node closes a connection with 8,192 stale tickets, which also works with older gateways.
+Dropping only the node's entries would have refused a group that moves back, since a gateway presents a ticket once.
+
+The last row is a later commit with other changes, and starts higher. It is level from 19,000 lifecycles on. A heap profile after 6,100 showed
+only bounded buffers among the twelve largest allocation sites.
+
+## An unreadable journal block
+
+Recovery read the whole ring and failed at any error. It now retries block by block, and treats an
+unreadable one as damaged, for which the rules existed. One case stays an error: a damaged end with
+several unreadable blocks, which could hide a record together with the proof that it was durable.
+With a store file behind QEMU's `blkdebug`, `b206e4c` exits; now the node starts and its scrub rewrites the block.

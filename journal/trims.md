@@ -1,0 +1,79 @@
+# Trims: what they may cost
+
+## The problem
+
+A trim stored a tombstone for each of its blocks, whether or not they held data. Two ordinary guest
+actions therefore stopped a cluster at `b206e4c`. Both were reproduced on three local nodes.
+
+| Steps | `b206e4c` | Now |
+| --- | --- | --- |
+| Nodes of 512 MiB. Discard a never-written 500 GiB volume. | Full at 0 B used. 23 of the 500 requests fail, and so do another volume's writes. | 28 KiB of metadata, all of it for the 64 replicas |
+| Snapshot it and discard it again. Then clone it and discard the clone. | The snapshot is refused: "0% full" | 30 KiB, then 55 KiB |
+| Nodes of 1 GiB, 256 extents with 256 KiB each. Trim the free space and snapshot, each night. | Full on night 3 | 271 KiB on night 1, and 279 KiB on night 30. The growth is the snapshots' own records. |
+| The same, but each night also writes one block in the free space of each extent | | 52 KiB a night, or 208 bytes for each trimmed block of data |
+
+With four nodes, replacing one disk under the discarded 500 GiB volume was healthy again at the
+first check, after 0.6 s.
+
+## Who may drop a trim of holes
+
+| Option | Verdict |
+| --- | --- |
+| Nobody: only store trims more compactly | Not enough. Each scattered trim still costs 25 bytes, and each night a record for each extent. |
+| Each member, when it has no gap | Unsafe; not built. See below. |
+| Each member, and a fill describes the source's holes | Not built. The source would have to invent tombstones at indexes inside the target's gap, and a read between that index and the real trim would return zeros too early. |
+| **The primary, which logs an empty mutation** | Chosen. |
+
+The second option was the first plan. Let a block have data `d`, then the trims `t0` and `t1`. Member A
+is complete, so it keeps `t0` and drops `t1`. Member B had a gap between them, so it stores `t1`, which
+replaces `t0`. Member C holds `d` and has skipped both. It fills `t0` from B and `t1` from A, receives
+nothing from either, and serves `d`. Fills work only because all members keep the same versions.
+
+The primary's log is the prefix of its entry in every member, so a trim that changes nothing there
+changes nothing anywhere. It applies the test of a read (no gap above the version, no uncopied
+base), and also looks for a write in its tail. The empty mutation already existed, so this needs no
+new version. It alone gives the first three rows above.
+
+It has two costs. `snapshot diff` no longer lists such a trim, which failed the simulator's change
+checker in 10 of 200 seeds; the checker now demands a trim only where it must have replaced data.
+And dropping every trim of holes would have kept `fstrim` from merging the tombstones that small
+discards leave. So a trim that covers two runs of them is logged.
+
+## Retained trims
+
+A trim that covers any data is logged whole. Shrinking it to the data would cost less under
+snapshots, but then no trim would merge older tombstones, and an empty extent could keep 1,024 runs.
+
+| Structure | Bytes for a range | Snapshot read | Verdict |
+| --- | --- | --- | --- |
+| A tombstone for each block | Up to 17,000 | One search | Format version 1 |
+| A list of ranges, an interval tree, or masks of 64 blocks | 16 to 256 | Grows with the snapshots | Not built |
+| **Aligned segments of 2^n blocks** | Up to 306 | At most 10 more searches, whatever the snapshots | Chosen |
+
+A segment stores the index by which all its blocks were replaced, so deciding whether a snapshot
+needs it takes no pass over its blocks.
+
+## Replay must release the same slots
+
+Recovery derives the free slots from the replayed maps. If a replay keeps a version that the running
+store had released, its slot has two owners and the store does not open. Segments broke that in
+three ways.
+
+| Cause | Found by | Fix |
+| --- | --- | --- |
+| A merge of format 1 releases replaced versions at once. Replayed in format 2, it left them to the reclaimer. | The store's model test, once it raised the version during a run: seeds 162 and 1061 | The merge records its format. |
+| An extent's image takes several steps. A segment was written only with its last block, so a reclamation between two steps did not see it. | A new model test of one whole extent, in 4 of about 870 seeds | Each step repeats the segments that overlap it, and is at least as large as those. |
+| In a half-loaded extent, a replay can make a single tombstone where the store made a segment. | Reasoning. It was the first guess for the row above, and the same seeds still failed. | The search for a replaced version passes over tombstones. |
+
+The extent's model test then passed 8,000 seeds.
+
+## What remains
+
+A tombstone that replaced data stays until its blocks are written again or the volume is deleted: from
+17 bytes of metadata and 150 of memory for an extent that was once written. Dropping it needs proof that no member, retired
+ones included, still holds the data. By calculation, that matters once a node's volumes have touched
+about 900 times its capacity. A primary with a gap or an uncopied base leaves the same for trims of holes.
+
+A store that `b206e4c` filled with the 500 GiB discard is still full after the upgrade, at 4.9 MB of
+metadata. `upgrade finalize` brings it to 2.6 MB, 61% of the limit, through the
+[record for thin extents](memory-account.md#representation).
