@@ -23,6 +23,8 @@ class Connection {
     Callback<const Error&> on_close;
     // Optional. Called when get_queued_bytes() has fallen to zero.
     Callback<> on_drain;
+    // Optional, and only for the transport below TLS. Called when connect() has succeeded.
+    Callback<> on_connect;
   };
 
   virtual ~Connection() = default;

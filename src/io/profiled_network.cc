@@ -30,6 +30,7 @@ class ProfiledNetwork::ProfiledConnection final : public Connection {
     if (state_->handlers.on_drain) {
       wrapped.on_drain = [this] { handle_drain(); };
     }
+    wrapped.on_connect = std::move(state_->handlers.on_connect);
     connection_->start(std::move(wrapped));
   }
 

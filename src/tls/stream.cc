@@ -38,13 +38,12 @@ void Stream::start_handshake(Callback<bool> on_done) {
       .on_data = [this](auto bytes) { shared_from_this()->handle_data(bytes); },
       .on_close = [this](const Error& error) { shared_from_this()->handle_close(error); },
       .on_drain = [this] { shared_from_this()->handle_drain(); },
+      // Not earlier, since each attempt to reach a dead host would then generate a key.
+      .on_connect = [this] { submit_handshake_step(); },
   });
   timer_.start(kHandshakeTimeout, [this] {
     shared_from_this()->fail_stream({ErrorCode::kUnavailable, "the handshake timed out"});
   });
-  if (!is_server_) {
-    submit_handshake_step();
-  }
 }
 
 void Stream::submit_handshake_step() {
@@ -133,8 +132,7 @@ void Stream::handle_data(std::span<const std::byte> bytes) {
 }
 
 void Stream::handle_close(const Error& error) {
-  // A client's first step has no input, and must not delay the news of a refused connection.
-  if (state_ == State::kWorking && has_received_) {
+  if (state_ == State::kWorking) {
     transport_error_ = error;
     return;
   }

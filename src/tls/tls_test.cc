@@ -39,6 +39,33 @@ struct Endpoint {
   bool is_paused = false;
 };
 
+// Its one connection stays unconnected until the test calls handlers.on_connect.
+struct PendingNetwork final : Network {
+  struct PendingConnection final : Connection {
+    explicit PendingConnection(PendingNetwork& owner) : network(owner) {}
+    void start(Handlers handlers) override { network.handlers = std::move(handlers); }
+    void send(std::span<const std::byte> bytes) override { network.sent_bytes += bytes.size(); }
+    void send(Buffer buffer) override { send(buffer.get_bytes()); }
+    size_t get_queued_bytes() const override { return 0; }
+    void set_receiving_paused(bool /*is_paused*/) override {}
+    bool is_closed_by_peer() const override { return false; }
+
+    PendingNetwork& network;
+  };
+
+  std::unique_ptr<Connection> connect(const std::string& /*address*/) override {
+    return std::make_unique<PendingConnection>(*this);
+  }
+  Result<std::unique_ptr<Listener>> listen(
+      const std::string& /*address*/,
+      Callback<std::unique_ptr<Connection>> /*on_accept*/) override {
+    return nullptr;
+  }
+
+  Connection::Handlers handlers;
+  size_t sent_bytes = 0;
+};
+
 class TlsTest : public testing::Test {
  protected:
   void SetUp() override {
@@ -150,6 +177,17 @@ TEST_F(TlsTest, CompletesManyHandshakesWhileOthersAreAbandoned) {
   }
   run_until([&] { return std::ranges::count(servers, "x", &Endpoint::received) == kClientCount; });
   EXPECT_EQ(servers.size(), kClientCount);
+}
+
+TEST_F(TlsTest, ClientStartsItsHandshakeOnlyOnceConnected) {
+  PendingNetwork transport;
+  TlsNetwork network(*loop, transport, issue_and_load(PeerRole::kGateway, "pending"), {});
+  const Endpoint client(network.connect(listener->get_address()));
+  connect_client();  // A whole handshake takes longer than the first step would.
+  run_until([&] { return !servers.empty(); });
+  ASSERT_EQ(transport.sent_bytes, 0);
+  transport.handlers.on_connect();
+  run_until([&] { return transport.sent_bytes > 0; });
 }
 
 TEST_F(TlsTest, ClientRefusesAServerOfAnotherRoleOrAddress) {

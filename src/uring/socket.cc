@@ -99,6 +99,9 @@ void Socket::handle_connect(size_t index, int error_number) {
     state_ = State::kConnected;
     submit_receive();
     schedule_send();
+    if (handlers_.on_connect) {
+      handlers_.on_connect();
+    }
   } else if (index + 1 < candidates_.size()) {
     connect_to_candidate(index + 1);
   } else {
