@@ -33,4 +33,5 @@ add_subdirectory(packaging)
 # glibc's allocator is slower, and maps each large buffer afresh. See journal/data-path.md.
 if(USE_TCMALLOC)
   target_link_libraries(steadydisk PRIVATE tcmalloc_minimal)
+  target_link_libraries(steadydisk-bench PRIVATE tcmalloc_minimal)
 endif()

@@ -1,7 +1,7 @@
 # `cmake --install` and the Debian package.
 include(GNUInstallDirs)
 
-install(TARGETS steadydisk DESTINATION bin)
+install(TARGETS steadydisk steadydisk-bench DESTINATION bin)
 install(PROGRAMS steadydisk-etcdctl DESTINATION bin)
 install(FILES ${PROJECT_SOURCE_DIR}/README.md TYPE DOC)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs examples monitoring TYPE DOC)
@@ -12,8 +12,9 @@ install(FILES systemd/steadydisk-gateway.socket systemd/steadydisk.slice
         DESTINATION lib/systemd/system)
 
 # These depend on the built program and on the prefix, which `cmake --install` and CPack override.
+# steadydisk-bench has every command, so it generates the manual page and the completion.
 install(CODE "
-  set(program $<TARGET_FILE:steadydisk>)
+  set(program $<TARGET_FILE:steadydisk-bench>)
   set(source_directory ${CMAKE_CURRENT_SOURCE_DIR})
   set(output_directory ${CMAKE_CURRENT_BINARY_DIR})")
 install(SCRIPT install_generated_files.cmake)

@@ -49,7 +49,6 @@ CLI::App& add_command_group(CLI::App& parent, const std::string& name,
 // requires UTF-8. The manager applies the naming rules.
 CLI::Validator make_name_validator();
 
-void add_bench_commands(CLI::App& app, CommandContext& context);
 void add_cluster_commands(CLI::App& app, CommandContext& context);
 void add_daemon_commands(CLI::App& app, CommandContext& context);
 // The commands that move volumes between gateways: `volume migrate` and `gateway fence`.

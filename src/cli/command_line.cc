@@ -1,6 +1,9 @@
 #include "cli/command_line.h"
 
 #include <absl/strings/str_join.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <cstdio>
 #include <cstring>
@@ -9,12 +12,14 @@
 #include "cli/command.h"
 #include "cli/tenant_commands.h"
 #include "cli/upgrade_commands.h"
+#include "cluster/program_paths.h"
 
 namespace steadydisk {
 namespace {
 
 constexpr int kFailureStatus = 1;
 constexpr int kUsageStatus = 2;
+constexpr const char* kBenchDescription = "Run a benchmark that verifies every read";
 
 // CLI11 reports a missing subcommand or option before the misspelled argument that caused it.
 std::string describe_usage_error(const CLI::App& app, const CLI::ParseError& error) {
@@ -40,9 +45,23 @@ int report_error(const Error& error, bool is_json) {
   return error.code == ErrorCode::kInvalidArgument ? kUsageStatus : kFailureStatus;
 }
 
+// The benchmark program parses all of `argv` again, --help included.
+void add_bench_forwarder(CLI::App& app, CommandContext& context, char** argv) {
+  CLI::App& command = context.add_command(app, "bench", kBenchDescription, [argv]() -> Result<> {
+    const std::string program = get_bench_program_path();
+    execv(program.c_str(), argv);
+    return make_error(ErrorCode::kFailedPrecondition, "cannot run the benchmark program {}: {}",
+                      program, std::strerror(errno));
+  });
+  command.fallthrough(false)->prefix_command()->allow_extras()->set_help_flag();
+}
+
 }  // namespace
 
-int run_command_line(int argc, const char* const* argv) {
+int run_command_line(int argc, char** argv,
+                     void (*add_bench_commands)(CLI::App&, CommandContext&)) {
+  // spdlog's default is standard output, where a warning would corrupt the output of --json.
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("cli"));
   CLI::App app("A replicated block store for virtual machine disks.", "steadydisk");
   CommandContext context;
   // Subcommands inherit this, so the global options are accepted in any position.
@@ -71,7 +90,11 @@ int run_command_line(int argc, const char* const* argv) {
   add_deploy_commands(app, context);
   add_tls_commands(app, context);
   add_generate_commands(app, context);
-  add_bench_commands(app, context);
+  if (add_bench_commands != nullptr) {
+    add_bench_commands(add_command_group(app, "bench", kBenchDescription), context);
+  } else {
+    add_bench_forwarder(app, context, argv);
+  }
   add_daemon_commands(app, context);
   add_node_commands(*app.get_subcommand("node"), context);
   add_handover_commands(volume_group, *app.get_subcommand("gateway"), context);

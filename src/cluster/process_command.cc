@@ -3,6 +3,7 @@
 #include <fmt/ostream.h>
 #include <toml++/toml.h>
 
+#include "cluster/program_paths.h"
 #include "config/setting_table.h"
 #include "posix/files.h"
 #include "tls/credential_files.h"
@@ -100,10 +101,8 @@ Result<std::vector<std::string>> prepare_command(const ClusterLayout& layout, Pr
     return make_etcd_command(layout, id);
   }
   const std::filesystem::path config_path = layout.get_config_path(id);
-  std::error_code ignored_error;  // An empty path fails to run.
-  std::vector<std::string> command = {
-      std::filesystem::read_symlink("/proc/self/exe", ignored_error), id.get_role_name(),
-      "--config", config_path};
+  std::vector<std::string> command = {get_main_program_path(), id.get_role_name(), "--config",
+                                      config_path};
   for (const auto& [key, value] : get_overrides(layout.get_manifest(), id.role)) {
     command.push_back(fmt::format("{}={}", get_flag_name(key), value));
   }

@@ -1,54 +1,76 @@
 #include "cluster/socket_probe.h"
 
-#include <libnbd.h>
 #include <sys/socket.h>
 
-#include <memory>
+#include <algorithm>
+#include <vector>
 
+#include "nbd/protocol.h"
 #include "posix/descriptor.h"
 #include "uring/socket_address.h"
 
 namespace steadydisk {
 namespace {
 
-// `operation` is bind or connect.
-bool try_operation(const std::string& address, int (*operation)(int, const sockaddr*, socklen_t)) {
+constexpr size_t kGreetingSize = 18;
+constexpr size_t kOptionReplyHeaderSize = 20;
+
+// `operation` is bind or connect. The result is invalid if it fails.
+FileDescriptor open_socket(const std::string& address,
+                           int (*operation)(int, const sockaddr*, socklen_t)) {
   const auto resolved = resolve_address(address, NameLookup::kForbidden);
   if (!resolved) {
-    return false;
+    return FileDescriptor();
   }
   const SocketAddress& target = resolved->front();
-  const FileDescriptor probe(socket(target.storage.ss_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  FileDescriptor probe(socket(target.storage.ss_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
   // A paused process's backlog can be full.
   const timeval timeout{.tv_sec = 1};
   setsockopt(probe.get(), SOL_SOCKET, SO_SNDTIMEO, &timeout, sizeof(timeout));
-  return operation(probe.get(), target.get_pointer(), target.size) == 0;
+  setsockopt(probe.get(), SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof(timeout));
+  return operation(probe.get(), target.get_pointer(), target.size) == 0 ? std::move(probe)
+                                                                        : FileDescriptor();
+}
+
+// Returns fewer than `size` bytes after an error, a timeout or the end of the stream.
+std::vector<std::byte> receive_bytes(const FileDescriptor& probe, size_t size) {
+  std::vector<std::byte> bytes(size);
+  bytes.resize(std::max<ssize_t>(0, recv(probe.get(), bytes.data(), size, MSG_WAITALL)));
+  return bytes;
 }
 
 }  // namespace
 
-bool can_bind(const std::string& address) { return try_operation(address, bind); }
+bool can_bind(const std::string& address) { return open_socket(address, bind).is_valid(); }
 
-bool can_connect(const std::string& address) { return try_operation(address, connect); }
+bool can_connect(const std::string& address) { return open_socket(address, connect).is_valid(); }
 
 Result<std::set<std::string>> list_nbd_exports(const std::filesystem::path& socket_path) {
+  const FileDescriptor probe = open_socket("unix:" + socket_path.string(), connect);
+  const nbd::Packet request(uint32_t{nbd::kHandshakeFixedNewstyle}, nbd::kOptionMagic,
+                            nbd::Option::kList, uint32_t{0});
+  send(probe.get(), request.get_bytes().data(), request.get_size(), MSG_NOSIGNAL);
   std::set<std::string> names;
-  const nbd_list_callback add_name = {
-      .callback =
-          [](void* user_data, const char* name, const char* /*description*/) {
-            static_cast<std::set<std::string>*>(user_data)->insert(name);
-            return 0;
-          },
-      .user_data = &names};
-  const std::unique_ptr<nbd_handle, decltype(&nbd_close)> handle(nbd_create(), nbd_close);
-  if (!handle || nbd_set_opt_mode(handle.get(), true) != 0 ||
-      nbd_connect_unix(handle.get(), socket_path.c_str()) != 0 ||
-      nbd_opt_list(handle.get(), add_name) < 0) {
-    return make_error(ErrorCode::kUnavailable, "cannot list the exports of {}: {}",
-                      socket_path.string(), nbd_get_error());
+  bool is_valid = receive_bytes(probe, kGreetingSize).size() == kGreetingSize;
+  while (is_valid) {
+    const std::vector<std::byte> header_bytes = receive_bytes(probe, kOptionReplyHeaderSize);
+    nbd::PacketReader header(header_bytes);
+    header.read_bytes(sizeof(nbd::kOptionReplyMagic) + sizeof(nbd::Option));
+    const auto type = header.read_field<nbd::OptionReply>();
+    if (type == nbd::OptionReply::kAck) {
+      return names;
+    }
+    if (type != nbd::OptionReply::kServer) {
+      break;
+    }
+    const std::vector<std::byte> body_bytes = receive_bytes(probe, header.read_field<uint32_t>());
+    nbd::PacketReader body(body_bytes);
+    names.emplace(body.read_string());
+    is_valid = !body.is_truncated();
   }
-  nbd_opt_abort(handle.get());
-  return names;
+  return make_error(ErrorCode::kUnavailable, "cannot list the exports of {}: {}",
+                    socket_path.string(),
+                    probe.is_valid() ? "no complete reply to NBD_OPT_LIST" : "cannot connect");
 }
 
 }  // namespace steadydisk

@@ -1,3 +1,5 @@
+#include "bench_cli/bench_command.h"
+
 #include <absl/strings/str_split.h>
 
 #include <fstream>
@@ -243,8 +245,7 @@ void add_load_command(CLI::App& parent, CommandContext& context,
 
 }  // namespace
 
-void add_bench_commands(CLI::App& app, CommandContext& context) {
-  CLI::App& group = add_command_group(app, "bench", "Run a benchmark that verifies every read");
+void add_bench_commands(CLI::App& group, CommandContext& context) {
   const auto arguments = std::make_shared<BenchArguments>();
   for (const bench::Scenario& scenario : bench::kScenarios) {
     add_scenario_command(group, context, arguments, scenario);
