@@ -56,14 +56,16 @@ class PowerLossTest : public ClusterFixture,
   void read_all_pages() {
     for (uint32_t page = 0; page < kPageCount; ++page) {
       waiting_pages.insert(page);
-      volume->read(page * kPageBytes, kPageBytes, [this, page](const auto& buffers) {
-        waiting_pages.erase(page);
-        if (buffers) {
-          verify_page(page, *buffers);
-        } else {
-          failed_pages.insert(page);
-        }
-      });
+      // A write that is acknowledged during the read may or may not be visible to it.
+      volume->read(page * kPageBytes, kPageBytes,
+                   [this, page, seeds = allowed_seeds_[page]](const auto& buffers) {
+                     waiting_pages.erase(page);
+                     if (buffers) {
+                       verify_page(page, seeds, *buffers);
+                     } else {
+                       failed_pages.insert(page);
+                     }
+                   });
     }
     wait_for_reads();
   }
@@ -96,12 +98,13 @@ class PowerLossTest : public ClusterFixture,
   static Buffer make_page(uint32_t page, uint64_t seed) {
     return make_test_data({page * kPageBlocks, kPageBlocks}, seed);
   }
-  void verify_page(uint32_t page, const std::vector<Buffer>& buffers) {
+  static void verify_page(uint32_t page, const std::vector<uint64_t>& seeds,
+                          const std::vector<Buffer>& buffers) {
     std::vector<std::byte> bytes;
     for (const Buffer& buffer : buffers) {
       bytes.insert(bytes.end(), buffer.data(), buffer.data() + buffer.size());
     }
-    EXPECT_TRUE(std::ranges::any_of(allowed_seeds_[page],
+    EXPECT_TRUE(std::ranges::any_of(seeds,
                                     [&](uint64_t seed) {
                                       return std::ranges::equal(bytes,
                                                                 make_page(page, seed).get_bytes());
