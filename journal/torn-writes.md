@@ -1,0 +1,86 @@
+# A torn write while a host is missing
+
+## The problem
+
+A batch writes its record and its data in parallel, so a power loss can leave a record whose data is
+unreadable. Recovery could not tell that from an acknowledged write that was corrupted afterwards, and
+made the entry the member's vote floor. If the other survivor lacked the entry, only the missing host
+could reach that floor, and the group never elected a primary. The documented remedy failed too:
+`node remove --force` counted only voters of the catalog's generation, which cannot commit without a
+primary.
+
+The random simulator never met this, because every host returned at the end of a round.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Write the data, and then the record | Removes the ambiguity, but doubles every write's device latency. |
+| Call every unreadable entry of the last batches torn | Almost always right, and returns older data when it is not. |
+| Fingerprint each sector, and call a wholly different sector torn | A misdirected write looks the same. It also costs a second hash of every write. |
+| Keep each free slot's old checksum, and log it with the write | Sound, but 1 GiB of memory per TiB and a cache miss per block. |
+| Read a slot before writing it | Sound, but one more device operation per batch. |
+| **Learn the old checksums during recovery** | Chosen. The replay releases those versions anyway, so the write path and the format are unchanged. It proves most tears, not all. |
+| For the rest: drop the entry, and log the doubt in the new term | A returning host that had applied the entry has then diverged, and cannot be a source for the one intact copy. |
+| For the rest: a doubt in the group state, with no version | Keeps the previous version on three copies. But reads, clones, reverts, change queries, trims and salvage would each need a new case. |
+| For the rest: an uncorrectable write of zeros at the entry's position | Needs no new format, but frees the previous version. A host that is merely a minute late would then cost a block that the old stall preserved. |
+| **For the rest: the same, carrying the previous contents** | Chosen. Every consumer already handles a corrupt version, and the doubt is reversible. |
+
+Only the chosen two were built. [The rules](../docs/replication.md#doubtful-writes) are in the manual.
+
+## What each part gains
+
+A store of 256 MiB took 12,000 to 16,000 writes of 8 KiB to a range of 16 MiB, and lost power during the
+last, 300 times for each row. The simulated disk also tears sectors within a block, which no block
+checksum can prove.
+
+| Unreadable entries that recovery proved torn | Record sectors and zeros only | With the released versions' checksums |
+| --- | --- | --- |
+| No snapshots | 19 of 76 | 70 of 76 |
+| A snapshot replaces the last every 4,000 writes | 19 of 77 | 61 of 77 |
+
+A slot that was freed before the start of the checkpoint log has no known checksum, which is the likely
+cause of the lower share with snapshots.
+
+`PowerLossTest` cuts the power of all hosts under 2,500 writes a second to one group, and keeps one voter
+down. Its six variants add a surviving gateway, a second power loss, a membership change, a rebuild and a
+survivor with gaps. It runs 3 seeds of each; these figures are from 200.
+
+| Code | Groups that stalled | Runs with blocks in doubt |
+| --- | --- | --- |
+| No proof and no substitute, plain variant | 10 of 200 | |
+| Proof by record sectors and zeros, and the substitute | 0 of 1,200 | 9 of 1,200 |
+| Also the released versions' checksums | 0 of 1,200 | 1 of 1,200 |
+
+The last two rows ran at different commits, so they do not share their schedules. In the last, three runs
+first failed because the test judged a read by the writes acknowledged at its end instead of its start.
+
+## What the first design got wrong
+
+These were found on paper. Most are now a seeded bug or a rule of `log_damage.pml`, whose search also
+passed with three terms (24 million states).
+
+- **The resend.** A surviving gateway resends the write, and the primary would acknowledge it as a duplicate
+  of a substitute that lacks its data. Rewinding the sequence number would stall a gateway that already has
+  the acknowledgement. So the group's head lists the doubtful writes, and a resend of one is appended again
+  until a later write overlaps it.
+- **The successors.** Recovery used to truncate them. They may be acknowledged and intact, and a second power
+  loss must not lose them, so they stay in the store and the unreadable entry is replaced in place.
+- **The restart record** was cleared when the log reached the floor in memory. That was safe only while a
+  torn entry set the floor again. It now waits for the durable index.
+- **The term history** has 32 terms. A host that returns later could not learn that its entry had committed,
+  would answer that it lacks the write, and the others would restore older data. Probes and installed states
+  now include the doubtful positions.
+- **An inline batch** is acknowledged before its slots are written, so its unwritten slot proves nothing.
+
+## What remains
+
+- Before this change, a host that returned with an empty disk ended the stall and dropped the entry. Now,
+  after the first 15 s, it turns a doubt into a lost block. Older data is never returned, and `volume salvage`
+  has the previous contents, but only while a member that received the substitute exists. A loss that is
+  declared within those 15 s still drops the entry.
+- A member that applied the original has no record of the doubt. If it leads before the gateway's resend
+  arrives, it acknowledges a write whose other copies are still being repaired from it.
+- A restart with no manager and one voter down still waits. The other survivor cannot know that the two did
+  not commit without it, and the restarted disk may be older than that commit. The gateway's watermark covers
+  its own writes, but not the fence that would have ended its attachment.
