@@ -1,0 +1,36 @@
+# Delayed administrative requests
+
+## Problem
+
+A `volume detach --force` that the network delayed past its timeout ended a newer attachment. Requests
+name their subjects, so nearly every request had this fault. With delayed requests, the simulator failed
+37 of 100 seeds.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Each command looks up ids and grants, and sends them | Code in every command, and `--all` would send 50,000 ids |
+| A deadline by the wall clock | Depends on synchronized clocks, and misses a repetition after a failover |
+| The manager asks the client to confirm | The confirmation can be delayed as well |
+| The request carries the catalog's clock | Chosen. One more round trip, and one check for all requests |
+
+The id allocator already orders creations. An accepted request takes an id from it too, and stamps its
+subjects. The client keeps its first clock through every repetition, so a new leader refuses as the old
+one would. It does not retry a refused request: the operator may have replaced the attachment from another shell.
+
+A volume has one stamp for its attachment and one for its limits, and snapshots stamp neither. With a
+single stamp, a nightly snapshot would make a concurrent detach fail.
+
+## What stamps missed
+
+- **A creation has no subject.** With stamps and the expiry below, 9 of 200 seeds still failed when clients
+  gave up after 200 ms. In the three that were traced, a snapshot appeared after its deletion had answered "not
+  found". The leader now remembers deleted names for as long as a request stays valid.
+- **A request that conflicts with nothing** could still run an hour after its command had failed. The
+  clock therefore has the leader's monotonic time, and expires after 4 s. A waiting client gets a new time.
+- **A stamp in memory** was lost in a failover for `snapshot protect`, which saves its record before the
+  stamp is set. The test with a failover found it. Snapshots and nodes are now saved with the stamp.
+
+A volume's stamp is saved with its next change, so that attaching 12,000 volumes does not write 12,000
+records at once. A request that changed nothing therefore orders others only until a failover.
