@@ -125,9 +125,10 @@ void AdminService::start_operation(Operation operation, const proto::AdminReques
   operation.reply.set_request_id(request.request_id());
   operation.is_snapshot_deletion = request.has_delete_snapshots();
   operation.is_listing = request.has_list_volumes() && request.list_volumes().name().empty();
-  if (Result<AdminTasks> tasks = check_request_order(context_.state, request).and_then([&] {
-        return plan_request(request, operation.reply);
-      })) {
+  if (Result<AdminTasks> tasks =
+          recent_deletions_.order_request(request, context_.get_time())
+              .and_then([&] { return check_request_order(context_.state, request); })
+              .and_then([&] { return plan_request(request, operation.reply); })) {
     stamp_subjects(context_.state, request);
     operation.tasks = std::move(*tasks);
   } else {

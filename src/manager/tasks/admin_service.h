@@ -4,6 +4,7 @@
 
 #include "manager/tasks/admin_task.h"
 #include "manager/tasks/cluster_status.h"
+#include "manager/tasks/recent_deletions.h"
 #include "manager/tasks/request_ledger.h"
 #include "manager/tasks/snapshot_scheduler.h"
 #include "manager/tasks/tenant_service.h"
@@ -57,6 +58,7 @@ class AdminService {
   AdminContext context_;
   StatusService status_;
   SnapshotScheduler scheduler_;
+  RecentDeletions recent_deletions_;
   TenantService tenants_{context_};
   RequestLedger ledger_{context_};
   std::list<Operation> operations_;

@@ -10,9 +10,6 @@ namespace {
 
 using Request = proto::AdminRequest;
 
-// Below AdminTimeouts::leader_timeout, for which a client waits after it has received the clock.
-constexpr Duration kMaxRequestDelay = 4s;
-
 // An object that a request concerns.
 struct Subject {
   const char* kind;
@@ -155,6 +152,8 @@ bool is_idempotent(ClusterState& state, const Request& request, const Subject& s
   return is_detached_volume ? request.has_detach_volumes() : request.has_attach_volumes();
 }
 
+}  // namespace
+
 Result<> refuse_outdated_request(std::string_view kind, std::string_view name,
                                  std::string_view event) {
   count_rare_path<"manager.outdated_request">();
@@ -164,8 +163,6 @@ Result<> refuse_outdated_request(std::string_view kind, std::string_view name,
       "repeat the command if it still applies",
       event, kind, name);
 }
-
-}  // namespace
 
 proto::CatalogClock read_catalog_clock(const ClusterState& state, Instant now) {
   proto::CatalogClock clock;

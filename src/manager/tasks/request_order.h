@@ -7,6 +7,9 @@
 // created, and when a request was last accepted for it.
 namespace steadydisk {
 
+// Below AdminTimeouts::leader_timeout, for which a client waits after it has received the clock.
+inline constexpr Duration kMaxRequestDelay = 4s;
+
 proto::CatalogClock read_catalog_clock(const ClusterState& state, Instant now);
 
 // Fails if the request's client may have timed out. A client that is still waiting sends it again.
@@ -19,6 +22,9 @@ void stamp_subjects(ClusterState& state, const proto::AdminRequest& request);
 // The same for a subject that is not in the ClusterState.
 Result<> check_stamp(const proto::AdminRequest& request, const proto::RequestStamp& stamp,
                      std::string_view kind, std::string_view name);
+// `event` is the past participle of what the other request has done.
+Result<> refuse_outdated_request(std::string_view kind, std::string_view name,
+                                 std::string_view event);
 proto::RequestStamp make_stamp(ClusterState& state, const proto::AdminRequest& request);
 
 }  // namespace steadydisk

@@ -37,24 +37,24 @@ class DelayedRequestTest : public ClusterFixture,
     }
   }
   // The link is blocked while the reply with the catalog's clock is in flight.
-  void send_and_delay_request() {
-    execute_requests(GetParam().earlier_requests);
+  void send_and_delay_request(const DelayedRequest& delayed) {
+    execute_requests(delayed.earlier_requests);
     proto::AdminRequest request;
-    ASSERT_TRUE(google::protobuf::TextFormat::ParseFromString(GetParam().request, &request));
+    ASSERT_TRUE(google::protobuf::TextFormat::ParseFromString(delayed.request, &request));
     world.get_network().set_host_delay("manager0", 10ms);
     client.send_request(request, [this](Result<proto::AdminReply> reply) { result = reply; });
     world.run_for(5ms);
     world.get_network().set_link_blocked("operator", "manager0", true);
     world.get_network().set_host_delay("manager0", 0ms);
     world.run_for(100ms);
-    execute_requests(GetParam().overtaking_requests);
+    execute_requests(delayed.overtaking_requests);
     ASSERT_FALSE(result);
   }
-  void deliver_and_check_request() {
+  void deliver_and_check_request(const DelayedRequest& delayed) {
     world.get_network().heal_partitions();
     ASSERT_TRUE(world.run_until([&] { return result.has_value(); }));
-    ASSERT_EQ(!result->has_value(), GetParam().is_refused);
-    if (GetParam().is_refused) {
+    ASSERT_EQ(!result->has_value(), delayed.is_refused);
+    if (delayed.is_refused) {
       EXPECT_THAT(result->error().message, testing::HasSubstr("since this one was issued"));
     }
   }
@@ -65,15 +65,21 @@ class DelayedRequestTest : public ClusterFixture,
 };
 
 TEST_P(DelayedRequestTest, ActsOnlyOnWhatItWasIssuedAgainst) {
-  send_and_delay_request();
-  deliver_and_check_request();
+  send_and_delay_request(GetParam());
+  deliver_and_check_request(GetParam());
 }
 
 TEST_P(DelayedRequestTest, ActsOnlyOnWhatItWasIssuedAgainstAfterAFailover) {
-  send_and_delay_request();
+  send_and_delay_request(GetParam());
   cluster.get_managers()[0]->crash(CrashKind::kKill);
   cluster.get_managers()[0]->start();
-  deliver_and_check_request();
+  deliver_and_check_request(GetParam());
+}
+
+TEST_F(DelayedRequestTest, CreationDoesNotUndoALaterDeletion) {
+  const DelayedRequest delayed{"", {}, kSnapshot, {kSnapshot, kDeleteSnapshot}};
+  send_and_delay_request(delayed);
+  deliver_and_check_request(delayed);
 }
 
 TEST_F(DelayedRequestTest, RequestStartsOnlyWhileItsClientIsWaiting) {

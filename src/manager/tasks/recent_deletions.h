@@ -1,0 +1,41 @@
+#pragma once
+
+#include <deque>
+#include <set>
+#include <string>
+
+#include "base/result.h"
+#include "base/time.h"
+#include "control/admin.pb.h"
+
+namespace steadydisk {
+
+// Keeps a delayed creation from undoing a later deletion of its name, which leaves no record to
+// stamp. Memory suffices, because a request expires after kMaxRequestDelay and with its leader.
+class RecentDeletions {
+ public:
+  // Records a deletion, whether or not it will find anything. Fails for an overtaken creation.
+  Result<> order_request(const proto::AdminRequest& request, Instant now);
+
+ private:
+  struct Name {
+    std::string kind;
+    std::string name;
+    std::string volume;  // Of a snapshot. Empty stands for any.
+
+    auto operator<=>(const Name&) const = default;
+  };
+  struct Deletion {
+    Instant time;
+    std::set<Name> names;
+  };
+
+  static std::set<Name> collect_names(
+      const google::protobuf::RepeatedPtrField<std::string>& volumes,
+      const proto::SnapshotSelection& snapshots, const std::string& schedule);
+  static bool has_overlap(const std::set<Name>& names, const Name& name);
+
+  std::deque<Deletion> deletions_;  // Oldest first.
+};
+
+}  // namespace steadydisk
