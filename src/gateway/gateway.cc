@@ -22,6 +22,8 @@ constexpr Duration kGroupSearchDelay = 1s;
 constexpr Duration kSaveRetryDelay = 200ms;
 // A save visits every assignment, so the pause after it grows with their number.
 constexpr Duration kSavePausePerVolume = 50us;
+// A restart survives outdated placements, so moving groups rewrite the file at only 1 MB/s.
+constexpr Duration kPlacementSaveDelayPerByte = 1us;
 
 // A corrupt file counts as a lost one: the manager and the groups know everything in it.
 Result<proto::GatewayState> load_state(StateFile& state_file, const std::string& name,
@@ -165,11 +167,18 @@ class Gateway::Implementation {
   }
 
   void apply_update(const proto::AssignmentUpdate& update) {
-    exports_->apply_update(update);
-    if (update.revision() != 0) {
-      received_revision_ = update.revision();
-      mark_state_changed();
+    const bool has_header_changed = exports_->apply_update(update);
+    if (update.revision() == 0) {
+      return;
     }
+    received_revision_ = update.revision();
+    if (has_header_changed) {
+      mark_state_changed();
+    } else if (!placement_save_timer_.is_pending()) {
+      placement_save_timer_.start(kPlacementSaveDelayPerByte * state_size_bytes_,
+                                  [this] { mark_state_changed(); });
+    }
+    schedule_advance();
   }
 
   // Managers that have lost their catalog must not stop a gateway, nor prevent its restart.
@@ -299,6 +308,8 @@ class Gateway::Implementation {
     }
     if (is_state_changed_ && !is_saving_ && !save_timer_.is_pending()) {
       save_state();
+    } else if (!is_state_changed_ && !is_saving_) {
+      applied_revision_ = received_revision_;
     }
     // Finding a new alarm takes a scan of all volumes, which waits for the periodic heartbeat.
     if (!alarms_.empty() || save_error_) {
@@ -320,6 +331,11 @@ class Gateway::Implementation {
     }
     StateFile::Parts contents = {std::make_shared<const std::string>(state.SerializeAsString())};
     ExportTable::Grants grants = exports_->append_assignments(contents);
+    state_size_bytes_ = 0;
+    for (const auto& part : contents) {
+      state_size_bytes_ += std::ssize(*part);
+    }
+    placement_save_timer_.cancel();
 
     is_state_changed_ = false;
     is_saving_ = true;
@@ -412,6 +428,8 @@ class Gateway::Implementation {
   bool is_saving_ = false;
   std::optional<Error> save_error_;
   Timer save_timer_{runtime_.loop};
+  int64_t state_size_bytes_ = 0;
+  Timer placement_save_timer_{runtime_.loop};
 
   std::optional<ManagerLink> manager_link_;
   bool is_registered_ = false;

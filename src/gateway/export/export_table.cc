@@ -32,6 +32,12 @@ void ExportTable::Entry::visit_sessions(absl::FunctionRef<void(VolumeSession&)> 
   }
 }
 
+bool ExportTable::apply_update(const proto::AssignmentUpdate& update) {
+  const uint64_t previous_count = header_change_count_;
+  assignments_.apply_update(update);
+  return header_change_count_ != previous_count;
+}
+
 void ExportTable::handle_assignment(const Assignment& assignment) {
   const proto::VolumeAssignment& header = assignment.header;
   Entry& entry = entries_[header.volume_id()];
@@ -53,6 +59,7 @@ void ExportTable::handle_removal(uint64_t volume_id) {
     const Assignment empty_assignment;
     node.mapped().assignment = &empty_assignment;
     update_sessions(node.mapped());
+    ++header_change_count_;
   }
   starting_volume_ids_.erase(volume_id);
   promoted_volume_ids_.erase(volume_id);
@@ -75,7 +82,11 @@ void ExportTable::encode_header(Entry& entry) {
   } else {
     promoted_volume_ids_.erase(saved.volume_id());
   }
-  entry.encoded_header = std::make_shared<const std::string>(saved.SerializeAsString());
+  std::string encoded = saved.SerializeAsString();
+  if (!entry.encoded_header || *entry.encoded_header != encoded) {
+    entry.encoded_header = std::make_shared<const std::string>(std::move(encoded));
+    ++header_change_count_;
+  }
 }
 
 // Gives the entry a session, unless it has one, and the clock of its consistency group.

@@ -20,7 +20,8 @@ class ExportTable final : private AssignmentTable::Observer {
   ExportTable(GatewayContext& context, Callback<> on_change)
       : context_(context), on_change_(std::move(on_change)) {}
 
-  void apply_update(const proto::AssignmentUpdate& update) { assignments_.apply_update(update); }
+  // Returns false if only groups have changed.
+  bool apply_update(const proto::AssignmentUpdate& update);
   // Appends the field `volumes` to a serialized GatewayState, and returns the grants in it.
   Grants append_assignments(StateFile::Parts& state) const;
   // Call with the grants that the state file holds.
@@ -92,6 +93,7 @@ class ExportTable final : private AssignmentTable::Observer {
   std::set<uint64_t> starting_volume_ids_;
   std::set<uint64_t> promoted_volume_ids_;
   Grants saved_grants_;
+  uint64_t header_change_count_ = 0;
 };
 
 }  // namespace steadydisk

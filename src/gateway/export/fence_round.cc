@@ -68,7 +68,7 @@ void FenceRound::start_fences() {
     STEADYDISK_CHECK(kLowestCondition <= condition && condition < options_.fence.attachment,
                      "condition has grant={} restart_count={}", condition.grant,
                      condition.restart_count);
-    client.commit_fence(options_.fence, true);
+    client.commit_fence(options_.fence);
   }
 }
 

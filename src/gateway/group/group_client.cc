@@ -34,16 +34,13 @@ void GroupClient::set_placement(std::vector<Member> placement) {
   stream_.get_locator().set_placement(std::move(placement));
 }
 
-void GroupClient::commit_fence(const Fence& fence, bool is_renewal) {
+void GroupClient::commit_fence(const Fence& fence) {
   cancel_operations();
   fence_attachment_ = fence.attachment;
   pending_operations_.push_back({[this](const Result<>&) {
     stream_.set_attachment(fence_attachment_);
     owner_.handle_fence_commit();
   }});
-  if (!is_renewal) {
-    stream_.set_attachment(fence.attachment);
-  }
   stream_.submit(fence);
 }
 

@@ -43,9 +43,9 @@ class GroupClient final : private CommitStream::Observer {
   const std::shared_ptr<OriginGroup>& get_origin() const { return origin_; }
   void set_origin(std::shared_ptr<OriginGroup> origin) { origin_ = std::move(origin); }
 
-  // No mutation may be pending. It replaces an unfinished fence. A renewal is refused if the group
-  // has had another attachment since this client's last fence.
-  void commit_fence(const Fence& fence, bool is_renewal);
+  // No mutation may be pending. It replaces an unfinished fence. The group refuses it if its
+  // attachment is above the stream's, which becomes the fence's on commit.
+  void commit_fence(const Fence& fence);
   // True if `attachment` is newer than this client's, and than its unfinished fence.
   bool is_superseded_by(AttachmentEpoch attachment) const;
   // Raises the watermark to the group's commit position, and reports the group's attachment.

@@ -301,6 +301,11 @@ void FaultInjector::lose_state_file() {
   if (random_.draw_chance(0.1)) {
     file.corrupt_contents();
   }
+  if (random_.draw_chance(0.3)) {
+    spdlog::info("fill the file system of {}", gateway.get_name());
+    file.get_options().save_error_probability = 1;
+    schedule_undo(round_.duration / 2, [&file] { file.get_options().save_error_probability = 0; });
+  }
 }
 
 // Either request may be refused or lost. The cluster must heal in whatever mode the node is left.
