@@ -118,7 +118,10 @@ TEST_F(CatalogTest, DeposedLeaderCommitsNothing) {
   Candidate first(world_, etcd_, "a", "manager");
   ASSERT_TRUE(wait_until_elected(first));
   const Candidate restarted(world_, etcd_, "b", "manager");
-  ASSERT_TRUE(wait_until_elected(restarted, 100ms));
+  ASSERT_FALSE(wait_until_elected(restarted, 10s));
+  first.process.set_paused(true);
+  ASSERT_TRUE(wait_until_elected(restarted, 1200ms));
+  first.process.set_paused(false);
 
   bool is_durable = false;
   first.writer->put_record(make_volume(1));

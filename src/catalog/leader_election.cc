@@ -70,14 +70,15 @@ bool LeaderElection::is_vacant(const KeyValueStore::Item& item) {
   if (item.revision == 0) {
     return true;
   }
-  // After it has led, a manager recognizes only its own session. Otherwise two live managers with
-  // one name would depose each other without end.
   proto::LeaderRecord holder;
-  if (holder.ParseFromString(item.value) && holder.name() == record_.name() &&
-      (!has_led_ || holder.session_id() == record_.session_id())) {
+  const bool has_own_name = holder.ParseFromString(item.value) && holder.name() == record_.name();
+  if (has_own_name && holder.session_id() == record_.session_id()) {
     return true;
   }
-  return runtime_.loop.get_time() - observed_time_ >= leader_timeout_;
+  // The holder is probably this manager's predecessor. If this manager is a clone, the holder
+  // renews the key twice within the shorter timeout.
+  return runtime_.loop.get_time() - observed_time_ >=
+         (has_own_name && !has_led_ ? leader_timeout_ / 2 : leader_timeout_);
 }
 
 void LeaderElection::claim_leader_key(const KeyValueStore::Item& item) {

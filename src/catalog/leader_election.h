@@ -21,9 +21,9 @@ void read_leader_key(KeyValueStore& store, Callback<Result<KeyValueStore::Item>>
 // election included.
 uint64_t parse_leader_sequence(const std::string& value);
 
-// Takes the leader key by compare-and-swap when it is absent, was left by this manager, or has not
-// changed for `leader_timeout`. The timeout affects only availability, because every transaction
-// is conditional on the key.
+// Takes the leader key by compare-and-swap when it is absent, or has not changed for
+// `leader_timeout`, or for half of that if it has this manager's name. The timeout affects only
+// availability, because every transaction is conditional on the key.
 class LeaderElection {
  public:
   LeaderElection(Runtime runtime, KeyValueStore& store, std::string name, Duration leader_timeout);

@@ -11,7 +11,7 @@ struct ManagerDaemon {
   DaemonConfig daemon{.max_poll_duration = std::nullopt, .receive_buffer_count = 2048};
   std::filesystem::path audit_log_path;
   EtcdOptions etcd;
-  ManagerOptions manager{.name = get_hostname()};
+  ManagerOptions manager{.name = get_hostname(), .location = describe_process_location()};
 
   void add_settings(SettingTable& table);
   // Returns after SIGTERM or a fatal error.

@@ -15,7 +15,8 @@ struct NodeDaemon {
   bool is_device_slow = false;
   std::string pacing_mode = "feedback";
   PacedSchedulerOptions scheduler;
-  NodeOptions node{.name = get_hostname(), .host = get_hostname()};
+  NodeOptions node{
+      .name = get_hostname(), .host = get_hostname(), .location = describe_process_location()};
 
   void add_settings(SettingTable& table);
   // Returns after SIGTERM or a fatal error.

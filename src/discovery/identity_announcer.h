@@ -19,6 +19,8 @@ class IdentityAnnouncer {
   IdentityAnnouncer(Runtime runtime, DaemonIdentity identity, AddressSource list_node_addresses);
   ~IdentityAnnouncer();
 
+  // For a new node, which learns it before any address.
+  void set_cluster_id(ClusterId cluster_id) { identity_.cluster_id = cluster_id; }
   // Call when the list of nodes has changed.
   void schedule_announcement();
   // Of the last process that was told that this one is running. Empty if that was long ago.

@@ -78,7 +78,7 @@ class MutatedCluster final : public ManagerTest {
           is_refused_ = true;
         });
     kill_node(0);
-    world_.run_for(100ms);
+    world_.run_until([&] { return is_refused_ || manager_->is_leader(); }, 2s);
     for (const char* request :
          {"list_volumes {}", "create_snapshots { snapshot: 't' }", "get_status {}",
           "create_volumes { names: 'clone' origin { volume: 'v1' snapshot: 's' } }",

@@ -24,7 +24,9 @@ Manager::Manager(Runtime runtime, KeyValueStore& store, ManagerOptions options,
       options_(std::move(options)),
       on_fatal_error_(std::move(on_fatal_error)),
       server_(std::make_unique<ControlServer>(runtime, options_.audit_log)),
-      control_hosts_(std::make_unique<ControlHostMonitor>(runtime, store, *server_, options_)),
+      control_hosts_(std::make_unique<ControlHostMonitor>(
+          runtime, store, *server_, options_,
+          [this](const Error& error) { report_fatal_error(error); })),
       election_(std::make_unique<LeaderElection>(runtime, store, options_.name,
                                                  options_.leader_timeout)) {
   if (Result<> listening = server_->listen_on(options_.listen_address); !listening) {

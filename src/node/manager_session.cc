@@ -169,6 +169,7 @@ void ManagerSession::handle_registered(const proto::NodeRegistered& registered) 
     identity.node_id = registered.node_id();
     identity.start_count = registered.start_count();
     identity.save_to(parts_.context.store);
+    parts_.announcer.set_cluster_id(identity.cluster_id);
     parts_.context.node_id = identity.node_id;
   }
   is_registered_ = true;
@@ -223,6 +224,7 @@ void ManagerSession::handle_directory(const proto::DirectoryUpdate& update) {
     }
   }
   if (is_changed) {
+    parts_.announcer.schedule_announcement();
     parts_.identity.save_to(parts_.context.store);
   }
 }
@@ -311,6 +313,7 @@ void ManagerSession::send_heartbeat(proto::NodeHeartbeat heartbeat) {
   heartbeat.mutable_mark()->set_start_count(durable_start_count_);
   heartbeat.mutable_mark()->set_journal_sequence(store.get_journal_sequence());
   heartbeat.set_failure(failure_);
+  heartbeat.set_duplicate_location(parts_.announcer.get_duplicate_location());
   *heartbeat.mutable_health() = prober_.make_report();
   heartbeat.set_event_loop_delay_us(
       count_microseconds(parts_.context.runtime.loop.get_stall_detector().get_load().mean_delay));

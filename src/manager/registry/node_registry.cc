@@ -41,6 +41,7 @@ void add_address(const NodeState& node, proto::FromManager& message) {
   proto::NodeAddress& entry = *message.mutable_directory_update()->add_nodes();
   entry.set_node_id(node.record.id());
   entry.set_address(node.record.address());
+  entry.set_is_replaced(node.record.is_replaced());
 }
 
 void raise_mark(NodeState& node, const proto::StoreMark& mark) {
@@ -172,9 +173,9 @@ Result<Admission> NodeRegistry::register_node(ConnectionId id, const proto::Regi
     } else {
       continue;
     }
-    Result<Admission> admission =
-        arbitrate_identity(candidate.presence, candidate.record.name(), request.session_id(),
-                           arrival_time, context_.get_time(), context_.options.node_timeout);
+    Result<Admission> admission = arbitrate_identity(
+        candidate.presence, candidate.record.name(), request.session_id(), arrival_time,
+        context_.get_time(), context_.options.node_timeout, "address " + request.address());
     if (admission != Admission::kAdmitted) {
       return admission;
     }
@@ -206,9 +207,13 @@ void NodeRegistry::remove_node(NodeState& node) {
 }
 
 void NodeRegistry::retire_node(NodeState& node) {
+  context_.pool.set_node_address(node.record.id(), "");
   disconnect_node(node);
   node.record.set_is_replaced(true);
   context_.state.get_writer().put_record(node.record);
+  directory_frame_.reset();
+  add_address(node, directory_update_);
+  broadcast_directory_update();
   set_liveness(context_, node, NodeState::Liveness::kDown);
   context_.state.mark_node_dirty(node);
 }
@@ -231,7 +236,7 @@ void NodeRegistry::admit_node(NodeState& node, ConnectionId id,
   node.deadline = context_.get_time() + 2 * context_.options.node_timeout;
 
   proto::NodeRecord& record = node.record;
-  const bool is_address_changed = record.address() != request.address();
+  const bool is_address_changed = record.address() != request.address() || record.is_replaced();
   record.set_name(request.name());
   record.set_host(request.host());
   record.set_rack(request.rack());
@@ -317,6 +322,7 @@ void NodeRegistry::handle_heartbeat(ConnectionId id, const proto::NodeHeartbeat&
   node->is_late = false;
   raise_mark(*node, heartbeat.mark());
   node->failure = heartbeat.failure();
+  node->presence.record_duplicate_report(heartbeat.duplicate_location());
   node->statistics = heartbeat.statistics();
 
   if (heartbeat.is_full_report()) {

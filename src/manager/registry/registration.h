@@ -14,7 +14,7 @@ enum class Admission : uint8_t { kAdmitted, kUndecided };
 // heard long after `arrival_time`, which a delayed message of a dead process cannot explain.
 inline Result<Admission> arbitrate_identity(ProcessPresence& holder, std::string_view holder_name,
                                             uint64_t session_id, Instant arrival_time, Instant now,
-                                            Duration timeout, const std::string& location = "") {
+                                            Duration timeout, const std::string& location) {
   constexpr Duration kDuplicateObservationTime = 2s;
   if (holder.connection_id == 0 || holder.session_id == session_id ||
       now - holder.last_message_time >= timeout) {

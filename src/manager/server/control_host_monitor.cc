@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "control/duplicate_report.h"
 #include "control/software_version.h"
 
 namespace steadydisk {
@@ -36,21 +37,19 @@ proto::EtcdMemberInfo ControlHostMonitor::ServerEntry::make_info() const {
 }
 
 ControlHostMonitor::ControlHostMonitor(Runtime runtime, KeyValueStore& store, ControlServer& server,
-                                       const ManagerOptions& options)
-    : runtime_(runtime), store_(store), server_(server), options_(options), timer_(runtime.loop) {
+                                       const ManagerOptions& options,
+                                       Callback<const Error&> on_duplicate)
+    : runtime_(runtime),
+      store_(store),
+      server_(server),
+      options_(options),
+      on_duplicate_(std::move(on_duplicate)),
+      timer_(runtime.loop) {
   start_checks();
 }
 
 void ControlHostMonitor::start_checks() {
   timer_.start(options_.leader_timeout, [this] { start_checks(); });
-  proto::ManagerRecord record;
-  record.set_certificate_expiry_unix_seconds(runtime_.network.get_certificate_expiry());
-  *record.mutable_software() = describe_software(runtime_.versions);
-  record.set_waiting_peer_count(
-      server_.count_waiting_daemons(runtime_.loop.get_time() - options_.leader_timeout / 2));
-  store_.commit_transaction(
-      {}, {{std::string(kManagerKeyBegin) + options_.name, record.SerializeAsString()}},
-      [](const auto&) {});
   if (pending_check_count_ > 0) {
     return;
   }
@@ -60,6 +59,7 @@ void ControlHostMonitor::start_checks() {
                       --pending_check_count_;
                       if (page) {
                         record_managers(page->items);
+                        write_own_record();
                       }
                     }));
   store_.probe_servers(lifetime_.bind([this](std::vector<KeyValueStore::ServerStatus> statuses) {
@@ -68,17 +68,55 @@ void ControlHostMonitor::start_checks() {
   }));
 }
 
+// It follows the read, which would otherwise miss the write of a duplicate.
+void ControlHostMonitor::write_own_record() {
+  proto::ManagerRecord record;
+  record.set_certificate_expiry_unix_seconds(runtime_.network.get_certificate_expiry());
+  *record.mutable_software() = describe_software(runtime_.versions);
+  record.set_waiting_peer_count(
+      server_.count_waiting_daemons(runtime_.loop.get_time() - options_.leader_timeout / 2));
+  record.set_process_id(process_id_);
+  record.set_location(options_.location);
+  record.set_write_count(++write_count_);
+  record.set_duplicate_process_id(duplicate_process_id_);
+  record.set_duplicate_location(duplicate_.get_location(runtime_.loop.get_time()));
+  store_.commit_transaction(
+      {}, {{std::string(kManagerKeyBegin) + options_.name, record.SerializeAsString()}},
+      [](const auto&) {});
+}
+
+// The older of two processes names the newer one, which a delayed write of a dead one cannot do.
+void ControlHostMonitor::detect_duplicate(const proto::ManagerRecord& record) {
+  if (record.process_id() == process_id_) {
+    return;
+  }
+  if (std::pair(record.write_count(), record.process_id()) < std::pair(write_count_, process_id_)) {
+    duplicate_.record_location(record.location(), runtime_.loop.get_time());
+    duplicate_process_id_ = record.process_id();
+  } else if (record.duplicate_process_id() == process_id_ && on_duplicate_) {
+    std::exchange(on_duplicate_, nullptr)(
+        {ErrorCode::kAlreadyExists,
+         fmt::format(
+             "another running process ({}) has the manager name '{}'; give a cloned machine "
+             "its own name",
+             record.location(), options_.name)});
+  }
+}
+
 // An operator retires a manager by deleting its key.
 void ControlHostMonitor::record_managers(const std::vector<KeyValueStore::Item>& items) {
   std::map<std::string, ManagerEntry> previous = std::exchange(managers_, {});
   for (const KeyValueStore::Item& item : items) {
     const std::string name = item.key.substr(kManagerKeyBegin.size());
     ManagerEntry& entry = managers_[name] = previous[name];
+    entry.record.ParseFromString(item.value);
+    if (name == options_.name && write_count_ > 0 && entry.revision != item.revision) {
+      detect_duplicate(entry.record);
+    }
     if (entry.revision != 0) {
       entry.liveness.record_check(entry.revision != item.revision);
     }
     entry.revision = item.revision;
-    entry.record.ParseFromString(item.value);
   }
 }
 
@@ -117,6 +155,8 @@ void ControlHostMonitor::add_control_hosts(proto::ClusterStatus& status) const {
   proto::ManagerInfo& leader = *status.add_managers();
   leader.set_name(options_.name);
   leader.set_state("leader");
+  add_duplicate_process("manager", options_.name, duplicate_.get_location(runtime_.loop.get_time()),
+                        status);
   *leader.mutable_software() = describe_software(runtime_.versions);
   leader.set_certificate_expiry_unix_seconds(runtime_.network.get_certificate_expiry());
   for (const auto& [name, entry] : managers_) {
@@ -124,6 +164,9 @@ void ControlHostMonitor::add_control_hosts(proto::ClusterStatus& status) const {
       proto::ManagerInfo& info = *status.add_managers();
       info.set_name(name);
       info.set_state(entry.liveness.get_state("standby"));
+      if (info.state() == "standby") {
+        add_duplicate_process("manager", name, entry.record.duplicate_location(), status);
+      }
       if (info.state() == "standby") {
         *info.mutable_software() = get_announced_software(entry.record);
       }

@@ -7,18 +7,24 @@
 #include "catalog/catalog_keys.h"
 #include "catalog/leader_election.h"
 #include "control/admin.pb.h"
+#include "control/duplicate_sighting.h"
 #include "manager/server/control_server.h"
 #include "manager/server/manager_options.h"
 
 namespace steadydisk {
+
+// Does nothing if `location` is empty.
+void add_duplicate_process(const char* role, const std::string& name, const std::string& location,
+                           proto::ClusterStatus& status);
 
 // Tracks the managers and the etcd members, for the status. Every manager runs one, so a new leader
 // already knows that its predecessor is down. A manager shows that it could lead by rewriting its
 // own key in etcd, once in each `leader_timeout`. The referents must outlive the monitor.
 class ControlHostMonitor {
  public:
+  // `on_duplicate` reports that a manager with the same name was running before this one.
   ControlHostMonitor(Runtime runtime, KeyValueStore& store, ControlServer& server,
-                     const ManagerOptions& options);
+                     const ManagerOptions& options, Callback<const Error&> on_duplicate);
 
   // Call on the leader.
   void add_control_hosts(proto::ClusterStatus& status) const;
@@ -50,6 +56,8 @@ class ControlHostMonitor {
   };
 
   void start_checks();
+  void detect_duplicate(const proto::ManagerRecord& record);
+  void write_own_record();
   void record_managers(const std::vector<KeyValueStore::Item>& items);
   void record_servers(std::vector<KeyValueStore::ServerStatus> statuses);
 
@@ -57,6 +65,11 @@ class ControlHostMonitor {
   KeyValueStore& store_;
   ControlServer& server_;
   const ManagerOptions& options_;
+  Callback<const Error&> on_duplicate_;
+  uint64_t process_id_ = runtime_.random.draw_bits() | 1;
+  uint64_t write_count_ = 0;
+  uint64_t duplicate_process_id_ = 0;
+  DuplicateSighting duplicate_;
   std::map<std::string, ManagerEntry> managers_;
   std::vector<ServerEntry> servers_;
   int pending_check_count_ = 0;

@@ -11,8 +11,7 @@ namespace steadydisk {
 class AuditLog;
 
 struct ManagerOptions {
-  // Unique among the cluster's managers. A manager that finds its own name in the leader key at
-  // startup takes over at once.
+  // Unique among the cluster's managers. A manager stops if a running one has its name.
   std::string name;
   std::string listen_address;
   std::vector<std::string> ticket_keys;  // The first signs the gateways' access tickets.
@@ -29,6 +28,7 @@ struct ManagerOptions {
   Duration rebalance_delay = 30s;
   // An administrative request that makes no progress for this long fails and names the cause.
   Duration request_timeout = 20s;
+  std::string location = "an unknown host";  // Names this process if it is refused as a duplicate.
   ClusterLimits limits;
 };
 

@@ -100,5 +100,40 @@ TEST_F(ClonedDaemonTest, GatewayReplacesAnUnreachableOriginalAsTheOnlyWriter) {
   EXPECT_TRUE(wait_for_requests());
 }
 
+TEST_F(ClonedDaemonTest, NodeIsRefusedWithoutAManagerAndDeposesNoPrimary) {
+  NodeHost& original = *list_voters()[0];
+  manager.crash(CrashKind::kKill);
+  const Term term = get_term();
+  SimulatedDisk disk(world, cluster.get_scenario().device_size);
+  disk.restore_image(original.get_disk().get_image());
+  process.set_identity({PeerRole::kNode, original.get_name()});
+  const std::unique_ptr<Device> device = disk.open_device(process);
+  PacedScheduler scheduler(process);
+  const Node clone(process.get_runtime(), *device, scheduler,
+                   {.name = original.get_name(),
+                    .host = original.get_name(),
+                    .listen_address = "clone:7100",
+                    .manager_addresses = {manager.get_address()},
+                    .location = "host clone"},
+                   make_exit_handler());
+  EXPECT_TRUE(write_until_clone_exits());
+  EXPECT_EQ(get_term(), term);
+  manager.start();
+  expect_status_to_name_clone("node", original.get_name());
+}
+
+TEST_F(ClonedDaemonTest, ManagerIsRefusedAndNeverLeads) {
+  process.set_identity({PeerRole::kManager, "manager0"});
+  const std::unique_ptr<KeyValueStore> store = cluster.get_etcd().create_client(process);
+  const Manager clone(
+      process.get_runtime(), *store,
+      {.name = "manager0", .listen_address = "clone:7000", .location = "host clone"},
+      make_exit_handler());
+  world.run_until([&] { return exit_error || clone.is_leader(); }, 10s);
+  EXPECT_FALSE(clone.is_leader());
+  EXPECT_TRUE(write_until_clone_exits());
+  expect_status_to_name_clone("manager", "manager0");
+}
+
 }  // namespace
 }  // namespace steadydisk::sim
