@@ -80,7 +80,9 @@ TEST_F(SlowHostTest, BalancerStopsReturningPrimariesToANodeBehindASlowLink) {
     }
     return get_gateway_statistics().handoff_count();
   };
-  world.get_network().set_host_delay(voters[0]->get_name(), 5ms);
+  const std::string primary =
+      execute_request("list_volumes { name: 'wide' }")->volumes(0).groups(0).primary();
+  world.get_network().set_host_delay(primary, 5ms);
   const uint64_t initial_count = write_all_groups(100s);
   EXPECT_GT(initial_count, 0);
   EXPECT_LE(write_all_groups(100s), initial_count + 2);
