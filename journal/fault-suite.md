@@ -179,7 +179,8 @@ shared flushes than the first.
 
 In seed 1,376,090 a gateway loses its state file and restarts while an attach to it is pending. It
 then ends that export with `a group has grant=14 restart_count=10`. The attach returns success and the
-health is `ok`, but the volume is never exported. No data was wrong. It was not fixed at b1a201b.
+health is `ok`, but the volume is never exported. No data was wrong. It was not fixed at b1a201b;
+[attachment.md](attachment.md) has the fix.
 
 The first guess for the leaked replica, a deletion lost while its node was down, was wrong.
 
