@@ -183,9 +183,12 @@ MemberId GroupReconciler::track_impairment(GroupEntry& group, const GroupHealth&
       health.count_voters(MemberCondition::kComplete) == kReplicaCount - 1) {
     for (int index = 0; index < group.record.voters_size(); ++index) {
       const NodeState& node = state_.get_node(group.record.voters(index).node_id());
+      // No entry with data can reach a node whose link drops large packets.
+      const Duration grace_period =
+          node.slow_cause == SlowCause::kPacketSize ? 0ns : context_.options.member_timeout / 3;
       if (node.is_slow && health.voters[index].condition >= MemberCondition::kLagging &&
           !health.voters[index].has_all_data() &&
-          context_.get_time() - node.slow_start_time >= context_.options.member_timeout / 3) {
+          context_.get_time() - node.slow_start_time >= grace_period) {
         count_rare_path<"manager.slow_member_expired">();
         return group.record.voters(index).id();
       }
