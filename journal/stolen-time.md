@@ -33,5 +33,5 @@ The earlier slow runs fit this, but did not record it, so that stays an inferenc
 Its rebuild interval had 3.5 and 5.0 ms, and the median write rose by half or more. In one run on the
 first VM, with 0.63 stolen cores, the rebuild even sped up, from 48 to 65 MB/s per survivor, while write
 p99 rose fourfold. The pacing controller compares device latencies, so it does not slow down for a
-saturated thread ([tls.md](tls.md#the-storm-at-full-load)). Feeding it the event loop's delay is the
-next thing to try.
+saturated thread ([tls.md](tls.md#the-storm-at-full-load)). It now
+[prices the loop's time](loop-time-pacing.md).

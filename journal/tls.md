@@ -121,8 +121,8 @@ There TLS adds 0.35 ms to the median, and on the shared machine 0.05 ms. The gat
 iterations (p99) grow from 0.10 to 0.26 ms, and the time between the nodes triples, so the loops are
 near saturation. The rebuild's encryption then comes on top. Why the same work costs so much more there
 is not known, because those runs were not profiled. The p99 drifts between 1.5 and 2.8 ms over seconds,
-which would fit 20 busy virtual processors that share physical cores. A profile of that run is the next
-step.
+which would fit 20 busy virtual processors that share physical cores. A later profile
+[found the cause](tls-cost.md).
 
 Wrong guesses:
 
