@@ -68,6 +68,7 @@ def assert_cluster_removed(directory):
     (["database"], "rebuild", True),
     (["neighbor"], "with_neighbors", True),
     (["gray", "--condition", "packet_loss"], "packet_loss", True),
+    (["large"], "rtt2ms_rebuild", True),
     (["backup"], "with_exports", True),
     (["restart"], "restarts", True),
     (["pacing"], "load_200", False),
