@@ -6,6 +6,7 @@ namespace steadydisk::api {
 namespace {
 
 constexpr Duration kReloadInterval = 1s;
+constexpr size_t kMaxIdentityCount = 4096;
 
 // gRPC 1.51 has no option for the lowest TLS version. OpenSSL calls this for each new SSL_CTX.
 void disable_tls_1_2(void* context, void* /*data*/, CRYPTO_EX_DATA* /*all_data*/, int /*index*/,
@@ -39,14 +40,26 @@ Result<PeerIdentity> Authenticator::identify_caller(const grpc::ServerContext& c
   }
   const auto texts = context.auth_context()->FindPropertyValues(GRPC_X509_PEM_CERT_PROPERTY_NAME);
   const std::string text = texts.empty() ? "" : std::string(texts[0].data(), texts[0].size());
-  return tls::parse_certificates(text, "the client's certificate")
+  Result<PeerIdentity> identity = parse_identity(text);
+  if (identity && credential->is_revoked(*identity)) {
+    return make_error(ErrorCode::kPermissionDenied, "the certificate of {} is revoked",
+                      identity->format_identity());
+  }
+  return identity;
+}
+
+Result<PeerIdentity> Authenticator::parse_identity(const std::string& certificate) {
+  const std::lock_guard lock(mutex_);
+  if (const auto entry = identities_.find(certificate); entry != identities_.end()) {
+    return entry->second;
+  }
+  if (identities_.size() == kMaxIdentityCount) {
+    identities_.clear();
+  }
+  return tls::parse_certificates(certificate, "the client's certificate")
       .and_then([](const auto& certificates) { return tls::inspect_certificate(*certificates[0]); })
-      .and_then([&](const tls::CertificateInfo& info) -> Result<PeerIdentity> {
-        if (credential->is_revoked(info.identity)) {
-          return make_error(ErrorCode::kPermissionDenied, "the certificate of {} is revoked",
-                            info.identity.format_identity());
-        }
-        return info.identity;
+      .map([&](const tls::CertificateInfo& info) {
+        return identities_[certificate] = info.identity;
       });
 }
 

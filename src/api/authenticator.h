@@ -3,6 +3,7 @@
 #include <grpcpp/security/server_credentials.h>
 #include <grpcpp/server_context.h>
 
+#include <map>
 #include <mutex>
 
 #include "base/time.h"
@@ -24,10 +25,13 @@ class Authenticator {
 
  private:
   tls::Credential::Pointer get_current_credential();
+  Result<PeerIdentity> parse_identity(const std::string& certificate);
 
   std::mutex mutex_;
   tls::Credential::Pointer credential_;
   Instant next_reload_time_;
+  // By the PEM text of a verified certificate. It saves parsing one for each request.
+  std::map<std::string, PeerIdentity> identities_;
 };
 
 }  // namespace steadydisk::api

@@ -7,6 +7,7 @@ import argparse
 import contextlib
 import json
 import multiprocessing
+import os
 import queue
 import statistics
 import time
@@ -53,11 +54,11 @@ def send_flood(address: Address, credential: Path) -> str:
             f"median refusal {statistics.median(refusals) * 1000:.1f} ms")
 
 
-def measure_writes(uri: str) -> str:
+def measure_writes(uri: str, cores: list[int]) -> str:
     output = run_program(
         "fio", "--name=writes", "--ioengine=nbd", f"--uri={uri}", "--rw=randwrite", "--bs=8k",
         "--rate_iops=1000", "--time_based", f"--runtime={PHASE_SECONDS}",
-        "--output-format=json").stdout
+        "--cpus_allowed=" + ",".join(map(str, cores)), "--output-format=json").stdout
     latency = json.loads(output[output.index("{"):])["jobs"][0]["write"]["clat_ns"]
     return f"write p99 {latency['percentile']['99.000000'] / 1e6:.2f} ms"
 
@@ -72,8 +73,16 @@ def measure_manager(client: ApiClient) -> str:
     return f"slowest manager response {max(durations) * 1000:.0f} ms"
 
 
-def run_phases(secure: ApiCluster, volume_count: int) -> None:
+def set_affinity(pid: int, cores: list[int]) -> None:
+    for thread_id in os.listdir(f"/proc/{pid}/task"):
+        os.sched_setaffinity(int(thread_id), cores)
+
+
+def run_phases(secure: ApiCluster, volume_count: int, data_cores: list[int]) -> None:
     cluster = secure.cluster
+    for process in cluster.get_processes().values():
+        if process["role"] in ("node", "gateway"):
+            set_affinity(process["pid"], data_cores)
     cluster.create_attached_volume("disk", 64 * MIB)
     names = [f"v{index}" for index in range(volume_count)]
     for start in range(0, volume_count, CREATION_BATCH_SIZE):
@@ -87,7 +96,7 @@ def run_phases(secure: ApiCluster, volume_count: int) -> None:
     # gRPC does not survive a fork.
     with ProcessPoolExecutor(len(credentials) + 1, multiprocessing.get_context("spawn")) as pool:
         for name in [*phases] * 3:
-            tasks = [pool.submit(measure_writes, cluster.get_nbd_uri("disk"))]
+            tasks = [pool.submit(measure_writes, cluster.get_nbd_uri("disk"), data_cores)]
             tasks += [pool.submit(function, secure.addresses["api"], credential)
                       for function, credential in zip(phases[name], credentials)]
             print(name, measure_manager(probe), *(task.result() for task in tasks),
@@ -100,10 +109,14 @@ def main() -> None:
     parser.add_argument("--volumes", type=int, default=50_000)
     options = parser.parse_args()
     cluster = Cluster(options.directory)
+    # As on separate hosts, the data path shares no core with the control plane and its clients.
+    cores = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, cores[len(cores) // 2:])
     with contextlib.ExitStack() as stack:
         stack.callback(cluster.stop_cluster)
         # A store of this capacity is full at about 35,000 copies.
-        run_phases(ApiCluster(stack, cluster, node_count=6, capacity="8GiB"), options.volumes)
+        secure = ApiCluster(stack, cluster, node_count=6, capacity="8GiB")
+        run_phases(secure, options.volumes, cores[:len(cores) // 2])
 
 
 if __name__ == "__main__":
