@@ -45,13 +45,24 @@ void AdminClient::send_request(proto::AdminRequest request,
 }
 
 void AdminClient::repeat_requests() {
-  for (const auto& [request_id, pending] : pending_requests_) {
-    start_attempt(pending);
+  for (auto next = pending_requests_.begin(); next != pending_requests_.end();) {
+    start_attempt((next++)->second);  // It may complete the request.
   }
 }
 
 void AdminClient::start_attempt(const PendingRequest& pending) {
   const proto::AdminRequest& request = pending.message.admin_request();
+  // Such a manager would ignore the retry_key, and run a repetition as a new request.
+  const bool is_leader_old =
+      link_.get_last_leader_time() != Instant::min() && link_.get_version() < 2;
+  if (is_leader_old && !request.retry_key().empty() && !is_read_only_request(request)) {
+    complete_request(
+        request.request_id(),
+        make_error(
+            ErrorCode::kFailedPrecondition,
+            "a request id needs cluster_version=2, but the leading manager runs release 0.1.0"));
+    return;
+  }
   if (is_read_only_request(request) || link_.get_version() < 2) {
     link_.send(pending.message);
     return;

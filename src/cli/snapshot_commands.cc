@@ -1,6 +1,7 @@
 #include "cli/snapshot_commands.h"
 
 #include <memory>
+#include <set>
 
 #include "base/export_name.h"
 #include "cli/copy_progress.h"
@@ -48,15 +49,59 @@ Result<proto::SnapshotSelection> parse_selection(const SnapshotArguments& argume
   return selection;
 }
 
+void print_changed_snapshots(const CommandContext& context, const proto::AdminReply& reply,
+                             const std::string& action) {
+  std::vector<std::string> names;
+  for (const proto::SnapshotInfo& snapshot : reply.snapshots()) {
+    names.push_back(snapshot.volume() + "@" + snapshot.name());
+  }
+  print_changed_names(context.is_json, action, names, "snapshot");
+}
+
 // Sends a request that changes snapshots, and reports `action` as done.
 Result<> change_snapshots(const CommandContext& context, proto::AdminRequest request,
                           const std::string& action) {
   return context.send_request(std::move(request)).map([&](const proto::AdminReply& reply) {
-    std::vector<std::string> names;
-    for (const proto::SnapshotInfo& snapshot : reply.snapshots()) {
-      names.push_back(snapshot.volume() + "@" + snapshot.name());
+    print_changed_snapshots(context, reply, action);
+  });
+}
+
+// For `--all`, a manager of release 0.1.0 skips the volumes that already have the snapshot, and
+// reports a success. Returns the volumes that it could skip, which is none for a newer manager.
+Result<std::set<std::string>> list_skippable_volumes(const CommandContext& context) {
+  std::set<std::string> names;
+  const Result<proto::ClusterStatus> status = context.fetch_status();
+  if (!status || status->has_upgrade()) {
+    return status.map([&](const auto&) { return names; });
+  }
+  proto::AdminRequest request;
+  request.mutable_list_volumes();
+  return context.send_request(request).map([&](const proto::AdminReply& reply) {
+    for (const proto::VolumeInfo& volume : reply.volumes()) {
+      if (volume.snapshot_count() > 0) {
+        names.insert(volume.name());
+      }
     }
-    print_changed_names(context.is_json, action, names, "snapshot");
+    return names;
+  });
+}
+
+Result<> create_all_snapshots(const CommandContext& context, const proto::AdminRequest& request) {
+  return list_skippable_volumes(context).and_then([&](std::set<std::string> skipped_names) {
+    return context.send_request(request).and_then([&](const proto::AdminReply& reply) -> Result<> {
+      for (const proto::SnapshotInfo& snapshot : reply.snapshots()) {
+        skipped_names.erase(snapshot.volume());
+      }
+      if (!skipped_names.empty()) {
+        return make_error(ErrorCode::kAlreadyExists,
+                          "snapshot '{}' already exists in {} volumes, such as '{}', and lacks "
+                          "their later writes: use a new name",
+                          request.create_snapshots().snapshot(), skipped_names.size(),
+                          *skipped_names.begin());
+      }
+      print_changed_snapshots(context, reply, "created");
+      return {};
+    });
   });
 }
 
@@ -65,7 +110,9 @@ Result<> run_create(const CommandContext& context, const SnapshotArguments& argu
     proto::AdminRequest request;
     *request.mutable_create_snapshots() = selection;
     request.mutable_create_snapshots()->set_resume(arguments.is_resumed);
-    return change_snapshots(context, std::move(request), "created");
+    return arguments.selects_all && !arguments.is_resumed && !arguments.if_not_exists
+               ? create_all_snapshots(context, request)
+               : change_snapshots(context, std::move(request), "created");
   });
 }
 

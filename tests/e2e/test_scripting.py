@@ -32,3 +32,12 @@ def test_conditional_commands_can_be_repeated(shared_cluster, group, selection):
         shared_cluster.run_command(*command, f"--if-{flag}")
         assert shared_cluster.run_command(*command, check=False).returncode == 1
         assert shared_cluster.query_json("snapshot", "list") == snapshots
+
+
+def test_conditional_snapshot_of_part_of_a_consistency_group(shared_cluster):
+    shared_cluster.run_command("volume", "create", "a", "b", "c", "--size", "1M",
+                               "--consistency-group", "abc")
+    command = ["snapshot", "create", "--if-not-exists", "a@s", "b@s"]
+    assert shared_cluster.query_json(*command) == {"created": ["a@s", "b@s"]}
+    assert shared_cluster.query_json(*command) == {"created": []}
+    assert "not taken together" in shared_cluster.run_command(*command, "c@s", check=False).stderr

@@ -125,8 +125,14 @@ def test_old_release_blocks_the_rise_and_is_refused_after_it(start_old_cluster, 
     cluster.run_command("snapshot", "export", "disk@old", tmp_path / "by-new.sdb")
     assert "upgrade the managers" in cluster.run_command("status").stdout
     assert_failure(cluster.run_command("upgrade", "finalize", check=False), "upgrade the managers")
+    assert_failure(cluster.run_command("snapshot", "create", "--all", "old", check=False),
+                   "already exists")
+    assert cluster.query_json("snapshot", "create", "--all", "new") == {"created": ["disk@new"]}
 
     for name in ("manager-0", "node-0", "node-1", "node-2", "gateway-0"):
+        assert_failure(cluster.run_command("snapshot", "delete", "disk@old", "--request-id", "a",
+                                           check=False), "needs cluster_version=2")
+        assert_failure(cluster.run_command("tenant", "set", "red", check=False))
         replace_binary(cluster, name, BINARY)
         cluster.wait_until_healthy()
     run_old_command(cluster, "snapshot", "import", tmp_path / "by-new.sdb", "imported")

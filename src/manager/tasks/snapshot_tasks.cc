@@ -410,10 +410,11 @@ class DeleteSnapshotTask final : public AdminTask {
 // An earlier run took the snapshot in all volumes of a consistency group or in none. Completing any
 // other group would give one name to two cuts.
 Result<> check_resumable(ClusterState& state, VolumeState& volume,
-                         const proto::SnapshotRecord& snapshot) {
+                         const proto::SnapshotRecord& snapshot,
+                         const std::set<std::string>& target_names) {
   for (const VolumeState* peer : state.list_epoch_peers(volume)) {
     const auto found = peer->snapshots.find(snapshot.name());
-    if (peer->record.is_ready() &&
+    if (target_names.contains(peer->record.name() + "@" + snapshot.name()) &&
         (found == peer->snapshots.end() || found->second.epoch() != snapshot.epoch())) {
       return make_error(ErrorCode::kAlreadyExists,
                         "snapshot '{}@{}' already exists, but was not taken together with volume "
@@ -433,6 +434,10 @@ Result<AdminTasks> plan_snapshot_creation(const AdminContext& context,
   Result<SnapshotTargets> targets = select_targets(state, request);
   if (!targets) {
     return tl::unexpected(targets.error());
+  }
+  std::set<std::string> target_names;
+  if (request.resume() || request.if_not_exists()) {
+    std::ranges::move(list_names(*targets), std::inserter(target_names, target_names.end()));
   }
   const bool is_for_all = request.names().empty() && request.consistency_group().empty();
   AdminTasks tasks;
@@ -460,7 +465,8 @@ Result<AdminTasks> plan_snapshot_creation(const AdminContext& context,
                         is_for_all ? ": use a new name, or pass --resume to keep the existing "
                                      "snapshots and take only the missing ones"
                                    : "");
-    } else if (Result<> resumable = check_resumable(state, **volume, *existing); !resumable) {
+    } else if (Result<> resumable = check_resumable(state, **volume, *existing, target_names);
+               !resumable) {
       return tl::unexpected(resumable.error());
     }
   }
