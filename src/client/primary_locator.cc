@@ -50,14 +50,15 @@ bool PrimaryLocator::has_alternative() {
   });
 }
 
-bool PrimaryLocator::has_healthy_successor() {
+bool PrimaryLocator::has_faster_successor(const NodeHealth& target) {
   bool has_successor = false;
   for (const Member& voter : membership_.voters) {
     const NodeHealth health = pool_.poll_health(voter.node_id);
     if (health.is_suspect) {
       return false;  // The election would wait for the slow node's vote.
     }
-    has_successor |= !health.is_slow;
+    has_successor |= !health.is_slow ||
+                     is_delay_late(target.round_trip, kMinLateResponseDelay, health.round_trip);
   }
   return has_successor;
 }
@@ -82,7 +83,7 @@ bool PrimaryLocator::leave_slow_target(Urgency urgency) {
   }
   const bool is_blocked = urgency == Urgency::kBlocked;
   const NodeHealth health = pool_.poll_health(target_->node_id);
-  const bool should_leave = (health.is_slow && has_healthy_successor()) ||
+  const bool should_leave = (health.is_slow && has_faster_successor(health)) ||
                             (is_blocked && is_device_late(health.device_delay));
   if (!should_leave || (handoff_time_ && pool_.get_time() - *handoff_time_ < kSlowPeriod)) {
     return false;
@@ -135,14 +136,15 @@ void PrimaryLocator::record_failure() {
 
 std::optional<Member> PrimaryLocator::find_best_candidate() {
   std::optional<Member> best_member;
-  std::tuple<bool, bool, int64_t> best_rank;
+  std::tuple<bool, Duration, int64_t> best_rank;
   for (const Member& member : list_members()) {
     const NodeHealth health = pool_.poll_health(member.node_id);
     // The first contact only asks for the primary, so the device does not matter. Small
     // differences in device delay are noise, and leave the choice to the placement's order.
-    const std::tuple<bool, bool, int64_t> rank{
+    const std::tuple<bool, Duration, int64_t> rank{
         membership_.generation != 0 && !contains_member(membership_.voters, member.id),
-        health.is_slow, term_ == 0 ? 0 : health.device_delay / kMinLateResponseDelay};
+        health.is_slow ? health.round_trip : 0ns,
+        term_ == 0 ? 0 : health.device_delay / kMinLateResponseDelay};
     if (!health.is_suspect && !has_failed(member.id) && (!best_member || rank < best_rank)) {
       best_member = member;
       best_rank = rank;

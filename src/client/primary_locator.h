@@ -37,8 +37,9 @@ class PrimaryLocator {
   std::optional<Member> select_target();
   // True if a member other than the target is not suspect.
   bool has_alternative();
-  // Drops the target, so that another voter takes over, if its node is slow and another's is not. A
-  // minimum interval limits the repetitions of a handoff that fails.
+  // Drops the target, so that another voter takes over, if its node is slow and another's is not,
+  // or has a much shorter round trip. A minimum interval limits the repetitions of a handoff that
+  // fails.
   bool leave_slow_target(Urgency urgency);
 
   void record_commit(const CommitReply& reply);
@@ -49,7 +50,7 @@ class PrimaryLocator {
 
  private:
   std::optional<Member> find_best_candidate();
-  bool has_healthy_successor();
+  bool has_faster_successor(const NodeHealth& target);
   // Compares the target's delay with the typical commit and with every other voter's device.
   bool is_device_late(Duration device_delay);
   bool has_failed(MemberId member_id) const;

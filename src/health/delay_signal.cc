@@ -10,7 +10,6 @@ namespace {
 // The late share above which a node is slow among nodes that are never late.
 constexpr double kSlowShare = 1.0 / 32;
 constexpr std::chrono::duration<double> kAveragingTime = kSlowPeriod / kSlowShare;
-constexpr uint32_t kPersistentRunLength = 4;
 
 }  // namespace
 
@@ -21,13 +20,14 @@ void DelaySignal::record_sample(Duration delay, Duration weight, Duration min_la
   const double slow_share = kSlowShare + kOutlierRatio * reference_share;
   const bool is_late = is_delay_late(delay, min_late_delay, reference_delay);
   latest_delay_ = delay;
+  late_history_ <<= 1;
+  late_history_[0] = is_late;
   late_share_ += ((is_late ? 1 : 0) - late_share_) * (weight / kAveragingTime);
   if (is_late) {
     if (std::exchange(prompt_duration_, 0ns) > 0ns) {
-      late_run_length_ = 0;
       late_duration_ = 0ns;
     }
-    ++late_run_length_;
+    is_intermittent_ = 2 * late_history_.count() <= late_history_.size();
     late_duration_ += weight;
     peak_late_share_ = late_share_;
     is_share_outlier_ = late_share_ > kOutlierRatio * reference_share;
@@ -41,8 +41,6 @@ void DelaySignal::record_sample(Duration delay, Duration weight, Duration min_la
   }
   is_slow_ &= late_share_ > slow_share / 2;
 }
-
-bool DelaySignal::is_intermittent() const { return late_run_length_ < kPersistentRunLength; }
 
 bool DelaySignal::is_inconclusive() const {
   if (is_slow_) {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <algorithm>
-#include <cstdint>
+#include <bitset>
 #include <optional>
 
 #include "base/time.h"
@@ -46,22 +46,22 @@ class DelaySignal {
 
   Duration get_latest_delay() const { return latest_delay_; }
   double get_late_share() const { return late_share_; }
-  bool is_latest_sample_late() const { return late_run_length_ > 0 && prompt_duration_ == 0ns; }
+  bool is_latest_sample_late() const { return late_history_[0]; }
   bool is_slow() const { return is_slow_; }
-  // True if the last late samples had prompt ones between them.
-  bool is_intermittent() const;
+  // True if at most half of the samples up to the last late one were late.
+  bool is_intermittent() const { return is_intermittent_; }
   // True while recent samples contradict is_slow().
   bool is_inconclusive() const;
 
  private:
   Duration min_late_duration_;
   Duration latest_delay_{};
-  double late_share_ = 0;       // An exponential moving average.
-  double peak_late_share_ = 0;  // At the last late sample.
-  Duration prompt_duration_{};  // The weight of the samples since then.
-  // The count and the weight of the last consecutive late samples.
-  uint32_t late_run_length_ = 0;
-  Duration late_duration_{};
+  double late_share_ = 0;        // An exponential moving average.
+  double peak_late_share_ = 0;   // At the last late sample.
+  Duration prompt_duration_{};   // The weight of the samples since then.
+  Duration late_duration_{};     // The weight of the last consecutive late samples.
+  std::bitset<8> late_history_;  // Bit 0 is the latest sample.
+  bool is_intermittent_ = false;
   bool is_share_outlier_ = false;  // At the last late sample.
   bool is_slow_ = false;
 };

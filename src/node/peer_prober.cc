@@ -86,6 +86,7 @@ void PeerProber::start_probe(Target& target) {
   }
   const bool needs_ping =
       !target.echo_round_trip || target.estimate.is_slow() || target.estimate.is_inconclusive;
+  target.is_ping_sampled = needs_ping && target.echo_round_trip;
   send_request(target, needs_ping ? Step::kAwaitingPong : Step::kAwaitingEcho);
 }
 
@@ -129,7 +130,10 @@ void PeerProber::handle_message(Target& target, const Message& message) {
   } else if (target.step == Step::kAwaitingEcho && std::holds_alternative<Echo>(message)) {
     target.step = Step::kIdle;
     target.echo_round_trip = now - target.send_time;
-    estimator_.record_sample(target.estimate.node_id, now, {*target.echo_round_trip});
+    // The Ping absorbs a pause of the peer, which the Echo then no longer meets.
+    const Duration delay =
+        std::max(*target.echo_round_trip, target.is_ping_sampled ? target.ping_round_trip : 0ns);
+    estimator_.record_sample(target.estimate.node_id, now, {delay});
   }
 }
 

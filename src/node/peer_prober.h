@@ -34,6 +34,7 @@ class PeerProber {
     Instant send_time;
     uint32_t unanswered_ping_count = 0;
     Duration ping_round_trip{};
+    bool is_ping_sampled = false;  // The current probe has a Ping, which waited for no handshake.
     // Unset if the last Echo did not return, or the connection has closed since.
     std::optional<Duration> echo_round_trip;
     Instant dispute_end_time;  // Until then, another observer's verdict awaits a confirmation.

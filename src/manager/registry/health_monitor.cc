@@ -71,33 +71,36 @@ void HealthMonitor::run_tick() {
   std::erase(peer_reports, nullptr);
   std::erase(gateway_reports, nullptr);
   // Separate quorums, because the gateways' small pings miss faults that the few peers detect.
-  const Verdicts peer_verdicts = combine_reports(peer_reports);
-  const Verdicts gateway_verdicts = combine_reports(gateway_reports);
+  Verdicts verdicts = combine_reports(peer_reports);
+  for (const auto& [node_id, verdict] : combine_reports(gateway_reports)) {
+    if (HealthVerdict& combined = verdicts[node_id]; combined.cause == SlowCause::kNone) {
+      combined = verdict;
+    }
+  }
+  erratic_filter_.remove_common_verdicts(verdicts, peer_reports.size(), context_.get_time());
 
   histories_.resize(context_.state.get_nodes().size());
   for (NodeState& node : context_.state.get_nodes()) {
-    // A lack of CPU time also delays round trips, so the node's own measurements come first.
-    HealthVerdict verdict = get_own_verdict(node);
-    for (const Verdicts* verdicts : {&peer_verdicts, &gateway_verdicts}) {
-      if (const auto entry = verdicts->find(node.record.id());
-          verdict.cause == SlowCause::kNone && entry != verdicts->end()) {
-        verdict = entry->second;
-      }
-    }
-    apply_verdict(node, verdict);
+    const auto entry = verdicts.find(node.record.id());
+    apply_verdict(node, add_own_measurements(
+                            node, entry != verdicts.end() ? entry->second : HealthVerdict()));
   }
   assign_probe_targets();
-  send_notices(peer_verdicts, gateway_verdicts);
+  send_notices(verdicts);
 }
 
-HealthVerdict HealthMonitor::get_own_verdict(const NodeState& node) {
+// A late event loop explains late round trips, and matters only if the observers have seen them.
+HealthVerdict HealthMonitor::add_own_measurements(const NodeState& node, HealthVerdict observed) {
   estimator_.set_reachable(node.record.id(), node.is_up());
   const NodeEstimate& estimate = estimator_.get_estimate(node.record.id());
   if (!node.is_up() || !estimate.is_slow()) {
-    return {};
+    return observed;
   }
-  return {estimate.slow_cause == SlowCause::kDevice ? SlowCause::kDevice : SlowCause::kCpu,
-          estimate.slow_delay};
+  if (estimate.slow_cause == SlowCause::kDevice) {
+    return {SlowCause::kDevice, estimate.slow_delay};
+  }
+  return observed.cause == SlowCause::kNone ? observed
+                                            : HealthVerdict{SlowCause::kCpu, estimate.slow_delay};
 }
 
 void HealthMonitor::apply_verdict(NodeState& node, HealthVerdict verdict) {
@@ -158,7 +161,7 @@ void HealthMonitor::assign_probe_targets() {
   }
 }
 
-void HealthMonitor::send_notices(const Verdicts& peer_verdicts, const Verdicts& gateway_verdicts) {
+void HealthMonitor::send_notices(const Verdicts& verdicts) {
   proto::HealthNotice gateway_notice;
   for (const NodeState& node : context_.state.get_nodes()) {
     proto::HealthNotice notice;
@@ -168,7 +171,7 @@ void HealthMonitor::send_notices(const Verdicts& peer_verdicts, const Verdicts& 
     }
     for (const NodeId target_id : histories_[node.record.id() - 1].probe_target_ids) {
       notice.add_probe_target_ids(target_id);
-      if (peer_verdicts.contains(target_id) || gateway_verdicts.contains(target_id)) {
+      if (verdicts.contains(target_id)) {
         notice.add_slow_node_ids(target_id);
       }
     }

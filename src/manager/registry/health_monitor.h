@@ -41,16 +41,17 @@ class HealthMonitor {
 
   void run_tick();
   const proto::HealthReport* find_report(const ProcessPresence& presence) const;
-  HealthVerdict get_own_verdict(const NodeState& node);
+  HealthVerdict add_own_measurements(const NodeState& node, HealthVerdict observed);
   void apply_verdict(NodeState& node, HealthVerdict verdict);
   void assign_probe_targets();
-  void send_notices(const Verdicts& peer_verdicts, const Verdicts& gateway_verdicts);
+  void send_notices(const Verdicts& verdicts);
   void send_notice(const ProcessPresence& presence, const proto::HealthNotice& notice);
 
   const LeaderContext& context_;
   HealthEstimator estimator_;  // Its response delays are those of the nodes' event loops.
   absl::flat_hash_map<ConnectionId, Observer> observers_;
   std::vector<NodeHistory> histories_;  // By node id - 1.
+  ErraticClusterFilter erratic_filter_;
   Timer timer_;
 };
 

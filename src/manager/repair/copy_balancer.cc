@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/rare_path.h"
+#include "manager/registry/health_quorum.h"
 #include "manager/repair/group_sample.h"
 
 namespace steadydisk {
@@ -28,8 +29,6 @@ constexpr double kScarceSpaceFraction = 0.8;
 // In multiples of member_timeout: how long a node is slow before it loses its copies.
 constexpr int kSlowNodeTimeoutRatio = 10;
 constexpr size_t kMaxMovesPerSlowNode = 2;
-// More than one slow node in this many suggests a common cause, which no move would remove.
-constexpr size_t kNodesPerSlowNode = 10;
 
 // A move in such a group would keep the node from being stopped.
 bool has_voter_in_maintenance(const ClusterState& state, const proto::GroupRecord& group) {
