@@ -9,6 +9,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "io/throttled_warning.h"
 #include "uring/ring.h"
 #include "uring/socket.h"
 
@@ -16,6 +17,8 @@ namespace steadydisk {
 namespace {
 
 constexpr Duration kAcceptRetryDelay = 50ms;
+// A cleaner of temporary files can remove the file of a Unix socket, which then accepts nobody.
+constexpr Duration kSocketFileCheckInterval = 1s;
 // A busy loop must still drain a burst of connections before their peers time out.
 constexpr int kMaxAcceptsPerIteration = 64;
 constexpr std::string_view kDescriptorPrefix = "descriptor:";
@@ -39,6 +42,44 @@ class UringConnection final : public Connection {
   std::shared_ptr<Socket> socket_;
 };
 
+FileDescriptor create_nonblocking_socket(const SocketAddress& address) {
+  return FileDescriptor(
+      socket(address.storage.ss_family, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+}
+
+// Leaves any other kind of file, and a socket that has a listener.
+void remove_stale_socket_file(const SocketAddress& address) {
+  const std::string path = address.get_unix_path();
+  struct stat status {};
+  if (lstat(path.c_str(), &status) != 0 || !S_ISSOCK(status.st_mode)) {
+    return;
+  }
+  const FileDescriptor probe = create_nonblocking_socket(address);
+  if (connect(probe.get(), address.get_pointer(), address.size) != 0 && errno == ECONNREFUSED) {
+    unlink(path.c_str());
+  }
+}
+
+// Returns zero or an error number.
+int bind_and_listen(const FileDescriptor& descriptor, const SocketAddress& address) {
+  const int enabled = 1;
+  // On Linux, bind() gives a socket file the mode of its descriptor, so it is never more open.
+  if ((address.is_unix() ? fchmod(descriptor.get(), 0600)
+                         : setsockopt(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, &enabled,
+                                      sizeof(enabled))) != 0) {
+    return errno;
+  }
+  int error_number = 0;
+  retry_until_released([&] {
+    if (address.is_unix()) {
+      remove_stale_socket_file(address);
+    }
+    error_number = bind(descriptor.get(), address.get_pointer(), address.size) == 0 ? 0 : errno;
+    return error_number != EADDRINUSE;
+  });
+  return error_number == 0 && listen(descriptor.get(), SOMAXCONN) != 0 ? errno : error_number;
+}
+
 class UringListener final : public Listener {
  public:
   UringListener(UringEventLoop& loop, FileDescriptor descriptor, const SocketAddress& address,
@@ -50,6 +91,9 @@ class UringListener final : public Listener {
         is_inherited_(is_inherited),
         retry_timer_(loop) {
     wait_for_connection();
+    if (address_.is_unix()) {
+      check_socket_file();
+    }
   }
 
   ~UringListener() override {
@@ -72,6 +116,32 @@ class UringListener final : public Listener {
     FileDescriptor descriptor;
     Callback<std::unique_ptr<Connection>> on_accept;
   };
+
+  void check_socket_file() {
+    file_timer_.start(kSocketFileCheckInterval, [this] { check_socket_file(); });
+    const std::string path = address_.get_unix_path();
+    if (lstat(path.c_str(), &file_status_) == 0 || errno != ENOENT || file_status_.st_mode == 0) {
+      return;
+    }
+    FileDescriptor descriptor = create_nonblocking_socket(address_);
+    if (const int error_number = bind_and_listen(descriptor, address_); error_number != 0) {
+      file_warning_.log_warning(
+          loop_.get_time(),
+          make_system_error(error_number, "recreate the removed socket", path).value().message);
+      return;
+    }
+    const bool has_permissions =
+        lchown(path.c_str(), static_cast<uid_t>(-1), file_status_.st_gid) == 0 &&
+        fchmodat(AT_FDCWD, path.c_str(), file_status_.st_mode, AT_SYMLINK_NOFOLLOW) == 0;
+    spdlog::warn("recreated the removed socket {}{}", path,
+                 has_permissions ? "" : ", but only for its owner");
+    lifetime_.reset();
+    retry_timer_.cancel();
+    loop_.get_ring().cancel_operation(poll_operation_);
+    shared_->descriptor = std::move(descriptor);
+    is_inherited_ = false;
+    wait_for_connection();
+  }
 
   void wait_for_connection() {
     io_uring_sqe* entry = loop_.get_ring().add_operation(
@@ -123,46 +193,11 @@ class UringListener final : public Listener {
   uint64_t poll_operation_ = 0;
   bool has_logged_error_ = false;
   Timer retry_timer_;
+  struct stat file_status_ {};  // Of a Unix socket's file, as last seen.
+  Timer file_timer_{loop_};
+  ThrottledWarning file_warning_;
   Lifetime lifetime_;
 };
-
-FileDescriptor create_nonblocking_socket(const SocketAddress& address) {
-  return FileDescriptor(
-      socket(address.storage.ss_family, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
-}
-
-// Leaves any other kind of file, and a socket that has a listener.
-void remove_stale_socket_file(const SocketAddress& address) {
-  const std::string path = address.get_unix_path();
-  struct stat status {};
-  if (lstat(path.c_str(), &status) != 0 || !S_ISSOCK(status.st_mode)) {
-    return;
-  }
-  const FileDescriptor probe = create_nonblocking_socket(address);
-  if (connect(probe.get(), address.get_pointer(), address.size) != 0 && errno == ECONNREFUSED) {
-    unlink(path.c_str());
-  }
-}
-
-// Returns zero or an error number.
-int bind_and_listen(const FileDescriptor& descriptor, const SocketAddress& address) {
-  const int enabled = 1;
-  // On Linux, bind() gives a socket file the mode of its descriptor, so it is never more open.
-  if ((address.is_unix() ? fchmod(descriptor.get(), 0600)
-                         : setsockopt(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, &enabled,
-                                      sizeof(enabled))) != 0) {
-    return errno;
-  }
-  int error_number = 0;
-  retry_until_released([&] {
-    if (address.is_unix()) {
-      remove_stale_socket_file(address);
-    }
-    error_number = bind(descriptor.get(), address.get_pointer(), address.size) == 0 ? 0 : errno;
-    return error_number != EADDRINUSE;
-  });
-  return error_number == 0 && listen(descriptor.get(), SOMAXCONN) != 0 ? errno : error_number;
-}
 
 Result<std::unique_ptr<Listener>> adopt_listener(UringEventLoop& loop, int number,
                                                  Callback<std::unique_ptr<Connection>> on_accept) {

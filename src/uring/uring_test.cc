@@ -239,6 +239,17 @@ TEST_P(UringTest, ReplacesOnlyStaleSocketFile) {
   EXPECT_EQ(fs::file_size(get_path()), 4);
 }
 
+TEST_P(UringTest, RecreatesARemovedSocketFileWithItsMode) {
+  const auto listener = listen_and_record("unix:" + get_path()).value();
+  fs::permissions(get_path(), fs::perms(0660));
+  run_for(1100ms);
+  fs::remove(get_path());
+  ASSERT_TRUE(run_until([&] { return fs::exists(get_path()); }));
+  EXPECT_EQ(fs::status(get_path()).permissions(), fs::perms(0660));
+  const auto client = connect_client("unix:" + get_path());
+  EXPECT_TRUE(run_until([&] { return server_ != nullptr; }));
+}
+
 TEST_P(UringTest, AcceptsAgainAfterDescriptorExhaustion) {
 #ifdef __SANITIZE_ADDRESS__
   GTEST_SKIP() << "the sanitizer's vptr check needs free descriptors for a pipe";
