@@ -76,6 +76,7 @@ With the real 0.1.0 binary, TLS, four nodes, two managers and one gateway, under
 the daemons, a rollback of each kind of daemon, the rise, an emptied disk and a kill of all processes. No
 request failed, apart from the disconnections of a stopped gateway. Each order takes about 22 s.
 
-The first 200 simulator seeds with `--feature upgrade` had 375 rollbacks and no violation. An old daemon there
+With all formats of version 2 in place, 1,500 simulator seeds with `--feature upgrade` had 2,398 rollbacks and
+no violation. An old daemon there
 is the current code with its supported version set to 1, so the simulator finds a missing gate but not a
 difference in the old code's behavior. Only the system test finds that.
