@@ -48,6 +48,8 @@ The same steps, with 1 MiB writes at queue depth 1, one run each on a busy machi
 The cost is that latency where the guest outruns the eviction, and an `ENOSPC` that comes up to a
 second later while a node is down (0.87 s here).
 
+`aged` at scale 0.1 was 85.1% full at the storm, and finished its rebuild, to 93%, without an eviction.
+
 ## What the simulator added
 
 With `--feature nearly_full_stores`, 79 of 100 seeds failed before, and 8 still did with eviction. In
@@ -60,6 +62,9 @@ record. In the same step the check was corrected, so the two were not measured a
 10% of growth even where moves had already raised the fullest node, and now requires growth to 95% of
 that node's limit. The last 2 of 300 were unfinished copies whose report still said zero bytes, which
 the eviction skipped as useless. Then 500 of 500 passed.
+
+One of 10,000 ordinary seeds filled a replacement's node with new writes while the failed node was only
+late. Nothing was evictable yet, so the lease ended. Writes now also wait for that verdict.
 
 Three of 5,000 `site_power_loss` seeds showed a wrong guess. The vacant voter had a new member id, so
 when the first node returned and a second one died, the group had no quorum beside an intact old copy.

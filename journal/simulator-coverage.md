@@ -40,6 +40,10 @@ rebuild, guests must be able to write what would have fitted before it.
 serve a write and a read. Blocks in doubt legitimately wait. While the status reports some, only the
 probe of each group is required, and the host then returns with its disk instead of an empty one.
 
+**Exclusions.** Lost hosts, trims of free space and clones run without mixed versions, because their
+fixes need version 2. Clones meet only faults that leave the originals reachable. A host is not lost
+while a volume fills the stores, since that can leave a group with one copy.
+
 ## Does it find the faults?
 
 Seeds 1 to 100 with the feature forced, on the code of release 0.1.0. CPU time is on a busy machine,
@@ -65,5 +69,13 @@ than their replicas do. Transient device errors and cloned daemons joined after 
 The fix for delayed requests made a client read the catalog's clock first. Blocking its link would then
 have delayed only that harmless query, and passed. The fault now lets the query through; in 100 seeds
 the manager refused 81 requests as expired.
+
+`cloned_daemons` found a hole in its fix in 6 of 300 seeds. The manager admitted a cloned node as soon
+as the original's connection was closed, also by a reset from which it recovered within 100 ms. Waiting
+for an original that was heard after the clone's arrival left 2 of 500. A node at another address now
+always waits until the original has been silent for the node timeout.
+
+One of 600 seeds still fails: a cloned gateway acknowledges a write although the original is running.
+The feature has probability zero until that is fixed.
 
 `deletion_while_full` then had its load halved, and has the lowest probability.

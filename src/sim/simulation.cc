@@ -12,6 +12,7 @@
 #include "sim/history/linearizability_checker.h"
 #include "sim/history/snapshot_checker.h"
 #include "sim/history/standby_checker.h"
+#include "sim/workload/clone_injector.h"
 #include "sim/workload/fault_injector.h"
 #include "sim/workload/upgrade_driver.h"
 
@@ -128,6 +129,10 @@ class Simulation {
     }
     workload_.start_load();
     {
+      std::optional<CloneInjector> clones;
+      if (scenario_.has_feature(Feature::kClonedDaemons)) {
+        clones.emplace(cluster_, clone_process_, violations_);
+      }
       const FaultInjector faults(cluster_, workload_, damage, round);
       if (is_upgrading && round.damage != Damage::kRecentDisk) {
         upgrade_.start_steps(damage, round.duration);
@@ -263,6 +268,7 @@ class Simulation {
   ViolationLog violations_;
   Recorder recorder_{world_, violations_};
   Cluster cluster_{world_, scenario_, violations_};
+  SimulatedProcess clone_process_{world_, "clone"};
   SpaceChecker space_checker_{cluster_, violations_};
   Workload workload_{cluster_, recorder_};
   UpgradeDriver upgrade_{cluster_};

@@ -175,7 +175,8 @@ Result<Admission> NodeRegistry::register_node(ConnectionId id, const proto::Regi
     }
     Result<Admission> admission = arbitrate_identity(
         candidate.presence, candidate.record.name(), request.session_id(), arrival_time,
-        context_.get_time(), context_.options.node_timeout, "address " + request.address());
+        context_.get_time(), context_.options.node_timeout, "address " + request.address(),
+        candidate.record.address() != request.address());
     if (admission != Admission::kAdmitted) {
       return admission;
     }

@@ -9,14 +9,19 @@ namespace steadydisk {
 // A registration succeeds, fails, or is undecided and must be tried again.
 enum class Admission : uint8_t { kAdmitted, kUndecided };
 
-// Decides between a registering process and the one that holds its identity. The holder yields as
-// soon as its connection is closed or it has been silent for `timeout`. It wins if it is still
-// heard long after `arrival_time`, which a delayed message of a dead process cannot explain.
+// Decides between a registering process and the one that holds its identity. The holder yields once
+// it has been silent for `timeout`. A closed connection suffices, unless the holder may only be
+// reconnecting: it was heard after `arrival_time`, or the process `has_other_address`. It wins if
+// it is still heard long after `arrival_time`, which a delayed message of a dead process cannot
+// explain.
 inline Result<Admission> arbitrate_identity(ProcessPresence& holder, std::string_view holder_name,
                                             uint64_t session_id, Instant arrival_time, Instant now,
-                                            Duration timeout, const std::string& location) {
+                                            Duration timeout, const std::string& location,
+                                            bool has_other_address = false) {
   constexpr Duration kDuplicateObservationTime = 2s;
-  if (holder.connection_id == 0 || holder.session_id == session_id ||
+  const bool may_reconnect =
+      holder.session_id != 0 && (has_other_address || holder.last_message_time > arrival_time);
+  if ((holder.connection_id == 0 && !may_reconnect) || holder.session_id == session_id ||
       now - holder.last_message_time >= timeout) {
     return Admission::kAdmitted;
   }

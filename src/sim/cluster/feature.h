@@ -20,6 +20,7 @@ enum class Feature : uint8_t {
   kUpgrade,            // Hosts start with the previous release, and are upgraded and rolled back.
   kDeletionWhileFull,  // The run ends with operations and deletions on full stores.
   kDelayedRequests,    // Administrative requests arrive after their timeout.
+  kClonedDaemons,      // Copies of running daemons start on another host.
 };
 
 using FeatureSet = std::set<Feature>;

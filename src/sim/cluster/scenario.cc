@@ -78,6 +78,22 @@ void draw_workload(Random& random, Scenario& scenario) {
 
 // Overrides the choices under which a feature would have no effect or no defined result.
 void apply_features(Random& random, Scenario& scenario) {
+  // A clone rightly replaces an original that cannot be reached.
+  if (scenario.has_feature(Feature::kClonedDaemons)) {
+    for (const Feature feature : {Feature::kUpgrade, Feature::kHostLoss, Feature::kSitePowerLoss,
+                                  Feature::kNearlyFullStores}) {
+      scenario.features.erase(feature);
+    }
+    for (Round& round : scenario.rounds) {
+      round.damage = Damage::kNone;
+      std::erase_if(round.faults, [](Fault fault) {
+        return fault != Fault::kDuplication && fault != Fault::kConnectionReset &&
+               fault != Fault::kReadDelay && fault != Fault::kNodeLeave &&
+               fault != Fault::kSlowDisk && fault != Fault::kDiskHang &&
+               fault != Fault::kTransientDeviceErrors;
+      });
+    }
+  }
   if (scenario.has_feature(Feature::kFreeSpaceTrims)) {
     scenario.takes_snapshots = true;
     // At cluster version 1, a snapshot still retains a trim block by block.
