@@ -162,7 +162,9 @@ class FakeNodes {
                         group.position,
                         group.snapshot_epoch,
                         mutation != nullptr ? std::nullopt : std::optional(group.membership),
-                        static_cast<uint32_t>(device_delays[self.node_id] / 1us)};
+                        static_cast<uint32_t>(device_delays[self.node_id] / 1us),
+                        {},
+                        mutation != nullptr ? std::nullopt : std::optional(group.fence.attachment)};
     return std::nullopt;
   }
 

@@ -109,6 +109,8 @@ TEST_F(AttachmentTest, NeverOutbidsAHigherGrant) {
   volume = open_volume("v1");
   EXPECT_EQ(write_bytes(0, 512, 'a').error().code, ErrorCode::kFenced);
   EXPECT_FALSE(gateway->open_volume("v1"));
+  world.run_for(1s);
+  EXPECT_FALSE(fatal_error);
 }
 
 TEST_F(AttachmentTest, NeverRaisesTheRestartCountAfterServing) {
@@ -117,6 +119,8 @@ TEST_F(AttachmentTest, NeverRaisesTheRestartCountAfterServing) {
   publish_assignments();
   EXPECT_EQ(read_sectors(kExtentSize, 512).error().code, ErrorCode::kFenced);
   EXPECT_EQ(group.fence.attachment, (AttachmentEpoch{1, 5}));
+  world.run_for(1s);
+  EXPECT_EQ(fatal_error.value().code, ErrorCode::kAlreadyExists);
 }
 
 TEST_F(AttachmentTest, ARepeatedGrantFencesAgainAndLeavesOldHandlesFailed) {

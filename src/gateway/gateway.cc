@@ -70,7 +70,9 @@ class Gateway::Implementation {
       report_fatal_error(state.error());
       return;
     }
-    restart_count_ = state->restart_count() + 1;
+    // A predecessor of version 1 may have unconditional fences in flight, with the saved count.
+    // Otherwise only the groups decide, so that a successor's count is never below this process's.
+    restart_count_ = state->version() == 1 ? state->restart_count() + 1 : 1;
     if (state->cluster_id() != 0) {
       join_cluster(state->cluster_id());
       update_directory(state->nodes());
@@ -370,6 +372,13 @@ class Gateway::Implementation {
     heartbeat_timer_.start(kHeartbeatInterval, [this] { send_periodic_heartbeat(); });
     are_statistics_due_ = true;
     if (context_) {
+      // If it kept running, a manager could admit it, and refuse the process that serves.
+      if (context_->is_replaced) {
+        report_fatal_error(
+            {ErrorCode::kAlreadyExists,
+             fmt::format("another process with the name '{}' has taken over this gateway's volumes",
+                         options_.name)});
+      }
       volume_faults_ = exports_->detect_faults();
       search_for_awaited_groups();
       context_->pool.ping_suspects();

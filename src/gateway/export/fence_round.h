@@ -30,6 +30,7 @@ class FenceRound {
 
   // Returns true once the fence has committed in every group.
   bool record_commit();
+  uint64_t get_restart_count() const { return options_.fence.attachment.restart_count; }
   // The lowest index of a group that has not answered.
   size_t get_awaited_index() const;
 

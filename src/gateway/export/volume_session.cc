@@ -244,8 +244,9 @@ void VolumeSession::handle_newer_attachment(AttachmentEpoch attachment) {
   if (is_opening && attachment.grant <= attachment_->get_grant().number) {
     // Another fence has followed the round's read. No request has been served yet.
     count_rare_path<"gateway.fence_round_repeated">();
+    const uint64_t restart_count = fence_round_->get_restart_count();
     cancel_group_operations();
-    start_fence_round(attachment.restart_count + 1);
+    start_fence_round(restart_count);
   } else if (is_opening && attachment_->try_adopt_grant(attachment)) {
     count_rare_path<"gateway.saved_grant_outdated">();
     cancel_group_operations();

@@ -37,6 +37,8 @@ struct GatewayContext {
   HedgeDelay background_read_hedge{1s, 10s};
   Buffer zeroes;
   OpenSnapshots open_snapshots;
+  // Another process with this gateway's identity has fenced one of its attachments.
+  bool is_replaced = false;
 };
 
 }  // namespace steadydisk

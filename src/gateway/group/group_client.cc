@@ -44,7 +44,10 @@ void GroupClient::commit_fence(const Fence& fence) {
   stream_.submit(fence);
 }
 
-bool GroupClient::is_superseded_by(AttachmentEpoch attachment) const {
+bool GroupClient::check_superseded(AttachmentEpoch attachment) {
+  context_.is_replaced |= stream_.get_attachment() == fence_attachment_ &&
+                          attachment.grant == fence_attachment_.grant &&
+                          attachment > fence_attachment_;
   return attachment > std::max(stream_.get_attachment(), fence_attachment_);
 }
 
@@ -100,6 +103,7 @@ void GroupClient::handle_commit(const CommitReply& reply, size_t operation_count
 }
 
 void GroupClient::handle_fenced(AttachmentEpoch attachment) {
+  check_superseded(attachment);
   pending_operations_.clear();
   owner_.handle_newer_attachment(attachment);
 }

@@ -47,7 +47,8 @@ class GroupClient final : private CommitStream::Observer {
   // attachment is above the stream's, which becomes the fence's on commit.
   void commit_fence(const Fence& fence);
   // True if `attachment` is newer than this client's, and than its unfinished fence.
-  bool is_superseded_by(AttachmentEpoch attachment) const;
+  // A newer one with the same grant sets GatewayContext::is_replaced.
+  bool check_superseded(AttachmentEpoch attachment);
   // Raises the watermark to the group's commit position, and reports the group's attachment.
   void commit_barrier(Callback<AttachmentEpoch> on_done);
   // Assigns the sequence number and the snapshot epoch. The only error is kNoSpace.

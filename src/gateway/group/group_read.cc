@@ -248,7 +248,7 @@ void GroupRead::handle_rejection(Source& source, const Rejection& rejection) {
   CommitStream& stream = group_.get_stream();
   stream.get_locator().adopt_membership(rejection.membership);
   if (rejection.reason == Reason::kFenced && !is_snapshot() &&
-      group_.is_superseded_by(rejection.attachment)) {
+      group_.check_superseded(rejection.attachment)) {
     on_done_(make_error(ErrorCode::kFenced, "group_id={} has grant={} restart_count={}",
                         stream.get_group_id(), rejection.attachment.grant,
                         rejection.attachment.restart_count));

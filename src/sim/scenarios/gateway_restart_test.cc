@@ -46,6 +46,7 @@ TEST_F(GatewayRestartTest, DelayedFenceOfADeadProcessNeverFencesItsSuccessor) {
     kill_gateway();
     world.run_for(10ms);
     state.set_restart_count(state.restart_count() + 10);
+    state.set_version(1);  // The predecessor then starts at the saved count.
     predecessor_file.set_contents(state.SerializeAsString());
     {
       const Gateway predecessor(process.get_runtime(), predecessor_file,
