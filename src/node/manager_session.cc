@@ -156,10 +156,21 @@ void ManagerSession::handle_message(const proto::FromManager& message) {
 
 void ManagerSession::handle_registered(const proto::NodeRegistered& registered) {
   NodeIdentity& identity = parts_.identity;
+  const StoreMark recorded_mark{registered.recorded_mark().start_count(),
+                                registered.recorded_mark().journal_sequence()};
+  // The members lack what the other process has acknowledged, and only a restart makes them check.
+  if (has_compared_record_ &&
+      StoreMark{identity.start_count, parts_.context.store.get_journal_sequence()} <
+          recorded_mark) {
+    on_refused_(
+        {ErrorCode::kAlreadyExists, fmt::format("another process has run with a newer copy of this "
+                                                "store (start_count={} recorded_start_count={})",
+                                                identity.start_count, recorded_mark.start_count)});
+    return;
+  }
   if (!std::exchange(has_compared_record_, true)) {
     // The verdict precedes the new start count in the journal, so a crash cannot hide a rollback.
-    parts_.replicas.compare_with_record(
-        {registered.recorded_mark().start_count(), registered.recorded_mark().journal_sequence()});
+    parts_.replicas.compare_with_record(recorded_mark);
     spdlog::info("joined the cluster (node_id={} start_count={} replica_count={})",
                  registered.node_id(), registered.start_count(),
                  parts_.replicas.get_replicas().size());

@@ -122,6 +122,31 @@ TEST_F(ClonedDaemonTest, NodeIsRefusedWithoutAManagerAndDeposesNoPrimary) {
   expect_status_to_name_clone("node", original.get_name());
 }
 
+TEST_F(ClonedDaemonTest, PausedNodeStopsIfACopyOfItsStoreHasRunMeanwhile) {
+  NodeHost& copy = *cluster.get_nodes()[0];
+  copy.crash(CrashKind::kKill);
+  SimulatedDisk disk(world, cluster.get_scenario().device_size);
+  disk.restore_image(copy.get_disk().get_image());
+  process.set_identity({PeerRole::kNode, copy.get_name()});
+  const std::unique_ptr<Device> device = disk.open_device(process);
+  PacedScheduler scheduler(process);
+  const Node original(process.get_runtime(), *device, scheduler,
+                      {.name = copy.get_name(),
+                       .host = copy.get_name(),
+                       .listen_address = "clone:7100",
+                       .manager_addresses = {manager.get_address()}},
+                      make_exit_handler());
+  world.run_for(5s);
+  process.set_paused(true);
+  copy.start();
+  world.run_for(5s);
+  EXPECT_TRUE(write_chunk(0, 3));
+  copy.crash(CrashKind::kKill);
+  EXPECT_FALSE(exit_error);
+  process.set_paused(false);
+  EXPECT_TRUE(write_until_clone_exits());
+}
+
 TEST_F(ClonedDaemonTest, ManagerIsRefusedAndNeverLeads) {
   process.set_identity({PeerRole::kManager, "manager0"});
   const std::unique_ptr<KeyValueStore> store = cluster.get_etcd().create_client(process);
