@@ -31,7 +31,11 @@ An attach and a migration's first write cost one more commit in each group, and 
 - If a process fences one group before it has read the other, two processes each end up with one group.
 - The first version had no counterexample for an unconditional fence: with committed reads, a successor's
   count is never lower. The condition matters because the count in the state file is still a minimum.
-  That minimum stays while a predecessor can be of 0.1.0, whose fences are unconditional.
+  That minimum applies only to a file of version 1, whose writer may have sent unconditional fences.
+
+The model has one log for each group. In the product, a deposed primary can append a dead process's fence
+without committing it, and refuse the successor with it. Found by reading, not reproduced: it needs a count
+above the successor's. So the file's count, and the count in a refusal, are otherwise no longer used.
 
 ## A state file that cannot be written
 

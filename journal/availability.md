@@ -44,4 +44,5 @@ with the report. Ten statuses in a row that omit a volume whose reads do not suc
 ## Not detected
 
 An idle volume whose gateway is cut off from the nodes, or whose primary is cut off from both backups, is
-reported only 3 s after its next request. A gateway that restarts more often than every 3 s is not reported.
+reported only 3 s after its next request. So is an idle source of a migration whose destination fenced it and died
+while no manager ran. A gateway that restarts more often than every 3 s is not reported.

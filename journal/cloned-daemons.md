@@ -31,8 +31,13 @@ A first design let a manager exit if its record was overwritten during its first
 of a dead predecessor can arrive that late. Now the older process writes the newer one's random id into
 the record, and only that makes it exit.
 
-## Not covered
+## A clone that has replaced its original
 
-The random simulator has no clones; scripted scenarios and `test_attachments.py` have. A clone that
-replaces an unreachable original is a restart with an old disk. If both gateways then reach the manager,
-the one that registers first stays, and its export may be the fenced one. `health` reports that.
+The first design treated this as a restart, and overlooked that the original can return. Tests on a real
+cluster found two faults:
+
+- **Lost writes.** A paused node resumed as a full voter after its clone had acknowledged writes, and formed
+  a quorum with a lagging member. A node compared its mark with the manager's record only at its first
+  registration. It now does so at each, and exits. Before it reaches a manager it can still vote.
+- **No writer.** A new leader admitted the fenced original gateway, and refused the clone that served. A
+  gateway now exits when a group shows its own grant with a higher restart count.
