@@ -69,6 +69,10 @@ selects the same vector code; that form was not measured on Zen 3. The tunable i
 start, so nodes and gateways execute themselves again. Setting it in the systemd units would miss every
 other way to start a daemon, and a `memcpy` of our own would slow every small copy and bypass the sanitizers.
 
+At first it applied to every AMD processor, as in glibc. But Zen 5 has no slow case (0.08 us for 8 KiB at
+the suspected alignment), and there a copy to a cold destination took 1.6 us with vectors against 0.8 to
+1.3 us. It now applies to family 25 only, which is Zen 3 and Zen 4.
+
 **The cipher from intel-ipsec-mb** (`1a0b6e2`), as an OpenSSL provider. In `bench rebuild` on Zen 5, the
 cipher and libcrypto fell from 6.7% of a node's core to 3.0%, and from 6.8% of a gateway's to 3.3%. The idle
 write p50 of four alternating runs was 0.66, 0.61, 0.71 and 0.63 ms without it, and 0.67, 0.61, 0.56 and

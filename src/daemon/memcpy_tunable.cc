@@ -16,9 +16,10 @@ constexpr const char* kVariable = "GLIBC_TUNABLES";
 constexpr const char* kTunable = "glibc.cpu.x86_rep_movsb_threshold";
 constexpr size_t kThresholdBytes = size_t{1} << 30;  // Above the size of any copy.
 
-bool is_amd_processor() {
+// Zen 3 and Zen 4. On Zen 5 the instruction has no slow case, and is faster for a cold destination.
+bool has_slow_rep_movsb() {
 #ifdef __x86_64__
-  return __builtin_cpu_is("amd");
+  return __builtin_cpu_is("amdfam19h");
 #else
   return false;
 #endif
@@ -28,7 +29,7 @@ bool is_amd_processor() {
 
 void restart_with_vector_memcpy() {
   const char* tunables = std::getenv(kVariable);
-  if (!is_amd_processor() || (tunables != nullptr && absl::StrContains(tunables, kTunable))) {
+  if (!has_slow_rep_movsb() || (tunables != nullptr && absl::StrContains(tunables, kTunable))) {
     return;
   }
   std::string setting = fmt::format("{}={}", kTunable, kThresholdBytes);
