@@ -183,27 +183,21 @@ RequestQueue::Selection RequestQueue::select_request(Flow& flow) {
   return {overlaps_earlier ? oldest : selected, is_overtaking};
 }
 
-NodeId RequestQueue::get_primary_node(uint64_t offset) const {
-  GroupClient& group = *groups_[locate_block(offset / kBlockSize).group_index];
-  return group.get_stream().get_locator().get_likely_primary().node_id;
-}
-
 void RequestQueue::dispatch_pieces(Flow& flow) {
   while (is_serving_ && !flow.waiting.empty()) {
-    auto [waiting, is_overtaking] = select_request(flow);
-    const auto has_node_capacity = [&](const WaitingRequest& candidate) {
-      return flow.node_costs[get_primary_node(candidate.request->next_offset)] < kMaxPieceBytes;
-    };
-    if (!has_node_capacity(*waiting)) {
-      waiting = std::ranges::find_if(flow.waiting, has_node_capacity);
-    }
-    if (waiting == flow.waiting.end()) {
-      return;
-    }
+    const auto [waiting, is_overtaking] = select_request(flow);
     const auto request = waiting->request;
     const uint64_t end = find_piece_end(*request, request->next_offset);
     const size_t cost =
         get_transfer_cost(transfers_data(*request) ? end - request->next_offset : 0);
+    const Instant now = context_.pool.get_time();
+    if (const Instant start_time = flow.window.get_start_time(cost); start_time > now) {
+      if (start_time != Instant::max()) {
+        count_rare_path<"gateway.flow_paused">();
+        flow.pause_timer.start(start_time - now, [this, &flow] { dispatch_pieces(flow); });
+      }
+      return;
+    }
     if (is_overtaking) {
       flow.overtaking_credit -= static_cast<int64_t>(cost);
     } else {
@@ -230,8 +224,6 @@ void RequestQueue::start_piece(std::list<Request>::iterator request, uint64_t en
   piece->offset = offset;
   piece->start_time = context_.pool.get_time();
   piece->cost = cost;
-  piece->node_id = get_primary_node(offset);
-  request->flow->node_costs[piece->node_id] += cost;
   request->flow->window.add_piece(cost, piece->start_time);
   piece->range = {.blocks = {location.block, static_cast<uint32_t>((end - 1) / kBlockSize -
                                                                    offset / kBlockSize + 1)},
@@ -327,7 +319,6 @@ void RequestQueue::finish_piece(std::list<Piece>::iterator piece, Result<> resul
   Flow& flow = *request->flow;
   RangeLock::Table& lock_table = piece->group->get_lock_table();
   flow.window.remove_piece(piece->cost);
-  flow.node_costs[piece->node_id] -= piece->cost;
   request->pieces.erase(piece);
   lock_table.notify_granted_locks();
   if (request->pieces.empty() && request->next_offset == request->end_offset) {
@@ -366,7 +357,6 @@ void RequestQueue::cancel_requests(const Lifetime& client) {
         return false;
       }
       request->flow->window.remove_piece(piece.cost);
-      request->flow->node_costs[piece.node_id] -= piece.cost;
       lock_tables.push_back(&piece.group->get_lock_table());
       return true;
     });

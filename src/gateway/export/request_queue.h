@@ -78,7 +78,6 @@ class RequestQueue {
     uint64_t offset = 0;
     ByteRange range;
     size_t cost = 0;
-    NodeId node_id = 0;  // The primary when the piece started.
     size_t buffer_index = 0;
     std::variant<std::monostate, GroupRead, GroupWrite> operation;
   };
@@ -104,7 +103,6 @@ class RequestQueue {
     Timer pause_timer;
     std::deque<WaitingRequest> waiting;  // Oldest first.
     uint32_t next_turn = 0;
-    absl::flat_hash_map<NodeId, size_t> node_costs;  // In flight to each primary.
     int64_t overtaking_credit = 0;  // In cost. Requests overtake only while it is positive.
   };
   struct Request : VolumeRequest {
@@ -126,7 +124,6 @@ class RequestQueue {
   void admit_request(std::list<Request>::iterator request);
   FlowIndex select_flow(const Request& request) const;
   static Selection select_request(Flow& flow);
-  NodeId get_primary_node(uint64_t offset) const;
   void dispatch_pieces(Flow& flow);
   void start_piece(std::list<Request>::iterator request, uint64_t end, size_t cost);
   void record_latency(const Piece& piece, BaseLatency& base_latency, Duration latency);
