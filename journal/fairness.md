@@ -1,5 +1,7 @@
 # Fairness between volumes
 
+[One dispatcher](dispatcher.md) has since replaced the limits below.
+
 ## Problem
 
 In `bench neighbor`, two disks that write 1 MiB requests flat out raised the other disks' p99 by

@@ -1,5 +1,7 @@
 # Timeouts under overload
 
+[One dispatcher](dispatcher.md) has since replaced the gateway's limit in bytes.
+
 ## Problem
 
 A silence of 3.5 ms means failure in a cluster that commits in 0.6 ms, and nothing in one that takes

@@ -1,0 +1,157 @@
+# One dispatcher in the gateway
+
+## Problem
+
+Six limiters chose the next piece: two counts of pieces for each volume, a token bucket that called
+large requests occasional or bulk, a spacing and window for each primary, a spacing for the gateway,
+and a congestion limit ([fairness.md](fairness.md), [overload.md](overload.md)). A request above
+64 KiB waited in order behind the volume's other large requests, at 43 MB/s for each primary. No
+scenario mixed sizes, so none showed it. The new `database` scenario did: a log write p99 of 460 ms on
+a cluster without any fault.
+
+## Result
+
+`95cf172` against `2f7f848`, alternating, at full size with TLS on an idle 32-core Zen 3 machine. **One
+run each.** Both had glibc's `rep movsb` disabled, as the daemons later did themselves.
+
+| | Before | After | Target |
+| --- | --- | --- | --- |
+| `database`, log p99 up to 256 KiB: idle / storm / checkpoint, ms | 461 / 609 / 765 | 10.5 / 11.7 / 18.3 | 3, **missed** |
+| The same up to 1 MiB | 467 / 615 / 778 | 13.7 / 14.2 / 21.8 | 10, **missed** |
+| Idle, from submission instead of arrival: 256 KiB / 1 MiB | 50 / 94 | 6.5 / 11.4 | |
+| Worst step between sizes, at depth 1 / 16 | 1.61 / 3.99 | 1.19 / 1.31 | 1.5 |
+| The twelve scans, MB/s | 256 | 751 | |
+| The other disks' write p99: idle / storm, ms | 2.45 / 3.84 | **3.83 / 4.61** | |
+| `neighbor`, writing / reading, MB/s | 167 / 174 | 368 / 362 | 500, **missed** |
+| Others' write / read p99 without neighbors, ms | 1.48 / 0.88 | 2.29 / 1.32 | |
+| With writing neighbors | 1.75 / 1.14 | 3.24 / 2.17 | 1.5×: 1.41 and **1.64** |
+| With reading neighbors | 1.90 / 1.32 | 2.56 / 1.84 | 1.5×: 1.12 and 1.39 |
+| Beside 50 IOPS / alone, MB/s | 349 / 1,380 | 1,280 / 1,400 | 70%: 91% |
+| Those 50 IOPS' write p50, ms | 0.78 | 1.54 | |
+| `commit`, commit p99: idle / storm, ms | 2.82 / 3.25 | 2.83 / 2.96 | |
+
+The second `neighbor` run's idle phase was slower than the first's, which flatters its ratios. It had
+0.047 stolen cores against 0.004, and `commit` and the half-size runs below show no such difference, so
+the machine is the likely cause. Against the first run's idle phase, all four ratios miss: 1.7 to 2.5.
+`storm` itself was not run as a pair.
+
+| In the dispatcher and its signal | Before | After |
+| --- | --- | --- |
+| Limiters, without the user's rate limits | 6 | 1 |
+| Named durations | 13 | 6 |
+| Thresholds by request size | 2: 64 KiB, and 128 KiB in the NBD server | 0 |
+| Lines in `src/gateway` and `src/client`, without tests | 7,191 | 7,114 |
+
+## Roofline
+
+A profile of 1 MiB writes at depth 1 with TLS, on a machine that was also compiling, gave 1.9 ms of
+gateway time for each MiB and 6.7 ms over the three nodes, without polling. It is flat: copies, the
+cipher and TCP. The primary receives the data once and sends it twice, so we estimate its part at 2.8 ms.
+The device needs 1.2 ms. The space credit and the append window are far above one flow's bytes in flight.
+
+- **A large write is bound by one thread.** It lies in one 4 MiB extent, so one primary takes all of
+  it. On an idle cluster, 1 MiB took 4.9 ms before and 5.1 ms after. That puts 256 KiB at about 1.8 ms,
+  plus 0.3 ms to read an unaligned last block. 3 ms leaves under 1 ms for every queue on the path, and
+  for the previous log write: about one arrival in eight finds one in flight.
+- **`neighbor` needs about half a gateway thread and a quarter of every node's thread** at 500 MB/s. On
+  the Zen 3 machine the nodes are already 65 to 75% busy without it. At that utilization no schedule is likely
+  to give both 500 MB/s and 1.5×. The old and the new figures are two points of one trade-off.
+
+So both targets need less CPU time for each byte, or a second thread, more than another scheduler.
+
+## Options and their gains
+
+These runs have half the cluster: 6 nodes with `nvme`, 2 gateways, 30,000 IOPS, one neighbor or six
+databases with a checkpoint every 2 s, on 14 cores beside compilers. A temporary build switched variants
+within one run, in three rounds. The p99 without any neighbor varied from 2 to 6 ms, so only medians,
+rates and large differences mean much. Compare only within a row.
+
+| Change | Without | With |
+| --- | --- | --- |
+| A window for each flow, against one piece for each flow and node (`9bcba8a`): log p99 up to 1 MiB outside checkpoints, ms | 42.7 | 14.5 |
+| The same: others' read p50 beside a reader, ms | 0.64 at 345 MB/s | 0.42 at 291 MB/s |
+| A volume's groups take turns: writer, MB/s, at a nearly equal p50 of the others (0.92, 0.98 ms) | 170 | 307 |
+| Flows divide one queued cost: others' write p50 while 60 volumes read 256 KiB, ms | 6.5 | 1.2 |
+| Small requests yield less: others' write p90 in that test, ms (two runs; the cipher changed too) | 470 | 1.75 |
+| Appends go first: log p95 in checkpoints, ms | 36.0 | 11.9 |
+| NBD input is throttled by bytes outstanding, not by request size: the same | 24.6 | 11.9 |
+| Pieces are spread over the base latency: a quiet volume's read, simulated 2 Gbit/s link, ms | 0.91 | 0.61 |
+| Read pieces of 128 KiB, against 64 KiB: alone, MB/s. Not kept. | 1,110 | 1,113 |
+| Write pieces of 128 KiB. Not kept. | 785 | 728 |
+| At most 128 KiB in one `sendmsg`: others' read p50, ms. Not kept. | 0.40 | 0.41 |
+
+### Why not one window for each node
+
+That was the plan. We measured only its lower bound, one piece for each node, and did not build a
+controller or a queue between volumes for it.
+
+- A window that protects small requests is one piece, and a 1 MiB log write then takes 16 round trips.
+- The scarcest thread for reads is the gateway's. A flow that spans five nodes keeps five pieces there.
+  With 400 nodes, a gateway has about one group on each, so the windows would bound nothing together.
+- A read's node is chosen after dispatch, and can change with a hedge.
+- A shared window lets one stalled group block other volumes. The old one needed permits that expired.
+
+It did have one advantage: it spread a sequential writer over several primaries, and reached 241 MB/s
+where the first window for each flow reached 145. The turns between groups came from that.
+
+The base latency is still measured for each node. Fairness needs no shared queue: under the rule of TCP
+Vegas, flows that meet the same delay get the same rate, also on different gateways. In the unit test's
+model, 30 flows with less than one piece in flight each got 18 to 34 MB/s, so it is approximate there.
+
+### Why a log has its own window
+
+Least work left first does not save a log write of 1 MiB. It is the largest and the youngest of 17
+requests, and the small log writes wait behind it in the guest. Any aging that serves it soon is nearly
+FIFO, which fails the small ones. What distinguishes a log is that it extends an acknowledged write.
+Appends first had priority in the write window. They now have their own, because pieces for a stalled
+group can fill the other one. A log that does not append gets only the priority of its size.
+
+The order is by request size, not by bytes left. With bytes left, the most advanced of equal requests
+always wins, which undoes the turns between groups.
+
+### Why the contention signal stays
+
+Delay alone cannot tell a flow that harms others from one that only queues behind itself. The bit in
+each ping became a rate, and the tolerated delay is its inverse. So 50 IOPS cost a flow nearly nothing,
+and no rate is a cliff. A volume whose own requests wait does not count, or twelve deep queues would slow
+each other for no gain. Over a version-1 connection the rate is missing, so during an upgrade a gateway
+yields only to its own volumes, and otherwise queues for 1 ms.
+
+## Traffic that no scenario has
+
+The half cluster, `95cf172` against the dispatcher, two rounds each. Latencies are write p50 / p90 in ms.
+
+| | Before | After |
+| --- | --- | --- |
+| 60 volumes read 256 KiB at depth 4: the others | 36 / 565, at 870 MB/s | 1.3 / 2.6, at 571 MB/s |
+| The same with 32 KiB | 8.0 / 16, at 939 MB/s | 2.3 / 3.5, at 1,012 MB/s |
+| One disk with 8 KiB at depth 128: the others | 2.9 / 7.4, at 206 MB/s | 1.3 / 3.0, at 177 MB/s |
+| That disk alone; six at depth 64, MB/s | 510; 887 | 575; 862 |
+| Bursts of 32 requests; of 128 | 2.0 / 3.4; 4.2 / 6.0 | 1.9 / 3.1; 4.5 / 6.2 |
+| Round trip of 2 ms: writer and reader beside 30,000 IOPS, MB/s | 69; 82 | 193; 284 |
+| The same: writer alone; depth 128 beside 50 IOPS, MB/s | 391; 135 | 528; 270 |
+
+Many volumes reading at once was the worst gap, before and at first also after. Equal shares gave the
+busiest database an estimated 15 MB/s of its 40, and its queue grew without limit. Hence small
+requests yield less.
+
+## What failed
+
+- **A fixed queued cost for each flow.** Three scans kept a gateway saturated, and a checkpoint got
+  an estimated 85 MB/s. Sharing the cost needs windows below one piece, which are pauses.
+- **A time constant of 25 ms.** The window closed during a checkpoint. It is 100 ms, so a heavy flow's
+  first tenths of a second queue more than its steady state.
+- **Fairness tests on the simulator's default network.** It has no bandwidth limit, so there was no
+  delay to measure, and a flow ran at 13 GB/s. The tests now limit the gateway's link.
+- **Blaming bursts for 41% utilization at a round trip of 6 ms.** We added a tolerated delay of a quarter
+  of the base latency, and then spread the pieces. The cause was the simulator's TCP window of 256 KiB.
+  Spreading stayed for its gain above. The quarter stayed because growth on a long path is otherwise only
+  0.7 MB a second; its own gain was not measured.
+
+## Open points
+
+- The other disks in `database` have a higher p99 than before, because the scans get three times as much.
+- Jitter counts as queueing, since the base is a minimum. On a busy machine a flow therefore gets less
+  than its own harm justifies: one disk with 64 KiB at depth 16 fell from 272 to 162 MB/s.
+- A request is received whole before its first piece starts, and a read is answered whole.
+- Overload is tested in the simulator and in a model. The runs on 60 machines were not repeated.
