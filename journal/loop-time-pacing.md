@@ -57,6 +57,21 @@ first in two runs of three, because the survivors carry the lost node's requests
 [the first half second](pacing.md#the-rebuild-interval-of-the-storm) holds much of the slowest 1%. Only less
 CPU time for each request gains both.
 
+## `bench pacing`
+
+With TLS, on a Zen 5 VM that was also compiling. The new runs include the fills with several steps in flight.
+
+| | `b206e4c` | New |
+| --- | --- | --- |
+| Full size: share of the device without load, % | 75 | **67, 65, 67** |
+| MB/s per survivor at 50, 100 and 200% load, and under saturation | 99, 82, 49, 23 | 56-74, 41-59, 25-27, 24-25 |
+| `--scale 0.25`, alternating: share of the device without load, % | 60, 66, 69 | 75, 72, 77 |
+
+The floors and settling times held in the three full-size runs, but the 70% without load did not. No rate
+applies then, and the thread is saturated, a third of it by tmpfs. The two sizes disagree on which commit is
+faster, and the cause was not found. One guess is that more bytes in flight leave the cache before they are
+written. It needs a run on an idle machine, as does `aged`.
+
 ## Open
 
 - Iterations batch more as the load rises, so the formula overestimates the delay of a busy loop.
