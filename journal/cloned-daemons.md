@@ -41,3 +41,7 @@ cluster found two faults:
   registration. It now does so at each, and exits. Before it reaches a manager it can still vote.
 - **No writer.** A new leader admitted the fenced original gateway, and refused the clone that served. A
   gateway now exits when a group shows its own grant with a higher restart count.
+
+One window remains. After all its connections are reset, an original announces itself again within a second,
+and a clone that starts before then is admitted. With `--feature cloned_daemons` that failed 1 of 900 seeds.
+Making the clone wait longer for a manager did not help in that seed.

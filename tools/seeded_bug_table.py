@@ -183,7 +183,8 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
              " waiting_requests_.push_back(std::move(request));"),
     ],
     "renewal_ignores_other_writer": [
-        Edit("gateway/group/group_client.cc", "if (!is_renewal) {", "if (!is_renewal || true) {"),
+        Edit("gateway/group/group_client.cc", "stream_.submit(fence);",
+             "stream_.set_attachment(fence.attachment); stream_.submit(fence);"),
     ],
     "resize_reuses_old_grant": [
         Edit("manager/state/attachment_state.cc", "start_renewal(state, volume);", ""),
