@@ -91,7 +91,19 @@ controller or a queue between volumes for it.
 - A read's node is chosen after dispatch, and can change with a hedge.
 - A shared window lets one stalled group block other volumes. The old one needed permits that expired.
 
-It did have one advantage: it spread a sequential writer over several primaries, and reached 241 MB/s
+The two commits on the half cluster. The machine's other load changed between the runs, as the first
+row shows.
+
+| | Each node (`9bcba8a`) | Each flow | Each flow, busier machine |
+| --- | --- | --- | --- |
+| Others' write p50 / p90 without neighbors, ms | 0.64 / 0.90 | 0.61 / 0.81 | 1.00 / 2.74 |
+| Writer, MB/s, and the others' write p50, ms | 207, 0.82 | 323, 0.82 | 154, 1.26 |
+| Reader, MB/s, and the others' read p50, ms | 329, 0.49 | 321, 0.31 | 161, 0.61 |
+| 1 MiB at depth 1 on an idle cluster, ms | 13.2 | 4.5 | 6.3 |
+| 60 volumes read: others' write p50 / p90, ms | 11.7 / 576 | 0.89 / 1.52 | 1.97 / 15 |
+| Log p99 up to 1 MiB, outside / in checkpoints, ms | 37 / 85 | 11.5 / 17.5 | 54 / 131 |
+
+A window for each node did have one advantage: it spread a sequential writer over several primaries, and reached 241 MB/s
 where the first window for each flow reached 145. The turns between groups came from that.
 
 The base latency is still measured for each node. Fairness needs no shared queue: under the rule of TCP
