@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/rare_path.h"
+#include "io/fill_pattern.h"
 
 namespace steadydisk {
 namespace {
@@ -13,9 +14,14 @@ namespace {
 constexpr size_t kBlockBytes = Device::kDeviceBlockSize;
 constexpr std::array<std::byte, kBlockBytes> kZeroBlock{};
 
-// An empty buffer stands for a block of zeros.
-std::span<const std::byte> get_block_bytes(const Buffer& block) {
-  return block.empty() ? std::span<const std::byte>(kZeroBlock) : block.get_bytes();
+// The disk starts like a new data file.
+std::span<const std::byte> get_initial_bytes(uint64_t offset) {
+  return offset < kFillPatternOffset ? kZeroBlock : kFillPatternBlock;
+}
+
+// An empty buffer stands for the initial contents.
+std::span<const std::byte> get_block_bytes(const Buffer& block, uint64_t block_index) {
+  return block.empty() ? get_initial_bytes(block_index * kBlockBytes) : block.get_bytes();
 }
 
 }  // namespace
@@ -77,12 +83,12 @@ void SimulatedDisk::lose_power() {
   const double keep_probability = std::array{0.0, 0.5, 0.5, 0.9, 1.0}[random.draw_below(5)];
   const size_t unit_size = random.draw_chance(0.5) ? kSectorSize : kBlockBytes;
   for (const auto& [block_index, history] : std::exchange(volatile_history_, {})) {
-    const Buffer block = Buffer::copy_from(get_block_bytes(get_block(block_index)));
+    const Buffer block = Buffer::copy_from(get_block_bytes(get_block(block_index), block_index));
     for (size_t offset = 0; offset < kBlockBytes; offset += unit_size) {
       if (!random.draw_chance(keep_probability)) {
         const size_t index = keep_probability == 0 ? 0 : random.draw_below(history.size());
-        std::memcpy(block.data() + offset, &get_block_bytes(history[index].contents)[offset],
-                    unit_size);
+        std::memcpy(block.data() + offset,
+                    &get_block_bytes(history[index].contents, block_index)[offset], unit_size);
       }
     }
     set_block(block_index, block.get_bytes());
@@ -91,7 +97,8 @@ void SimulatedDisk::lose_power() {
 }
 
 void SimulatedDisk::corrupt_block(uint64_t offset) {
-  const Buffer block = Buffer::copy_from(get_block_bytes(get_block(offset / kBlockBytes)));
+  const Buffer block =
+      Buffer::copy_from(get_block_bytes(get_block(offset / kBlockBytes), offset / kBlockBytes));
   Random& random = world_.get_random();
   const uint64_t bit_index = random.draw_below(kBlockBytes * 8);
   block.data()[bit_index / 8] ^= std::byte{1} << (bit_index % 8);
@@ -102,7 +109,8 @@ Buffer SimulatedDisk::get_durable_block(uint64_t block_index) const {
   const auto history = volatile_history_.find(block_index);
   Buffer block = history == volatile_history_.end() ? get_block(block_index)
                                                     : history->second.front().contents;
-  return block.empty() ? Buffer::allocate_zeroed(kBlockBytes) : std::move(block);
+  return block.empty() ? Buffer::copy_from(get_initial_bytes(block_index * kBlockBytes))
+                       : std::move(block);
 }
 
 void SimulatedDisk::restore_image(Image image) {
@@ -198,7 +206,8 @@ Result<> SimulatedDisk::execute_read(const Operation& operation) {
     if (entry != image_.end() && entry->first * kBlockBytes == operation.transfer.offset + offset) {
       std::memcpy(destination.data() + offset, (entry++)->second.data(), kBlockBytes);
     } else {
-      std::memset(destination.data() + offset, 0, kBlockBytes);
+      std::ranges::copy(get_initial_bytes(operation.transfer.offset + offset),
+                        destination.data() + offset);
     }
   }
   return {};
@@ -249,8 +258,8 @@ Result<> SimulatedDisk::execute_flush(const Operation& operation) {
   for (auto& [block_index, history] : volatile_history_) {
     while (!history.empty() && history.front().write_number <= operation.preceding_write_number) {
       history.erase(history.begin());
-      on_block_durable_(
-          get_block_bytes(history.empty() ? get_block(block_index) : history.front().contents));
+      on_block_durable_(get_block_bytes(
+          history.empty() ? get_block(block_index) : history.front().contents, block_index));
     }
   }
   std::erase_if(volatile_history_, [](const auto& entry) { return entry.second.empty(); });
@@ -279,7 +288,8 @@ Buffer SimulatedDisk::get_block(uint64_t block_index) const {
 }
 
 void SimulatedDisk::set_block(uint64_t block_index, std::span<const std::byte> bytes) {
-  if (std::memcmp(bytes.data(), kZeroBlock.data(), kBlockBytes) == 0) {
+  if (std::memcmp(bytes.data(), get_initial_bytes(block_index * kBlockBytes).data(), kBlockBytes) ==
+      0) {
     image_.erase(block_index);
   } else {
     image_[block_index] = Buffer::copy_from(bytes);

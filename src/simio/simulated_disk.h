@@ -17,7 +17,7 @@ class SimulatedDisk {
  public:
   static constexpr size_t kSectorSize = 512;
 
-  // The blocks that are not all zeros, by index. A copy shares the immutable buffers.
+  // The blocks that differ from a new data file, by index. A copy shares the immutable buffers.
   using Image = absl::btree_map<uint64_t, Buffer>;
 
   // Each probability applies to one operation. Changes take effect at once.

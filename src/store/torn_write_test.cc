@@ -1,3 +1,4 @@
+#include "io/fill_pattern.h"
 #include "store/store_fixture.h"
 
 namespace steadydisk {
@@ -14,8 +15,16 @@ class TornWriteTest : public StoreFixture {
   // Gives the slot of block 0 of the write of `seed` the contents that it has in `old_image`.
   void undo_slot_write(uint64_t seed) {
     const uint64_t slot = find_slot(0, seed);
-    old_image.try_emplace(slot, Buffer::allocate_zeroed(kBlockSize));
+    old_image.try_emplace(slot, Buffer::copy_from(kFillPatternBlock));
     restore_block(old_image, slot);
+  }
+  void release_first_slots() {
+    // A large image keeps the checkpoint log from releasing these changes at once.
+    for (BlockNumber first = 32; first < 1024; first += 32) {
+      commit_operation(make_write({first, 32}, 1));
+    }
+    commit_operation(make_write({0, kWriteBlocks}, 2));
+    world.run_for(1s);
   }
   void expect_recovery(size_t tail_size, bool is_damaged) {
     ASSERT_TRUE(restart_store());
@@ -33,6 +42,28 @@ TEST_F(TornWriteTest, UnusedSlotIsProof) {
   expect_recovery(0, /*is_damaged=*/false);
 }
 
+TEST_F(TornWriteTest, ZerosInAnUnusedSlotAreDamage) {
+  append_write(1);
+  sync_store();
+  old_image[find_slot(0, 1)] = Buffer::allocate_zeroed(kBlockSize);
+  undo_slot_write(1);
+  expect_recovery(1, /*is_damaged=*/true);
+}
+
+TEST_F(TornWriteTest, ZerosAreDamageEvenIfTheSlotHeldZeros) {
+  Mutation zeros = make_write({0, kWriteBlocks}, 1);
+  zeros.data = Buffer::allocate_zeroed(zeros.data.size());
+  zeros.checksums = compute_block_checksums(zeros.data);
+  commit_operation(zeros);
+  release_first_slots();
+  old_image = disk.get_image();
+  append_write(3);
+  sync_store();
+  ASSERT_EQ(compute_checksum(old_image.at(find_slot(0, 3)).get_bytes()), zeros.checksums[0]);
+  undo_slot_write(3);
+  expect_recovery(1, /*is_damaged=*/true);
+}
+
 // The write of seed 3 reuses the slots of the write of seed 1. The parameter is whether a
 // checkpoint lies between them.
 class ReusedSlotTest : public TornWriteTest, public testing::WithParamInterface<bool> {
@@ -40,12 +71,7 @@ class ReusedSlotTest : public TornWriteTest, public testing::WithParamInterface<
   void SetUp() override {
     commit_operation(make_write({0, kWriteBlocks}, 1));
     slot = find_slot(0, 1);
-    // A large image keeps the checkpoint log from releasing these changes at once.
-    for (BlockNumber first = 32; first < 1024; first += 32) {
-      commit_operation(make_write({first, 32}, 1));
-    }
-    commit_operation(make_write({0, kWriteBlocks}, 2));
-    world.run_for(1s);
+    release_first_slots();
     if (GetParam()) {
       ASSERT_TRUE(restart_store());
     }
@@ -64,7 +90,7 @@ TEST_P(ReusedSlotTest, PreviousContentsAreProof) {
 }
 
 TEST_P(ReusedSlotTest, ZerosAreDamage) {
-  old_image.erase(slot);
+  old_image[slot] = Buffer::allocate_zeroed(kBlockSize);
   undo_slot_write(3);
   expect_recovery(1, /*is_damaged=*/true);
 }

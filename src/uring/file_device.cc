@@ -13,13 +13,14 @@
 #include <optional>
 
 #include "io/device_transfer.h"
+#include "io/fill_pattern.h"
 #include "posix/descriptor.h"
 #include "uring/ring.h"
 
 namespace steadydisk {
 namespace {
 
-constexpr size_t kZeroFillBytes = size_t{4} << 20;
+constexpr size_t kFillWriteBytes = size_t{4} << 20;
 // linux/magic.h of Linux 6.1 has neither.
 constexpr uint32_t kZfsMagic = 0x2fc12fc1;
 constexpr uint32_t kBcachefsMagic = 0xca451a4e;
@@ -100,7 +101,7 @@ Result<> enable_direct_io(const FileDescriptor& file, const std::string& path) {
   return {};
 }
 
-Result<> fill_with_zeros(const FileDescriptor& file, const std::string& path, uint64_t size) {
+Result<> fill_new_file(const FileDescriptor& file, const std::string& path, uint64_t size) {
   if (ftruncate(file.get(), 0) != 0) {
     return make_system_error(errno, "truncate", path);
   }
@@ -111,10 +112,15 @@ Result<> fill_with_zeros(const FileDescriptor& file, const std::string& path, ui
     return make_system_error(error_number, fmt::format("allocate {} bytes for", size), path);
   }
   Result<> result = enable_direct_io(file, path);
-  const Buffer zeros = Buffer::allocate_zeroed(kZeroFillBytes);
-  for (uint64_t offset = 0; result && offset < size; offset += zeros.size()) {
-    result =
-        write_bytes(file, path, zeros.get_bytes().first(std::min(zeros.size(), size - offset)));
+  const Buffer zeros = Buffer::allocate_zeroed(kFillPatternOffset);
+  const Buffer pattern = Buffer::allocate(kFillWriteBytes);
+  for (size_t offset = 0; offset < pattern.size(); offset += kFillPatternBlock.size()) {
+    std::ranges::copy(kFillPatternBlock, pattern.data() + offset);
+  }
+  for (uint64_t offset = 0; result && offset < size;) {
+    const Buffer& data = offset == 0 ? zeros : pattern;
+    result = write_bytes(file, path, data.get_bytes().first(std::min(data.size(), size - offset)));
+    offset += data.size();
   }
   return result;
 }
@@ -150,7 +156,7 @@ Result<> FileDevice::create_file(const std::string& path, uint64_t size) {
   if (access(path.c_str(), F_OK) == 0) {
     return make_system_error(EEXIST, "create", path);
   }
-  Result<> result = fill_with_zeros(*file, temporary_path, size).and_then([&] {
+  Result<> result = fill_new_file(*file, temporary_path, size).and_then([&] {
     return rename_durably(*file, temporary_path, path, RENAME_NOREPLACE);
   });
   if (!result) {

@@ -13,9 +13,10 @@ class FileDescriptor;
 // A regular file or block device, accessed with O_DIRECT and locked against other processes.
 class FileDevice final : public Device {
  public:
-  // Creates a zeroed file of `size` bytes with mode 0600, atomically and durably. Every block is
-  // written, so that later writes change no file system metadata. Blocks. Fails with
-  // kAlreadyExists if `path` exists, and kFailedPrecondition if copy-on-write cannot be disabled.
+  // Creates a file of `size` bytes with mode 0600, atomically and durably. Every block is
+  // written as io/fill_pattern.h describes, so that later writes change no file system metadata.
+  // Blocks. Fails with kAlreadyExists if `path` exists, and kFailedPrecondition if copy-on-write
+  // cannot be disabled.
   static Result<> create_file(const std::string& path, uint64_t size);
   // Fails with kNotFound if `path` is missing, and kFailedPrecondition if it is in use or is a
   // blank copy-on-write file.

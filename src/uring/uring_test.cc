@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "io/fill_pattern.h"
 #include "posix/descriptor.h"
 #include "uring/atomic_state_file.h"
 #include "uring/file_device.h"
@@ -312,6 +313,13 @@ TEST_P(UringTest, DeviceStoresDataAndRejectsMisuse) {
   EXPECT_EQ(FileDevice::create_file(get_path(), 4096).error().code, ErrorCode::kAlreadyExists);
   auto device = FileDevice::open(*loop_, get_path()).value();
   EXPECT_THAT(FileDevice::open(*loop_, get_path()).error().message, HasSubstr("in use"));
+
+  const Buffer initial = Buffer::allocate(device->get_size());
+  EXPECT_TRUE(wait_for_result([&](auto on_done) { device->read(0, initial, std::move(on_done)); }));
+  const auto initial_bytes = initial.get_bytes();
+  EXPECT_EQ(std::ranges::count(initial_bytes.first(kFillPatternOffset), std::byte{0}),
+            kFillPatternOffset);
+  EXPECT_TRUE(std::ranges::equal(initial_bytes.last(kFillPatternBlock.size()), kFillPatternBlock));
 
   // More writes than the submission queue holds.
   const Buffer data = make_pattern(device->get_size());

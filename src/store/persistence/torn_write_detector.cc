@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <deque>
 
+#include "io/fill_pattern.h"
+
 namespace steadydisk {
 
 TornWriteDetector::TornWriteDetector(JournalReader reader) {
@@ -50,11 +52,13 @@ void TornWriteDetector::record_mismatch(MemberId member_id, LogPosition position
   if (append == appends_.end() || append->second.is_inline) {
     return;
   }
+  // A device that has lost the mapping of a flushed block returns zeros.
+  if (std::ranges::all_of(block, [](std::byte byte) { return byte == std::byte{0}; })) {
+    return;
+  }
   const std::set<Checksum>& checksums = previous_checksums_.at(slot);
-  const bool is_unwritten =
-      checksums.empty()
-          ? std::ranges::all_of(block, [](std::byte byte) { return byte == std::byte{0}; })
-          : checksums.contains(compute_checksum(block));
+  const bool is_unwritten = checksums.empty() ? std::ranges::equal(block, kFillPatternBlock)
+                                              : checksums.contains(compute_checksum(block));
   if (is_unwritten) {
     first_incomplete_position_ =
         std::min(first_incomplete_position_, append->second.record_position);
