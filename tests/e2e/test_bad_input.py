@@ -63,7 +63,7 @@ def test_bad_command(intact_cluster, command, cause):
 
 
 @pytest.mark.parametrize("command", [
-    "volume create new", "volume create a/b --size 1M", "volume create new --size 1000",
+    "volume create new", "volume create a@b --size 1M", "volume create new --size 1000",
     "volume limit disk", "volume limit disk --iops many", "snapshot create disk",
     "snapshot create disk@new --resume",
     "snapshot schedule set s --all --every 1d --keep 1 --at 9"])

@@ -1,6 +1,7 @@
 """Faults of the processes and disks of a local cluster."""
 
 import random
+import struct
 import subprocess
 
 import nbd
@@ -128,6 +129,12 @@ def test_scrub_repairs_live_and_snapshot_blocks_without_a_read(snapshot_cluster)
             process.kill()
 
 
+def read_checkpoint_log_range(cluster, node):
+    """Returns the positions of the live pages, from the superblock."""
+    with (cluster.directory / node / "store.data").open("rb") as store:
+        return range(*struct.unpack_from("<QQ", store.read(BLOCK_SIZE), 52))
+
+
 def test_scrub_rewrites_a_damaged_checkpoint_before_a_restart_needs_it(snapshot_cluster, tmp_path):
     checkpoint_log_offset = 160 * BLOCK_SIZE  # On a device of 64 MiB.
     cluster = snapshot_cluster
@@ -139,7 +146,8 @@ def test_scrub_rewrites_a_damaged_checkpoint_before_a_restart_needs_it(snapshot_
         try:
             wait_until(lambda: "start_count" in log_path.read_text(), "node-0 has recovered")
             with (cluster.directory / "node-0/store.data").open("r+b", buffering=0) as store:
-                store.seek(checkpoint_log_offset)
+                store.seek(checkpoint_log_offset
+                           + read_checkpoint_log_range(cluster, "node-0").start * BLOCK_SIZE)
                 store.write(b"x" * 16 * BLOCK_SIZE)
             wait_until(lambda: "has been rewritten" in log_path.read_text(), "node-0 is repaired")
         finally:
