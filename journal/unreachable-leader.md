@@ -39,3 +39,10 @@ zero, which costs one needless reread.
 
 At its quota etcd refuses the leader's renewals. The alarm was part of the status, which only a leader
 produces, so the alert could never fire. Standbys now put alarmed members in their `NotLeader` message.
+
+## A deposed leader's answers
+
+A fault test listed a deleted volume right after a paused leader had resumed. A request that changes nothing
+waited for no transaction, and the expiry timer restarted when a renewal's reply was handled, even one from
+before the pause. Every administrative request except `status` now waits for a transaction that was sent after
+it arrived, which needs no clock. A reply older than `leader_timeout` ends the leadership.

@@ -74,6 +74,7 @@ void CatalogWriter::send_next_transaction() {
   }
   reserved_change_count_ = 0;
   transactions_.front().is_sent = true;
+  send_time_ = loop_.get_time();
   leadership_.record.set_sequence(leadership_.record.sequence() + 1);
   send_transaction();
 }
@@ -114,6 +115,11 @@ void CatalogWriter::resolve_ambiguous_transaction() {
 }
 
 void CatalogWriter::finish_transaction(KeyValueStore::Revision revision) {
+  // After a pause of this process, the reply can be handled before the overdue expiry timer.
+  if (loop_.get_time() - send_time_ >= leader_timeout_) {
+    step_down();
+    return;
+  }
   leadership_.revision = revision;
   std::vector<Callback<>> callbacks = std::move(transactions_.front().callbacks);
   uncompacted_change_count_ += transactions_.front().changes.size();

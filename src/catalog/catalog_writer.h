@@ -42,6 +42,10 @@ class CatalogWriter {
   // run in order, and must not destroy the writer.
   void run_when_durable(Callback<> callback);
 
+  // Makes run_when_durable() wait for a transaction that has not been sent yet. Its commit proves
+  // that no other manager had changed the catalog before this call.
+  void confirm_leadership() { reserve_changes(0); }
+
   // The number of transactions that are not yet durable.
   size_t get_backlog() const { return transactions_.size(); }
 
@@ -71,6 +75,7 @@ class CatalogWriter {
   std::deque<Transaction> transactions_;  // The first holds what precedes start_committing().
   size_t reserved_change_count_ = 0;
   size_t uncompacted_change_count_ = 0;
+  Instant send_time_;  // Of the first transaction.
   Instant compaction_time_;
   KeyValueStore::Revision compaction_revision_ = 0;
   Timer send_timer_;

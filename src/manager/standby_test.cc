@@ -80,6 +80,15 @@ TEST_F(StandbyTest, LeaderResignsOnlyIfMoreDaemonsReachTheStandby) {
   EXPECT_TRUE(wait_for_health("ok"));
 }
 
+TEST_F(StandbyTest, DeposedLeaderAnswersNoRequest) {
+  world_.get_network().set_partitioned("manager", SimulatedEtcd::kHost, true);
+  ASSERT_TRUE(world_.run_until([&] { return standby_->is_leader(); }));
+  ASSERT_TRUE(manager_->is_leader());  // Its timeout is longer.
+  start_request("list_volumes {}");
+  ASSERT_TRUE(world_.run_until([&] { return reply_.has_value(); }));
+  EXPECT_FALSE(manager_->is_leader());
+}
+
 TEST_F(StandbyTest, LeaderStaysWhileEveryNodeIsDown) {
   for (int index = 0; index < 4; ++index) {
     kill_node(index);

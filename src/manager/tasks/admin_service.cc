@@ -73,6 +73,10 @@ void AdminService::handle_request(ConnectionId id, proto::AdminRequest request) 
     status_.handle_request(id, request.request_id());
     return;
   }
+  // A deposed leader must not answer from its old catalog. An old clock only causes a refusal.
+  if (!request.has_get_catalog_clock()) {
+    context_.state.get_writer().confirm_leadership();
+  }
   const Result<> timely = check_request_delay(request, context_.get_time());
   if (const Result<> result = timely.and_then([&] { return admit_request(id, request); });
       !result) {
