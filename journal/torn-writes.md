@@ -73,14 +73,44 @@ passed with three terms (24 million states).
   now include the doubtful positions.
 - **An inline batch** is acknowledged before its slots are written, so its unwritten slot proves nothing.
 
+## What a review found
+
+Each was reproduced before its fix.
+
+- **Zeros were proof.** A test on a running cluster zeroed one slot of an acknowledged write. Recovery took
+  the slot for unused and dropped the write, which the released version kept. The assumption that corruption
+  never restores previous contents is false for zeros. New data files, which are written in full anyway, now
+  get a fill pattern, and so does the simulated disk. The tables above predate this. On a block device a tear
+  in an unused slot now takes the doubt path, at a rate that was not measured.
+- **An early loss report dropped the entry**, so the result depended on whether the operator acted within
+  15 s. A member with suspended entries now ignores the report. Substituting at once would save up to 15 s,
+  but that time lets a surviving gateway resend the data. The cost is that an unprovable tear together with a
+  lost disk always loses those blocks. The simulator met that in 1 of 2,500 seeds, and its health check still
+  counts it as a failure.
+- **A resend was acknowledged with one real copy**, in three ways:
+
+  | Cause | Fix | Rejected without being built |
+  | --- | --- | --- |
+  | The position commits with one substitute and one original, and the holder of the original leads later | Doubt notices, which are empty mutations and need no new field | Doubts in vote replies: the voter may lack the record too. Notices after the barrier: the barrier can commit alone. |
+  | A member that had applied the write returns and leads, so no primary ever has the substitute | The primary appends the resend again | Waiting for the repair blocks a takeover behind a fill. Appending every inherited resend doubles the writes in flight at each takeover. |
+  | The resend is refused, and the cumulative reply to the next duplicate acknowledges it | Not fixed yet: the gateway must ignore replies after a refusal | Exempting resends from admission breaks the bound on the reserve. |
+
+  The model missed the first because it checked `two_copies` only at a position's first commit, not at the
+  write's first acknowledgement. The counterexample needs three terms, whose full search passes with the
+  notices (24,408,697 states).
+- **A message with a doubt aborted a node** at cluster version 1, in the store's format check. Members now
+  refuse it, and refuse a client's doubt at any version.
+
 ## What remains
 
 - Before this change, a host that returned with an empty disk ended the stall and dropped the entry. Now,
   after the first 15 s, it turns a doubt into a lost block. Older data is never returned, and `volume salvage`
-  has the previous contents, but only while a member that received the substitute exists. A loss that is
-  declared within those 15 s still drops the entry.
-- A member that applied the original has no record of the doubt. If it leads before the gateway's resend
-  arrives, it acknowledges a write whose other copies are still being repaired from it.
+  has the previous contents, but only while a member that received the substitute exists.
+- A write that had two real copies at its commit can lose one before its resend is answered. The primary
+  stores it again only if it has applied it and has no gap there. Otherwise this equals corruption just
+  after the acknowledgement.
+- A substitute needs free slots. A member whose reserve is used up keeps its entries suspended, and a loss
+  report no longer ends that. This case has no test.
 - A restart with no manager and one voter down still waits. The other survivor cannot know that the two did
   not commit without it, and the restarted disk may be older than that commit. The gateway's watermark covers
   its own writes, but not the fence that would have ended its attachment.

@@ -36,6 +36,7 @@
 #define ORIGINAL_REPLACES_SUBSTITUTE 25
 #define SUBSTITUTE_IS_NO_DUPLICATE 26
 #define UNDO_AWAITS_SILENT_VOTER 27
+#define PRIMARY_LOGS_DOUBT_NOTICE 28
 
 /* A position is one integer, ordered by (term, index). Position 0 is an empty replacement. */
 #define ROW_SIZE (MAX_INDEX + 1)

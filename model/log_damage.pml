@@ -62,17 +62,27 @@ inline inherit_damaged_entry() {
     substitute_term_mask | (HAS_BIT(substitute_mask, _pid) -> BIT(promised_term[_pid]) : 0)
 }
 
-/* A primary that commits the original also answers the gateway's resend of it as a duplicate. */
+/* A doubt notice precedes the barrier of each term whose primary has a substitute. */
+#define IS_AFTER_NOTICE(position, index) \
+  ((index) <= INDEX(position) && \
+   HAS_BIT(substitute_term_mask, entry_term[POSITION(TERM(position), index)]))
+#define HAS_NOTICE(position) \
+  (IS_AFTER_NOTICE(position, 2) || IS_AFTER_NOTICE(position, 3) || IS_AFTER_NOTICE(position, 4))
+#define HAS_DOUBT_RECORD(position) \
+  (HAS_BIT(substitute_term_mask, TERM(position)) || \
+   (!IS_REMOVED(PRIMARY_LOGS_DOUBT_NOTICE) && HAS_NOTICE(position)))
+
+/* A primary with no record of the doubt answers the gateway's resend as a duplicate. */
 inline commit_damaged_entry(position) {
   if
   :: HAS_DAMAGED_ENTRY(position) &&
-     RULE(SUBSTITUTE_IS_NO_DUPLICATE, !HAS_BIT(substitute_term_mask, TERM(position))) ->
-     is_write_acknowledged = true;
+     RULE(SUBSTITUTE_IS_NO_DUPLICATE, !HAS_DOUBT_RECORD(position)) ->
      /* An acknowledgement from before the damage may count, so only later terms are checked. */
-     two_copies = HAS_DAMAGED_ENTRY(acknowledged_position) ||
+     two_copies = is_write_acknowledged ||
                   TERM(position) <= TERM(suspended_position) ||
                   HAS_TWO_BITS(ORIGINAL_BIT(0) | ORIGINAL_BIT(1) | ORIGINAL_BIT(2));
-     assert(two_copies)
+     assert(two_copies);
+     is_write_acknowledged = true
   :: else
   fi
 }

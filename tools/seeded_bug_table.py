@@ -129,6 +129,9 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
     "resend_duplicates_substitute": [
         Edit("group/group_state.cc", "*mutation.doubt, mutation.sequence}", "*mutation.doubt, 0}"),
     ],
+    "no_doubt_notice": [
+        disable_condition("replication/consensus/resend_rules.cc", "!head.fence.revert_epoch"),
+    ],
     "substitute_counts_as_copy": [
         disable_condition("replication/consensus/backup.cc", "*index <= previous.index"),
     ],
@@ -268,6 +271,8 @@ UNIT_TESTS: dict[str, UnitTest] = {
         "replication_test", "DoubtTest.LossOfTheSilentVoterNeverYieldsThePreviousData"),
     "resend_duplicates_substitute": UnitTest(
         "replication_test", "DoubtTest.ResentWriteIsNoDuplicateOfItsSubstituteUntilItIsStored"),
+    "no_doubt_notice": UnitTest(
+        "replication_test", "DoubtTest.MemberWithTheOriginalLearnsThatItsResendIsNoDuplicate"),
     "substitute_counts_as_copy": UnitTest(
         "replication_test", "DoubtTest.OriginalWriteDoesNotCommitWithASubstituteAsItsSecondCopy"),
     "doubt_expires_with_term_history": UnitTest(

@@ -32,6 +32,11 @@ void update_snapshots(std::vector<SnapshotCut>& snapshots, const SnapshotUpdate&
 
 void update_doubtful_writes(std::vector<DoubtfulWrite>& writes, const Mutation& mutation,
                             LogPosition position) {
+  // A doubt notice adds a record only on a member that has the original write.
+  if (mutation.doubt && mutation.kind == Mutation::Kind::kEmpty &&
+      std::ranges::count(writes, mutation.sequence, &DoubtfulWrite::resendable_sequence) > 0) {
+    return;
+  }
   for (DoubtfulWrite& write : writes) {
     if (write.resendable_sequence == mutation.sequence || write.blocks.overlaps(mutation.blocks)) {
       write.resendable_sequence = 0;

@@ -10,7 +10,7 @@ namespace {
 
 bool is_valid_mutation(const Mutation& mutation) {
   if (std::bit_width(mutation.uncorrectable_mask) > mutation.checksums.size() ||
-      (mutation.doubt &&
+      (mutation.doubt && mutation.kind != Mutation::Kind::kEmpty &&
        (mutation.kind != Mutation::Kind::kWrite ||
         std::cmp_not_equal(std::popcount(mutation.uncorrectable_mask), mutation.blocks.count)))) {
     return false;

@@ -16,12 +16,13 @@ class DoubtTest : public GroupFixture {
     world.run_for(1s);
   }
 
-  void lose_power(bool is_committed) {
+  void lose_power(bool is_committed, Duration idle_duration = {}) {
     isolated_ids = {3};
     get_member(1).get_disk().set_hanging(!is_committed);
     unreadable_write = make_next_write({0, 1}, 2);
     send_operation(1, unreadable_write);
     ASSERT_EQ(write_block(1, 1, 3), is_committed);
+    world.run_for(idle_duration);
     discard_pending_writes(1);
     get_member(2).lose_power();
     corrupt_write(2, 2);
@@ -47,6 +48,45 @@ class DoubtTest : public GroupFixture {
     for (NodeId id = 1; id <= 3; ++id) {
       EXPECT_TRUE(has_data(id, 0, seed)) << "member_id=" << id;
     }
+  }
+
+  // No repair or fill runs, so only the log can give another member the data.
+  void expect_two_copies_after_resend(NodeId primary_id) {
+    ASSERT_TRUE(commit_operation(primary_id, unreadable_write, get_status(primary_id).term));
+    EXPECT_GE(
+        std::ranges::count_if(std::array{1, 2, 3}, [&](NodeId id) { return has_data(id, 0, 2); }),
+        2);
+  }
+  // No member learns of a commit, and the copies of members 2 and 3 are unreadable.
+  void tear_both_survivors(bool has_primary_stored) {
+    get_member(1).get_disk().set_hanging(!has_primary_stored);
+    drop_messages<AppendReply>();
+    send_operation(1, make_next_write({0, 1}, 2));
+    ASSERT_FALSE(write_block(1, 1, 3));
+    discard_pending_writes(1);
+    deliver_all_messages();
+    for (NodeId id = 2; id <= 3; ++id) {
+      get_member(id).lose_power();
+      corrupt_write(id, 2);
+      get_member(id).restart();
+    }
+  }
+  // Repeats the report, as the manager does.
+  void report_loss_of_member_1(Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 250ms) {
+      get_member(2).report_loss(1);
+      get_member(3).report_loss(1);
+      world.run_for(250ms);
+    }
+  }
+  void expect_lost_block_after_early_loss_report() {
+    watermark = {};
+    report_loss_of_member_1(16s);
+    ASSERT_TRUE(elect_primary(2) || elect_primary(3));
+    report_loss_of_member_1(10s);
+    expect_reads_refused(Reason::kCorrupt);
+    ASSERT_TRUE(write_block(get_status(2).is_primary ? 2 : 3, 0, 4));
+    EXPECT_TRUE(has_data(3, 0, 4));
   }
 
   Mutation unreadable_write;
@@ -87,6 +127,30 @@ TEST_F(DoubtTest, LossOfTheSilentVoterNeverYieldsThePreviousData) {
   get_member(3).report_loss(1);
   world.run_for(10s);
   expect_reads_refused(Reason::kCorrupt);
+}
+
+TEST_F(DoubtTest, LossReportBeforeTheSubstitutionNeverYieldsThePreviousData) {
+  lose_power(/*is_committed=*/true);
+  expect_lost_block_after_early_loss_report();
+}
+
+TEST_F(DoubtTest, TwoTornSurvivorsServeAfterALossReport) {
+  tear_both_survivors(/*has_primary_stored=*/true);
+  expect_lost_block_after_early_loss_report();
+}
+
+TEST_F(DoubtTest, TwoTornSurvivorsAreRepairedFromTheSilentVoter) {
+  tear_both_survivors(/*has_primary_stored=*/true);
+  elect_survivor();
+  expect_reads_refused(Reason::kIncomplete);
+  expect_seed_once_member_1_returns(2);
+}
+
+TEST_F(DoubtTest, TwoTornSurvivorsUndoAWriteThatTheSilentVoterLacks) {
+  tear_both_survivors(/*has_primary_stored=*/false);
+  elect_survivor();
+  expect_reads_refused(Reason::kIncomplete);
+  expect_seed_once_member_1_returns(1);
 }
 
 TEST_F(DoubtTest, SalvageReturnsThePreviousDataAndListsItAsUncertain) {
@@ -131,6 +195,57 @@ TEST_F(DoubtTest, OriginalWriteDoesNotCommitWithASubstituteAsItsSecondCopy) {
   EXPECT_TRUE(has_data(2, 0, 2));
 }
 
+TEST_F(DoubtTest, ReturnedPrimaryStoresAResendThatItHadApplied) {
+  lose_power(/*is_committed=*/true, /*idle_duration=*/2s);
+  world.run_for(20s);
+  drop_messages<FetchRequest>();
+  get_member(1).restart();
+  ASSERT_TRUE(get_member(1).get_stored().get_log_tail().empty());
+  world.run_for(1s);
+  expect_two_copies_after_resend(1);
+}
+
+TEST_F(DoubtTest, MemberWithTheOriginalLearnsThatItsResendIsNoDuplicate) {
+  drop_messages<AppendReply>();
+  isolated_ids = {3};
+  unreadable_write = make_next_write({0, 1}, 2);
+  ASSERT_FALSE(commit_operation(1, unreadable_write));
+  get_member(1).lose_power();
+  get_member(2).lose_power();
+  corrupt_write(2, 2);
+  isolated_ids.clear();
+  drop_messages<FetchRequest>();
+  get_member(2).restart();
+  world.run_for(20s);
+
+  // The position commits with one substitute and one original.
+  get_member(1).restart();
+  world.run_for(1s);
+  isolated_ids = {3};
+  ASSERT_TRUE(elect_primary(2));
+  world.run_for(1s);
+  // Member 3 installs the state of member 1, and has a gap at that position.
+  isolated_ids = {2};
+  ASSERT_TRUE(elect_primary(1));
+  world.run_for(1s);
+  ASSERT_FALSE(get_gaps(3).empty());
+  expect_two_copies_after_resend(3);
+}
+
+TEST_F(DoubtTest, DelayedResendToANewPrimaryDoesNotReplaceALaterWrite) {
+  const Mutation write = make_next_write({0, 2}, 2);
+  ASSERT_TRUE(commit_operation(1, write));
+  world.run_for(1s);
+  const Mutation later_write = make_next_write({1, 1}, 3);
+  send_operation(2, later_write, get_status(2).term);
+  // The later write is in the tail of member 2, and then applied on member 3.
+  for (NodeId id = 2; id <= 3; ++id) {
+    ASSERT_TRUE(commit_operation(id, write, get_status(id).term));
+    EXPECT_TRUE(has_data(id, 1, 3));
+    world.run_for(1s);
+  }
+}
+
 TEST_F(DoubtTest, PowerLossesBeforeTheElectionKeepTheSuspendedEntries) {
   lose_power(/*is_committed=*/true);
   for (int count = 0; count < 20; ++count) {
@@ -162,6 +277,27 @@ TEST_F(DoubtTest, SurvivorWithAGapRestoresThePreviousDataThatItHadSkipped) {
   lose_power(/*is_committed=*/false);
   elect_survivor();
   expect_seed_once_member_1_returns(5);
+}
+
+using DoubtAtVersion1Test = GroupFixture;
+
+TEST_F(DoubtAtVersion1Test, MessagesWithADoubtAreRefused) {
+  Mutation write = make_next_write({0, 1}, 1);
+  write.uncorrectable_mask = 1;
+  write.doubt = Doubt{{3}};
+  EXPECT_EQ(get_reason(wait_for_reply(send_operation(1, write))), Reason::kInvalid);
+
+  const PeerHeader header{TestMember::kGroupId, 2, {1, 1}};
+  const LogEntry entry{{watermark.term, watermark.index + 1}, write};
+  GroupState state = get_member(2).get_stored().get_applied_state();
+  state.apply_entry(entry);
+  get_member(2).deliver_message(
+      1, AppendRequest{
+             .header = header, .term = watermark.term, .previous = watermark, .entry = entry});
+  get_member(2).deliver_message(1, InstallRequest{header, watermark.term, 0, state});
+  world.run_for(1s);
+  EXPECT_TRUE(get_member(2).get_stored().get_log_tail().empty());
+  EXPECT_EQ(get_member(2).get_stored().get_applied_state().head.position, watermark);
 }
 
 }  // namespace

@@ -18,6 +18,14 @@ constexpr Term kMaxTermLead = Term{1} << 24;
 // No connection has this id, so the transport drops the replies.
 constexpr ChannelId kLocalChannel = 0;
 
+namespace {
+
+bool may_store_doubt(const MemberContext& context) {
+  return context.node.runtime.versions.get_cluster_version() >= 2;
+}
+
+}  // namespace
+
 Replica::Replica(NodeContext& node, StoredReplica& stored, std::optional<StoreMark> restart_mark)
     : context_(node, stored,
                [this] {
@@ -76,9 +84,9 @@ void Replica::set_origin(OriginLocation origin) {
 }
 
 void Replica::handle_message(ChannelId channel, CommitRequest&& request) {
-  if (is_valid_operation(request.operation)) {
-    if (const auto* mutation = std::get_if<Mutation>(&request.operation);
-        mutation != nullptr && tail_restorer_) {
+  const auto* mutation = std::get_if<Mutation>(&request.operation);
+  if (is_valid_operation(request.operation) && (mutation == nullptr || !mutation->doubt)) {
+    if (mutation != nullptr && tail_restorer_) {
       tail_restorer_->restore_from_request(*mutation);
     }
     dispatch_request(channel, std::move(request));
@@ -171,6 +179,7 @@ void Replica::handle_message(ChannelId channel, AppendRequest&& request) {
   if (request.entry && (request.entry->position.index != request.previous.index + 1 ||
                         request.entry->position.term < request.previous.term ||
                         request.entry->position.term > request.term ||
+                        (request.entry->is_doubtful() && !may_store_doubt(context_)) ||
                         !is_valid_operation(request.entry->operation))) {
     backup_.refuse_request(channel, request.header, request.stream_id);
   } else if (follow_primary(channel, request.header, request.term, request.stream_id)) {
@@ -180,6 +189,7 @@ void Replica::handle_message(ChannelId channel, AppendRequest&& request) {
 
 void Replica::handle_message(ChannelId channel, InstallRequest&& request) {
   if (request.state.is_valid() && request.state.head.position.term <= request.term &&
+      (request.state.head.doubtful_writes.empty() || may_store_doubt(context_)) &&
       follow_primary(channel, request.header, request.term, request.stream_id)) {
     backup_.handle_install(channel, std::move(request));
   }

@@ -32,6 +32,11 @@ class DeviceReplica final : public StoredReplica {
   void install_state(GroupState state, ReplicaMetadata metadata) override;
 
   bool can_trim_free_space(BlockRange blocks) const override;
+  BlockVersion get_newest_version(BlockNumber block) const override {
+    const StoredVersion version =
+        state_.get_versions().resolve_block(block, get_applied_state().head.position.index);
+    return {{block, 1}, version.index, !version.has_data(), version.checksum};
+  }
   LogIndex get_oldest_version_index(BlockRange blocks, LogIndex as_of_index) const override;
   IntervalSet list_allocated_blocks(BlockRange blocks, LogIndex as_of_index) const override;
   void read_blocks(BlockRange blocks, LogIndex as_of_index, Callback<BlockData> on_done) override {

@@ -71,6 +71,9 @@ class StoredReplica {
   // tombstones that a trim would merge.
   virtual bool can_trim_free_space(BlockRange blocks) const = 0;
 
+  // The newest applied version. A block with none has a tombstone with index 0.
+  virtual BlockVersion get_newest_version(BlockNumber block) const = 0;
+
   // In the next three methods, `as_of_index` is the applied index or a live snapshot's index, and
   // each block resolves to its newest version at or below it. `blocks` lies in one extent.
 

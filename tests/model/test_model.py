@@ -28,6 +28,11 @@ CONFIGURATIONS = {
     "clone": "clone.pml MAX_GENERATION=4",
 }
 
+# A full search of these exceeds the memory limit, but a counterexample is found early.
+COUNTEREXAMPLE_CONFIGURATIONS = CONFIGURATIONS | {
+    "damaged_tail_three_terms": "log.pml MAX_TERM=3 MAX_INDEX=3 WITH_DAMAGED_TAIL",
+}
+
 # Each rule, and a configuration that must have a counterexample without it.
 RULE_CONFIGURATIONS = {
     "COMMIT_NEEDS_QUORUM": "takeover",
@@ -57,6 +62,7 @@ RULE_CONFIGURATIONS = {
     "ORIGINAL_REPLACES_SUBSTITUTE": "damaged_tail",
     "SUBSTITUTE_IS_NO_DUPLICATE": "damaged_tail",
     "UNDO_AWAITS_SILENT_VOTER": "damaged_tail",
+    "PRIMARY_LOGS_DOUBT_NOTICE": "damaged_tail_three_terms",
     "SKIP_APPLIES_DURABLE_ENTRIES": "gaps",
     "READ_CHECKS_GAPS": "gaps",
     "READ_AWAITS_APPLY": "gaps",
@@ -120,8 +126,8 @@ def test_exhaustive_search_finds_no_violation(name, tmp_path):
 
 @pytest.mark.parametrize("rule", RULE_CONFIGURATIONS)
 def test_removed_rule_has_counterexample(rule, tmp_path):
-    configuration = f"{CONFIGURATIONS[RULE_CONFIGURATIONS[rule]]} REMOVED_RULE={rule}"
-    assert PROPERTY_VIOLATION.search(run_search(configuration, tmp_path))
+    configuration = COUNTEREXAMPLE_CONFIGURATIONS[RULE_CONFIGURATIONS[rule]]
+    assert PROPERTY_VIOLATION.search(run_search(f"{configuration} REMOVED_RULE={rule}", tmp_path))
 
 
 def test_every_rule_has_a_configuration():

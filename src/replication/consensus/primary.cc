@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/rare_path.h"
 #include "replication/consensus/redundant_trim.h"
+#include "replication/consensus/resend_rules.h"
 #include "wire/microseconds.h"
 
 namespace steadydisk {
@@ -26,10 +27,16 @@ size_t get_data_size(const LogEntry& entry) {
 Primary::Primary(MemberContext& context, Term term, Duration election_duration)
     : context_(context),
       term_(term),
-      first_index_(context.log.get_last_index() + 1),
+      first_index_(context.log.get_last_index() +
+                   list_doubt_notices(context.log.get_head()).size() + 1),
       election_us_(count_microseconds(election_duration)),
       space_credit_(context.node),
       tick_timer_(context.node.runtime.loop) {
+  // The notices precede first_index_, so no substitute commits without them.
+  for (Mutation& notice : list_doubt_notices(context.log.get_head())) {
+    count_rare_path<"replication.doubt_notice">();
+    append_operation(std::move(notice));
+  }
   for (LogIndex index = context.log.get_commit_index() + 1; index < first_index_; ++index) {
     inherited_bytes_ += get_data_size(context.log.get_entry(index));
   }
@@ -51,7 +58,13 @@ void Primary::handle_request(ChannelId channel, CommitRequest&& request) {
     refusal =
         request.header.watermark.term > term_ ? Reason::kNotPrimary : Reason::kWatermarkMissing;
   } else if (mutation != nullptr) {
+    // kBusy lets the client keep its later requests, but the reply to a duplicate among them would
+    // acknowledge this one too.
+    const bool precedes_duplicate = mutation->sequence < log.get_head().last_sequence;
     refusal = admit_mutation(request.attachment, std::move(*mutation));
+    if (refusal == Reason::kBusy && precedes_duplicate) {
+      refusal = Reason::kOutOfOrder;
+    }
   } else {
     refusal = admit_control_operation(std::move(request.operation));
   }
@@ -89,7 +102,8 @@ std::optional<Reason> Primary::admit_mutation(AttachmentEpoch attachment, Mutati
   if (waiters_.size() >= kMaxWaiterCount) {
     return Reason::kBusy;
   }
-  if (log.get_head().contains_mutation(mutation.sequence)) {
+  if (log.get_head().contains_mutation(mutation.sequence) &&
+      !needs_rewrite(context_, mutation, first_index_)) {
     count_rare_path<"replication.duplicate_mutation">();
     return std::nullopt;
   }

@@ -121,6 +121,11 @@ void RestartCheck::start_second_round() {
 // A torn tail is the ordinary result of a power loss, and no lost voter can supply it. Any other
 // damage together with a lost voter is two faults, and the member keeps waiting.
 bool RestartCheck::is_ignored(MemberId member_id) const {
+  // The lost voter may have committed a suspended entry, which must become a doubtful write.
+  if (!context_.log.get_suspended_entries().empty() &&
+      context_.node.runtime.versions.get_cluster_version() >= 2) {
+    return false;
+  }
   const auto report = loss_report_times_.find(member_id);
   return report != loss_report_times_.end() &&
          context_.node.get_time() - report->second < kLossReportLifetime &&

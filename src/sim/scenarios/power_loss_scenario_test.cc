@@ -262,7 +262,11 @@ TEST_F(UnreadableTailTest, ForcedRemovalIsAllowedWhileTheReplacementCannotCommit
   const auto reply = execute_request(fmt::format(
       "change_nodes {{ names: '{}' action: REMOVE force: true }}", missing_node->get_name()));
   ASSERT_TRUE(reply) << reply.error().message;
-  EXPECT_TRUE(wait_for_requests());
+  wait_for_requests();
+  EXPECT_EQ(pending_count, 0);
+  EXPECT_THAT(last_errors, testing::ElementsAre(ErrorCode::kCorruption));
+  ASSERT_TRUE(write_chunk(0, 3));
+  EXPECT_TRUE(verify_volume());
 }
 
 TEST_F(UnreadableTailTest, RetiredMemberEndsTheDoubtAfterAnotherPowerLoss) {

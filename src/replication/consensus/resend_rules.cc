@@ -1,0 +1,39 @@
+#include "replication/consensus/resend_rules.h"
+
+#include <algorithm>
+
+namespace steadydisk {
+
+std::vector<Mutation> list_doubt_notices(const GroupHead& head) {
+  std::vector<Mutation> notices;
+  for (const DoubtfulWrite& write : head.doubtful_writes) {
+    // No gateway resends a revert's write, and an empty mutation would end the revert.
+    if (write.resendable_sequence != 0 && !head.fence.revert_epoch) {
+      notices.push_back(
+          {.sequence = write.resendable_sequence, .blocks = write.blocks, .doubt = Doubt{}});
+    }
+  }
+  return notices;
+}
+
+bool needs_rewrite(const MemberContext& context, const Mutation& mutation, LogIndex first_index) {
+  // At cluster version 1, the sequence numbers in a log must ascend.
+  if (mutation.kind != Mutation::Kind::kWrite ||
+      context.node.runtime.versions.get_cluster_version() < 2) {
+    return false;
+  }
+  for (uint32_t offset = 0; offset < mutation.blocks.count; ++offset) {
+    const BlockVersion version = context.stored.get_newest_version(mutation.blocks.first + offset);
+    if (version.is_tombstone || version.index >= first_index ||
+        version.checksum != mutation.get_version_checksum(offset) ||
+        context.get_metadata().gaps.intersects({version.index + 1, first_index})) {
+      return false;
+    }
+  }
+  return std::ranges::none_of(context.stored.get_log_tail(), [&](const LogEntry& entry) {
+    const Mutation* other = entry.get_mutation();
+    return other != nullptr && other->blocks.overlaps(mutation.blocks);
+  });
+}
+
+}  // namespace steadydisk
