@@ -49,6 +49,7 @@ void PeerProber::run_tick() {
     return;
   }
   bool is_any_inconclusive = false;
+  bool needs_all_references = false;
   for (auto& [node_id, target] : targets_) {
     check_timeout(target);
     const bool is_disputed = now < target.dispute_end_time && !target.estimate.is_slow();
@@ -57,7 +58,14 @@ void PeerProber::run_tick() {
       if (target.step == Step::kIdle) {
         start_probe(target);
         next_probe_time_ = now;  // Its references must be as recent.
+        needs_all_references |= target.estimate.is_inconclusive && !target.estimate.is_slow();
       }
+    }
+  }
+  // At a lower rate the references' late shares would lag, also under a delay common to all nodes.
+  for (auto& [node_id, target] : targets_) {
+    if (needs_all_references && target.step == Step::kIdle && target.unanswered_ping_count == 0) {
+      start_probe(target);
     }
   }
   if (now >= next_probe_time_) {
