@@ -25,7 +25,7 @@ Only the last was built.
 | The gateway compares the primary with the other voters | Every reply already reports the device delay, and a handoff is an ordinary takeover. |
 
 The protocol and its model are unchanged: a handoff only chooses another receiver for a request.
-[docs/latency.md](../docs/latency.md#slow-nodes) has the rule.
+[node-health.md](node-health.md) describes the rule that has since replaced this one.
 
 ## Numbers
 
