@@ -2,10 +2,12 @@
 
 import contextlib
 import json
+import os
 import re
 import signal
 import socket
 import subprocess
+import time
 import urllib.parse
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
@@ -190,3 +192,19 @@ def test_status_shows_the_renewed_certificate_of_etcd(secure):
     run_steadydisk("tls", "renew", secure.authority, secure.tls_directory / "etcd-0",
                    "--validity", "10w")
     wait_until(lambda: get_expiry() < initial_expiry, "the expiry has changed")
+
+
+def test_status_and_metrics_name_a_node_that_lacks_cpu_time(secure):
+    cluster = secure.cluster
+    secure.start_exporter()
+    pid = cluster.get_pids()["node-1"]
+
+    def is_node_named():
+        for _ in range(20):
+            os.kill(pid, signal.SIGSTOP)
+            time.sleep(0.09)
+            os.kill(pid, signal.SIGCONT)
+            time.sleep(0.01)
+        return ('steadydisk_node_slow_cause{node="node-1",cause="cpu"} 1' in scrape_metrics(secure)
+                and "node node-1 is slow" in str(cluster.get_status()["causes"]))
+    wait_until(is_node_named, "status and the metrics name node-1")
