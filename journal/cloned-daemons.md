@@ -42,6 +42,24 @@ cluster found two faults:
 - **No writer.** A new leader admitted the fenced original gateway, and refused the clone that served. A
   gateway now exits when a group shows its own grant with a higher restart count.
 
-One window remains. After all its connections are reset, an original announces itself again within a second,
-and a clone that starts before then is admitted. With `--feature cloned_daemons` that failed 1 of 900 seeds.
-Making the clone wait longer for a manager did not help in that seed.
+## The window after a connection reset
+
+An original announced itself at most once a second, also after a reset of all its connections, and a clone
+that started before then was admitted. With `--feature cloned_daemons` that failed 1 of 900 seeds (535).
+`GatewayIsRefusedWhileTheOriginalReconnects` starts the clone at the instant of a reset.
+
+| Change | Result |
+| --- | --- |
+| The clone waits longer for a manager | The seed still failed |
+| Each link reconnects by itself, with a backoff from 5 ms to 1 s | The test still fails: the first `ABSENT` arrives before the new announcement |
+| In addition, the clone repeats its query twice and accepts `ABSENT` after 60 ms | Chosen. The test and 1,500 seeds pass |
+
+A daemon that has no relay yet also announces itself as soon as it learns of a node. That addresses the same
+window after a cluster's start, and was not measured separately.
+
+By the constants, the check at each restart of a gateway or node takes 60 ms longer. An idle daemon sends what
+it did before. A dead relay gets eight retries in the first 1.3 s and then one a second, which no longer
+repeats the announcement to the other four.
+
+An original that needs more than about 40 ms to reconnect counts as unreachable, as after four resets with
+less than a second between them. Only a manager can refuse its clone then.

@@ -75,10 +75,10 @@ as the original's connection was closed, also by a reset from which it recovered
 for an original that was heard after the clone's arrival left 2 of 500. A node at another address now
 always waits until the original has been silent for the node timeout.
 
-One of 600 seeds still fails: a cloned gateway acknowledges a write although the original is running.
-The original announces itself to its relays at most once a second. In both seeds that were read, the
+One of 600 seeds still failed: a cloned gateway acknowledged a write although the original was running.
+The original announced itself to its relays at most once a second. In both seeds that were read, the
 clone started inside that second: after the cluster's start, and 56 ms after a reset of the original's
-connections. It then serves without waiting for the manager's verdict. The feature has probability zero
-until that is fixed.
+connections. It then served without waiting for the manager's verdict. The feature had probability zero
+until [that was fixed](cloned-daemons.md#the-window-after-a-connection-reset).
 
 `deletion_while_full` then had its load halved, and has the lowest probability.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "discovery/discovery.pb.h"
@@ -21,9 +22,18 @@ class DiscoveryLink {
 
   // The message is lost if the node cannot be reached.
   void send(const proto::DiscoveryMessage& message);
+  // Sends `message` now, and reconnects with backoff to repeat it whenever the connection closes.
+  void send_on_each_connection(const proto::DiscoveryMessage& message);
 
  private:
+  void schedule_reconnect();
+
+  EventLoop& loop_;
   Dialer dialer_;
+  std::optional<proto::DiscoveryMessage> repeated_message_;
+  uint32_t retry_count_ = 0;
+  Instant reconnect_time_ = loop_.get_time();
+  Timer reconnect_timer_{loop_};
 };
 
 }  // namespace steadydisk

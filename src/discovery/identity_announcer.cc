@@ -25,8 +25,9 @@ IdentityAnnouncer::~IdentityAnnouncer() = default;
 
 void IdentityAnnouncer::schedule_announcement() {
   const Instant now = runtime_.loop.get_time();
-  timer_.start(std::max(now, announcement_time_ + kMinInterval) - now,
-               [this] { announce_identity(); });
+  // A daemon without relays is invisible to its clone, so kMinInterval does not delay the first.
+  const Instant due_time = links_.empty() ? now : std::max(now, announcement_time_ + kMinInterval);
+  timer_.start(due_time - now, [this] { announce_identity(); });
 }
 
 void IdentityAnnouncer::announce_identity() {
@@ -44,7 +45,7 @@ void IdentityAnnouncer::announce_identity() {
     if (!link) {
       link = create_link(address);
     }
-    link->send(message);
+    link->send_on_each_connection(message);
   }
 }
 
@@ -58,7 +59,7 @@ std::unique_ptr<DiscoveryLink> IdentityAnnouncer::create_link(const std::string&
     }
   };
   return std::make_unique<DiscoveryLink>(runtime_, identity_.cluster_id, address, answer_query,
-                                         [this] { schedule_announcement(); });
+                                         [] {});
 }
 
 }  // namespace steadydisk

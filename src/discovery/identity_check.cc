@@ -13,6 +13,9 @@ constexpr Duration kSilentRelayTimeout = 100ms;
 // The relayed query makes a restarted host reset its predecessor's connection, which the next
 // shows.
 constexpr Duration kQueryInterval = 20ms;
+// After a connection reset, relays answer ABSENT until the running process has reconnected, which
+// takes 5 ms and a handshake. The query is therefore repeated twice before ABSENT counts.
+constexpr Duration kAbsenceTimeout = 3 * kQueryInterval;
 
 }  // namespace
 
@@ -71,6 +74,7 @@ void IdentityCheck::finish_if_decided() {
   const Instant now = loop_.get_time();
   const bool is_waiting =
       has_answer(Answer::kRelayed) ||
+      (has_answer(Answer::kAbsent) && now - kAbsenceTimeout < first_absence_time_) ||
       (has_answer(Answer::kNone) && now - kSilentRelayTimeout < first_absence_time_);
   if (has_answer(Answer::kRunning) || !is_waiting || now - start_time_ >= kTimeout) {
     const bool is_duplicate = has_answer(Answer::kRunning);
@@ -80,7 +84,7 @@ void IdentityCheck::finish_if_decided() {
   }
   timer_.start(kQueryInterval, [this] {
     for (Relay& relay : relays_) {
-      if (relay.answer == Answer::kRelayed) {
+      if (relay.answer == Answer::kRelayed || relay.answer == Answer::kAbsent) {
         send_query(relay);
       }
     }

@@ -23,8 +23,7 @@ constexpr auto kDefinitions = std::to_array<FeatureDefinition>({
     {Feature::kUpgrade, "upgrade", 0.2},
     {Feature::kDeletionWhileFull, "deletion_while_full", 0.02, Feature::kFullStores},
     {Feature::kDelayedRequests, "delayed_requests", 0.03},
-    // One seed in 600 finds an open fault (journal/simulator-coverage.md). Enable it with the fix.
-    {Feature::kClonedDaemons, "cloned_daemons", 0},
+    {Feature::kClonedDaemons, "cloned_daemons", 0.03},
 });
 
 }  // namespace

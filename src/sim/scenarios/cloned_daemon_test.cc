@@ -75,6 +75,16 @@ TEST_F(ClonedDaemonTest, GatewayIsRefusedWithoutAManager) {
   expect_status_to_name_clone("gateway", "gateway0");
 }
 
+TEST_F(ClonedDaemonTest, GatewayIsRefusedWhileTheOriginalReconnects) {
+  manager.crash(CrashKind::kKill);
+  world.run_for(2s);
+  // The second reset follows the announcement that the first causes by less than a second.
+  world.get_network().reset_connections("gateway0");
+  world.run_for(100ms);
+  world.get_network().reset_connections("gateway0");
+  expect_gateway_clone_to_change_nothing();
+}
+
 TEST_F(ClonedDaemonTest, GatewayIsRefusedIfOnlyTheManagerReachesTheOriginal) {
   for (const auto& node : cluster.get_nodes()) {
     world.get_network().set_partitioned("gateway0", node->get_name(), true);
