@@ -93,7 +93,7 @@ Each was reproduced before its fix.
   | --- | --- | --- |
   | The position commits with one substitute and one original, and the holder of the original leads later | Doubt notices, which are empty mutations and need no new field | Doubts in vote replies: the voter may lack the record too. Notices after the barrier: the barrier can commit alone. |
   | A member that had applied the write returns and leads, so no primary ever has the substitute | The primary appends the resend again | Waiting for the repair blocks a takeover behind a fill. Appending every inherited resend doubles the writes in flight at each takeover. |
-  | The resend is refused, and the cumulative reply to the next duplicate acknowledges it | Not fixed yet: the gateway must ignore replies after a refusal | Exempting resends from admission breaks the bound on the reserve. |
+  | The resend is refused, and the cumulative reply to the next duplicate acknowledges it | The gateway ignores replies after a refusal | Exempting resends from admission breaks the bound on the reserve. |
 
   The model missed the first because it checked `two_copies` only at a position's first commit, not at the
   write's first acknowledgement. The counterexample needs three terms, whose full search passes with the

@@ -174,6 +174,8 @@ void CommitStream::handle_rejection(const Rejection& rejection, size_t index) {
     observer_.handle_fenced(rejection.attachment);
     return;
   }
+  // The reply to a later duplicate must not acknowledge a refused resend of a doubtful write.
+  sent_count_ = index;
   if (is_retry_scheduled_) {
     return;
   }
@@ -192,7 +194,6 @@ void CommitStream::handle_rejection(const Rejection& rejection, size_t index) {
     } else if (index > 0) {
       // The primary has accepted the earlier operations, and their commit resumes the stream.
       count_rare_path<"client.backpressure_without_retry">();
-      sent_count_ = index;
       return;
     }
   } else if (rejection.reason != Rejection::Reason::kNoSpace &&

@@ -1,0 +1,45 @@
+#include "client/commit_stream.h"
+
+#include <gtest/gtest.h>
+
+#include "client/fake_nodes.h"
+
+namespace steadydisk {
+namespace {
+
+struct CommitCounter final : CommitStream::Observer {
+  void handle_commit(const CommitReply&, size_t count) override { commit_count += count; }
+  void handle_fenced(AttachmentEpoch) override {}
+  void handle_retry(const Rejection*) override {}
+
+  size_t commit_count = 0;
+};
+
+// The log has a doubtful write for sequence number 1, so only number 2 is a duplicate.
+TEST(CommitStreamTest, ReplyToADuplicateDoesNotAcknowledgeARejectedPredecessor) {
+  SimulatedWorld world;
+  FakeNodes nodes(world);
+  SimulatedProcess process(world, "client");
+  NodePool pool(process.get_runtime(), 1);
+  for (NodeId id = 1; id <= FakeNodes::kNodeCount; ++id) {
+    pool.set_node_address(id, FakeNodes::get_name(id) + ":1");
+  }
+  nodes.groups[1].last_sequence = 2;
+  nodes.find_refusal = [](NodeId, const Message& message) {
+    const auto& mutation = std::get<Mutation>(std::get<CommitRequest>(message).operation);
+    return mutation.sequence == 1 ? std::optional(Rejection::Reason::kOutOfOrder) : std::nullopt;
+  };
+  CommitCounter counter;
+  CommitStream stream(pool, 1, FakeGroup().membership.voters, 100ms, counter);
+  stream.submit(Mutation{.sequence = 1});
+  stream.submit(Mutation{.sequence = 2});
+  world.run_for(1s);
+  EXPECT_EQ(counter.commit_count, 0);
+
+  nodes.find_refusal = nullptr;
+  world.run_for(1s);
+  EXPECT_EQ(counter.commit_count, 2);
+}
+
+}  // namespace
+}  // namespace steadydisk
