@@ -3,8 +3,9 @@ add_custom_target(generated_sources)
 
 # Defines the library steadydisk_<name> from the sources in the current directory except main.cc,
 # the test program <name>_test from its *_test.cc files, and <name>_X_fuzz from each X_fuzz.cc.
+# TEST_SHARD_COUNT splits the test program into that many parallel runs.
 function(add_component name)
-  cmake_parse_arguments(PARSE_ARGV 1 component "" "" "DEPENDS;TEST_DEPENDS")
+  cmake_parse_arguments(PARSE_ARGV 1 component "" "TEST_SHARD_COUNT" "DEPENDS;TEST_DEPENDS")
   file(GLOB sources CONFIGURE_DEPENDS *.cc *.h)
   file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
   list(FILTER sources EXCLUDE REGEX "(_test|_fuzz|/main)\\.cc$")
@@ -18,7 +19,16 @@ function(add_component name)
     add_executable(${name}_test ${test_sources})
     target_link_libraries(${name}_test PRIVATE steadydisk_${name} ${component_TEST_DEPENDS}
                                                GTest::gmock GTest::gtest_main)
-    add_test(NAME ${name} COMMAND ${name}_test)
+    if(component_TEST_SHARD_COUNT)
+      math(EXPR last_index "${component_TEST_SHARD_COUNT} - 1")
+      foreach(index RANGE ${last_index})
+        add_test(NAME ${name}_${index} COMMAND ${name}_test)
+        set_tests_properties(${name}_${index} PROPERTIES ENVIRONMENT
+          "GTEST_TOTAL_SHARDS=${component_TEST_SHARD_COUNT};GTEST_SHARD_INDEX=${index}")
+      endforeach()
+    else()
+      add_test(NAME ${name} COMMAND ${name}_test)
+    endif()
   endif()
 
   # Without BUILD_FUZZERS a fuzz target is only compiled, so that it stays correct and is linted.

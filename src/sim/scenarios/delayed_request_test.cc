@@ -42,7 +42,8 @@ class DelayedRequestTest : public ClusterFixture,
     proto::AdminRequest request;
     ASSERT_TRUE(google::protobuf::TextFormat::ParseFromString(delayed.request, &request));
     world.get_network().set_host_delay("manager0", 10ms);
-    client.send_request(request, [this](Result<proto::AdminReply> reply) { result = reply; });
+    client.send_request(request,
+                        [this](const Result<proto::AdminReply>& reply) { result = reply; });
     world.run_for(5ms);
     world.get_network().set_link_blocked("operator", "manager0", true);
     world.get_network().set_host_delay("manager0", 0ms);
