@@ -228,3 +228,108 @@ fell back to 82 MiB.
 
 The one change that others made to the suite, 5f63484, lost no strictness. It added two tests, and made
 `salvage_disk` pass `--allow-inexact`; its callers still assert on the report.
+
+## Release 0.2.0
+
+An independent check of sparse extents, trims of holes, doubtful writes, evictions, cloned daemons, the
+derived health, upgrades and tenants. All runs shared one 32-core machine with builds, at load averages
+of 25 to 155. The last commit checked was 3fd64d2.
+
+### Recorded histories
+
+`faults.continuous` with TLS and the `nvme` profile. All 20 runs passed. In the row with 0.1.0, that
+release created the cluster and got 40% of the later starts, at cluster version 1.
+
+| Commit | Workloads and seeds | Minutes each | Faults and operations | Acknowledged writes | Reads | Snapshot reads |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4125531 | `mixed` 100, `sectors` 110, `large` 120 | 10 | 327 | 770,326 | 722,279 | 519 |
+| 640bab0 | `bursts` 101, `sectors` 102, `lone` 111, `mixed` 112, `mixed` 121, `lone` 122 | 10 | 705 | 1,593,473 | 1,495,013 | 954 |
+| be7b24c | `large` 103, `bursts` 113, `sectors` 123 | 10 | 387 | 1,367,353 | 1,278,695 | 563 |
+| d2f4e98 | `mixed` 132 | 9 | 109 | 242,062 | 229,918 | 142 |
+| d2f4e98 and 0.1.0 | `mixed` 130, `sectors` 131 | 9 | 226 | 650,549 | 607,446 | 326 |
+| 3fd64d2 | `mixed` 140, `bursts` 141, `large` 142, `sectors` 150, `lone` 151 | 3 | 190 | 462,007 | 436,052 | 269 |
+
+The checker rejected each of five edits of a real history: a stale read, a corrupt read, a changed
+snapshot, an emptied import and a write of a replaced attachment.
+
+Two more histories had one to three simultaneous random partitions between network namespaces, one-way
+or both ways, of up to 9 s. Both passed. `health` was sampled at the end of each. It can be `unavailable`
+while I/O continues, probably because the manager is cut off from a gateway or from nodes.
+
+| Commit | Seconds | Samples | Acknowledged writes | Reads | With a request older than 6 s | Of those, not `unavailable` | `unavailable` without a stall |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 640bab0 | 300 | 53 | 40,229 | 36,811 | 15 | 0 | 5 |
+| 3fd64d2 | 150 | 26 | 38,229 | 35,047 | 5 | 0 | 3 |
+
+### Exact images
+
+The recorder's volumes are dense, and its checker cannot tell one trim from another. So
+`faults.image_model` compares sparse volumes, snapshots, clones, reverts, incremental imports, allocation
+maps and dirty bitmaps with images in memory, while nodes are killed, paused and emptied. With
+`--old-binary`, restarts mix both releases until the upgrade is finalized halfway. All runs passed. A
+client that dropped one trim in 50 made it fail.
+
+| Commit | Seed | Upgrade | Seconds | Faults | Writes | Trims | Images compared | Bitmaps compared |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 4125531 | 1 | No | 400 | 37 | 32,900 | 26,987 | 168 | 67 |
+| 4125531 | 2 | Yes | 400 | 39 | 20,639 | 34,066 | 177 | 46 |
+| 640bab0 | 3 | Yes | 600 | 30 | 26,056 | 20,376 | 142 | 79 |
+| be7b24c | 4 | No | 900 | 102 | 78,493 | 72,987 | 455 | 142 |
+| 3fd64d2 | 5 | Yes | 420 | 14 | 10,898 | 14,218 | 68 | 20 |
+
+The simulator passed 2,000 seeds from 7,000,000 at d2f4e98. At 3fd64d2 it passed 1,500 seeds from 7,100,000
+four times: by default, and with `site_power_loss`, `upgrade` and `cloned_daemons`. None of the 3,500 default
+seeds reached `replication.doubtful_write`; only `site_power_loss` did.
+
+### What scripted trials found
+
+No random run found anything. Each of these came from varying a documented case by hand.
+
+| Steps | Result | Resolution |
+| --- | --- | --- |
+| Pause a node and start a copy of its store. The copy and one voter acknowledge a write, and both stop. Resume the original. | **The write was lost**, with a manager running. The original was readmitted unchecked, and formed a quorum with the lagging voter. 0.1.0 loses it too. | Fixed in deb9af0. Until the original reaches a manager the risk remains, and is documented. |
+| Two voters acknowledge a write and are killed. Zero one of its slots on one, and start that one with the third voter. | **The write was lost**, also after the other holder returned. Zeros counted as proof of a torn write. 0.1.0 waits and keeps it. | Fixed in d5d36fd. Five variants with zeros in the journal or in half a slot were right before and after. |
+| Repeat `volume delete --request-id` with a manager of 0.1.0. | The id was ignored, and a newer volume of that name was deleted. A repeated `snapshot create --all` succeeded too. | Fixed in 9a11fff |
+| Repeat `snapshot create --if-not-exists` for two of a consistency group's three volumes. | `ALREADY_EXISTS` | Fixed |
+| With no manager, a clone replaces a paused gateway. Resume the original, and start a manager. | It admitted the fenced original and ended the clone, so nothing served. | Fixed in 95feeea |
+| Remove a running gateway's NBD socket. | No client could connect, and `health` was `ok`. | Fixed in 1e82c56 |
+| Trim part of a block on a full cluster. | `ENOSPC` | Documented |
+| Write and then trim one block in each of 20,400 extents, on nodes of 16 MiB. | The metadata is full with under 1 MiB of data. Only deleting the volume frees it. | Open; a documented limit |
+| A migration's destination takes over without a manager, and dies. | `health` is `degraded` until the source sends a request. | Open |
+| A manager is paused for longer than it has run, while its clone starts. | The original exits instead of the clone, because age is counted in writes to etcd. | Open. With an older original, the clone exited in 8 of 8 trials. |
+
+These trials gave no wrong answer at 3fd64d2:
+
+- The fixed rows above.
+- Snapshots, clones, exports, trims, partial writes, a rebuild and a forced removal while blocks are in doubt.
+- Eviction with a manager failover, a removed node, a second failure, and a rollback to 0.1.0.
+- An aborted revert and import on a full cluster, and a restart of every process during the revert.
+- 15 gateway restarts that mix both releases with unwritable and lost state files.
+- A catalog, a store and a state file from before `upgrade finalize`, restored together after it.
+- Two rebuilds of a group with 4,096 snapshots.
+- Another tenant's names and page tokens, and 24 concurrent requests against quotas across a failover.
+- 20 nightly trims and snapshots, which added 5 KB of metadata. 100,000 random writes and as many trims on
+  16 TiB took a node from 53 to 79 MiB.
+
+### Changed tests
+
+Each change to an existing test or checker since 0.1.0 was compared with its predecessor. Those that check
+less, or something else, are:
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `gray_fixture.h`, 8874ef3 | The bound on read p99 rose from 1.5× idle to about 1.7×. | Less strict. [The cause](node-health.md) is not fixed. |
+| `GatewaysRestoreTheLatencyInASecondWithoutAManager`, 640bab0 | The bandwidth case has four times the load. | Less strict: the light load that failed is no longer tested. |
+| `FairnessTest` and `test_pacing.py`, 2f7f848 | Rewritten for the dispatcher; the system test of two gateways was deleted. | Less strict: neither bounds the latency on the other gateway. |
+| `change_checker.cc` | It accepts the omission of a trim of holes. | Follows the documented change. A trim that replaced data is still required. |
+| `ForcedRemovalIsAllowedWhileTheReplacementCannotCommit` | The blocks in doubt now fail instead of returning the previous data. | Stricter on safety, at a documented cost in availability. |
+| `SimulatedDisk`, d5d36fd | It starts with the fill pattern. | Block devices and files of 0.1.0 lack it, so they should have more doubtful writes than the simulator shows. |
+
+### Not checked
+
+- A real power loss, torn sectors, device errors and separate machines. SIGKILL keeps the page cache.
+- P5 and every other latency target. P4 only by the existing tests.
+- Name resolution, btrfs, udev, an etcd of three members, and limits other than snapshots per volume.
+- A node at its memory budget, delayed administrative requests, the API under a flood, and NBD over TCP.
+- A really full file system under a gateway: a file size limit of zero stood in for it.
+- Partitions together with operations, upgrades or cloned daemons.
