@@ -111,3 +111,48 @@ load generator's send lag stayed at a p99 of 0.24 ms, so the VM as a whole did n
 began four minutes after Ceph's 36 GiB were deleted, and all six nodes share one virtual disk, so a
 stall of that disk is the first guess. The disk was not monitored and the logs were not kept, so a
 defect in the product is not excluded. Nor is it known whether the takeovers prolonged the stall.
+
+## Against release 0.1.0, with TLS
+
+Release 0.1.0 (R, `b206e4c`) and `a8e1672` (C) ran `bench storm` with TLS in the order of the columns,
+each with its own binary, on an idle VM with 32 AMD EPYC (Zen 3) cores. C2 and C3 used `--no-baselines`,
+and are compared with C1's quiet phase, which had no stolen time. Every storm was correct and spent no
+time on one complete copy. **C1 and R2 had stolen time (‡), and count neither way.**
+
+| | R1 | C1‡ | R2‡ | C2 | R3 | C3 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Stolen cores, idle / storm | 0.00 / 0.00 | 1.48 / 0.42 | 0.16 / 0.01 | 0.00 / 0.00 | 0.00 / 0.00 | 0.00 / 0.00 |
+| Quiet write p99 | 1.49 | 1.48 | 1.37 | | 1.61 | |
+| Idle write p50 / p99 | 0.76 / 1.60 | 1.29 / 7.42 | 1.02 / 2.85 | 0.67 / 1.30 | 0.82 / 1.72 | 0.69 / 1.37 |
+| Idle write p99.9 / maximum | 6.5 / 16.4 | 13.6 / 55.8 | 6.7 / 12.0 | 6.2 / 18.3 | 6.5 / 17.5 | 6.3 / 17.3 |
+| Storm write p50 / p99 | 0.77 / 2.66 | 1.08 / 3.95 | 0.81 / 3.60 | 0.69 / 1.61 | 0.79 / 2.84 | 0.73 / 1.78 |
+| Storm write p99.9 / maximum | 6.8 / 68.2 | 7.3 / 24.4 | 6.7 / 19.2 | 6.6 / 21.2 | 6.5 / 20.8 | 6.5 / 19.1 |
+| Rebuild write p50 / p99 | 1.11 / 4.93 | 1.29 / 4.33 | 1.52 / 4.67 | 0.83 / 2.21 | 1.39 / 3.79 | 0.88 / 2.25 |
+| Rebuild write p99.9 | 9.4 | 7.9 | 7.5 | 6.9 | 7.1 | 6.8 |
+| Write p99.99, idle / storm | | 22.7 / 11.4 | | 7.0 / 11.7 | | 7.0 / 7.5 |
+| Read p99, idle / storm | 1.00 / 1.21 | 6.18 / 2.82 | 1.99 / 1.68 | 0.82 / 0.86 | 1.12 / 1.31 | 0.86 / 1.05 |
+| Storm / idle, write p99 | **1.67** | 0.53 | 1.26 | **1.23** | **1.65** | **1.30** |
+| Rebuild / idle | **3.09** | 0.58 | 1.64 | **1.69** | **2.20** | **1.64** |
+| Rebuild / quiet | **3.31** | 2.92 | 3.42 | 1.49 | 2.36 | 1.51 |
+| Worst second / idle | | 1.00 | | **5.01** | | **4.21** |
+| Late writes per million, all causes, idle / storm | | 3,216 / 160 | | **20 / 127** | | **14 / 49** |
+| Late writes that the gateways counted, idle / storm | 32 / 77 | 541 / 120 | 4 / 60 | 17 / 113 | 23 / 32 | 12 / 44 |
+| Of the storm's: device / takeover / other | 36 / 33 / 8 | 70 / 37 / 13 | 54 / 2 / 4 | 93 / 10 / 10 | 23 / 1 / 8 | 40 / 3 / 1 |
+| Late disk-seconds, idle / storm, % | 0.27 / 0.90 | 11.5 / 0.90 | 0.06 / 0.34 | 0.15 / 0.60 | 0.20 / 0.22 | 0.11 / 0.31 |
+| Takeovers, idle / storm | 165 / 758 | 2,158 / 1,338 | 280 / 430 | 580 / 324 | 54 / 219 | 645 / 327 |
+| Rebuild, s | 5.1 | 11.0 | 5.6 | 6.8 | 4.6 | 7.9 |
+| Rebuild, MB/s per survivor | 53.6 | 25.3 | 49.8 | 40.5 | 59.4 | 36.3 |
+| Snapshot of 360 disks, s | 0.44 | 0.44 | 0.44 | 0.40 | 0.40 | 0.44 |
+| Device bytes per client byte, idle / storm | 4.30 / 4.64 | 4.08 / 4.52 | 4.20 / 4.61 | 4.34 / 4.71 | 4.27 / 4.62 | 4.33 / 4.71 |
+
+- **Write p99 fell by 19% idle, 38% in the storm and 49% in the rebuild interval.** The ranges do not
+  overlap, but each has only two runs. R1 missed P5, and no C did.
+- **The rebuild takes 50% longer**, and its rate is close to the target of 35 MB/s. The likely cause is
+  [pacing by loop time](loop-time-pacing.md), which these runs do not isolate.
+- **The idle phase has over five times as many takeovers.** See [node-health.md](node-health.md).
+- **The storm's tail did not improve.** Its p99.9 stays at about 6.5 ms, so the ratio to the lower idle
+  p99 rose from 4.0 to 4.9. More of its late writes waited for a device: 93 and 40, against 36 and 23.
+- **The cost of TLS was not measured.** C1's cluster without TLS lost 4.0 cores, and had a write p99 of 792 ms.
+
+`pacing` followed C2, and `failover` C3; [performance.md](../docs/performance.md) has both. `snapshots` was
+interrupted by the comparison's time limit after 156 s, and gave no report. `aged` and `storm-disk` did not run.

@@ -102,7 +102,7 @@ deletion could ride on the group's next snapshot. The spike at the start of the 
 
 ## Separate machines
 
-[performance.md](../docs/performance.md#separate-machines) has the results. What else they showed:
+[performance.md](../docs/performance.md#up-to-402-hosts) has the results. What else they showed:
 
 - With a 3 ms round trip and 30 ms of jitter, a healthy 12-host cluster made 250 takeovers a second.
   After the timeouts began to follow overload ([failover.md](failover.md)), it made about 2.
