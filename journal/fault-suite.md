@@ -333,3 +333,25 @@ less, or something else, are:
 - A node at its memory budget, delayed administrative requests, the API under a flood, and NBD over TCP.
 - A really full file system under a gateway: a file size limit of zero stood in for it.
 - Partitions together with operations, upgrades or cloned daemons.
+
+## Site power losses with a host missing
+
+Twelve storage machines and three control machines lost power together, 22 times at intervals of 40 s, the
+last 20 at `3fd64d2`. The four gateways were killed a second later, so nothing was resent. Each time another
+storage host stayed off for 33 s, and then returned, alternately with its disk and with an empty one. Half
+the nodes used buffered I/O, so that only a flush saved their data. The load was twelve recorders and 10,000
+further writes a second, with TLS.
+
+While the host was missing, every group served within 3.5 s of the restart, every byte of the 40 volumes was
+read within 8.6 s, and no group was degraded after 30 s. The histories have 6.6 million acknowledged writes and
+no violation. No block stayed in doubt, but the stores were new files, which have the fill pattern.
+
+A first attempt seemed to hang in every cycle. Its probe read 4 MiB at a time, which the former bulk limiter
+held to about 5 MB/s beside that load.
+
+Two simulator seeds fail at that commit. In 5008167, a delayed forced detach ends a newer attachment during an
+upgrade, probably because a version-1 manager leads. 5022893 ends with one block that has no intact copy, and is
+not diagnosed.
+
+At a load average near 180, `bench aged --scale 0.01` once left 70 groups degraded for 180 s. The cause is not
+confirmed; a slow rebuild may have let the snapshots grow until copies were [evicted](rebuild-space.md).
