@@ -346,12 +346,15 @@ While the host was missing, every group served within 3.5 s of the restart, ever
 read within 8.6 s, and no group was degraded after 30 s. The histories have 6.6 million acknowledged writes and
 no violation. No block stayed in doubt, but the stores were new files, which have the fill pattern.
 
+The storm on that cluster, at 6,000 IOPS, raised the write p99 from 15.3 to 23.9 ms, with no wrong byte. The
+results of its snapshots and its rebuild were not recorded.
+
 A first attempt seemed to hang in every cycle. Its probe read 4 MiB at a time, which the former bulk limiter
 held to about 5 MB/s beside that load.
 
-Two simulator seeds fail at that commit. In 5008167, a delayed forced detach ends a newer attachment during an
-upgrade, probably because a version-1 manager leads. 5022893 ends with one block that has no intact copy, and is
-not diagnosed.
+Two of 40,000 simulator seeds fail at that commit. In 5008167, a delayed forced detach ends a newer attachment during an
+upgrade, probably because a version-1 manager leads. In 5022893, a block is in doubt in a round that removes a disk,
+and ends with no intact copy.
 
 At a load average near 180, `bench aged --scale 0.01` once left 70 groups degraded for 180 s. The cause is not
 confirmed; a slow rebuild may have let the snapshots grow until copies were [evicted](rebuild-space.md).
