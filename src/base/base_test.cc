@@ -96,6 +96,17 @@ TEST(LatencyHistogramTest, CoarseBucketsHoldEveryValueWithinAQuarterOfTheirBound
   EXPECT_LE(buckets[2].upper_bound, 25ms);
 }
 
+TEST(LatencyHistogramTest, OneBucketEndsAtExactlyTenMilliseconds) {
+  LatencyHistogram histogram;
+  for (const Duration latency : {10ms - 1ns, 10ms + 0ns, 10ms + 1ns}) {
+    histogram.record(latency);
+  }
+  const auto buckets = histogram.list_coarse_buckets();
+  ASSERT_EQ(buckets.size(), 2);
+  EXPECT_EQ(buckets[0].upper_bound, 10ms);
+  EXPECT_EQ(buckets[0].count, 2);
+}
+
 TEST(LatencyHistogramTest, BoundsQuantilesAfterMerge) {
   std::array<LatencyHistogram, 2> histograms;
   EXPECT_EQ(histograms[0].get_quantile(0.5), 0ns);

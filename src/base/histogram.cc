@@ -6,12 +6,24 @@
 #include <utility>
 
 namespace steadydisk {
+namespace {
+
+constexpr size_t get_bucket_index(Duration latency, int mantissa_bits) {
+  const auto value = static_cast<uint64_t>(latency.count());
+  const int shift = std::max(0, static_cast<int>(std::bit_width(value)) - mantissa_bits - 1);
+  return (static_cast<size_t>(shift) << mantissa_bits) + (value >> shift);
+}
+
+}  // namespace
+
+// It extends into the range of its successor, up to kLateWriteLatency.
+const size_t LatencyHistogram::kLastTimelyIndex =
+    get_bucket_index(kLateWriteLatency, kMantissaBits) - 1;
 
 void LatencyHistogram::record(Duration latency) {
-  const auto value = static_cast<uint64_t>(
-      std::clamp<int64_t>(latency.count(), 0, (int64_t{1} << kValueBits) - 1));
-  const int shift = std::max(0, static_cast<int>(std::bit_width(value)) - kMantissaBits - 1);
-  ++buckets_[(static_cast<size_t>(shift) << kMantissaBits) + (value >> shift)];
+  const size_t index = get_bucket_index(
+      std::clamp(latency, Duration(0), Duration((int64_t{1} << kValueBits) - 1)), kMantissaBits);
+  ++buckets_[latency <= kLateWriteLatency ? std::min(index, kLastTimelyIndex) : index];
   ++count_;
   sum_ += latency;
   maximum_ = std::max(maximum_, latency);
@@ -48,7 +60,8 @@ std::vector<LatencyHistogram::Bucket> LatencyHistogram::list_coarse_buckets() co
   uint64_t count = 0;
   for (size_t index = 0; index < buckets_.size(); ++index) {
     count += buckets_[index];
-    if (count > 0 && (index + 1) % kMergedCount == 0 && get_upper_bound(index) >= 16us) {
+    const bool is_bound = (index + 1) % kMergedCount == 0 || index == kLastTimelyIndex;
+    if (count > 0 && is_bound && get_upper_bound(index) >= 16us) {
       buckets.push_back({get_upper_bound(index), std::exchange(count, 0)});
     }
   }
@@ -56,6 +69,9 @@ std::vector<LatencyHistogram::Bucket> LatencyHistogram::list_coarse_buckets() co
 }
 
 Duration LatencyHistogram::get_upper_bound(size_t index) {
+  if (index == kLastTimelyIndex) {
+    return kLateWriteLatency;
+  }
   const size_t shift = std::max<size_t>(1, index >> kMantissaBits) - 1;
   return Duration(((index - (shift << kMantissaBits) + 1) << shift) - 1);
 }

@@ -8,8 +8,11 @@
 
 namespace steadydisk {
 
-// A log-linear histogram of durations up to 18 minutes, with a relative error below 1.6%.
-// Recording takes constant time and never allocates.
+// A write above this latency times a database out.
+inline constexpr Duration kLateWriteLatency = 10ms;
+
+// A log-linear histogram of durations up to 18 minutes, with a relative error below 1.8%. One
+// bucket ends at exactly kLateWriteLatency. Recording takes constant time and never allocates.
 class LatencyHistogram {
  public:
   struct Bucket {
@@ -27,7 +30,7 @@ class LatencyHistogram {
   // An upper bound of the given quantile, which is in [0, 1]. Zero if the histogram is empty.
   Duration get_quantile(double quantile) const;
   // The nonempty buckets at a resolution of four for each power of two, in ascending order. The
-  // first one includes everything below 16 us.
+  // first one includes everything below 16 us, and one ends at kLateWriteLatency.
   std::vector<Bucket> list_coarse_buckets() const;
 
  private:
@@ -35,6 +38,7 @@ class LatencyHistogram {
 
   static constexpr int kMantissaBits = 6;
   static constexpr int kValueBits = 40;
+  static const size_t kLastTimelyIndex;
 
   std::array<uint64_t, (kValueBits - kMantissaBits + 1) << kMantissaBits> buckets_{};
   uint64_t count_ = 0;
