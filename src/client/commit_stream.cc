@@ -111,6 +111,7 @@ bool CommitStream::leave_slow_primary(Urgency urgency) {
 void CommitStream::schedule_retry(RetryCause cause) {
   if (retry_count_ == 0) {
     trace_.retry_cause = cause;
+    trace_.retry_node_id = cause == RetryCause::kNoReachableMember ? 0 : target_.node_id;
   }
   is_retry_scheduled_ = true;
   Duration delay{};

@@ -21,6 +21,7 @@ struct CommitTrace {
   Instant attempt_time;
   // The first failure of the most recent series, which preceded `attempt_time`.
   RetryCause retry_cause = RetryCause::kRedirection;
+  NodeId retry_node_id = 0;  // Where that failure happened. Zero for kNoReachableMember.
   CommitTiming timing;
 };
 

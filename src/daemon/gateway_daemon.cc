@@ -28,6 +28,12 @@ Result<> check_tcp_listener(const std::string& address, const DaemonSecurity& se
   return {};
 }
 
+// A loop notices that it was paused only by an overdue timer. Without this one, the requests that
+// arrive while an idle gateway is paused would not count as late.
+void restart_watchdog(Timer& timer) {
+  timer.start(2 * StallDetector::kStallThreshold, [&timer] { restart_watchdog(timer); });
+}
+
 }  // namespace
 
 void GatewayDaemon::add_settings(SettingTable& table) {
@@ -77,6 +83,8 @@ Result<> GatewayDaemon::run_daemon() {
       return listening;
     }
   }
+  Timer watchdog(runtime.loop);
+  restart_watchdog(watchdog);
   spdlog::info("starting gateway {} on {}", gateway.name, (*server)->get_address());
   return (*process)->run_loop();
 }

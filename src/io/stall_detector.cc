@@ -13,6 +13,10 @@ constexpr Duration kWarningInterval = 1s;
 
 }  // namespace
 
+void StallDetector::begin_iteration(Instant due_time) {
+  due_time_ = std::max(due_time, last_end_time_);
+}
+
 void StallDetector::record_iteration(Instant due_time, Instant end_time) {
   // A timer that stays overdue for several iterations counts once.
   due_time = std::max(due_time, std::exchange(last_end_time_, end_time));
@@ -27,6 +31,7 @@ void StallDetector::record_iteration(Instant due_time, Instant end_time) {
     stall_start_time_ = due_time;
   }
   stall_end_time_ = end_time;
+  stalled_due_times_ = {std::max(stalled_due_times_[1], stall_start_time_), due_time};
   if (duration >= kWarningThreshold && end_time >= next_warning_time_) {
     next_warning_time_ = end_time + kWarningInterval;
     spdlog::warn("event loop stalled: duration_us={} stall_count={}", duration / 1us, stall_count_);
@@ -49,6 +54,23 @@ void StallDetector::record_load(Duration duration, Instant end_time) {
 
 Duration StallDetector::get_stall_duration_since(Instant start_time) const {
   return stall_end_time_ > start_time ? stall_end_time_ - stall_start_time_ : Duration::zero();
+}
+
+Instant StallDetector::get_earliest_arrival_time(Instant now) const {
+  // The input that has accumulated takes several iterations to read.
+  if (stall_count_ > 0 && std::min(now, due_time_) - stall_end_time_ < kStallThreshold) {
+    return stalled_due_times_[0];
+  }
+  return now - kStallThreshold >= due_time_ ? due_time_ : now;
+}
+
+Instant StallDetector::get_departure_time(Instant time) const {
+  return time >= stall_start_time_ ? std::max(time, stall_end_time_) : time;
+}
+
+Duration StallDetector::get_stall_overlap(Instant start_time, Instant end_time) const {
+  return std::max(Duration::zero(),
+                  std::min(end_time, stall_end_time_) - std::max(start_time, stall_start_time_));
 }
 
 }  // namespace steadydisk

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 
 #include "base/histogram.h"
@@ -26,12 +27,21 @@ class StallDetector {
   // For a daemon. A command has no client whom a stall could delay.
   void enable_warnings() { next_warning_time_ = {}; }
   // `due_time` is the start of the iteration, or the earliest timer deadline if that is earlier.
+  void begin_iteration(Instant due_time);
   void record_iteration(Instant due_time, Instant end_time);
 
   uint64_t get_stall_count() const { return stall_count_; }
   const LatencyHistogram& get_iteration_latency() const { return iteration_latency_; }
   // The whole duration of the most recent stall, or zero if it ended before `start_time`.
   Duration get_stall_duration_since(Instant start_time) const;
+  // When input that is delivered at `now` may have arrived: the start of a stall that is in
+  // progress or has just ended, and otherwise `now`.
+  Instant get_earliest_arrival_time(Instant now) const;
+  // When output that was queued at `time` left: the end of the most recent stall if that includes
+  // `time`, and otherwise `time`.
+  Instant get_departure_time(Instant time) const;
+  // The part of the most recent stall that lies in the interval.
+  Duration get_stall_overlap(Instant start_time, Instant end_time) const;
   // Of the latest complete window, which lasts kLoadWindow, or until the next iteration after that.
   const LoopLoad& get_load() const { return load_; }
 
@@ -50,7 +60,10 @@ class StallDetector {
   uint64_t stall_count_ = 0;
   Instant stall_start_time_;
   Instant stall_end_time_;
+  // Of the last two iterations of the stall. Each iteration reads input, so none is older.
+  std::array<Instant, 2> stalled_due_times_;
   Instant last_end_time_;
+  Instant due_time_ = Instant::max();  // Of the running iteration.
   Instant next_warning_time_ = Instant::max();
 };
 

@@ -27,6 +27,24 @@ TEST(StallDetectorTest, CountsAnOverdueTimerOnceAndJoinsConsecutiveStalls) {
   EXPECT_EQ(detector.get_iteration_latency().get_maximum(), 5ms);
 }
 
+TEST(StallDetectorTest, ExtendsTheRequestsThatAStallHasDelayed) {
+  StallDetector detector;
+  detector.begin_iteration(kStart);
+  EXPECT_EQ(detector.get_earliest_arrival_time(kStart + 1ms), kStart + 1ms);
+  EXPECT_EQ(detector.get_earliest_arrival_time(kStart + 30ms), kStart);
+  detector.record_iteration(kStart, kStart + 30ms);
+  detector.begin_iteration(kStart + 31ms);
+  EXPECT_EQ(detector.get_earliest_arrival_time(kStart + 31ms), kStart);
+  detector.begin_iteration(kStart + 33ms);
+  EXPECT_EQ(detector.get_earliest_arrival_time(kStart + 33ms), kStart + 33ms);
+
+  EXPECT_EQ(detector.get_departure_time(kStart - 1ms), kStart - 1ms);
+  EXPECT_EQ(detector.get_departure_time(kStart + 1ms), kStart + 30ms);
+  EXPECT_EQ(detector.get_departure_time(kStart + 31ms), kStart + 31ms);
+  EXPECT_EQ(detector.get_stall_overlap(kStart - 9ms, kStart + 4ms), 4ms);
+  EXPECT_EQ(detector.get_stall_overlap(kStart - 9ms, kStart - 1ms), 0ms);
+}
+
 TEST(StallDetectorTest, LoadTellsLongIterationsFromShortOnesOfEqualUtilization) {
   for (const Duration duration : {Duration(20us), Duration(1ms)}) {
     StallDetector detector;

@@ -59,6 +59,10 @@ bool Session::is_stalled() const {
 }
 
 void Session::handle_data(std::span<const std::byte> bytes) {
+  // A Unix socket has no receive timestamps. A client may have waited for the last reply.
+  input_time_ = std::max(
+      last_drain_time_,
+      context_.loop.get_stall_detector().get_earliest_arrival_time(context_.loop.get_time()));
   const auto remainder = consume_input(bytes);
   backlog_.assign(remainder.begin(), remainder.end());
   finish_event();
@@ -75,6 +79,7 @@ void Session::handle_close() {
 }
 
 void Session::handle_drain() {
+  last_drain_time_ = context_.loop.get_time();
   account_.release_requests(std::exchange(unsent_count_, 0),
                             std::exchange(unsent_charged_bytes_, 0));
   resume_input();
@@ -201,6 +206,7 @@ void Session::process_request_header() {
     return expect_input(State::kDisconnecting, nullptr, 0);
   }
   request_ = *request;
+  request_input_time_ = input_time_;
   request_failure_ = validate_request(request_, export_);
   expect_input(State::kAdmission, nullptr, 0);
 }
@@ -248,6 +254,7 @@ void Session::execute_request() {
     reply ? complete_request(request, *reply) : fail_request(request, reply.error());
   };
   Volume& volume = *export_.volume;
+  volume.set_next_arrival_time(request_input_time_);
   switch (request_.command) {
     case Command::kRead:
       return volume.read(request_.offset, request_.size, on_read);

@@ -105,6 +105,9 @@ class Session {
   Request request_;
   std::optional<Failure> request_failure_;
   Instant payload_start_time_;
+  Instant input_time_;          // The earliest at which the current input may have arrived.
+  Instant request_input_time_;  // Of the header of `request_`.
+  Instant last_drain_time_;
 
   bool is_blocked_ = false;
   bool is_paused_ = false;

@@ -106,6 +106,7 @@ void UringEventLoop::run() {
     const Instant wake_time = wait_for_events();
     const Instant start_time = get_time();
     const Instant due_time = std::min(wake_time, timers_.get_next_deadline());
+    get_stall_detector().begin_iteration(due_time);
     ring_->deliver_completions();
     run_callbacks(completions_);
     run_expired_timers(start_time);

@@ -9,6 +9,7 @@
 #include "base/callback.h"
 #include "base/interval_set.h"
 #include "base/result.h"
+#include "base/time.h"
 
 // The interface between the gateway and its front ends, such as NBD.
 namespace steadydisk {
@@ -31,6 +32,8 @@ class Volume {
   virtual uint64_t get_size() const = 0;
   virtual bool is_read_only() const = 0;
 
+  // Tells when the client may have sent the next request, for the metrics of its latency.
+  virtual void set_next_arrival_time(Instant /*time*/) {}
   // The result is the concatenation of the buffers.
   virtual void read(uint64_t offset, uint32_t size,
                     Callback<Result<std::vector<Buffer>>> on_done) = 0;
