@@ -63,6 +63,7 @@ bool is_read_only_request(const proto::AdminRequest& request) {
     case proto::AdminRequest::kCheckNodeStop:
     case proto::AdminRequest::kGetCatalogClock:
     case proto::AdminRequest::kGetStatus:
+    case proto::AdminRequest::kListLateWrites:
     case proto::AdminRequest::kListSnapshots:
     case proto::AdminRequest::kListTenants:
     case proto::AdminRequest::kListVolumes:

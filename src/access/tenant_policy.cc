@@ -61,6 +61,8 @@ bool is_tenant_request(const std::string& tenant, const proto::AdminRequest& req
     case proto::AdminRequest::kListSnapshots:
       return is_owned_or_empty(request.list_snapshots().volume()) &&
              is_page_owned(request.list_snapshots());
+    case proto::AdminRequest::kListLateWrites:
+      return is_owned(request.list_late_writes().volume());
     case proto::AdminRequest::kListTenants:
     case proto::AdminRequest::kGetCatalogClock:
       return true;

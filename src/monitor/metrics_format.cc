@@ -5,7 +5,9 @@
 
 #include <limits>
 #include <map>
+#include <set>
 
+#include "base/histogram.h"
 #include "control/daemon_software.h"
 
 namespace steadydisk {
@@ -15,9 +17,18 @@ using Labels = std::vector<prometheus::ClientMetric::Label>;
 using prometheus::MetricType;
 
 constexpr double kSecondsPerMicrosecond = 1e-6;
-// The bounds are 2^16 to 2^30 ns, at which a LatencyHistogram's counts are exact.
-constexpr int kMinBoundExponent = 16;
-constexpr int kMaxBoundExponent = 30;
+
+// A LatencyHistogram's counts are exact at these bounds.
+const std::set<Duration>& get_bucket_bounds() {
+  static const std::set<Duration> kBounds = [] {
+    std::set<Duration> bounds = {kLateWriteLatency};
+    for (int exponent = 16; exponent <= 30; ++exponent) {
+      bounds.emplace(int64_t{1} << exponent);
+    }
+    return bounds;
+  }();
+  return kBounds;
+}
 
 Labels append_label(Labels labels, std::string name, std::string value) {
   labels.push_back({std::move(name), std::move(value)});
@@ -47,8 +58,9 @@ class MetricSet {
     const int bucket_count =
         std::min(latency.bucket_bounds_us_size(), latency.bucket_counts_size());
     uint64_t count = 0;
-    for (int exponent = kMinBoundExponent, index = 0; exponent <= kMaxBoundExponent; ++exponent) {
-      const uint64_t bound_ns = uint64_t{1} << exponent;
+    int index = 0;
+    for (const Duration bound : get_bucket_bounds()) {
+      const auto bound_ns = static_cast<uint64_t>(bound.count());
       while (index < bucket_count && latency.bucket_bounds_us(index) <= bound_ns / 1000) {
         count += latency.bucket_counts(index++);
       }
@@ -269,22 +281,33 @@ void add_gateway(const proto::GatewayInfo& gateway, MetricSet& metrics) {
   }
 }
 
+void add_late_writes(const proto::AdminReply& reply, MetricSet& metrics) {
+  for (const proto::VolumeLateWriteCounts& volume : reply.late_write_counts()) {
+    for (const proto::LateWriteCount& entry : volume.counts()) {
+      metrics.add_value("volume_late_writes_total", "Writes above 10 ms.", entry.count(),
+                        {{"volume", volume.volume()}, {"cause", entry.cause()}});
+    }
+  }
+}
+
 }  // namespace
 
-std::string format_metrics(const proto::ClusterStatus* status,
+std::string format_metrics(const proto::AdminReply* reply,
                            const std::vector<proto::EtcdMemberInfo>& alarmed_members) {
   MetricSet metrics;
   metrics.add_value("manager_up", "1 if a leading manager has answered this scrape.",
-                    status != nullptr);
-  if (status != nullptr) {
-    add_cluster(*status, metrics);
-    add_tenants(*status, metrics);
-    add_versions(*status, metrics);
-    add_control_hosts(*status, metrics);
-    for (const proto::NodeInfo& node : status->nodes()) {
+                    reply != nullptr);
+  if (reply != nullptr) {
+    const proto::ClusterStatus& status = reply->status();
+    add_cluster(status, metrics);
+    add_late_writes(*reply, metrics);
+    add_tenants(status, metrics);
+    add_versions(status, metrics);
+    add_control_hosts(status, metrics);
+    for (const proto::NodeInfo& node : status.nodes()) {
       add_node(node, metrics);
     }
-    for (const proto::GatewayInfo& gateway : status->gateways()) {
+    for (const proto::GatewayInfo& gateway : status.gateways()) {
       add_gateway(gateway, metrics);
     }
   } else {

@@ -7,9 +7,9 @@
 
 namespace steadydisk {
 
-// Returns Prometheus's text format. `status` is null if no manager has answered.
-// Without a status, the metrics cover only etcd's `alarmed_members`.
-std::string format_metrics(const proto::ClusterStatus* status,
+// Returns Prometheus's text format. `reply` answers GetStatus. It is null if no manager has
+// answered, and the metrics then cover only etcd's `alarmed_members`.
+std::string format_metrics(const proto::AdminReply* reply,
                            const std::vector<proto::EtcdMemberInfo>& alarmed_members);
 
 }  // namespace steadydisk

@@ -61,7 +61,7 @@ void MetricsServer::handle_data(Scrape& scrape, std::span<const std::byte> bytes
     scrape.state = Scrape::State::kWaiting;
     if (!std::exchange(is_status_requested_, true)) {
       proto::AdminRequest request;
-      request.mutable_get_status();
+      request.mutable_get_status()->set_with_late_write_counts(true);
       client_.send_request(std::move(request), [this](const auto& reply) { handle_status(reply); });
     }
   }
@@ -73,7 +73,7 @@ void MetricsServer::handle_status(const Result<proto::AdminReply>& reply) {
     spdlog::warn("{}", reply.error().message);
   }
   const std::string text =
-      format_metrics(reply ? &reply->status() : nullptr, client_.list_alarmed_etcd_members());
+      format_metrics(reply ? &*reply : nullptr, client_.list_alarmed_etcd_members());
   const Buffer body = Buffer::copy_from(std::as_bytes(std::span(text)));
   for (auto& [id, scrape] : scrapes_) {
     if (scrape.state == Scrape::State::kWaiting) {

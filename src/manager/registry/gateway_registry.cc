@@ -5,6 +5,7 @@
 
 #include "control/control_frame.h"
 #include "manager/state/attachment_state.h"
+#include "manager/state/late_writes.h"
 #include "manager/state/names.h"
 
 namespace steadydisk {
@@ -80,6 +81,9 @@ void GatewayRegistry::handle_heartbeat(ConnectionId id, const proto::GatewayHear
     }
     if (gateway->is_removed) {
       context_.state.add_gateway(gateway->name);
+    }
+    for (const proto::LateWrite& write : heartbeat.late_writes()) {
+      add_late_write(context_.state, gateway->name, write);
     }
     record_attachment_progress(*gateway);
   }

@@ -18,6 +18,7 @@
 #include "client/group_command.h"
 #include "control/duplicate_sighting.h"
 #include "group/layout.h"
+#include "manager/state/volume_late_writes.h"
 
 // The leader's view of the cluster. Each `record` mirrors the catalog. Everything else is derived,
 // or learned again from nodes and gateways after a failover.
@@ -215,6 +216,7 @@ struct VolumeState {
   uint64_t snapshot_revision = 1;          // Raised when the groups need a new SnapshotUpdate.
   std::vector<std::string> gateway_names;  // Those that list it in GatewayState::volume_ids.
   uint64_t assignment_bytes = 0;  // The result of estimate_assignment_bytes() when last published.
+  VolumeLateWrites late_writes;
 
   // The size that `groups` covers.
   uint64_t get_planned_size() const {

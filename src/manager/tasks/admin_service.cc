@@ -5,6 +5,7 @@
 #include "access/manager_policy.h"
 #include "access/tenant_policy.h"
 #include "manager/registry/cluster_version.h"
+#include "manager/state/late_writes.h"
 #include "manager/state/names.h"
 #include "manager/tasks/attachment_tasks.h"
 #include "manager/tasks/backup_requests.h"
@@ -70,7 +71,7 @@ AdminService::AdminService(const AdminContext& context, const FailureDetector& d
 
 void AdminService::handle_request(ConnectionId id, proto::AdminRequest request) {
   if (request.has_get_status()) {
-    status_.handle_request(id, request.request_id());
+    status_.handle_request(id, request);
     return;
   }
   // A deposed leader must not answer from its old catalog. An old clock only causes a refusal.
@@ -199,6 +200,9 @@ Result<AdminTasks> AdminService::plan_request(const proto::AdminRequest& request
       return plan_volume_listing(context_, request.list_volumes(), reply);
     case proto::AdminRequest::kListSnapshots:
       return list_snapshots(context_.state, request.list_snapshots(), reply).map(make_no_tasks);
+    case proto::AdminRequest::kListLateWrites:
+      return list_late_writes(context_.state, request.list_late_writes().volume(), reply)
+          .map(make_no_tasks);
     case proto::AdminRequest::kChangeTenant:
       return tenants_.change_tenant(request.change_tenant()).map(make_no_tasks);
     case proto::AdminRequest::kListTenants:

@@ -7,6 +7,7 @@
 #include "control/duplicate_report.h"
 #include "manager/state/group_health.h"
 #include "manager/state/group_stall.h"
+#include "manager/state/late_writes.h"
 #include "manager/state/names.h"
 #include "manager/state/node_space.h"
 #include "manager/state/unrepaired_groups.h"
@@ -21,6 +22,8 @@ namespace {
 constexpr int kMaxGroupsPerStep = 1024;
 constexpr Duration kStepInterval = 1ms;
 constexpr size_t kMaxUnrepairedGroupCauses = 16;
+// A fifth of the series that the largest cluster's metrics have.
+constexpr size_t kMaxLateWriteCounters = 50'000;
 
 std::string format_name_set(const std::set<std::string>& names) {
   return format_name_list({names.begin(), names.end()});
@@ -292,8 +295,8 @@ StatusService::StatusService(const LeaderContext& context, const FailureDetector
 
 StatusService::~StatusService() = default;
 
-void StatusService::handle_request(ConnectionId id, uint64_t request_id) {
-  waiting_requests_.emplace(id, request_id);
+void StatusService::handle_request(ConnectionId id, const proto::AdminRequest& request) {
+  waiting_requests_[{id, request.request_id()}] = request.get_status();
   if (!timer_.is_pending()) {
     run_step();
   }
@@ -314,8 +317,15 @@ void StatusService::run_step() {
     *message.mutable_admin_reply()->mutable_status() =
         builder_->finish_status(detector_.is_mass_failure());
     builder_.reset();
-    for (const auto& [id, request_id] : served_requests_) {
-      message.mutable_admin_reply()->set_request_id(request_id);
+    for (const auto& [key, request] : served_requests_) {
+      const auto [id, request_id] = key;
+      proto::AdminReply& reply = *message.mutable_admin_reply();
+      reply.set_request_id(request_id);
+      reply.clear_late_write_counts();
+      if (request.with_late_write_counts()) {
+        list_late_write_counts(context_.state, context_.get_unix_seconds(), kMaxLateWriteCounters,
+                               reply);
+      }
       context_.send_when_durable(id, message);
     }
   }

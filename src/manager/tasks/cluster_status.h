@@ -1,7 +1,7 @@
 #pragma once
 
+#include <map>
 #include <memory>
-#include <set>
 #include <utility>
 
 #include "manager/registry/failure_detector.h"
@@ -15,11 +15,11 @@ class StatusService {
   StatusService(const LeaderContext& context, const FailureDetector& detector);
   ~StatusService();
 
-  void handle_request(ConnectionId id, uint64_t request_id);
+  void handle_request(ConnectionId id, const proto::AdminRequest& request);
 
  private:
   class StatusBuilder;
-  using Requests = std::set<std::pair<ConnectionId, uint64_t>>;
+  using Requests = std::map<std::pair<ConnectionId, uint64_t>, proto::GetStatus>;
 
   void run_step();
 
