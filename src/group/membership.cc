@@ -24,7 +24,9 @@ std::vector<Member> Membership::list_all_voters() const {
 
 bool Membership::is_valid() const {
   return generation > 0 && is_valid_voter_list(voters) &&
-         (!is_joint() || is_valid_voter_list(outgoing_voters));
+         (!is_joint() || is_valid_voter_list(outgoing_voters)) &&
+         (spare.id == 0 || (!contains_member(voters, spare.id) &&
+                            std::ranges::count(voters, spare.node_id, &Member::node_id) == 0));
 }
 
 bool contains_member(const std::vector<Member>& members, MemberId id) {

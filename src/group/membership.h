@@ -25,11 +25,17 @@ struct Membership {
   std::vector<Member> outgoing_voters;
   // Former voters whose data has not been deleted. They are sources for filling gaps.
   std::vector<Member> retired;
+  // Stores late writes until they commit, and does not vote. None if its id is zero.
+  Member spare;
+  Member outgoing_spare;  // During a joint configuration, the previous spare.
 
   STEADYDISK_FIELDS(generation, voters, outgoing_voters, retired)
+  STEADYDISK_FIELDS_SINCE(2, spare, outgoing_spare)
   bool operator==(const Membership&) const = default;
 
   bool is_joint() const { return !outgoing_voters.empty(); }
+  // The spare that can hold acknowledged entries which have not committed.
+  const Member& get_active_spare() const { return is_joint() ? outgoing_spare : spare; }
   // Increases with every membership entry in a log.
   uint64_t get_version() const { return get_final_version(generation) - (is_joint() ? 1 : 0); }
   // The version once the change to `generation` has left its joint phase.

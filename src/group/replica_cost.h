@@ -8,5 +8,6 @@ namespace steadydisk {
 // state outside the store. The metadata is an upper bound for a new group.
 inline constexpr uint64_t kReplicaMemoryBytes = uint64_t{12} << 10;
 inline constexpr uint64_t kReplicaMetadataBytes = 448;
+inline constexpr uint64_t kSpareMemoryBytes = uint64_t{3} << 10;
 
 }  // namespace steadydisk

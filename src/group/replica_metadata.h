@@ -67,8 +67,13 @@ struct ReplicaMetadata {
   VersionCursor base_cursor;
   ReplicaLabel label;
   IntervalSet unrepaired_blocks;  // See UnrepairedBlocks.
+  // The member is a spare. It has a log tail and no versions: applying an entry drops it.
+  bool is_spare = false;
+  // The voter's entries through it may have been acknowledged with the spare's as the second copy.
+  LogPosition hedged_position;
 
   STEADYDISK_FIELDS(promised_term, gaps, fill, restart, base_cursor, label, unrepaired_blocks)
+  STEADYDISK_FIELDS_SINCE(2, is_spare, hedged_position)
 };
 
 }  // namespace steadydisk

@@ -62,11 +62,13 @@ class Replica {
   // an earlier delay.
   void defer_fill(Duration delay);
 
-  // `channel` is the connection that carried the message.
+  // `channel` is the connection that carried the message. A message for a spare is dropped.
   template <typename MessageType>
   void receive_message(ChannelId channel, MessageType message) {
-    handle_message(channel, std::move(message));
-    update_roles();
+    if constexpr (requires { handle_message(channel, std::move(message)); }) {
+      handle_message(channel, std::move(message));
+      update_roles();
+    }
   }
 
  private:

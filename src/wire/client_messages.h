@@ -87,7 +87,8 @@ struct CommitReply {
   GroupId group_id = 0;
   MemberId member_id = 0;
   uint64_t request_id = 0;
-  // A committed position at or after the operation. Its term is the primary's.
+  // A committed position. Unless `secured_position` is set, it is at or after the operation, and
+  // its term is the primary's.
   LogPosition position;
   SnapshotEpoch snapshot_epoch = 0;
   // The committed membership at `position`. Absent for a Mutation.
@@ -95,9 +96,15 @@ struct CommitReply {
   uint32_t device_delay_us = 0;
   CommitTiming timing;
   std::optional<AttachmentEpoch> attachment;  // The newest in the log. Absent for a Mutation.
+  // Set if a Mutation is answered before it commits: a position of the primary's term, at or after
+  // it, through which the log is durable on two hosts and will commit.
+  LogPosition secured_position;
 
   STEADYDISK_FIELDS(group_id, member_id, request_id, position, snapshot_epoch, membership,
                     device_delay_us, timing, attachment)
+  STEADYDISK_FIELDS_SINCE(2, secured_position)
+
+  FormatVersion get_min_version() const { return secured_position.index != 0 ? 2 : 1; }
 };
 
 // Any member can answer. A read of the volume is valid once two distinct `voters` of the committed
@@ -126,10 +133,13 @@ struct ReadRequest {
   uint64_t membership_version = 0;
   bool is_background = false;    // The node's scheduler paces it.
   SnapshotEpoch base_epoch = 0;  // kChanges only. Zero stands for the empty group.
+  LogPosition secured_position;  // The highest of any CommitReply. The read includes its entries.
 
   STEADYDISK_FIELDS(header, kind, blocks, snapshot_epoch, attachment, membership_version,
                     is_background, base_epoch)
+  STEADYDISK_FIELDS_SINCE(2, secured_position)
 
+  FormatVersion get_min_version() const { return secured_position.index != 0 ? 2 : 1; }
   bool is_salvage() const { return kind >= Kind::kSalvageData; }
   bool is_change_query() const {
     return kind == Kind::kChanges || kind == Kind::kExclusiveVersions;

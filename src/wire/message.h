@@ -6,6 +6,7 @@
 #include "wire/access_ticket.h"
 #include "wire/client_messages.h"
 #include "wire/peer_messages.h"
+#include "wire/spare_messages.h"
 
 namespace steadydisk {
 
@@ -28,10 +29,11 @@ struct Echo {
 
 // The order is part of the wire format: add new alternatives at the end, each with a
 // get_min_version(). access/node_policy.cc decides who may send each.
-using Message = std::variant<Hello, Ping, Pong, CommitRequest, CommitReply, ReadRequest, ReadReply,
-                             Rejection, AppendRequest, InstallRequest, AppendReply, ProbeRequest,
-                             ProbeReply, VoteRequest, VoteReply, FetchRequest, FetchReply,
-                             SpaceNotice, ControlFrame, AccessTicket, Echo>;
+using Message =
+    std::variant<Hello, Ping, Pong, CommitRequest, CommitReply, ReadRequest, ReadReply, Rejection,
+                 AppendRequest, InstallRequest, AppendReply, ProbeRequest, ProbeReply, VoteRequest,
+                 VoteReply, FetchRequest, FetchReply, SpaceNotice, ControlFrame, AccessTicket, Echo,
+                 SpareAppend, HedgeRequest, HedgeReply, SealRequest, SealReply, SpareOffer>;
 
 // Null unless `message` is a client's request to one member of a group.
 inline const RequestHeader* find_request_header(const Message& message) {

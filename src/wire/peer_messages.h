@@ -97,9 +97,12 @@ struct ProbeReply {
   Membership membership;  // The newest in the log.
   IntervalSet gaps;
   uint32_t device_delay_us = 0;
+  // As in ReplicaMetadata. None while the member may have lost that record.
+  std::optional<LogPosition> hedged_position;
 
   STEADYDISK_FIELDS(header, purpose, nonce, promised_term, is_primary, can_vote, is_rolled_back,
                     last_position, commit_position, vote_floor, membership, gaps, device_delay_us)
+  STEADYDISK_FIELDS_SINCE(2, hedged_position)
 };
 
 struct VoteRequest {

@@ -8,11 +8,12 @@ namespace steadydisk::sim {
 namespace {
 
 constexpr auto kMessageNames = std::to_array<std::string_view>(
-    {"Hello",        "Ping",         "Pong",        "CommitRequest", "CommitReply",
-     "ReadRequest",  "ReadReply",    "Rejection",   "AppendRequest", "InstallRequest",
-     "AppendReply",  "ProbeRequest", "ProbeReply",  "VoteRequest",   "VoteReply",
-     "FetchRequest", "FetchReply",   "SpaceNotice", "ControlFrame",  "AccessTicket",
-     "Echo"});
+    {"Hello",        "Ping",         "Pong",         "CommitRequest", "CommitReply",
+     "ReadRequest",  "ReadReply",    "Rejection",    "AppendRequest", "InstallRequest",
+     "AppendReply",  "ProbeRequest", "ProbeReply",   "VoteRequest",   "VoteReply",
+     "FetchRequest", "FetchReply",   "SpaceNotice",  "ControlFrame",  "AccessTicket",
+     "Echo",         "SpareAppend",  "HedgeRequest", "HedgeReply",    "SealRequest",
+     "SealReply",    "SpareOffer"});
 static_assert(kMessageNames.size() == std::variant_size_v<Message>);
 
 template <typename T>
