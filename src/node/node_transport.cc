@@ -19,11 +19,6 @@ constexpr Duration kSilentLinkTimeout = 3s;
 constexpr size_t kMaxPiggybackQueuedBytes = 96 << 10;
 constexpr Duration kMaxPiggybackReplyAge = 2ms;
 
-bool expects_reply(const Message& message) {
-  const auto* append = std::get_if<AppendRequest>(&message);
-  return append == nullptr || append->needs_reply;
-}
-
 }  // namespace
 
 NodeTransport::NodeTransport(Runtime runtime, const NodeIdentity& identity, const BlockStore& store,
@@ -79,6 +74,21 @@ void NodeTransport::close_accepted_channels() {
 
 bool NodeTransport::send_to_peer(NodeId node_id, const Message& message) {
   return send_on_link(node_id, &Peer::foreground, message);
+}
+
+void NodeTransport::send_commit_notice(NodeId node_id, const AppendRequest& notice,
+                                       Duration max_delay) {
+  if (const Link* link = prepare_link(node_id, &Peer::foreground)) {
+    // The notice frees space.
+    link->notices->add_notice(notice,
+                              link->peer_space_level == SpaceLevel::kAvailable ? max_delay : 0ns);
+  }
+}
+
+void NodeTransport::open_link(NodeId node_id) {
+  if (const Link* link = prepare_link(node_id, &Peer::foreground)) {
+    link->dialer->open_connection();
+  }
 }
 
 bool NodeTransport::send_fetch(NodeId node_id, const Message& message) {
@@ -145,10 +155,10 @@ bool NodeTransport::is_link_silent(const Link& link) const {
          runtime_.loop.get_time() - *link.unanswered_since > kSilentLinkTimeout;
 }
 
-bool NodeTransport::send_on_link(NodeId node_id, Link Peer::*link_member, const Message& message) {
+NodeTransport::Link* NodeTransport::prepare_link(NodeId node_id, Link Peer::*link_member) {
   Peer* peer = find_peer(node_id);
   if (peer == nullptr) {
-    return false;
+    return nullptr;
   }
   Link& link = peer->*link_member;
   if (!link.dialer) {
@@ -157,14 +167,29 @@ bool NodeTransport::send_on_link(NodeId node_id, Link Peer::*link_member, const 
   } else if (is_link_silent(link)) {
     count_rare_path<"node.silent_link_reset">();
     link.dialer->reset_connection();
-    link.unanswered_since.reset();
-    link.peer_space_level = SpaceLevel::kAvailable;
+    handle_connection_loss(link);
   }
-  if (!link.dialer->send(message)) {
+  return &link;
+}
+
+void NodeTransport::handle_connection_loss(Link& link) {
+  link.unanswered_since.reset();
+  link.peer_space_level = SpaceLevel::kAvailable;
+  link.notices->handle_connection_loss();
+}
+
+bool NodeTransport::send_on_link(NodeId node_id, Link Peer::*link_member, const Message& message) {
+  Link* link = prepare_link(node_id, link_member);
+  if (link == nullptr) {
     return false;
   }
-  if (!link.unanswered_since && expects_reply(message)) {
-    link.unanswered_since = runtime_.loop.get_time();
+  link->notices->remove_replaced_notice(message);
+  if (!link->dialer->send(message)) {
+    return false;
+  }
+  link->notices->piggyback_notices();
+  if (!link->unanswered_since) {
+    link->unanswered_since = runtime_.loop.get_time();
   }
   return true;
 }
@@ -189,13 +214,14 @@ void NodeTransport::create_dialer(Link& link, const std::string& address) {
       deliver_message(0, std::move(message));
     }
   };
-  const auto handle_close = [&link](const Error&) {
-    link.unanswered_since.reset();
-    link.peer_space_level = SpaceLevel::kAvailable;
-  };
+  const auto handle_close = [&link](const Error&) { handle_connection_loss(link); };
   link.dialer = std::make_unique<Dialer>(runtime_, Hello{identity_.cluster_id, identity_.node_id},
                                          Channel::Handlers{handle_message, handle_close});
   link.dialer->set_address(address);
+  link.notices =
+      std::make_unique<CommitNoticeQueue>(runtime_.loop, [&link](const AppendRequest& notice) {
+        return link.dialer->get_queued_bytes() < kMaxQueuedPeerBytes && link.dialer->send(notice);
+      });
 }
 
 void NodeTransport::accept_connection(std::unique_ptr<Connection> connection) {

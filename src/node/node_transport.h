@@ -9,6 +9,7 @@
 #include "access/node_policy.h"
 #include "io/throttled_warning.h"
 #include "node/node_identity.h"
+#include "replication/member/commit_notice_queue.h"
 #include "replication/member/node_context.h"
 #include "wire/dialer.h"
 
@@ -33,12 +34,16 @@ class NodeTransport final : public Transport {
   bool send_to_peer(NodeId node_id, const Message& message) override;
   bool send_fetch(NodeId node_id, const Message& message) override;
   void send_reply(ChannelId channel, const Message& message) override;
+  void send_commit_notice(NodeId node_id, const AppendRequest& notice, Duration max_delay) override;
+  void open_link(NodeId node_id) override;
   bool has_send_capacity(NodeId node_id) const override;
   SpaceLevel get_peer_space_level(NodeId node_id) const override;
 
  private:
   struct Link {
-    std::unique_ptr<Dialer> dialer;  // Created on first use.
+    // Both are created on first use.
+    std::unique_ptr<Dialer> dialer;
+    std::unique_ptr<CommitNoticeQueue> notices;
     std::optional<Instant> unanswered_since;
     Instant last_reply_time = Instant::min();
     SpaceLevel peer_space_level = SpaceLevel::kAvailable;
@@ -58,6 +63,9 @@ class NodeTransport final : public Transport {
 
   Peer* find_peer(NodeId node_id) const;
   bool is_link_silent(const Link& link) const;
+  // Null if the peer is unknown.
+  Link* prepare_link(NodeId node_id, Link Peer::*link_member);
+  static void handle_connection_loss(Link& link);
   bool send_on_link(NodeId node_id, Link Peer::*link_member, const Message& message);
   // Returns false if `message` must go on the connection that carried its request.
   bool piggyback_reply(NodeId node_id, const Message& message);

@@ -36,7 +36,14 @@ class NodeTransportTest : public StoreFixture {
     ASSERT_TRUE(world.run_until([&] { return has_pong_; }, 1s));
   }
 
+  void send_notice(MemberId receiver_id, Duration max_delay) {
+    primary_.send_commit_notice(
+        kBackupId, {.header = {.receiver_id = receiver_id}, .needs_reply = false}, max_delay);
+  }
+  void close_backup_connections() { backup_.close_accepted_channels(); }
+
   std::vector<Route> routes;
+  std::vector<MemberId> notified_member_ids;
 
  private:
   void handle_primary_message(ChannelId channel, const Message& message) {
@@ -48,7 +55,10 @@ class NodeTransportTest : public StoreFixture {
   }
   void handle_backup_message(ChannelId channel, const Message& message) {
     has_pong_ |= std::holds_alternative<Pong>(message);
-    if (std::holds_alternative<AppendRequest>(message)) {
+    const auto* request = std::get_if<AppendRequest>(&message);
+    if (request != nullptr && !request->needs_reply) {
+      notified_member_ids.push_back(request->header.receiver_id);
+    } else if (request != nullptr) {
       if (backup_request_) {
         backup_.send_to_peer(kPrimaryId, *backup_request_);
       }
@@ -99,6 +109,27 @@ TEST_F(NodeTransportTest, DoesNotPiggybackBehindALargeEntry) {
   confirm_backup_link();
   exchange_append(AppendRequest{.entry = LogEntry{.operation = make_write({0, 32}, 1)}});
   EXPECT_THAT(routes, ElementsAre(Route::kRequestConnection, Route::kRequestConnection));
+}
+
+TEST_F(NodeTransportTest, AnAppendReplacesItsMembersNoticeAndCarriesTheOthers) {
+  send_notice(0, 4s);
+  send_notice(7, 4s);
+  world.run_for(1s);
+  EXPECT_THAT(notified_member_ids, ElementsAre());
+  exchange_append(std::nullopt);
+  EXPECT_THAT(notified_member_ids, ElementsAre(7));
+  world.run_for(10s);
+  EXPECT_THAT(notified_member_ids, ElementsAre(7));
+}
+
+TEST_F(NodeTransportTest, RepeatsANoticeThatItsConnectionHasLost) {
+  exchange_append(std::nullopt);
+  close_backup_connections();
+  send_notice(7, 0s);
+  world.run_for(100ms);
+  EXPECT_THAT(notified_member_ids, ElementsAre());
+  world.run_for(10s);
+  EXPECT_THAT(notified_member_ids, ElementsAre(7));
 }
 
 using TicketLimitTest = StoreFixture;

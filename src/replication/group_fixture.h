@@ -26,7 +26,7 @@ class GroupFixture : public testing::Test {
           id, world, id, get_device_size(id),
           id <= 3 ? GroupState::make_initial(membership, 0, get_base_state()) : GroupState{},
           [this, id](NodeId destination, const Message& message) {
-            route_message(id, destination, message);
+            return route_message(id, destination, message);
           });
     }
     world.run_for(10ms);
@@ -137,7 +137,7 @@ class GroupFixture : public testing::Test {
   uint64_t last_sequence = 0;
 
  private:
-  void route_message(NodeId source, NodeId destination, const Message& message) {
+  bool route_message(NodeId source, NodeId destination, const Message& message) {
     if (destination == kClientId) {
       std::visit(
           [&](const auto& body) {
@@ -146,13 +146,15 @@ class GroupFixture : public testing::Test {
             }
           },
           message);
-      return;
+      return true;
     }
     ++peer_message_count;
-    if (!isolated_ids.contains(source) && !isolated_ids.contains(destination) &&
-        !(is_dropped && is_dropped(source, destination, message))) {
-      get_member(destination).deliver_message(source, message);
+    if (isolated_ids.contains(source) || isolated_ids.contains(destination) ||
+        (is_dropped && is_dropped(source, destination, message))) {
+      return false;
     }
+    get_member(destination).deliver_message(source, message);
+    return true;
   }
 
   std::map<NodeId, TestMember> members_;

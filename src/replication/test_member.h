@@ -3,6 +3,7 @@
 #include <functional>
 #include <optional>
 
+#include "replication/member/commit_notice_queue.h"
 #include "replication/replica.h"
 #include "store/store_test_harness.h"
 
@@ -12,7 +13,8 @@ namespace steadydisk {
 // channel on which other members receive its messages.
 class TestMember final : public Transport {
  public:
-  using Sender = std::function<void(NodeId destination, const Message&)>;
+  // Returns false if the message is lost.
+  using Sender = std::function<bool(NodeId destination, const Message&)>;
   static constexpr GroupId kGroupId = 1;
 
   TestMember(SimulatedWorld& world, NodeId id, uint64_t device_size, GroupState state, Sender send)
@@ -35,6 +37,7 @@ class TestMember final : public Transport {
   void lose_power() {
     recorded_mark_ = std::max(recorded_mark_, get_mark());
     process_.crash();
+    notices_.clear();
     replica_.reset();
     context_.reset();
     store_.reset();
@@ -59,6 +62,7 @@ class TestMember final : public Transport {
   }
 
   bool send_to_peer(NodeId node_id, const Message& message) override {
+    get_notices(node_id).remove_replaced_notice(message);
     send_(node_id, message);
     return true;
   }
@@ -66,10 +70,17 @@ class TestMember final : public Transport {
     return send_to_peer(node_id, message);
   }
   void send_reply(ChannelId channel, const Message& message) override { send_(channel, message); }
+  void send_commit_notice(NodeId node_id, const AppendRequest& notice,
+                          Duration max_delay) override {
+    get_notices(node_id).add_notice(notice, std::min<Duration>(max_delay, 20ms));
+  }
   bool has_send_capacity(NodeId) const override { return true; }
   SpaceLevel get_peer_space_level(NodeId) const override { return peer_space_level_; }
 
  private:
+  CommitNoticeQueue& get_notices(NodeId node_id) {
+    return notices_.try_emplace(node_id, process_, std::bind_front(send_, node_id)).first->second;
+  }
   StoreMark get_mark() const { return {1, store_->get_journal_sequence()}; }
 
   template <typename T>
@@ -103,6 +114,7 @@ class TestMember final : public Transport {
   Sender send_;
   SimulatedProcess process_;
   SimulatedDisk disk_;
+  std::map<NodeId, CommitNoticeQueue> notices_;
   StoreMark recorded_mark_;
   SpaceLevel peer_space_level_ = SpaceLevel::kAvailable;
   std::unique_ptr<Device> device_;

@@ -24,12 +24,16 @@ void Dialer::set_address(const std::string& address) {
   }
 }
 
-bool Dialer::send(const Message& message) {
-  if (!channel_) {
-    if (address_.empty() || runtime_.loop.get_time() < next_connect_time_) {
-      return false;
-    }
+bool Dialer::open_connection() {
+  if (!channel_ && !address_.empty() && runtime_.loop.get_time() >= next_connect_time_) {
     open_channel();
+  }
+  return channel_ != nullptr;
+}
+
+bool Dialer::send(const Message& message) {
+  if (!open_connection()) {
+    return false;
   }
   present_tickets(message);
   channel_->send(message);

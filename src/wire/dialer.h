@@ -22,7 +22,9 @@ class Dialer {
   // A different address closes the connection and clears the delay.
   void set_address(const std::string& address);
 
-  // Returns false, and drops the message, while there is no address or the delay is running.
+  // Does nothing if connected. Returns false while there is no address or the delay is running.
+  bool open_connection();
+  // Returns false, and drops the message, if open_connection() fails.
   bool send(const Message& message);
   size_t get_queued_bytes() const;
   // The version of the next frame. A new connection starts at the cluster version again.

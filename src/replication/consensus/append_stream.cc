@@ -9,8 +9,9 @@ namespace steadydisk {
 namespace {
 
 constexpr LogIndex kWindowEntryCount = 256;
-// At 10 ms, notices and their replies were a ninth of a node's packets in the storm.
-constexpr Duration kTickInterval = 20ms;
+// Until its notice, a backup keeps an entry's data in memory, and the replaced blocks on its
+// device. So this is divided by the number of blocks.
+constexpr Duration kMaxNoticeDelay = 8s;
 constexpr Duration kMinProbeInterval = 30ms;
 constexpr Duration kMaxProbeInterval = 250ms;
 constexpr Duration kPauseTimeout = 250ms;
@@ -48,21 +49,35 @@ void AppendStream::send_entries() {
       request.may_use_reserve =
           next_index_ > log.get_commit_index() && next_index_ <= refused_index_;
       request.entry = log.get_entry(next_index_++);
+      if (request.commit_index == request.previous.index) {
+        unannounced_block_count_ = 0;
+      }
+      if (const Mutation* mutation = request.entry->get_mutation()) {
+        unannounced_block_count_ += mutation->blocks.count;
+      }
       send_message(std::move(request));
     }
   }
 }
 
-void AppendStream::announce_commit() {
+// A stream with unacknowledged entries calls this again, or sends a probe with the same indexes.
+void AppendStream::handle_commit(LogIndex release_index) {
+  release_index_ = release_index;
+  if (is_idle_) {
+    announce_commit(kMaxNoticeDelay / std::max<int64_t>(unannounced_block_count_, 1));
+  }
+}
+
+void AppendStream::announce_commit(Duration max_delay) {
   const ReplicaLog& log = context_->log;
+  const LogIndex commit_index = std::min(log.get_commit_index(), next_index_ - 1);
   if (!is_paused_ && next_index_ > log.get_base_index() &&
-      (announced_commit_index_ < std::min(log.get_commit_index(), next_index_ - 1) ||
-       announced_release_index_ < release_index_) &&
-      context_->node.transport.has_send_capacity(backup_.node_id)) {
-    AppendRequest request = make_request();
-    // No later request would repeat an idle group's last notice if its connection lost it.
-    request.needs_reply = is_idle_;
-    send_message(std::move(request));
+      (announced_commit_index_ < commit_index || announced_release_index_ < release_index_)) {
+    AppendRequest notice = make_request();
+    notice.needs_reply = false;
+    announced_commit_index_ = commit_index;
+    announced_release_index_ = release_index_;
+    context_->node.transport.send_commit_notice(backup_.node_id, notice, max_delay);
   }
 }
 
@@ -73,7 +88,6 @@ void AppendStream::handle_reply(const AppendReply& reply) {
   switch (reply.status) {
     case AppendReply::Status::kDurable:
       is_paused_ = false;
-      confirmed_commit_index_ = std::max(confirmed_commit_index_, reply.commit_index);
       if (reply.index > match_index_) {
         match_index_ = reply.index;
         window_start_index_ = std::max(window_start_index_, match_index_);
@@ -113,39 +127,24 @@ void AppendStream::reset_after_restart(uint64_t nonce) {
   }
 }
 
-bool AppendStream::awaits_reply() const {
-  return !is_idle_ || is_paused_ || confirmed_commit_index_ < context_->log.get_commit_index();
-}
-
-// All streams between two nodes tick together, so that their notices share a packet. Other pairs
-// have other phases, or the loop would stall for all of them at once. See journal/tls.md.
-Instant AppendStream::get_tick_time_after(Instant time) const {
-  constexpr uint32_t kGoldenRatio = 0x9e3779b9;  // Spreads consecutive integers evenly.
-  const auto fraction =
-      static_cast<uint32_t>((context_->self.node_id * 1021 + backup_.node_id) * kGoldenRatio);
-  const Duration phase = kTickInterval * fraction / (int64_t{1} << 32);
-  return time + kTickInterval - (time.time_since_epoch() + phase) % kTickInterval;
-}
-
 void AppendStream::handle_tick() {
-  const Instant now = context_->node.get_time();
-  if (awaits_reply()) {
-    is_lagging_ = !is_idle_ && now - progress_time_ > kLagTimeout;
-    if (now >= probe_time_) {
-      is_paused_ = is_paused_ || now - progress_time_ > kPauseTimeout;
-      probe_interval_ = std::min(probe_interval_ * 2, kMaxProbeInterval);
-      probe_time_ = now + probe_interval_;
-      send_probe();
-    }
-    send_entries();
+  if (!needs_tick()) {
+    return;
   }
-  announce_commit();
+  const Instant now = context_->node.get_time();
+  is_lagging_ = !is_idle_ && now - progress_time_ > kLagTimeout;
+  if (now >= probe_time_) {
+    is_paused_ = is_paused_ || now - progress_time_ > kPauseTimeout;
+    probe_interval_ = std::min(probe_interval_ * 2, kMaxProbeInterval);
+    probe_time_ = now + probe_interval_;
+    send_probe();
+  }
+  send_entries();
 }
 
 AppendRequest AppendStream::make_request() {
   const ReplicaLog& log = context_->log;
-  announced_commit_index_ = std::min(log.get_commit_index(), next_index_ - 1);
-  announced_release_index_ = release_index_;
+  announced_commit_index_ = announced_release_index_ = 0;
   return {.header = context_->make_header(backup_.id),
           .term = term_,
           .stream_id = stream_id_,
@@ -173,7 +172,6 @@ void AppendStream::rewind_to(LogIndex index) {
   window_start_index_ = index;
   match_index_ = std::min(match_index_, index);
   announced_commit_index_ = 0;
-  confirmed_commit_index_ = 0;
 }
 
 void AppendStream::record_progress() {

@@ -19,24 +19,23 @@ class AppendStream {
   // True once the backup has left entries unacknowledged for a second.
   bool is_lagging() const { return is_lagging_; }
 
-  void set_release_index(LogIndex index) { release_index_ = index; }
+  // Call when the commit index or `release_index` may have advanced.
+  void handle_commit(LogIndex release_index);
   // Sends what the window and the connection allow.
   void send_entries();
-  void announce_commit();
+  // Tells the backup the commit and release indexes within `max_delay`.
+  void announce_commit(Duration max_delay);
   void handle_reply(const AppendReply& reply);
   // Forgets the backup's acknowledgements, which it may have lost in a restart. Does nothing if the
   // restart probe's `nonce` is a repetition.
   void reset_after_restart(uint64_t nonce);
 
-  // False once the backup knows everything.
-  bool needs_tick() const { return awaits_reply() || announced_release_index_ < release_index_; }
-  // The first instant after `time` at which this stream ticks.
-  Instant get_tick_time_after(Instant time) const;
-  // Retries and announces.
+  // False once the backup has acknowledged everything.
+  bool needs_tick() const { return !is_idle_ || is_paused_; }
+  // Retries.
   void handle_tick();
 
  private:
-  bool awaits_reply() const;
   AppendRequest make_request();
   void send_message(const Message& message);
   void send_probe();
@@ -53,9 +52,11 @@ class AppendStream {
   LogIndex window_start_index_;
   LogIndex refused_index_ = 0;  // The log's last index at the backup's last refusal.
   LogIndex release_index_ = 0;
+  // The indexes in the last notice. Zero after any other request, which may be lost.
   LogIndex announced_commit_index_ = 0;
-  LogIndex confirmed_commit_index_ = 0;
   LogIndex announced_release_index_ = 0;
+  // Written or trimmed since the last request whose predecessors were all committed.
+  int64_t unannounced_block_count_ = 0;
   bool is_paused_ = false;
   bool is_lagging_ = false;
   bool is_idle_ = true;  // Every entry is acknowledged.

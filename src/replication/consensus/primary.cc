@@ -13,6 +13,7 @@ namespace {
 
 using Reason = Rejection::Reason;
 
+constexpr Duration kTickInterval = 20ms;
 constexpr size_t kMaxWaiterCount = 8192;
 // Retries of control operations each append an entry, so a group without a quorum limits them.
 constexpr size_t kMaxControlWaiterCount = 16;
@@ -269,15 +270,17 @@ void Primary::advance_commit_index() {
   for (const AppendStream& stream : streams_) {
     consider_index(stream.get_match_index());
   }
-  release_cached_entries();
   log.commit_through(commit_index);
 
   // A reader's watermark can also have raised the commit index, so this is unconditional.
   answer_waiters();
   if (previous_index < last_control_index_ && commit_index > previous_index) {
     // Reads wait for a backup to apply a snapshot or a membership.
-    std::ranges::for_each(streams_, &AppendStream::announce_commit);
+    for (AppendStream& stream : streams_) {
+      stream.announce_commit(0ns);
+    }
   }
+  release_cached_entries();
   advance_membership();
 }
 
@@ -355,36 +358,21 @@ void Primary::release_cached_entries() {
   }
   context_.log.release_through(release_index);
   for (AppendStream& stream : streams_) {
-    stream.set_release_index(release_index);
+    stream.handle_commit(release_index);
   }
 }
 
 void Primary::update_tick_timer() {
   if (std::ranges::none_of(streams_, &AppendStream::needs_tick)) {
     tick_timer_.cancel();
-    return;
+  } else if (!tick_timer_.is_pending()) {
+    tick_timer_.start(kTickInterval, [this] { handle_tick(); });
   }
-  if (tick_timer_.is_pending()) {
-    return;
-  }
-  const Instant start_time = context_.node.get_time();
-  Instant tick_time = Instant::max();
-  for (const AppendStream& stream : streams_) {
-    if (stream.needs_tick()) {
-      tick_time = std::min(tick_time, stream.get_tick_time_after(start_time));
-    }
-  }
-  tick_timer_.start(tick_time - start_time, [this, start_time] { handle_tick(start_time); });
 }
 
-void Primary::handle_tick(Instant start_time) {
+void Primary::handle_tick() {
   advance_commit_index();
-  const Instant now = context_.node.get_time();
-  for (AppendStream& stream : streams_) {
-    if (stream.get_tick_time_after(start_time) <= now) {
-      stream.handle_tick();
-    }
-  }
+  std::ranges::for_each(streams_, &AppendStream::handle_tick);
   update_tick_timer();
   context_.on_change();
 }

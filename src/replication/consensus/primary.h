@@ -56,8 +56,7 @@ class Primary {
   void advance_membership();
   void release_cached_entries();
   void update_tick_timer();
-  // Ticks the streams whose instant has come since `start_time`.
-  void handle_tick(Instant start_time);
+  void handle_tick();
 
   MemberContext& context_;
   const Term term_;

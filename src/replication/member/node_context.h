@@ -27,6 +27,12 @@ class Transport {
   // Uses a second connection, so that bulk replies never delay an entry.
   virtual bool send_fetch(NodeId node_id, const Message& message) = 0;
   virtual void send_reply(ChannelId channel, const Message& message) = 0;
+  // Sends `notice` within `max_delay`, and again if it may have been lost, unless a later request
+  // to the same member replaces it.
+  virtual void send_commit_notice(NodeId node_id, const AppendRequest& notice,
+                                  Duration max_delay) = 0;
+  // Connects to the peer unless it is connected, so that a later message needs no handshake.
+  virtual void open_link(NodeId /*node_id*/) {}
 
   // False while too many bytes are queued for `node_id`.
   virtual bool has_send_capacity(NodeId node_id) const = 0;
