@@ -22,6 +22,7 @@ from support.cluster import MIB, Cluster, run_program
 from support.tls import Address
 
 PHASE_SECONDS = 10
+FLOOD_CLIENT_COUNT = 3
 FLOOD_CONCURRENCY = 64  # Twice the limit for one caller.
 CREATION_BATCH_SIZE = 5000
 
@@ -35,7 +36,7 @@ def list_repeatedly(address: Address, credential: Path) -> str:
     return f"{volume_count} volumes in {(time.monotonic() - start) / pass_count:.2f} s"
 
 
-def send_flood(address: Address, credential: Path) -> str:
+def send_flood(address: Address, credential: Path, duration_seconds: float = PHASE_SECONDS) -> str:
     client = ApiClient(address, credential)
     completions: queue.SimpleQueue[tuple[str, float]] = queue.SimpleQueue()
 
@@ -45,10 +46,11 @@ def send_flood(address: Address, credential: Path) -> str:
             lambda call: completions.put((call.code().name, time.monotonic() - start)))
     for _ in range(FLOOD_CONCURRENCY):
         start_call()
-    results, deadline = [], time.monotonic() + PHASE_SECONDS
+    results, deadline = [], time.monotonic() + duration_seconds
     while time.monotonic() < deadline:
         results.append(completions.get())
         start_call()
+    client.channel.close()
     refusals = [seconds for code, seconds in results if code == "UNAVAILABLE"]
     return (f"{dict(Counter(code for code, _ in results))}, "
             f"median refusal {statistics.median(refusals) * 1000:.1f} ms")
@@ -90,7 +92,8 @@ def run_phases(secure: ApiCluster, volume_count: int, data_cores: list[int]) -> 
                             "--size", "4K")
     cluster.wait_until_healthy()
     probe = secure.connect_client("read-only", "probe")
-    credentials = [secure.issue_credential("read-only", f"client-{index}") for index in range(3)]
+    credentials = [secure.issue_credential("read-only", f"client-{index}")
+                   for index in range(FLOOD_CLIENT_COUNT)]
     phases: dict[str, list[Any]] = {
         "idle": [], "list": [list_repeatedly], "flood": [send_flood] * len(credentials)}
     # gRPC does not survive a fork.

@@ -45,9 +45,10 @@ class TlsCluster:
     """Adds credentials and extra daemons to a cluster. `stack` stops those daemons."""
 
     def __init__(self, stack: contextlib.ExitStack, cluster: Cluster, *options: object,
-                 node_count: int = 3, capacity: str = "256MiB") -> None:
-        run_steadydisk("cluster", "up", cluster.directory, "--tls", "--nodes", node_count,
-                       "--capacity", capacity, *options)
+                 node_count: int = 3, capacity: str = "256MiB", is_running: bool = False) -> None:
+        if not is_running:
+            run_steadydisk("cluster", "up", cluster.directory, "--tls", "--nodes", node_count,
+                           "--capacity", capacity, *options)
         self.stack = stack
         self.cluster = cluster
         self.tls_directory = cluster.directory / "tls"
