@@ -123,6 +123,7 @@ class Gateway::Implementation {
   void send_registration() {
     is_registered_ = false;
     are_statistics_due_ = true;
+    metrics_.get_late_writes().mark_all_unreported();
     received_revision_ = saving_revision_ = applied_revision_ = 0;
     proto::ToManager message;
     proto::RegisterGateway& registration = *message.mutable_register_gateway();
@@ -409,6 +410,7 @@ class Gateway::Implementation {
     if (std::exchange(are_statistics_due_, false)) {
       *heartbeat.mutable_health() =
           make_health_report(context_->pool.get_estimator(), runtime_.loop.get_time());
+      metrics_.get_late_writes().fill_heartbeat(heartbeat);
       *heartbeat.mutable_statistics() = metrics_.get_statistics();
       heartbeat.mutable_statistics()->set_certificate_expiry_unix_seconds(
           runtime_.network.get_certificate_expiry());

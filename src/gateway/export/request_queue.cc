@@ -128,7 +128,7 @@ RequestQueue::FlowIndex RequestQueue::select_flow(const Request& request) const 
 }
 
 void RequestQueue::admit_request(std::list<Request>::iterator request) {
-  const Instant now = request->start_time = context_.pool.get_time();
+  const Instant now = request->times.release_time = context_.pool.get_time();
   Flow& flow = flows_[select_flow(*request)];
   request->flow = &flow;
   flow.waiting.push_back(
@@ -301,7 +301,7 @@ void RequestQueue::handle_write(std::list<Piece>::iterator piece, Result<> resul
       request.next_offset == request.end_offset) {
     append_detector_.record_acknowledgement(request.offset, request.end_offset,
                                             request.flow == &flows_[kAppendFlow]);
-    context_.metrics.record_write(name_, request.data.size(), request.start_time, trace);
+    context_.metrics.record_write(name_, request.data.size(), request.times, trace);
   }
   finish_piece(piece, std::move(result));
 }
@@ -415,7 +415,7 @@ void RequestQueue::complete_request(Request& request) {
     defer_callback(*on_write, Result<>());
   } else if (auto* on_read = std::get_if<VolumeRequest::ReadCallback>(&request.on_done)) {
     if (!request.error && !request.is_background) {
-      context_.metrics.record_read(name_, request.start_time, context_.pool.get_time());
+      context_.metrics.record_read(name_, request.times.arrival_time, context_.pool.get_time());
     }
     defer_callback(*on_read, Result<std::vector<Buffer>>(std::move(request.buffers)));
   } else {

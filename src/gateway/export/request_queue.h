@@ -29,6 +29,7 @@ struct VolumeRequest {
   Buffer data;  // Empty in a write of zeroes.
   std::variant<ReadCallback, WriteCallback, AllocationCallback> on_done;
   bool is_background = false;  // For a read.
+  RequestTimes times;
 };
 
 // Executes one export's requests. They wait in FIFO order for the volume's IOPS and bandwidth
@@ -53,6 +54,7 @@ class RequestQueue {
   void submit(VolumeRequest request);
   // Requests wait until this call.
   void start_serving();
+  Instant get_time() const { return context_.pool.get_time(); }
   bool is_serving() const { return is_serving_; }
   // Starts no more pieces until start_serving(). `on_idle`, if set, runs once none is in flight,
   // possibly inside this call, and must only schedule work.
@@ -112,7 +114,6 @@ class RequestQueue {
     }
 
     Flow* flow = nullptr;  // Null while it waits for the volume's limits.
-    Instant start_time;
     uint64_t next_offset = 0;
     std::list<Piece> pieces;
     std::vector<Buffer> buffers;

@@ -56,6 +56,7 @@ class VolumeSession::Handle final : public Volume {
     submit_request(offset, std::min(size, kMaxAllocationQueryBytes - offset % kExtentSize), {},
                    std::move(on_done));
   }
+  void set_next_arrival_time(Instant time) override { next_arrival_time_ = time; }
   void set_background() override { is_background_ = true; }
   std::vector<std::string> list_base_names() const override {
     return session_->change_queries_.list_base_names();
@@ -91,13 +92,16 @@ class VolumeSession::Handle final : public Volume {
   void submit_request(uint64_t offset, uint64_t size, Buffer data,
                       Callback<Result<Value>> on_done) {
     check_range(offset, size);
+    const Instant now = session_->requests_.get_time();
+    const Instant arrival_time = std::exchange(next_arrival_time_, {}).value_or(now);
     VolumeRequest request{.client = &lifetime_,
                           .offset = offset,
                           .end_offset = offset + size,
                           .data = std::move(data),
                           .on_done = decltype(VolumeRequest::on_done)(
                               std::in_place_type<Callback<Result<Value>>>, std::move(on_done)),
-                          .is_background = is_background_};
+                          .is_background = is_background_,
+                          .times = {arrival_time, now}};
     if (session_->standby_gate_) {
       session_->standby_gate_->submit_request(std::move(request));
     } else {
@@ -108,6 +112,7 @@ class VolumeSession::Handle final : public Volume {
   std::shared_ptr<VolumeSession> session_;
   uint64_t size_;  // NBD cannot announce a resize.
   bool is_background_ = false;
+  std::optional<Instant> next_arrival_time_;
   std::optional<OpenSnapshots::Hold> snapshot_hold_;
   std::map<std::string, OpenSnapshots::Hold> base_holds_;
   Lifetime lifetime_;

@@ -1,16 +1,9 @@
 #include "gateway/metrics/gateway_metrics.h"
 
-#include <spdlog/spdlog.h>
-
-#include <utility>
-
 #include "control/latency_summary.h"
 
 namespace steadydisk {
 namespace {
-
-constexpr Duration kLateWriteLatency = 10ms;
-constexpr uint32_t kMaxLogLinesPerSecond = 10;
 
 // With the buckets, a reader can compute the quantiles of any interval.
 proto::LatencySummary encode_histogram(std::string_view stage, const LatencyHistogram& histogram) {
@@ -24,12 +17,27 @@ proto::LatencySummary encode_histogram(std::string_view stage, const LatencyHist
 
 }  // namespace
 
-void GatewayMetrics::record_write(std::string_view volume_name, uint64_t size, Instant start_time,
-                                  const WriteTrace& trace) {
-  const WriteStages stages(start_time, trace);
-  written_bytes_ += size;
-  write_latency_.record(trace.commit_time - start_time);
-  activities_.record_write(volume_name, trace.commit_time, trace.commit_time - start_time);
+void GatewayMetrics::record_write(std::string_view volume_name, uint64_t size,
+                                  const RequestTimes& times, const WriteTrace& trace) {
+  unmeasured_writes_.push_back({std::string(volume_name), size, times, trace});
+  if (!measurement_timer_.is_pending()) {
+    // The detector knows only its most recent stall, and no second one can end this soon.
+    measurement_timer_.start(StallDetector::kStallThreshold / 2, [this] {
+      for (CompletedWrite& write : unmeasured_writes_) {
+        measure_write(write);
+      }
+      unmeasured_writes_.clear();
+    });
+  }
+}
+
+void GatewayMetrics::measure_write(CompletedWrite& write) {
+  const StallDetector& stalls = loop_.get_stall_detector();
+  write.reply_time = stalls.get_departure_time(write.trace.commit_time);
+  const WriteStages stages(write);
+  written_bytes_ += write.size_bytes;
+  write_latency_.record(write.get_latency());
+  activities_.record_write(write.volume_name, write.reply_time, write.get_latency());
   queue_latency_.record(stages.queue);
   network_latency_.record(stages.network);
   replication_latency_.record(stages.replication);
@@ -37,44 +45,12 @@ void GatewayMetrics::record_write(std::string_view volume_name, uint64_t size, I
   if (stages.retry + stages.election > Duration::zero()) {
     retry_latency_.record(stages.retry + stages.election);
   }
-  if (trace.commit_time - start_time <= kLateWriteLatency) {
-    return;
+  if (write.get_latency() > kLateWriteLatency) {
+    const LatencyCause cause = find_latency_cause(
+        write, stalls.get_stall_overlap(write.request.arrival_time, write.reply_time));
+    ++late_write_counts_[cause.name];
+    late_writes_.add_write(write, cause);
   }
-  late_writes_.push_back({std::string(volume_name), size, start_time, trace});
-  if (!late_write_timer_.is_pending()) {
-    late_write_timer_.start(1ns, [this] {
-      for (const LateWrite& write : std::exchange(late_writes_, {})) {
-        report_late_write(write);
-      }
-    });
-  }
-}
-
-void GatewayMetrics::report_late_write(const LateWrite& write) {
-  const WriteTrace& trace = write.trace;
-  const Duration latency = trace.commit_time - write.start_time;
-  const LatencyCause cause = find_latency_cause(
-      write.start_time, trace,
-      std::min(latency, loop_.get_stall_detector().get_stall_duration_since(write.start_time)));
-  ++late_write_counts_[cause.name];
-
-  if (trace.commit_time >= log_window_end_) {
-    log_window_end_ = trace.commit_time + 1s;
-    logged_count_ = 0;
-  }
-  if (++logged_count_ > kMaxLogLinesPerSecond) {
-    ++unlogged_count_;
-    return;
-  }
-  const WriteStages stages(write.start_time, trace);
-  spdlog::info(
-      "late write: volume={} size={} latency_us={} cause={} cause_us={} cause_node_id={} "
-      "group_id={} primary_node_id={} queue_us={} retry_us={} election_us={} network_us={} "
-      "replication_us={} device_us={} unlogged_count={}",
-      write.volume_name, write.size, latency / 1us, cause.name, cause.duration / 1us, cause.node_id,
-      trace.group_id, trace.primary_node_id, stages.queue / 1us, stages.retry / 1us,
-      stages.election / 1us, stages.network / 1us, stages.replication / 1us, stages.device / 1us,
-      std::exchange(unlogged_count_, 0));
 }
 
 proto::GatewayStatistics GatewayMetrics::get_statistics() const {

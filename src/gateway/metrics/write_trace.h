@@ -1,11 +1,19 @@
 #pragma once
 
+#include <string>
 #include <string_view>
 
 #include "client/commit_trace.h"
 #include "group/types.h"
 
 namespace steadydisk {
+
+// When a request completed each stage before it was split into log entries.
+struct RequestTimes {
+  Instant arrival_time;  // The earliest at which the client may have sent it.
+  Instant submit_time;   // The front end had received all of it.
+  Instant release_time;  // The volume's limits admitted it.
+};
 
 // When one log entry of a write completed each stage.
 struct WriteTrace {
@@ -18,11 +26,21 @@ struct WriteTrace {
   CommitTrace commit;
 };
 
-// The consecutive stages of a write. Their sum is its latency.
-struct WriteStages {
-  WriteStages(Instant start_time, const WriteTrace& trace);
+struct CompletedWrite {
+  std::string volume_name;
+  uint64_t size_bytes = 0;
+  RequestTimes request;
+  WriteTrace trace;  // Of the entry that committed last.
+  Instant reply_time;
 
-  Duration queue;        // In the gateway, until it is first sent.
+  Duration get_latency() const { return reply_time - request.arrival_time; }
+};
+
+// The stages of a write. Their sum is its latency.
+struct WriteStages {
+  explicit WriteStages(const CompletedWrite& write);
+
+  Duration queue;        // In the gateway, until it is first sent and after its commit.
   Duration retry;        // Until it is last sent.
   Duration election;     // At a member that is taking over.
   Duration device;       // At the member whose acknowledgement completed the quorum.
@@ -37,7 +55,6 @@ struct LatencyCause {
 };
 
 // The longest wait of a write. `gateway_stall` is how long the gateway was stalled during it.
-LatencyCause find_latency_cause(Instant start_time, const WriteTrace& trace,
-                                Duration gateway_stall);
+LatencyCause find_latency_cause(const CompletedWrite& write, Duration gateway_stall);
 
 }  // namespace steadydisk

@@ -8,19 +8,21 @@ namespace {
 constexpr Instant kStart{1s};
 
 // A write that is sent after 1 ms, and answered by node 1 after 21 ms.
-WriteTrace make_trace(CommitTiming timing) {
-  return {.admission_time = kStart,
-          .lock_time = kStart + 1ms,
-          .sequence_time = kStart + 1ms,
-          .commit_time = kStart + 21ms,
-          .primary_node_id = 1,
-          .commit = {.attempt_time = kStart, .timing = timing}};
+CompletedWrite make_write(CommitTiming timing) {
+  return {.request = {kStart, kStart, kStart},
+          .trace = {.admission_time = kStart,
+                    .lock_time = kStart + 1ms,
+                    .sequence_time = kStart + 1ms,
+                    .commit_time = kStart + 21ms,
+                    .primary_node_id = 1,
+                    .commit = {.attempt_time = kStart, .timing = timing}},
+          .reply_time = kStart + 21ms};
 }
 
 TEST(WriteTraceTest, StagesSumToTheLatencyEvenIfTheReplyDescribesALongerWait) {
   for (const uint32_t commit_us : {500U, 19'000U, 90'000U}) {
     const WriteStages stages(
-        kStart, make_trace({.election_us = 3'000, .commit_us = commit_us, .device_us = 25'000}));
+        make_write({.election_us = 3'000, .commit_us = commit_us, .device_us = 25'000}));
     EXPECT_EQ(stages.queue + stages.retry + stages.election + stages.device + stages.replication +
                   stages.network,
               21ms);
@@ -30,24 +32,25 @@ TEST(WriteTraceTest, StagesSumToTheLatencyEvenIfTheReplyDescribesALongerWait) {
 
 TEST(WriteTraceTest, DeviceCauseNamesTheNodeThatCompletedTheQuorum) {
   const LatencyCause cause = find_latency_cause(
-      kStart, make_trace({.commit_us = 19'000, .last_node_id = 3, .device_us = 18'000}), 2ms);
+      make_write({.commit_us = 19'000, .last_node_id = 3, .device_us = 18'000}), 2ms);
   EXPECT_EQ(cause.name, "device");
   EXPECT_EQ(cause.node_id, 3);
   EXPECT_EQ(cause.duration, 18ms);
 }
 
 TEST(WriteTraceTest, StallTakesPrecedenceOverTheStageThatItLengthens) {
-  EXPECT_EQ(find_latency_cause(kStart, make_trace({.commit_us = 500}), 0ms).name, "network");
-  EXPECT_EQ(find_latency_cause(kStart, make_trace({.commit_us = 500}), 18ms).name, "gateway_stall");
-  EXPECT_EQ(find_latency_cause(kStart, make_trace({.stall_us = 18'000}), 0ms).name,
-            "primary_stall");
+  EXPECT_EQ(find_latency_cause(make_write({.commit_us = 500}), 0ms).name, "network");
+  EXPECT_EQ(find_latency_cause(make_write({.commit_us = 500}), 18ms).name, "gateway_stall");
+  EXPECT_EQ(find_latency_cause(make_write({.stall_us = 18'000}), 0ms).name, "primary_stall");
 }
 
 TEST(WriteTraceTest, RetryIsNamedAfterItsFirstFailure) {
-  WriteTrace trace = make_trace({.commit_us = 500});
-  trace.commit.attempt_time = kStart + 20ms;
-  trace.commit.retry_cause = RetryCause::kBackpressure;
-  EXPECT_EQ(find_latency_cause(kStart, trace, 0ms).name, "backpressure");
+  CompletedWrite write = make_write({.commit_us = 500});
+  write.trace.commit.attempt_time = kStart + 20ms;
+  write.trace.commit.retry_cause = RetryCause::kBackpressure;
+  write.trace.commit.retry_node_id = 2;
+  EXPECT_EQ(find_latency_cause(write, 0ms).name, "backpressure");
+  EXPECT_EQ(find_latency_cause(write, 0ms).node_id, 2);
 }
 
 }  // namespace
