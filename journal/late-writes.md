@@ -35,3 +35,26 @@ timer can be descheduled unnoticed, and that time counts as `network`.
 In an idle full-size storm phase, the p99 of the device stage is 0.66 ms. The two network stages have
 0.3 to 0.4 ms each, and the gateway's queue under 0.02 ms. These are bucket bounds, up to 25% high.
 Nearly all late writes of that phase have the cause `device`: two of a group's devices stall together.
+
+## "Why did this database see 30 ms at 02:14?"
+
+The first version could not answer that. Ten log lines a second were shared by all volumes, the counters
+had no volume, a retry named node 0, and the clock started after the gateway had read the request and
+the volume's limits had admitted it. A gateway that was stopped for 50 ms reported nothing.
+
+| Where the history lives | Assessment |
+| --- | --- |
+| In the gateway, queried through the manager | No memory in the manager, but the gateway that misbehaved is the one that gets restarted, and a migration leaves the history behind. |
+| In the manager | Lost in a failover, which tends to coincide with late writes. |
+| In etcd | An incident would become a burst of catalog writes. |
+| In both, sent once on each connection | Built. Records are idempotent, and each carries the gateway's running total, so a repetition counts nothing twice. |
+
+A ring of single writes was rejected: one stall of a volume with 32 requests in flight erases the night. A
+record covers one second and one cause, and eviction spares the 16 slowest. By calculation a full history
+takes about 4 KiB, so at most 200 MiB in the manager at 50,000 volumes; that was not measured.
+
+A Unix stream socket has no receive timestamps, so the gateway can only bound a request's arrival by
+its own last sign of life. An idle gateway had none for up to 500 ms, so it now has a timer of 4 ms.
+Two details matter. A serial client sends its next write microseconds after the stall has ended, so the
+arrival is never earlier than the connection's last reply. And a stall can fall between a commit and the
+system call that sends the reply, so every write is measured 1 ms later, when that is known.

@@ -43,7 +43,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "No manager answers, or no exporter is scraped"}
       - alert: SteadydiskLateWrites
-        expr: sum without (cause) (rate(steadydisk_gateway_late_writes_total[5m])) / rate(steadydisk_gateway_writes_total[5m]) > 0.001
+        expr: sum without (cause) (rate(steadydisk_gateway_late_writes_total{cause!="volume_limit"}[5m])) / rate(steadydisk_gateway_writes_total[5m]) > 0.001
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Over 0.1% of the writes of gateway {{ $labels.gateway }} exceed 10 ms"}
