@@ -97,7 +97,8 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
              "false"),
     ],
     "no_epoch_stamp": [
-        Edit("gateway/group/group_client.cc", "mutation.snapshot_epoch = *snapshot_clock_;", ""),
+        Edit("gateway/group/group_client.cc",
+             "mutation.snapshot_epoch = *owner_.snapshot_clock;", ""),
     ],
     "reuse_slot_during_read": [
         Edit("store/persistence/data_area.cc",
@@ -180,10 +181,8 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
              "get_oldest_version_index(version.blocks, snapshot_index) >= version.index"),
     ],
     "standby_reads_without_barrier": [
-        Edit("gateway/export/standby_gate.cc",
-             "waiting_requests_.push_back(std::move(request));",
-             "if (!needs_promotion_) { return queue_.submit(std::move(request)); }"
-             " waiting_requests_.push_back(std::move(request));"),
+        Edit("gateway/export/request_queue.cc",
+             "request->barrier_round = standby_->barrier_round + 1;", ""),
     ],
     "renewal_ignores_other_writer": [
         Edit("gateway/group/group_client.cc", "stream_.submit(fence);",

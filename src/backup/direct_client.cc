@@ -36,9 +36,10 @@ Result<> DirectClient::apply_access(const proto::AdminReply& reply) {
   }
   if (!exports_) {
     context_.emplace(environment_.runtime, access.cluster_id(), metrics_);
-    exports_.emplace(*context_, [this] {
+    context_->on_change = [this] {
       advance_timer_.start(0ns, [this] { exports_->advance_attachments(kRestartCount); });
-    });
+    };
+    exports_.emplace(*context_);
   }
   for (const proto::NodeAddress& node : access.directory().nodes()) {
     context_->pool.set_node_address(node.node_id(), node.address());

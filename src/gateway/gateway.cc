@@ -9,9 +9,10 @@
 #include "control/health_report.h"
 #include "control/manager_link.h"
 #include "discovery/discovery_link.h"
+#include "discovery/identity_announcer.h"
+#include "discovery/identity_check.h"
 #include "gateway/export/export_table.h"
 #include "gateway/export/gateway_state.pb.h"
-#include "gateway/identity_guard.h"
 
 namespace steadydisk {
 namespace {
@@ -19,6 +20,9 @@ namespace {
 constexpr Duration kHeartbeatInterval = 500ms;
 // Without a manager, the nodes are asked for a group that has not answered for this long.
 constexpr Duration kGroupSearchDelay = 1s;
+// A manager refuses a duplicate within 3 s, unless it cannot commit to etcd.
+constexpr Duration kAdmissionTimeout = 5s;
+constexpr Duration kAdmissionPollInterval = 10ms;
 constexpr Duration kSaveRetryDelay = 200ms;
 // A save visits every assignment, so the pause after it grows with their number.
 constexpr Duration kSavePausePerVolume = 50us;
@@ -94,14 +98,6 @@ class Gateway::Implementation {
   ExportTable* get_exports() { return exports_.get(); }
   const GatewayMetrics& get_metrics() const { return metrics_; }
 
-  std::vector<std::string> list_alarms() const {
-    std::vector<std::string> alarms = exports_ ? exports_->list_alarms() : decltype(alarms)();
-    if (save_error_) {
-      alarms.push_back("cannot save the state file: " + save_error_->message);
-    }
-    return alarms;
-  }
-
  private:
   void report_fatal_error(const Error& error) {
     runtime_.loop.defer(lifetime_.bind([this, error] {
@@ -114,8 +110,8 @@ class Gateway::Implementation {
   void join_cluster(ClusterId cluster_id) {
     cluster_id_ = cluster_id;
     context_ = std::make_unique<GatewayContext>(runtime_, cluster_id, metrics_);
-    context_->open_snapshots.on_change = [this] { schedule_advance(); };
-    exports_ = std::make_unique<ExportTable>(*context_, [this] { schedule_advance(); });
+    context_->on_change = [this] { schedule_advance(); };
+    exports_ = std::make_unique<ExportTable>(*context_);
     version_subscription_ = runtime_.versions.subscribe_to_rise([this] { mark_state_changed(); });
     mark_state_changed();
   }
@@ -211,10 +207,10 @@ class Gateway::Implementation {
     for (const proto::NodeAddress& node : nodes) {
       set_node_address(node.node_id(), node.is_replaced() ? "" : node.address());
     }
-    if (identity_guard_) {
-      identity_guard_->handle_change();
-    } else if (!node_addresses_.empty()) {
-      start_identity_guard();
+    if (announcer_) {
+      announcer_->schedule_announcement();
+    } else if (!identity_check_ && !node_addresses_.empty()) {
+      start_identity_check();
     }
   }
 
@@ -238,23 +234,39 @@ class Gateway::Implementation {
     return addresses;
   }
 
-  void start_identity_guard() {
-    identity_guard_.emplace(
-        runtime_,
-        DaemonIdentity{cluster_id_, DaemonIdentity::make_gateway_key(options_.name),
-                       options_.location},
-        IdentityGuard::Handlers{
-            .list_node_addresses = [this] { return list_node_addresses(); },
-            .is_awaiting_manager =
-                [this] { return !is_registered_ && !manager_link_->have_all_managers_failed(); },
-            .on_done =
-                [this](const Result<>& result) {
-                  if (result) {
-                    schedule_advance();
-                  } else {
-                    report_fatal_error(result.error());
-                  }
-                }});
+  DaemonIdentity make_identity() const {
+    return {cluster_id_, DaemonIdentity::make_gateway_key(options_.name), options_.location};
+  }
+
+  // A starting gateway must not fence a running one with the same name. It asks the nodes and then
+  // waits for the manager, because the running one may be reachable from only one of them. Neither
+  // has to answer: fences alone ensure that a volume has one writer.
+  void start_identity_check() {
+    const Instant deadline = runtime_.loop.get_time() + kAdmissionTimeout;
+    identity_check_.emplace(
+        runtime_, make_identity(), list_node_addresses(), [this, deadline](bool is_duplicate) {
+          if (!is_duplicate) {
+            wait_for_admission(deadline);
+            return;
+          }
+          count_rare_path<"gateway.duplicate_refused">();
+          report_fatal_error(
+              {ErrorCode::kAlreadyExists,
+               fmt::format("another running process has the identity '{}'; give a cloned "
+                           "machine its own name and an empty data directory",
+                           make_identity().key)});
+        });
+  }
+
+  void wait_for_admission(Instant deadline) {
+    if (!is_registered_ && !manager_link_->have_all_managers_failed() &&
+        runtime_.loop.get_time() < deadline) {
+      admission_timer_.start(kAdmissionPollInterval,
+                             [this, deadline] { wait_for_admission(deadline); });
+      return;
+    }
+    announcer_.emplace(runtime_, make_identity(), [this] { return list_node_addresses(); });
+    schedule_advance();
   }
 
   void search_for_awaited_groups() {
@@ -305,8 +317,7 @@ class Gateway::Implementation {
 
   void advance_state() {
     is_advance_scheduled_ = false;
-    if (identity_guard_ && identity_guard_->is_verified() &&
-        exports_->advance_attachments(restart_count_)) {
+    if (announcer_ && exports_->advance_attachments(restart_count_)) {
       is_state_changed_ = true;
     }
     if (is_state_changed_ && !is_saving_ && !save_timer_.is_pending()) {
@@ -315,8 +326,8 @@ class Gateway::Implementation {
       applied_revision_ = received_revision_;
     }
     // Finding a new alarm takes a scan of all volumes, which waits for the periodic heartbeat.
-    if (!alarms_.empty() || save_error_) {
-      alarms_ = list_alarms();
+    if (!faults_.alarms().empty()) {
+      faults_ = exports_->detect_faults();
     }
     send_heartbeat();
   }
@@ -380,11 +391,10 @@ class Gateway::Implementation {
              fmt::format("another process with the name '{}' has taken over this gateway's volumes",
                          options_.name)});
       }
-      volume_faults_ = exports_->detect_faults();
+      faults_ = exports_->detect_faults();
       search_for_awaited_groups();
       context_->pool.ping_suspects();
     }
-    alarms_ = list_alarms();
     send_heartbeat();
   }
 
@@ -393,18 +403,14 @@ class Gateway::Implementation {
       return;
     }
     proto::ToManager message;
-    proto::GatewayHeartbeat& heartbeat = *message.mutable_gateway_heartbeat();
+    proto::GatewayHeartbeat& heartbeat = *message.mutable_gateway_heartbeat() = faults_;
     heartbeat.set_applied_revision(applied_revision_);
-    exports_->add_promotions(heartbeat);
-    heartbeat.mutable_volume_faults()->Add(volume_faults_.begin(), volume_faults_.end());
-    for (const uint64_t volume_id : exports_->list_fencing_volume_ids()) {
-      heartbeat.add_fencing_volume_ids(volume_id);
+    exports_->describe_attachments(heartbeat);
+    if (save_error_) {
+      heartbeat.add_alarms("cannot save the state file: " + save_error_->message);
     }
-    heartbeat.mutable_alarms()->Add(alarms_.begin(), alarms_.end());
-    heartbeat.set_has_stalled_volume(!alarms_.empty() && exports_->has_stalled_volume());
-    context_->open_snapshots.copy_to(heartbeat);
-    if (identity_guard_) {
-      heartbeat.set_duplicate_location(identity_guard_->get_duplicate_location());
+    if (announcer_) {
+      heartbeat.set_duplicate_location(announcer_->get_duplicate_location());
     }
     // A large request causes many heartbeats a second, and the statistics visit every busy volume.
     if (std::exchange(are_statistics_due_, false)) {
@@ -429,7 +435,9 @@ class Gateway::Implementation {
   std::map<NodeId, std::string> node_addresses_;
   std::unique_ptr<GatewayContext> context_;
   std::unique_ptr<ExportTable> exports_;
-  std::optional<IdentityGuard> identity_guard_;  // From the first known node on.
+  std::optional<IdentityCheck> identity_check_;  // From the first known node on.
+  Timer admission_timer_{runtime_.loop};
+  std::optional<IdentityAnnouncer> announcer_;  // Exists once this process may send fences.
   std::optional<GroupSearch> group_search_;
   bool is_advance_scheduled_ = false;
   std::shared_ptr<void> version_subscription_;
@@ -444,8 +452,7 @@ class Gateway::Implementation {
 
   std::optional<ManagerLink> manager_link_;
   bool is_registered_ = false;
-  std::vector<std::string> alarms_;
-  std::vector<proto::VolumeFault> volume_faults_;
+  proto::GatewayHeartbeat faults_;
   // Of the current connection.
   uint64_t received_revision_ = 0;
   uint64_t saving_revision_ = 0;
@@ -477,7 +484,5 @@ Result<std::unique_ptr<Volume>> Gateway::open_volume(const std::string& name) {
 proto::GatewayStatistics Gateway::get_statistics() const {
   return implementation_->get_metrics().get_statistics();
 }
-
-std::vector<std::string> Gateway::list_alarms() const { return implementation_->list_alarms(); }
 
 }  // namespace steadydisk

@@ -32,7 +32,6 @@ class Gateway : public VolumeDirectory {
   Result<std::unique_ptr<Volume>> open_volume(const std::string& name) override;
 
   proto::GatewayStatistics get_statistics() const;
-  std::vector<std::string> list_alarms() const;
 
  private:
   class Implementation;

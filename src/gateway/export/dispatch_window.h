@@ -4,11 +4,9 @@
 #include <cstdint>
 
 #include "client/recent_rate.h"
+#include "gateway/export/volume_request.h"
 
 namespace steadydisk {
-
-// A write of up to this size within one extent is one piece, and so atomic.
-inline constexpr size_t kMaxPieceBytes = size_t{64} << 10;
 
 // A device and an event loop each spend about as long on an operation as on 8 KiB of data.
 constexpr size_t get_transfer_cost(size_t data_bytes) { return data_bytes + (size_t{8} << 10); }

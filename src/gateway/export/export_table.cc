@@ -32,49 +32,92 @@ void ExportTable::Entry::visit_sessions(absl::FunctionRef<void(VolumeSession&)> 
   }
 }
 
+ExportTable::Entry& ExportTable::get_entry(uint64_t volume_id) {
+  Entry& entry = entries_[volume_id];
+  if (!entry.assignment) {
+    entry.assignment = std::make_shared<Assignment>(context_);
+  }
+  return entry;
+}
+
 bool ExportTable::apply_update(const proto::AssignmentUpdate& update) {
-  const uint64_t previous_count = header_change_count_;
-  assignments_.apply_update(update);
-  return header_change_count_ != previous_count;
-}
-
-void ExportTable::handle_assignment(const Assignment& assignment) {
-  const proto::VolumeAssignment& header = assignment.header;
-  Entry& entry = entries_[header.volume_id()];
-  entry.assignment = &assignment;
-  update_sessions(entry);
-  entry.is_released &= header.is_release_pending() && entry.session != nullptr;
-  if (header.grant() != 0) {
-    starting_volume_ids_.insert(header.volume_id());
-    start_session(entry);
-  } else {
-    starting_volume_ids_.erase(header.volume_id());
+  for (const proto::GroupChange& change : update.group_changes()) {
+    set_group(get_entry(change.volume_id()), change.is_origin(), change.index(), change.placement(),
+              change.access_ticket());
   }
-  encode_header(entry);
-  on_change_();
-}
-
-void ExportTable::handle_removal(uint64_t volume_id) {
-  if (auto node = entries_.extract(volume_id)) {
-    const Assignment empty_assignment;
-    node.mapped().assignment = &empty_assignment;
-    update_sessions(node.mapped());
-    ++header_change_count_;
+  std::set<uint64_t> removed_ids(update.removed_volume_ids().begin(),
+                                 update.removed_volume_ids().end());
+  if (update.is_full()) {
+    for (const auto& [volume_id, entry] : entries_) {
+      removed_ids.insert(volume_id);
+    }
+    for (const proto::VolumeAssignment& received : update.volumes()) {
+      removed_ids.erase(received.volume_id());
+    }
   }
-  starting_volume_ids_.erase(volume_id);
-  promoted_volume_ids_.erase(volume_id);
-  on_change_();
+  bool has_header_changed = false;
+  for (const uint64_t volume_id : removed_ids) {
+    if (auto node = entries_.extract(volume_id)) {
+      node.mapped().assignment->header.Clear();
+      update_sessions(node.mapped());
+      has_header_changed = true;
+    }
+    starting_volume_ids_.erase(volume_id);
+    promoted_volume_ids_.erase(volume_id);
+  }
+  for (const proto::VolumeAssignment& received : update.volumes()) {
+    has_header_changed |= assign_volume(received);
+  }
+  return has_header_changed;
 }
 
-void ExportTable::handle_moved_group(uint64_t volume_id, size_t index) {
-  if (const auto entry = entries_.find(volume_id); entry != entries_.end()) {
-    entry->second.visit_sessions(
+void ExportTable::set_group(Entry& entry, bool is_origin, size_t index,
+                            const proto::GroupPlacement& placement,
+                            const std::string& access_ticket) {
+  Assignment& assignment = *entry.assignment;
+  if (is_origin && !assignment.origin_groups) {
+    assignment.origin_groups.emplace(context_, is_origin);
+  }
+  PlacementList& list = is_origin ? *assignment.origin_groups : assignment.groups;
+  if (list.set_group(index, placement, access_ticket)) {
+    entry.visit_sessions(
         [&](VolumeSession& session) { session.get_groups().update_client(index); });
   }
 }
 
+bool ExportTable::assign_volume(const proto::VolumeAssignment& received) {
+  Entry& entry = get_entry(received.volume_id());
+  if (received.grant() != 0 && received.grant() < entry.get_header().grant()) {
+    return false;  // From a former leader.
+  }
+  // The state file, a VolumeAccess and a manager of version 1 list the groups in the assignment.
+  auto ticket = received.access_tickets().begin();
+  for (const bool is_origin : {false, true}) {
+    size_t index = 0;
+    for (const auto& placement : is_origin ? received.origin_groups() : received.groups()) {
+      set_group(entry, is_origin, index++, placement,
+                ticket == received.access_tickets().end() ? "" : *ticket++);
+    }
+  }
+  if (!entry.assignment->set_header(received)) {
+    entry.refused_grant = received.grant();
+    return false;
+  }
+  entry.refused_grant.reset();
+  update_sessions(entry);
+  entry.is_released &= received.is_release_pending() && entry.session != nullptr;
+  if (received.grant() != 0) {
+    starting_volume_ids_.insert(received.volume_id());
+    start_session(entry);
+  } else {
+    starting_volume_ids_.erase(received.volume_id());
+  }
+  context_.on_change();
+  return encode_header(entry);
+}
+
 // A promotion is saved, so that a restart does not return to standby.
-void ExportTable::encode_header(Entry& entry) {
+bool ExportTable::encode_header(Entry& entry) {
   proto::VolumeAssignment saved = entry.get_header();
   if (saved.is_standby() && entry.session && entry.session->get_attachment().has_claimed_grant()) {
     saved.set_is_standby(false);
@@ -82,38 +125,33 @@ void ExportTable::encode_header(Entry& entry) {
   } else {
     promoted_volume_ids_.erase(saved.volume_id());
   }
-  std::string encoded = saved.SerializeAsString();
-  if (!entry.encoded_header || *entry.encoded_header != encoded) {
-    entry.encoded_header = std::make_shared<const std::string>(std::move(encoded));
-    ++header_change_count_;
-  }
+  const auto encoded = std::make_shared<const std::string>(saved.SerializeAsString());
+  const auto previous = std::exchange(entry.assignment->encoded_header, encoded);
+  return !previous || *previous != *encoded;
 }
 
 // Gives the entry a session, unless it has one, and the clock of its consistency group.
 void ExportTable::start_session(Entry& entry) {
   const proto::VolumeAssignment& assignment = entry.get_header();
   if (!entry.session) {
-    entry.session = std::make_shared<VolumeSession>(
-        context_, steps_, *entry.assignment, get_snapshot_clock(assignment.consistency_group_id()),
-        [this, volume_id = assignment.volume_id()] {
-          starting_volume_ids_.insert(volume_id);
-          on_change_();
-        });
+    entry.session = std::make_shared<VolumeSession>(context_, entry.assignment, nullptr,
+                                                    [this, volume_id = assignment.volume_id()] {
+                                                      starting_volume_ids_.insert(volume_id);
+                                                      context_.on_change();
+                                                    });
+    join_snapshot_clock(entry);
   } else if (entry.snapshot_clock_id != assignment.consistency_group_id()) {
     count_rare_path<"gateway.snapshot_clock_changed">();
-    entry.session->get_groups().set_snapshot_clock(
-        get_snapshot_clock(assignment.consistency_group_id()));
+    join_snapshot_clock(entry);
   }
-  entry.snapshot_clock_id = assignment.consistency_group_id();
-  SnapshotEpoch& snapshot_clock = *entry.session->get_groups().get_snapshot_clock();
-  snapshot_clock = std::max(snapshot_clock, assignment.snapshot_epoch());
+  entry.session->raise_snapshot_clock(assignment.snapshot_epoch());
 }
 
 // Ends the sessions that the assignment no longer covers, and updates the others.
 void ExportTable::update_sessions(Entry& entry) {
   const proto::VolumeAssignment& header = entry.get_header();
   if (entry.session && entry.session->get_attachment().can_continue(header)) {
-    entry.session->update_assignment(*entry.assignment);
+    entry.session->update_assignment();
   } else if (entry.session) {
     std::exchange(entry.session, nullptr)
         ->end_session({ErrorCode::kFenced, "the volume was detached from this gateway"});
@@ -122,7 +160,7 @@ void ExportTable::update_sessions(Entry& entry) {
     const std::shared_ptr<VolumeSession> session = element.second.lock();
     if (session &&
         std::ranges::count(header.snapshots(), element.first, &proto::SnapshotExport::epoch) > 0) {
-      session->update_assignment(*entry.assignment);
+      session->update_assignment();
       return false;
     }
     if (session) {
@@ -132,20 +170,24 @@ void ExportTable::update_sessions(Entry& entry) {
   });
 }
 
-std::shared_ptr<SnapshotEpoch> ExportTable::get_snapshot_clock(
-    uint64_t consistency_group_id) const {
-  for (const auto& [volume_id, entry] : entries_) {
-    if (entry.session && entry.snapshot_clock_id == consistency_group_id) {
-      return entry.session->get_groups().get_snapshot_clock();
+void ExportTable::join_snapshot_clock(Entry& entry) {
+  entry.snapshot_clock_id = entry.get_header().consistency_group_id();
+  auto clock = std::make_shared<SnapshotEpoch>();
+  for (const auto& [volume_id, other] : entries_) {
+    if (&other != &entry && other.session && other.snapshot_clock_id == entry.snapshot_clock_id) {
+      clock = other.session->snapshot_clock;
     }
   }
-  return std::make_shared<SnapshotEpoch>();
+  entry.session->snapshot_clock.swap(clock);
+  entry.session->raise_snapshot_clock(*clock);
 }
 
 ExportTable::Grants ExportTable::append_assignments(StateFile::Parts& state) const {
   Grants grants;
   for (const auto& [volume_id, entry] : entries_) {
-    AssignmentTable::append_encoded(*entry.assignment, entry.encoded_header, state);
+    if (entry.has_header()) {
+      entry.assignment->append_encoded(state);
+    }
     if (entry.session) {
       grants.emplace_hint(grants.end(), volume_id, entry.get_header().grant());
     }
@@ -156,7 +198,9 @@ ExportTable::Grants ExportTable::append_assignments(StateFile::Parts& state) con
 proto::GatewayInventory ExportTable::collect_inventory() const {
   proto::GatewayInventory inventory;
   for (const auto& [volume_id, entry] : entries_) {
-    *inventory.add_volumes() = entry.get_header();
+    if (entry.has_header()) {
+      *inventory.add_volumes() = entry.get_header();
+    }
   }
   return inventory;
 }
@@ -302,7 +346,7 @@ Result<std::unique_ptr<Volume>> ExportTable::open_volume(const std::string& name
     if (snapshot != snapshots.end() && (snapshot->is_attached() || !entry.is_released)) {
       std::shared_ptr<VolumeSession> session = entry.snapshot_sessions[snapshot->epoch()].lock();
       if (!session) {
-        session = std::make_shared<VolumeSession>(context_, steps_, *entry.assignment, *snapshot);
+        session = std::make_shared<VolumeSession>(context_, entry.assignment, &*snapshot, [] {});
         entry.snapshot_sessions[snapshot->epoch()] = session;
       }
       return VolumeSession::open_handle(std::move(session));
@@ -311,58 +355,45 @@ Result<std::unique_ptr<Volume>> ExportTable::open_volume(const std::string& name
   return make_error(ErrorCode::kNotFound, "{} is not attached to this gateway", name);
 }
 
-std::vector<uint64_t> ExportTable::list_fencing_volume_ids() const {
-  std::vector<uint64_t> volume_ids;
+void ExportTable::describe_attachments(proto::GatewayHeartbeat& heartbeat) const {
   for (const uint64_t volume_id : starting_volume_ids_) {
     if (!holds_assigned_grant(entries_.at(volume_id).session->get_attachment())) {
-      volume_ids.push_back(volume_id);
+      heartbeat.add_fencing_volume_ids(volume_id);
     }
   }
-  return volume_ids;
-}
-
-void ExportTable::add_promotions(proto::GatewayHeartbeat& heartbeat) const {
   for (const uint64_t volume_id : promoted_volume_ids_) {
     proto::VolumeGrant& promotion = *heartbeat.add_promotions();
     promotion.set_volume_id(volume_id);
     promotion.set_grant(entries_.at(volume_id).get_header().grant());
   }
+  const GatewayContext::OpenSnapshots& snapshots = context_.open_snapshots;
+  for (auto open = snapshots.begin(); open != snapshots.end();
+       open = snapshots.upper_bound(*open)) {
+    proto::OpenSnapshot& snapshot = *heartbeat.add_open_snapshots();
+    snapshot.set_volume_id(open->first);
+    snapshot.set_epoch(open->second);
+  }
 }
 
-std::vector<proto::VolumeFault> ExportTable::detect_faults() {
-  std::vector<proto::VolumeFault> faults;
+proto::GatewayHeartbeat ExportTable::detect_faults() {
+  proto::GatewayHeartbeat report;
   const auto add_fault = [&](uint64_t volume_id, uint64_t grant, const ExportFault& found) {
-    proto::VolumeFault& fault = faults.emplace_back();
+    proto::VolumeFault& fault = *report.add_volume_faults();
     fault.set_volume_id(volume_id);
     fault.set_grant(grant);
     fault.set_reason(found.reason);
     fault.set_cause(found.cause);
   };
   for (const auto& [volume_id, entry] : entries_) {
-    if (const auto fault = entry.session ? entry.session->detect_fault() : std::nullopt) {
+    if (const auto fault = entry.session ? entry.session->detect_fault(report) : std::nullopt) {
       add_fault(volume_id, entry.get_header().grant(), *fault);
     }
-  }
-  for (const auto& [volume_id, grant] : assignments_.get_refused_grants()) {
-    add_fault(volume_id, grant, {unavailability::kExportMissing, "the assignment is invalid"});
-  }
-  return faults;
-}
-
-bool ExportTable::has_stalled_volume() const {
-  return std::ranges::any_of(entries_, [](const auto& entry) {
-    return entry.second.session && entry.second.session->is_stalled();
-  });
-}
-
-std::vector<std::string> ExportTable::list_alarms() const {
-  std::vector<std::string> alarms;
-  for (const auto& [volume_id, entry] : entries_) {
-    if (entry.session) {
-      entry.session->append_alarms(alarms);
+    if (entry.refused_grant) {
+      add_fault(volume_id, *entry.refused_grant,
+                {unavailability::kExportMissing, "the assignment is invalid"});
     }
   }
-  return alarms;
+  return report;
 }
 
 IntervalSet ExportTable::list_awaited_group_ids(Instant threshold) const {
@@ -371,7 +402,7 @@ IntervalSet ExportTable::list_awaited_group_ids(Instant threshold) const {
     const Assignment& assignment = *element.second.assignment;
     element.second.visit_sessions([&](const VolumeSession& session) {
       if (const auto wait = session.find_oldest_wait(); wait && wait->start_time <= threshold) {
-        group_ids.insert(assignment.groups->get_id_range());
+        group_ids.insert(assignment.groups.get_id_range());
         if (assignment.origin_groups) {
           group_ids.insert(assignment.origin_groups->get_id_range());
         }

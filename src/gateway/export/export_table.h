@@ -12,13 +12,12 @@
 namespace steadydisk {
 
 // The volumes and snapshots that are assigned to a gateway, and their sessions.
-class ExportTable final : private AssignmentTable::Observer {
+class ExportTable {
  public:
   using Grants = std::map<uint64_t, uint64_t>;  // By volume_id.
 
-  // `on_change` asks for a later call of advance_attachments().
-  ExportTable(GatewayContext& context, Callback<> on_change)
-      : context_(context), on_change_(std::move(on_change)) {}
+  // `context.on_change` must lead to a call of advance_attachments().
+  explicit ExportTable(GatewayContext& context) : context_(context) {}
 
   // Returns false if only groups have changed.
   bool apply_update(const proto::AssignmentUpdate& update);
@@ -39,15 +38,10 @@ class ExportTable final : private AssignmentTable::Observer {
 
   std::vector<std::string> list_names() const;
   Result<std::unique_ptr<Volume>> open_volume(const std::string& name);
-  // The volumes that do not yet hold their assigned grant, as the writer or as a standby.
-  std::vector<uint64_t> list_fencing_volume_ids() const;
-  // Lists the volumes that have been promoted, and are still assigned as standby.
-  void add_promotions(proto::GatewayHeartbeat& heartbeat) const;
-
-  // Returns the attached volumes that cannot serve, and updates the results of the next two.
-  std::vector<proto::VolumeFault> detect_faults();
-  std::vector<std::string> list_alarms() const;
-  bool has_stalled_volume() const;
+  // Adds `fencing_volume_ids`, `promotions` and `open_snapshots`.
+  void describe_attachments(proto::GatewayHeartbeat& heartbeat) const;
+  // Returns `volume_faults`, `alarms` and `has_stalled_volume`. It visits every volume.
+  proto::GatewayHeartbeat detect_faults();
 
   // Includes the group ids of every export that has waited for a group since `threshold`.
   IntervalSet list_awaited_group_ids(Instant threshold) const;
@@ -57,43 +51,41 @@ class ExportTable final : private AssignmentTable::Observer {
  private:
   struct Entry {
     const proto::VolumeAssignment& get_header() const { return assignment->header; }
+    bool has_header() const { return assignment->encoded_header != nullptr; }
     bool is_openable() const { return session && !session->has_ended() && !is_released; }
     // True if a client reads a snapshot that is exported only because the volume is attached.
     bool has_dependent_snapshot_client() const;
     void visit_sessions(absl::FunctionRef<void(VolumeSession&)> visit) const;
 
-    const Assignment* assignment = nullptr;
-    std::shared_ptr<const std::string> encoded_header;
+    std::shared_ptr<Assignment> assignment;
+    std::optional<uint64_t> refused_grant;   // Of the last header, if that was invalid.
     std::shared_ptr<VolumeSession> session;  // Null without a grant.
     bool is_released = false;
     uint64_t snapshot_clock_id = 0;  // The consistency_group_id of the session's clock.
     std::map<SnapshotEpoch, std::weak_ptr<VolumeSession>> snapshot_sessions;
   };
 
-  void handle_assignment(const Assignment& assignment) override;
-  void handle_removal(uint64_t volume_id) override;
-  void handle_moved_group(uint64_t volume_id, size_t index) override;
-
+  Entry& get_entry(uint64_t volume_id);
+  void set_group(Entry& entry, bool is_origin, size_t index, const proto::GroupPlacement& placement,
+                 const std::string& access_ticket);
+  // These two return true if the header in the state file is outdated.
+  bool assign_volume(const proto::VolumeAssignment& received);
+  bool encode_header(Entry& entry);
   void start_session(Entry& entry);
-  void encode_header(Entry& entry);
   static void update_sessions(Entry& entry);
-  std::shared_ptr<SnapshotEpoch> get_snapshot_clock(uint64_t consistency_group_id) const;
+  void join_snapshot_clock(Entry& entry);
   // Promotes the standbys of a consistency group together, because they must share one writer.
   // Returns false if the manager has released one of them.
   bool promote_standbys(uint64_t consistency_group_id);
   void use_grant_if_ready(Entry& entry, uint64_t min_restart_count);
 
   GatewayContext& context_;
-  Callback<> on_change_;
-  StepQueue steps_{context_.pool.get_runtime().loop};
-  AssignmentTable assignments_{context_.pool.get_tickets(), steps_, *this};
   std::map<uint64_t, Entry> entries_;  // By volume_id.
   // Includes every volume whose attachment has a transition to make, so that the work of an update
   // does not depend on the number of volumes. Each has a session.
   std::set<uint64_t> starting_volume_ids_;
   std::set<uint64_t> promoted_volume_ids_;
   Grants saved_grants_;
-  uint64_t header_change_count_ = 0;
 };
 
 }  // namespace steadydisk

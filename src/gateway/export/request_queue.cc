@@ -1,6 +1,7 @@
 #include "gateway/export/request_queue.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/rare_path.h"
 #include "group/layout.h"
@@ -18,36 +19,10 @@ constexpr int64_t kOvertakingRatio = 3;
 // Bounds the time to select a request. It is the queue depth of one NBD connection.
 constexpr ptrdiff_t kMaxSearchedRequests = 256;
 
-template <typename Kind>
-bool has_kind(const VolumeRequest& request) {
-  return std::holds_alternative<Kind>(request.on_done);
-}
-
-// Zeroing and allocation queries transfer no data.
-bool transfers_data(const VolumeRequest& request) {
-  return has_kind<VolumeRequest::ReadCallback>(request) || !request.data.empty();
-}
-
-uint64_t round_down(uint64_t value, uint64_t unit) { return value - value % unit; }
-
-// The end of the piece of `request` that starts at `offset`.
-uint64_t find_piece_end(const VolumeRequest& request, uint64_t offset) {
-  const uint64_t end = std::min(request.end_offset, round_down(offset, kExtentSize) + kExtentSize);
-  const uint64_t block_offset = round_down(offset, kBlockSize);
-  if (has_kind<VolumeRequest::AllocationCallback>(request)) {
-    return end;
-  }
-  if (transfers_data(request)) {
-    return end - offset <= kMaxPieceBytes ? end : block_offset + kMaxPieceBytes;
-  }
-  const bool is_partial_block = offset != block_offset || end - offset < kBlockSize;
-  return is_partial_block ? std::min(end, block_offset + kBlockSize) : round_down(end, kBlockSize);
-}
-
 // One primary commits less than a gateway can send, so the groups of a volume take turns. Reads of
 // a guest are limited by the gateway, and taking turns would only make their replies a burst.
 uint32_t get_turn(const VolumeRequest& request, uint64_t offset) {
-  const bool takes_turns = request.is_background || has_kind<VolumeRequest::WriteCallback>(request);
+  const bool takes_turns = request.is_background || request.is_write();
   return takes_turns ? locate_block(offset / kBlockSize).group_index : 0;
 }
 
@@ -66,52 +41,106 @@ RequestQueue::RequestQueue(GatewayContext& context,
       flows_{Flow(context, kQueuedWriteCost), Flow(context, kQueuedWriteCost),
              Flow(context, kQueuedReadCost), Flow(context, 0, kBackgroundLimit)} {}
 
-void RequestQueue::submit(VolumeRequest volume_request) {
-  Request& request = requests_.emplace_back(Request{std::move(volume_request)});
-  if (failure_) {
-    request.error = failure_;
-    complete_request(request);
+void RequestQueue::submit(VolumeRequest&& volume_request) {
+  const auto request = requests_.insert(requests_.end(), Request{std::move(volume_request)});
+  if (failure_ || request->error) {
+    request->error = failure_ ? failure_ : request->error;
+    complete_request(*request);
     requests_.pop_back();
     return;
   }
-  request.next_offset = request.offset;
-  if (request.is_background || (!iops_limiter_.is_limited() && !bandwidth_limiter_.is_limited())) {
-    admit_request(std::prev(requests_.end()));
+  if (standby_) {
+    request->barrier_round = standby_->barrier_round + 1;
+    if (request->is_write()) {
+      request_promotion();
+    }
+  } else if (request->is_background) {
+    admit_request(request, context_.pool.get_time());
     return;
   }
-  throttled_requests_.push_back(std::prev(requests_.end()));
-  admit_throttled_requests();
+  unadmitted_requests_.push_back(request);
+  admit_requests();
 }
 
 void RequestQueue::set_limits(uint64_t iops, uint64_t bytes_per_second) {
   const Instant now = context_.pool.get_time();
   iops_limiter_.set_rate(iops, now);
   bandwidth_limiter_.set_rate(bytes_per_second, now);
-  admit_throttled_requests();
+  admit_requests();
 }
 
-void RequestQueue::admit_throttled_requests() {
-  const Instant now = context_.pool.get_time();
-  while (!throttled_requests_.empty()) {
-    const Duration delay =
-        std::max(iops_limiter_.get_delay(now), bandwidth_limiter_.get_delay(now));
-    if (delay > Duration::zero()) {
-      count_rare_path<"gateway.request_throttled">();
-      throttle_timer_.start(delay, [this] { admit_throttled_requests(); });
+void RequestQueue::admit_requests() {
+  while (!unadmitted_requests_.empty() && !needs_promotion()) {
+    const auto request = unadmitted_requests_.front();
+    if (standby_ && request->barrier_round + (standby_->pending_barrier_count > 0 ? 1 : 0) >
+                        standby_->barrier_round) {
+      start_barrier_round();
       return;
     }
-    const auto request = throttled_requests_.front();
-    throttled_requests_.pop_front();
+    const Instant now = context_.pool.get_time();
+    const Instant ready_time =
+        std::max(iops_limiter_.get_ready_time(), bandwidth_limiter_.get_ready_time());
+    if (ready_time > now) {
+      count_rare_path<"gateway.request_throttled">();
+      throttle_timer_.start(ready_time - now, [this] { admit_requests(); });
+      return;
+    }
+    unadmitted_requests_.pop_front();
     iops_limiter_.charge_tokens(1, now);
-    if (transfers_data(*request)) {
+    if (request->transfers_data()) {
       bandwidth_limiter_.charge_tokens(request->end_offset - request->offset, now);
     }
-    admit_request(request);
+    admit_request(request, now);
+  }
+}
+
+void RequestQueue::begin_standby(uint64_t grant, Callback<> on_promotion_needed) {
+  standby_.reset(new Standby{grant, std::move(on_promotion_needed)});
+}
+
+void RequestQueue::end_standby() {
+  is_serving_ = false;
+  standby_.reset();
+  admit_requests();
+}
+
+void RequestQueue::start_barrier_round() {
+  if (!is_serving_ || standby_->pending_barrier_count > 0) {
+    return;
+  }
+  count_rare_path<"gateway.standby_read">();
+  std::set<uint32_t> group_indexes;
+  for (const auto read : unadmitted_requests_) {
+    for (uint64_t offset = read->offset; offset < read->end_offset;
+         offset = read->find_piece_end(offset)) {
+      group_indexes.insert(locate_block(offset / kBlockSize).group_index);
+    }
+  }
+  ++standby_->barrier_round;
+  standby_->pending_barrier_count = group_indexes.size();
+  for (const uint32_t index : group_indexes) {
+    // Only a later grant refuses these reads.
+    groups_[index]->get_stream().set_attachment({standby_->grant, UINT64_MAX});
+    groups_[index]->commit_barrier(standby_->lifetime.bind([this](AttachmentEpoch attachment) {
+      if (attachment.grant == standby_->grant) {
+        // An earlier process of this gateway may have writes in flight, which only a fence ends.
+        count_rare_path<"gateway.standby_found_own_grant">();
+        request_promotion();
+      }
+      --standby_->pending_barrier_count;
+      admit_requests();
+    }));
+  }
+}
+
+void RequestQueue::request_promotion() {
+  if (!needs_promotion()) {
+    std::exchange(standby_->on_promotion_needed, nullptr)();
   }
 }
 
 RequestQueue::FlowIndex RequestQueue::select_flow(const Request& request) const {
-  if (!has_kind<VolumeRequest::WriteCallback>(request)) {
+  if (!request.is_write()) {
     return request.is_background ? kBackgroundFlow : kReadFlow;
   }
   // Another flow would let it overtake an earlier write to the same bytes.
@@ -127,8 +156,8 @@ RequestQueue::FlowIndex RequestQueue::select_flow(const Request& request) const 
              : kWriteFlow;
 }
 
-void RequestQueue::admit_request(std::list<Request>::iterator request) {
-  const Instant now = request->times.release_time = context_.pool.get_time();
+void RequestQueue::admit_request(std::list<Request>::iterator request, Instant now) {
+  request->times.release_time = now;
   Flow& flow = flows_[select_flow(*request)];
   request->flow = &flow;
   flow.waiting.push_back(
@@ -149,6 +178,7 @@ void RequestQueue::start_serving() {
   for (Flow& flow : flows_) {
     dispatch_pieces(flow);
   }
+  admit_requests();
 }
 
 void RequestQueue::pause_serving(Callback<> on_idle) {
@@ -176,7 +206,7 @@ RequestQueue::Selection RequestQueue::select_request(Flow& flow) {
       smallest->size_bytes < next->request->end_offset - next->request->next_offset;
   const auto selected = is_overtaking ? smallest : next;
   // Overlapping writes lock their blocks in the order of their arrival.
-  const bool overlaps_earlier = has_kind<VolumeRequest::WriteCallback>(*selected->request) &&
+  const bool overlaps_earlier = selected->request->is_write() &&
                                 std::any_of(oldest, selected, [&](const WaitingRequest& earlier) {
                                   return earlier.request->overlaps(*selected->request);
                                 });
@@ -187,9 +217,9 @@ void RequestQueue::dispatch_pieces(Flow& flow) {
   while (is_serving_ && !flow.waiting.empty()) {
     const auto [waiting, is_overtaking] = select_request(flow);
     const auto request = waiting->request;
-    const uint64_t end = find_piece_end(*request, request->next_offset);
+    const uint64_t end = request->find_piece_end(request->next_offset);
     const size_t cost =
-        get_transfer_cost(transfers_data(*request) ? end - request->next_offset : 0);
+        get_transfer_cost(request->transfers_data() ? end - request->next_offset : 0);
     const Instant now = context_.pool.get_time();
     if (const Instant start_time = flow.window.get_start_time(cost); start_time > now) {
       if (start_time != Instant::max()) {
@@ -216,37 +246,29 @@ void RequestQueue::dispatch_pieces(Flow& flow) {
 
 void RequestQueue::start_piece(std::list<Request>::iterator request, uint64_t end, size_t cost) {
   const uint64_t offset = std::exchange(request->next_offset, end);
-  const BlockLocation location = locate_block(offset / kBlockSize);
-
+  const uint32_t group_index = locate_block(offset / kBlockSize).group_index;
   const auto piece = request->pieces.emplace(request->pieces.end());
   piece->request = request;
-  piece->group = groups_[location.group_index].get();
+  piece->group = groups_[group_index].get();
   piece->offset = offset;
   piece->start_time = context_.pool.get_time();
   piece->cost = cost;
+  piece->index = request->piece_count++;
   request->flow->window.add_piece(cost, piece->start_time);
-  piece->range = {.blocks = {location.block, static_cast<uint32_t>((end - 1) / kBlockSize -
-                                                                   offset / kBlockSize + 1)},
-                  .offset = static_cast<uint32_t>(offset % kBlockSize),
-                  .size = static_cast<uint32_t>(end - offset)};
-  if (has_kind<VolumeRequest::WriteCallback>(*request)) {
+  const ByteRange range = request->get_piece_range(offset);
+  if (request->is_write()) {
     piece->operation.emplace<GroupWrite>(
-        *piece->group, piece->range,
+        *piece->group, range,
         request->data.empty() ? Buffer()
                               : request->data.get_slice(offset - request->offset, end - offset),
         [this, piece](Result<> result) { handle_write(piece, std::move(result)); });
     return;
   }
-  const bool is_data = has_kind<VolumeRequest::ReadCallback>(*request);
-  if (is_data) {
-    piece->buffer_index = request->buffers.size();
-    request->buffers.emplace_back();
-  }
   piece->operation.emplace<GroupRead>(
-      *piece->group, is_data ? ReadRequest::Kind::kData : ReadRequest::Kind::kAllocation,
-      piece->range.blocks, snapshot_epoch_,
+      *piece->group, request->kind, range.blocks, snapshot_epoch_,
       [this, piece](Result<ReadReply> reply) { handle_read(piece, std::move(reply)); },
-      GroupRead::Options{.is_background = request->is_background});
+      GroupRead::Options{request->is_background,
+                         group_index < request->base_group_count ? request->base_epoch : 0});
 }
 
 void RequestQueue::record_latency(const Piece& piece, BaseLatency& base_latency, Duration latency) {
@@ -254,7 +276,7 @@ void RequestQueue::record_latency(const Piece& piece, BaseLatency& base_latency,
   const Request& request = *piece.request;
   request.flow->window.record_sample(
       {.cost = piece.cost,
-       .request_bytes = transfers_data(request) ? request.end_offset - request.offset : 0,
+       .request_bytes = request.transfers_data() ? request.end_offset - request.offset : 0,
        .latency = latency,
        .base_latency = base_latency.record_latency(latency, now),
        .tolerated_delay = context_.pool.get_contention().get_tolerated_delay(now),
@@ -273,20 +295,7 @@ void RequestQueue::handle_read(std::list<Piece>::iterator piece, Result<ReadRepl
     record_latency(*piece, context_.base_read_latencies[node_id],
                    context_.pool.get_time() - piece->start_time);
   }
-  const ByteRange& range = piece->range;
-  if (has_kind<VolumeRequest::ReadCallback>(request)) {
-    request.buffers[piece->buffer_index] = reply->data.get_slice(range.offset, range.size);
-  } else {
-    const auto get_volume_offset = [&](uint64_t block) {
-      return std::clamp(piece->offset - range.offset + (block - range.blocks.first) * kBlockSize,
-                        piece->offset, piece->offset + range.size);
-    };
-    const IntervalSet allocated_blocks =
-        reply->allocated_blocks.get_intersection({{range.blocks.first, range.blocks.get_end()}});
-    for (const Interval& blocks : allocated_blocks.get_intervals()) {
-      request.data_bytes.insert({get_volume_offset(blocks.begin), get_volume_offset(blocks.end)});
-    }
-  }
+  request.add_reply(piece->offset, piece->index, *reply);
   finish_piece(piece, {});
 }
 
@@ -334,7 +343,7 @@ void RequestQueue::stop_splitting(std::list<Request>::iterator request) {
     return;
   }
   if (request->flow == nullptr) {
-    throttled_requests_.erase(std::ranges::find(throttled_requests_, request));
+    unadmitted_requests_.erase(std::ranges::find(unadmitted_requests_, request));
   } else {
     std::deque<WaitingRequest>& waiting = request->flow->waiting;
     waiting.erase(std::ranges::find(waiting, request, &WaitingRequest::request));
@@ -378,7 +387,8 @@ void RequestQueue::fail_requests(const Error& error) {
     request.error = error;
     complete_request(request);
   }
-  throttled_requests_.clear();
+  standby_.reset();
+  unadmitted_requests_.clear();
   for (Flow& flow : flows_) {
     flow.waiting.clear();
   }
@@ -400,29 +410,13 @@ void RequestQueue::complete_request(Request& request) {
   if (request.client == nullptr) {
     return;
   }
-  const auto defer_callback = [&]<typename Value>(Callback<Result<Value>>& on_done,
-                                                  Result<Value> result) {
-    if (request.error) {
-      last_failed_ = FailedRequest{context_.pool.get_time(), *request.error};
-      result = tl::unexpected(std::move(*request.error));
-    }
-    context_.pool.get_runtime().loop.defer(
-        request.client->bind([on_done = std::move(on_done), result = std::move(result)]() mutable {
-          on_done(std::move(result));
-        }));
-  };
-  if (auto* on_write = std::get_if<VolumeRequest::WriteCallback>(&request.on_done)) {
-    defer_callback(*on_write, Result<>());
-  } else if (auto* on_read = std::get_if<VolumeRequest::ReadCallback>(&request.on_done)) {
-    if (!request.error && !request.is_background) {
-      context_.metrics.record_read(name_, request.times.arrival_time, context_.pool.get_time());
-    }
-    defer_callback(*on_read, Result<std::vector<Buffer>>(std::move(request.buffers)));
-  } else {
-    defer_callback(std::get<VolumeRequest::AllocationCallback>(request.on_done),
-                   Result<Volume::Allocation>(
-                       Volume::Allocation{request.end_offset, std::move(request.data_bytes)}));
+  // A missing base does not make the volume unavailable.
+  if (request.error && !request.is_change_query()) {
+    last_failed_ = FailedRequest{context_.pool.get_time(), *request.error};
+  } else if (request.is_read() && !request.is_background) {
+    context_.metrics.record_read(name_, request.times.arrival_time, context_.pool.get_time());
   }
+  request.defer_completion(context_.pool.get_runtime().loop);
 }
 
 }  // namespace steadydisk

@@ -12,25 +12,8 @@
 #include "gateway/export/append_detector.h"
 #include "gateway/export/dispatch_window.h"
 #include "gateway/export/rate_limiter.h"
-#include "gateway/group/group_read.h"
-#include "gateway/group/group_write.h"
-#include "volume/volume.h"
 
 namespace steadydisk {
-
-struct VolumeRequest {
-  using ReadCallback = Callback<Result<std::vector<Buffer>>>;
-  using WriteCallback = Callback<Result<>>;
-  using AllocationCallback = Callback<Result<Volume::Allocation>>;
-
-  const Lifetime* client = nullptr;  // Of the handle. Null once it has closed.
-  uint64_t offset = 0;
-  uint64_t end_offset = 0;
-  Buffer data;  // Empty in a write of zeroes.
-  std::variant<ReadCallback, WriteCallback, AllocationCallback> on_done;
-  bool is_background = false;  // For a read.
-  RequestTimes times;
-};
 
 // Executes one export's requests. They wait in FIFO order for the volume's IOPS and bandwidth
 // limits, and are then split into pieces of one message, as fast as their flow's window allows.
@@ -50,11 +33,9 @@ class RequestQueue {
   RequestQueue(GatewayContext& context, const std::vector<std::unique_ptr<GroupClient>>& groups,
                std::string name, SnapshotEpoch snapshot_epoch, Callback<const Error&> on_fenced);
 
-  // Callbacks are deferred, so they never find the queue in the middle of an update.
-  void submit(VolumeRequest request);
+  void submit(VolumeRequest&& request);
   // Requests wait until this call.
   void start_serving();
-  Instant get_time() const { return context_.pool.get_time(); }
   bool is_serving() const { return is_serving_; }
   // Starts no more pieces until start_serving(). `on_idle`, if set, runs once none is in flight,
   // possibly inside this call, and must only schedule work.
@@ -67,6 +48,13 @@ class RequestQueue {
   void fail_requests(const Error& error);
   const std::optional<Error>& get_failure() const { return failure_; }
 
+  // The destination of a migration has no watermark of its own, so a read waits until a barrier,
+  // sent after the read arrived, has fetched one. Writes wait for end_standby(), which pauses the
+  // queue. `on_promotion_needed` reports a write, or that a group already has `grant`.
+  void begin_standby(uint64_t grant, Callback<> on_promotion_needed);
+  void end_standby();
+  bool needs_promotion() const { return standby_ && !standby_->on_promotion_needed; }
+
   // These two show whether the volume is available. The first omits background reads.
   std::optional<PendingPiece> find_oldest_piece() const;
   const std::optional<FailedRequest>& get_last_failed_request() const { return last_failed_; }
@@ -78,9 +66,8 @@ class RequestQueue {
     Instant start_time;
     GroupClient* group = nullptr;
     uint64_t offset = 0;
-    ByteRange range;
     size_t cost = 0;
-    size_t buffer_index = 0;
+    size_t index = 0;
     std::variant<std::monostate, GroupRead, GroupWrite> operation;
   };
   // A request that is not yet split to its end.
@@ -113,16 +100,24 @@ class RequestQueue {
       return next_offset < other.end_offset && other.next_offset < end_offset;
     }
 
-    Flow* flow = nullptr;  // Null while it waits for the volume's limits.
-    uint64_t next_offset = 0;
+    uint64_t barrier_round = 0;  // The first that started after the request arrived.
+    Flow* flow = nullptr;        // Null until the admission.
+    uint64_t next_offset = offset;
+    size_t piece_count = 0;
     std::list<Piece> pieces;
-    std::vector<Buffer> buffers;
-    IntervalSet data_bytes;
-    std::optional<Error> error;
+  };
+  struct Standby {
+    uint64_t grant = 0;
+    Callback<> on_promotion_needed;  // Null once it has run.
+    uint64_t barrier_round = 0;      // The last that was started.
+    size_t pending_barrier_count = 0;
+    Lifetime lifetime;
   };
 
-  void admit_throttled_requests();
-  void admit_request(std::list<Request>::iterator request);
+  void admit_requests();
+  void start_barrier_round();
+  void request_promotion();
+  void admit_request(std::list<Request>::iterator request, Instant now);
   FlowIndex select_flow(const Request& request) const;
   static Selection select_request(Flow& flow);
   void dispatch_pieces(Flow& flow);
@@ -147,7 +142,8 @@ class RequestQueue {
   RateLimiter iops_limiter_;
   RateLimiter bandwidth_limiter_;
   Timer throttle_timer_;
-  std::deque<std::list<Request>::iterator> throttled_requests_;
+  std::unique_ptr<Standby> standby_;
+  std::deque<std::list<Request>::iterator> unadmitted_requests_;
   std::array<Flow, kFlowCount> flows_;
   // Until then the volume counts as limited by throughput, so its requests are not sensitive.
   Instant backlog_end_time_;

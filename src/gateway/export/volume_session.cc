@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <map>
 
 #include "base/check.h"
 #include "base/rare_path.h"
@@ -12,7 +13,7 @@
 namespace steadydisk {
 namespace {
 
-// One allocation query fills the bulk window at most once.
+// Bounds the pieces, and so the duration, of one allocation query.
 constexpr uint64_t kMaxAllocationQueryBytes = 32 * kExtentSize;
 
 }  // namespace
@@ -23,176 +24,174 @@ class VolumeSession::Handle final : public Volume {
       : session_(std::move(session)), size_(session_->size_) {
     ++session_->handle_count_;
     if (session_->is_snapshot()) {
-      snapshot_hold_.emplace(session_->open_snapshots_, session_->volume_id_,
-                             session_->snapshot_epoch_);
+      hold_snapshot("", session_->snapshot_epoch_);
     }
   }
   ~Handle() override {
     --session_->handle_count_;
-    if (session_->standby_gate_) {
-      session_->standby_gate_->cancel_requests(lifetime_);
-    }
     session_->requests_.cancel_requests(lifetime_);
-    session_->change_queries_.cancel_requests(lifetime_);
+    for (const auto& [name, snapshot] : held_snapshots_) {
+      session_->context_.open_snapshots.erase(snapshot);
+      session_->context_.on_change();
+    }
   }
 
   uint64_t get_size() const override { return size_; }
   bool is_read_only() const override { return session_->is_snapshot(); }
 
   void read(uint64_t offset, uint32_t size, VolumeRequest::ReadCallback on_done) override {
-    submit_request(offset, size, {}, std::move(on_done));
+    submit_request(offset, size, {.on_done = std::move(on_done), .is_background = is_background_});
   }
   void write(uint64_t offset, Buffer data, VolumeRequest::WriteCallback on_done) override {
-    STEADYDISK_CHECK(!is_read_only());
     const size_t size = data.size();
-    submit_request(offset, size, std::move(data), std::move(on_done));
+    submit_request(offset, size, {.data = std::move(data), .on_done = std::move(on_done)});
   }
   void write_zeroes(uint64_t offset, uint64_t size, VolumeRequest::WriteCallback on_done) override {
-    STEADYDISK_CHECK(!is_read_only());
-    submit_request(offset, size, {}, std::move(on_done));
+    submit_request(offset, size, {.on_done = std::move(on_done)});
   }
   void query_allocation(uint64_t offset, uint64_t size,
-                        VolumeRequest::AllocationCallback on_done) override {
-    submit_request(offset, std::min(size, kMaxAllocationQueryBytes - offset % kExtentSize), {},
-                   std::move(on_done));
+                        Callback<Result<Allocation>> on_done) override {
+    VolumeRequest::QueryCallback on_queried =
+        [on_done = std::move(on_done)](Result<Changes> result) mutable {
+          on_done(result.map([](Changes& found) {
+            return Allocation{found.end_offset, std::move(found.data_bytes)};
+          }));
+        };
+    submit_request(offset, std::min(size, kMaxAllocationQueryBytes - offset % kExtentSize),
+                   {.on_done = std::move(on_queried),
+                    .kind = Kind::kAllocation,
+                    .is_background = is_background_});
   }
   void set_next_arrival_time(Instant time) override { next_arrival_time_ = time; }
   void set_background() override { is_background_ = true; }
+
   std::vector<std::string> list_base_names() const override {
-    return session_->change_queries_.list_base_names();
+    std::vector<std::string> names;
+    for (const proto::SnapshotExport& snapshot : session_->assignment_->header.snapshots()) {
+      if (is_base(snapshot)) {
+        names.push_back(snapshot.name());
+      }
+    }
+    std::ranges::sort(names);
+    return names;
   }
   void hold_base(const std::string& base_name) override {
-    base_holds_.try_emplace(base_name, session_->open_snapshots_, session_->volume_id_,
-                            session_->change_queries_.find_base_epoch(base_name));
+    const proto::SnapshotExport* base = find_base(base_name);
+    hold_snapshot(base_name, base != nullptr ? base->epoch() : 0);
   }
   void query_changes(const std::string& base_name, uint64_t offset, uint64_t size,
-                     ChangeQueue::ChangesCallback on_done) override {
-    check_range(offset, size);
-    const auto hold = base_holds_.find(base_name);
-    const SnapshotEpoch base_epoch = hold != base_holds_.end()
-                                         ? hold->second.get_epoch()
-                                         : session_->change_queries_.find_base_epoch(base_name);
-    session_->change_queries_.submit(lifetime_, ReadRequest::Kind::kChanges, base_name, base_epoch,
-                                     {offset, offset + size}, std::move(on_done));
+                     VolumeRequest::QueryCallback on_done) override {
+    VolumeRequest request{.on_done = std::move(on_done), .kind = Kind::kChanges};
+    if (const proto::SnapshotExport* base = find_base(base_name)) {
+      request.base_epoch = base->epoch();
+      request.base_group_count = get_group_count(base->size_bytes());
+    } else if (!base_name.empty()) {
+      request.error =
+          make_error(ErrorCode::kNotFound,
+                     "base={} was deleted, or is not an exported, older snapshot", base_name)
+              .value();
+    }
+    submit_change_query(offset, size, std::move(request));
   }
   void query_exclusive_versions(uint64_t offset, uint64_t size,
-                                ChangeQueue::ChangesCallback on_done) override {
+                                VolumeRequest::QueryCallback on_done) override {
     STEADYDISK_CHECK(session_->is_snapshot());
-    check_range(offset, size);
-    session_->change_queries_.submit(lifetime_, ReadRequest::Kind::kExclusiveVersions, "", 0,
-                                     {offset, offset + size}, std::move(on_done));
+    submit_change_query(offset, size,
+                        {.on_done = std::move(on_done), .kind = Kind::kExclusiveVersions});
   }
 
  private:
-  void check_range(uint64_t offset, uint64_t size) const {
-    STEADYDISK_CHECK(size > 0 && offset < get_size() && size <= get_size() - offset,
-                     "offset={} size={} volume_size={}", offset, size, get_size());
+  using Kind = ReadRequest::Kind;
+
+  bool is_base(const proto::SnapshotExport& snapshot) const {
+    return !session_->is_snapshot() || snapshot.epoch() < session_->snapshot_epoch_;
   }
-  template <typename Value>
-  void submit_request(uint64_t offset, uint64_t size, Buffer data,
-                      Callback<Result<Value>> on_done) {
-    check_range(offset, size);
-    const Instant now = session_->requests_.get_time();
-    const Instant arrival_time = std::exchange(next_arrival_time_, {}).value_or(now);
-    VolumeRequest request{.client = &lifetime_,
-                          .offset = offset,
-                          .end_offset = offset + size,
-                          .data = std::move(data),
-                          .on_done = decltype(VolumeRequest::on_done)(
-                              std::in_place_type<Callback<Result<Value>>>, std::move(on_done)),
-                          .is_background = is_background_,
-                          .times = {arrival_time, now}};
-    if (session_->standby_gate_) {
-      session_->standby_gate_->submit_request(std::move(request));
-    } else {
-      session_->requests_.submit(std::move(request));
+  // Null if there is none, or if this handle holds an earlier snapshot of that name.
+  const proto::SnapshotExport* find_base(const std::string& name) const {
+    const auto& snapshots = session_->assignment_->header.snapshots();
+    const auto base = std::ranges::find(snapshots, name, &proto::SnapshotExport::name);
+    const auto held = held_snapshots_.find(name);
+    const bool is_found = base != snapshots.end() && is_base(*base) &&
+                          (held == held_snapshots_.end() || held->second->second == base->epoch());
+    return is_found ? &*base : nullptr;
+  }
+  void hold_snapshot(const std::string& name, SnapshotEpoch epoch) {
+    if (!held_snapshots_.contains(name)) {
+      held_snapshots_[name] = session_->context_.open_snapshots.emplace(
+          session_->assignment_->header.volume_id(), epoch);
+      session_->context_.on_change();
     }
+  }
+  void submit_change_query(uint64_t offset, uint64_t size, VolumeRequest&& request) {
+    request.is_background = true;
+    submit_request(offset, std::min(size, kStripeSize - offset % kStripeSize), std::move(request));
+  }
+  void submit_request(uint64_t offset, uint64_t size, VolumeRequest&& request) {
+    STEADYDISK_CHECK(size > 0 && offset < size_ && size <= size_ - offset &&
+                         !(request.is_write() && is_read_only()),
+                     "offset={} size={} volume_size={}", offset, size, size_);
+    const Instant now = session_->context_.pool.get_time();
+    request.client = &lifetime_;
+    request.offset = offset;
+    request.end_offset = request.answered_end_offset = offset + size;
+    request.times = {std::exchange(next_arrival_time_, {}).value_or(now), now};
+    session_->requests_.submit(std::move(request));
   }
 
   std::shared_ptr<VolumeSession> session_;
   uint64_t size_;  // NBD cannot announce a resize.
   bool is_background_ = false;
   std::optional<Instant> next_arrival_time_;
-  std::optional<OpenSnapshots::Hold> snapshot_hold_;
-  std::map<std::string, OpenSnapshots::Hold> base_holds_;
+  // By base name. The empty name stands for the exported snapshot.
+  std::map<std::string, GatewayContext::OpenSnapshots::iterator> held_snapshots_;
   Lifetime lifetime_;
 };
 
-VolumeSession::VolumeSession(GatewayContext& context, StepQueue& steps,
-                             const Assignment& assignment,
-                             std::shared_ptr<SnapshotEpoch> snapshot_clock, Callback<> on_change)
-    : VolumeSession(context, steps, assignment.header.volume_id(), assignment.header.name(),
-                    assignment.header.size_bytes(), 0, std::move(snapshot_clock),
-                    std::move(on_change)) {
-  attachment_ = std::make_unique<Attachment>(assignment.header);
-  if (attachment_->is_standby()) {
-    standby_gate_ = std::make_unique<StandbyGate>(
-        groups_.get_clients(), requests_, assignment.header.grant(), [this] { on_change_(); });
-  }
-  update_assignment(assignment);
-}
-
-VolumeSession::VolumeSession(GatewayContext& context, StepQueue& steps,
-                             const Assignment& assignment, const proto::SnapshotExport& snapshot)
-    : VolumeSession(context, steps, assignment.header.volume_id(),
-                    assignment.header.name() + "@" + snapshot.name(), snapshot.size_bytes(),
-                    snapshot.epoch(), std::make_shared<SnapshotEpoch>(),
-                    [this] { start_queues(); }) {
-  update_assignment(assignment);
-}
-
-VolumeSession::VolumeSession(GatewayContext& context, StepQueue& steps, uint64_t volume_id,
-                             std::string name, uint64_t size, SnapshotEpoch snapshot_epoch,
-                             std::shared_ptr<SnapshotEpoch> snapshot_clock, Callback<> on_change)
+VolumeSession::VolumeSession(GatewayContext& context, std::shared_ptr<const Assignment> assignment,
+                             const proto::SnapshotExport* snapshot, Callback<> on_change)
     : context_(context),
-      open_snapshots_(context.open_snapshots),
-      volume_id_(volume_id),
-      snapshot_epoch_(snapshot_epoch),
-      name_(std::move(name)),
-      size_(size),
-      session_id_(context.pool.get_runtime().random.draw_bits() | 1),
+      assignment_(std::move(assignment)),
+      snapshot_epoch_(snapshot != nullptr ? snapshot->epoch() : 0),
+      name_(assignment_->header.name() + (snapshot != nullptr ? "@" + snapshot->name() : "")),
+      size_(snapshot != nullptr ? snapshot->size_bytes() : assignment_->header.size_bytes()),
       on_change_(std::move(on_change)),
-      groups_(context, steps, *this, std::move(snapshot_clock),
+      groups_(context, *assignment_, *this,
               [this] {
                 if (!has_ended()) {
-                  on_change_();
+                  is_snapshot() ? start_queue() : on_change_();
                 }
               }),
-      requests_(context, groups_.get_clients(), name_, snapshot_epoch,
-                [this](const Error& error) { end_session(error); }),
-      change_queries_(context.pool.get_runtime().loop, groups_.get_clients(), snapshot_epoch) {}
+      requests_(context, groups_.get_clients(), name_, snapshot_epoch_,
+                [this](const Error& error) { end_session(error); }) {
+  if (!is_snapshot() && attachment_.emplace(assignment_->header).is_standby()) {
+    requests_.begin_standby(assignment_->header.grant(), [this] { on_change_(); });
+  }
+  update_assignment();
+}
 
 std::unique_ptr<Volume> VolumeSession::open_handle(std::shared_ptr<VolumeSession> session) {
   return std::make_unique<Handle>(std::move(session));
 }
 
-void VolumeSession::update_assignment(const Assignment& assignment) {
-  const proto::VolumeAssignment& header = assignment.header;
-  change_queries_.update_bases(header);
+void VolumeSession::update_assignment() {
+  const proto::VolumeAssignment& header = assignment_->header;
   if (attachment_) {
     attachment_->update_assignment(header);
     requests_.set_limits(header.limits().iops(), header.limits().bytes_per_second());
   }
-  groups_.update_assignment(assignment);
+  groups_.update_clients();
 }
 
 void VolumeSession::start_standby() {
   attachment_->start_standby();
-  pause_time_ = Instant::max();
-  requests_.start_serving();
-  standby_gate_->start_serving();
-}
-
-bool VolumeSession::needs_promotion() const {
-  return standby_gate_ && standby_gate_->needs_promotion();
+  start_queue();
 }
 
 void VolumeSession::promote_standby() {
   count_rare_path<"gateway.standby_promoted">();
   attachment_->promote_standby();
   pause_time_ = std::min(pause_time_, context_.pool.get_time());
-  requests_.pause_serving(nullptr);
-  std::exchange(standby_gate_, nullptr)->release_requests();
+  requests_.end_standby();
 }
 
 void VolumeSession::start_fence(uint64_t min_restart_count) {
@@ -226,22 +225,19 @@ void VolumeSession::handle_fence_commit() {
   size_ = attachment_->get_grant().size_bytes;
   if (attachment_->get_state() == Attachment::State::kServing) {
     count_rare_path<"gateway.attachment_renewed">();
-    start_queues();
+    start_queue();
   }
   on_change_();
 }
 
 void VolumeSession::start_serving() {
   attachment_->start_serving();
-  start_queues();
+  start_queue();
 }
 
-void VolumeSession::start_queues() {
-  if (!has_ended()) {
-    pause_time_ = Instant::max();
-    requests_.start_serving();
-    change_queries_.start_serving();
-  }
+void VolumeSession::start_queue() {
+  pause_time_ = Instant::max();
+  requests_.start_serving();
 }
 
 void VolumeSession::handle_newer_attachment(AttachmentEpoch attachment) {
@@ -274,10 +270,6 @@ void VolumeSession::end_session(const Error& error) {
   }
   cancel_group_operations();
   requests_.fail_requests(failure);
-  change_queries_.fail_requests(failure);
-  if (standby_gate_) {
-    std::exchange(standby_gate_, nullptr)->release_requests();
-  }
   on_change_();
 }
 
@@ -301,21 +293,23 @@ std::optional<VolumeSession::Wait> VolumeSession::find_oldest_wait() const {
   return std::nullopt;
 }
 
-std::optional<ExportFault> VolumeSession::detect_fault() {
+std::optional<ExportFault> VolumeSession::detect_fault(proto::GatewayHeartbeat& report) {
   if (has_ended()) {
+    report.add_alarms(requests_.get_failure()->message);
     return ExportFault{unavailability::kExportFenced, requests_.get_failure()->message};
   }
   const std::optional<Wait> wait = find_oldest_wait();
-  if (wait) {
-    rolled_back_group_indexes_.insert(wait->group_index);
+  const GroupSet::Clients& clients = groups_.get_clients();
+  if (wait && clients[wait->group_index]->is_watermark_missing()) {
+    rolled_back_group_index_ = wait->group_index;
   }
-  std::erase_if(rolled_back_group_indexes_, [&](size_t index) {
-    return !groups_.get_clients()[index]->is_watermark_missing();
-  });
-  if (is_stalled()) {
+  if (rolled_back_group_index_ && clients[*rolled_back_group_index_]->is_watermark_missing()) {
+    const GroupId group_id = get_group_id(*rolled_back_group_index_);
+    report.set_has_stalled_volume(true);
+    report.add_alarms(fmt::format("volume {} is stalled: group_id={} has lost committed writes",
+                                  name_, group_id));
     return ExportFault{unavailability::kRequestsStalled,
-                       fmt::format("group {} has lost committed writes",
-                                   get_group_id(*rolled_back_group_indexes_.begin()))};
+                       fmt::format("group {} has lost committed writes", group_id)};
   }
   const Instant now = context_.pool.get_time();
   const Instant threshold = now - kUnavailabilityDelay;
@@ -336,17 +330,6 @@ std::optional<ExportFault> VolumeSession::detect_fault() {
     return ExportFault{unavailability::kRequestsFailing, failed->error.message};
   }
   return std::nullopt;
-}
-
-void VolumeSession::append_alarms(std::vector<std::string>& alarms) const {
-  if (has_ended()) {
-    alarms.push_back(requests_.get_failure()->message);
-    return;
-  }
-  for (const size_t index : rolled_back_group_indexes_) {
-    alarms.push_back(fmt::format("volume {} is stalled: group_id={} has lost committed writes",
-                                 name_, get_group_id(index)));
-  }
 }
 
 }  // namespace steadydisk

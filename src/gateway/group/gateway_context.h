@@ -2,18 +2,21 @@
 
 #include <array>
 #include <bit>
+#include <set>
 
 #include "client/node_pool.h"
 #include "gateway/group/base_latency.h"
 #include "gateway/group/early_takeover.h"
 #include "gateway/group/hedge_delay.h"
-#include "gateway/group/open_snapshots.h"
+#include "gateway/group/step_queue.h"
 #include "gateway/metrics/gateway_metrics.h"
 
 namespace steadydisk {
 
 // What all volumes of one gateway share.
 struct GatewayContext {
+  using OpenSnapshots = std::multiset<std::pair<uint64_t, SnapshotEpoch>>;  // With the volume_id.
+
   GatewayContext(Runtime runtime, ClusterId cluster_id, GatewayMetrics& gateway_metrics)
       : pool(runtime, cluster_id, {.ping_delay = 1ms}), metrics(gateway_metrics) {}
 
@@ -36,9 +39,11 @@ struct GatewayContext {
   std::array<HedgeDelay, std::bit_width(kMaxTransferBlocks) + 1> read_hedges;
   HedgeDelay background_read_hedge{1s, 10s};
   Buffer zeroes;
-  OpenSnapshots open_snapshots;
+  OpenSnapshots open_snapshots;  // Clients use them, so the manager refuses to delete them.
+  Callback<> on_change;  // Of an attachment or of `open_snapshots`. It must only schedule work.
   // Another process with this gateway's identity has fenced one of its attachments.
   bool is_replaced = false;
+  StepQueue steps{pool.get_runtime().loop};  // Last, because its steps own group clients.
 };
 
 }  // namespace steadydisk

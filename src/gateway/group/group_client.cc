@@ -17,14 +17,10 @@ constexpr Duration kCostPerExchange = 20us;
 
 }  // namespace
 
-GroupClient::GroupClient(GatewayContext& context, Owner& owner, SnapshotEpoch& snapshot_clock,
-                         GroupId group_id, std::vector<Member> placement)
+GroupClient::GroupClient(GatewayContext& context, Owner& owner, GroupId group_id)
     : context_(context),
       owner_(owner),
-      snapshot_clock_(&snapshot_clock),
-      stream_(context.pool, group_id, {}, kCommitTimeout, *this) {
-  set_placement(std::move(placement));
-}
+      stream_(context.pool, group_id, {}, kCommitTimeout, *this) {}
 
 void GroupClient::set_placement(std::vector<Member> placement) {
   // A failover must not wait for a connection to open.
@@ -58,7 +54,7 @@ void GroupClient::commit_barrier(Callback<AttachmentEpoch> on_done) {
 
 void GroupClient::commit_mutation(Mutation mutation, Callback<Result<>> on_done) {
   mutation.sequence = ++last_sequence_;
-  mutation.snapshot_epoch = *snapshot_clock_;
+  mutation.snapshot_epoch = *owner_.snapshot_clock;
   pending_operations_.push_back({std::move(on_done)});
   stream_.submit(std::move(mutation));
 }
@@ -85,7 +81,7 @@ void GroupClient::handle_commit(const CommitReply& reply, size_t operation_count
   // A barrier also commits after the volume has been fenced and has left the consistency group,
   // when its epochs no longer belong on this clock.
   if (pending_operations_.front().on_done) {
-    *snapshot_clock_ = std::max(*snapshot_clock_, reply.snapshot_epoch);
+    owner_.raise_snapshot_clock(reply.snapshot_epoch);
   }
   is_watermark_missing_ = false;
   for (size_t index = 0; index < operation_count; ++index) {
@@ -161,7 +157,7 @@ void GroupClient::avoid_member(MemberId member_id, Duration duration) {
 
 void GroupClient::record_read(const ReadReply& reply) {
   stream_.raise_watermark(reply.position);
-  *snapshot_clock_ = std::max(*snapshot_clock_, reply.snapshot_epoch);
+  owner_.raise_snapshot_clock(reply.snapshot_epoch);
   is_watermark_missing_ = false;
 }
 

@@ -23,14 +23,18 @@ class GroupClient final : private CommitStream::Observer {
    public:
     virtual void handle_fence_commit() = 0;
     virtual void handle_newer_attachment(AttachmentEpoch attachment) = 0;
+    void raise_snapshot_clock(SnapshotEpoch epoch) const {
+      *snapshot_clock = std::max(*snapshot_clock, epoch);
+    }
+
+    // The Lamport clock of the consistency group. Commits and reads raise it.
+    std::shared_ptr<SnapshotEpoch> snapshot_clock = std::make_shared<SnapshotEpoch>();
 
    protected:
     ~Owner() = default;
   };
 
-  // `snapshot_clock` is the consistency group's Lamport clock. Commits and reads raise it.
-  GroupClient(GatewayContext& context, Owner& owner, SnapshotEpoch& snapshot_clock,
-              GroupId group_id, std::vector<Member> placement);
+  GroupClient(GatewayContext& context, Owner& owner, GroupId group_id);
 
   GatewayContext& get_context() { return context_; }
   CommitStream& get_stream() { return stream_; }
@@ -38,7 +42,6 @@ class GroupClient final : private CommitStream::Observer {
   PartialBlockCache& get_cache() { return cache_; }
   void set_placement(std::vector<Member> placement);
 
-  void set_snapshot_clock(SnapshotEpoch& snapshot_clock) { snapshot_clock_ = &snapshot_clock; }
   // Null unless the volume is a clone whose copy is unfinished.
   const std::shared_ptr<OriginGroup>& get_origin() const { return origin_; }
   void set_origin(std::shared_ptr<OriginGroup> origin) { origin_ = std::move(origin); }
@@ -89,7 +92,6 @@ class GroupClient final : private CommitStream::Observer {
 
   GatewayContext& context_;
   Owner& owner_;
-  SnapshotEpoch* snapshot_clock_;
   std::shared_ptr<OriginGroup> origin_;
   AttachmentEpoch fence_attachment_;  // Of the last commit_fence().
   CommitStream stream_;

@@ -10,7 +10,7 @@ namespace steadydisk {
 class OriginGroup final : private GroupClient::Owner {
  public:
   OriginGroup(GatewayContext& context, GroupId group_id, SnapshotEpoch snapshot_epoch)
-      : snapshot_epoch_(snapshot_epoch), client_(context, *this, unused_clock_, group_id, {}) {}
+      : snapshot_epoch_(snapshot_epoch), client_(context, *this, group_id) {}
 
   SnapshotEpoch get_snapshot_epoch() const { return snapshot_epoch_; }
   GroupClient& get_client() { return client_; }
@@ -21,7 +21,6 @@ class OriginGroup final : private GroupClient::Owner {
   void handle_newer_attachment(AttachmentEpoch /*attachment*/) override {}
 
   SnapshotEpoch snapshot_epoch_;
-  SnapshotEpoch unused_clock_ = 0;
   GroupClient client_;
 };
 
