@@ -16,6 +16,7 @@ import pytest
 
 from support.cluster import (
     MIB, REPOSITORY, TIMEOUT_SECONDS, run_program, run_steadydisk, wait_until)
+from support.metrics import scrape_metrics
 from support.tls import TlsCluster, can_connect
 
 MONITORING = REPOSITORY / "packaging/monitoring"
@@ -60,13 +61,6 @@ def start_prometheus(secure):
         url = "http://%s:%d/api/v1/query?query=%s" % (*address, urllib.parse.quote(expression))
         return json.load(opener.open(url, timeout=TIMEOUT_SECONDS))["data"]["result"]
     return evaluate_query
-
-
-def scrape_metrics(secure):
-    with secure.connect_tls("metrics", secure.tls_directory / "admin") as connection:
-        connection.sendall(b"GET /metrics HTTP/1.1\r\n\r\n")
-        response = b"".join(iter(lambda: connection.recv(65536), b""))
-    return response.decode().split("\r\n\r\n", 1)[1]
 
 
 def test_prometheus_scrapes_the_exporter_and_raises_alerts(secure):
