@@ -22,8 +22,8 @@ std::string describe_usage(uint64_t used_bytes, uint64_t limit_bytes) {
 
 std::vector<TableRow> make_node_rows(const proto::ClusterStatus& status) {
   std::vector<TableRow> rows = {{"NODE", "ID", "HOST", "RACK", "ADDRESS", "STATE", "USED",
-                                 "CAPACITY", "REPLICAS", "PRIMARIES", "METADATA", "MEMORY",
-                                 "RELEASE", "NOTE"}};
+                                 "CAPACITY", "REPLICAS", "PRIMARIES", "SPARES", "METADATA",
+                                 "MEMORY", "RELEASE", "NOTE"}};
   for (const proto::NodeInfo& node : status.nodes()) {
     std::vector<std::string> notes = {describe_mode(node), node.failure(),
                                       node.is_slow() ? "slow: " + node.slow_cause() : "",
@@ -33,7 +33,7 @@ std::vector<TableRow> make_node_rows(const proto::ClusterStatus& status) {
         {node.name(), fmt::to_string(node.id()), node.host(), node.rack(), node.address(),
          node.state(), format_size(node.statistics().used_bytes()),
          format_size(node.statistics().capacity_bytes()), fmt::to_string(node.replica_count()),
-         fmt::to_string(node.primary_count()),
+         fmt::to_string(node.primary_count()), fmt::to_string(node.spare_count()),
          describe_usage(node.statistics().metadata_bytes(),
                         node.statistics().metadata_limit_bytes()),
          describe_usage(node.statistics().memory_bytes(), node.statistics().memory_limit_bytes()),

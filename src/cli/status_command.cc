@@ -34,6 +34,9 @@ std::vector<TableRow> make_summary_rows(const proto::ClusterStatus& status) {
     rows.push_back(
         {"Failed schedules:", fmt::format("{}", fmt::join(status.failed_schedules(), ", "))});
   }
+  if (status.missing_spare_count() > 0) {
+    rows.push_back({"Spares:", fmt::format("missing in {} groups", status.missing_spare_count())});
+  }
   if (status.moving_group_count() > 0) {
     rows.push_back({"Moving:", fmt::format("{} copies", status.moving_group_count())});
   }

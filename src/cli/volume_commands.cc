@@ -161,10 +161,12 @@ Result<> run_show(const CommandContext& context, const VolumeArguments& argument
       print_json(convert_to_json(volume));
       continue;
     }
-    std::vector<TableRow> rows = {{"GROUP", "NODES", "PRIMARY", "COMPLETE COPIES"}};
+    std::vector<TableRow> rows = {{"GROUP", "NODES", "PRIMARY", "COMPLETE COPIES", "SPARE"}};
     for (const proto::GroupInfo& group : volume.groups()) {
       rows.push_back({fmt::to_string(group.group_id()), absl::StrJoin(group.nodes(), ","),
-                      group.primary(), fmt::to_string(group.complete_copy_count())});
+                      group.primary(), fmt::to_string(group.complete_copy_count()),
+                      group.spare() +
+                          (group.spare().empty() || group.is_spare_ready() ? "" : " (not ready)")});
     }
     std::vector<TableRow> details = make_limit_rows(volume.limits());
     if (!volume.standby_gateway().empty()) {

@@ -8,6 +8,7 @@
 #include "manager/repair/copy_evictor.h"
 #include "manager/repair/group_reconciler.h"
 #include "manager/repair/primary_balancer.h"
+#include "manager/repair/spare_balancer.h"
 #include "manager/tasks/admin_service.h"
 
 namespace steadydisk {
@@ -59,6 +60,7 @@ class Leader final : public ControlServer::Observer {
   GroupReconciler reconciler_;
   CopyBalancer copy_balancer_;
   CopyEvictor copy_evictor_{context_, nodes_, planner_, reconciler_, detector_};
+  SpareBalancer spare_balancer_{context_, planner_, reconciler_, detector_};
   PrimaryBalancer primary_balancer_;
   AdminService admin_;
   std::map<ConnectionId, Registration> undecided_registrations_;

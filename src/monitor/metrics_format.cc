@@ -121,6 +121,8 @@ void add_cluster(const proto::ClusterStatus& status, MetricSet& metrics) {
                     status.unrepaired_group_count());
   metrics.add_value("moving_groups", "Groups with a copy that is moving between live nodes.",
                     status.moving_group_count());
+  metrics.add_value("missing_spares", "Groups that lack a usable spare member. 0 on three hosts.",
+                    status.missing_spare_count());
   metrics.add_value("failed_schedules", "Snapshot schedules whose latest attempt failed.",
                     status.failed_schedules_size());
   metrics.add_value("used_bytes", "Space in use on the live nodes.", status.used_bytes());
@@ -208,6 +210,11 @@ void add_node(const proto::NodeInfo& node, MetricSet& metrics) {
   add_value("node_full", "1 if the node refuses writes for lack of space.", statistics.is_full());
   add_value("node_replicas", "Copies on the node.", node.replica_count());
   add_value("node_primaries", "Groups that the node leads.", node.primary_count());
+  add_value("node_spares", "Spare members on the node.", node.spare_count());
+  add_value("node_hedged_entries_total", "Late entries that its primaries sent to a spare.",
+            statistics.hedged_entry_count());
+  add_value("node_secured_writes_total", "Writes that it acknowledged with a spare's copy.",
+            statistics.secured_write_count());
   add_value("node_capacity_bytes", "Capacity of the store.", statistics.capacity_bytes());
   add_value("node_used_bytes", "Space in use.", statistics.used_bytes());
   add_value("node_retained_bytes", "Space that only snapshots hold.", statistics.retained_bytes());

@@ -81,7 +81,8 @@ class CatalogMerge {
     for (const auto& [store_id, node] : inventory_.nodes) {
       for (const proto::ReplicaInventory& replica : node.inventory.replicas()) {
         highest_id_ = std::max(highest_id_, replica.member_id());
-        if (!replica.voters().empty()) {
+        highest_id_ = std::max(highest_id_, replica.spare().id());
+        if (!replica.voters().empty() && !replica.is_spare()) {
           add_replica(replica);
         }
       }

@@ -55,6 +55,10 @@ void merge_group(proto::GroupRecord& group, const VolumeEvidence::Group& evidenc
   group.set_id(replica.group_id());
   copy_members(replica.voters(), *group.mutable_voters());
   copy_members(replica.retired(), *group.mutable_retired());
+  if (replica.spare().id() != 0) {
+    group.mutable_spare()->set_id(replica.spare().id());
+    group.mutable_spare()->set_node_id(replica.spare().node_id());
+  }
   // The reported membership may be joint or uncommitted, so the manager commits it again. Without
   // a quorum, the silent members may have that next generation.
   group.set_generation(replica.generation() + (has_quorum(group, evidence) ? 1 : 0));

@@ -87,12 +87,17 @@ void EmulatedNode::handle_command(const proto::FromManager& message) {
   }
   for (const proto::DeleteReplica& deletion : message.node_commands().deletions()) {
     replicas_.erase(deletion.member_id());
+    spares_.erase(deletion.member_id());
     report_replica(deletion.member_id());
   }
 }
 
 void EmulatedNode::create_replica(const proto::CreateReplica& creation) {
   report_replica(creation.member_id());
+  if (creation.is_spare()) {
+    spares_.emplace(creation.member_id(), creation.group_id());
+    return;
+  }
   EmulatedGroup& group = shared_.groups[creation.group_id()];
   group.id = creation.group_id();
   if (!replicas_.emplace(creation.member_id(), &group).second) {
@@ -154,6 +159,9 @@ void EmulatedNode::send_heartbeat(bool is_full_report) {
       __builtin_prefetch(&group->primary_id);
       __builtin_prefetch(group->membership.voters.data());
     }
+    for (const auto& [member_id, group_id] : spares_) {
+      changed_member_ids_.push_back(member_id);
+    }
   }
   for (const MemberId member_id : std::exchange(changed_member_ids_, {})) {
     fill_report(member_id, is_full_report, *heartbeat.add_replicas());
@@ -166,7 +174,14 @@ void EmulatedNode::fill_report(MemberId member_id, bool is_full_report,
   report.set_member_id(member_id);
   const auto replica = replicas_.find(member_id);
   if (replica == replicas_.end()) {
-    report.set_is_deleted(true);
+    if (const auto spare = spares_.find(member_id); spare != spares_.end()) {
+      report.set_group_id(spare->second);
+      report.set_is_spare(true);
+      report.set_is_verified(true);
+      report.set_is_complete(true);
+    } else {
+      report.set_is_deleted(true);
+    }
     return;
   }
   const EmulatedGroup& group = *replica->second;

@@ -43,6 +43,7 @@ class EmulatedNode {
   EmulatedGroups& shared_;
   proto::RegisterNode registration_;
   absl::btree_map<MemberId, EmulatedGroup*> replicas_;
+  absl::btree_map<MemberId, GroupId> spares_;
   std::vector<MemberId> changed_member_ids_;
   MemberId next_refreshed_member_id_ = 0;
   uint64_t heartbeat_count_ = 0;

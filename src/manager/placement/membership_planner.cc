@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/rare_path.h"
+#include "manager/placement/spare_placement.h"
 #include "manager/state/unrepaired_groups.h"
 
 namespace steadydisk {
@@ -31,6 +32,7 @@ proto::GroupRecord swap_voter(proto::GroupRecord group, int voter_index,
   successor.set_replaced_member_id(replaced_member_id);
   *group.add_voters() = std::move(successor);
   group.set_generation(group.generation() + 1);
+  group.clear_spare_change_count();
   return group;
 }
 
@@ -66,8 +68,40 @@ Result<proto::GroupRecord> MembershipPlanner::plan_new_group() {
     for (const NodeId node_id : node_ids) {
       *group.add_voters() = make_new_member(node_id);
     }
+    replace_spare(group, find_spare_node(group));
     return group;
   });
+}
+
+NodeId MembershipPlanner::find_spare_node(const proto::GroupRecord& group) const {
+  return state_.get_cluster_record().format_version() < kSpareVersion
+             ? 0
+             : choose_spare_node(state_.get_nodes(), group, [](const NodeState&) { return true; });
+}
+
+void MembershipPlanner::replace_spare(proto::GroupRecord& group, NodeId node_id) {
+  if (group.has_spare()) {
+    *group.add_retired_spares() = group.spare();
+    group.clear_spare();
+  }
+  if (node_id != 0) {
+    *group.mutable_spare() = make_new_member(node_id);
+  }
+}
+
+proto::GroupRecord MembershipPlanner::plan_spare_change(proto::GroupRecord group, NodeId node_id) {
+  replace_spare(group, node_id);
+  group.set_generation(group.generation() + 1);
+  group.set_spare_change_count(group.spare_change_count() + 1);
+  return group;
+}
+
+void MembershipPlanner::separate_spare(proto::GroupRecord& group) {
+  if (group.has_spare() &&
+      shares_voter_host(state_.get_nodes(), group, state_.get_node(group.spare().node_id()))) {
+    count_rare_path<"manager.spare_displaced">();
+    replace_spare(group, find_spare_node(group));
+  }
 }
 
 proto::MemberRecord MembershipPlanner::make_new_member(NodeId node_id) {

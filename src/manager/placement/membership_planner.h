@@ -32,6 +32,12 @@ class MembershipPlanner {
   // Returns the next generation, in which the original of the group's move is a voter again.
   static proto::GroupRecord plan_move_cancellation(const proto::GroupRecord& group,
                                                    int voter_index);
+  // Returns the next generation, which has a new spare on `node_id`, or none if that is zero.
+  proto::GroupRecord plan_spare_change(proto::GroupRecord group, NodeId node_id);
+  // Completes a change of voters: it replaces a spare that now shares a host with one of them.
+  void separate_spare(proto::GroupRecord& group);
+  // Returns zero if the group can have no spare now.
+  NodeId find_spare_node(const proto::GroupRecord& group) const;
   // Records in `successor` the failure of the voter's node, or the one that `voter` makes up for.
   proto::MemberRecord mark_successor(const proto::MemberRecord& voter,
                                      proto::MemberRecord successor) const;
@@ -42,6 +48,7 @@ class MembershipPlanner {
 
  private:
   proto::MemberRecord make_new_member(NodeId node_id);
+  void replace_spare(proto::GroupRecord& group, NodeId node_id);
   // True if the retired member can vote, and shares a host with no voter but `voter_index`.
   bool can_reinstate(const GroupEntry& entry, int voter_index,
                      const proto::MemberRecord& retired) const;

@@ -35,10 +35,10 @@ double get_projected_fraction(const NodeState& node) {
 
 // The number of empty replicas that would take the node to kMaxCopiesPerNode, or its metadata or
 // memory to `max_fraction` of the limit. A node of version 1 reports neither limit.
-int64_t count_free_copies(const NodeState& node, double max_fraction = kNearlyFullFraction) {
-  const int64_t uncreated_count =
-      std::max<int64_t>(0, node.voter_count - std::ssize(node.replicas));
-  int64_t count = int64_t{kMaxCopiesPerNode} - node.voter_count;
+int64_t count_free_copies(const NodeState& node, double max_fraction) {
+  const int64_t member_count = int64_t{node.voter_count} + node.spare_count;
+  const int64_t uncreated_count = std::max<int64_t>(0, member_count - std::ssize(node.replicas));
+  int64_t count = kMaxCopiesPerNode - member_count;
   const auto apply_limit = [&](uint64_t used_bytes, uint64_t limit_bytes, uint64_t replica_bytes) {
     if (limit_bytes != 0) {
       const auto max_bytes = static_cast<uint64_t>(max_fraction * static_cast<double>(limit_bytes));
@@ -73,6 +73,10 @@ bool has_capacity_for_copy(const NodeState& node, const PlacementRequest& reques
 }
 
 }  // namespace
+
+int64_t count_free_copies(const NodeState& node) {
+  return count_free_copies(node, kNearlyFullFraction);
+}
 
 uint64_t get_rebuild_margin_bytes(const NodeState& node) {
   return node.record.capacity_bytes() * kRebuildMarginPercent / 100;

@@ -18,6 +18,9 @@ struct PlacementRequest {
 // A node's full report is one control frame.
 inline constexpr uint32_t kMaxCopiesPerNode = 131'072;
 
+// The number of empty members that fit within that limit and the node's metadata and memory.
+int64_t count_free_copies(const NodeState& node);
+
 // The rebuild of a third copy ends this far below the node's write limit, and that of a second copy
 // this far above it.
 uint64_t get_rebuild_margin_bytes(const NodeState& node);

@@ -97,6 +97,16 @@ bool store_report(GroupEntry& group, Member member, const proto::ReplicaReport& 
   return std::exchange(*stored, latest) != latest;
 }
 
+// Returns true if the report has changed. Only its existence matters for a retired spare.
+bool store_spare_report(GroupEntry& group, const proto::ReplicaReport& report) {
+  SpareReport latest = report.is_verified() ? SpareReport::kReady : SpareReport::kUnverified;
+  if (!report.is_complete()) {
+    latest = SpareReport::kIncomplete;
+  }
+  return report.member_id() == group.record.spare().id() &&
+         std::exchange(group.spare_report, latest) != latest;
+}
+
 void mark_reported_group(ClusterState& state, GroupEntry& group) {
   state.mark_group_dirty(group, group.record.retired().empty() ? kRoutine : kUrgent);
 }
@@ -137,15 +147,20 @@ Result<> NodeRegistry::validate_host_change(const NodeState& node, const std::st
   if (node.record.host() == host) {
     return {};
   }
-  for (const GroupId group_id : node.group_ids) {
-    for (const proto::MemberRecord& voter : context_.state.find_group(group_id)->record.voters()) {
-      const NodeState& peer = context_.state.get_node(voter.node_id());
-      if (peer.record.host() == host) {
-        return make_error(ErrorCode::kInvalidArgument,
-                          "node '{}' cannot move from host '{}' to host '{}', where node '{}' "
-                          "holds another copy of group_id={}",
-                          node.record.name(), node.record.host(), host, peer.record.name(),
-                          group_id);
+  for (const auto* group_ids : {&node.group_ids, &node.spare_group_ids}) {
+    for (const GroupId group_id : *group_ids) {
+      const proto::GroupRecord& group = context_.state.find_group(group_id)->record;
+      std::vector<Member> members = make_members(group.voters());
+      visit_spares(group, [&](const auto& spare) { members.push_back(make_member(spare)); });
+      for (const Member member : members) {
+        const NodeState& peer = context_.state.get_node(member.node_id);
+        if (peer.record.host() == host) {
+          return make_error(ErrorCode::kInvalidArgument,
+                            "node '{}' cannot move from host '{}' to host '{}', where node '{}' "
+                            "holds another copy of group_id={}",
+                            node.record.name(), node.record.host(), host, peer.record.name(),
+                            group_id);
+        }
       }
     }
   }
@@ -366,7 +381,8 @@ void NodeRegistry::record_report(NodeState& node, const proto::ReplicaReport& re
   group->reported_snapshot_epoch =
       std::max(group->reported_snapshot_epoch, report.snapshot_epoch());
   if (group->has_member(member)) {
-    if (store_report(*group, member, report)) {
+    if (report.is_spare() ? store_spare_report(*group, report)
+                          : store_report(*group, member, report)) {
       mark_reported_group(state, *group);
     }
   } else if (!contains_member(group->dropped_members, member.id)) {
@@ -408,9 +424,14 @@ void NodeRegistry::create_replica(const GroupEntry& group, const proto::MemberRe
   creation.set_member_id(member.id());
   creation.set_start_count(member.start_count());
   *creation.mutable_label() = make_label(context_.state, group);
-  if (!group.is_ready()) {
+  creation.set_is_spare(member.id() == group.record.spare().id());
+  if (!group.is_ready() && !creation.is_spare()) {
     creation.set_has_origin(find_origin_group(context_.state, group) != nullptr);
     copy_voters(group.record, *creation.mutable_initial_voters());
+    if (group.record.has_spare()) {
+      creation.mutable_initial_spare()->set_id(group.record.spare().id());
+      creation.mutable_initial_spare()->set_node_id(group.record.spare().node_id());
+    }
     creation.set_initial_snapshot_epoch(group.volume->record.initial_snapshot_epoch());
   }
 }

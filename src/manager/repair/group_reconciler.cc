@@ -110,7 +110,8 @@ void GroupReconciler::reconcile_new_group(GroupEntry& group) {
   if (std::ranges::any_of(health.voters, &MemberHealth::is_gone)) {
     if (Result<proto::GroupRecord> record = planner_.plan_new_group()) {
       count_rare_path<"manager.new_group_placed_again">();
-      const std::vector<Member> members = make_members(group.record.voters());
+      std::vector<Member> members = make_members(group.record.voters());
+      visit_spares(group.record, [&](const auto& spare) { members.push_back(make_member(spare)); });
       state_.update_group(group, std::move(*record));
       for (const Member member : members) {
         nodes_.delete_replica(member);
@@ -138,6 +139,7 @@ void GroupReconciler::reconcile_group(GroupEntry& group) {
   }
   state_.set_incoming_bytes(group, {health.get_missing_bytes(0), health.get_missing_bytes(1),
                                     health.get_missing_bytes(2)});
+  const bool is_spare_settled = reconcile_spare(group, health);
   create_members(group, health);
   defer_backfills(group, health);
   commit_membership(group, health);
@@ -159,8 +161,7 @@ void GroupReconciler::reconcile_group(GroupEntry& group) {
       });
   if ((!health.has_primary() || has_empty_voter) && !is_busy &&
       context_.get_time() >= group.next_barrier_time &&
-      health.count_voters(MemberCondition::kUnreported) == 0 &&
-      std::ranges::count_if(health.voters, &MemberHealth::is_voting) > 1) {
+      health.count_voters(MemberCondition::kUnreported) == 0 && health.has_voting_quorum()) {
     start_commit(group, GroupEntry::kBarrier, group.commits[GroupEntry::kBarrier].requested + 1,
                  Barrier{});
   }
@@ -169,7 +170,8 @@ void GroupReconciler::reconcile_group(GroupEntry& group) {
   } else if (health.is_complete()) {
     delete_retired_members(group);
     // Status examines only unsettled groups.
-    if (health.has_primary() && !has_unrepaired_versions(health) && group.dropped_members.empty()) {
+    if (health.has_primary() && !has_unrepaired_versions(health) && group.dropped_members.empty() &&
+        is_spare_settled) {
       state_.mark_group_settled(group);
     }
   } else {
@@ -211,8 +213,39 @@ MemberId GroupReconciler::track_impairment(GroupEntry& group, const GroupHealth&
 
 void GroupReconciler::change_voters(GroupEntry& group, proto::GroupRecord record) {
   ++action_count_;
+  planner_.separate_spare(record);
   state_.update_group(group, std::move(record));
   update_candidates(group);
+}
+
+void GroupReconciler::change_spare(GroupEntry& group, NodeId node_id) {
+  ++action_count_;
+  state_.update_group(group, planner_.plan_spare_change(group.record, node_id));
+}
+
+// SpareBalancer adds spares, and replaces those whose node is the problem.
+bool GroupReconciler::reconcile_spare(GroupEntry& group, const GroupHealth& health) {
+  const proto::GroupRecord& record = group.record;
+  const MemberCondition condition =
+      record.has_spare() ? assess_spare(state_, group) : MemberCondition::kComplete;
+  if (condition == MemberCondition::kLost && health.has_voting_quorum()) {
+    count_rare_path<"manager.lost_spare_replaced">();
+    change_spare(group, planner_.find_spare_node(record));
+    return false;
+  }
+  if (!health.has_applied_generation(record.generation())) {
+    return false;
+  }
+  // The commit of the final membership has committed every entry that a retired spare holds.
+  if (!record.retired_spares().empty() && !is_repair_pending(health)) {
+    std::ranges::transform(record.retired_spares(), std::back_inserter(group.dropped_members),
+                           make_member);
+    proto::GroupRecord next_record = record;
+    next_record.clear_retired_spares();
+    state_.update_group(group, std::move(next_record));
+    ++action_count_;
+  }
+  return condition == MemberCondition::kComplete;
 }
 
 void GroupReconciler::update_candidates(const GroupEntry& group) {
@@ -233,6 +266,10 @@ void GroupReconciler::create_members(GroupEntry& group, const GroupHealth& healt
     if (health.voters[index].condition == MemberCondition::kUncreated) {
       nodes_.create_replica(group, group.record.voters(index));
     }
+  }
+  // No commit waits for it: a spare that does not exist yet has secured no write.
+  if (group.record.has_spare() && assess_spare(state_, group) == MemberCondition::kUncreated) {
+    nodes_.create_replica(group, group.record.spare());
   }
 }
 
@@ -271,12 +308,12 @@ void GroupReconciler::commit_membership(GroupEntry& group, const GroupHealth& he
   };
   if (record.generation() > std::max<uint64_t>(1, health.membership_version / 2) &&
       record.generation() > group.commits[GroupEntry::kMembership].requested &&
-      std::ranges::all_of(record.voters(), is_created) &&
-      std::ranges::count_if(health.voters, &MemberHealth::is_voting) > 1) {
+      std::ranges::all_of(record.voters(), is_created) && health.has_voting_quorum()) {
     start_commit(group, GroupEntry::kMembership, record.generation(),
                  Membership{.generation = record.generation(),
                             .voters = make_members(record.voters()),
-                            .retired = make_members(record.retired())});
+                            .retired = make_members(record.retired()),
+                            .spare = make_member(record.spare())});
   }
 }
 
@@ -307,7 +344,8 @@ void GroupReconciler::advance_copy(GroupEntry& group, const GroupHealth& health)
                                get_referenced_snapshot(state_, volume.record.origin()).epoch());
       }
     }
-    if (group.commits[GroupEntry::kBaseCopyEnd].requested == 0 && is_base_copied(health)) {
+    if (group.commits[GroupEntry::kBaseCopyEnd].requested == 0 && is_base_copied(health) &&
+        health.has_applied_generation(group.record.generation())) {
       const uint64_t generation = group.record.generation();
       start_commit(group, GroupEntry::kBaseCopyEnd, generation, BaseCopyEnd{generation});
     }
@@ -321,7 +359,7 @@ void GroupReconciler::advance_copy(GroupEntry& group, const GroupHealth& health)
 // A member with a torn log tail blocks elections until it has heard from every voter that exists.
 void GroupReconciler::announce_lost_members(const GroupEntry& group) {
   std::vector<Member> survivors;
-  std::vector<MemberId> lost_ids;
+  std::vector<MemberId> lost_ids = list_lost_spare_ids(state_, group);
   for (const auto* members : {&group.record.voters(), &group.record.retired()}) {
     for (const proto::MemberRecord& member : *members) {
       if (assess_member(state_, group, member).condition == MemberCondition::kLost) {
@@ -341,6 +379,12 @@ void GroupReconciler::announce_lost_members(const GroupEntry& group) {
 // A group's log still lists its retired members after they have been deleted.
 void GroupReconciler::answer_repair_reports(const GroupEntry& group, const GroupHealth& health) {
   std::vector<MemberId> existing_ids;
+  const std::vector<MemberId> lost_spare_ids = list_lost_spare_ids(state_, group);
+  visit_spares(group.record, [&](const proto::MemberRecord& spare) {
+    if (std::ranges::count(lost_spare_ids, spare.id()) == 0) {
+      existing_ids.push_back(spare.id());
+    }
+  });
   for (const auto* members : {&group.record.voters(), &group.record.retired()}) {
     for (const proto::MemberRecord& member : *members) {
       if (assess_member(state_, group, member).condition != MemberCondition::kLost) {

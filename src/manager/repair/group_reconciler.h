@@ -17,6 +17,8 @@ class GroupReconciler {
   void schedule_step();
   // Records the next generation, which later steps commit in the group.
   void change_voters(GroupEntry& group, proto::GroupRecord record);
+  // Likewise, with a new spare on `node_id`, or none if that is zero.
+  void change_spare(GroupEntry& group, NodeId node_id);
 
  private:
   void run_step();
@@ -28,6 +30,8 @@ class GroupReconciler {
   // Gives the current voters to the commands in flight, once they are durable.
   void update_candidates(const GroupEntry& group);
   void create_members(GroupEntry& group, const GroupHealth& health);
+  // Returns true if nothing remains to do for the spare.
+  bool reconcile_spare(GroupEntry& group, const GroupHealth& health);
   void defer_backfills(const GroupEntry& group, const GroupHealth& health);
   void commit_membership(GroupEntry& group, const GroupHealth& health);
   void commit_volume_operations(GroupEntry& group);

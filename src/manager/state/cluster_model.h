@@ -78,7 +78,9 @@ struct NodeState {
   absl::btree_set<MemberId> requested_member_ids;  // CreateReplica is sent but unanswered.
   uint32_t primary_count = 0;
 
-  absl::btree_set<GroupId> group_ids;  // With a voter or a retired member here.
+  absl::btree_set<GroupId> group_ids;        // With a voter or a retired member here.
+  absl::btree_set<GroupId> spare_group_ids;  // With a spare here, also a retired one.
+  uint32_t spare_count = 0;
   uint32_t voter_count = 0;
   uint32_t preferred_primary_count = 0;
   uint64_t expected_bytes = 0;  // If every voter's extents were written.
@@ -161,6 +163,8 @@ struct MemberReport {
   bool operator==(const MemberReport&) const = default;
 };
 
+enum class SpareReport : uint8_t { kNone, kIncomplete, kUnverified, kReady };
+
 struct VolumeState;
 
 struct GroupEntry {
@@ -184,6 +188,7 @@ struct GroupEntry {
   uint32_t index = 0;               // In the volume.
   std::array<bool, 2> is_queued{};  // By Urgency.
   bool is_settled = false;
+  SpareReport spare_report = SpareReport::kNone;  // Of record.spare().
   // Of the members in `record`. In a large cluster, each separate object costs a cache miss.
   absl::InlinedVector<MemberReport, kReplicaCount> reports;
   std::array<CommitProgress, kCommitKindCount> commits;
@@ -246,9 +251,25 @@ inline Member make_member(const proto::MemberRecord& record) {
   return {record.id(), record.node_id()};
 }
 
+// Calls `visit` with the spare and each retired spare.
+template <typename Visitor>
+void visit_spares(const proto::GroupRecord& group, Visitor visit) {
+  if (group.has_spare()) {
+    visit(group.spare());
+  }
+  std::ranges::for_each(group.retired_spares(), visit);
+}
+
+// The generation that chose the present voters.
+inline uint64_t get_voter_generation(const proto::GroupRecord& group) {
+  return group.generation() - group.spare_change_count();
+}
+
 inline bool GroupEntry::has_member(Member member) const {
   return std::ranges::count(record.voters(), member, make_member) > 0 ||
-         std::ranges::count(record.retired(), member, make_member) > 0;
+         std::ranges::count(record.retired(), member, make_member) > 0 ||
+         make_member(record.spare()) == member ||
+         std::ranges::count(record.retired_spares(), member, make_member) > 0;
 }
 
 inline const MemberReport* GroupEntry::find_report(const proto::MemberRecord& member) const {

@@ -134,7 +134,10 @@ Result<> ClusterState::load_stripe(proto::StripeRecord stripe) {
     }
     if (record.voters_size() != kReplicaCount ||
         !std::ranges::all_of(record.voters(), has_known_node) ||
-        !std::ranges::all_of(record.retired(), has_known_node)) {
+        !std::ranges::all_of(record.retired(), has_known_node) ||
+        !std::ranges::all_of(record.retired_spares(), has_known_node) ||
+        (record.has_spare() && !has_known_node(record.spare())) ||
+        record.spare_change_count() > record.generation()) {
       return make_load_error(stripe);
     }
     GroupEntry& group = volume->groups[group_index++];
@@ -350,6 +353,7 @@ std::vector<Member> ClusterState::erase_volume(VolumeState& volume) {
   for (GroupEntry& group : volume.groups) {
     std::ranges::transform(group.record.voters(), std::back_inserter(members), make_member);
     std::ranges::transform(group.record.retired(), std::back_inserter(members), make_member);
+    visit_spares(group.record, [&](const auto& spare) { members.push_back(make_member(spare)); });
     std::ranges::copy(group.dropped_members, std::back_inserter(members));
     unindex_group(group);
   }
@@ -415,6 +419,7 @@ void ClusterState::prefetch_groups(std::span<const GroupId> ids) const {
   for (const GroupEntry* group : groups) {
     prefetch_object(*group->volume);
     __builtin_prefetch(group->record.voters().data());
+    prefetch_object(group->record.spare());
   }
   for (const GroupEntry* group : groups) {
     std::ranges::for_each(group->record.voters(), prefetch_object<proto::MemberRecord>);
@@ -438,6 +443,10 @@ void ClusterState::update_group(GroupEntry& group, proto::GroupRecord record) {
                                                     make_members(group.record.voters()))),
                    "group_id={} generation={} next_generation={}", record.id(),
                    group.record.generation(), record.generation());
+  if (record.spare().id() != group.record.spare().id()) {
+    STEADYDISK_CHECK(record.generation() > group.record.generation(), "group_id={}", record.id());
+    group.spare_report = SpareReport::kNone;
+  }
   group.record = std::move(record);
   group.erase_reports([&](Member member) { return !group.has_member(member); });
   index_group(group);
@@ -484,6 +493,12 @@ void ClusterState::index_group(GroupEntry& group) {
   for (const proto::MemberRecord& member : group.record.retired()) {
     get_node(member.node_id()).group_ids.insert(group.record.id());
   }
+  visit_spares(group.record, [&](const proto::MemberRecord& spare) {
+    get_node(spare.node_id()).spare_group_ids.insert(group.record.id());
+  });
+  if (group.record.has_spare()) {
+    ++get_node(group.record.spare().node_id()).spare_count;
+  }
   ++get_node(group.record.voters(0).node_id()).preferred_primary_count;
   group.is_settled = false;
   unsettled_group_ids_.insert(group.record.id());
@@ -502,6 +517,12 @@ void ClusterState::unindex_group(GroupEntry& group) {
   }
   for (const proto::MemberRecord& member : group.record.retired()) {
     get_node(member.node_id()).group_ids.erase(group.record.id());
+  }
+  visit_spares(group.record, [&](const proto::MemberRecord& spare) {
+    get_node(spare.node_id()).spare_group_ids.erase(group.record.id());
+  });
+  if (group.record.has_spare()) {
+    --get_node(group.record.spare().node_id()).spare_count;
   }
   --get_node(group.record.voters(0).node_id()).preferred_primary_count;
   groups_.erase(group.record.id());
@@ -547,6 +568,9 @@ void ClusterState::mark_node_dirty(const NodeState& node) {
   for (GroupEntry* group : groups) {
     mark_group_dirty(*group, kUrgent);
   }
+  for (const GroupId id : node.spare_group_ids) {
+    mark_group_dirty(*find_group(id), kRoutine);
+  }
 }
 
 void ClusterState::clear_reports(NodeState& node) {
@@ -554,6 +578,14 @@ void ClusterState::clear_reports(NodeState& node) {
     GroupEntry& group = *find_group(id);
     group.erase_reports([&](Member member) { return member.node_id == node.record.id(); });
     mark_group_dirty(group, kUrgent);
+  }
+  for (const GroupId id : node.spare_group_ids) {
+    GroupEntry& group = *find_group(id);
+    if (group.spare_report != SpareReport::kNone &&
+        group.record.spare().node_id() == node.record.id()) {
+      group.spare_report = SpareReport::kNone;
+    }
+    mark_group_dirty(group, kRoutine);
   }
   node.replicas.clear();
   node.unknown_member_ids.clear();

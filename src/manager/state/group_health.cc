@@ -26,6 +26,11 @@ uint64_t GroupHealth::get_missing_bytes(int voter_index) const {
              : used_bytes - voter.report->used_bytes;
 }
 
+bool has_applied_voters(const proto::GroupRecord& group, const MemberReport& report) {
+  return report.membership_version >= Membership::get_final_version(get_voter_generation(group)) &&
+         report.membership_version <= Membership::get_final_version(group.generation());
+}
+
 MemberHealth assess_member(const ClusterState& state, const GroupEntry& group,
                            const proto::MemberRecord& member) {
   const NodeState& node = state.get_node(member.node_id());
@@ -43,9 +48,7 @@ MemberHealth assess_member(const ClusterState& state, const GroupEntry& group,
   if (!report->is_verified) {
     return {MemberCondition::kUnverified, report};
   }
-  const bool is_complete =
-      report->is_complete &&
-      report->membership_version == Membership::get_final_version(group.record.generation());
+  const bool is_complete = report->is_complete && has_applied_voters(group.record, *report);
   return {is_complete ? MemberCondition::kComplete : MemberCondition::kIncomplete, report};
 }
 
@@ -79,6 +82,44 @@ GroupHealth assess_group(const ClusterState& state, const GroupEntry& group) {
     }
   }
   return health;
+}
+
+MemberCondition assess_spare(const ClusterState& state, const GroupEntry& group) {
+  const proto::MemberRecord& spare = group.record.spare();
+  if (group.spare_report == SpareReport::kNone || !state.get_node(spare.node_id()).is_up()) {
+    return assess_member(state, group, spare).condition;
+  }
+  if (group.spare_report == SpareReport::kIncomplete) {
+    return MemberCondition::kLost;
+  }
+  return group.spare_report == SpareReport::kReady ? MemberCondition::kComplete
+                                                   : MemberCondition::kUnverified;
+}
+
+bool is_spare_ready(const ClusterState& state, const GroupEntry& group, const GroupHealth& health) {
+  return group.record.has_spare() && assess_spare(state, group) == MemberCondition::kComplete &&
+         health.has_applied_generation(group.record.generation());
+}
+
+bool has_unusable_spare(const ClusterState& state, const GroupEntry& group) {
+  const MemberCondition condition =
+      group.record.has_spare() ? assess_spare(state, group) : MemberCondition::kUncreated;
+  return (condition != MemberCondition::kUncreated && condition != MemberCondition::kComplete) ||
+         std::ranges::any_of(group.record.retired_spares(), [&](const proto::MemberRecord& spare) {
+           return !state.get_node(spare.node_id()).is_up();
+         });
+}
+
+std::vector<MemberId> list_lost_spare_ids(const ClusterState& state, const GroupEntry& group) {
+  std::vector<MemberId> ids;
+  visit_spares(group.record, [&](const proto::MemberRecord& spare) {
+    const NodeState& node = state.get_node(spare.node_id());
+    if (node.record.is_replaced() || (node.is_up() && !node.replicas.contains(spare.id()) &&
+                                      spare.start_count() != node.record.start_count())) {
+      ids.push_back(spare.id());
+    }
+  });
+  return ids;
 }
 
 std::vector<const proto::MemberRecord*> list_predecessors(const proto::GroupRecord& group,

@@ -14,7 +14,7 @@ enum class MemberCondition : uint8_t {
   kUncreated,
   kUnverified,
   kLagging,
-  kIncomplete,  // It votes, but has gaps or has not applied the catalog's generation.
+  kIncomplete,  // It votes, but has gaps or has not applied the catalog's voters.
   kComplete,
 };
 
@@ -39,16 +39,34 @@ struct GroupHealth {
   int count_voters(MemberCondition condition) const;
   bool has_primary() const { return primary_index >= 0; }
   bool is_complete() const { return count_voters(MemberCondition::kComplete) == kReplicaCount; }
+  bool has_voting_quorum() const {
+    return std::ranges::count_if(voters, &MemberHealth::is_voting) > 1;
+  }
+  bool has_applied_generation(uint64_t generation) const {
+    return membership_version >= Membership::get_final_version(generation);
+  }
   // False only if so many voters are known to be unusable that the rest are no quorum.
   bool may_have_quorum() const;
   // The bytes that the voter has yet to receive.
   uint64_t get_missing_bytes(int voter_index) const;
 };
 
-// Both judge by the latest reports alone.
+// A later change of the spare may be pending.
+bool has_applied_voters(const proto::GroupRecord& group, const MemberReport& report);
+
+// These judge by the latest reports alone.
 MemberHealth assess_member(const ClusterState& state, const GroupEntry& group,
                            const proto::MemberRecord& member);
 GroupHealth assess_group(const ClusterState& state, const GroupEntry& group);
+// The condition of the group's spare, which must exist. One that can never store again is kLost.
+MemberCondition assess_spare(const ClusterState& state, const GroupEntry& group);
+// True if the group has a spare, and can use it.
+bool is_spare_ready(const ClusterState& state, const GroupEntry& group, const GroupHealth& health);
+// True if a spare may hold acknowledged writes and cannot answer. A voter that restarts then needs
+// a primary or both other voters.
+bool has_unusable_spare(const ClusterState& state, const GroupEntry& group);
+// The spares, also retired ones, whose entries are gone for good.
+std::vector<MemberId> list_lost_spare_ids(const ClusterState& state, const GroupEntry& group);
 
 // The retired members that had the voter's position in turn until they fell silent, oldest first.
 std::vector<const proto::MemberRecord*> list_predecessors(const proto::GroupRecord& group,

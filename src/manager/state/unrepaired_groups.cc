@@ -53,13 +53,14 @@ std::string describe_unrepaired_versions(const ClusterState& state, const GroupE
     return blocks + " have no intact copy; reads fail until they are overwritten";
   }
   std::vector<std::string> node_names;
-  for (const auto* members : {&group.record.voters(), &group.record.retired()}) {
-    for (const proto::MemberRecord& member : *members) {
-      if (awaited_ids.contains(member.id())) {
-        node_names.push_back(state.get_node(member.node_id()).record.name());
-      }
+  const auto add_if_awaited = [&](const proto::MemberRecord& member) {
+    if (awaited_ids.contains(member.id())) {
+      node_names.push_back(state.get_node(member.node_id()).record.name());
     }
-  }
+  };
+  std::ranges::for_each(group.record.voters(), add_if_awaited);
+  std::ranges::for_each(group.record.retired(), add_if_awaited);
+  visit_spares(group.record, add_if_awaited);
   if (node_names.empty()) {
     return blocks + " are corrupt and being repaired";
   }

@@ -14,6 +14,7 @@
 #include "manager/tasks/availability_assessment.h"
 #include "manager/tasks/node_tasks.h"
 #include "manager/tasks/redundancy_risks.h"
+#include "manager/tasks/spare_assessment.h"
 #include "manager/tasks/upgrade_tasks.h"
 
 namespace steadydisk {
@@ -44,6 +45,7 @@ class StatusService::StatusBuilder {
       const GroupEntry& group = *state_.find_group(last_group_id_);
       const GroupHealth health = assess_group(state_, group);
       availability_.add_group(group, health, context_.get_time());
+      spares_.add_group(group, health);
       if (has_unrepaired_versions(health)) {
         add_unrepaired_group(group, health);
       }
@@ -96,6 +98,7 @@ class StatusService::StatusBuilder {
       add_cause("{} groups have a copy that is being rebuilt, caught up or verified",
                 rebuilding_count_);
     }
+    is_degraded_ |= spares_.fill_status(status_);
     if (!degraded_volume_names_.empty()) {
       add_cause("volumes are degraded: {}", format_name_set(degraded_volume_names_));
     }
@@ -244,6 +247,7 @@ class StatusService::StatusBuilder {
     info.set_maintenance_remaining_seconds(std::max<int64_t>(
         0, node.record.maintenance_end_unix_seconds() - context_.get_unix_seconds()));
     info.set_replica_count(node.voter_count);
+    info.set_spare_count(node.spare_count);
     info.set_primary_count(node.is_up() ? node.primary_count : 0);
     info.set_is_slow(node.is_slow);
     info.set_slow_cause(std::string(get_cause_name(node.slow_cause)));
@@ -279,6 +283,7 @@ class StatusService::StatusBuilder {
   const ClusterState& state_;
   proto::ClusterStatus status_;
   AvailabilityAssessment availability_{state_};
+  SpareAssessment spares_{state_};
   GroupId last_group_id_ = 0;
   uint64_t rebuilding_count_ = 0;
   uint64_t unreplaced_count_ = 0;

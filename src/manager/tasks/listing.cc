@@ -185,6 +185,10 @@ proto::VolumeInfo make_volume_info(const ClusterState& state, const VolumeState&
     if (health.has_primary()) {
       group_info.set_primary(group_info.nodes(health.primary_index));
     }
+    if (group.record.has_spare()) {
+      group_info.set_spare(state.get_node(group.record.spare().node_id()).record.name());
+      group_info.set_is_spare_ready(is_spare_ready(state, group, health));
+    }
     group_info.set_complete_copy_count(health.count_voters(MemberCondition::kComplete));
   }
   return info;
@@ -234,17 +238,19 @@ Result<> locate_volume(ClusterState& state, const proto::LocateVolume& request,
       const GroupEntry& group = volume->groups[index];
       proto::VolumeLocation::Group& entry = *location.add_groups();
       entry.set_id(group.record.id());
-      for (const auto* records : {&group.record.voters(), &group.record.retired()}) {
-        for (const proto::MemberRecord& record : *records) {
-          const NodeState& node = state.get_node(record.node_id());
-          proto::VolumeLocation::Member& member = *entry.add_members();
-          member.set_id(record.id());
-          member.set_node_id(record.node_id());
-          member.set_node_name(node.record.name());
-          member.set_address(node.record.address());
-          member.set_is_down(node.is_down());
-        }
-      }
+      const auto add_member = [&](const proto::MemberRecord& record) {
+        const NodeState& node = state.get_node(record.node_id());
+        proto::VolumeLocation::Member& member = *entry.add_members();
+        member.set_id(record.id());
+        member.set_node_id(record.node_id());
+        member.set_node_name(node.record.name());
+        member.set_address(node.record.address());
+        member.set_is_down(node.is_down());
+      };
+      std::ranges::for_each(group.record.voters(), add_member);
+      std::ranges::for_each(group.record.retired(), add_member);
+      // A spare and one voter may hold the only copies of a write.
+      visit_spares(group.record, add_member);
     }
   });
 }

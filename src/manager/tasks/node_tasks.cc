@@ -83,8 +83,7 @@ Result<> check_forced_removal(const ClusterState& state, const NodeState& node) 
     const auto is_current = [&](const MemberHealth& voter) {
       const MemberReport* report = voter.report;
       return report != nullptr &&
-             (report->membership_version ==
-                  Membership::get_final_version(group.record.generation()) ||
+             (has_applied_voters(group.record, *report) ||
               (report->is_committed_voter &&
                (report->membership_version + 1) / 2 == (health.membership_version + 1) / 2));
     };
@@ -106,10 +105,11 @@ Result<> check_removal(const ClusterState& state, const NodeState& node, bool is
     if (Result<> allowed = check_forced_removal(state, node); !allowed) {
       return allowed;
     }
-  } else if (!node.group_ids.empty()) {
+  } else if (!node.group_ids.empty() || !node.spare_group_ids.empty()) {
     return make_error(
-        ErrorCode::kFailedPrecondition, "node '{}' still holds copies of {} groups; {}",
-        node.record.name(), node.group_ids.size(),
+        ErrorCode::kFailedPrecondition,
+        "node '{}' still holds copies of {} groups, and {} spares; {}", node.record.name(),
+        node.group_ids.size(), node.spare_group_ids.size(),
         node.is_up() ? "drain it first"
                      : "wait until they are rebuilt elsewhere, or use --force if its disk is lost");
   }
@@ -166,8 +166,9 @@ class ChangeNodeTask final : public AdminTask {
     if (!std::exchange(is_recorded_, true)) {
       record_mode();
     }
+    // The spare of a group without a quorum cannot move, and is no reason to fail.
     if (action_ != proto::ChangeNodes::START_MAINTENANCE || !node_.is_up() ||
-        node_.primary_count == 0) {
+        (node_.primary_count == 0 && (node_.spare_group_ids.empty() || is_expired))) {
       return Result<>{};
     }
     return wait_or_fail(is_expired, [&] {
@@ -254,7 +255,7 @@ Result<> check_node_stop(ClusterState& state, const proto::CheckNodeStop& reques
 
 std::string_view get_node_mode(const NodeState& node) {
   if (node.record.is_draining()) {
-    return node.group_ids.empty() ? "drained" : "draining";
+    return node.group_ids.empty() && node.spare_group_ids.empty() ? "drained" : "draining";
   }
   return node.is_in_maintenance() ? "maintenance" : "active";
 }
