@@ -56,7 +56,8 @@ def test_paused_gateway_reports_the_write_of_every_volume(cluster):
         # On a loaded machine, a later stage can take longer than the pause.
         assert ((record["cause"], record["cause_node_id"]) == ("gateway_stall", None)
                 or record["cause_us"] >= 45_000)
-        assert start_time - 1 < datetime.datetime.fromisoformat(record["time"]).timestamp() < end_time
+        record_time = datetime.datetime.fromisoformat(record["time"]).timestamp()
+        assert start_time - 1 < record_time < end_time
     log = (cluster.directory / "logs/gateway-0.log").read_text()
     assert set(re.findall(r"late write: volume=(\S+)", log)) == set(names)
     assert "node_id=0" not in log
