@@ -32,8 +32,11 @@ struct Doubt {
   // The substitute's data is the previous contents of its blocks. They become readable again once
   // every silent voter has answered that it lacks the write.
   bool has_previous_data = false;
+  // Set if the write may have been secured with a spare that is silent. It counts as a silent
+  // voter.
+  Member silent_spare;
 
-  STEADYDISK_FIELDS(silent_voter_ids, has_previous_data)
+  STEADYDISK_FIELDS(silent_voter_ids, has_previous_data, silent_spare)
   bool operator==(const Doubt&) const = default;
 };
 

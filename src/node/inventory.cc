@@ -31,6 +31,14 @@ void describe_replica(const StoredReplica& stored, proto::ReplicaInventory& repl
   replica.mutable_label()->set_volume_size_bytes(label.volume_size_bytes);
   replica.mutable_label()->set_origin_volume_id(label.origin_volume_id);
   replica.mutable_label()->set_origin_snapshot_epoch(label.origin_snapshot_epoch);
+  if (stored.get_metadata().is_spare) {
+    replica.set_is_spare(true);
+    return;
+  }
+  if (const Member spare = head.membership.spare; spare.id != 0) {
+    replica.mutable_spare()->set_id(spare.id);
+    replica.mutable_spare()->set_node_id(spare.node_id);
+  }
   replica.set_volume_size_bytes(head.volume_size_bytes);
   replica.set_last_term(head.position.term);
   replica.set_last_index(head.position.index);
@@ -76,6 +84,7 @@ proto::NodeInventory collect_inventory(BlockStore& store, const NodeIdentity& id
   for (const StoredReplica* stored : store.list_replicas()) {
     proto::ReplicaInventory& replica = *inventory.add_replicas();
     describe_replica(*stored, replica);
+    highest_node_id = std::max(highest_node_id, replica.spare().node_id());
     for (const auto* members : {&replica.voters(), &replica.retired()}) {
       for (const proto::Member& member : *members) {
         highest_node_id = std::max(highest_node_id, member.node_id());

@@ -54,11 +54,21 @@ void fill_report(const Replica& replica, proto::ReplicaReport& report) {
   }
 }
 
+void fill_report(const Spare& spare, proto::ReplicaReport& report) {
+  report.set_group_id(spare.get_group_id());
+  report.set_is_spare(true);
+  report.set_is_complete(spare.get_integrity() != SpareIntegrity::kDamaged);
+  report.set_is_verified(spare.get_integrity() == SpareIntegrity::kIntact);
+  report.set_term(spare.get_promised_term());
+}
+
 GroupState make_group_state(const proto::CreateReplica& creation) {
   if (creation.initial_voters().empty()) {
     return {};
   }
-  Membership membership{.generation = 1};
+  Membership membership{
+      .generation = 1,
+      .spare = {creation.initial_spare().id(), creation.initial_spare().node_id()}};
   for (const proto::Member& voter : creation.initial_voters()) {
     membership.voters.push_back({voter.id(), voter.node_id()});
   }
@@ -192,9 +202,9 @@ void ManagerSession::handle_commands(const proto::NodeCommands& commands) {
     if (creation.start_count() != parts_.identity.start_count) {
       continue;
     }
-    const Result<> result =
-        parts_.replicas.create_replica(creation.group_id(), creation.member_id(),
-                                       make_group_state(creation), make_label(creation.label()));
+    const Result<> result = parts_.replicas.create_replica(
+        creation.group_id(), creation.member_id(), make_group_state(creation),
+        {.label = make_label(creation.label()), .is_spare = creation.is_spare()});
     if (result) {
       report_replica(creation.member_id());
     } else {
@@ -299,6 +309,8 @@ void ManagerSession::send_reports(bool is_full_report) {
         add_catalog_versions(replica->get_stored_replica(), report);
       }
       reported_sizes_[member_id] = {report.used_bytes(), report.retained_bytes()};
+    } else if (const Spare* spare = parts_.replicas.find_spare(member_id)) {
+      fill_report(*spare, report);
     } else {
       // The members of a failed store are silent, but not lost: a restart may recover them.
       report.set_is_deleted(failure_.empty());

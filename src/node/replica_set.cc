@@ -34,26 +34,36 @@ Replica* ReplicaSet::find_replica(MemberId member_id) {
   return replica != index_.end() ? replica->second : nullptr;
 }
 
+Spare* ReplicaSet::find_spare(MemberId member_id) {
+  const auto spare = spares_.find(member_id);
+  return spare != spares_.end() ? &spare->second : nullptr;
+}
+
 Replica* ReplicaSet::find_next_replica(MemberId member_id) {
   const auto replica = replicas_.lower_bound(member_id);
   return replica != replicas_.end() ? &replica->second : nullptr;
 }
 
 Result<> ReplicaSet::create_replica(GroupId group_id, MemberId member_id, GroupState state,
-                                    ReplicaLabel label) {
-  if (is_stopped_ || index_.contains(member_id) || deleted_members_.contains_member(member_id)) {
+                                    ReplicaMetadata metadata) {
+  if (is_stopped_ || index_.contains(member_id) || spares_.contains(member_id) ||
+      deleted_members_.contains_member(member_id)) {
     return {};
+  }
+  if (const FormatVersion version = context_.runtime.versions.get_cluster_version();
+      std::max(get_required_version(state), get_required_version(metadata)) > version) {
+    return make_error(ErrorCode::kUnsupportedVersion, "cluster_version={} has no spares", version);
   }
   return context_.store.create_replica(group_id, member_id, std::move(state))
       .map([&](StoredReplica* stored) {
-        stored->set_metadata({.label = label});
+        stored->set_metadata(std::move(metadata));
         start_replica(*stored, std::nullopt);
       });
 }
 
 void ReplicaSet::delete_replica(MemberId member_id) {
   deleted_members_.add_member(member_id);
-  if (index_.erase(member_id) > 0) {
+  if (index_.erase(member_id) + spares_.erase(member_id) > 0) {
     replicas_.erase(member_id);
     context_.store.delete_replica(member_id);
   }
@@ -68,27 +78,40 @@ void ReplicaSet::compare_with_record(StoreMark recorded_mark) {
   for (auto& [member_id, replica] : replicas_) {
     replica.compare_with_record(recorded_mark);
   }
+  for (auto& [member_id, spare] : spares_) {
+    spare.compare_with_record(recorded_mark);
+  }
 }
 
 void ReplicaSet::stop_replicas() {
   is_stopped_ = true;
   index_.clear();
   replicas_.clear();
+  spares_.clear();
   check_resources_released(context_);
+}
+
+template <typename MessageType>
+bool ReplicaSet::deliver_message(GroupId group_id, MemberId member_id, ChannelId channel,
+                                 MessageType& message) {
+  const auto deliver_to = [&](auto* member) {
+    const bool is_receiver = member != nullptr && member->get_group_id() == group_id;
+    if (is_receiver) {
+      member->receive_message(channel, std::move(message));
+    }
+    return is_receiver;
+  };
+  return deliver_to(find_replica(member_id)) || deliver_to(find_spare(member_id));
 }
 
 void ReplicaSet::dispatch_message(ChannelId channel, Message&& message) {
   std::visit(
       [&]<typename T>(T& body) {
         if constexpr (PeerMessage<T>) {
-          if (Replica* replica = find_receiver(body.header.group_id, body.header.receiver_id)) {
-            replica->receive_message(channel, std::move(body));
-          }
+          deliver_message(body.header.group_id, body.header.receiver_id, channel, body);
         } else if constexpr (ClientRequest<T>) {
           const RequestHeader header = body.header;
-          if (Replica* replica = find_receiver(header.group_id, header.member_id)) {
-            replica->receive_message(channel, std::move(body));
-          } else {
+          if (!deliver_message(header.group_id, header.member_id, channel, body)) {
             context_.transport.send_reply(
                 channel, Rejection{header.group_id, header.member_id, header.request_id,
                                    is_stopped_ ? Rejection::Reason::kUnavailable
@@ -108,6 +131,10 @@ void ReplicaSet::start_replica(StoredReplica& stored, std::optional<StoreMark> r
   STEADYDISK_CHECK(
       !is_stopped_ && !index_.contains(member_id) && !deleted_members_.contains_member(member_id),
       "member_id={} is_stopped={}", member_id, is_stopped_);
+  if (stored.get_metadata().is_spare) {
+    spares_.try_emplace(member_id, context_, stored, restart_mark);
+    return;
+  }
   index_[member_id] =
       &replicas_.try_emplace(member_id, context_, stored, restart_mark).first->second;
 }
@@ -122,11 +149,6 @@ Pong ReplicaSet::answer_ping(const Ping& ping) {
               is_stopped_ ? std::numeric_limits<uint32_t>::max() : context_.get_device_delay_us(),
           .is_contended = rate > 0,
           .sensitive_request_rate = rate};
-}
-
-Replica* ReplicaSet::find_receiver(GroupId group_id, MemberId member_id) {
-  Replica* replica = find_replica(member_id);
-  return replica != nullptr && replica->get_group_id() == group_id ? replica : nullptr;
 }
 
 }  // namespace steadydisk

@@ -7,6 +7,7 @@
 
 #include "node/deleted_members.h"
 #include "replication/replica.h"
+#include "replication/spare/spare.h"
 #include "wire/peak_request_rate.h"
 
 namespace steadydisk {
@@ -19,12 +20,13 @@ class ReplicaSet {
 
   const std::map<MemberId, Replica>& get_replicas() const { return replicas_; }
   Replica* find_replica(MemberId member_id);
+  Spare* find_spare(MemberId member_id);
   // The member with the lowest id at or above `member_id`, or null.
   Replica* find_next_replica(MemberId member_id);
 
   // Does nothing if the member exists, or has been deleted since the node started.
   Result<> create_replica(GroupId group_id, MemberId member_id, GroupState state,
-                          ReplicaLabel label);
+                          ReplicaMetadata metadata);
   void delete_replica(MemberId member_id);
   void compare_with_record(StoreMark recorded_mark);
   // After a store failure: every member falls silent, and clients are refused.
@@ -35,11 +37,15 @@ class ReplicaSet {
  private:
   void start_replica(StoredReplica& stored, std::optional<StoreMark> restart_mark);
   Pong answer_ping(const Ping& ping);
-  Replica* find_receiver(GroupId group_id, MemberId member_id);
+  // Returns false if the node has no such member.
+  template <typename MessageType>
+  bool deliver_message(GroupId group_id, MemberId member_id, ChannelId channel,
+                       MessageType& message);
 
   NodeContext& context_;
   std::map<MemberId, Replica> replicas_;
   absl::flat_hash_map<MemberId, Replica*> index_;
+  std::map<MemberId, Spare> spares_;
   DeletedMembers deleted_members_;
   bool is_stopped_ = false;
   PeakRequestRate sensitive_request_rate_;

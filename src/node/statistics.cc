@@ -64,6 +64,8 @@ proto::NodeStatistics collect_statistics(const NodeContext& context) {
   statistics.set_corrupt_block_count(replication.corrupt_block_count);
   statistics.set_repaired_block_count(replication.repaired_block_count);
   statistics.set_takeover_count(replication.takeover_count);
+  statistics.set_hedged_entry_count(replication.hedged_entry_count);
+  statistics.set_secured_write_count(replication.secured_write_count);
   statistics.set_background_rate_bytes_per_second(context.scheduler.get_rate_limit());
   statistics.set_background_limit(describe_background_limit(context));
   *statistics.add_latencies() = summarize_latency("commit", replication.commit_latency);

@@ -1,5 +1,6 @@
 add_subdirectory(member)
 add_subdirectory(consensus)
+add_subdirectory(spare)
 add_subdirectory(transfer)
 add_component(replication DEPENDS steadydisk_replication_consensus steadydisk_replication_transfer
                           TEST_DEPENDS steadydisk_simio)

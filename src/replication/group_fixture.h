@@ -20,20 +20,23 @@ class GroupFixture : public testing::Test {
   static constexpr Fence kFence{{1, 1}, 7};
 
   void SetUp() override {
-    const Membership membership{.generation = 1, .voters = {{1, 1}, {2, 2}, {3, 3}}};
-    for (NodeId id = 1; id <= 4; ++id) {
+    const Membership membership{
+        .generation = 1, .voters = {{1, 1}, {2, 2}, {3, 3}}, .spare = get_spare()};
+    for (NodeId id = 1; id <= std::max(4U, get_spare().node_id); ++id) {
       members_.try_emplace(
           id, world, id, get_device_size(id),
           id <= 3 ? GroupState::make_initial(membership, 0, get_base_state()) : GroupState{},
           [this, id](NodeId destination, const Message& message) {
             return route_message(id, destination, message);
-          });
+          },
+          /*is_spare=*/id == get_spare().id);
     }
     world.run_for(10ms);
     ASSERT_TRUE(commit_operation(1, kFence, /*replaced_term=*/1));
     world.run_for(100ms);
   }
 
+  virtual Member get_spare() const { return {}; }  // None, or member 5.
   virtual BaseState get_base_state() const { return BaseState::kNone; }
   virtual uint64_t get_device_size(NodeId) const { return 64 << 20; }
 
@@ -96,6 +99,7 @@ class GroupFixture : public testing::Test {
     const auto* commit = reply ? std::get_if<CommitReply>(&*reply) : nullptr;
     if (commit != nullptr) {
       watermark = std::max(watermark, commit->position);
+      secured_position = std::max(secured_position, commit->secured_position);
     }
     return commit != nullptr;
   }
@@ -120,7 +124,8 @@ class GroupFixture : public testing::Test {
         send_request(id, ReadRequest{.blocks = {block, 1},
                                      .snapshot_epoch = snapshot_epoch,
                                      .attachment = kFence.attachment,
-                                     .membership_version = get_status(id).membership_version}));
+                                     .membership_version = get_status(id).membership_version,
+                                     .secured_position = secured_position}));
   }
   bool has_data(NodeId id, BlockNumber block, uint64_t seed, SnapshotEpoch snapshot_epoch = 0) {
     const Reply reply = read_block(id, block, snapshot_epoch);
@@ -134,6 +139,7 @@ class GroupFixture : public testing::Test {
   std::function<bool(NodeId source, NodeId destination, const Message&)> is_dropped;
   uint64_t peer_message_count = 0;
   LogPosition watermark;
+  LogPosition secured_position;
   uint64_t last_sequence = 0;
 
  private:

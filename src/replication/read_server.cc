@@ -2,6 +2,7 @@
 
 #include "base/rare_path.h"
 #include "replication/change_query.h"
+#include "replication/member/log_reader.h"
 #include "replication/transfer/base_copier.h"
 
 namespace steadydisk {
@@ -106,6 +107,25 @@ LogIndex ReadServer::find_required_index(const ReadRequest& request) const {
   return 0;
 }
 
+std::optional<std::vector<Mutation>> ReadServer::list_secured_mutations(
+    const ReadRequest& request) const {
+  if (request.snapshot_epoch != 0 || request.secured_position <= request.header.watermark) {
+    return std::vector<Mutation>{};
+  }
+  if (!context_.log.contains_position(request.secured_position)) {
+    return std::nullopt;
+  }
+  std::vector<Mutation> mutations =
+      list_unapplied_mutations(context_.log, request.blocks, request.secured_position.index);
+  for (const Mutation& mutation : mutations) {
+    count_rare_path<"replication.read_of_secured_write">();
+    if (request.is_change_query() || mutation.uncorrectable_mask != 0) {
+      return std::nullopt;
+    }
+  }
+  return mutations;
+}
+
 void ReadServer::resume_waiting_reads() {
   const LogIndex applied_index = context_.log.get_applied_index();
   std::erase_if(waiting_reads_, [&](const WaitingRead& read) {
@@ -120,6 +140,11 @@ void ReadServer::read_as_of(ChannelId channel, const ReadRequest& request, LogIn
                             const Permit& permit) {
   if (request.is_background && !permit) {
     queue_background_read(channel, request);
+    return;
+  }
+  std::optional<std::vector<Mutation>> secured_mutations = list_secured_mutations(request);
+  if (!secured_mutations) {
+    context_.reject_request(channel, request.header.request_id, Reason::kBehind);
     return;
   }
   if (request.is_change_query()) {
@@ -139,6 +164,7 @@ void ReadServer::read_as_of(ChannelId channel, const ReadRequest& request, LogIn
   reply.uncopied_blocks = list_uncopied_blocks(context_, request.blocks, as_of_index);
   if (request.kind == Kind::kAllocation) {
     reply.allocated_blocks = stored.list_allocated_blocks(request.blocks, as_of_index);
+    overlay_mutations(*secured_mutations, request.blocks, reply);
     context_.node.transport.send_reply(channel, std::move(reply));
     return;
   }
@@ -147,19 +173,23 @@ void ReadServer::read_as_of(ChannelId channel, const ReadRequest& request, LogIn
       permit ? &StoredReplica::read_blocks_in_background : &StoredReplica::read_blocks;
   (stored.*read_blocks)(
       request.blocks, as_of_index,
-      lifetime_.bind([this, channel, permit, reply = std::move(reply)](BlockData blocks) mutable {
+      lifetime_.bind([this, channel, permit, reply = std::move(reply), range = request.blocks,
+                      mutations = *std::move(secured_mutations)](BlockData blocks) mutable {
         --device_read_count_;
         if (!blocks.corrupt_versions.empty()) {
           repairer_.repair_versions(blocks.corrupt_versions);
+          const Reason reason = context_.unrepaired.may_await_repair(blocks.corrupt_versions)
+                                    ? Reason::kIncomplete
+                                    : Reason::kCorrupt;
+          // A secured mutation may have replaced the corrupt version.
           context_.reject_request(channel, reply.request_id,
-                                  context_.unrepaired.may_await_repair(blocks.corrupt_versions)
-                                      ? Reason::kIncomplete
-                                      : Reason::kCorrupt);
+                                  mutations.empty() ? reason : Reason::kBehind);
           return;
         }
         reply.device_delay_us = context_.node.get_device_delay_us();
         reply.checksums = std::move(blocks.checksums);
         reply.data = std::move(blocks.data);
+        overlay_mutations(mutations, range, reply);
         context_.node.transport.send_reply(channel, std::move(reply));
       }));
 }

@@ -33,6 +33,9 @@ class ReadServer {
   void read_snapshot(ChannelId channel, const ReadRequest& request, const Permit& permit = nullptr);
   // The last unapplied entry through the watermark that changes the requested blocks, or zero.
   LogIndex find_required_index(const ReadRequest& request) const;
+  // The unapplied mutations through the request's secured position that change its blocks. None if
+  // the log lacks that position, or only their commit lets the member answer.
+  std::optional<std::vector<Mutation>> list_secured_mutations(const ReadRequest& request) const;
   // A background request without `permit` is queued, and resolves its index again when it runs.
   void read_as_of(ChannelId channel, const ReadRequest& request, LogIndex as_of_index,
                   const Permit& permit = nullptr);

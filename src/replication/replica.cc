@@ -4,6 +4,8 @@
 
 #include "base/check.h"
 #include "base/rare_path.h"
+#include "replication/spare/adoption.h"
+#include "replication/spare/hedged_position.h"
 
 namespace steadydisk {
 
@@ -205,6 +207,9 @@ void Replica::handle_message(ChannelId /*channel*/, const AppendReply& reply) {
 }
 
 void Replica::handle_message(ChannelId channel, const ProbeRequest& request) {
+  if (contains_member(context_.list_awaited_spares(), request.header.sender.id)) {
+    return;
+  }
   ReplicaLog& log = context_.log;
   if (request.minimum_term > context_.get_promised_term()) {
     promise_term(request.minimum_term, {});
@@ -232,7 +237,8 @@ void Replica::handle_message(ChannelId channel, const ProbeRequest& request) {
                    .vote_floor = get_vote_floor(),
                    .membership = log.get_head().membership,
                    .gaps = metadata.gaps,
-                   .device_delay_us = context_.node.get_device_delay_us()};
+                   .device_delay_us = context_.node.get_device_delay_us(),
+                   .hedged_position = find_hedged_position()};
   if (request.minimum_term == 0) {
     context_.node.transport.send_reply(channel, std::move(reply));
     return;
@@ -310,6 +316,47 @@ void Replica::handle_message(ChannelId /*channel*/, FetchReply&& reply) {
   }
 }
 
+void Replica::handle_message(ChannelId channel, const HedgeRequest& request) {
+  if (!restart_check_) {
+    backup_.handle_hedge(channel, request, is_promise_durable());
+  }
+}
+
+void Replica::handle_message(ChannelId /*channel*/, const HedgeReply& reply) {
+  if (primary_ && reply.term > context_.get_promised_term()) {
+    count_rare_path<"replication.deposed_by_spare">();
+    promise_term(reply.term, {});
+  } else if (primary_) {
+    primary_->handle_hedge_reply(reply);
+  }
+}
+
+void Replica::handle_message(ChannelId /*channel*/, const SealReply& reply) {
+  if (restart_check_) {
+    restart_check_->handle_seal_reply(reply);
+  }
+}
+
+void Replica::handle_message(ChannelId /*channel*/, SpareOffer&& offer) {
+  if (!may_adopt_entry(context_.log, offer)) {
+    return;
+  }
+  if (offer.last_position.term > context_.get_promised_term()) {
+    promise_term(offer.last_position.term, {});
+  }
+  // Votes for this member and its match with a primary refer to its present log.
+  end_current_role();
+  backup_.forget_stream();
+  if (offer.entry.is_readable()) {
+    count_rare_path<"replication.spare_entry_adopted">();
+    // After kNoSpace, the spare repeats its offer.
+    std::ignore = context_.log.append_entry(std::move(offer.entry));
+  } else if (tail_restorer_) {
+    count_rare_path<"replication.spare_entry_unreadable">();
+    tail_restorer_->add_unreadable_entry(offer.previous, std::move(offer.entry));
+  }
+}
+
 void Replica::promise_term(Term term, Member primary_hint) {
   STEADYDISK_CHECK(term >= context_.get_promised_term(), "term={} promised_term={}", term,
                    context_.get_promised_term());
@@ -337,6 +384,15 @@ bool Replica::may_participate() const {
 
 LogPosition Replica::get_vote_floor() const {
   return restart_check_ ? restart_check_->get_vote_floor().value_or(LogPosition{}) : LogPosition{};
+}
+
+// The vote floor replaces a hedged position that the store may have lost.
+std::optional<LogPosition> Replica::find_hedged_position() const {
+  const LogPosition position = get_hedged_position(context_);
+  if (!restart_check_ || restart_check_->is_store_intact()) {
+    return position;
+  }
+  return may_participate() ? std::optional(std::max(position, get_vote_floor())) : std::nullopt;
 }
 
 void Replica::update_roles() {
@@ -393,12 +449,19 @@ void Replica::update_restart_check() {
   ReplicaLog& log = context_.log;
   if (log.get_durable_index() >= log.get_applied_index() &&
       log.get_position(log.get_durable_index()) >= get_vote_floor()) {
+    // A group without a spare needs no hedged position, and cluster version 1 cannot store one.
+    const bool has_spare = log.get_head().membership.get_active_spare().id != 0;
+    const LogPosition hedged_position =
+        has_spare ? find_hedged_position().value_or(LogPosition{}) : LogPosition{};
     restart_check_.reset();
     tail_restorer_.reset();
     log.drop_suspended_entries();
-    context_.update_metadata([](ReplicaMetadata& metadata) { metadata.restart.reset(); });
+    context_.update_metadata([&](ReplicaMetadata& metadata) {
+      metadata.restart.reset();
+      metadata.hedged_position = hedged_position;
+    });
   } else if (std::optional<RestartCheck::Blockage> blockage = restart_check_->find_blockage()) {
-    tail_restorer_->substitute_entries(std::move(blockage->silent_voter_ids),
+    tail_restorer_->substitute_entries(std::move(blockage->doubt),
                                        std::move(blockage->answering_voters));
   }
 }

@@ -83,6 +83,10 @@ class Replica {
   void handle_message(ChannelId channel, const VoteReply& reply);
   void handle_message(ChannelId channel, FetchRequest&& request);
   void handle_message(ChannelId channel, FetchReply&& reply);
+  void handle_message(ChannelId channel, const HedgeRequest& request);
+  void handle_message(ChannelId channel, const HedgeReply& reply);
+  void handle_message(ChannelId channel, const SealReply& reply);
+  void handle_message(ChannelId channel, SpareOffer&& offer);
 
   bool is_fenced(const CommitRequest& request) const;
   void dispatch_request(ChannelId channel, CommitRequest&& request);
@@ -95,6 +99,8 @@ class Replica {
   bool may_participate() const;
   bool is_promise_durable() const { return durable_term_ == context_.get_promised_term(); }
   LogPosition get_vote_floor() const;
+  // As in ProbeReply.
+  std::optional<LogPosition> find_hedged_position() const;
 
   // Runs after every event, when no role is on the call stack.
   void update_roles();

@@ -5,26 +5,36 @@
 
 #include "replication/member/commit_notice_queue.h"
 #include "replication/replica.h"
+#include "replication/spare/spare.h"
 #include "store/store_test_harness.h"
 
 namespace steadydisk {
 
-// One Replica over a real store on a simulated disk. `id` is its member id, its node id, and the
-// channel on which other members receive its messages.
+// One Replica or Spare over a real store on a simulated disk. `id` is its member id, its node id,
+// and the channel on which other members receive its messages.
 class TestMember final : public Transport {
  public:
   // Returns false if the message is lost.
   using Sender = std::function<bool(NodeId destination, const Message&)>;
   static constexpr GroupId kGroupId = 1;
 
-  TestMember(SimulatedWorld& world, NodeId id, uint64_t device_size, GroupState state, Sender send)
+  TestMember(SimulatedWorld& world, NodeId id, uint64_t device_size, GroupState state, Sender send,
+             bool is_spare = false)
       : id_(id),
         send_(std::move(send)),
         process_(world, fmt::format("node{}", id)),
         disk_(world, device_size) {
+    if (is_spare || state.head.membership.spare.id != 0) {
+      process_.get_runtime().versions.raise_cluster_version(2);
+    }
     open_store();
-    replica_.emplace(*context_, *store_->create_replica(kGroupId, id, std::move(state)).value(),
-                     std::nullopt);
+    StoredReplica& stored = *store_->create_replica(kGroupId, id, std::move(state)).value();
+    if (is_spare) {
+      stored.set_metadata({.is_spare = true});
+      spare_.emplace(*context_, stored, std::nullopt);
+    } else {
+      replica_.emplace(*context_, stored, std::nullopt);
+    }
   }
 
   SimulatedDisk& get_disk() { return disk_; }
@@ -39,6 +49,7 @@ class TestMember final : public Transport {
     process_.crash();
     notices_.clear();
     replica_.reset();
+    spare_.reset();
     context_.reset();
     store_.reset();
     scheduler_.reset();
@@ -49,8 +60,11 @@ class TestMember final : public Transport {
   void restart() {
     process_.restart();
     open_store();
-    replica_.emplace(*context_, get_stored(), get_mark());
-    replica_->compare_with_record(recorded_mark_);
+    if (get_stored().get_metadata().is_spare) {
+      spare_.emplace(*context_, get_stored(), get_mark()).compare_with_record(recorded_mark_);
+    } else {
+      replica_.emplace(*context_, get_stored(), get_mark()).compare_with_record(recorded_mark_);
+    }
   }
   const NodeContext& get_context() const { return *context_; }
   void report_loss(MemberId member_id) { replica_->record_lost_member(member_id); }
@@ -89,6 +103,8 @@ class TestMember final : public Transport {
     if constexpr (!is_for_client && requires { body.header; }) {
       if (replica_) {
         replica_->receive_message(channel, std::move(body));
+      } else if (spare_) {
+        spare_->receive_message(channel, std::move(body));
       }
     }
   }
@@ -122,6 +138,7 @@ class TestMember final : public Transport {
   std::unique_ptr<BlockStore> store_;
   std::optional<NodeContext> context_;
   std::optional<Replica> replica_;
+  std::optional<Spare> spare_;
 };
 
 }  // namespace steadydisk

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/rare_path.h"
+#include "replication/spare/hedged_position.h"
 
 namespace steadydisk {
 
@@ -113,6 +114,26 @@ void Backup::handle_install(ChannelId channel, InstallRequest&& request) {
   }
   match_index_ = std::max(match_index_, position.index);
   acknowledge_durable_entries();
+}
+
+void Backup::handle_hedge(ChannelId channel, const HedgeRequest& request, bool is_promise_durable) {
+  const LogIndex index = std::min(request.index, match_index_);
+  if (request.term != stream_.term || request.term != context_.get_promised_term() ||
+      index <= context_.log.get_commit_index()) {
+    return;
+  }
+  HedgeReply reply{context_.make_header(request.header.sender.id), request.term, request.round,
+                   HedgeReply::Status::kReceived, index};
+  // After a restart, the member must know which spare to seal, and above which term.
+  if (is_promise_durable && context_.log.is_membership_durable()) {
+    context_.node.transport.send_reply(channel, reply);
+  }
+  reply.status = HedgeReply::Status::kDurable;
+  record_hedged_position(context_, index,
+                         lifetime_.bind([this, channel, reply](uint32_t device_us) mutable {
+                           reply.device_us = device_us;
+                           context_.node.transport.send_reply(channel, reply);
+                         }));
 }
 
 void Backup::acknowledge_durable_entries() {

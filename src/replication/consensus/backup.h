@@ -12,6 +12,10 @@ class Backup {
   // The member has promised the request's term, and no higher one.
   void handle_append(ChannelId channel, AppendRequest&& request);
   void handle_install(ChannelId channel, InstallRequest&& request);
+  // Confirms the matching entries from memory, and again once they are durable.
+  void handle_hedge(ChannelId channel, const HedgeRequest& request, bool is_promise_durable);
+  // Call before the log takes entries from any source other than the primary.
+  void forget_stream() { select_stream({}); }
   // Call when the local durable index has advanced.
   void acknowledge_durable_entries();
 
@@ -40,6 +44,7 @@ class Backup {
   Stream stream_;
   LogIndex match_index_ = 0;  // The log equals that of the stream's primary through this index.
   LogIndex acknowledged_index_ = 0;
+  Lifetime lifetime_;
 };
 
 }  // namespace steadydisk

@@ -32,7 +32,12 @@ Primary::Primary(MemberContext& context, Term term, Duration election_duration)
                    list_doubt_notices(context.log.get_head()).size() + 1),
       election_us_(count_microseconds(election_duration)),
       space_credit_(context.node),
-      tick_timer_(context.node.runtime.loop) {
+      tick_timer_(context.node.runtime.loop),
+      hedger_(context, term, first_index_, [this](uint32_t device_us) {
+        last_node_id_ = context_.self.node_id;
+        last_device_us_ = device_us;
+        answer_waiters();
+      }) {
   // The notices precede first_index_, so no substitute commits without them.
   for (Mutation& notice : list_doubt_notices(context.log.get_head())) {
     count_rare_path<"replication.doubt_notice">();
@@ -227,6 +232,13 @@ void Primary::handle_reply(const AppendReply& reply) {
   }
 }
 
+void Primary::handle_hedge_reply(const HedgeReply& reply) {
+  hedger_.handle_reply(reply);
+  last_node_id_ = reply.header.sender.node_id;
+  last_device_us_ = reply.device_us;
+  answer_waiters();
+}
+
 void Primary::handle_local_sync() {
   last_node_id_ = context_.self.node_id;
   last_device_us_ = context_.log.get_device_us();
@@ -237,6 +249,7 @@ void Primary::handle_local_sync() {
 void Primary::handle_backup_restart(MemberId member_id, uint64_t nonce) {
   if (AppendStream* stream = find_stream(member_id)) {
     stream->reset_after_restart(nonce);
+    hedger_.discard_backup_replies();
     update_tick_timer();
   }
 }
@@ -289,15 +302,47 @@ void Primary::answer_waiters() {
     space_credit_.release_bytes(std::exchange(inherited_bytes_, 0));
   }
   while (!waiters_.empty() && waiters_.front().threshold <= context_.log.get_commit_index()) {
-    const Waiter& waiter = waiters_.front();
+    Waiter& waiter = waiters_.front();
     if (waiter.is_mutation) {
       context_.node.statistics.commit_latency.record(context_.node.get_time() - waiter.start_time);
+      answer_mutation(waiter);
     } else {
       --control_waiter_count_;
+      send_commit_reply(waiter);
     }
     space_credit_.release_bytes(waiter.appended_bytes);
-    send_commit_reply(waiter);
     waiters_.pop_front();
+    secured_waiter_count_ -= secured_waiter_count_ > 0 ? 1 : 0;
+  }
+  answer_secured_waiters();
+}
+
+// Reads rely on two durable copies of a fence, and a snapshot is served only once it is applied, so
+// control operations wait for their commit.
+void Primary::answer_secured_waiters() {
+  const LogIndex secured_index = hedger_.get_secured_index();
+  for (; secured_waiter_count_ < waiters_.size(); ++secured_waiter_count_) {
+    Waiter& waiter = waiters_[secured_waiter_count_];
+    if (!waiter.is_mutation) {
+      continue;
+    }
+    if (waiter.threshold > secured_index) {
+      hedger_.update_hedging(waiter.start_time +
+                             context_.node.hedge_policy.get_delay(waiter.appended_bytes));
+      return;
+    }
+    count_rare_path<"replication.write_secured">();
+    ++context_.node.statistics.secured_write_count;
+    answer_mutation(waiter);
+  }
+  hedger_.update_hedging(std::nullopt);
+}
+
+void Primary::answer_mutation(Waiter& waiter) {
+  if (!std::exchange(waiter.is_answered, true)) {
+    NodeContext& node = context_.node;
+    node.hedge_policy.record_write(waiter.appended_bytes, node.get_time() - waiter.start_time);
+    send_commit_reply(waiter);
   }
 }
 
@@ -320,6 +365,8 @@ void Primary::send_commit_reply(const Waiter& waiter) {
   if (!waiter.is_mutation) {
     reply.membership = log.get_committed_membership();
     reply.attachment = log.get_head().fence.attachment;
+  } else if (waiter.threshold > log.get_commit_index()) {
+    reply.secured_position = log.get_position(hedger_.get_secured_index());
   }
   context_.node.transport.send_reply(waiter.channel, std::move(reply));
 }
@@ -333,6 +380,7 @@ void Primary::advance_membership() {
   if (current.is_joint()) {
     Membership final_membership = current;
     final_membership.outgoing_voters.clear();
+    final_membership.outgoing_spare = {};
     append_operation(std::move(final_membership));
     return;
   }
@@ -345,6 +393,7 @@ void Primary::advance_membership() {
   if (requested_membership_ && requested_membership_->generation > current.generation) {
     Membership joint_membership = *std::exchange(requested_membership_, std::nullopt);
     joint_membership.outgoing_voters = current.voters;
+    joint_membership.outgoing_spare = current.spare;
     append_operation(std::move(joint_membership));
   }
 }

@@ -6,11 +6,12 @@
 
 #include "replication/consensus/append_stream.h"
 #include "replication/consensus/space_credit.h"
+#include "replication/spare/hedger.h"
 
 namespace steadydisk {
 
 // The role of an elected member for one term: it admits operations, replicates them, and answers
-// when they commit.
+// when they commit. A late mutation is answered once the spare has secured it.
 class Primary {
  public:
   // Appends the term's first entry. No request is answered before that commits.
@@ -19,6 +20,7 @@ class Primary {
   // The request has passed validation and the attachment check.
   void handle_request(ChannelId channel, CommitRequest&& request);
   void handle_reply(const AppendReply& reply);
+  void handle_hedge_reply(const HedgeReply& reply);
   void handle_backup_restart(MemberId member_id, uint64_t nonce);
   // Call when the local durable index has advanced.
   void handle_local_sync();
@@ -38,6 +40,7 @@ class Primary {
     Instant start_time;
     size_t appended_bytes;  // The data that this request added to the log.
     uint32_t election_us;   // Zero unless it arrived before the term's first commit.
+    bool is_answered = false;
   };
 
   // Returns why the operation is refused. Otherwise it is in the log.
@@ -52,6 +55,8 @@ class Primary {
   bool is_replicated(LogIndex index);
   void advance_commit_index();
   void answer_waiters();
+  void answer_secured_waiters();
+  void answer_mutation(Waiter& waiter);
   void send_commit_reply(const Waiter& waiter);
   void advance_membership();
   void release_cached_entries();
@@ -70,10 +75,12 @@ class Primary {
   LogIndex last_control_index_ = 0;
   std::vector<AppendStream> streams_;
   std::deque<Waiter> waiters_;
+  size_t secured_waiter_count_ = 0;  // This many at the front have no unanswered mutation.
   size_t control_waiter_count_ = 0;
   std::vector<Waiter> membership_waiters_;
   std::optional<Membership> requested_membership_;
   Timer tick_timer_;
+  Hedger hedger_;
 };
 
 }  // namespace steadydisk

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/rare_path.h"
+#include "replication/member/restart_record.h"
 
 namespace steadydisk {
 namespace {
@@ -29,12 +30,7 @@ RestartCheck::RestartCheck(MemberContext& context, StoreMark mark)
       best_membership_(context.log.get_head().membership),
       best_position_(context.log.get_last_position()),
       probe_timer_(context.node.runtime.loop) {
-  context_.update_metadata([&](ReplicaMetadata& metadata) {
-    metadata.restart = metadata.restart.value_or(RestartRecord{});
-    if (metadata.restart->mark == StoreMark{}) {
-      metadata.restart->mark = mark;
-    }
-  });
+  context_.update_metadata([&](ReplicaMetadata& metadata) { record_restart(metadata, mark); });
   for (const Member& voter : context_.list_other_voters()) {
     add_contact(voter);
   }
@@ -43,14 +39,8 @@ RestartCheck::RestartCheck(MemberContext& context, StoreMark mark)
 
 void RestartCheck::compare_with_record(StoreMark recorded_mark) {
   has_manager_record_ = true;
-  context_.update_metadata([&](ReplicaMetadata& metadata) {
-    if (metadata.restart->mark < recorded_mark) {
-      count_rare_path<"replication.rollback_detected">();
-      metadata.restart->is_rolled_back = true;
-    }
-    // The record is about to advance, so the next start must compare its own mark.
-    metadata.restart->mark = {};
-  });
+  context_.update_metadata(
+      [&](ReplicaMetadata& metadata) { compare_restart_mark(*metadata.restart, recorded_mark); });
   update_vote_floor();
 }
 
@@ -83,7 +73,19 @@ void RestartCheck::handle_probe_reply(const ProbeReply& reply) {
   if (reply.can_vote && !reply.is_rolled_back) {
     last_answers_[reply.header.sender.id] = {context_.node.get_time(), reply.last_position};
   }
+  has_primary_answered_probe_ |= reply.is_primary;
   update_vote_floor();
+}
+
+void RestartCheck::handle_seal_reply(const SealReply& reply) {
+  hedge_floor_.handle_seal_reply(reply);
+  // The next primary can then use the spare.
+  highest_term_ = std::max(highest_term_, hedge_floor_.get_sealed_term());
+  update_vote_floor();
+}
+
+bool RestartCheck::is_store_intact() const {
+  return has_manager_record_ && !may_have_lost_records(get_record());
 }
 
 void RestartCheck::send_probes() {
@@ -95,6 +97,12 @@ void RestartCheck::send_probes() {
                                                       .minimum_term = minimum_term_});
   }
   const Duration age = context_.node.get_time() - start_time_;
+  // A seal ends the primary's term, and a primary brings the log to its floor without one.
+  const bool follows_primary =
+      std::exchange(has_primary_answered_probe_, false) && hedge_floor_.get_floor();
+  if (!follows_primary && age >= kSilentVoterTimeout) {
+    hedge_floor_.request_seal();
+  }
   probe_timer_.start(std::clamp(age / 4, kMinProbeInterval, kMaxProbeInterval), [this] {
     update_vote_floor();
     // Further answers can still lower the floor, if the only log that meets it is lost or
@@ -183,7 +191,19 @@ void RestartCheck::update_vote_floor() {
     start_second_round();
   }
   if (const std::optional<LogPosition> floor = compute_vote_floor()) {
-    vote_floor_ = std::min(vote_floor_.value_or(*floor), *floor);
+    commit_floor_ = std::min(commit_floor_.value_or(*floor), *floor);
+  }
+  if (is_store_intact() || have_all_voters_answered()) {
+    hedge_floor_.update_floor(
+        {.is_intact = is_store_intact(),
+         .is_rolled_back = get_record().is_rolled_back,
+         .awaits_manager = context_.node.get_time() - start_time_ < kManagerTimeout,
+         .best_membership = best_membership_,
+         .highest_term = highest_term_,
+         .answers = answers_});
+  }
+  if (const auto hedge_floor = hedge_floor_.get_floor(); hedge_floor && commit_floor_) {
+    vote_floor_ = std::max(*commit_floor_, *hedge_floor);
   }
 }
 
@@ -203,7 +223,7 @@ std::optional<RestartCheck::Blockage> RestartCheck::find_blockage() const {
   Blockage blockage;
   for (const Member& voter : best_membership_.list_all_voters()) {
     if (is_silent(voter)) {
-      blockage.silent_voter_ids.push_back(voter.id);
+      blockage.doubt.silent_voter_ids.push_back(voter.id);
     } else if (voter != context_.self) {
       if (last_answers_.at(voter.id).last_position >= *vote_floor_) {
         return std::nullopt;
@@ -211,7 +231,10 @@ std::optional<RestartCheck::Blockage> RestartCheck::find_blockage() const {
       blockage.answering_voters.push_back(voter);
     }
   }
-  return blockage.silent_voter_ids.empty() ? std::nullopt : std::optional(blockage);
+  if (hedge_floor_.may_spare_hold_next_entry()) {
+    blockage.doubt.silent_spare = hedge_floor_.get_spare();
+  }
+  return blockage.doubt == Doubt{} ? std::nullopt : std::optional(blockage);
 }
 
 }  // namespace steadydisk

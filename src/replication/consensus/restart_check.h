@@ -3,7 +3,7 @@
 #include <map>
 #include <optional>
 
-#include "replication/member/member_context.h"
+#include "replication/spare/hedge_floor.h"
 
 namespace steadydisk {
 
@@ -12,7 +12,7 @@ namespace steadydisk {
 class RestartCheck {
  public:
   struct Blockage {
-    std::vector<MemberId> silent_voter_ids;
+    Doubt doubt;  // Names the silent members.
     std::vector<Member> answering_voters;
   };
 
@@ -26,10 +26,13 @@ class RestartCheck {
   // The manager reports that the disk of `member_id` is gone. It repeats that while it is true.
   void record_lost_member(MemberId member_id);
   void handle_probe_reply(const ProbeReply& reply);
+  void handle_seal_reply(const SealReply& reply);
 
   // None until the member may vote and acknowledge. It can only fall afterwards.
   std::optional<LogPosition> get_vote_floor() const { return vote_floor_; }
   Term get_highest_term() const { return highest_term_; }
+  // False if the store may have lost its hedged position.
+  bool is_store_intact() const;
   // Set if a quorum answers, but only a voter that has long been silent can reach the vote floor.
   std::optional<Blockage> find_blockage() const;
 
@@ -64,7 +67,11 @@ class RestartCheck {
   LogPosition best_position_;
   LogPosition best_commit_position_;
   Term highest_term_ = 0;
+  // The vote floor is the higher of these two, which cover the committed and the secured entries.
+  std::optional<LogPosition> commit_floor_;
+  HedgeFloor hedge_floor_{context_};
   std::optional<LogPosition> vote_floor_;
+  bool has_primary_answered_probe_ = false;  // Since the last probes were sent.
   Timer probe_timer_;
 };
 

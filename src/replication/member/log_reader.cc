@@ -16,15 +16,21 @@ std::span<std::byte> get_block_bytes(const Buffer& buffer, BlockRange range, uin
 
 // One of these may have been acknowledged, with a commit that this member never heard of.
 std::vector<Mutation> list_unapplied_mutations(const ReplicaLog& log, BlockRange blocks) {
-  std::vector<Mutation> mutations;
-  for (LogIndex index = log.get_applied_index() + 1; index <= log.get_last_index(); ++index) {
-    const Mutation* mutation = log.get_entry(index).get_mutation();
-    if (mutation != nullptr && mutation->kind != Mutation::Kind::kEmpty &&
-        mutation->blocks.overlaps(blocks)) {
-      mutations.push_back(*mutation);
-    }
+  return list_unapplied_mutations(log, blocks, log.get_last_index());
+}
+
+// `data` is empty if every block reads as zero. The store may share it, so it is never modified.
+Buffer copy_blocks(const Buffer& data, BlockRange blocks) {
+  return data.empty() ? Buffer::allocate_zeroed(size_t{blocks.count} * kBlockSize)
+                      : Buffer::copy_from(data.get_bytes());
+}
+
+void update_allocation(const Mutation& mutation, BlockRange blocks, IntervalSet& allocated) {
+  if (mutation.kind == Mutation::Kind::kWrite) {
+    allocated.insert(get_overlap(mutation.blocks, blocks));
+  } else {
+    allocated.erase(get_overlap(mutation.blocks, blocks));
   }
-  return mutations;
 }
 
 void apply_mutation(const Mutation& mutation, BlockRange blocks, const Buffer& data,
@@ -46,15 +52,44 @@ void apply_mutation(const Mutation& mutation, BlockRange blocks, const Buffer& d
 
 }  // namespace
 
+std::vector<Mutation> list_unapplied_mutations(const ReplicaLog& log, BlockRange blocks,
+                                               LogIndex last_index) {
+  std::vector<Mutation> mutations;
+  for (LogIndex index = log.get_applied_index() + 1; index <= last_index; ++index) {
+    const Mutation* mutation = log.get_entry(index).get_mutation();
+    if (mutation != nullptr && mutation->kind != Mutation::Kind::kEmpty &&
+        mutation->blocks.overlaps(blocks)) {
+      mutations.push_back(*mutation);
+    }
+  }
+  return mutations;
+}
+
+void overlay_mutations(const std::vector<Mutation>& mutations, BlockRange blocks,
+                       ReadReply& reply) {
+  const bool has_data = reply.kind == ReadRequest::Kind::kData && !mutations.empty();
+  if (has_data) {
+    reply.data = copy_blocks(reply.data, blocks);
+  }
+  IntervalSet corrupt_blocks;
+  for (const Mutation& mutation : mutations) {
+    reply.uncopied_blocks.erase(get_overlap(mutation.blocks, blocks));
+    if (has_data) {
+      apply_mutation(mutation, blocks, reply.data, corrupt_blocks);
+    } else {
+      update_allocation(mutation, blocks, reply.allocated_blocks);
+    }
+  }
+  if (has_data) {
+    reply.checksums = compute_block_checksums(reply.data);
+  }
+}
+
 IntervalSet list_allocated_log_blocks(const MemberContext& context, BlockRange blocks) {
   IntervalSet allocated =
       context.stored.list_allocated_blocks(blocks, context.log.get_applied_index());
   for (const Mutation& mutation : list_unapplied_mutations(context.log, blocks)) {
-    if (mutation.kind == Mutation::Kind::kWrite) {
-      allocated.insert(get_overlap(mutation.blocks, blocks));
-    } else {
-      allocated.erase(get_overlap(mutation.blocks, blocks));
-    }
+    update_allocation(mutation, blocks, allocated);
   }
   return allocated;
 }
@@ -98,9 +133,7 @@ void read_log_blocks(MemberContext& context, BlockRange blocks, Lifetime& lifeti
       blocks, context.log.get_applied_index(),
       lifetime.bind([&context, blocks, mutations = list_unapplied_mutations(context.log, blocks),
                      on_done = std::move(on_done)](const BlockData& stored) mutable {
-        const Buffer data = stored.data.empty()
-                                ? Buffer::allocate_zeroed(size_t{blocks.count} * kBlockSize)
-                                : Buffer::copy_from(stored.data.get_bytes());
+        const Buffer data = copy_blocks(stored.data, blocks);
         IntervalSet corrupt_blocks;
         for (const BlockVersion& version : stored.corrupt_versions) {
           if (!is_previous_data(context, version,

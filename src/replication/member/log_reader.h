@@ -8,6 +8,13 @@
 // Resolves blocks as of the last entry of a member's log, whether or not that is committed.
 namespace steadydisk {
 
+// The unapplied writes and trims through `last_index` that change `blocks`, in log order.
+std::vector<Mutation> list_unapplied_mutations(const ReplicaLog& log, BlockRange blocks,
+                                               LogIndex last_index);
+
+// Applies `mutations`, of which none is uncorrectable, to `reply`, which describes `blocks`.
+void overlay_mutations(const std::vector<Mutation>& mutations, BlockRange blocks, ReadReply& reply);
+
 IntervalSet list_allocated_log_blocks(const MemberContext& context, BlockRange blocks);
 
 // The blocks for which read_log_blocks() may return an older version: those in `gaps`, those that a

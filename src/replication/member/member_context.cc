@@ -27,6 +27,19 @@ std::vector<Member> MemberContext::list_version_sources() const {
   return members;
 }
 
+std::vector<Member> MemberContext::list_awaited_spares() const {
+  const bool may_lack_data = !unrepaired.get_blocks().empty() || !get_metadata().gaps.empty();
+  std::vector<Member> spares;
+  for (const DoubtfulWrite& write : log.get_head().doubtful_writes) {
+    const Member& spare = write.doubt.silent_spare;
+    if (spare.id != 0 && !contains_member(spares, spare.id) &&
+        (may_lack_data || write.position.index > log.get_applied_index())) {
+      spares.push_back(spare);
+    }
+  }
+  return spares;
+}
+
 bool MemberContext::send_fill_probe(const Member& member, uint64_t nonce) const {
   const GroupState& state = log.get_applied_state();
   return node.transport.send_to_peer(

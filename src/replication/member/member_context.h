@@ -36,6 +36,9 @@ struct MemberContext {
   std::vector<Member> list_other_voters() const;
   // The other voters and the retired members.
   std::vector<Member> list_version_sources() const;
+  // The spares that may hold the only intact copy of a doubtful write that is not yet resolved
+  // here. They must not learn that its position has committed, or they would drop it.
+  std::vector<Member> list_awaited_spares() const;
   // Returns false if `member` is unreachable.
   bool send_fill_probe(const Member& member, uint64_t nonce) const;
 

@@ -8,6 +8,7 @@
 #include "io/runtime.h"
 #include "replication/member/fetch_window.h"
 #include "replication/member/fill_queue.h"
+#include "replication/member/hedge_policy.h"
 #include "sched/background_scheduler.h"
 #include "store/block_store.h"
 #include "wire/message.h"
@@ -51,6 +52,8 @@ struct ReplicationStatistics {
   uint64_t corrupt_block_count = 0;
   uint64_t repaired_block_count = 0;
   uint64_t takeover_count = 0;
+  uint64_t hedged_entry_count = 0;    // Sent to a spare.
+  uint64_t secured_write_count = 0;   // Answered before their commit.
   LatencyHistogram commit_latency;    // From a write's append to its commit, on the primary.
   LatencyHistogram takeover_latency;  // From the request to the election.
   LatencyHistogram device_latency;    // From an entry's append until it is locally durable.
@@ -72,6 +75,8 @@ struct NodeContext {
   NodeId node_id = 0;
   size_t log_cache_used_bytes = 0;
   size_t queued_fetch_count = 0;
+  size_t spare_log_bytes = 0;
+  HedgePolicy hedge_policy;
   std::map<NodeId, size_t> uncommitted_bytes_by_peer;  // Maintained by SpaceCredit.
   Instant space_wait_deadline;  // Until then, a write that finds a store full waits for space.
   FillQueue fill_queue;

@@ -85,6 +85,7 @@ Result<> ReplicaLog::append_entry(LogEntry entry) {
   if (index <= get_last_index()) {
     count_rare_path<"replication.log_truncated">();
     stored_.truncate_log(index);
+    rewritten_index_ = index;
     durable_index_ = std::min(durable_index_, index - 1);
     sync_lifetime_.reset();
     rebuild_head();

@@ -47,6 +47,10 @@ class ReplicaLog {
   bool contradicts_commit(LogPosition position) const;
 
   bool is_membership_committed() const { return membership_index_ <= commit_index_; }
+  // True if a restart would find the newest membership, and none that a truncation has removed.
+  bool is_membership_durable() const {
+    return durable_index_ >= std::max({membership_index_, rewritten_index_, get_applied_index()});
+  }
   const Membership& get_committed_membership() const;
 
   // Replaces any entries from the entry's index on, which must be above the commit index.
@@ -84,6 +88,7 @@ class ReplicaLog {
   Callback<> on_durable_;
   GroupHead head_;
   LogIndex membership_index_ = 0;  // Of the last membership entry in the tail, or lower.
+  LogIndex rewritten_index_ = 0;   // Where the last truncation began.
   LogIndex commit_index_;
   LogIndex durable_index_ = 0;
   LogIndex release_index_ = 0;

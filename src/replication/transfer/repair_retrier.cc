@@ -25,9 +25,21 @@ RepairRetrier::RepairRetrier(MemberContext& context)
 }
 
 void RepairRetrier::record_lost_member(MemberId member_id) {
-  if (contains_member(context_.list_version_sources(), member_id)) {
+  if (std::ranges::any_of(list_sources(),
+                          [&](const Source& source) { return source.member.id == member_id; })) {
     lost_member_ids_.insert(member_id);
   }
+}
+
+std::vector<RepairRetrier::Source> RepairRetrier::list_sources() const {
+  std::vector<Source> sources;
+  for (const Member& member : context_.list_version_sources()) {
+    sources.push_back({member});
+  }
+  for (const Member& spare : context_.list_awaited_spares()) {
+    sources.push_back({.member = spare, .is_spare = true});
+  }
+  return sources;
 }
 
 void RepairRetrier::start_pass() {
@@ -38,10 +50,9 @@ void RepairRetrier::start_pass() {
   nonce_ = context_.node.runtime.random.draw_bits() | 1;
   probed_index_ = context_.log.get_applied_index();
   membership_version_ = context_.log.get_head().membership.get_version();
-  sources_.clear();
-  for (const Member& member : context_.list_version_sources()) {
-    sources_.push_back({member});
-    context_.send_fill_probe(member, nonce_);
+  sources_ = list_sources();
+  for (const Source& source : sources_) {
+    context_.send_fill_probe(source.member, nonce_);
   }
   timer_.start(pass_delay_, [this] { scan_next_step(); });
 }
@@ -104,10 +115,15 @@ void RepairRetrier::start_next_version() {
 }
 
 void RepairRetrier::fetch_from_next_source() {
+  const BlockVersion& version = corrupt_versions_.back();
+  const Doubt* doubt = context_.log.get_head().find_doubt(version.index);
   for (; source_index_ < sources_.size(); ++source_index_) {
     const Source& source = sources_[source_index_];
+    // The probe has verified the terms of a spare's entries only at doubtful positions.
+    if (source.is_spare && (doubt == nullptr || doubt->silent_spare != source.member)) {
+      continue;
+    }
     if (source.state == Source::State::kAnswering) {
-      const BlockVersion& version = corrupt_versions_.back();
       transfer_.start_step(
           {.source = source.member,
            .query = VersionQuery::make_single({version.blocks.first, version.index}),
@@ -169,12 +185,14 @@ void RepairRetrier::judge_version(const BlockVersion& version) {
 
 // A loss report is no answer: the lost voter may have committed the write.
 bool RepairRetrier::have_silent_voters_answered(const Doubt& doubt) const {
-  return std::ranges::all_of(doubt.silent_voter_ids, [&](MemberId member_id) {
+  const auto has_answered = [&](MemberId member_id) {
     return member_id == context_.self.id ||
            std::ranges::any_of(sources_, [&](const Source& source) {
              return source.member.id == member_id && source.state == Source::State::kAnswering;
            });
-  });
+  };
+  return std::ranges::all_of(doubt.silent_voter_ids, has_answered) &&
+         (doubt.silent_spare.id == 0 || has_answered(doubt.silent_spare.id));
 }
 
 // No voter has the write, so it never committed. A member that received the version by a fill has

@@ -25,8 +25,10 @@ class RepairRetrier {
 
     Member member;
     State state = State::kSilent;
+    bool is_spare = false;
   };
 
+  std::vector<Source> list_sources() const;
   void start_pass();
   void scan_next_step();
   void read_versions(VersionQuery query, Callback<VersionData> on_done);

@@ -12,6 +12,15 @@ bool TailRestorer::may_replace_entries() const {
          context_.node.runtime.versions.get_cluster_version() >= 2;
 }
 
+const LogEntry* TailRestorer::find_unreadable_entry() const {
+  if (may_replace_entries()) {
+    return &context_.log.get_suspended_entries().front();
+  }
+  return spare_entry_ && spare_entry_->previous == context_.log.get_last_position()
+             ? &spare_entry_->entry
+             : nullptr;
+}
+
 void TailRestorer::restore_from_request(const Mutation& mutation) {
   if (!may_replace_entries()) {
     return;
@@ -28,19 +37,18 @@ void TailRestorer::restore_from_request(const Mutation& mutation) {
   }
 }
 
-void TailRestorer::substitute_entries(std::vector<MemberId> silent_voter_ids,
-                                      std::vector<Member> answering_voters) {
+void TailRestorer::substitute_entries(Doubt doubt, std::vector<Member> answering_voters) {
   answering_voters_ = std::move(answering_voters);
-  silent_voter_ids_ = std::move(silent_voter_ids);
+  doubt_ = std::move(doubt);
   substitute_next_entry();
 }
 
 void TailRestorer::substitute_next_entry() {
-  if (!may_replace_entries() || std::exchange(is_reading_, true)) {
+  if (find_unreadable_entry() == nullptr || std::exchange(is_reading_, true)) {
     return;
   }
   const ReplicaLog& log = context_.log;
-  const LogEntry& entry = log.get_suspended_entries().front();
+  const LogEntry& entry = *find_unreadable_entry();
   if (const std::optional<SnapshotEpoch> epoch = log.get_head().fence.revert_epoch) {
     read_reverted_blocks(
         entry, log.get_applied_state().find_snapshot(*epoch).value_or(log.get_applied_index()));
@@ -98,10 +106,13 @@ LogEntry TailRestorer::make_substitute(LogEntry entry, std::optional<Buffer> pre
   auto& mutation = std::get<Mutation>(entry.operation);
   // The unreadable entry may itself be a substitute, whose silent voters must answer too.
   Doubt doubt = mutation.doubt.value_or(Doubt{});
-  for (const MemberId member_id : silent_voter_ids_) {
+  for (const MemberId member_id : doubt_.silent_voter_ids) {
     if (std::ranges::count(doubt.silent_voter_ids, member_id) == 0) {
       doubt.silent_voter_ids.push_back(member_id);
     }
+  }
+  if (doubt.silent_spare.id == 0) {
+    doubt.silent_spare = doubt_.silent_spare;
   }
   doubt.has_previous_data = previous_data.has_value();
   mutation.doubt = std::move(doubt);
@@ -115,11 +126,11 @@ LogEntry TailRestorer::make_substitute(LogEntry entry, std::optional<Buffer> pre
 
 void TailRestorer::finish_entry(LogEntry entry) {
   is_reading_ = false;
-  const auto suspended = context_.log.get_suspended_entries();
-  if (suspended.empty() || suspended.front().position != entry.position) {
+  const LogEntry* unreadable_entry = find_unreadable_entry();
+  if (unreadable_entry == nullptr || unreadable_entry->position != entry.position) {
     return;  // A primary or a gateway has replaced it during the read.
   }
-  if (!context_.log.replace_entry(entry)) {
+  if (!context_.log.append_entry(entry)) {
     return;
   }
   if (entry.is_doubtful()) {

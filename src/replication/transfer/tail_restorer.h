@@ -16,14 +16,25 @@ class TailRestorer {
   // Gives the data of `mutation`, which is valid, to each unreadable entry with the same blocks and
   // checksums. A gateway resends its unanswered writes to every member.
   void restore_from_request(const Mutation& mutation);
+  // The spare holds `entry`, which follows `previous`, but cannot read its data. It counts as
+  // suspended while the log ends at `previous`.
+  void add_unreadable_entry(LogPosition previous, LogEntry entry) {
+    spare_entry_ = {previous, std::move(entry)};
+  }
   // Replaces each unreadable entry with a doubtful write. It stops if the store is full, and a
   // later call continues. It calls MemberContext::on_change, but never inside this call.
-  void substitute_entries(std::vector<MemberId> silent_voter_ids,
-                          std::vector<Member> answering_voters);
+  void substitute_entries(Doubt doubt, std::vector<Member> answering_voters);
   void handle_fetch_reply(FetchReply& reply) { transfer_.handle_reply(reply); }
 
  private:
+  struct SpareEntry {
+    LogPosition previous;
+    LogEntry entry;
+  };
+
   bool may_replace_entries() const;
+  // The unreadable entry that follows the log, or null.
+  const LogEntry* find_unreadable_entry() const;
   void substitute_next_entry();
   void fill_blocks(const LogEntry& entry, size_t source_index, VersionCursor cursor);
   void read_previous_data(const LogEntry& entry, bool are_gaps_filled);
@@ -32,8 +43,9 @@ class TailRestorer {
   void finish_entry(LogEntry entry);
 
   MemberContext& context_;
-  std::vector<MemberId> silent_voter_ids_;
+  Doubt doubt_;  // Names the silent members.
   std::vector<Member> answering_voters_;
+  std::optional<SpareEntry> spare_entry_;
   VersionTransfer transfer_;
   bool is_reading_ = false;
   Lifetime lifetime_;

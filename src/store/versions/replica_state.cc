@@ -80,9 +80,11 @@ VersionUsage ReplicaState::get_usage() const {
   for (const DoubtfulWrite& write : applied_state_.head.doubtful_writes) {
     record_bytes += get_image_bytes(write.doubt);
   }
-  usage.replace_part({}, {.image_bytes = record_bytes,
-                          .sparse_image_bytes = record_bytes + kThinRecordHeaderBytes,
-                          .memory_bytes = record_bytes + kReplicaMemoryBytes});
+  usage.replace_part(
+      {}, {.image_bytes = record_bytes,
+           .sparse_image_bytes = record_bytes + kThinRecordHeaderBytes,
+           .memory_bytes =
+               record_bytes + (metadata_.is_spare ? kSpareMemoryBytes : kReplicaMemoryBytes)});
   return usage;
 }
 
@@ -158,6 +160,28 @@ bool ReplicaState::apply_change(change::ApplyEntry& /*change*/, Effects& effects
   }
   const LogEntry& entry = tail_.front();
   const SlotList& slots = tail_slots_.front();
+  if (metadata_.is_spare) {
+    drop_entry(entry, slots, effects);
+  } else {
+    apply_entry(entry, slots, effects);
+  }
+  tail_usage_.replace_part(get_entry_usage(entry, slots), {});
+  tail_.pop_front();
+  tail_slots_.pop_front();
+  return true;
+}
+
+void ReplicaState::drop_entry(const LogEntry& entry, const SlotList& slots, Effects& effects) {
+  applied_state_.head.position = entry.position;
+  for (size_t block = 0; block < slots.size(); ++block) {
+    effects.released_slots.push_back(slots[block]);
+    if (effects.on_release != nullptr) {
+      (*effects.on_release)(slots[block], entry.get_mutation()->checksums[block]);
+    }
+  }
+}
+
+void ReplicaState::apply_entry(const LogEntry& entry, const SlotList& slots, Effects& effects) {
   std::vector<SnapshotCut> old_cuts;
   if (std::holds_alternative<SnapshotUpdate>(entry.operation)) {
     old_cuts = applied_state_.snapshots;
@@ -176,10 +200,6 @@ bool ReplicaState::apply_change(change::ApplyEntry& /*change*/, Effects& effects
                       false, effects);
     }
   }
-  tail_usage_.replace_part(get_entry_usage(entry, slots), {});
-  tail_.pop_front();
-  tail_slots_.pop_front();
-  return true;
 }
 
 bool ReplicaState::apply_change(change::InstallState& change, Effects& effects) {

@@ -57,6 +57,9 @@ class ReplicaState {
   RetentionContext make_context(Effects& effects) const {
     return {applied_state_, effects.released_slots, effects.format_version, effects.on_release};
   }
+  void apply_entry(const LogEntry& entry, const SlotList& slots, Effects& effects);
+  // What applying an entry means for a spare.
+  void drop_entry(const LogEntry& entry, const SlotList& slots, Effects& effects);
   void truncate_tail(LogIndex first_index, Effects& effects);
   void insert_versions(BlockRange blocks, StoredVersion version, bool is_repair, Effects& effects);
 

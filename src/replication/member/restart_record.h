@@ -1,0 +1,32 @@
+#pragma once
+
+#include "base/rare_path.h"
+#include "store/block_store.h"
+
+// How a member of any kind finds out that its store was rolled back.
+namespace steadydisk {
+
+// Keeps the mark of an earlier restart that has not been compared yet.
+inline void record_restart(ReplicaMetadata& metadata, StoreMark mark) {
+  RestartRecord& record = metadata.restart ? *metadata.restart : metadata.restart.emplace();
+  if (record.mark == StoreMark{}) {
+    record.mark = mark;
+  }
+}
+
+// `recorded_mark` is the manager's record of the store.
+inline void compare_restart_mark(RestartRecord& record, StoreMark recorded_mark) {
+  if (record.mark < recorded_mark) {
+    count_rare_path<"replication.rollback_detected">();
+    record.is_rolled_back = true;
+  }
+  // The manager's record is about to advance, so the next start must compare its own mark.
+  record.mark = {};
+}
+
+// True if the store may lack any durable change, a promise included.
+inline bool may_have_lost_records(const RestartRecord& record) {
+  return record.is_rolled_back || record.damaged_position == kUnknownPosition;
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,1 @@
+add_component(replication_spare DEPENDS steadydisk_replication_member)

@@ -1,0 +1,124 @@
+#include "replication/spare/hedge_floor.h"
+
+#include <algorithm>
+
+#include "base/rare_path.h"
+#include "replication/spare/hedged_position.h"
+
+namespace steadydisk {
+namespace {
+
+// Unlike the log's head, it includes the suspended entries.
+Membership find_stored_membership(const StoredReplica& stored) {
+  const Membership* membership = &stored.get_applied_state().head.membership;
+  for (const LogEntry& entry : stored.get_log_tail()) {
+    if (const auto* newer = std::get_if<Membership>(&entry.operation)) {
+      membership = newer;
+    }
+  }
+  return *membership;
+}
+
+}  // namespace
+
+HedgeFloor::HedgeFloor(MemberContext& context)
+    : context_(context),
+      nonce_(context.node.runtime.random.draw_bits()),
+      membership_(find_stored_membership(context.stored)),
+      confirmed_term_(context.get_promised_term()) {}
+
+bool HedgeFloor::may_spare_hold_next_entry() const {
+  const LogPosition last_position = context_.log.get_last_position();
+  return floor_ > last_position && (!seal_ || seal_->readable_position > last_position);
+}
+
+void HedgeFloor::update_floor(const Evidence& evidence) {
+  if (!evidence.is_intact) {
+    membership_ = evidence.best_membership;
+    confirmed_term_ =
+        is_term_known_ ? confirmed_term_ : std::max(confirmed_term_, evidence.highest_term);
+  }
+  is_term_known_ = true;
+  if (seal_ && seal_->header.sender != get_spare()) {
+    seal_.reset();
+  }
+  if (get_spare().id == 0) {
+    lower_floor({});
+    return;
+  }
+  if (seal_ && seal_->integrity == SpareIntegrity::kIntact) {
+    lower_floor(seal_->last_position);
+  }
+  if (evidence.is_intact) {
+    for (const auto& [member_id, answer] : evidence.answers) {
+      use_single_answer(answer);
+    }
+  }
+  use_all_answers(evidence);
+}
+
+void HedgeFloor::use_single_answer(const ProbeReply& answer) {
+  // Its joint configuration has committed, and with it every entry secured under `membership_`.
+  if (!answer.membership.is_joint() &&
+      answer.membership.get_version() > membership_.get_version()) {
+    lower_floor({});
+  }
+  // This primary has every secured entry, and the probe has made it discard the confirmations.
+  if (answer.is_primary && answer.promised_term >= confirmed_term_) {
+    lower_floor(answer.last_position);
+  }
+}
+
+void HedgeFloor::use_all_answers(const Evidence& evidence) {
+  bool has_all_hedged_positions = evidence.is_intact;
+  bool can_all_vote = true;
+  bool is_any_rolled_back = evidence.is_rolled_back;
+  LogPosition hedged_position = get_hedged_position(context_);
+  LogPosition vote_floor;
+  LogPosition last_position = context_.log.get_last_position();
+  for (const Member& voter : membership_.list_all_voters()) {
+    if (voter == context_.self) {
+      continue;
+    }
+    const auto entry = evidence.answers.find(voter.id);
+    if (entry == evidence.answers.end()) {
+      return;
+    }
+    const ProbeReply& answer = entry->second;
+    has_all_hedged_positions &= answer.hedged_position.has_value();
+    can_all_vote &= answer.can_vote;
+    is_any_rolled_back |= answer.is_rolled_back;
+    hedged_position = std::max(hedged_position, answer.hedged_position.value_or(LogPosition{}));
+    vote_floor = std::max(vote_floor, answer.vote_floor);
+    last_position = std::max(last_position, answer.last_position);
+  }
+  if (has_all_hedged_positions) {
+    lower_floor(hedged_position);
+  }
+  // Another voter has received each secured entry, and has it or a floor that covers it.
+  if (!evidence.is_intact && can_all_vote) {
+    lower_floor(std::max(last_position, vote_floor));
+  }
+  // One of the two durable copies has survived. Only the manager can show that neither has.
+  if (seal_ && (seal_->integrity == SpareIntegrity::kIntact ||
+                (!evidence.awaits_manager && !is_any_rolled_back))) {
+    lower_floor(std::max(last_position, seal_->readable_position));
+  }
+}
+
+void HedgeFloor::request_seal() const {
+  if (is_term_known_ && (!floor_ || context_.log.get_last_position() < *floor_)) {
+    context_.node.transport.send_to_peer(
+        get_spare().node_id,
+        SealRequest{context_.make_header(get_spare().id), nonce_, confirmed_term_ + 1});
+  }
+}
+
+void HedgeFloor::handle_seal_reply(const SealReply& reply) {
+  if (reply.nonce == nonce_ && reply.header.sender == get_spare()) {
+    count_rare_path<"replication.spare_sealed">();
+    seal_ = reply;
+  }
+}
+
+}  // namespace steadydisk
