@@ -84,6 +84,7 @@ void GroupClient::handle_commit(const CommitReply& reply, size_t operation_count
     owner_.raise_snapshot_clock(reply.snapshot_epoch);
   }
   is_watermark_missing_ = false;
+  secured_position_ = std::max(secured_position_, reply.secured_position);
   for (size_t index = 0; index < operation_count; ++index) {
     PendingOperation operation = std::move(pending_operations_.front());
     pending_operations_.pop_front();

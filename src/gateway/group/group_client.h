@@ -68,6 +68,8 @@ class GroupClient final : private CommitStream::Observer {
   // Ranks the member last for `duration`.
   void avoid_member(MemberId member_id, Duration duration);
   void record_read(const ReadReply& reply);
+  // The highest position that was acknowledged before its commit. Reads must include it too.
+  LogPosition get_secured_position() const { return secured_position_; }
   void record_missing_watermark(MemberId member_id);
   // True from a kWatermarkMissing until the next successful read or commit.
   bool is_watermark_missing() const { return is_watermark_missing_; }
@@ -100,6 +102,7 @@ class GroupClient final : private CommitStream::Observer {
   RangeLock::Table lock_table_;
   PartialBlockCache cache_;
   std::vector<AvoidedMember> avoided_members_;
+  LogPosition secured_position_;
   bool is_watermark_missing_ = false;
   EarlyTakeover::Registration registration_{context_.early_takeover, *this};
 };

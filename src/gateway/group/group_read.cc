@@ -61,6 +61,7 @@ GroupRead::GroupRead(GroupClient& group, Kind kind, BlockRange blocks, SnapshotE
       options_(options),
       on_done_(std::move(on_done)),
       watermark_(group.get_stream().get_watermark()),
+      secured_position_(group.get_secured_position()),
       start_time_(pool_.get_time()),
       timer_(pool_.get_runtime().loop),
       sources_{Source(*this), Source(*this), Source(*this)} {
@@ -159,7 +160,8 @@ void GroupRead::send_request(Source& source, Kind kind) {
           .attachment = stream.get_attachment(),
           .membership_version = membership_version_,
           .is_background = options_.is_background,
-          .base_epoch = options_.base_epoch})) {
+          .base_epoch = options_.base_epoch,
+          .secured_position = secured_position_})) {
     source.data = source.confirm = Progress::kEnded;
     source.exchange.close();
   }

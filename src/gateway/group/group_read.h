@@ -73,6 +73,7 @@ class GroupRead {
   Callback<Result<ReadReply>> on_done_;
   // Fixed at the start, so that a member that trails a stream of writes can still answer.
   LogPosition watermark_;
+  LogPosition secured_position_;
   Instant start_time_;
   Instant round_start_time_;
   Timer timer_;
