@@ -18,6 +18,7 @@
 #define FILL_KEEPS_NEWER_VERSION 7
 #define DELETE_AWAITS_COMPLETE_VOTERS 8
 #define DELETE_AWAITS_FINAL_APPLY 9
+#define SKIP_AWAITS_COMMIT 10
 
 #define NO_BLOCK BLOCK_COUNT
 /* The mask of the indexes above `low`, up to and including `high`. */
@@ -105,10 +106,14 @@ inline apply_entry() {
   }
 }
 
+/* With the spare, one voter's copy secures an entry. The spare drops it when it commits. */
+#define MAY_BE_SECURED(index) \
+  (durable_index[0] >= (index) || durable_index[1] >= (index) || durable_index[2] >= (index))
+
 inline install_state(index) {
   d_step {
     EXISTS(_pid) && skip_count < MAX_SKIP_COUNT && index > durable_index[_pid] &&
-    index <= commit_index ->
+    MAY_BE_SECURED(index) && RULE(SKIP_AWAITS_COMMIT, index <= commit_index) ->
     skip_count++;
     do
     :: !IS_REMOVED(SKIP_APPLIES_DURABLE_ENTRIES) && applied_index[_pid] < durable_index[_pid] ->

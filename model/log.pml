@@ -2,12 +2,16 @@
  * The replicated log: commits, takeovers, a membership change, fences and an old disk.
  * docs/model.md describes the abstractions.
  *
- * Parameters: MAX_TERM and MAX_INDEX (each at most 4).
- * Features: REPLACED_MEMBER=0..2, WITH_FENCE, WITH_OLD_DISK, WITHOUT_WRITES, and by itself
- * WITH_DAMAGED_TAIL.
+ * Parameters: MAX_TERM and MAX_INDEX (each at most 4), and optionally MAX_WRITE_INDEX.
+ * Features: REPLACED_MEMBER=0..2, WITH_FENCE, WITH_OLD_DISK, WITHOUT_WRITES, WITH_SPARE, and
+ * WITH_DAMAGED_TAIL, which combines only with WITH_SPARE.
  */
 
 #include "quorum.pml"
+
+#if defined(REPLACED_MEMBER) || defined(WITH_SPARE_CHANGE)
+#define WITH_MEMBERSHIP_CHANGE
+#endif
 
 #define COMMIT_NEEDS_QUORUM 1
 #define COMMIT_NEEDS_OWN_TERM 2
@@ -37,6 +41,41 @@
 #define SUBSTITUTE_IS_NO_DUPLICATE 26
 #define UNDO_AWAITS_SILENT_VOTER 27
 #define PRIMARY_LOGS_DOUBT_NOTICE 28
+#define RECEIPT_NEEDS_DURABLE_MEMBERSHIP 29
+#define SECURING_NEEDS_HEDGED_POSITION 30
+#define SECURING_NEEDS_SPARE 31
+#define SECURING_NEEDS_DURABLE_VOTER 32
+#define SECURING_NEEDS_BACKUP_RECEIPT 33
+#define SECURING_NEEDS_OWN_TERM 34
+#define HEDGE_AWAITS_FINAL_MEMBERSHIP 35
+#define RECEIPT_FOLLOWS_SPARE 36
+#define RECEIPT_NEEDS_DURABLE_PROMISE 37
+#define RECEIPT_RESPECTS_PROMISE 38
+#define OLD_SPARE_NEVER_VOUCHES 39
+#define SPARE_RESPECTS_PROMISE 40
+#define SPARE_STORES_PREDECESSORS 41
+#define RELEASE_AWAITS_COMMIT 42
+#define ADOPTION_MATCHES_PREDECESSOR 43
+#define ADOPTION_KEEPS_NEWER_LOG 44
+#define RESTART_NEEDS_HEDGE_FLOOR 45
+#define PROBE_DISCARDS_RECEIPTS 46
+#define WAIVER_NEEDS_FINAL_MEMBERSHIP 47
+#define RESTART_IGNORES_OLD_PRIMARY 48
+#define OLD_DISK_ASKS_FOR_FLOORS 49
+#define OLD_DISK_REPORTS_FLOOR 50
+#define REPORT_COVERS_SUSPENDED_ENTRIES 51
+#define HEDGE_FLOOR_AWAITS_ALL_VOTERS 52
+#define RESTART_SEALS_SPARE 53
+#define TWO_OLD_DISKS_GIVE_NO_FLOOR 54
+#define SPARE_VOTE_COMPARES_LOGS 55
+#define OLD_DISK_RESTORES_HEDGED_POSITION 56
+#define READ_NAMES_SECURED_POSITION 57
+#define FENCE_AWAITS_COMMIT 58
+#define UNDO_AWAITS_SPARE 59
+#define RELEASED_ENTRY_IS_NOT_LACKING 60
+#define ELECTION_NEEDS_THREE_OF_FOUR 61
+
+#define HIGHER(left, right) ((left) > (right) -> (left) : (right))
 
 /* A position is one integer, ordered by (term, index). Position 0 is an empty replacement. */
 #define ROW_SIZE (MAX_INDEX + 1)
@@ -76,8 +115,15 @@ byte match_index[MEMBER_COUNT * MEMBER_COUNT];
 
 #define IS_PRIMARY(member) (term_primary[promised_term[member]] == (member))
 #define MATCH_INDEX(primary, member) match_index[(primary) * MEMBER_COUNT + (member)]
+#ifdef WITH_SPARE
+byte received_position[MEMBER_COUNT]; /* Nonzero while a backup's log ends with unsynced entries. */
+#define BACKUP_POSITION(member) \
+  (received_position[member] != 0 -> received_position[member] : durable_position[member])
+#else
+#define BACKUP_POSITION(member) durable_position[member]
+#endif
 #define LAST_POSITION(member) \
-  (IS_PRIMARY(member) -> term_end[promised_term[member]] : durable_position[member])
+  (IS_PRIMARY(member) -> term_end[promised_term[member]] : BACKUP_POSITION(member))
 
 /* The restart check of the one member that restarts with an old disk. */
 bool has_rolled_back;
@@ -92,11 +138,21 @@ byte minimum_term; /* What the second round makes each receiver promise. */
 /* For each candidate, the voters whose vote predates their rollback. */
 byte forgotten_vote_mask[MEMBER_COUNT];
 
+#define DISK_FLOOR(member) (HAS_BIT(unverified_mask, member) -> vote_floor : 0)
+#ifdef WITH_SPARE
+/* The restart check of each member that may have forgotten an entry that it had confirmed. */
+byte hedge_answer_mask[MEMBER_COUNT]; /* Nonzero until hedge_floor is known. */
+byte hedge_floor[MEMBER_COUNT];
+#define MAY_PARTICIPATE(member) (!HAS_BIT(probing_mask, member) && hedge_answer_mask[member] == 0)
+#define VOTE_FLOOR(member) HIGHER(DISK_FLOOR(member), hedge_floor[member])
+#else
 #define MAY_PARTICIPATE(member) (!HAS_BIT(probing_mask, member))
-#define VOTE_FLOOR(member) (HAS_BIT(unverified_mask, member) -> vote_floor : 0)
+#define VOTE_FLOOR(member) DISK_FLOOR(member)
+#endif
 
 /* History variables. */
-byte acknowledged_position; /* The highest commit of any term. */
+byte committed_position; /* The highest commit of any term. */
+byte acknowledged_position; /* The highest position that is committed or secured. */
 byte confirmation_mask[FINAL + 1]; /* Who could confirm a read after the fence committed. */
 
 hidden byte ordinal, peer, member_mask, head, version;
@@ -104,6 +160,9 @@ hidden byte ordinal, peer, member_mask, head, version;
 #include "log_properties.pml"
 #ifdef WITH_DAMAGED_TAIL
 #include "log_damage.pml"
+#endif
+#ifdef WITH_SPARE
+#include "log_spare.pml"
 #endif
 
 inline clear_votes(member) {
@@ -119,6 +178,9 @@ inline end_role(member) {
   fi;
   clear_votes(member);
   commit_position[member] = 0;
+#ifdef WITH_SPARE
+  end_hedging(member);
+#endif
   for (peer : 0 .. MEMBER_COUNT - 1) { MATCH_INDEX(member, peer) = 0 }
 }
 
@@ -147,8 +209,14 @@ inline advance_commit_position(primary) {
 #endif
        record_commit(commit_position[primary])
     :: else
-    fi
+    fi;
+#ifdef WITH_SPARE
+    secure_entry(primary)
+#endif
   }
+#ifdef WITH_SPARE
+  clear_obsolete_hedges(primary);
+#endif
   skip
 }
 
@@ -164,7 +232,13 @@ inline append_entry(state) {
 #define HEAD term_end[promised_term[_pid]]
 #define CAN_APPEND (IS_PRIMARY(_pid) && INDEX(HEAD) < MAX_INDEX)
 
-inline append_write() { d_step { CAN_APPEND -> append_entry(entry_state[head - 1]) } }
+#ifndef MAX_WRITE_INDEX
+#define MAX_WRITE_INDEX MAX_INDEX
+#endif
+
+inline append_write() {
+  d_step { CAN_APPEND && INDEX(HEAD) < MAX_WRITE_INDEX -> append_entry(entry_state[head - 1]) }
+}
 
 inline append_fence() {
   d_step { CAN_APPEND && !IS_FENCED(HEAD) -> append_entry(entry_state[head - 1] + FENCED) }
@@ -268,6 +342,10 @@ inline become_primary() {
   d_step {
     HAS_VOTES(_pid, vote_mask[_pid]) &&
     (!NEEDS_CONFIRMATION(_pid) || HAS_VOTES(_pid, confirmed_vote_mask[_pid] | BIT(_pid))) &&
+#ifdef SPARE_VOTES
+    (RULE(ELECTION_NEEDS_THREE_OF_FOUR,
+          vote_mask[_pid] >= OLD_VOTERS || !SPARE_EXISTS(CANDIDATE_SPARE))) &&
+#endif
     INDEX(durable_position[_pid]) < MAX_INDEX ->
     printf("member=%d leads term=%d\n", _pid, promised_term[_pid]);
     check_new_primary();
@@ -288,6 +366,9 @@ inline become_primary() {
 /* Drops the primary's unsynced entries. A backup's crash has no effect on the model's state. */
 inline restart_primary() {
   d_step {
+#ifdef WITH_SPARE
+    LAST_POSITION(_pid) == durable_position[_pid] && /* restart_voter covers the other case. */
+#endif
     IS_PRIMARY(_pid) ->
     printf("member=%d restarts\n", _pid);
     if
@@ -310,6 +391,10 @@ inline restore_old_disk(term, index) {
     for (peer : 0 .. MEMBER_COUNT - 1) {
       forgotten_vote_mask[peer] = (NEEDS_CONFIRMATION(peer) -> vote_mask[peer] & BIT(_pid) : 0)
     }
+#ifdef WITH_SPARE
+    hedged_position[_pid] = 0;
+    start_hedge_check();
+#endif
     has_rolled_back = true;
     probing_mask = BIT(_pid);
     unverified_mask = BIT(_pid);
@@ -322,6 +407,9 @@ inline end_probe_round() {
   if
   :: probe_round == 0 && !IS_REMOVED(RESTART_PROBES_TWICE) ->
      probe_round = 1;
+#ifdef WITH_SPARE
+     first_round_term = highest_term;
+#endif
      minimum_term =
        (primary_answer_mask != 0 || IS_REMOVED(RESTART_RAISES_TERM) -> 0 : highest_term + 1)
   :: else ->
@@ -349,7 +437,10 @@ inline probe_voter(voter) {
     :: else
     fi;
     MATCH_INDEX(voter, _pid) = 0;
-    vote_floor = (LAST_POSITION(voter) > vote_floor -> LAST_POSITION(voter) : vote_floor);
+#ifdef WITH_SPARE
+    receive_restart_probe(voter);
+#endif
+    vote_floor = HIGHER(LAST_POSITION(voter), vote_floor);
     if
     :: promised_term[voter] > highest_term ->
        highest_term = promised_term[voter];
@@ -371,22 +462,65 @@ inline probe_voter(voter) {
 }
 
 inline update_restart_check() {
+#ifdef WITH_SPARE
+  update_hedge_floor();
+#endif
   if
   :: HAS_BIT(unverified_mask, _pid) && MAY_PARTICIPATE(_pid) &&
-     durable_position[_pid] >= vote_floor ->
+     durable_position[_pid] >= VOTE_FLOOR(_pid) ->
+#ifdef WITH_SPARE
+     first_round_term = 0;
+     if
+     :: has_rolled_back && !IS_REMOVED(OLD_DISK_RESTORES_HEDGED_POSITION) ->
+        hedged_position[_pid] = HIGHER(hedged_position[_pid], UNLESS_COMMITTED(vote_floor))
+     :: else
+     fi;
+#endif
      unverified_mask = 0;
      vote_floor = 0
   :: else
   fi
 }
 
-#define FOR_EACH_INDEX_IN_TERM(action, term) \
-  :: action(term, 1) :: action(term, 2) :: action(term, 3) :: action(term, 4)
-#define FOR_EACH_POSITION(action) \
-  FOR_EACH_INDEX_IN_TERM(action, 1) FOR_EACH_INDEX_IN_TERM(action, 2) \
-  FOR_EACH_INDEX_IN_TERM(action, 3) FOR_EACH_INDEX_IN_TERM(action, 4)
+/* Options beyond the bounds are omitted, since compiling them takes longer than most searches. */
+#if MAX_TERM >= 3
+#define IF_TERM_3(options) options
+#else
+#define IF_TERM_3(options)
+#endif
+#if MAX_TERM >= 4
+#define IF_TERM_4(options) options
+#else
+#define IF_TERM_4(options)
+#endif
+#if MAX_INDEX >= 3
+#define IF_INDEX_3(options) options
+#else
+#define IF_INDEX_3(options)
+#endif
+#if MAX_INDEX >= 4
+#define IF_INDEX_4(options) options
+#else
+#define IF_INDEX_4(options)
+#endif
+#define FOR_EACH_TERM(expand, action) \
+  expand(action, 1) expand(action, 2) IF_TERM_3(expand(action, 3)) IF_TERM_4(expand(action, 4))
+#define FOR_EACH_INDEX_WITH(action, argument) \
+  :: action(argument, 1) :: action(argument, 2) \
+  IF_INDEX_3(:: action(argument, 3)) IF_INDEX_4(:: action(argument, 4))
+#define FOR_EACH_POSITION(action) FOR_EACH_TERM(FOR_EACH_INDEX_WITH, action)
 
-active [MEMBER_COUNT] proctype run_member() {
+/*
+ * With UNTIL_LAST_ELECTION, the voters of the last term stop once it has a primary. The others
+ * continue, so an older primary can still acknowledge an entry that the new one lacks.
+ */
+#ifdef UNTIL_LAST_ELECTION
+#define IS_RUNNING (term_end[MAX_TERM] == 0 || promised_term[_pid] < MAX_TERM)
+#else
+#define IS_RUNNING true
+#endif
+
+active [MEMBER_COUNT] proctype run_member() provided (IS_RUNNING) {
 end:
   do
   :: start_election()
@@ -394,7 +528,7 @@ end:
   :: restart_primary()
   FOR_EACH_MEMBER(grant_vote)
   FOR_EACH_POSITION(store_entries)
-#ifdef REPLACED_MEMBER
+#ifdef WITH_MEMBERSHIP_CHANGE
   :: append_membership()
 #endif
 #ifdef WITH_FENCE
@@ -415,8 +549,51 @@ end:
   :: answer_repair()
   :: d_step { check_undone_write() }
 #endif
+#ifdef WITH_SPARE
+  :: restart_voter()
+  :: ask_spare()
+  FOR_EACH_MEMBER(ask_primary)
+  FOR_EACH_MEMBER(ask_hedged_position)
+  FOR_EACH_POSITION(answer_received)
+  FOR_EACH_POSITION(answer_durable)
+  FOR_EACH_INDEX_WITH(adopt_entry, 0)
+#ifdef WITH_MEMBERSHIP_CHANGE
+  FOR_EACH_MEMBER(waive_hedge_floor)
+  FOR_EACH_INDEX_WITH(adopt_entry, 1)
+#endif
+#ifdef WITH_OLD_DISK
+  FOR_EACH_MEMBER(ask_vote_floor)
+#endif
+#ifdef WITH_OLD_SPARE
+  :: ask_old_spare()
+  FOR_EACH_MEMBER(ask_readable_position)
+#endif
+#ifdef SPARE_VOTES
+  :: request_spare_vote()
+#endif
+#endif
   od
 }
+
+#ifdef WITH_SPARE
+active proctype run_spares() {
+end:
+  do
+  FOR_EACH_POSITION(store_on_first_spare)
+  FOR_EACH_INDEX_WITH(release_entries, 0)
+#ifdef WITH_MEMBERSHIP_CHANGE
+  FOR_EACH_POSITION(store_on_second_spare)
+  FOR_EACH_INDEX_WITH(release_entries, 1)
+#endif
+#ifdef WITH_OLD_SPARE
+  :: restore_old_spare(0, false) :: restore_old_spare(0, true)
+#endif
+#ifdef WITH_DAMAGED_TAIL
+  :: answer_repair_from_spare()
+#endif
+  od
+}
+#endif
 
 /* Member 0 leads term 1, and the initial voters hold its barrier at index 0. */
 init {
@@ -430,6 +607,7 @@ init {
     }
     term_primary[1] = 0;
     commit_position[0] = head;
+    committed_position = head;
     acknowledged_position = head
   }
 end:

@@ -9,6 +9,7 @@ byte substitute_mask; /* The members whose entry at damaged_position is a substi
 byte substitute_term_mask; /* The terms whose primary has a substitute. */
 byte lacking_mask; /* The members that have applied a substitute, and answered so. */
 bool is_write_acknowledged; /* To the gateway, for the write at damaged_position. */
+bool doubt_awaits_spare; /* The write may have been secured, and the spare has not denied it. */
 
 #define HAS_DAMAGED_ENTRY(position) (damaged_position != 0 && CONTAINS(position, damaged_position))
 #define ORIGINAL_BIT(member) \
@@ -25,6 +26,11 @@ inline damage_tail(index, torn_count) {
     damaged_position = POSITION_IN_TERM(TERM(suspended_position), index);
     is_write_acknowledged = HAS_DAMAGED_ENTRY(acknowledged_position);
     durable_position[_pid] = POSITION_IN_TERM(TERM(suspended_position), index - 1);
+#ifdef WITH_SPARE
+    start_hedge_check();
+    doubt_awaits_spare =
+      !IS_REMOVED(UNDO_AWAITS_SPARE) && damaged_position <= hedged_position[_pid];
+#endif
     unverified_mask = BIT(_pid);
     vote_floor = (IS_REMOVED(DAMAGE_SETS_FLOOR) -> 0 : suspended_position)
   }
@@ -33,7 +39,8 @@ inline damage_tail(index, torn_count) {
 /* If a primary has resent the unreadable entry, only its successors rejoin the log. */
 inline restore_tail() {
   d_step {
-    HAS_BIT(unverified_mask, _pid) && CONTAINS(suspended_position, durable_position[_pid]) ->
+    HAS_BIT(unverified_mask, _pid) && CONTAINS(suspended_position, durable_position[_pid]) &&
+    MAY_PARTICIPATE(_pid) && LAST_POSITION(_pid) == durable_position[_pid] ->
     printf("member=%d restores its tail\n", _pid);
     substitute_mask = (HAS_DAMAGED_ENTRY(durable_position[_pid]) -> 0 : BIT(_pid));
     durable_position[_pid] =
@@ -97,7 +104,7 @@ inline answer_repair() {
 }
 
 inline check_undone_write() {
-  no_stale_read = !(is_write_acknowledged && HAS_TWO_BITS(lacking_mask) &&
+  no_stale_read = !(is_write_acknowledged && HAS_TWO_BITS(lacking_mask) && !doubt_awaits_spare &&
                     RULE(UNDO_AWAITS_SILENT_VOTER, lacking_mask == OLD_VOTERS));
   assert(no_stale_read)
 }

@@ -8,6 +8,8 @@ import pytest
 
 MODEL_DIRECTORY = pathlib.Path(__file__).resolve().parents[2] / "model"
 
+SPARE = "log.pml WITH_SPARE UNTIL_LAST_ELECTION"
+
 # A configuration is a model file and its preprocessor definitions.
 CONFIGURATIONS = {
     "takeover": "log.pml MAX_TERM=3 MAX_INDEX=3",
@@ -26,11 +28,30 @@ CONFIGURATIONS = {
     "migration": "migration.pml",
     "attachment": "attachment.pml",
     "clone": "clone.pml MAX_GENERATION=4",
+    "spare": "log.pml WITH_SPARE MAX_TERM=2 MAX_INDEX=2",
+    "spare_three_terms": f"{SPARE} MAX_TERM=3 MAX_INDEX=1",
+    "spare_change": f"{SPARE} MAX_TERM=2 MAX_INDEX=2 WITH_SPARE_CHANGE",
+    "spare_upgrade": f"{SPARE} MAX_TERM=2 MAX_INDEX=3 WITH_SPARE_CHANGE WITHOUT_FIRST_SPARE",
+    "spare_old_disk": f"{SPARE} MAX_TERM=2 MAX_INDEX=1 WITH_OLD_DISK",
+    "old_spare": f"{SPARE} MAX_TERM=2 MAX_INDEX=1 WITH_OLD_SPARE",
+    "spare_damaged_tail": f"{SPARE} MAX_TERM=2 MAX_INDEX=1 WITH_DAMAGED_TAIL",
+    "voting_spare": "log.pml WITH_SPARE MAX_TERM=2 MAX_INDEX=2 SPARE_VOTES",
+    "unsealed_spare": "log.pml WITH_SPARE MAX_TERM=2 MAX_INDEX=2 ORDERED_RECEIPTS",
 }
 
-# A full search of these exceeds the memory limit, but a counterexample is found early.
+# A full search of these takes too long or too much memory, but a counterexample is found early.
 COUNTEREXAMPLE_CONFIGURATIONS = CONFIGURATIONS | {
     "damaged_tail_three_terms": "log.pml MAX_TERM=3 MAX_INDEX=3 WITH_DAMAGED_TAIL",
+    "spare_fence": f"{SPARE} MAX_TERM=2 MAX_INDEX=2 WITH_FENCE",
+    "spare_finished_change": f"{SPARE} MAX_TERM=2 MAX_INDEX=3 WITH_SPARE_CHANGE WITHOUT_WRITES",
+    "spare_two_old_disks": f"{SPARE} MAX_TERM=2 MAX_INDEX=1 WITH_OLD_DISK WITH_OLD_SPARE",
+    "spare_doubtful_write": (
+        "log.pml WITH_SPARE MAX_TERM=2 MAX_INDEX=2 MAX_WRITE_INDEX=1 WITH_DAMAGED_TAIL"
+    ),
+    "spare_in_last_term": "log.pml WITH_SPARE MAX_TERM=2 MAX_INDEX=2 MAX_HEDGED_TERM=2",
+    "spare_inherited_entry": (
+        "log.pml WITH_SPARE MAX_TERM=3 MAX_INDEX=2 MAX_WRITE_INDEX=1 MAX_HEDGED_TERM=3"
+    ),
 }
 
 # Each rule, and a configuration that must have a counterexample without it.
@@ -63,6 +84,40 @@ RULE_CONFIGURATIONS = {
     "SUBSTITUTE_IS_NO_DUPLICATE": "damaged_tail",
     "UNDO_AWAITS_SILENT_VOTER": "damaged_tail",
     "PRIMARY_LOGS_DOUBT_NOTICE": "damaged_tail_three_terms",
+    "SECURING_NEEDS_SPARE": "spare",
+    "SECURING_NEEDS_DURABLE_VOTER": "spare",
+    "SECURING_NEEDS_BACKUP_RECEIPT": "spare",
+    "SECURING_NEEDS_HEDGED_POSITION": "spare",
+    "RECEIPT_RESPECTS_PROMISE": "spare",
+    "SPARE_STORES_PREDECESSORS": "spare",
+    "SPARE_RESPECTS_PROMISE": "spare",
+    "RELEASE_AWAITS_COMMIT": "spare",
+    "ADOPTION_MATCHES_PREDECESSOR": "spare_in_last_term",
+    "ADOPTION_KEEPS_NEWER_LOG": "spare",
+    "READ_NAMES_SECURED_POSITION": "spare",
+    "RESTART_NEEDS_HEDGE_FLOOR": "spare",
+    "RESTART_SEALS_SPARE": "spare",
+    "HEDGE_FLOOR_AWAITS_ALL_VOTERS": "spare",
+    "PROBE_DISCARDS_RECEIPTS": "spare",
+    "RECEIPT_NEEDS_DURABLE_PROMISE": "spare_three_terms",
+    "RESTART_IGNORES_OLD_PRIMARY": "spare_three_terms",
+    "SECURING_NEEDS_OWN_TERM": "spare_inherited_entry",
+    "WAIVER_NEEDS_FINAL_MEMBERSHIP": "spare_change",
+    "HEDGE_AWAITS_FINAL_MEMBERSHIP": "spare_finished_change",
+    "RECEIPT_NEEDS_DURABLE_MEMBERSHIP": "spare_upgrade",
+    "FENCE_AWAITS_COMMIT": "spare_fence",
+    "OLD_DISK_ASKS_FOR_FLOORS": "spare_old_disk",
+    "OLD_DISK_REPORTS_FLOOR": "spare_old_disk",
+    "OLD_DISK_RESTORES_HEDGED_POSITION": "spare_old_disk",
+    "OLD_SPARE_NEVER_VOUCHES": "old_spare",
+    "TWO_OLD_DISKS_GIVE_NO_FLOOR": "spare_two_old_disks",
+    "REPORT_COVERS_SUSPENDED_ENTRIES": "spare_damaged_tail",
+    "UNDO_AWAITS_SPARE": "spare_doubtful_write",
+    "RELEASED_ENTRY_IS_NOT_LACKING": "spare_doubtful_write",
+    "ELECTION_NEEDS_THREE_OF_FOUR": "voting_spare",
+    "SPARE_VOTE_COMPARES_LOGS": "voting_spare",
+    "RECEIPT_FOLLOWS_SPARE": "unsealed_spare",
+    "SKIP_AWAITS_COMMIT": "gaps",
     "SKIP_APPLIES_DURABLE_ENTRIES": "gaps",
     "READ_CHECKS_GAPS": "gaps",
     "READ_AWAITS_APPLY": "gaps",
@@ -93,7 +148,7 @@ RULE_CONFIGURATIONS = {
 
 PROPERTY_VIOLATION = re.compile(
     r"assertion violated "
-    r"(committed_entries_survive|one_primary_per_term|two_copies|no_stale_read"
+    r"(committed_entries_survive|one_primary_per_term|two_copies|no_stale_read|logs_match"
     r"|writers_do_not_interleave|fenced_writer_is_silent|successor_is_not_fenced|one_writer)\b"
 )
 
