@@ -1,10 +1,12 @@
 #include "sim/simulation.h"
 
+#include "base/rare_path.h"
 #include "sim/cluster/availability_checker.h"
 #include "sim/cluster/redundancy_checker.h"
 #include "sim/cluster/replica_checker.h"
 #include "sim/cluster/simulation_log.h"
 #include "sim/cluster/space_checker.h"
+#include "sim/cluster/tear_monitor.h"
 #include "sim/history/atomicity_checker.h"
 #include "sim/history/change_checker.h"
 #include "sim/history/fencing_checker.h"
@@ -23,6 +25,8 @@ namespace {
 constexpr Duration kHealTimeout = 90s;
 // The share of an upgrade's rounds in which the cluster version rises, and no host rolls back.
 constexpr double kFinalizingRoundProbability = 0.4;
+// The share of lost hosts that return with an empty disk although blocks are in doubt.
+constexpr double kLostBlockProbability = 0.3;
 constexpr Duration kIdlePeriod = 1500ms;
 // The manager has saved a store's mark within this time.
 constexpr Duration kMarkRecordingDelay = 3200ms;
@@ -62,6 +66,10 @@ class Simulation {
           [this, index](std::span<const std::byte> block) {
             recorder_.get_durability_checker().record_durable_block(index, block);
           });
+      cluster_.get_nodes()[index]->get_frame_tap().set_entry_observer(
+          [this](std::span<const std::byte> data) {
+            recorder_.get_durability_checker().record_received_entry(data);
+          });
     }
   }
   ~Simulation() { log_.set_cluster(nullptr); }
@@ -73,12 +81,14 @@ class Simulation {
       AvailabilityChecker availability_checker(cluster_, violations_);
       run_round(round);
     }
-    if (scenario_.has_feature(Feature::kUpgrade)) {
+    if (scenario_.has_feature(Feature::kUpgrade) && !has_lost_blocks_) {
       upgrade_all_hosts();
       wait_until_passing("upgrade", [&] { return upgrade_.check_finalized(); });
       wait_until_passing("access", [&] { return workload_.check_volumes_usable(); });
     }
-    wait_until_passing("idle", [&] { return check_idle(); });
+    if (!has_lost_blocks_) {
+      wait_until_passing("idle", [&] { return check_idle(); });
+    }
     if (scenario_.has_feature(Feature::kDeletionWhileFull)) {
       delete_volumes_while_full();
     }
@@ -107,7 +117,7 @@ class Simulation {
   }
 
   void run_round(const Round& round) {
-    if (has_failed()) {
+    if (has_failed() || has_lost_blocks_) {
       return;
     }
     std::optional<RedundancyChecker> redundancy_checker;
@@ -119,6 +129,9 @@ class Simulation {
       upgrade_all_hosts();
     }
     DamageInjector damage(cluster_, round.damage);
+    if (round.damage != Damage::kNone && round.damage < Damage::kHostLoss) {
+      tear_monitor_.record_data_loss();
+    }
     if (round.damage == Damage::kOldDisk) {
       damage.restart_victim();
       wait_until_passing("restart", [&] { return check_health(); });
@@ -146,15 +159,19 @@ class Simulation {
     }
     damage.restart_victim();
     wait_until_passing("progress", [&] { return workload_.check_settled(); });
-    wait_until_passing("health", [&] { return check_health(); });
+    wait_until_passing("health", [&] { return check_health_or_loss(); });
     wait_until_passing("access", [&] { return workload_.check_volumes_usable(); });
     wait_until_passing("copies", [&] { return check_copies_ended(); });
+    if (has_lost_blocks_) {
+      count_rare_path<"sim.run_with_lost_blocks">();
+      return;
+    }
     wait_until_passing("replicas", [&] { return check_replicas(cluster_); });
     wait_until_passing("health", [&] { return check_health(); });
   }
 
   // A torn write whose other copy may be on the lost host leaves its blocks in doubt. Requests for
-  // them wait for that host, so it then returns with its disk.
+  // them wait for that host, which then returns with its disk, or makes them lost blocks.
   void check_liveness(DamageInjector& damage) {
     bool has_blocks_in_doubt = false;
     wait_until_passing("liveness", [&] {
@@ -169,8 +186,11 @@ class Simulation {
       return violation ? violation : workload_.check_volumes_usable();
     });
     run_for(kReportPeriod);
-    if (const Result<proto::ClusterStatus> status = get_status();
-        !has_blocks_in_doubt && status && status->unrepaired_group_count() == 0) {
+    const Result<proto::ClusterStatus> status = get_status();
+    has_blocks_in_doubt = has_blocks_in_doubt || !status || status->unrepaired_group_count() > 0;
+    if (!scenario_.has_feature(Feature::kTailRot) &&
+        (!has_blocks_in_doubt || world_.get_random().draw_chance(kLostBlockProbability))) {
+      tear_monitor_.record_data_loss();
       damage.wipe_victim();
     }
   }
@@ -242,6 +262,14 @@ class Simulation {
     return std::nullopt;
   }
 
+  // A snapshot can keep a lost block, so the cluster may never be healthy again.
+  Violation check_health_or_loss() {
+    const Violation violation = check_health();
+    has_lost_blocks_ = violation && tear_monitor_.may_have_lost_blocks() &&
+                       violation->find("have no intact copy") != std::string::npos;
+    return has_lost_blocks_ ? std::nullopt : violation;
+  }
+
   Violation check_copies_ended() {
     proto::AdminRequest request;
     request.mutable_list_volumes();
@@ -266,8 +294,10 @@ class Simulation {
   SimulationLog log_;
   Scenario scenario_;
   ViolationLog violations_;
-  Recorder recorder_{world_, violations_};
   Cluster cluster_{world_, scenario_, violations_};
+  TearMonitor tear_monitor_{cluster_};
+  Recorder recorder_{world_, violations_, tear_monitor_};
+  bool has_lost_blocks_ = false;
   SimulatedProcess clone_process_{world_, "clone"};
   SpaceChecker space_checker_{cluster_, violations_};
   Workload workload_{cluster_, recorder_};

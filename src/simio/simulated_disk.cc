@@ -184,10 +184,11 @@ Result<> SimulatedDisk::execute_operation(const Operation& operation) {
 
 // Abandons the operations of `device`, or all if it is null.
 void SimulatedDisk::abandon_operations(const OpenDevice* device) {
+  const double effect_probability = is_hanging_ && draw_fault(0.6) ? 0 : 0.6;
   for (auto& [id, operation] : std::exchange(operations_, {})) {
     if (device != nullptr && operation.device != device) {
       operations_.emplace(id, std::move(operation));
-    } else if (operation.kind != Operation::Kind::kRead && draw_fault(0.6)) {
+    } else if (operation.kind != Operation::Kind::kRead && draw_fault(effect_probability)) {
       store_buffers(operation.transfer.offset, operation.transfer.buffers, /*is_durable=*/false);
     }
   }

@@ -53,6 +53,7 @@ class SimulatedDisk {
 
   // While the disk hangs, no operation takes effect or completes.
   void set_hanging(bool is_hanging);
+  bool is_hanging() const { return is_hanging_; }
   // Each sector that is not durable keeps one of the values it has had since it last was.
   // Operations in flight never complete.
   void lose_power();

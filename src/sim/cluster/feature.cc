@@ -17,6 +17,7 @@ constexpr auto kDefinitions = std::to_array<FeatureDefinition>({
     {Feature::kThinVolumes, "thin_volumes", 0.1},
     {Feature::kFreeSpaceTrims, "free_space_trims", 0.06, Feature::kThinVolumes},
     {Feature::kHostLoss, "host_loss", 0.05},
+    {Feature::kTailRot, "tail_rot", 0.06, Feature::kSitePowerLoss},
     {Feature::kSitePowerLoss, "site_power_loss", 0.1, Feature::kHostLoss},
     {Feature::kNearlyFullStores, "nearly_full_stores", 0.04, Feature::kHostLoss},
     {Feature::kFullStores, "full_stores", 0.05},
@@ -24,6 +25,7 @@ constexpr auto kDefinitions = std::to_array<FeatureDefinition>({
     {Feature::kDeletionWhileFull, "deletion_while_full", 0.02, Feature::kFullStores},
     {Feature::kDelayedRequests, "delayed_requests", 0.03},
     {Feature::kClonedDaemons, "cloned_daemons", 0.03},
+    {Feature::kStallingDisks, "stalling_disks", 0.5},
 });
 
 }  // namespace

@@ -21,6 +21,8 @@ enum class Feature : uint8_t {
   kDeletionWhileFull,  // The run ends with operations and deletions on full stores.
   kDelayedRequests,    // Administrative requests arrive after their timeout.
   kClonedDaemons,      // Copies of running daemons start on another host.
+  kStallingDisks,      // Several disks stall together, often and just before other faults.
+  kTailRot,            // In a site power loss, a second node's latest writes are corrupted.
 };
 
 using FeatureSet = std::set<Feature>;

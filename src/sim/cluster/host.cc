@@ -59,6 +59,15 @@ NodeHost::NodeHost(Environment& environment, std::string name)
   disk_.get_options().latency = environment.scenario.disk_latency;
 }
 
+StoredReplica* NodeHost::find_replica(GroupId group_id) {
+  if (get_store() == nullptr) {
+    return nullptr;
+  }
+  const std::vector<StoredReplica*> replicas = get_store()->list_replicas();
+  const auto replica = std::ranges::find(replicas, group_id, &StoredReplica::get_group_id);
+  return replica == replicas.end() ? nullptr : *replica;
+}
+
 void NodeHost::create_daemon() {
   const Environment& environment = get_environment();
   get_process().set_identity({PeerRole::kNode, get_name()});

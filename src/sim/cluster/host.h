@@ -78,11 +78,14 @@ class NodeHost final : public Host {
   SimulatedDisk& get_disk() { return disk_; }
   // Null unless the store is open.
   BlockStore* get_store() { return node_ == nullptr ? nullptr : node_->get_store(); }
+  // Null unless the store is open and has a member of the group.
+  StoredReplica* find_replica(GroupId group_id);
   // Only the store of a damaged node may refuse to open. The operator then wipes it.
   void set_damaged(bool is_damaged) {
     is_damaged_ = is_damaged;
     was_ever_damaged_ |= is_damaged;
   }
+  bool is_damaged() const { return is_damaged_; }
   bool was_ever_damaged() const { return was_ever_damaged_; }
 
  private:

@@ -59,7 +59,10 @@ Violation check_redundancy(const Cluster& cluster) {
     if (node->get_store() == nullptr || node->was_ever_damaged()) {
       ++unknown_node_count;
     } else {
-      std::ranges::copy(node->get_store()->list_replicas(), std::back_inserter(replicas));
+      // A spare never counts for a committed entry.
+      std::ranges::copy_if(
+          node->get_store()->list_replicas(), std::back_inserter(replicas),
+          [](const StoredReplica* replica) { return !replica->get_metadata().is_spare; });
     }
   }
   std::ranges::sort(replicas, {}, &StoredReplica::get_group_id);

@@ -90,14 +90,46 @@ Violation compare_replicas(const std::vector<ReplicaSummary>& replicas) {
   return log.get_first();
 }
 
+Violation compare_spares(const std::vector<SpareSummary>& spares,
+                         const std::vector<ReplicaSummary>& replicas) {
+  const auto get_spare_id = [](const ReplicaSummary& replica) {
+    return replica.state.head.membership.spare.id;
+  };
+  for (const SpareSummary& spare : spares) {
+    const bool is_named = std::ranges::count(replicas, spare.member_id, get_spare_id) > 0;
+    if (!is_named || !spare.is_intact || spare.entry_count > 0 || spare.used_bytes > 0) {
+      return fmt::format(
+          "spare {} of group {} on {} has is_named={} is_intact={} entry_count={} used_bytes={}",
+          spare.member_id, spare.group_id, spare.node, is_named, spare.is_intact, spare.entry_count,
+          spare.used_bytes);
+    }
+  }
+  for (const ReplicaSummary& replica : replicas) {
+    const MemberId spare_id = get_spare_id(replica);
+    const auto spare = std::ranges::find(spares, spare_id, &SpareSummary::member_id);
+    if (spare_id != 0 && (spare == spares.end() || spare->node == replica.node)) {
+      return fmt::format("{} names spare {}, which no other node has", format_replica(replica),
+                         spare_id);
+    }
+  }
+  return std::nullopt;
+}
+
 Violation check_replicas(Cluster& cluster) {
   std::vector<ReplicaSummary> summaries;
+  std::vector<SpareSummary> spares;
   for (const auto& node : cluster.get_nodes()) {
     if (Violation violation = check_store(*node)) {
       return violation;
     }
     const size_t first_index = summaries.size();
     for (const StoredReplica* replica : node->get_store()->list_replicas()) {
+      if (const ReplicaMetadata& metadata = replica->get_metadata(); metadata.is_spare) {
+        spares.push_back({node->get_name(), replica->get_group_id(), replica->get_member_id(),
+                          replica->get_log_tail().size(), replica->get_used_bytes(),
+                          !metadata.restart});
+        continue;
+      }
       summaries.push_back({node->get_name(), replica->get_group_id(), replica->get_member_id(),
                            replica->get_applied_state(), !replica->get_metadata().gaps.empty()});
     }
@@ -107,7 +139,8 @@ Violation check_replicas(Cluster& cluster) {
       }
     }
   }
-  return compare_replicas(summaries);
+  const Violation violation = compare_replicas(summaries);
+  return violation ? violation : compare_spares(spares, summaries);
 }
 
 Violation check_no_spurious_corruption(const Cluster& cluster, const proto::ClusterStatus& status) {

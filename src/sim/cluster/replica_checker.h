@@ -19,9 +19,24 @@ struct ReplicaSummary {
   size_t corrupt_version_count = 0;
 };
 
+// What one stored spare holds.
+struct SpareSummary {
+  std::string node;
+  GroupId group_id = 0;
+  MemberId member_id = 0;
+  size_t entry_count = 0;
+  uint64_t used_bytes = 0;
+  bool is_intact = true;
+};
+
 // In a healed cluster each group has exactly its three voters, which hold the same intact versions
 // and the same snapshots.
 Violation compare_replicas(const std::vector<ReplicaSummary>& replicas);
+
+// In a healed cluster the spares are exactly those that `replicas` name. Each is intact, empty and
+// on a node that has no voter of its group.
+Violation compare_spares(const std::vector<SpareSummary>& spares,
+                         const std::vector<ReplicaSummary>& replicas);
 
 // Runs the world while it reads every version on every node, then compares the replicas and checks
 // each store's slot accounting.

@@ -44,5 +44,19 @@ TEST_F(ReplicaCheckerTest, RejectsAMissingOrLeakedReplica) {
   EXPECT_THAT(compare_replicas(replicas), Optional(HasSubstr("replica_count=2")));
 }
 
+TEST_F(ReplicaCheckerTest, AcceptsOnlyTheNamedSpareWhenItIsIntactAndEmpty) {
+  const SpareSummary spare{.node = "fourth", .group_id = 1, .member_id = 4};
+  EXPECT_THAT(compare_spares({spare}, replicas), Optional(HasSubstr("is_named=false")));
+  replicas[0].state.head.membership.spare = {4, 4};
+  EXPECT_EQ(compare_spares({spare}, replicas), std::nullopt);
+  EXPECT_THAT(compare_spares({}, replicas), Optional(HasSubstr("no other node has")));
+  EXPECT_THAT(compare_spares({{.member_id = 4}}, replicas),
+              Optional(HasSubstr("no other node has")));
+  EXPECT_THAT(compare_spares({{.member_id = 4, .entry_count = 1}}, replicas),
+              Optional(HasSubstr("entry_count=1")));
+  EXPECT_THAT(compare_spares({{.member_id = 4, .is_intact = false}}, replicas),
+              Optional(HasSubstr("is_intact=false")));
+}
+
 }  // namespace
 }  // namespace steadydisk::sim

@@ -78,6 +78,9 @@ void draw_workload(Random& random, Scenario& scenario) {
 
 // Overrides the choices under which a feature would have no effect or no defined result.
 void apply_features(Random& random, Scenario& scenario) {
+  if (scenario.has_feature(Feature::kStallingDisks)) {
+    scenario.node_count = std::max<size_t>(scenario.node_count, 4);  // The fourth has the spare.
+  }
   // A clone rightly replaces an original that cannot be reached.
   if (scenario.has_feature(Feature::kClonedDaemons)) {
     for (const Feature feature : {Feature::kUpgrade, Feature::kHostLoss, Feature::kSitePowerLoss,
@@ -110,6 +113,9 @@ void apply_features(Random& random, Scenario& scenario) {
     // Full stores leave groups with two copies, so a later loss can leave only one.
     scenario.features.erase(Feature::kHostLoss);
     scenario.features.erase(Feature::kSitePowerLoss);
+  }
+  if (!scenario.has_feature(Feature::kSitePowerLoss)) {
+    scenario.features.erase(Feature::kTailRot);
   }
   if (scenario.has_feature(Feature::kDelayedRequests)) {
     scenario.rounds.front().duration += 6s;  // Other requests must follow the client's timeout.
@@ -155,7 +161,7 @@ Scenario draw_scenario(Random& random, const FeatureSet& required_features) {
   const bool has_damage = std::ranges::any_of(scenario.rounds, [](const Round& round) {
     return round.damage != Damage::kNone && round.damage < Damage::kHostLoss;
   });
-  scenario.scrub_interval = has_damage ? 5s : 24h;
+  scenario.scrub_interval = has_damage || scenario.has_feature(Feature::kTailRot) ? 5s : 24h;
   return scenario;
 }
 

@@ -146,10 +146,23 @@ TEST_F(HistoryCheckerTest, DurabilityRequiresTwoDistinctHosts) {
   const WriteId id = add_write({{0, 8}, 10, 20});
   const Buffer block = encode_sectors(id, {0, 8});
   DurabilityChecker checker;
+  checker.record_received_entry(block.get_bytes());
   checker.record_durable_block(3, block.get_bytes());
   checker.record_durable_block(3, block.get_bytes());
   EXPECT_NE(checker.check_acknowledgement(history, id), std::nullopt);
   checker.record_durable_block(0, block.get_bytes());
+  EXPECT_EQ(checker.check_acknowledgement(history, id), std::nullopt);
+}
+
+TEST_F(HistoryCheckerTest, AcknowledgementRequiresASecondVoterToReceiveEveryBlock) {
+  const WriteId id = add_write({{0, 16}, 10, 20});
+  const Buffer data = encode_sectors(id, {0, 16});
+  DurabilityChecker checker;
+  checker.record_durable_block(0, data.get_bytes());
+  checker.record_durable_block(3, data.get_bytes());
+  checker.record_received_entry(data.get_bytes().first(data.size() / 2));
+  EXPECT_NE(checker.check_acknowledgement(history, id), std::nullopt);
+  checker.record_received_entry(data.get_bytes());
   EXPECT_EQ(checker.check_acknowledgement(history, id), std::nullopt);
 }
 

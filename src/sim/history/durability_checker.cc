@@ -28,6 +28,13 @@ void DurabilityChecker::record_durable_block(size_t host_index, std::span<const 
   }
 }
 
+void DurabilityChecker::record_received_entry(std::span<const std::byte> data) {
+  for (size_t offset = 0; offset < data.size(); offset += kSectorSize) {
+    const SectorLabel label = decode_label(data.subspan(offset));
+    received_blocks_.emplace(label.value, label.sector / kSectorsPerBlock);
+  }
+}
+
 Violation DurabilityChecker::check_acknowledgement(const History& history, WriteId id) const {
   const WriteRecord& write = history.writes[id];
   for (uint64_t block = write.sectors.begin / kSectorsPerBlock;
@@ -38,6 +45,10 @@ Violation DurabilityChecker::check_acknowledgement(const History& history, Write
       return fmt::format("durability: the block at {} of {} is durable on host_count={}",
                          format_sector(block * kSectorsPerBlock), format_write(history, id),
                          host_count);
+    }
+    if (!received_blocks_.contains({id, block})) {
+      return fmt::format("reachability: no second voter has received the block at {} of {}",
+                         format_sector(block * kSectorsPerBlock), format_write(history, id));
     }
   }
   return std::nullopt;

@@ -29,7 +29,44 @@ DamageInjector::DamageInjector(Cluster& cluster, Damage damage)
   }
 }
 
-DamageInjector::~DamageInjector() { victim_.set_damaged(false); }
+DamageInjector::~DamageInjector() {
+  for (const auto& node : cluster_.get_nodes()) {
+    node->set_damaged(false);
+  }
+}
+
+bool DamageInjector::has_exposed_write() {
+  return std::ranges::any_of(shuffle_other_nodes(),
+                             [&](NodeHost* node) { return !list_exposed_writes(*node).empty(); });
+}
+
+std::vector<WriteId> DamageInjector::list_exposed_writes(NodeHost& node) const {
+  std::vector<WriteId> ids;
+  // A stalled disk may tear a write, but has none that could be corrupted afterwards.
+  if (node.get_store() == nullptr ||
+      node.get_disk().is_hanging() == cluster_.get_scenario().has_feature(Feature::kTailRot)) {
+    return ids;
+  }
+  for (const StoredReplica* replica : node.get_store()->list_replicas()) {
+    const GroupId group_id = replica->get_group_id();
+    for (const LogEntry& entry : replica->get_log_tail()) {
+      const auto has_third_copy = [&](const auto& other) {
+        const StoredReplica* copy = other->find_replica(group_id);
+        return other.get() != &node && other.get() != &victim_ && copy != nullptr &&
+               !other->get_disk().is_hanging() &&
+               copy->get_applied_state().head.position.index + copy->get_log_tail().size() >=
+                   entry.position.index;
+      };
+      if (entry.get_mutation() != nullptr && !entry.get_mutation()->data.empty() &&
+          victim_.find_replica(group_id) != nullptr &&
+          std::ranges::none_of(cluster_.get_nodes(), has_third_copy)) {
+        ids.push_back(decode_label(entry.get_mutation()->data.get_bytes()).value);
+      }
+    }
+  }
+  std::erase(ids, kCorruptValue);
+  return ids;
+}
 
 void DamageInjector::inject_damage() {
   spdlog::info("damage {}: {}", victim_.get_name(), get_damage_name(damage_));
@@ -119,7 +156,7 @@ void DamageInjector::corrupt_blocks(bool is_data_only, int count) {
   }
 }
 
-void DamageInjector::corrupt_sole_source() {
+std::vector<NodeHost*> DamageInjector::shuffle_other_nodes() {
   std::vector<NodeHost*> others;
   for (const auto& node : cluster_.get_nodes()) {
     if (&node->get_disk() != &disk_) {
@@ -127,6 +164,11 @@ void DamageInjector::corrupt_sole_source() {
     }
   }
   std::ranges::shuffle(others, random_.get_engine());
+  return others;
+}
+
+void DamageInjector::corrupt_sole_source() {
+  const std::vector<NodeHost*> others = shuffle_other_nodes();
   others[0]->crash(CrashKind::kKill);
   schedule_event(draw_log_uniform(random_, 50ms, 1500ms),
                  [this, lagging = others[0], intact = others[1]] {
@@ -141,10 +183,29 @@ void DamageInjector::lose_host() {
   if (std::exchange(is_host_lost_, true)) {
     return;
   }
+  NodeHost& survivor = *std::ranges::max(
+      shuffle_other_nodes(), {}, [&](NodeHost* node) { return list_exposed_writes(*node).size(); });
+  const std::vector<WriteId> exposed_writes = list_exposed_writes(survivor);
   for (Host* host : cluster_.get_hosts()) {
     if (host == &victim_ || damage_ == Damage::kSitePowerLoss) {
       host->crash(CrashKind::kPowerLoss);
       schedule_event(draw_log_uniform(random_, 1ms, 2s), [this, host] { start_host(*host); });
+    }
+  }
+  // The victim may have the only other copy of these writes, so it must return with its disk.
+  for (const WriteId id : exposed_writes) {
+    if (cluster_.get_scenario().has_feature(Feature::kTailRot) && random_.draw_chance(0.8)) {
+      corrupt_write(survivor, id);
+    }
+  }
+}
+
+void DamageInjector::corrupt_write(NodeHost& node, WriteId id) {
+  spdlog::info("corrupt write {} on {}", id, node.get_name());
+  node.set_damaged(true);
+  for (const auto& [index, block] : SimulatedDisk::Image(node.get_disk().get_image())) {
+    if (decode_label(block.get_bytes()).value == id) {
+      node.get_disk().corrupt_block(index * Device::kDeviceBlockSize);
     }
   }
 }

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "sim/cluster/cluster.h"
+#include "sim/history/history.h"
 
 namespace steadydisk::sim {
 
@@ -14,6 +15,8 @@ class DamageInjector {
   DamageInjector(Cluster& cluster, Damage damage);
   ~DamageInjector();
 
+  // Whether one node other than the victim has the only other copy of an unapplied write.
+  bool has_exposed_write();
   void inject_damage();
   // False while a crash of `host` would hide a lost write at the end of its journal. That is a
   // rollback which the manager's record can miss.
@@ -32,6 +35,9 @@ class DamageInjector {
   void corrupt_blocks(bool is_data_only, int count);
   void corrupt_sole_source();
   void lose_host();
+  static void corrupt_write(NodeHost& node, WriteId id);
+  std::vector<NodeHost*> shuffle_other_nodes();
+  std::vector<WriteId> list_exposed_writes(NodeHost& node) const;
   void enable_device_errors(double SimulatedDisk::Options::*probability, Duration max_duration);
   void replace_image(SimulatedDisk::Image image);
   void schedule_event(Duration delay, Callback<> callback);

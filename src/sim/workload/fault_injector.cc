@@ -10,7 +10,13 @@ namespace {
 
 // The messages of takeovers, restarts, state transfers and rebuilds. The receiver of a
 // FetchRequest is a rebuild's source, and that of a FetchReply its target.
-MessageType draw_trigger(Random& random) {
+MessageType draw_trigger(Random& random, const Scenario& scenario) {
+  // These strike a backup, the spare or the primary while they secure or recover a write.
+  if (scenario.has_feature(Feature::kStallingDisks) && random.draw_chance(0.5)) {
+    return draw_one_of(random, {get_message_type<HedgeRequest>(), get_message_type<SpareAppend>(),
+                                get_message_type<HedgeReply>(), get_message_type<SealReply>(),
+                                get_message_type<SpareOffer>()});
+  }
   return draw_one_of(random, {get_message_type<ProbeReply>(), get_message_type<VoteRequest>(),
                               get_message_type<VoteReply>(), get_message_type<InstallRequest>(),
                               get_message_type<FetchRequest>(), get_message_type<FetchReply>(),
@@ -35,6 +41,9 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload, DamageInjecto
   if (round.damage != Damage::kNone) {
     schedule_damage();
   }
+  if (cluster.get_scenario().has_feature(Feature::kStallingDisks)) {
+    schedule_stall();
+  }
 }
 
 FaultInjector::~FaultInjector() {
@@ -53,11 +62,9 @@ void FaultInjector::schedule_fault() {
   schedule_event(random_.draw_duration(0ns, 2 * round_.mean_fault_interval), [this] {
     const Fault fault = draw_element(random_, round_.faults);
     if (random_.draw_chance(round_.trigger_probability)) {
-      triggers_.emplace(draw_trigger(random_), fault);
+      triggers_.emplace(draw_trigger(random_, cluster_.get_scenario()), fault);
     } else {
-      workload_.start_burst();
-      schedule_event(draw_log_uniform(random_, 50us, 5ms),
-                     [this, fault] { inject_fault(fault, draw_host()); });
+      schedule_event(start_burst(5ms), [this, fault] { inject_fault(fault, draw_host()); });
     }
     schedule_fault();
   });
@@ -65,10 +72,43 @@ void FaultInjector::schedule_fault() {
 
 void FaultInjector::schedule_damage() {
   schedule_event(random_.draw_duration(0ns, round_.duration * 2 / 3), [this] {
-    workload_.start_burst();
-    schedule_event(draw_log_uniform(random_, 50us, 2ms), [this] { damage_.inject_damage(); });
+    if (round_.damage == Damage::kSitePowerLoss && random_.draw_chance(0.8)) {
+      await_exposed_write(/*remaining_attempt_count=*/30);
+    } else {
+      schedule_event(start_burst(2ms), [this] { damage_.inject_damage(); });
+    }
     schedule_damage();
   });
+}
+
+// A power loss at a random time almost never leaves a write in doubt.
+void FaultInjector::await_exposed_write(int remaining_attempt_count) {
+  stall_disks(20ms);
+  workload_.start_burst();
+  schedule_event(random_.draw_duration(1ms, 10ms), [=, this] {
+    if (remaining_attempt_count == 0 || damage_.is_host_lost() || damage_.has_exposed_write()) {
+      damage_.inject_damage();
+    } else {
+      await_exposed_write(remaining_attempt_count - 1);
+    }
+  });
+}
+
+void FaultInjector::schedule_stall() {
+  schedule_event(random_.draw_duration(0ns, 600ms), [this] {
+    stall_disks();
+    workload_.start_burst();
+    schedule_stall();
+  });
+}
+
+Duration FaultInjector::start_burst(Duration max_delay) {
+  workload_.start_burst();
+  if (cluster_.get_scenario().has_feature(Feature::kStallingDisks) && random_.draw_chance(0.7)) {
+    stall_disks();
+    return draw_log_uniform(random_, 1ms, 30ms);  // Mostly above the hedge delay.
+  }
+  return draw_log_uniform(random_, 50us, max_delay);
 }
 
 void FaultInjector::observe_message(Host& receiver, MessageType type) {
@@ -256,6 +296,23 @@ void FaultInjector::hang_disk() {
     spdlog::info("resume the disk of {}", node.get_name());
     node.get_disk().set_hanging(false);
   });
+}
+
+// With half of the disks stalled, a quarter to a half of the groups need their spare.
+void FaultInjector::stall_disks(Duration max_duration) {
+  std::vector<NodeHost*> nodes;
+  for (const auto& node : cluster_.get_nodes()) {
+    nodes.push_back(node.get());
+  }
+  std::ranges::shuffle(nodes, random_.get_engine());
+  nodes.resize(nodes.size() / 2);
+  const Duration duration = draw_log_uniform(random_, 5ms, max_duration);
+  for (NodeHost* node : nodes) {
+    spdlog::debug("stall the disk of {} for at least {} ms", node->get_name(), duration / 1ms);
+    node->get_disk().set_hanging(true);
+    schedule_undo(random_.draw_duration(duration, duration * 3 / 2),
+                  [node] { node->get_disk().set_hanging(false); });
+  }
 }
 
 void FaultInjector::slow_down_disk() {

@@ -17,6 +17,10 @@ class FaultInjector {
  private:
   void schedule_fault();
   void schedule_damage();
+  void await_exposed_write(int remaining_attempt_count);
+  void schedule_stall();
+  // Starts requests, and returns a delay after which some are probably in flight.
+  Duration start_burst(Duration max_delay);
   void observe_message(Host& receiver, MessageType type);
   // `host` is the target of the faults that have one.
   void inject_fault(Fault fault, Host& host);
@@ -28,6 +32,7 @@ class FaultInjector {
   void delay_network();
   void duplicate_messages();
   void hang_disk();
+  void stall_disks(Duration max_duration = 300ms);
   void slow_down_disk();
   void delay_reads();
   void interrupt_device_operations();

@@ -5,6 +5,7 @@
 
 #include "base/rare_path.h"
 #include "group/types.h"
+#include "sim/cluster/tear_monitor.h"
 #include "sim/history/sector_pattern.h"
 
 namespace steadydisk::sim {
@@ -215,11 +216,15 @@ Result<> RecordedHandle::finish_read(Interval sectors, PendingRead read, Result<
   }
 }
 
-// One copy of every block is always intact, so kCorruption is never the right answer.
 void RecordedHandle::check_error(const Error& error, Interval sectors, bool may_lack_space) {
   spdlog::debug("request at {} failed: {}", format_sector(sectors.begin), error.message);
   if (error.code == ErrorCode::kNoSpace && may_lack_space) {
     count_rare_path<"sim.write_without_space">();
+  } else if (error.code == ErrorCode::kCorruption &&
+             recorder_.get_tear_monitor().may_be_lost(
+                 {get_offset(sectors.begin) / kBlockSize,
+                  get_offset(sectors.end - 1) / kBlockSize + 1})) {
+    count_rare_path<"sim.request_for_lost_block">();
   } else if (error.code != ErrorCode::kFenced &&
              !(error.code == ErrorCode::kNotFound && is_snapshot())) {
     recorder_.get_violations().report(fmt::format("client: request at {} failed: {}",

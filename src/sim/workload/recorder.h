@@ -14,6 +14,7 @@
 
 namespace steadydisk::sim {
 
+class TearMonitor;
 struct Lineage;
 
 struct SnapshotModel {
@@ -57,11 +58,12 @@ struct VolumeModel {
 // Builds the History of a run.
 class Recorder {
  public:
-  Recorder(SimulatedWorld& world, ViolationLog& violations)
-      : world_(world), violations_(violations) {}
+  Recorder(SimulatedWorld& world, ViolationLog& violations, const TearMonitor& tear_monitor)
+      : world_(world), violations_(violations), tear_monitor_(tear_monitor) {}
 
   const History& get_history() const { return history_; }
   ViolationLog& get_violations() { return violations_; }
+  const TearMonitor& get_tear_monitor() const { return tear_monitor_; }
   DurabilityChecker& get_durability_checker() { return durability_checker_; }
   Tick advance_tick();
 
@@ -107,6 +109,7 @@ class Recorder {
 
   SimulatedWorld& world_;
   ViolationLog& violations_;
+  const TearMonitor& tear_monitor_;
   History history_;
   DurabilityChecker durability_checker_;
   Tick last_tick_ = 0;

@@ -5,6 +5,7 @@
 #include "base/rare_path.h"
 #include "group/layout.h"
 #include "sim/cluster/random_choice.h"
+#include "sim/cluster/tear_monitor.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -26,7 +27,8 @@ class RequestBatch {
 
   auto make_completion() {
     return [this](const Result<>& result) {
-      if (!result) {
+      // The handle reports a kCorruption that no lost block explains.
+      if (!result && result.error().code != ErrorCode::kCorruption) {
         log_.report(fmt::format("a request to {} fails: {}", name_, result.error().message));
       }
     };
@@ -264,6 +266,12 @@ Violation Workload::check_export_usable(const VolumeModel& volume, const std::st
   const auto on_done = batch.make_completion();
   for (const Interval region : volume.regions) {
     handle->read(region, on_done);
+    // A lost block fails that read, and must not affect the other blocks.
+    for (SectorAddress first = region.begin;
+         recorder_.get_tear_monitor().may_have_lost_blocks() && first < region.end;
+         first += kSectorsPerBlock) {
+      handle->read({first, std::min(region.end, first + kSectorsPerBlock)}, on_done);
+    }
   }
   for (const std::string& base_name : handle->list_base_names()) {
     handle->query_changes(base_name, volume.sectors, on_done);

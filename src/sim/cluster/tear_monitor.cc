@@ -1,0 +1,42 @@
+#include "sim/cluster/tear_monitor.h"
+
+#include "group/layout.h"
+
+namespace steadydisk::sim {
+namespace {
+
+// A torn entry stays in its log tail for 15 s before it becomes a doubtful write.
+constexpr Duration kScanInterval = 5s;
+
+}  // namespace
+
+TearMonitor::TearMonitor(Cluster& cluster) : cluster_(cluster) { record_torn_blocks(); }
+
+bool TearMonitor::may_be_lost(Interval volume_blocks) const {
+  for (uint64_t block = volume_blocks.begin; has_data_loss_ && block < volume_blocks.end; ++block) {
+    if (torn_blocks_.contains(locate_block(block).block)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void TearMonitor::record_torn_blocks() {
+  for (const auto& node : cluster_.get_nodes()) {
+    if (node->get_store() == nullptr || node->is_damaged()) {
+      continue;
+    }
+    for (const StoredReplica* replica : node->get_store()->list_replicas()) {
+      for (const LogEntry& entry : replica->get_log_tail()) {
+        if (!entry.is_readable()) {
+          const BlockRange blocks = entry.get_mutation()->blocks;
+          torn_blocks_.insert({blocks.first, blocks.get_end()});
+        }
+      }
+    }
+  }
+  cluster_.get_world().schedule_event(kScanInterval,
+                                      lifetime_.bind([this] { record_torn_blocks(); }));
+}
+
+}  // namespace steadydisk::sim

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "base/interval_set.h"
+#include "sim/cluster/cluster.h"
+
+namespace steadydisk::sim {
+
+// Decides which blocks may be lost. A write that is torn on one disk cannot be told from one that
+// was acknowledged and then corrupted, so its blocks are lost if another disk is destroyed before
+// it has answered. No other block may ever be.
+class TearMonitor {
+ public:
+  // `cluster` must outlive the monitor.
+  explicit TearMonitor(Cluster& cluster);
+
+  // Call before a fault destroys durable data.
+  void record_data_loss() { has_data_loss_ = true; }
+  bool may_have_lost_blocks() const { return has_data_loss_ && !torn_blocks_.empty(); }
+  // Whether one of `volume_blocks` may be lost, in any volume, since clones inherit lost blocks.
+  bool may_be_lost(Interval volume_blocks) const;
+
+ private:
+  void record_torn_blocks();
+
+  Cluster& cluster_;
+  IntervalSet torn_blocks_;  // Numbered within their groups.
+  bool has_data_loss_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace steadydisk::sim
