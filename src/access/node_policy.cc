@@ -73,7 +73,8 @@ bool NodePolicy::is_permitted(const Message& message) const {
     return peer_.role == PeerRole::kGateway && is_discovery_permitted(peer_.name, message);
   }
   const auto* hello = std::get_if<Hello>(&message);
-  return (hello != nullptr && hello->sender_node_id == 0) || std::holds_alternative<Ping>(message);
+  return (hello != nullptr && hello->sender_node_id == 0) ||
+         std::holds_alternative<Ping>(message) || std::holds_alternative<Echo>(message);
 }
 
 bool NodePolicy::is_gateway_request_permitted(GroupId group_id, const Message& message) const {

@@ -9,8 +9,6 @@
 namespace steadydisk {
 namespace {
 
-using Urgency = PrimaryLocator::Urgency;
-
 // Enough to leave a dead primary, learn the term and follow a hint.
 constexpr uint32_t kImmediateRetryCount = 3;
 constexpr Duration kInitialRetryDelay = 250us;
@@ -43,7 +41,7 @@ void CommitStream::submit(Operation operation) {
       previous->sequence);
   operations_.push_back(std::move(operation));
   if (operations_.size() == 1) {
-    leave_slow_primary(Urgency::kRoutine);
+    leave_slow_primary();
     start_attempt();
   } else if (!is_retry_scheduled_) {
     send_operations();
@@ -100,8 +98,8 @@ void CommitStream::send_operations() {
   }
 }
 
-bool CommitStream::leave_slow_primary(Urgency urgency) {
-  if (!locator_.leave_slow_target(urgency)) {
+bool CommitStream::leave_slow_primary() {
+  if (!locator_.leave_slow_target()) {
     return false;
   }
   observer_.handle_handoff();
@@ -160,7 +158,7 @@ void CommitStream::handle_commit(const CommitReply& reply, size_t index) {
   progress_time_ = now;
   if (operations_.empty()) {
     clear();
-  } else if (!is_retry_scheduled_ && leave_slow_primary(Urgency::kRoutine)) {
+  } else if (!is_retry_scheduled_ && leave_slow_primary()) {
     schedule_retry(RetryCause::kHandoff);
   } else if (!is_retry_scheduled_) {
     send_operations();
@@ -190,7 +188,7 @@ void CommitStream::handle_rejection(const Rejection& rejection, size_t index) {
     observer_.handle_no_space(index);
   } else if (rejection.reason == Rejection::Reason::kBusy) {
     window_size_ = 1;
-    if (leave_slow_primary(Urgency::kBlocked)) {
+    if (leave_slow_primary()) {
       retry_count_ = std::min(retry_count_, 1U);
     } else if (index > 0) {
       // The primary has accepted the earlier operations, and their commit resumes the stream.

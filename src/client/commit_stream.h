@@ -69,7 +69,7 @@ class CommitStream : private Exchange::Observer {
   void start_attempt();
   void send_operations();
   void schedule_retry(RetryCause cause);
-  bool leave_slow_primary(PrimaryLocator::Urgency urgency);
+  bool leave_slow_primary();
 
   NodePool& pool_;
   GroupId group_id_;

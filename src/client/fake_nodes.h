@@ -95,6 +95,9 @@ class FakeNodes {
     Duration delay = device_delays[id];
     if (const auto* ping = std::get_if<Ping>(&message)) {
       reply = Pong{ping->token, static_cast<uint32_t>(std::exchange(delay, 0s) / 1us)};
+    } else if (std::holds_alternative<Echo>(message)) {
+      reply = message;
+      delay = 0s;
     } else if (const auto* commit = std::get_if<CommitRequest>(&message)) {
       reply = answer_request(id, message, *commit);
       delay = std::holds_alternative<Rejection>(reply) ? 0s : delay;

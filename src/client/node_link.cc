@@ -1,18 +1,16 @@
 #include "client/node_link.h"
 
-#include <algorithm>
-
 #include "base/backoff.h"
-#include "base/check.h"
 #include "base/rare_path.h"
 
 namespace steadydisk {
 namespace {
 
-// For a node that requests consider, but do not use.
+// For a node that is slow, or that requests consider but do not use.
 constexpr Duration kUnusedSamplingInterval = 10 * kSamplingInterval;
 constexpr Duration kConnectionTimeout = 2s;
 constexpr size_t kMaxQueuedBytes = size_t{64} << 20;
+constexpr size_t kPaddingBytes = 8 << 10;  // A database page.
 
 }  // namespace
 
@@ -26,69 +24,71 @@ NodeLink::NodeLink(NodePool& pool, NodeId node_id)
       silence_timer_(pool.runtime_.loop) {}
 
 void NodeLink::set_down(bool is_down) {
-  if (is_down && !is_suspect_) {
-    is_suspicion_unannounced_ = true;
-    schedule_silence_check(0ns);
+  if (is_down != is_suspect()) {
+    schedule_silence_check(0ns);  // It notifies the exchanges, or watches the node again.
   }
-  set_suspect(is_down);
-}
-
-void NodeLink::set_suspect(bool is_suspect) {
-  is_suspect_ = is_suspect;
-  silence_suspicion_time_.reset();
-  pool_.estimator_.set_reachable(get_node_id(), !is_suspect);
-}
-
-void NodeLink::remove_exchange() {
-  STEADYDISK_CHECK(exchange_count_ > 0, "node_id={}", get_node_id());
-  --exchange_count_;
+  pool_.estimator_.set_reachable(estimate_.node_id, !is_down);
 }
 
 NodeHealth NodeLink::poll_health() {
   const Instant now = pool_.get_time();
-  // Requests avoid such a node, so only a ping shows its recovery.
-  const bool is_stalled =
-      is_suspect_ || (device_delay_ > kMinLateResponseDelay && !estimate_.is_slow() &&
-                      now - device_delay_time_ > kFastSamplingInterval);
-  const Duration interval = estimate_.is_slow() ? kSamplingInterval : kUnusedSamplingInterval;
-  if (is_ping_due(now, is_stalled ? kFastSamplingInterval : interval)) {
-    if (exchange_count_ == 0) {
+  // The manager's verdict on a hung device would come after the node's backlog is full.
+  const bool is_slow =
+      estimate_.is_slow() ||
+      device_delay_ >
+          compute_late_threshold(kSlowPeriod, pool_.estimator_.get_commit_latency(now)) ||
+      (now < pool_.slow_nodes_expiry_time_ && pool_.slow_node_ids_.contains(estimate_.node_id));
+  if (is_suspect()) {
+    if (observers_.empty()) {
       reset_if_silent();
     }
-    send_ping();
-  } else if (estimate_.is_inconclusive && !is_suspect_) {
-    pool_.sample_inconclusive_node(*this, now);
+    send_probe(now, kFastSamplingInterval);
+  } else if (estimate_.signal.is_inconclusive() && now >= pool_.next_comparison_time_) {
+    pool_.next_comparison_time_ = now + kFastSamplingInterval;
+    send_probe(now);
+    for (const NodeId node_id : pool_.estimator_.list_references(estimate_.node_id)) {
+      pool_.get_link(node_id).send_probe(now, 0ns, needs_padding());
+    }
+  } else {
+    // Reads avoid a stalled device, so only a probe shows its recovery.
+    const bool is_stalled = !is_slow && device_delay_ > kMinLateResponseDelay &&
+                            now - device_delay_time_ > kFastSamplingInterval;
+    send_probe(now, is_stalled ? kFastSamplingInterval : kUnusedSamplingInterval);
   }
-  const bool is_slow = estimate_.is_slow() || (now < pool_.slow_nodes_expiry_time_ &&
-                                               pool_.slow_node_ids_.contains(get_node_id()));
-  return {is_suspect_, is_slow, device_delay_, estimate_.round_trip, exchange_count_};
+  return {is_suspect(), is_slow, device_delay_, estimate_.round_trip,
+          static_cast<uint32_t>(observers_.size())};
 }
 
-std::optional<Duration> NodeLink::poll_device_delay() {
-  const Instant now = pool_.get_time();
-  if (!is_suspect_ && now - device_delay_time_ < kSamplingInterval) {
-    return device_delay_;
-  }
-  if (is_ping_due(now, kFastSamplingInterval)) {
-    send_ping();
-  }
-  return std::nullopt;
+// A Ping is prompt on a link that lacks bandwidth or drops large packets, so it clears no doubt.
+bool NodeLink::needs_padding() const {
+  return is_suspect() || estimate_.signal.is_latest_sample_late() ||
+         estimate_.signal.is_constantly_late();
 }
 
-bool NodeLink::is_ping_due(Instant now, Duration interval) const {
-  return !last_ping_time_ || now - *last_ping_time_ > interval;
+void NodeLink::send_probe(Instant now, Duration min_interval, bool has_padding) {
+  if (now - std::max(min_interval, is_probe_pending_ ? kSamplingInterval : 0ns) < probe_time_) {
+    return;
+  }
+  probe_time_ = now;
+  const auto token = static_cast<uint64_t>(now.time_since_epoch().count());
+  is_probe_pending_ =
+      (has_padding || needs_padding()) && dialer_.get_version() >= Echo().get_min_version()
+          ? send_message(Echo{token, Buffer::allocate_zeroed(kPaddingBytes)})
+          : send_message(pool_.contention_.make_ping(token, now));
 }
 
-void NodeLink::send_ping() {
-  last_ping_time_ = pool_.get_time();
-  send_message(pool_.contention_.make_ping(
-      static_cast<uint64_t>(last_ping_time_->time_since_epoch().count()), *last_ping_time_));
+// Shows whether the client can hear any node.
+void NodeLink::probe_reference_node() {
+  if (const auto node_ids = pool_.estimator_.list_references(estimate_.node_id); node_ids.empty()) {
+    pool_.ping_suspects();
+  } else {
+    pool_.get_link(node_ids[pool_.reference_index_++ % node_ids.size()])
+        .send_probe(pool_.get_time());
+  }
 }
 
 bool NodeLink::send_request(const Message& message) {
-  if (is_ping_due(pool_.get_time(), kSamplingInterval)) {
-    send_ping();
-  }
+  send_probe(pool_.get_time(), estimate_.is_slow() ? kUnusedSamplingInterval : kSamplingInterval);
   return send_message(message);
 }
 
@@ -97,134 +97,129 @@ bool NodeLink::send_message(const Message& message) {
     set_down(true);
     return false;
   }
-  if (!is_reply_due_) {
-    is_reply_due_ = true;
+  if (!std::exchange(is_reply_due_, true)) {
     silence_start_time_ = pool_.get_time();
   }
-  if (!silence_timer_.is_pending() && (!is_suspect_ || exchange_count_ > 0)) {
-    schedule_silence_check(get_ping_delay());
+  if (!silence_timer_.is_pending() && (!is_suspect() || !observers_.empty())) {
+    schedule_silence_check(get_probe_delay());
   }
   return true;
 }
 
 void NodeLink::handle_message(Message&& message) {
-  pool_.last_message_time_ = silence_start_time_ = pool_.get_time();
+  const Instant now = pool_.last_message_time_ = silence_start_time_ = pool_.get_time();
   is_reply_due_ = false;
-  if (std::exchange(probe_step_, 0) != 0) {
-    schedule_silence_check(get_ping_delay());
+  if (probe_step_ != 0) {
+    schedule_silence_check(get_probe_delay());
   }
-  if (const auto* commit_reply = std::get_if<CommitReply>(&message)) {
-    record_device_delay(commit_reply->device_delay_us);
-    pool_.dispatch_reply(get_node_id(), commit_reply->request_id, std::move(message));
-  } else if (const auto* read_reply = std::get_if<ReadReply>(&message)) {
-    record_device_delay(read_reply->device_delay_us);
-    pool_.dispatch_reply(get_node_id(), read_reply->request_id, std::move(message));
-  } else if (const auto* rejection = std::get_if<Rejection>(&message)) {
-    pool_.dispatch_reply(get_node_id(), rejection->request_id, std::move(message));
-  } else if (const auto* pong = std::get_if<Pong>(&message)) {
-    handle_pong(*pong);
-  }
+  const auto handle_body = [&]<typename Body>(const Body& body) {
+    if constexpr (requires { body.device_delay_us; }) {
+      device_delay_ = std::chrono::microseconds(body.device_delay_us);
+      device_delay_time_ = now;
+    }
+    if constexpr (std::same_as<Body, Pong>) {
+      pool_.contention_.record_node_report(body.sensitive_request_rate, now);
+    }
+    if constexpr (requires { body.token; }) {
+      handle_probe_reply(body.token);
+    } else if constexpr (requires { body.request_id; }) {
+      if (const auto entry = observers_.find(body.request_id >> Exchange::kTagBits);
+          entry != observers_.end()) {
+        entry->second->handle_reply(static_cast<uint16_t>(body.request_id), std::move(message));
+      }
+    }
+  };
+  std::visit(handle_body, message);
 }
 
-void NodeLink::handle_pong(const Pong& pong) {
-  record_device_delay(pong.device_delay_us);
+void NodeLink::handle_probe_reply(uint64_t token) {
   const Instant now = pool_.get_time();
-  pool_.contention_.record_node_report(pong.sensitive_request_rate, now);
-  const Instant send_time{Duration(static_cast<int64_t>(pong.token))};
-  // The pings that queued up during one pause count as one sample.
-  if (send_time > now || send_time < estimate_.sample_time) {
-    return;
-  }
-  const Duration sample = now - send_time;
-  const bool is_prompt = sample <= get_pong_timeout();
-  // The first sample includes the connection's handshake.
-  const bool is_estimate_high =
-      !estimate_.sample_time || (estimate_.round_trip - sample > sample + 500us);
-  pool_.estimator_.record_sample(get_node_id(), now, {sample, device_delay_});
-  if (is_suspect_ && is_prompt) {
-    if (silence_suspicion_time_ && now - *silence_suspicion_time_ < 2 * kSlowPeriod) {
-      count_rare_path<"client.false_suspicion">();
-      pool_.estimator_.record_false_timeout(get_node_id(), now);
+  const Instant send_time{Duration(static_cast<int64_t>(token))};
+  is_probe_pending_ &= send_time != probe_time_;
+  // The probes that queued up during one pause count as one sample.
+  const bool is_first_sample = !estimate_.sample_time;
+  if (send_time <= now && send_time >= estimate_.sample_time) {
+    const bool is_prompt = now - send_time <= get_probe_timeout();
+    pool_.estimator_.record_sample(estimate_.node_id, now, now - send_time);
+    if (is_suspect() && is_prompt) {
+      if (now - 2 * kSlowPeriod < suspicion_time_) {
+        count_rare_path<"client.false_suspicion">();
+        pool_.estimator_.record_false_timeout(estimate_.node_id, now);
+      }
+      set_down(false);
     }
-    set_suspect(false);
   }
-  if (is_suspect_ || is_estimate_high) {
-    send_ping();
+  if (is_suspect() || is_first_sample) {  // The first includes the connection's handshake.
+    send_probe(now);
   }
 }
 
 void NodeLink::handle_close() {
-  set_suspect(true);
-  is_reply_due_ = false;
-  probe_step_ = 0;
-  if (exchange_count_ > 0) {
-    pool_.notify_exchanges(get_node_id(), true);
+  pool_.estimator_.set_reachable(estimate_.node_id, false);
+  is_reply_due_ = is_probe_pending_ = false;
+  notify_exchanges(/*is_connection_lost=*/true);
+}
+
+// An observer may close and open any exchange.
+void NodeLink::notify_exchanges(bool is_connection_lost) {
+  if (pool_.on_suspicion_ && !(is_connection_lost && observers_.empty())) {
+    pool_.on_suspicion_(estimate_.node_id);
+  }
+  for (const auto& [id, observer] : absl::btree_map(observers_)) {
+    if (observers_.contains(id)) {
+      observer->handle_suspicion(is_connection_lost);
+    }
   }
 }
 
-void NodeLink::record_device_delay(uint32_t device_delay_us) {
-  device_delay_ = std::chrono::microseconds(device_delay_us);
-  device_delay_time_ = pool_.get_time();
-}
-
-void NodeLink::schedule_silence_check(Duration delay) {
+void NodeLink::schedule_silence_check(Duration delay, uint32_t probe_step) {
+  probe_step_ = probe_step;
   silence_timer_.start(delay, [this] { check_silence(); });
 }
 
 void NodeLink::check_silence() {
-  if (std::exchange(is_suspicion_unannounced_, false) && is_suspect_ && exchange_count_ > 0) {
-    pool_.notify_exchanges(get_node_id(), false);
-  }
-  if ((exchange_count_ == 0 && (is_suspect_ || !is_reply_due_)) || reset_if_silent()) {
+  if ((observers_.empty() && (is_suspect() || !is_reply_due_)) || reset_if_silent()) {
     probe_step_ = 0;
     return;
   }
   const Instant now = pool_.get_time();
-  const Duration step_duration = get_pong_timeout() / 3;
-  if (is_suspect_) {
-    probe_step_ = 0;
+  const Duration step_duration = get_probe_timeout() / 3;
+  const bool is_any_node_heard = pool_.last_message_time_ > first_step_time_;
+  if (is_suspect()) {
     schedule_silence_check(kSamplingInterval);
-    poll_health();
+    send_probe(now);
+    notify_exchanges(/*is_connection_lost=*/false);
+  } else if (probe_step_ == 0 && now < silence_start_time_ + get_probe_delay()) {
+    schedule_silence_check(silence_start_time_ + get_probe_delay() - now);
   } else if (probe_step_ == 0) {
-    const Duration remaining_delay = silence_start_time_ + get_ping_delay() - now;
-    if (remaining_delay > Duration::zero()) {
-      schedule_silence_check(remaining_delay);
-      return;
+    first_step_time_ = now;
+    schedule_silence_check(step_duration, 1);
+    send_probe(now);
+  } else if (probe_step_ == 1 || !is_any_node_heard) {
+    schedule_silence_check(compute_backoff(2 * step_duration, probe_step_ - 1,
+                                           std::max(2 * step_duration, kSamplingInterval)),
+                           probe_step_ + 1);
+    if (!is_any_node_heard) {
+      probe_reference_node();
     }
-    probe_step_ = 1;
-    probe_start_time_ = now;
-    schedule_silence_check(step_duration);
-    send_ping();
-  } else if (probe_step_ == 1) {
-    probe_step_ = 2;
-    schedule_silence_check(2 * step_duration);
-    if (pool_.last_message_time_ <= probe_start_time_) {
-      pool_.ping_reference_node(*this);
-    }
-  } else if (pool_.last_message_time_ <= probe_start_time_) {
+  } else if (probe_step_ > 2) {
     count_rare_path<"client.all_nodes_silent">();
-    // When the nodes are heard again, this one gets a whole new probe.
-    schedule_silence_check(compute_backoff(step_duration, probe_step_++ - 2, kSamplingInterval));
-    pool_.ping_reference_node(*this);
-  } else if (probe_step_ > 3) {
-    probe_step_ = 0;
-    schedule_silence_check(Duration::zero());
+    schedule_silence_check(0ns);  // The nodes are heard again, and this one gets a whole timeout.
   } else {
     count_rare_path<"client.silent_node">();
-    probe_step_ = 0;
-    set_suspect(true);
-    silence_suspicion_time_ = now;
-    schedule_silence_check(kFastSamplingInterval);
-    pool_.notify_exchanges(get_node_id(), false);
+    suspicion_time_ = now;
+    pool_.estimator_.set_reachable(estimate_.node_id, false);
+    schedule_silence_check(kSamplingInterval);
+    notify_exchanges(/*is_connection_lost=*/false);
   }
 }
 
 bool NodeLink::reset_if_silent() {
-  // The last ping must have had time to return, in case the client itself was paused.
-  const bool is_probed = is_suspect_ || probe_step_ > 3;
+  // The last probe must have had time to return, in case the client itself was paused.
+  const bool is_probed = is_suspect() || probe_step_ > 2;
   // Under overload a reset discards the queued requests, and adds a handshake.
   if (!is_reply_due_ || !is_probed ||
-      pool_.get_time() - silence_start_time_ < kConnectionTimeout + 8 * get_pong_timeout()) {
+      pool_.get_time() - silence_start_time_ < kConnectionTimeout + 8 * get_probe_timeout()) {
     return false;
   }
   count_rare_path<"client.connection_timeout">();
@@ -233,11 +228,11 @@ bool NodeLink::reset_if_silent() {
   return true;
 }
 
-Duration NodeLink::get_ping_delay() const {
+Duration NodeLink::get_probe_delay() const {
   return pool_.options_.ping_delay + estimate_.round_trip / 2;
 }
 
-Duration NodeLink::get_pong_timeout() const {
+Duration NodeLink::get_probe_timeout() const {
   return pool_.estimator_.get_timeout(estimate_, pool_.get_time(),
                                       pool_.options_.ping_delay * 5 / 2);
 }

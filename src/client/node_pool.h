@@ -5,9 +5,7 @@
 
 #include <cstdint>
 #include <memory>
-#include <optional>
 #include <string>
-#include <vector>
 
 #include "client/contention_signal.h"
 #include "health/health_estimator.h"
@@ -16,7 +14,6 @@
 
 namespace steadydisk {
 
-class Exchange;
 class NodeLink;
 
 struct NodePoolOptions {
@@ -35,9 +32,9 @@ struct NodeHealth {
 };
 
 // A client's connections to the nodes, and its failure detector. A node is suspect from the moment
-// that its connection fails, or it stays silent while another node answers, until it answers a
-// ping promptly. An idle pool has no timer. It must outlive its exchanges and commands, and their
-// callbacks must not destroy it.
+// that its connection fails, or it stays silent while another node answers, until it returns a
+// probe with data promptly. An idle pool has no timer. It must outlive its exchanges and commands,
+// and their callbacks must not destroy it.
 class NodePool {
  public:
   NodePool(Runtime runtime, ClusterId cluster_id, NodePoolOptions options = {});
@@ -53,8 +50,6 @@ class NodePool {
 
   // Also pings the node if the answer may be out of date. The first call opens the connection.
   NodeHealth poll_health(NodeId node_id);
-  // Empty if the node is suspect, or if it has not reported recently, in which case it is pinged.
-  std::optional<Duration> poll_device_delay(NodeId node_id);
   // Pings the suspects, so that a client without requests also learns of their recovery.
   void ping_suspects();
   // `on_suspicion` runs when a node's exchanges are told that it is suspect.
@@ -81,27 +76,19 @@ class NodePool {
   friend class NodeLink;
 
   NodeLink& get_link(NodeId node_id);
-  void dispatch_reply(NodeId node_id, uint64_t request_id, Message&& message);
-  void notify_exchanges(NodeId node_id, bool is_connection_lost);
-  // Pings a node other than `silent_link`, to learn whether the client can hear any node.
-  void ping_reference_node(const NodeLink& silent_link);
-  // Pings the node and its references. The whole pool does so once in a kFastSamplingInterval.
-  void sample_inconclusive_node(NodeLink& link, Instant now);
 
   Runtime runtime_;
   ClusterId cluster_id_;
   NodePoolOptions options_;
   HealthEstimator estimator_;
-  Instant next_fast_sample_time_;
+  Instant next_comparison_time_;               // Of any inconclusive node with its references.
   absl::flat_hash_set<NodeId> slow_node_ids_;  // From set_slow_nodes().
   Instant slow_nodes_expiry_time_;
   ContentionSignal contention_;
   TicketTable tickets_;
   Callback<NodeId> on_suspicion_;
   absl::flat_hash_map<NodeId, std::string> addresses_;
-  absl::flat_hash_map<NodeId, NodeLink*> links_by_node_id_;
-  std::vector<std::unique_ptr<NodeLink>> links_;
-  absl::flat_hash_map<uint64_t, Exchange*> exchanges_;
+  absl::flat_hash_map<NodeId, std::unique_ptr<NodeLink>> links_;
   uint64_t next_exchange_id_ = 1;
   size_t reference_index_ = 0;
   Instant last_message_time_;
@@ -138,7 +125,7 @@ class Exchange {
   [[nodiscard]] bool send(const Message& message);
 
  private:
-  friend class NodePool;
+  friend class NodeLink;
   static constexpr int kTagBits = 16;
 
   NodePool& pool_;

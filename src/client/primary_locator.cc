@@ -57,42 +57,23 @@ bool PrimaryLocator::has_faster_successor(const NodeHealth& target) {
     if (health.is_suspect) {
       return false;  // The election would wait for the slow node's vote.
     }
-    has_successor |= !health.is_slow ||
-                     is_delay_late(target.round_trip, kMinLateResponseDelay, health.round_trip);
+    has_successor |=
+        !health.is_slow ||
+        target.round_trip > compute_late_threshold(kMinLateResponseDelay, health.round_trip);
   }
   return has_successor;
 }
 
-bool PrimaryLocator::is_device_late(Duration device_delay) {
-  const auto is_late = [&](Duration reference_delay) {
-    return is_delay_late(device_delay, kMinLateDeviceDelay, reference_delay);
-  };
-  const auto is_comparable = [&](const Member& voter) {
-    return voter != target_ &&
-           !is_late(pool_.poll_device_delay(voter.node_id).value_or(device_delay));
-  };
-  // Counting polls every peer, so that all their pings leave together.
-  return is_late(pool_.get_commit_latency()) && !membership_.voters.empty() &&
-         std::ranges::count_if(membership_.voters, is_comparable) == 0;
-}
-
-// A blocked client cannot wait for the estimator's verdict, so one late sample suffices.
-bool PrimaryLocator::leave_slow_target(Urgency urgency) {
+bool PrimaryLocator::leave_slow_target() {
   if (!target_ || is_restricted_) {
     return false;
   }
-  const bool is_blocked = urgency == Urgency::kBlocked;
   const NodeHealth health = pool_.poll_health(target_->node_id);
-  const bool should_leave = (health.is_slow && has_faster_successor(health)) ||
-                            (is_blocked && is_device_late(health.device_delay));
-  if (!should_leave || (handoff_time_ && pool_.get_time() - *handoff_time_ < kSlowPeriod)) {
+  if (!health.is_slow || pool_.get_time() - kSlowPeriod < handoff_time_ ||
+      !has_faster_successor(health)) {
     return false;
   }
-  if (is_blocked) {
-    count_rare_path<"client.blocked_primary_handoff">();
-  } else {
-    count_rare_path<"client.slow_primary_handoff">();
-  }
+  count_rare_path<"client.slow_primary_handoff">();
   handoff_time_ = pool_.get_time();
   record_failure();
   return true;

@@ -11,11 +11,6 @@ namespace steadydisk {
 // names get_term() as its replaced_term, so any target but the primary attempts a takeover.
 class PrimaryLocator {
  public:
-  enum class Urgency : uint8_t {
-    kRoutine,  // The target still commits.
-    kBlocked,  // The target refuses requests because of its backlog.
-  };
-
   PrimaryLocator(NodePool& pool, std::vector<Member> placement)
       : pool_(pool), placement_(std::move(placement)) {}
 
@@ -40,7 +35,7 @@ class PrimaryLocator {
   // Drops the target, so that another voter takes over, if its node is slow and another's is not,
   // or has a much shorter round trip. A minimum interval limits the repetitions of a handoff that
   // fails.
-  bool leave_slow_target(Urgency urgency);
+  bool leave_slow_target();
 
   void record_commit(const CommitReply& reply);
   // The target has refused a request that named `replaced_term`, for a reason of its own.
@@ -51,8 +46,6 @@ class PrimaryLocator {
  private:
   std::optional<Member> find_best_candidate();
   bool has_faster_successor(const NodeHealth& target);
-  // Compares the target's delay with the typical commit and with every other voter's device.
-  bool is_device_late(Duration device_delay);
   bool has_failed(MemberId member_id) const;
 
   NodePool& pool_;

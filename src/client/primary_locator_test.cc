@@ -25,10 +25,10 @@ TEST(PrimaryLocatorTest, PrefersTheShortestRoundTripIfEveryVoterIsSlow) {
   world.run_for(1s);
 
   pool.set_slow_nodes({1, 2, 3}, 1min);
-  EXPECT_TRUE(locator.leave_slow_target(PrimaryLocator::Urgency::kRoutine));
+  EXPECT_TRUE(locator.leave_slow_target());
   EXPECT_EQ(locator.select_target(), membership.voters[2]);
   world.run_for(1s);
-  EXPECT_FALSE(locator.leave_slow_target(PrimaryLocator::Urgency::kRoutine));
+  EXPECT_FALSE(locator.leave_slow_target());
 }
 
 }  // namespace

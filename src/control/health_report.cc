@@ -10,7 +10,7 @@ proto::HealthReport make_health_report(const HealthEstimator& estimator, Instant
   for (const NodeEstimate& estimate : estimator.get_estimates()) {
     // An observer with few samples takes minutes to reverse a verdict, and abstains meanwhile.
     const std::optional<Instant> time =
-        estimate.is_slow() ? estimate.slow_delay_time : estimate.sample_time;
+        estimate.is_slow() ? estimate.late_delay_time : estimate.sample_time;
     if (!time || now - *time > kHealthReportLifetime) {
       continue;
     }
@@ -21,8 +21,10 @@ proto::HealthReport make_health_report(const HealthEstimator& estimator, Instant
     } else if (report.slow_nodes_size() < kMaxReportedSlowNodes) {
       proto::HealthReport::SlowNode& node = *report.add_slow_nodes();
       node.set_node_id(estimate.node_id);
-      node.set_cause(static_cast<uint32_t>(estimate.slow_cause));
-      node.set_delay_us(count_microseconds(estimate.slow_delay));
+      node.set_cause(static_cast<uint32_t>(estimate.signal.is_constantly_late()
+                                               ? SlowCause::kNetworkDelay
+                                               : SlowCause::kPacketLoss));
+      node.set_delay_us(count_microseconds(estimate.late_delay));
     }
   }
   return report;

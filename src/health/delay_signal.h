@@ -1,8 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <bitset>
-#include <optional>
 
 #include "base/time.h"
 
@@ -19,51 +17,45 @@ inline constexpr Duration kFastSamplingInterval = kSlowPeriod / 10;
 // trips, and needs no particular device.
 inline constexpr Duration kMinLateResponseDelay = 1ms;
 inline constexpr Duration kMinLateDeviceDelay = 3ms;
-// A delay or a late share is an outlier above this multiple of the other nodes'.
+// A measurement is an outlier above this multiple of the other nodes'.
 inline constexpr int kOutlierRatio = 3;
 
-constexpr bool is_delay_late(Duration delay, Duration minimum, Duration reference_delay) {
-  return delay > std::max(minimum, kOutlierRatio * reference_delay);
+constexpr Duration compute_late_threshold(Duration minimum, Duration reference_delay) {
+  return std::max(minimum, kOutlierRatio * reference_delay);
 }
 
-// One kind of delay of one node, and the only definition of "slow". A sample is late if
-// is_delay_late() holds against other nodes at the same time. The signal is slow while the share
-// of time for which it is late is an outlier too.
+// The delays of one node, and the definition of "slow". A sample is late or prompt, and consecutive
+// samples of one kind form a run.
 class DelaySignal {
  public:
-  // The medians of the same signal of other nodes.
-  struct Reference {
-    Duration delay{};
-    double late_share = 0;
+  struct Thresholds {
+    Duration late_delay{};  // A longer sample is late.
+    Duration late_run_duration{};
+    double reference_stall_score = 0;  // The median of other nodes.
   };
 
-  // The signal becomes slow only after it has been late throughout `min_late_duration`.
-  explicit DelaySignal(Duration min_late_duration) : min_late_duration_(min_late_duration) {}
+  void record_sample(Instant now, Duration delay, const Thresholds& thresholds);
 
-  // The sample stands for the time `weight`. Without a reference the signal cannot become slow.
-  void record_sample(Duration delay, Duration weight, Duration min_late_delay,
-                     const std::optional<Reference>& reference);
-
-  Duration get_latest_delay() const { return latest_delay_; }
-  double get_late_share() const { return late_share_; }
-  bool is_latest_sample_late() const { return late_history_[0]; }
-  bool is_slow() const { return is_slow_; }
-  // True if at most half of the samples up to the last late one were late.
-  bool is_intermittent() const { return is_intermittent_; }
-  // True while recent samples contradict is_slow().
+  // From a late run of late_run_duration until a prompt run of twice that.
+  bool is_constantly_late() const { return is_constantly_late_; }
+  // From a stall score above 1 + kOutlierRatio * reference_stall_score until half of that.
+  bool is_intermittently_late() const { return is_intermittently_late_; }
+  // A moving average over all samples, of the delay of each late run's first sample. Its unit is a
+  // fifth of late_delay, so at 1 the stalls about double the mean delay.
+  double get_stall_score() const { return stall_score_; }
+  bool is_latest_sample_late() const { return is_run_late_; }
+  // True while recent samples contradict the verdict.
   bool is_inconclusive() const;
 
  private:
-  Duration min_late_duration_;
-  Duration latest_delay_{};
-  double late_share_ = 0;        // An exponential moving average.
-  double peak_late_share_ = 0;   // At the last late sample.
-  Duration prompt_duration_{};   // The weight of the samples since then.
-  Duration late_duration_{};     // The weight of the last consecutive late samples.
-  std::bitset<8> late_history_;  // Bit 0 is the latest sample.
-  bool is_intermittent_ = false;
-  bool is_share_outlier_ = false;  // At the last late sample.
-  bool is_slow_ = false;
+  bool is_run_late_ = false;
+  uint64_t run_sample_count_ = 0;
+  Instant run_start_time_;
+  double stall_score_ = 0;
+  // A node on which the last stall recurs within this many samples becomes intermittently late.
+  double recurrence_sample_count_ = 0;
+  bool is_constantly_late_ = false;
+  bool is_intermittently_late_ = false;
 };
 
 }  // namespace steadydisk

@@ -19,21 +19,37 @@ auto select_median(Values& values) {
   return values[values.size() / 2];
 }
 
+void update_round_trip(NodeEstimate& estimate, Duration sample) {
+  Duration& round_trip = estimate.round_trip;
+  if (sample < round_trip) {
+    // The initial value is a guess, and the first sample includes a handshake.
+    round_trip = std::min((round_trip + sample) / 2, 2 * sample);
+  } else if (estimate.sample_time) {
+    round_trip += std::min(sample - round_trip, round_trip + 100us) / 4;
+  }
+  // One long sample can be a pause. Two in a row show that the path has become slower, and the node
+  // would otherwise exceed its timeout for dozens of round trips.
+  if (!estimate.is_reachable) {
+    round_trip = std::max(round_trip, std::min(estimate.latest_delay, sample) / 2);
+  }
+}
+
 }  // namespace
 
 size_t HealthEstimator::get_index(NodeId node_id) {
   const auto [entry, is_new] = indexes_.try_emplace(node_id, estimates_.size());
   if (is_new) {
     estimates_.push_back({.node_id = node_id});
-    signals_.emplace_back();
   }
   return entry->second;
 }
 
-HealthEstimator::Indexes HealthEstimator::list_reference_indexes(size_t index) const {
-  Indexes indexes;
-  for (size_t offset = 1; offset < signals_.size() && indexes.size() < kReferenceCount; ++offset) {
-    if (const size_t other = (index + offset) % signals_.size(); signals_[other].is_reachable) {
+absl::InlinedVector<size_t, HealthEstimator::kReferenceCount>
+HealthEstimator::list_reference_indexes(size_t index) const {
+  absl::InlinedVector<size_t, kReferenceCount> indexes;
+  for (size_t offset = 1; offset < estimates_.size() && indexes.size() < kReferenceCount;
+       ++offset) {
+    if (const size_t other = (index + offset) % estimates_.size(); estimates_[other].is_reachable) {
       indexes.push_back(other);
     }
   }
@@ -49,82 +65,51 @@ absl::InlinedVector<NodeId, HealthEstimator::kReferenceCount> HealthEstimator::l
   return node_ids;
 }
 
-std::optional<DelaySignal::Reference> HealthEstimator::compute_reference(
-    const Indexes& indexes, DelaySignal NodeSignals::*signal) const {
+std::optional<DelaySignal::Thresholds> HealthEstimator::compute_thresholds(size_t index,
+                                                                           Instant now) const {
   absl::InlinedVector<Duration, kReferenceCount> delays;
-  absl::InlinedVector<double, kReferenceCount> late_shares;
-  for (const size_t index : indexes) {
-    if (estimates_[index].sample_time) {
-      delays.push_back((signals_[index].*signal).get_latest_delay());
-      late_shares.push_back((signals_[index].*signal).get_late_share());
+  absl::InlinedVector<double, kReferenceCount> stall_scores;
+  for (const size_t other : list_reference_indexes(index)) {
+    if (estimates_[other].sample_time) {
+      delays.push_back(estimates_[other].latest_delay);
+      stall_scores.push_back(estimates_[other].signal.get_stall_score());
     }
   }
   if (delays.empty()) {
     return std::nullopt;
   }
-  return DelaySignal::Reference{select_median(delays), select_median(late_shares)};
+  // A delay that is a small part of every commit's latency justifies no election.
+  const Duration minimum = std::max(min_late_delay_, get_commit_latency(now) / kOutlierRatio);
+  return DelaySignal::Thresholds{compute_late_threshold(minimum, select_median(delays)),
+                                 slow_period_, select_median(stall_scores)};
 }
 
-void HealthEstimator::record_sample(NodeId node_id, Instant now, const HealthSample& sample) {
+void HealthEstimator::record_sample(NodeId node_id, Instant now, Duration delay,
+                                    bool is_caused_by_load) {
   const size_t index = get_index(node_id);
   NodeEstimate& estimate = estimates_[index];
-  auto& [response, device, is_reachable] = signals_[index];
-  update_round_trip(index, sample.response_delay);
-
-  // However rare the samples are, a verdict takes over 8 late ones, or over 4 long pauses.
-  const Duration weight =
-      std::min(now - estimate.sample_time.value_or(now),
-               std::clamp(sample.response_delay, kSlowPeriod / 8, kSlowPeriod / 4));
+  update_round_trip(estimate, delay);
   estimate.sample_time = now;
-  // A delay that is a small part of every commit's latency justifies no election.
-  const Duration overload_delay = is_overloaded(now) ? get_commit_latency(now) / 4 : 0ns;
-  const Indexes references = list_reference_indexes(index);
-  response.record_sample(sample.response_delay, weight,
-                         std::max(kMinLateResponseDelay, overload_delay),
-                         compute_reference(references, &NodeSignals::response));
-  device.record_sample(sample.device_delay, weight, std::max(kMinLateDeviceDelay, overload_delay),
-                       compute_reference(references, &NodeSignals::device));
-
-  estimate.is_inconclusive = response.is_inconclusive() || device.is_inconclusive();
-  if (response.is_slow()) {
-    estimate.slow_cause =
-        response.is_intermittent() ? SlowCause::kPacketLoss : SlowCause::kNetworkDelay;
-  } else {
-    estimate.slow_cause = device.is_slow() ? SlowCause::kDevice : SlowCause::kNone;
+  estimate.latest_delay = delay;
+  if (const auto thresholds = compute_thresholds(index, now)) {
+    estimate.signal.record_sample(
+        now, is_caused_by_load && !estimate.signal.is_constantly_late() ? 0ns : delay, *thresholds);
   }
-  if (const DelaySignal& signal = response.is_slow() ? response : device;
-      signal.is_latest_sample_late()) {
-    estimate.slow_delay = signal.get_latest_delay();
-    estimate.slow_delay_time = now;
-  }
-}
-
-void HealthEstimator::update_round_trip(size_t index, Duration sample) {
-  Duration& round_trip = estimates_[index].round_trip;
-  if (!estimates_[index].sample_time) {
-    round_trip = std::min(round_trip, sample);  // The first sample includes a handshake.
-  } else if (sample < round_trip) {
-    round_trip = (round_trip + sample) / 2;
-  } else {
-    round_trip += std::min(sample - round_trip, round_trip + 100us) / 4;
-  }
-  // One long sample can be a pause. Two in a row show that the path has become slower, and the node
-  // would otherwise exceed its timeout for dozens of round trips.
-  if (!signals_[index].is_reachable) {
-    round_trip =
-        std::max(round_trip, std::min(signals_[index].response.get_latest_delay(), sample) / 2);
+  if (estimate.signal.is_latest_sample_late()) {
+    estimate.late_delay = delay;
+    estimate.late_delay_time = now;
   }
 }
 
 void HealthEstimator::set_reachable(NodeId node_id, bool is_reachable) {
-  signals_[get_index(node_id)].is_reachable = is_reachable;
+  estimates_[get_index(node_id)].is_reachable = is_reachable;
 }
 
 // An isolated false timeout costs 0.5 ms of detection time. At more than about one a second, as on
 // an overloaded machine or an erratic network, the penalty grows until the rate falls. Those of a
 // slow node say nothing about the other nodes.
 void HealthEstimator::record_false_timeout(NodeId node_id, Instant now) {
-  if (!signals_[get_index(node_id)].response.is_slow()) {
+  if (!get_estimate(node_id).is_slow()) {
     timeout_penalty_ =
         std::min<Duration>(get_timeout_penalty(now) * 3 / 2 + 500us, kMaxTimeoutIncrease);
     timeout_penalty_time_ = now;

@@ -12,23 +12,18 @@
 
 namespace steadydisk {
 
-struct HealthSample {
-  Duration response_delay{};  // Of a request that needs no device, such as a ping's round trip.
-  Duration device_delay{};
-};
-
 struct NodeEstimate {
   NodeId node_id = 0;
-  std::optional<Instant> sample_time;  // Of the latest sample.
-  Duration round_trip = 20ms;          // The smoothed response delay.
-  // kNone, kDevice, kNetworkDelay or kPacketLoss. An observer may know more about the last two.
-  SlowCause slow_cause = SlowCause::kNone;
-  Duration slow_delay{};  // The measurement that shows slow_cause.
-  Instant slow_delay_time;
-  // The observer should sample the node and its references every kFastSamplingInterval.
-  bool is_inconclusive = false;
+  bool is_reachable = true;            // An unreachable node is no reference.
+  std::optional<Instant> sample_time;  // Of latest_delay.
+  Duration latest_delay{};
+  Duration round_trip = 20ms;  // The smoothed delay.
+  Duration late_delay{};       // The last sample that was late.
+  Instant late_delay_time;
+  // While it is inconclusive, the observer samples the node and its references at a higher rate.
+  DelaySignal signal;
 
-  bool is_slow() const { return slow_cause != SlowCause::kNone; }
+  bool is_slow() const { return signal.is_constantly_late() || signal.is_intermittently_late(); }
 };
 
 // One observer's view of the nodes: samples and time in; round trips, timeouts, slow nodes and
@@ -40,15 +35,19 @@ class HealthEstimator {
  public:
   static constexpr size_t kReferenceCount = 5;
 
+  // No delay up to `min_late_delay` is late. A node that is late throughout `slow_period` is slow.
+  explicit HealthEstimator(Duration min_late_delay = kMinLateResponseDelay,
+                           Duration slow_period = kSlowPeriod)
+      : min_late_delay_(min_late_delay), slow_period_(slow_period) {}
+
   // Adds the node if it is new. The result stays valid and current for the estimator's lifetime.
   const NodeEstimate& get_estimate(NodeId node_id) { return estimates_[get_index(node_id)]; }
   const std::deque<NodeEstimate>& get_estimates() const { return estimates_; }
   absl::InlinedVector<NodeId, kReferenceCount> list_references(NodeId node_id);
 
   // The measurement must have begun after the node's previous sample, so that one pause counts
-  // once.
-  void record_sample(NodeId node_id, Instant now, const HealthSample& sample);
-  // An unreachable node is no reference.
+  // once. If `is_caused_by_load`, the sample cannot make the node slow.
+  void record_sample(NodeId node_id, Instant now, Duration delay, bool is_caused_by_load = false);
   void set_reachable(NodeId node_id, bool is_reachable);
   // The node exceeded get_timeout(), but was only delayed.
   void record_false_timeout(NodeId node_id, Instant now);
@@ -62,23 +61,16 @@ class HealthEstimator {
   bool is_overloaded(Instant now) const;
 
  private:
-  struct NodeSignals {
-    DelaySignal response{0ns};
-    DelaySignal device{kSlowPeriod};  // The quorum hides a device's shorter stalls.
-    bool is_reachable = true;
-  };
-  using Indexes = absl::InlinedVector<size_t, kReferenceCount>;
-
   size_t get_index(NodeId node_id);
-  Indexes list_reference_indexes(size_t index) const;
-  std::optional<DelaySignal::Reference> compute_reference(const Indexes& indexes,
-                                                          DelaySignal NodeSignals::*signal) const;
-  void update_round_trip(size_t index, Duration sample);
+  absl::InlinedVector<size_t, kReferenceCount> list_reference_indexes(size_t index) const;
+  // Empty if no reference has a sample.
+  std::optional<DelaySignal::Thresholds> compute_thresholds(size_t index, Instant now) const;
   Duration get_timeout_penalty(Instant now) const;
 
-  absl::flat_hash_map<NodeId, size_t> indexes_;  // Into both sequences.
+  Duration min_late_delay_;
+  Duration slow_period_;
+  absl::flat_hash_map<NodeId, size_t> indexes_;  // Into estimates_.
   std::deque<NodeEstimate> estimates_;
-  std::deque<NodeSignals> signals_;
   Duration commit_latency_{};
   Instant commit_time_;
   Duration timeout_penalty_{};

@@ -12,7 +12,7 @@ namespace {
 
 constexpr NodeId kNodeCount = 12;
 constexpr NodeId kVictimId = 3;
-constexpr HealthSample kHealthy{200us, 300us};
+constexpr Duration kHealthy = 200us;
 using NodeIds = std::set<NodeId>;
 
 class HealthEstimatorTest : public testing::Test {
@@ -20,7 +20,7 @@ class HealthEstimatorTest : public testing::Test {
   HealthEstimatorTest() { sample_victim(1s, kHealthy); }
 
   // Samples every node every 10 ms. Returns those that were slow at any time.
-  NodeIds sample_nodes(Duration duration, const std::function<HealthSample(NodeId)>& get_sample) {
+  NodeIds sample_nodes(Duration duration, const std::function<Duration(NodeId)>& get_sample) {
     NodeIds slow_ids;
     for (const Instant end_time = now + duration; now < end_time; now += 10ms) {
       for (NodeId id = 1; id <= kNodeCount; ++id) {
@@ -32,7 +32,7 @@ class HealthEstimatorTest : public testing::Test {
     }
     return slow_ids;
   }
-  NodeIds sample_victim(Duration duration, HealthSample sample, double probability = 1) {
+  NodeIds sample_victim(Duration duration, Duration sample, double probability = 1) {
     return sample_nodes(duration, [&](NodeId id) {
       return id == kVictimId && random.draw_chance(probability) ? sample : kHealthy;
     });
@@ -45,64 +45,61 @@ class HealthEstimatorTest : public testing::Test {
 };
 
 TEST_F(HealthEstimatorTest, DetectsAConstantDelayAndItsEnd) {
-  EXPECT_EQ(sample_victim(120ms, {2ms, 300us}), NodeIds{kVictimId});
-  EXPECT_EQ(victim.slow_cause, SlowCause::kNetworkDelay);
-  EXPECT_EQ(victim.slow_delay, 2ms);
-  sample_victim(1min, {2ms, 300us});
-  EXPECT_FALSE(victim.is_inconclusive);
+  EXPECT_EQ(sample_victim(120ms, 2ms), NodeIds{kVictimId});
+  EXPECT_TRUE(victim.signal.is_constantly_late());
+  EXPECT_EQ(victim.late_delay, 2ms);
+  sample_victim(1min, 2ms);
+  EXPECT_FALSE(victim.signal.is_inconclusive());
   sample_victim(100ms, kHealthy);
-  EXPECT_TRUE(victim.is_slow() && victim.is_inconclusive);
+  EXPECT_TRUE(victim.is_slow() && victim.signal.is_inconclusive());
   sample_victim(200ms, kHealthy);
   EXPECT_FALSE(victim.is_slow());
-
-  EXPECT_EQ(sample_victim(120ms, {200us, 5ms}), NodeIds{kVictimId});
-  EXPECT_EQ(victim.slow_cause, SlowCause::kDevice);
 }
 
 TEST_F(HealthEstimatorTest, KeepsAnIntermittentlyLateNodeSlow) {
-  EXPECT_EQ(sample_victim(3s, {4ms, 300us}, 0.1), NodeIds{kVictimId});
+  EXPECT_EQ(sample_victim(3s, 4ms, 0.1), NodeIds{kVictimId});
   for (int count = 0; count < 600; ++count) {
-    sample_victim(100ms, {4ms, 300us}, 0.1);
+    sample_victim(100ms, 4ms, 0.1);
     ASSERT_TRUE(victim.is_slow());
   }
-  EXPECT_EQ(victim.slow_cause, SlowCause::kPacketLoss);
+  EXPECT_FALSE(victim.signal.is_constantly_late());
 }
 
 TEST_F(HealthEstimatorTest, TimeWithoutSamplesChangesNoVerdict) {
-  sample_victim(1s, {10ms, 300us});
+  sample_victim(1s, 10ms);
   now += 1h;
   sample_victim(10ms, kHealthy);
   EXPECT_TRUE(victim.is_slow());
 }
 
-TEST_F(HealthEstimatorTest, ToleratesDeviceStallsAndSinglePauses) {
+TEST_F(HealthEstimatorTest, ToleratesSinglePauses) {
   for (int count = 0; count < 100; ++count) {
-    EXPECT_EQ(sample_victim(20ms, {200us, 15ms}), NodeIds());
     now += 1s;
-    EXPECT_EQ(sample_victim(10ms, {1s, 300us}), NodeIds());
-    EXPECT_TRUE(victim.is_inconclusive);
+    EXPECT_EQ(sample_victim(10ms, 1s), NodeIds());
+    EXPECT_TRUE(victim.signal.is_inconclusive());
     EXPECT_EQ(sample_victim(2s, kHealthy), NodeIds());
-    EXPECT_FALSE(victim.is_inconclusive);
+    EXPECT_FALSE(victim.signal.is_inconclusive());
+  }
+}
+
+TEST_F(HealthEstimatorTest, ToleratesRepeatedBurstsOfShortDelays) {
+  for (int count = 0; count < 100; ++count) {
+    ASSERT_EQ(sample_victim(80ms, 3ms), NodeIds());
+    ASSERT_EQ(sample_victim(200ms, kHealthy), NodeIds());
   }
 }
 
 TEST_F(HealthEstimatorTest, FindsNoSlowNodeInAUniformlySlowOrErraticCluster) {
-  EXPECT_EQ(sample_nodes(10s, [](NodeId) { return HealthSample{40ms, 20ms}; }), NodeIds());
+  EXPECT_EQ(sample_nodes(10s, [](NodeId) { return 40ms; }), NodeIds());
   EXPECT_EQ(sample_victim(1s, kHealthy), NodeIds());
-  const auto draw_sample = [&](NodeId) {
-    return HealthSample{random.draw_duration(0ms, 30ms), random.draw_duration(0ms, 30ms)};
-  };
+  const auto draw_sample = [&](NodeId) { return random.draw_duration(0ms, 30ms); };
   EXPECT_EQ(sample_nodes(1min, draw_sample), NodeIds());
-  const auto draw_spike = [&](NodeId) {
-    return random.draw_chance(0.05) ? HealthSample{10ms, 10ms} : kHealthy;
-  };
+  const auto draw_spike = [&](NodeId) { return random.draw_chance(0.05) ? 10ms : kHealthy; };
   EXPECT_EQ(sample_nodes(1min, draw_spike), NodeIds());
 }
 
 TEST_F(HealthEstimatorTest, FindsSlowNodesThatAreEachOthersReferences) {
-  const auto get_sample = [](NodeId id) {
-    return id == 5 || id == 6 ? HealthSample{10ms, 300us} : kHealthy;
-  };
+  const auto get_sample = [](NodeId id) { return id == 5 || id == 6 ? 10ms : kHealthy; };
   EXPECT_EQ(sample_nodes(120ms, get_sample), (NodeIds{5, 6}));
 }
 
@@ -113,14 +110,14 @@ TEST_F(HealthEstimatorTest, OverloadLengthensTheTimeoutAndHidesSmallDelays) {
   }
   EXPECT_TRUE(estimator.is_overloaded(now));
   EXPECT_GT(estimator.get_timeout(victim, now, 2500us), 200ms);
-  EXPECT_EQ(sample_victim(400ms, {5ms, 5ms}), NodeIds());
+  EXPECT_EQ(sample_victim(400ms, 5ms), NodeIds());
   sample_victim(5s, kHealthy);
   EXPECT_FALSE(estimator.is_overloaded(now));
   EXPECT_EQ(estimator.get_timeout(victim, now, 2500us), 2500us);
 }
 
 TEST_F(HealthEstimatorTest, FalseTimeoutsOfASlowNodeLengthenNoTimeout) {
-  sample_victim(1s, {90ms, 300us});
+  sample_victim(1s, 90ms);
   estimator.record_false_timeout(kVictimId, now);
   EXPECT_EQ(estimator.get_timeout(estimator.get_estimate(1), now, 2500us), 2500us);
   estimator.record_false_timeout(2, now);

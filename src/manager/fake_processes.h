@@ -152,6 +152,8 @@ class FakeNode {
   void handle_request(Channel& channel, const Message& message) {
     if (const auto* ping = std::get_if<Ping>(&message)) {
       channel.send(Pong{ping->token});
+    } else if (std::holds_alternative<Echo>(message)) {
+      channel.send(message);
     }
     const auto* request = std::get_if<CommitRequest>(&message);
     if (request == nullptr) {

@@ -53,12 +53,14 @@ void PeerProber::run_tick() {
   for (auto& [node_id, target] : targets_) {
     check_timeout(target);
     const bool is_disputed = now < target.dispute_end_time && !target.estimate.is_slow();
-    if ((target.estimate.is_inconclusive || is_disputed) && target.unanswered_ping_count == 0) {
+    if ((target.estimate.signal.is_inconclusive() || is_disputed) &&
+        target.unanswered_ping_count == 0) {
       is_any_inconclusive = true;
       if (target.step == Step::kIdle) {
         start_probe(target);
         next_probe_time_ = now;  // Its references must be as recent.
-        needs_all_references |= target.estimate.is_inconclusive && !target.estimate.is_slow();
+        needs_all_references |=
+            target.estimate.signal.is_inconclusive() && !target.estimate.is_slow();
       }
     }
   }
@@ -92,8 +94,8 @@ void PeerProber::start_probe(Target& target) {
   if (peer != identity_.peers.end() && peer->node_id == node_id) {
     target.dialer.set_address(peer->address);
   }
-  const bool needs_ping =
-      !target.echo_round_trip || target.estimate.is_slow() || target.estimate.is_inconclusive;
+  const bool needs_ping = !target.echo_round_trip || target.estimate.is_slow() ||
+                          target.estimate.signal.is_inconclusive();
   target.is_ping_sampled = needs_ping && target.echo_round_trip;
   send_request(target, needs_ping ? Step::kAwaitingPong : Step::kAwaitingEcho);
 }
@@ -122,7 +124,7 @@ void PeerProber::check_timeout(Target& target) {
   }
   target.step = Step::kIdle;
   target.echo_round_trip.reset();
-  estimator_.record_sample(target.estimate.node_id, now, {now - target.send_time});
+  estimator_.record_sample(target.estimate.node_id, now, now - target.send_time);
 }
 
 void PeerProber::handle_message(Target& target, const Message& message) {
@@ -141,7 +143,7 @@ void PeerProber::handle_message(Target& target, const Message& message) {
     // The Ping absorbs a pause of the peer, which the Echo then no longer meets.
     const Duration delay =
         std::max(*target.echo_round_trip, target.is_ping_sampled ? target.ping_round_trip : 0ns);
-    estimator_.record_sample(target.estimate.node_id, now, {delay});
+    estimator_.record_sample(target.estimate.node_id, now, delay);
   }
 }
 
@@ -158,7 +160,7 @@ proto::HealthReport PeerProber::make_report() const {
   for (proto::HealthReport::SlowNode& node : *report.mutable_slow_nodes()) {
     const auto entry = targets_.find(node.node_id());
     if (entry == targets_.end() || entry->second.unanswered_ping_count > 0 ||
-        entry->second.estimate.slow_cause != SlowCause::kNetworkDelay) {
+        !entry->second.estimate.signal.is_constantly_late()) {
       continue;
     }
     if (const Target& target = entry->second; !target.echo_round_trip) {

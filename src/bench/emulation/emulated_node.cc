@@ -210,6 +210,8 @@ void EmulatedNode::accept_connection(std::unique_ptr<Connection> connection) {
     }
     if (const auto* ping = std::get_if<Ping>(&message)) {
       (*channel)->send(Pong{ping->token});
+    } else if (std::holds_alternative<Echo>(message)) {
+      (*channel)->send(message);
     } else if (const auto* request = std::get_if<CommitRequest>(&message)) {
       (*channel)->send(commit_request(*request));
     }

@@ -50,8 +50,9 @@ bool EarlyTakeover::has_slow_survivor(GroupClient& group) {
       group.get_stream().get_locator().get_membership().voters, [&](const Member& voter) {
         const NodeHealth health = pool_.poll_health(voter.node_id);
         return !health.is_suspect &&
-               (health.is_slow || is_delay_late(health.device_delay, kMinLateDeviceDelay,
-                                                pool_.get_commit_latency()));
+               (health.is_slow ||
+                health.device_delay >
+                    compute_late_threshold(kMinLateDeviceDelay, pool_.get_commit_latency()));
       });
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/backoff.h"
 #include "base/rare_path.h"
+#include "control/heartbeat_timing.h"
 
 namespace steadydisk {
 namespace {
@@ -15,24 +16,49 @@ constexpr size_t kObserversPerNode = 5;
 // In multiples of rebalance_delay: how soon a repetition is a relapse, and the longest probation.
 constexpr int kRelapseWindow = 10;
 constexpr int kMaxProbation = 32;
+// The quorum hides a slow device from writes, so its verdict is not urgent.
+constexpr Duration kDeviceSlowPeriod = 5 * kSlowPeriod;
+// Half of a SATA link. At this throughput a device's delay is a queue, and shows no fault.
+constexpr double kBusyDeviceBytesPerSecond = 250e6;
 
 }  // namespace
 
 HealthMonitor::HealthMonitor(const LeaderContext& context)
-    : context_(context), timer_(context.runtime.loop) {}
+    : context_(context),
+      device_estimator_(kMinLateDeviceDelay, kDeviceSlowPeriod),
+      timer_(context.runtime.loop) {}
 
 void HealthMonitor::record_heartbeat(const NodeState& node, const proto::NodeHeartbeat& heartbeat) {
-  const auto device_delay_us = static_cast<uint32_t>(
-      std::min<uint64_t>(heartbeat.statistics().device_delay_us(), UINT32_MAX));
-  estimator_.record_sample(node.record.id(), context_.get_time(),
-                           {std::chrono::microseconds(heartbeat.event_loop_delay_us()),
-                            std::chrono::microseconds(device_delay_us)});
   if (heartbeat.has_health()) {
     record_report(node.presence.connection_id, heartbeat.health());
   }
-  if (!timer_.is_pending()) {
-    timer_.start(kTickInterval, [this] { run_tick(); });
+  const bool is_newly_slow = record_samples(node.record.id(), heartbeat);
+  if (is_newly_slow || !timer_.is_pending()) {
+    timer_.start(is_newly_slow ? 0ns : kTickInterval, [this] { run_tick(); });
   }
+}
+
+bool HealthMonitor::record_samples(NodeId node_id, const proto::NodeHeartbeat& heartbeat) {
+  const Instant now = context_.get_time();
+  const NodeEstimate& device = device_estimator_.get_estimate(node_id);
+  const std::chrono::duration<double> interval = now - device.sample_time.value_or(now - 1s);
+  if (interval < kHeartbeatInterval / 2) {
+    return false;  // A report of changed members, too early to measure the throughput.
+  }
+  const proto::NodeStatistics& statistics = heartbeat.statistics();
+  const uint64_t total_bytes = statistics.device_read_bytes() + statistics.device_written_bytes();
+  histories_.resize(context_.state.get_nodes().size());
+  const uint64_t bytes =
+      total_bytes - std::exchange(histories_[node_id - 1].device_bytes, total_bytes);
+  const bool was_slow = device.signal.is_constantly_late();
+  device_estimator_.record_sample(
+      node_id, now,
+      std::chrono::microseconds(std::min<uint64_t>(statistics.device_delay_us(), UINT32_MAX)),
+      /*is_caused_by_load=*/static_cast<double>(bytes) >
+          kBusyDeviceBytesPerSecond * interval.count());
+  loop_estimator_.record_sample(node_id, now,
+                                std::chrono::microseconds(heartbeat.event_loop_delay_us()));
+  return !was_slow && device.signal.is_constantly_late();
 }
 
 void HealthMonitor::record_report(ConnectionId id, const proto::HealthReport& report) {
@@ -77,7 +103,6 @@ void HealthMonitor::run_tick() {
       combined = verdict;
     }
   }
-  erratic_filter_.remove_common_verdicts(verdicts, peer_reports.size(), context_.get_time());
 
   histories_.resize(context_.state.get_nodes().size());
   for (NodeState& node : context_.state.get_nodes()) {
@@ -91,16 +116,17 @@ void HealthMonitor::run_tick() {
 
 // A late event loop explains late round trips, and matters only if the observers have seen them.
 HealthVerdict HealthMonitor::add_own_measurements(const NodeState& node, HealthVerdict observed) {
-  estimator_.set_reachable(node.record.id(), node.is_up());
-  const NodeEstimate& estimate = estimator_.get_estimate(node.record.id());
-  if (!node.is_up() || !estimate.is_slow()) {
-    return observed;
+  device_estimator_.set_reachable(node.record.id(), node.is_up());
+  loop_estimator_.set_reachable(node.record.id(), node.is_up());
+  const NodeEstimate& loop = loop_estimator_.get_estimate(node.record.id());
+  if (node.is_up() && loop.is_slow() && observed.cause != SlowCause::kNone) {
+    return {SlowCause::kCpu, loop.late_delay};
   }
-  if (estimate.slow_cause == SlowCause::kDevice) {
-    return {SlowCause::kDevice, estimate.slow_delay};
-  }
-  return observed.cause == SlowCause::kNone ? observed
-                                            : HealthVerdict{SlowCause::kCpu, estimate.slow_delay};
+  // No write waits for the stalls of one device, so only a constant delay counts.
+  const NodeEstimate& device = device_estimator_.get_estimate(node.record.id());
+  return node.is_up() && device.signal.is_constantly_late()
+             ? HealthVerdict{SlowCause::kDevice, device.late_delay}
+             : observed;
 }
 
 void HealthMonitor::apply_verdict(NodeState& node, HealthVerdict verdict) {

@@ -36,9 +36,12 @@ class HealthMonitor {
     // When the node may get primaries and copies again after it was last slow.
     std::optional<Instant> probation_end_time;
     uint32_t relapse_count = 0;
+    uint64_t device_bytes = 0;  // Read and written until the last sample.
   };
   using Verdicts = std::map<NodeId, HealthVerdict>;
 
+  // Returns true if the sample has made the device slow.
+  bool record_samples(NodeId node_id, const proto::NodeHeartbeat& heartbeat);
   void run_tick();
   const proto::HealthReport* find_report(const ProcessPresence& presence) const;
   HealthVerdict add_own_measurements(const NodeState& node, HealthVerdict observed);
@@ -48,10 +51,10 @@ class HealthMonitor {
   void send_notice(const ProcessPresence& presence, const proto::HealthNotice& notice);
 
   const LeaderContext& context_;
-  HealthEstimator estimator_;  // Its response delays are those of the nodes' event loops.
+  HealthEstimator loop_estimator_;
+  HealthEstimator device_estimator_;
   absl::flat_hash_map<ConnectionId, Observer> observers_;
   std::vector<NodeHistory> histories_;  // By node id - 1.
-  ErraticClusterFilter erratic_filter_;
   Timer timer_;
 };
 

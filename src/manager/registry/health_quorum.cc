@@ -6,8 +6,6 @@
 namespace steadydisk {
 namespace {
 
-constexpr Duration kErraticClusterWindow = 2 * kHealthNoticeLifetime;
-
 struct Tally {
   std::vector<const proto::HealthReport::SlowNode*> entries;
   const proto::HealthReport* last_report = nullptr;  // A report counts once for each node.
@@ -61,34 +59,6 @@ std::map<NodeId, HealthVerdict> combine_reports(
     verdicts[node_id] = has_quorum ? summarize_entries(tally.entries) : HealthVerdict();
   }
   return verdicts;
-}
-
-void ErraticClusterFilter::remove_common_verdicts(std::map<NodeId, HealthVerdict>& verdicts,
-                                                  size_t node_count, Instant now) {
-  for (const auto& [node_id, verdict] : verdicts) {
-    if (verdict.cause == SlowCause::kPacketLoss) {
-      recent_verdicts_[node_id] = {now, verdict.delay};
-    }
-  }
-  std::erase_if(recent_verdicts_,
-                [&](const auto& entry) { return now - entry.second.time > kErraticClusterWindow; });
-  if (recent_verdicts_.size() <= 1 + node_count / kNodesPerSlowNode) {
-    return;
-  }
-  std::vector<Duration> delays;
-  delays.reserve(recent_verdicts_.size());
-  for (const auto& [node_id, verdict] : recent_verdicts_) {
-    delays.push_back(verdict.delay);
-  }
-  const auto median = delays.begin() + (std::ssize(delays) - 1) / 2;
-  std::ranges::nth_element(delays, median);
-  for (auto& [node_id, verdict] : verdicts) {
-    // A delay of a whole kSlowPeriod, such as a retransmission timeout, is never noise.
-    if (verdict.cause == SlowCause::kPacketLoss &&
-        verdict.delay <= std::min(kOutlierRatio * *median, kSlowPeriod)) {
-      verdict = {};
-    }
-  }
 }
 
 }  // namespace steadydisk

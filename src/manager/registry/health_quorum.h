@@ -21,20 +21,4 @@ std::map<NodeId, HealthVerdict> combine_reports(
 // More than one slow node in this many, besides the first, suggests a common cause.
 inline constexpr size_t kNodesPerSlowNode = 10;
 
-// In a cluster that is erratic as a whole, nodes get the verdict kPacketLoss in turn. Once too many
-// have had it recently, it applies only to a node whose delay is an outlier among theirs.
-class ErraticClusterFilter {
- public:
-  void remove_common_verdicts(std::map<NodeId, HealthVerdict>& verdicts, size_t node_count,
-                              Instant now);
-
- private:
-  struct RecentVerdict {
-    Instant time;
-    Duration delay;
-  };
-
-  std::map<NodeId, RecentVerdict> recent_verdicts_;
-};
-
 }  // namespace steadydisk

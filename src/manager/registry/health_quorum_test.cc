@@ -54,24 +54,6 @@ TEST_F(HealthQuorumTest, IgnoresRepeatedEntriesAndUnknownCauses) {
   EXPECT_EQ(get_verdict().cause, SlowCause::kNone);
 }
 
-TEST(ErraticClusterFilterTest, KeepsOnlyOutliersOnceManyNodesHaveBeenErratic) {
-  ErraticClusterFilter filter;
-  Instant now;
-  const auto is_kept = [&](NodeId node_id, HealthVerdict verdict) {
-    std::map<NodeId, HealthVerdict> verdicts = {{node_id, verdict}};
-    filter.remove_common_verdicts(verdicts, /*node_count=*/12, now += 1s);
-    return verdicts[node_id].cause != SlowCause::kNone;
-  };
-  EXPECT_TRUE(is_kept(1, {SlowCause::kPacketLoss, 8ms}));
-  EXPECT_TRUE(is_kept(2, {SlowCause::kPacketLoss, 10ms}));
-  EXPECT_FALSE(is_kept(3, {SlowCause::kPacketLoss, 15ms}));
-  EXPECT_FALSE(is_kept(1, {SlowCause::kPacketLoss, 8ms}));
-  EXPECT_TRUE(is_kept(4, {SlowCause::kPacketLoss, 50ms}));
-  EXPECT_TRUE(is_kept(5, {SlowCause::kNetworkDelay, 10ms}));
-  now += 2min;
-  EXPECT_TRUE(is_kept(3, {SlowCause::kPacketLoss, 15ms}));
-}
-
 TEST(HealthReportTest, OmitsASlowNodeWithoutARecentLateSample) {
   HealthEstimator estimator;
   Instant now;

@@ -45,8 +45,7 @@ class GrayFixture : public ClusterFixture {
 
   void expect_idle_latency(const Latencies& latencies) const {
     EXPECT_LE(latencies.writes.get_quantile(0.99) / 1us, idle.writes.get_quantile(0.99) * 3 / 2us);
-    // A lagging copy's refusal costs a read one round trip, of at most 300 us.
-    EXPECT_LE(latencies.reads.get_quantile(0.99) / 1us, idle.reads.get_quantile(0.99) / 1us + 300);
+    EXPECT_LE(latencies.reads.get_quantile(0.99) / 1us, idle.reads.get_quantile(0.99) * 3 / 2us);
   }
 
   // While limited, the victim runs for 10 ms of every 100 ms.

@@ -45,12 +45,9 @@ TEST_P(GrayConditionTest, NodeIsNamedAndLeadsNoGroupUntilItIsMeasuredToBeHealthy
 
 TEST_P(GrayConditionTest, GatewaysRestoreTheLatencyInASecondWithoutAManager) {
   cluster.get_managers()[0]->crash(CrashKind::kKill);
-  // A gateway's pings are small, so they show a lack of bandwidth only if traffic queues. This load
-  // fills half of the link.
-  const Duration mean_interval = GetParam().cause == "bandwidth" ? 250us : 1ms;
   set_fault_active(true);
-  run_load(1s, mean_interval);
-  expect_idle_latency(run_load(5s, mean_interval));
+  run_load(1s);
+  expect_idle_latency(run_load(5s));
 }
 
 INSTANTIATE_TEST_SUITE_P(
