@@ -30,6 +30,17 @@ std::string format_name_set(const std::set<std::string>& names) {
   return format_name_list({names.begin(), names.end()});
 }
 
+// The voters of a takeover report its term before the winner reports that it leads. A voter whose
+// node has just been absent may have missed entries.
+bool is_changing_primary(const ClusterState& state, const GroupEntry& group, Instant now) {
+  constexpr Duration kMaxTakeoverDuration = 500ms;
+  const Instant earliest_time = now - kMaxTakeoverDuration;
+  return group.stall_start_time > earliest_time &&
+         std::ranges::all_of(group.record.voters(), [&](const proto::MemberRecord& voter) {
+           return state.get_node(voter.node_id()).last_absence_time < earliest_time;
+         });
+}
+
 }  // namespace
 
 class StatusService::StatusBuilder {
@@ -50,7 +61,9 @@ class StatusService::StatusBuilder {
         add_unrepaired_group(group, health);
       }
       // Without a primary, nothing shows whether a member has missed entries.
-      if (!group.volume->record.is_ready() || (health.is_complete() && health.has_primary())) {
+      if (!group.volume->record.is_ready() ||
+          (health.is_complete() &&
+           (health.has_primary() || is_changing_primary(state_, group, context_.get_time())))) {
         continue;
       }
       if (is_moving(state_, group, health)) {
