@@ -14,9 +14,10 @@ run_as_root() {
 
 # install_packages PURPOSE...: installs the missing packages of scripts/packages.txt.
 install_packages() {
-  local purpose package missing_packages=()
-  while read -r purpose package; do
+  local purpose package architecture missing_packages=()
+  while read -r purpose package architecture; do
     if [[ " $* " == *" $purpose "* &&
+      (-z $architecture || $architecture == "$(dpkg --print-architecture)") &&
       $(dpkg-query --show --showformat='${db:Status-Status}' "$package" 2>&1) != installed* ]]; then
       missing_packages+=("$package")
     fi
