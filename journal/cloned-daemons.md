@@ -42,6 +42,22 @@ cluster found two faults:
 - **No writer.** A new leader admitted the fenced original gateway, and refused the clone that served. A
   gateway now exits when a group shows its own grant with a higher restart count.
 
+### Why the last case stays open
+
+Let A be the original, A' its clone, B a current voter and C a lagging one. A write is lost only if all of
+these hold: A was unreachable when A' started, C has missed the write, A returns and reaches no manager, the
+gateway has restarted since the write, and it or C has missed the address of A'. A gateway that has not
+restarted names its watermark, which no candidate without the write can meet.
+`ReplacedNodeAndALaggingVoterDoNotServeAGatewayThatHasSeenNewerWrites` fails without that rule.
+
+| Side of the partition | It cannot be told from | In which the product must serve |
+| --- | --- | --- |
+| A', B and the manager | A has restarted, and C is dead | After a site power loss with a host missing |
+| A, C and the gateway | B and the managers are dead | A gateway restarts without a manager |
+
+So only a lease could stop A, and safety would then depend on clocks, and serving on a manager. A stricter
+restart rule for a changed address does not help either: a cloned machine has its original's host name.
+
 ## The window after a connection reset
 
 An original announced itself at most once a second, also after a reset of all its connections, and a clone

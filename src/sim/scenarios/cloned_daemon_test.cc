@@ -51,6 +51,18 @@ class ClonedDaemonTest : public ClusterFixture {
     EXPECT_THAT(status.causes(),
                 Contains(HasSubstr(role + " " + name + " was refused: host clone")));
   }
+  void start_node_clone(NodeHost& original) {
+    disk.restore_image(original.get_disk().get_image());
+    process.set_identity({PeerRole::kNode, original.get_name()});
+    device = disk.open_device(process);
+    node.emplace(process.get_runtime(), *device, scheduler,
+                 NodeOptions{.name = original.get_name(),
+                             .host = original.get_name(),
+                             .listen_address = "clone:7100",
+                             .manager_addresses = {manager.get_address()},
+                             .location = "host clone"},
+                 make_exit_handler());
+  }
   Term get_term() {
     return cluster.get_nodes()[0]->get_store()->list_replicas().at(0)->get_metadata().promised_term;
   }
@@ -59,6 +71,10 @@ class ClonedDaemonTest : public ClusterFixture {
   SimulatedProcess process{world, "clone"};
   SimulatedStateFile state_file{process};
   std::optional<Error> exit_error;
+  SimulatedDisk disk{world, cluster.get_scenario().device_size};
+  std::unique_ptr<Device> device;
+  PacedScheduler scheduler{process};
+  std::optional<Node> node;
 };
 
 TEST_F(ClonedDaemonTest, GatewayIsRefused) {
@@ -114,18 +130,7 @@ TEST_F(ClonedDaemonTest, NodeIsRefusedWithoutAManagerAndDeposesNoPrimary) {
   NodeHost& original = *list_voters()[0];
   manager.crash(CrashKind::kKill);
   const Term term = get_term();
-  SimulatedDisk disk(world, cluster.get_scenario().device_size);
-  disk.restore_image(original.get_disk().get_image());
-  process.set_identity({PeerRole::kNode, original.get_name()});
-  const std::unique_ptr<Device> device = disk.open_device(process);
-  PacedScheduler scheduler(process);
-  const Node clone(process.get_runtime(), *device, scheduler,
-                   {.name = original.get_name(),
-                    .host = original.get_name(),
-                    .listen_address = "clone:7100",
-                    .manager_addresses = {manager.get_address()},
-                    .location = "host clone"},
-                   make_exit_handler());
+  start_node_clone(original);
   EXPECT_TRUE(write_until_clone_exits());
   EXPECT_EQ(get_term(), term);
   manager.start();
@@ -135,17 +140,7 @@ TEST_F(ClonedDaemonTest, NodeIsRefusedWithoutAManagerAndDeposesNoPrimary) {
 TEST_F(ClonedDaemonTest, PausedNodeStopsIfACopyOfItsStoreHasRunMeanwhile) {
   NodeHost& copy = *cluster.get_nodes()[0];
   copy.crash(CrashKind::kKill);
-  SimulatedDisk disk(world, cluster.get_scenario().device_size);
-  disk.restore_image(copy.get_disk().get_image());
-  process.set_identity({PeerRole::kNode, copy.get_name()});
-  const std::unique_ptr<Device> device = disk.open_device(process);
-  PacedScheduler scheduler(process);
-  const Node original(process.get_runtime(), *device, scheduler,
-                      {.name = copy.get_name(),
-                       .host = copy.get_name(),
-                       .listen_address = "clone:7100",
-                       .manager_addresses = {manager.get_address()}},
-                      make_exit_handler());
+  start_node_clone(copy);
   world.run_for(5s);
   process.set_paused(true);
   copy.start();
@@ -155,6 +150,49 @@ TEST_F(ClonedDaemonTest, PausedNodeStopsIfACopyOfItsStoreHasRunMeanwhile) {
   EXPECT_FALSE(exit_error);
   process.set_paused(false);
   EXPECT_TRUE(write_until_clone_exits());
+}
+
+TEST_F(ClonedDaemonTest, ReplacedNodeAndALaggingVoterDoNotServeAGatewayThatHasSeenNewerWrites) {
+  NodeHost& copy = *cluster.get_nodes()[0];
+  NodeHost& current_voter = *cluster.get_nodes()[1];
+  const auto isolate_host = [&](const std::string& host) {
+    for (const auto& other : cluster.get_nodes()) {
+      world.get_network().set_partitioned(host, other->get_name(), true);
+    }
+    world.get_network().set_partitioned(host, "gateway0", true);
+    world.get_network().set_partitioned(host, "manager0", true);
+  };
+  copy.crash(CrashKind::kKill);
+  start_node_clone(copy);
+  world.run_for(5s);
+  ASSERT_TRUE(write_chunk(0, 2));
+  // The gateway and the lagging voter keep the address of the process that `copy` replaces.
+  isolate_host("clone");
+  isolate_host(cluster.get_nodes()[2]->get_name());
+  world.get_network().set_partitioned("gateway0", "manager0", true);
+  copy.get_disk().restore_image(disk.get_image());
+  copy.start();
+  ASSERT_TRUE(write_chunk(0, 3));
+  manager.crash(CrashKind::kPowerLoss);
+  copy.crash(CrashKind::kPowerLoss);
+  current_voter.crash(CrashKind::kPowerLoss);
+  world.get_network().reset_connections("gateway0");
+  world.run_for(30s);
+  world.get_network().heal_partitions();
+
+  start_read(*volume, 0, 3);
+  start_write(1, 4);
+  world.run_for(30s);
+  EXPECT_EQ(pending_count, 2);
+  EXPECT_FALSE(exit_error);
+
+  manager.start();
+  EXPECT_TRUE(world.run_until([&] { return exit_error.has_value(); }, 30s));
+  process.crash(CrashKind::kKill);
+  copy.start();
+  current_voter.start();
+  EXPECT_TRUE(wait_for_requests());
+  EXPECT_TRUE(verify_volume());
 }
 
 TEST_F(ClonedDaemonTest, ManagerIsRefusedAndNeverLeads) {
