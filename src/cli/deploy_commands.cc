@@ -14,6 +14,7 @@ struct DeployArguments {
   std::vector<std::string> control_hosts;
   NodeDescription node;
   GatewayDescription gateway;
+  FrontendDescription frontend;
   FormatOptions format;
 };
 
@@ -56,6 +57,16 @@ Result<> run_join_gateway(const CommandContext& context, DeployArguments& argume
   });
 }
 
+template <FrontendDescription::Kind kKind>
+Result<> run_join_frontend(const CommandContext& context, DeployArguments& arguments) {
+  FrontendDescription& frontend = arguments.frontend;
+  frontend.kind = kKind;
+  frontend.address = frontend.address.empty() ? frontend.host : frontend.address;
+  return add_frontend(arguments.path, frontend).map([&](const HostSetup& setup) {
+    print_setups(context, {setup});
+  });
+}
+
 Result<> run_format(const CommandContext& context, const DeployArguments& arguments) {
   return format_device(arguments.path, arguments.format).map([&](const FormattedSize& size) {
     if (context.is_json) {
@@ -88,7 +99,11 @@ void add_deploy_commands(CLI::App& app, CommandContext& context) {
       add_command_group(app, "join", "Create the certificate and configuration of a daemon");
   CLI::App* node = add_command(join, "node", "Add a storage node", run_join_node);
   CLI::App* gateway = add_command(join, "gateway", "Add a gateway", run_join_gateway);
-  for (CLI::App* command : {init, node, gateway}) {
+  CLI::App* api = add_command(join, "api", "Add a server of the gRPC API",
+                              run_join_frontend<FrontendDescription::Kind::kApi>);
+  CLI::App* exporter = add_command(join, "exporter", "Add a Prometheus exporter",
+                                   run_join_frontend<FrontendDescription::Kind::kExporter>);
+  for (CLI::App* command : {init, node, gateway, api, exporter}) {
     command->add_option("DIR", arguments->path, "The deployment directory")
         ->required()
         ->check(make_name_validator());
@@ -116,6 +131,12 @@ void add_deploy_commands(CLI::App& app, CommandContext& context) {
   gateway->add_option("--host", arguments->gateway.host, "The machine; default: NAME");
   gateway->add_option("--nbd-address", arguments->gateway.address,
                       "Also serve NBD with TLS on this host name or IP address");
+  for (CLI::App* command : {api, exporter}) {
+    command->add_option("HOST", arguments->frontend.host, "The machine; normally a control host")
+        ->required();
+    command->add_option("--address", arguments->frontend.address,
+                        "Host name or IP address to listen on; default: HOST");
+  }
 
   CLI::App* format =
       add_command(app, "format", "Write an empty store to a file or block device", run_format);

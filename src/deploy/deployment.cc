@@ -18,6 +18,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint16_t kManagerPort = 7001;
+constexpr uint16_t kExporterPort = 7201;
+constexpr uint16_t kApiPort = 7301;
 // Not etcd's own defaults, which the service of Debian's package occupies.
 constexpr uint16_t kEtcdClientPort = 7379;
 constexpr uint16_t kEtcdPeerPort = 7380;
@@ -61,7 +63,6 @@ Result<> write_config(const fs::path& path, const toml::table& table) {
 Result<> write_daemon(const fs::path& directory, const std::string& host, const std::string& stem,
                       const tls::CredentialRequest& request, toml::table config) {
   const fs::path host_directory = directory / "hosts" / host;
-  config.insert("name", request.name);
   config.insert("tls_directory", "tls/" + stem);
   return tls::issue_credential(directory / "ca", request, host_directory / "tls" / stem)
       .and_then(
@@ -138,7 +139,8 @@ Result<HostSetup> write_control_host(const fs::path& directory, const ControlHos
       member.host, directory / "hosts" / member.host, {"steadydisk-etcd", "steadydisk-manager"}};
   return write_daemon(directory, member.host, "manager",
                       {PeerRole::kManager, member.host, {member.address}},
-                      toml::table{{"listen", format_address(member.address, kManagerPort)},
+                      toml::table{{"name", member.host},
+                                  {"listen", format_address(member.address, kManagerPort)},
                                   {"etcd", list_addresses(members, kEtcdClientPort)},
                                   {"audit_log", "/var/log/steadydisk/audit.log"}})
       .and_then([&] {
@@ -259,7 +261,8 @@ Result<HostSetup> add_node(const fs::path& directory, const NodeDescription& nod
     return make_error(ErrorCode::kInvalidArgument,
                       "device {:?} must be an absolute path on the node's host", node.device);
   }
-  toml::table config{{"host", node.host},
+  toml::table config{{"name", node.name},
+                     {"host", node.host},
                      {"listen", format_address(node.address, node.port)},
                      {"device", node.device}};
   if (!node.rack.empty()) {
@@ -276,7 +279,7 @@ Result<HostSetup> add_node(const fs::path& directory, const NodeDescription& nod
 }
 
 Result<HostSetup> add_gateway(const fs::path& directory, const GatewayDescription& gateway) {
-  toml::table config{{"data_directory", "/var/lib/steadydisk/gateway"}};
+  toml::table config{{"name", gateway.name}, {"data_directory", "/var/lib/steadydisk/gateway"}};
   tls::CredentialRequest request{PeerRole::kGateway, gateway.name};
   if (!gateway.address.empty()) {
     config.insert("nbd_listen", format_address(gateway.address, kNbdPort));
@@ -284,6 +287,15 @@ Result<HostSetup> add_gateway(const fs::path& directory, const GatewayDescriptio
   }
   return add_daemon(directory, gateway.host, "gateway", request, config,
                     {"steadydisk-gateway.socket", "steadydisk-gateway"});
+}
+
+Result<HostSetup> add_frontend(const fs::path& directory, const FrontendDescription& frontend) {
+  const auto [stem, role, port] = frontend.kind == FrontendDescription::Kind::kApi
+                                      ? std::tuple("api", PeerRole::kApi, kApiPort)
+                                      : std::tuple("exporter", PeerRole::kReadOnly, kExporterPort);
+  return add_daemon(directory, frontend.host, stem, {role, frontend.host, {frontend.address}},
+                    toml::table{{"listen", format_address(frontend.address, port)}},
+                    {fmt::format("steadydisk-{}", stem)});
 }
 
 }  // namespace steadydisk

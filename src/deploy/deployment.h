@@ -30,6 +30,15 @@ struct GatewayDescription {
   std::string address;  // Empty serves no NBD over TCP.
 };
 
+// A stateless daemon that is a client of the managers. A host has at most one of each kind.
+struct FrontendDescription {
+  enum class Kind : uint8_t { kApi, kExporter };
+
+  Kind kind = Kind::kApi;
+  std::string host;
+  std::string address;
+};
+
 // What an operator must do on one host.
 struct HostSetup {
   std::string host;
@@ -41,9 +50,11 @@ struct HostSetup {
 Result<std::vector<HostSetup>> create_deployment(const std::filesystem::path& directory,
                                                  const std::vector<ControlHost>& control_hosts);
 
-// Both fail if the deployment has that name already.
+// These fail if the deployment has that name already.
 Result<HostSetup> add_node(const std::filesystem::path& directory, const NodeDescription& node);
 Result<HostSetup> add_gateway(const std::filesystem::path& directory,
                               const GatewayDescription& gateway);
+Result<HostSetup> add_frontend(const std::filesystem::path& directory,
+                               const FrontendDescription& frontend);
 
 }  // namespace steadydisk

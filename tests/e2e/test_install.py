@@ -5,15 +5,19 @@ import json
 import os
 import random
 import socket
+import ssl
 import subprocess
+import urllib.request
 from pathlib import Path
 
 import nbd
 import pytest
 
+from support.api import ApiClient
 from support.cluster import (
     BINARY, MIB, REPOSITORY, TIMEOUT_SECONDS, Cluster, assert_failure, run_program, run_steadydisk,
     wait_until)
+from support.tls import can_connect
 
 ACTIVATION = 'exec 3<&0; LISTEN_PID=$$ LISTEN_FDS=1 exec "$@"'  # Passes the socket as systemd does.
 
@@ -28,6 +32,18 @@ def start_process(tmp_path):
             stack.callback(process.kill)
             return process
         yield start_process
+
+
+def check_frontends(address: str, credential: Path) -> None:
+    wait_until(lambda: can_connect((address, 7301)) and can_connect((address, 7201)),
+               "the API and the exporter listen")
+    client = ApiClient((address, 7301), credential)
+    with client.channel:
+        assert [volume.name for volume in client.list_items("volumes")] == ["disk"]
+    context = ssl.create_default_context(cafile=credential / "ca-cert.pem")
+    context.load_cert_chain(credential / "cert.pem", credential / "key.pem")
+    with urllib.request.urlopen(f"https://{address}:7201/metrics", context=context) as response:
+        assert f"steadydisk_provisioned_bytes {MIB}\n" in response.read().decode()
 
 
 def test_deployment_survives_a_control_host_and_a_gateway_restart(tmp_path, start_process):
@@ -55,6 +71,9 @@ def test_deployment_survives_a_control_host_and_a_gateway_restart(tmp_path, star
             start_process(host, BINARY, "manager", "--config", etc / "manager.toml",
                           "--audit-log", tmp_path / "audit.log")]
         start_process(f"{host}-a", BINARY, "node", "--config", etc / f"node-{host}-a.toml")
+    for kind in ("api", "exporter"):
+        run_steadydisk("join", kind, deployment, "host-1", "--address", hosts["host-1"])
+        start_process(kind, BINARY, kind, "--config", deployment / f"hosts/host-1/{kind}.toml")
     cluster = Cluster(deployment)
 
     def have_all_joined():
@@ -94,6 +113,7 @@ def test_deployment_survives_a_control_host_and_a_gateway_restart(tmp_path, star
                        "the node logs the ID that status shows")
         cluster.create_attached_volume("disk", MIB, "compute")
         open_export(connect_client()).pwrite(b"x" * 4096, 0)
+        check_frontends(hosts["host-1"], deployment / "admin")
 
         leader = next(host for host in hosts
                       if "is the leader" in (tmp_path / f"{host}.log").read_text())

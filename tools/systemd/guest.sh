@@ -7,7 +7,7 @@ cd /root
 export STEADYDISK_CONFIG=/root/fleet/client.toml
 socket=/run/steadydisk/nbd.sock
 uri="nbd+unix:///db?socket=$socket"
-units=(steadydisk-{etcd,manager,exporter,gateway} steadydisk-node@store-{1,2,3})
+units=(steadydisk-{etcd,manager,exporter,api,gateway} steadydisk-node@store-{1,2,3})
 
 wait_until() {
   local deadline=$((SECONDS + 300))
@@ -37,9 +37,8 @@ install_cluster() {
   done
   udevadm control --reload && udevadm trigger --settle --subsystem-match=block
   steadydisk join gateway fleet compute-1
-  steadydisk tls issue fleet/ca fleet/hosts/control-1/tls/exporter --role read-only \
-    --name exporter --address 192.0.2.1
-  cp /usr/share/doc/steadydisk/examples/exporter.toml fleet/hosts/control-1/
+  steadydisk join exporter fleet control-1 --address 192.0.2.1
+  steadydisk join api fleet control-1 --address 192.0.2.1
   for host in fleet/hosts/*; do
     rsync -a --chown=steadydisk:steadydisk "$host/" /etc/steadydisk/
   done
@@ -87,7 +86,7 @@ check_gateway_restart() {
 }
 
 check_rolling_restart() {
-  systemctl restart steadydisk-etcd steadydisk-manager steadydisk-exporter
+  systemctl restart steadydisk-etcd steadydisk-manager steadydisk-exporter steadydisk-api
   wait_until is_healthy
   for name in store-{1,2,3}; do
     wait_until steadydisk node ok-to-stop "$name"
@@ -105,6 +104,7 @@ check_units() {
     systemctl --quiet is-active "$unit"
   done
   [[ -n $(ss -Hltn 'sport = 7201') && -s /var/log/steadydisk/audit.log ]]
+  [[ -n $(ss -Hltn 'sport = 7301') && -s /usr/share/steadydisk/steadydisk_v1.proto ]]
   # A unit that had to be killed, or that exited with an error, logs this.
   if journalctl -q -u 'steadydisk*' -g 'Failed with result' | grep -v "gateway.*'signal'"; then
     false
