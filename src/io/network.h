@@ -36,6 +36,9 @@ class Connection {
   // Callers bound the queue with get_queued_bytes(). One loop iteration's sends go out together.
   virtual void send(std::span<const std::byte> bytes) = 0;
   virtual void send(Buffer buffer) = 0;
+  // For a caller that has already batched an iteration's bytes. It may pass them to the operating
+  // system inside the call, and then does not call on_drain.
+  virtual void send_at_once(std::span<const std::byte> bytes) { send(bytes); }
   // Bytes that the operating system has not yet accepted.
   virtual size_t get_queued_bytes() const = 0;
 

@@ -92,13 +92,17 @@ void Stream::finish_handshake_step(const Result<bool>& result, const Bytes& outp
 void Stream::open_stream() {
   state_ = State::kOpen;
   timer_.cancel();
-  session_->set_output([this](std::span<const std::byte> bytes) { transport_->send(bytes); });
+  session_->set_output([this](std::span<const std::byte> bytes) {
+    is_last_record_ ? transport_->send_at_once(bytes) : transport_->send(bytes);
+  });
   transport_->set_receiving_paused(is_paused_);
   close_if_revoked();  // The credential may have been reloaded during the handshake.
   if (state_ == State::kOpen && is_server_) {
     std::exchange(on_handshake_done_, nullptr)(true);
   }
-  flush_plaintext();
+  if (plaintext_bytes_ > 0) {
+    schedule_flush();
+  }
   decrypt_backlog();
 }
 
@@ -141,12 +145,8 @@ void Stream::handle_close(const Error& error) {
 }
 
 void Stream::handle_drain() {
-  if (state_ != State::kOpen) {
-    return;
-  }
-  if (plaintext_bytes_ > 0) {
-    flush_plaintext();
-  } else if (handlers_.on_drain) {
+  flush_plaintext();
+  if (state_ == State::kOpen && get_queued_bytes() == 0 && handlers_.on_drain) {
     handlers_.on_drain();
   }
 }
@@ -221,10 +221,10 @@ size_t Stream::get_queued_bytes() const {
 
 void Stream::schedule_flush() {
   if (state_ == State::kOpen && !std::exchange(is_flush_scheduled_, true)) {
-    context_.loop.defer([weak_self = weak_from_this()] {
+    context_.loop.defer_submission([weak_self = weak_from_this()] {
       if (const auto self = weak_self.lock()) {
         self->is_flush_scheduled_ = false;
-        self->flush_plaintext();
+        self->handle_drain();
       }
     });
   }
@@ -236,8 +236,10 @@ void Stream::flush_plaintext() {
          transport_->get_queued_bytes() < kMaxQueuedRecordBytes) {
     auto& [buffer, size] = plaintexts_.front();
     const size_t record_size = std::min(size, Session::kMaxRecordBytes);
-    if (const Result<> result = session_->encrypt_record(buffer.get_bytes().first(record_size));
-        !result) {
+    is_last_record_ = record_size == plaintext_bytes_;
+    const Result<> result = session_->encrypt_record(buffer.get_bytes().first(record_size));
+    is_last_record_ = false;
+    if (!result) {
       fail_stream(result.error());
       return;
     }

@@ -93,6 +93,7 @@ class Stream : public std::enable_shared_from_this<Stream> {
   std::deque<Plaintext> plaintexts_;
   size_t plaintext_bytes_ = 0;
   bool is_flush_scheduled_ = false;
+  bool is_last_record_ = false;  // True while the last queued plaintext is being encrypted.
 };
 
 }  // namespace steadydisk::tls

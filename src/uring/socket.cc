@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/syscall.h>
 
 #include "uring/name_cache.h"
 #include "uring/ring.h"
@@ -18,6 +19,7 @@ constexpr int kUserTimeoutMilliseconds =
     1000 * (kKeepAliveIdleSeconds + kKeepAliveProbeCount * kKeepAliveIntervalSeconds);
 // A Unix socket's buffer does not grow by itself, and each refill costs the reader a wake-up.
 constexpr int kUnixSendBufferBytes = 1 << 20;
+constexpr int kSendFlags = MSG_NOSIGNAL | MSG_DONTWAIT;
 
 void set_tcp_options(int descriptor) {
   const auto set_option = [&](int level, int name, int value) {
@@ -129,6 +131,18 @@ void Socket::send_buffer(Buffer buffer) {
   }
 }
 
+void Socket::send_at_once(std::span<const std::byte> bytes) {
+  if (state_ == State::kConnected && !is_sending_) {
+    bytes = bytes.subspan(try_send(bytes.data(), bytes.size()));
+  }
+  send_bytes(bytes);
+}
+
+// sendmsg() would copy a header and a vector, and glibc's send() is a cancellation point.
+size_t Socket::try_send(const void* data, size_t size) const {
+  return std::max(0L, syscall(SYS_sendto, descriptor_.get(), data, size, kSendFlags, nullptr, 0));
+}
+
 void Socket::schedule_send() {
   if (state_ == State::kConnected && !is_sending_ && send_queue_.get_size() > 0) {
     is_sending_ = true;
@@ -149,9 +163,11 @@ void Socket::flush_send_queue() {
   if (state_ == State::kClosed) {
     return;
   }
-  const ssize_t size =
-      sendmsg(descriptor_.get(), prepare_send_header(), MSG_NOSIGNAL | MSG_DONTWAIT);
-  send_queue_.remove_prefix(std::max<ssize_t>(size, 0));
+  const msghdr* header = prepare_send_header();
+  send_queue_.remove_prefix(
+      header->msg_iovlen == 1
+          ? try_send(header->msg_iov->iov_base, header->msg_iov->iov_len)
+          : std::max<ssize_t>(sendmsg(descriptor_.get(), header, kSendFlags), 0));
   if (send_queue_.get_size() == 0 && handlers_.on_drain) {
     handlers_.on_drain();
   }

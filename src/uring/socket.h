@@ -29,6 +29,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   void start(Connection::Handlers handlers);
   void send_bytes(std::span<const std::byte> bytes);
   void send_buffer(Buffer buffer);
+  void send_at_once(std::span<const std::byte> bytes);
   size_t get_queued_bytes() const { return state_ == State::kClosed ? 0 : send_queue_.get_size(); }
   void set_receiving_paused(bool is_paused);
   void set_receiving_throttled(bool is_throttled);
@@ -42,6 +43,8 @@ class Socket : public std::enable_shared_from_this<Socket> {
   void handle_resolution(Result<std::vector<SocketAddress>> addresses);
   void connect_to_candidate(size_t index);
   void handle_connect(size_t index, int error_number);
+  // Returns how many bytes the kernel has accepted. An error counts as none.
+  size_t try_send(const void* data, size_t size) const;
   void schedule_send();
   const msghdr* prepare_send_header();
   void flush_send_queue();

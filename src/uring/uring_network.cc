@@ -31,6 +31,7 @@ class UringConnection final : public Connection {
   void start(Handlers handlers) override { socket_->start(std::move(handlers)); }
   void send(std::span<const std::byte> bytes) override { socket_->send_bytes(bytes); }
   void send(Buffer buffer) override { socket_->send_buffer(std::move(buffer)); }
+  void send_at_once(std::span<const std::byte> bytes) override { socket_->send_at_once(bytes); }
   size_t get_queued_bytes() const override { return socket_->get_queued_bytes(); }
   void set_receiving_paused(bool is_paused) override { socket_->set_receiving_paused(is_paused); }
   void set_receiving_throttled(bool is_throttled) override {
