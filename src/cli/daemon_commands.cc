@@ -5,6 +5,7 @@
 #include "daemon/api_daemon.h"
 #include "daemon/exporter_daemon.h"
 #include "daemon/gateway_daemon.h"
+#include "daemon/huge_page_heap.h"
 #include "daemon/manager_daemon.h"
 #include "daemon/memcpy_tunable.h"
 #include "daemon/node_daemon.h"
@@ -62,6 +63,7 @@ void add_daemon_command(CLI::App& app, CommandContext& context, const std::strin
   CLI::App& command = context.add_command(app, name, description, [&context, state] {
     if (std::is_same_v<Daemon, NodeDaemon> || std::is_same_v<Daemon, GatewayDaemon>) {
       restart_with_vector_memcpy();
+      prepare_huge_page_heap();
     }
     return load_settings(context, state->flag_values, state->table).and_then([&] {
       return state->daemon.run_daemon();

@@ -3,3 +3,7 @@ add_component(daemon DEPENDS steadydisk_config steadydisk_etcd steadydisk_gatewa
                              steadydisk_nbd steadydisk_node steadydisk_sched steadydisk_tls
                              steadydisk_api steadydisk_monitor absl::synchronization
                              nlohmann_json::nlohmann_json)
+if(USE_TCMALLOC)
+  set_source_files_properties(huge_page_heap.cc PROPERTIES COMPILE_DEFINITIONS USE_TCMALLOC)
+  target_link_libraries(steadydisk_daemon PUBLIC tcmalloc_minimal)
+endif()

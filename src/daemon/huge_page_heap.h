@@ -1,0 +1,12 @@
+#pragma once
+
+namespace steadydisk {
+
+// Puts the first megabytes of the heap on huge pages. A request touches about a hundred small
+// objects, and a TLB miss in a virtual machine costs more than the cache miss.
+//
+// Call it before serving: obtaining a huge page can take milliseconds, so the heap's later growth
+// uses small pages. It does nothing without tcmalloc. See journal/request-cost.md.
+void prepare_huge_page_heap();
+
+}  // namespace steadydisk
