@@ -101,7 +101,11 @@ bool ReplicaSet::deliver_message(GroupId group_id, MemberId member_id, ChannelId
     }
     return is_receiver;
   };
-  return deliver_to(find_replica(member_id)) || deliver_to(find_spare(member_id));
+  Replica* replica = find_replica(member_id);
+  if (replica != nullptr) {
+    replica->prefetch_state();
+  }
+  return deliver_to(replica) || deliver_to(find_spare(member_id));
 }
 
 void ReplicaSet::dispatch_message(ChannelId channel, Message&& message) {

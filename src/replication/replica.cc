@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/prefetch.h"
 #include "base/rare_path.h"
 #include "replication/spare/adoption.h"
 #include "replication/spare/hedged_position.h"
@@ -53,6 +54,14 @@ Replica::Replica(NodeContext& node, StoredReplica& stored, std::optional<StoreMa
     promise_term(context_.log.get_last_position().term, {});
   }
   update_roles();
+}
+
+void Replica::prefetch_state() const {
+  prefetch_object(this);
+  prefetch_object(primary_.get());
+  prefetch_object(&context_.stored.get_applied_state());
+  prefetch_object(&context_.stored.get_metadata());
+  prefetch_object(&context_.stored.get_log_tail());
 }
 
 void Replica::compare_with_record(StoreMark recorded_mark) {

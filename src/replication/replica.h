@@ -54,6 +54,9 @@ class Replica {
   const ReplicaStatus& get_status() const { return status_; }
   VersionSource& get_version_source() { return version_source_; }
 
+  // A node has too many members for the cache, and a message touches most of one's state.
+  void prefetch_state() const;
+
   // Call once after a restart, with the manager's record of the store.
   void compare_with_record(StoreMark recorded_mark);
   void record_lost_member(MemberId member_id);
