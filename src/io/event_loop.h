@@ -36,6 +36,11 @@ class EventLoop {
   // I/O: continue long work from a timer.
   virtual void defer(Callback<> callback) = 0;
 
+  // Runs `callback` when no other event is ready and all I/O has been submitted, which is never on
+  // a saturated thread. Callbacks run in call order, one in each iteration. By default it is a
+  // timer without delay.
+  virtual void run_when_idle(Callback<> callback) { start_timer(get_time(), std::move(callback)); }
+
   // Calls `task` with each index below `task_count`, then `on_done` on this thread. The calls may
   // run concurrently on other threads, so they must be independent, and use no Buffer and no I/O.
   // It is for the long computations of a start-up. Destroying the handle waits for the running

@@ -56,6 +56,10 @@ class BackgroundScheduler {
   // bounds the number of steps that it has queued.
   virtual void submit_step(WorkClass work_class, size_t cost_bytes, Step step) = 0;
 
+  // Runs a further part of a step, such as sending what it has read, after the foreground events
+  // that are ready. It runs within a few milliseconds, possibly inside this call.
+  virtual void continue_step(Callback<> continuation) = 0;
+
   // How many bytes a step should transfer now: a multiple of 4 KiB, at most 128 KiB.
   virtual size_t get_step_bytes() const = 0;
   // How many device reads a step may make now to gather those bytes.

@@ -11,10 +11,8 @@ constexpr double kBaselineQuantile = 0.95;
 // The relative change of the estimate for one sample. It starts high, to converge quickly.
 constexpr double kMinBaselineGain = 0.01;
 constexpr double kMaxBaselineGain = 0.5;
-// An operation is slow if it exceeds the baseline tail by the delay budget. The minimum keeps a
-// device that answers in microseconds from reacting to what no client could notice.
+// An operation is slow if it exceeds the baseline tail by the delay budget.
 constexpr double kDelayBudgetFraction = 0.1;
-constexpr Duration kNegligibleDelay = 25us;
 // A noisy device's tail hides what background work adds, so the median is bounded too.
 constexpr double kMedianFactor = 1.25;
 
@@ -48,9 +46,11 @@ void FeedbackController::Baseline::record_latency(Duration latency) {
   median_nanoseconds *= 1 + gain * (nanoseconds > median_nanoseconds ? 0.5 : -0.5);
 }
 
-Duration FeedbackController::Baseline::get_delay_budget() const {
-  return std::max(kNegligibleDelay,
-                  Duration(static_cast<int64_t>(kDelayBudgetFraction * tail_nanoseconds)));
+// An operation can wait for one step at any rate. Only a longer wait shows that the rate is too
+// high.
+Duration FeedbackController::get_delay_budget(const Baseline& baseline) const {
+  return std::max(step_duration_,
+                  Duration(static_cast<int64_t>(kDelayBudgetFraction * baseline.tail_nanoseconds)));
 }
 
 void FeedbackController::record_sample(const Sample& sample) {
@@ -60,11 +60,12 @@ void FeedbackController::record_sample(const Sample& sample) {
   }
   const Duration tail(static_cast<int64_t>(baseline.tail_nanoseconds));
   const bool is_slow =
-      baseline.sample_count > 0 && sample.latency > tail + baseline.get_delay_budget();
+      baseline.sample_count > 0 && sample.latency > tail + get_delay_budget(baseline);
   const Duration median(static_cast<int64_t>(baseline.median_nanoseconds));
   window_.above_median_count +=
-      sample.overlaps_background && sample.latency > median * kMedianFactor + kNegligibleDelay ? 1
-                                                                                               : 0;
+      sample.overlaps_background && sample.latency > median * kMedianFactor + step_duration_ / 2
+          ? 1
+          : 0;
   // If every operation overlaps a step, as on a slow device, the baseline can only come from those
   // at the minimum rate.
   if (!sample.overlaps_background || rate_ <= min_rate_ || baseline.sample_count < 100) {

@@ -23,9 +23,13 @@ class FeedbackController {
     bool overlaps_background;
   };
 
-  // The rate needs no maximum, because it rises only while it is used.
-  FeedbackController(double min_rate, double initial_rate)
-      : min_rate_(min_rate), initial_rate_(initial_rate), rate_(initial_rate) {}
+  // The rate needs no maximum, because it rises only while it is used. `step_duration` is the time
+  // for which one step occupies the device.
+  FeedbackController(double min_rate, double initial_rate, Duration step_duration)
+      : min_rate_(min_rate),
+        initial_rate_(initial_rate),
+        step_duration_(step_duration),
+        rate_(initial_rate) {}
 
   void record_sample(const Sample& sample);
   // Background work has used `cost_bytes` of the rate. A negative value is a refund.
@@ -33,7 +37,7 @@ class FeedbackController {
   double get_rate() const { return rate_; }
   // What background work may add to the latency of a foreground write.
   Duration get_delay_budget() const {
-    return baselines_[static_cast<size_t>(DeviceOperation::kWrite)].get_delay_budget();
+    return get_delay_budget(baselines_[static_cast<size_t>(DeviceOperation::kWrite)]);
   }
   LimitReason get_limit_reason() const { return reason_; }
 
@@ -45,7 +49,6 @@ class FeedbackController {
     uint64_t sample_count = 0;
 
     void record_latency(Duration latency);
-    Duration get_delay_budget() const;
   };
 
   struct Window {
@@ -58,12 +61,14 @@ class FeedbackController {
     double used_bytes = 0;
   };
 
+  Duration get_delay_budget(const Baseline& baseline) const;
   bool is_stall_sample(const Sample& sample, const Baseline& baseline);
   void finish_window(Instant now);
   double get_excess_slow_fraction() const;
 
   double min_rate_;
   double initial_rate_;
+  Duration step_duration_;
   double rate_;
   LimitReason reason_ = LimitReason::kDemand;
   std::array<Baseline, 2> baselines_;  // By DeviceOperation.

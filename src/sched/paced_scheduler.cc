@@ -19,6 +19,8 @@ constexpr Duration kMaxBurstDuration = 200us;
 // A floor keeps this much credit for steps that were waiting, since a saturated thread starts
 // them milliseconds late.
 constexpr Duration kMaxFloorCatchUpDuration = 10ms;
+// How long work waits for an idle thread. The other half of the floor's credit covers late timers.
+constexpr Duration kIdleTimeout = kMaxFloorCatchUpDuration / 2;
 // A read of one block costs three times its data.
 constexpr size_t kMaxCostPerDataByte = 3;
 // A foreground operation counts as load for this long.
@@ -101,7 +103,7 @@ void PacedScheduler::TokenBucket::charge_cost(size_t old_cost, size_t new_cost, 
 PacedScheduler::PacedScheduler(EventLoop& loop, PacedSchedulerOptions options)
     : loop_(loop),
       options_(options),
-      device_controller_(kMinRate, kInitialRate),
+      device_controller_(kMinRate, kInitialRate, (kLoadedStepBytes + kOperationCostBytes) * 1ns),
       dispatch_timer_(loop) {}
 
 // Queued steps may own permits, which must not call back during destruction.
@@ -113,12 +115,20 @@ void PacedScheduler::submit_step(WorkClass work_class, size_t cost_bytes, Step s
   schedule_dispatch();
 }
 
+void PacedScheduler::continue_step(Callback<> continuation) {
+  const Instant now = loop_.get_time();
+  if (!yields_to_requests(now) || get_overdue_time(now) <= now) {
+    continuation();
+    return;
+  }
+  continuations_.push_back({now, std::move(continuation)});
+  schedule_dispatch();
+}
+
 // A step may occupy the thread for as long as requests already wait for it. Each stage of a step
 // has that wait too, so on a saturated thread only large steps reach the floors.
 size_t PacedScheduler::get_step_cost_limit() const {
-  const bool is_loaded =
-      options_.mode != PacingMode::kUnpaced && has_foreground_load(loop_.get_time());
-  return std::max<size_t>(is_loaded ? kLoadedStepBytes : kIdleStepBytes,
+  return std::max<size_t>(yields_to_requests(loop_.get_time()) ? kLoadedStepBytes : kIdleStepBytes,
                           loop_.get_stall_detector().get_load().mean_delay / 1ns);
 }
 
@@ -240,50 +250,120 @@ size_t PacedScheduler::get_in_flight_limit(double rate) const {
   return std::clamp(static_cast<size_t>(bytes), kMinLoadedInFlightBytes, kMaxLoadedInFlightBytes);
 }
 
-void PacedScheduler::schedule_dispatch() {
-  const Instant now = loop_.get_time();
-  Instant start_time = Instant::max();
+bool PacedScheduler::yields_to_requests(Instant now) const {
+  return options_.mode != PacingMode::kUnpaced && has_foreground_load(now);
+}
+
+// Once the thread has not been idle for kIdleTimeout, new work does not wait for it again.
+Instant PacedScheduler::get_overdue_time(Instant ready_time) const {
+  return ready_time == Instant::max()
+             ? ready_time
+             : std::max(ready_time, std::min(ready_time, idle_request_time_) + kIdleTimeout);
+}
+
+Instant PacedScheduler::get_floor_overdue_time(size_t class_index) const {
+  const std::deque<QueuedStep>& queue = classes_[class_index].queue;
+  return queue.empty() ? Instant::max()
+                       : get_overdue_time(std::max(get_floor_start_time(class_index),
+                                                   queue.front().submit_time));
+}
+
+Instant PacedScheduler::get_next_start_time(Instant now) const {
+  Instant start_time = continuations_.empty() ? Instant::max() : now;
   for (size_t index = 0; index < kWorkClassCount; ++index) {
     if (!classes_[index].queue.empty()) {
       start_time = std::min({start_time, get_floor_start_time(index), get_shared_start_time(now)});
     }
   }
+  return start_time;
+}
+
+Instant PacedScheduler::get_next_overdue_time() const {
+  Instant overdue_time = continuations_.empty()
+                             ? Instant::max()
+                             : get_overdue_time(continuations_.front().submit_time);
+  for (size_t index = 0; index < kWorkClassCount; ++index) {
+    overdue_time = std::min(overdue_time, get_floor_overdue_time(index));
+  }
+  return overdue_time;
+}
+
+void PacedScheduler::schedule_dispatch() {
+  const Instant now = loop_.get_time();
+  Instant start_time = get_next_start_time(now);
+  if (start_time <= now && yields_to_requests(now)) {
+    request_idle_dispatch(now);
+    start_time = get_next_overdue_time();
+  }
   start_time = std::max(start_time, now);
-  if (start_time != Instant::max() &&
-      (!dispatch_timer_.is_pending() || start_time < dispatch_time_)) {
+  if (start_time == Instant::max()) {
+    dispatch_timer_.cancel();
+  } else if (!dispatch_timer_.is_pending() || start_time < dispatch_time_) {
     dispatch_time_ = start_time;
     dispatch_timer_.start(start_time - now, [this] { dispatch_steps(); });
   }
 }
 
-void PacedScheduler::dispatch_steps() {
-  const std::weak_ptr<PacedScheduler*> self = self_;
-  const Instant now = loop_.get_time();
-  size_t total_cost = 0;
-  while (total_cost < kMaxCostPerDispatch) {
-    const std::optional<size_t> class_index = select_class(now);
-    if (!class_index) {
-      break;
-    }
-    total_cost += std::max(classes_[*class_index].queue.front().cost_bytes, kOperationCostBytes);
-    start_step(*class_index, now);
+void PacedScheduler::request_idle_dispatch(Instant now) {
+  if (idle_request_time_ != Instant::max()) {
+    return;
+  }
+  idle_request_time_ = now;
+  loop_.run_when_idle([this, self = std::weak_ptr(self_)] {
     if (self.expired()) {
       return;
     }
+    run_next_work(loop_.get_time(), /*must_be_overdue=*/false);
+    if (!self.expired()) {
+      idle_request_time_ = Instant::max();
+      schedule_dispatch();
+    }
+  });
+}
+
+void PacedScheduler::dispatch_steps() {
+  const std::weak_ptr<PacedScheduler*> self = self_;
+  const Instant now = loop_.get_time();
+  for (size_t total_cost = 0; total_cost < kMaxCostPerDispatch;) {
+    const size_t cost = run_next_work(now, /*must_be_overdue=*/yields_to_requests(now));
+    if (self.expired()) {
+      return;
+    }
+    if (cost == 0) {
+      break;
+    }
+    total_cost += cost;
   }
   schedule_dispatch();
 }
 
-std::optional<size_t> PacedScheduler::select_class(Instant now) const {
+size_t PacedScheduler::run_next_work(Instant now, bool must_be_overdue) {
+  if (!continuations_.empty() &&
+      (!must_be_overdue || get_overdue_time(continuations_.front().submit_time) <= now)) {
+    Callback<> callback = std::move(continuations_.front().callback);
+    continuations_.pop_front();
+    callback();
+    return kOperationCostBytes;
+  }
+  const std::optional<size_t> class_index = select_class(now, must_be_overdue);
+  if (!class_index) {
+    return 0;
+  }
+  const size_t cost = classes_[*class_index].queue.front().cost_bytes;
+  start_step(*class_index, now);
+  return std::max(cost, kOperationCostBytes);
+}
+
+std::optional<size_t> PacedScheduler::select_class(Instant now, bool must_be_overdue) const {
   std::optional<size_t> shared_choice;
   for (size_t index = 0; index < kWorkClassCount; ++index) {
     if (classes_[index].queue.empty()) {
       continue;
     }
-    if (get_floor_start_time(index) <= now) {
+    if ((must_be_overdue ? get_floor_overdue_time(index) : get_floor_start_time(index)) <= now) {
       return index;
     }
-    if (!shared_choice && get_shared_start_time(now) <= now) {
+    if (!shared_choice && !must_be_overdue && get_shared_start_time(now) <= now) {
       shared_choice = index;
     }
   }
@@ -296,6 +376,9 @@ void PacedScheduler::start_step(size_t class_index, Instant now) {
   state.queue.pop_front();
   state.floor_bucket.expire_credit(
       std::max(queued.submit_time - kMaxBurstDuration, now - kMaxFloorCatchUpDuration));
+  // The wait for an idle thread costs no rate.
+  shared_bucket_.expire_credit(std::clamp(idle_request_time_, now - kIdleTimeout, now) -
+                               kMaxBurstDuration);
   auto permit = std::make_unique<StepPermit>(*this, class_index, now);
   permit->set_cost(queued.cost_bytes);
   queued.step(std::move(permit));
@@ -311,7 +394,6 @@ void PacedScheduler::charge_floor(size_t class_index, size_t old_bytes, size_t n
 void PacedScheduler::charge_shared_limit(size_t old_cost, size_t new_cost) {
   const Instant now = loop_.get_time();
   if (is_rate_limited(now)) {
-    shared_bucket_.expire_credit(now - kMaxBurstDuration);
     device_controller_.record_usage(static_cast<double>(new_cost) - static_cast<double>(old_cost));
     shared_bucket_.charge_cost(old_cost, new_cost, get_rate(), now);
   }

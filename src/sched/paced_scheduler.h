@@ -41,12 +41,16 @@ struct PacedSchedulerOptions {
 // the device and the thread, and the scarcer of the two sets the time until the next step:
 //
 //   interval = cost / min(device rate, thread rate)
+//
+// Under foreground load, steps and their continuations run one at a time, when the thread is idle.
+// Only continuations and the floors' steps that have waited too long for that precede requests.
 class PacedScheduler final : public BackgroundScheduler {
  public:
   explicit PacedScheduler(EventLoop& loop, PacedSchedulerOptions options = {});
   ~PacedScheduler() override;
 
   void submit_step(WorkClass work_class, size_t cost_bytes, Step step) override;
+  void continue_step(Callback<> continuation) override;
   size_t get_step_bytes() const override;
   size_t get_step_read_count() const override;
   void record_foreground_latency(DeviceOperation operation, Duration latency) override;
@@ -72,6 +76,11 @@ class PacedScheduler final : public BackgroundScheduler {
     Step step;
   };
 
+  struct Continuation {
+    Instant submit_time;
+    Callback<> callback;
+  };
+
   struct ClassState {
     std::deque<QueuedStep> queue;
     TokenBucket floor_bucket;
@@ -88,9 +97,17 @@ class PacedScheduler final : public BackgroundScheduler {
   Instant get_floor_start_time(size_t class_index) const;
   Instant get_shared_start_time(Instant now) const;
   size_t get_in_flight_limit(double rate) const;
-  std::optional<size_t> select_class(Instant now) const;
+  bool yields_to_requests(Instant now) const;
+  Instant get_overdue_time(Instant ready_time) const;
+  Instant get_floor_overdue_time(size_t class_index) const;
+  Instant get_next_start_time(Instant now) const;
+  Instant get_next_overdue_time() const;
+  std::optional<size_t> select_class(Instant now, bool must_be_overdue) const;
   void schedule_dispatch();
+  void request_idle_dispatch(Instant now);
   void dispatch_steps();
+  // Returns the cost of the step or continuation that it has run, or zero if there was none.
+  size_t run_next_work(Instant now, bool must_be_overdue);
   void start_step(size_t class_index, Instant now);
   void charge_floor(size_t class_index, size_t old_bytes, size_t new_bytes);
   void charge_shared_limit(size_t old_cost, size_t new_cost);
@@ -99,6 +116,7 @@ class PacedScheduler final : public BackgroundScheduler {
   PacedSchedulerOptions options_;
   FeedbackController device_controller_;
   std::array<ClassState, kWorkClassCount> classes_;
+  std::deque<Continuation> continuations_;
   TokenBucket shared_bucket_;
   size_t in_flight_bytes_ = 0;
   // The latest intervals with a step in flight, oldest first. An open one ends at Instant::max().
@@ -107,6 +125,7 @@ class PacedScheduler final : public BackgroundScheduler {
   Instant foreground_load_end_time_;
   Timer dispatch_timer_;
   Instant dispatch_time_;
+  Instant idle_request_time_ = Instant::max();  // Since when work has waited for an idle thread.
   // Permits and running steps hold it weakly, to learn whether the scheduler still exists.
   std::shared_ptr<PacedScheduler*> self_ = std::make_shared<PacedScheduler*>(this);
 };

@@ -132,6 +132,16 @@ Instant UringEventLoop::wait_for_events() {
     ring_->submit_and_wait(0s);
     return now;
   }
+  if (!idle_callbacks_.empty()) {
+    if (ring_->has_queued_entries() || ring_->has_pending_events()) {
+      ring_->submit_and_wait(0s);
+    }
+    if (!ring_->has_pending_events() && get_time() < deadline) {
+      completions_.push_back(std::move(idle_callbacks_.front()));
+      idle_callbacks_.pop_front();
+    }
+    return now;
+  }
   if (poll_policy_.should_poll(now, now)) {
     poll_for_events(now, deadline);
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <mutex>
 #include <vector>
@@ -47,6 +48,9 @@ class UringEventLoop final : public EventLoop {
   TimerId start_timer(Instant deadline, Callback<> callback) override;
   void cancel_timer(TimerId id) override { timers_.cancel_timer(id); }
   void defer(Callback<> callback) override { deferred_.push_back(std::move(callback)); }
+  void run_when_idle(Callback<> callback) override {
+    idle_callbacks_.push_back(std::move(callback));
+  }
   std::shared_ptr<void> start_tasks(size_t task_count, Task task, Callback<> on_done) override;
 
   // For the I/O classes of this directory.
@@ -72,6 +76,7 @@ class UringEventLoop final : public EventLoop {
   std::vector<Callback<>> completions_;
   std::vector<Callback<>> deferred_;
   std::vector<Callback<>> submissions_;
+  std::deque<Callback<>> idle_callbacks_;
   std::vector<Callback<>> running_batch_;
   bool is_stop_requested_ = false;
   bool handles_signals_ = false;

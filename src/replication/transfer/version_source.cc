@@ -58,11 +58,19 @@ void VersionSource::handle_fetch(ChannelId channel, FetchRequest&& request) {
                   [this, channel, arrival_time, origin,
                    reply = std::move(reply)](VersionData versions) mutable {
                     fill_reply(std::move(versions), origin, reply);
-                    reply.service_time_us =
-                        static_cast<uint32_t>((context_.node.get_time() - arrival_time) / 1us);
-                    reply.device_delay_us = context_.node.get_device_delay_us();
-                    context_.node.transport.send_reply(channel, std::move(reply));
+                    send_versions(channel, std::move(reply), arrival_time);
                   });
+      }));
+}
+
+// Encrypting and sending the data takes the thread longer than reading it did.
+void VersionSource::send_versions(ChannelId channel, FetchReply reply, Instant arrival_time) {
+  NodeContext& node = context_.node;
+  node.scheduler.continue_step(
+      lifetime_.bind([&node, channel, arrival_time, reply = std::move(reply)]() mutable {
+        reply.service_time_us = static_cast<uint32_t>((node.get_time() - arrival_time) / 1us);
+        reply.device_delay_us = node.get_device_delay_us();
+        node.transport.send_reply(channel, std::move(reply));
       }));
 }
 

@@ -26,6 +26,7 @@ class VersionSource {
   bool holds_indexes(const IntervalSet& indexes) const;
   void fill_reply(VersionData versions, const std::optional<OriginFetch>& origin,
                   FetchReply& reply) const;
+  void send_versions(ChannelId channel, FetchReply reply, Instant arrival_time);
   bool is_in_snapshot(const BlockVersion& version, LogIndex snapshot_index) const;
   // Keeps the versions that the snapshot resolves to, as base versions.
   // It rearranges the bytes of `batch.data`, which the result shares.

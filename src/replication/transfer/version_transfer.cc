@@ -13,10 +13,10 @@ void VersionTransfer::start_step(Step step, Callback<std::optional<Outcome>> on_
   window_slot_.emplace(get_window(), step_.work_class == WorkClass::kCriticalRebuild, [this] {
     // A saturated loop runs its timers late, and the slot would be unused until then.
     timer_.cancel();
-    context_.node.runtime.loop.defer(lifetime_.bind([this] { send_fetch(); }));
+    context_.node.runtime.loop.defer(lifetime_.bind([this] { schedule_fetch(); }));
   });
   if (window_slot_->is_granted()) {
-    send_fetch();
+    schedule_fetch();
   } else {
     start_timeout(step_.timeout);
   }
@@ -33,6 +33,10 @@ FetchWindow& VersionTransfer::get_window() const {
   NodeContext& node = context_.node;
   return (step_.origin_group_id != 0 ? node.copy_windows
                                      : node.fetch_windows)[step_.source.node_id];
+}
+
+void VersionTransfer::schedule_fetch() {
+  context_.node.scheduler.continue_step(lifetime_.bind([this] { send_fetch(); }));
 }
 
 void VersionTransfer::send_fetch() {

@@ -47,6 +47,7 @@ class VersionTransfer {
 
  private:
   void start_timeout(Duration timeout);
+  void schedule_fetch();
   void send_fetch();
   FetchWindow& get_window() const;
   bool is_expected_reply(const FetchReply& reply) const;
