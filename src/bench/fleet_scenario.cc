@@ -62,6 +62,7 @@ void run_fleet(Report& report, const BenchOptions& options) {
                                     .gateway_count = 8,
                                     .disk_count = 12'000,
                                     .disk_bytes = kMiB / 2,
+                                    .sparse_extent_count = 8,
                                     .iops = 20'000},
                                    options);
   shape.node_count = std::max(6U, scale_count(400, options));
@@ -70,6 +71,7 @@ void run_fleet(Report& report, const BenchOptions& options) {
   run.start_traffic(shape.get_default_traffic(), run.get_disks());
   run_idle_phase(run, options);
   const proto::ClusterStatus idle_status = run.get_latest_status();
+  report.add_measurement("group_count", idle_status.group_count());
   const StormEvents events = run_storm_phase(run, options, SIGSTOP);
   for (const std::string role : {"node", "gateway", "manager"}) {
     report.add_measurement(role + "_memory_mib", measure_memory_mebibytes(run, role));

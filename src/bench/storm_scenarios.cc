@@ -9,6 +9,8 @@ namespace {
 // The best figures recorded for Ceph and Vitastor; see docs/benchmarks.md.
 constexpr double kBestPeerIdleP99Milliseconds = 3.9;
 constexpr double kBestPeerRebuildMegabytesPerSecond = 181;
+// Of the older snapshots, when the storm begins.
+constexpr Duration kSnapshotAge = kWarmUpDuration + kPhaseDuration;
 
 // Measures the phase `name` on a cluster of its own.
 void measure_baseline(Report& report, const BenchOptions& options, const ClusterShape& shape,
@@ -38,7 +40,7 @@ std::pair<DiskRange, uint64_t> add_filler_volumes(ClusterRun& run, const BenchOp
   const ClusterShape& shape = run.get_shape();
   const double retained_bytes =
       estimate_overwritten_bytes(shape.get_default_traffic(), shape.disk_count, shape.disk_bytes,
-                                 scale_duration(kWarmUpDuration + kPhaseDuration, options));
+                                 scale_duration(kSnapshotAge, options));
   const double volume_bytes =
       kFullness * run.get_latest_sample().capacity_bytes / 3 - retained_bytes;
   // The survivors of the storm are 93% full, and refuse writes at 95%. Groups cannot be split, so
@@ -162,7 +164,13 @@ void run_aged(Report& report, const BenchOptions& options) {
                     all_disks);
   run.drain_traffic();
   run.start_traffic(run.get_shape().get_default_traffic(), run.get_disks());
-  measure_storm(report, options, run, SIGSTOP);
+  run_idle_phase(run, options);
+  // The filler volumes leave space for a snapshot of this age. During a longer rebuild, further
+  // overwrites would take the survivors past the limit at which they hold three copies.
+  run.set_traffic_deadline(get_time() + scale_duration(kSnapshotAge, options));
+  const StormEvents events = run_storm_phase(run, options, SIGSTOP);
+  run.finish_run();
+  report_storm(report, run, events);
 
   const StatusHistory& history = run.get_history();
   const Interval storm = report.get_phase("storm").interval;

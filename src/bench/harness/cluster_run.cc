@@ -7,6 +7,7 @@
 #include "admin/blocking_admin.h"
 #include "bench/harness/host.h"
 #include "config/units.h"
+#include "group/layout.h"
 
 namespace steadydisk::bench {
 namespace {
@@ -69,7 +70,13 @@ ClusterRun::ClusterRun(Report& report, const BenchOptions& options, ClusterShape
   if (!is_aborted()) {
     start_cluster();
   }
-  add_volumes(shape_.disk_count, shape_.disk_bytes, {.unit_bytes = shape_.unit_bytes});
+  DiskOptions disk_options{.unit_bytes = shape_.unit_bytes};
+  uint64_t volume_bytes = shape_.disk_bytes;
+  if (shape_.sparse_extent_count > 0) {
+    disk_options.stripes = {shape_.disk_bytes / shape_.sparse_extent_count, kExtentSize};
+    volume_bytes = uint64_t{shape_.sparse_extent_count} * kExtentSize;
+  }
+  add_volumes(shape_.disk_count, volume_bytes, disk_options);
   wait_for_redundancy(0);
 }
 

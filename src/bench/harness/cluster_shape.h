@@ -18,6 +18,8 @@ struct ClusterShape {
   uint32_t gateway_count = 4;
   uint32_t disk_count = 0;
   uint64_t disk_bytes = 0;
+  // If not zero, each volume has this many extents, and `disk_bytes` are spread evenly over them.
+  uint32_t sparse_extent_count = 0;
   double iops = 0;
   bool is_on_disk = false;  // Otherwise on tmpfs.
   uint32_t unit_bytes = 4096;

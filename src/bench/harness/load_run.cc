@@ -42,6 +42,7 @@ DiskRange LoadRun::add_disks(const std::vector<std::string>& uris, const DiskOpt
          check_result(generator_.add_disk(uris[disks.count], options))) {
     ++disks.count;
   }
+  scan_request_bytes_ = std::min<uint64_t>(scan_request_bytes_, options.stripes.used_bytes);
   scan_disks(disks, 1);
   return disks;
 }
@@ -56,7 +57,7 @@ void LoadRun::scan_disks(DiskRange disks, double write_fraction) {
   start_traffic(
       ClosedLoopTraffic{.queue_depth = kThreadQueueDepth / std::clamp(disks.count, 1U, 4U),
                         .write_fraction = write_fraction,
-                        .request_bytes = 128 << 10,
+                        .request_bytes = scan_request_bytes_,
                         .is_sequential = true,
                         .pass_count = 1,
                         .thread_queue_depth = kThreadQueueDepth,
@@ -72,6 +73,7 @@ void LoadRun::start_traffic(const TrafficPattern& pattern, DiskRange disks) {
 }
 
 void LoadRun::stop_traffic() {
+  traffic_deadline_ = Instant::max();
   for (const auto& state : traffic_) {
     state->is_stopped = true;
   }
@@ -107,6 +109,10 @@ bool LoadRun::wait_until(const std::function<bool()>& condition, Instant deadlin
       return !is_aborted_;
     }
     const Instant now = get_time();
+    if (now >= traffic_deadline_) {
+      mark_event("the load has reached its deadline");
+      stop_traffic();
+    }
     if (now >= deadline) {
       return false;
     }

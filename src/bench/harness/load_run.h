@@ -46,6 +46,8 @@ class LoadRun {
   void start_traffic(const TrafficPattern& pattern, DiskRange disks);
   // Ends the arrivals of all traffic, without waiting for pending requests.
   void stop_traffic();
+  // Calls stop_traffic() from a wait that reaches `time`, unless it has been called before.
+  void set_traffic_deadline(Instant time) { traffic_deadline_ = time; }
   // Waits until all traffic has ended and its requests have completed.
   void drain_traffic();
 
@@ -88,6 +90,8 @@ class LoadRun {
   std::vector<Phase> phases_;
   std::vector<Event> events_;
   std::vector<Sample> samples_;
+  uint32_t scan_request_bytes_ = 128 << 10;
+  Instant traffic_deadline_ = Instant::max();
   Instant last_poll_time_ = get_time();
   bool is_aborted_;
 };

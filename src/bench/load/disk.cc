@@ -92,7 +92,8 @@ void Disk::send_requests() {
 void Disk::encode_request(Request request) {
   const uint64_t cookie = next_cookie_++;
   const nbd::Packet header(nbd::kRequestMagic, uint16_t{0}, get_command(request.operation), cookie,
-                           request.offset, request.size_bytes);
+                           model_->get_stripes().get_export_offset(request.offset),
+                           request.size_bytes);
   const size_t payload_start = output_end_ + header.get_size();
   const size_t payload_bytes = request.operation == Operation::kWrite ? request.size_bytes : 0;
   output_.resize(std::max(output_.size(), payload_start + payload_bytes));

@@ -28,8 +28,12 @@ void store_word(std::byte* data, size_t index, uint64_t word) {
 
 }  // namespace
 
-DiskModel::DiskModel(uint64_t disk_key, uint64_t size_bytes, uint32_t unit_bytes)
-    : disk_key_(disk_key), unit_bytes_(unit_bytes), floors_(size_bytes / unit_bytes) {}
+DiskModel::DiskModel(uint64_t disk_key, uint64_t size_bytes, uint32_t unit_bytes,
+                     DiskStripes stripes)
+    : disk_key_(disk_key),
+      unit_bytes_(unit_bytes),
+      stripes_(stripes),
+      floors_(size_bytes / unit_bytes) {}
 
 uint64_t DiskModel::get_unit_key(uint64_t unit, Version version) const {
   return generate_word(generate_word(disk_key_, unit), version);

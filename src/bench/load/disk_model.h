@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <deque>
@@ -25,14 +26,30 @@ struct VersionBounds {
   Version ceiling = std::numeric_limits<Version>::max();
 };
 
+// A disk that consists of the first `used_bytes` of each `stride_bytes` of its export. No request
+// may cross a multiple of `used_bytes`.
+struct DiskStripes {
+  uint64_t used_bytes = std::numeric_limits<uint64_t>::max();
+  uint64_t stride_bytes = std::numeric_limits<uint64_t>::max();
+
+  uint64_t get_disk_size(uint64_t export_bytes) const {
+    return export_bytes / stride_bytes * used_bytes +
+           std::min(export_bytes % stride_bytes, used_bytes);
+  }
+  uint64_t get_export_offset(uint64_t offset) const {
+    return offset / used_bytes * stride_bytes + offset % used_bytes;
+  }
+};
+
 // Generates one disk's data and knows what each unit may contain. A unit holds its version and
 // pseudorandom bytes keyed by (disk_key, unit, version). Overlapping requests are not serialized:
 // a version stays legal until a write that was issued after its acknowledgement is acknowledged.
 // Offsets and sizes are multiples of `unit_bytes`, which is a multiple of 8.
 class DiskModel {
  public:
-  DiskModel(uint64_t disk_key, uint64_t size_bytes, uint32_t unit_bytes);
+  DiskModel(uint64_t disk_key, uint64_t size_bytes, uint32_t unit_bytes, DiskStripes stripes = {});
 
+  const DiskStripes& get_stripes() const { return stripes_; }
   uint64_t get_size_bytes() const { return floors_.size() * unit_bytes_; }
   Version get_last_version() const { return last_concurrent_versions_.size() - 1; }
 
@@ -52,6 +69,7 @@ class DiskModel {
 
   uint64_t disk_key_;
   uint32_t unit_bytes_;
+  DiskStripes stripes_;
   std::vector<Version> floors_;
   // By version: the last version that was issued before its acknowledgement.
   std::deque<Version> last_concurrent_versions_{0};

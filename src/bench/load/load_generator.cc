@@ -18,7 +18,8 @@ Result<uint32_t> LoadGenerator::add_disk(const std::string& uri, const DiskOptio
   if (!socket) {
     return tl::unexpected(socket.error());
   }
-  const uint64_t size_bytes = std::min(socket->get_size_bytes(), options.maximum_size_bytes);
+  const uint64_t size_bytes =
+      std::min(options.stripes.get_disk_size(socket->get_size_bytes()), options.maximum_size_bytes);
   if (size_bytes < options.minimum_size_bytes) {
     return make_error(ErrorCode::kInvalidArgument, "uri={} has size_bytes={}, expected at least {}",
                       uri, size_bytes, options.minimum_size_bytes);
@@ -26,9 +27,10 @@ Result<uint32_t> LoadGenerator::add_disk(const std::string& uri, const DiskOptio
   Worker& worker = options.has_dedicated_thread
                        ? *workers_.emplace_back(std::make_unique<Worker>())
                        : *workers_[get_disk_count() % shared_worker_count_];
-  return assign_disk(
-      worker, std::move(*socket),
-      std::make_shared<DiskModel>(data_random_.draw_bits(), size_bytes, options.unit_bytes), {});
+  return assign_disk(worker, std::move(*socket),
+                     std::make_shared<DiskModel>(data_random_.draw_bits(), size_bytes,
+                                                 options.unit_bytes, options.stripes),
+                     {});
 }
 
 VersionBounds LoadGenerator::begin_snapshot(uint32_t disk_index) {

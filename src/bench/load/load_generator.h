@@ -18,6 +18,7 @@ struct DiskOptions {
   uint64_t maximum_size_bytes = std::numeric_limits<uint64_t>::max();
   // For bulk traffic, whose data generation would delay the requests of other disks.
   bool has_dedicated_thread = false;
+  DiskStripes stripes;
 };
 
 struct LoadResult {
