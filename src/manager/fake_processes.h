@@ -28,6 +28,7 @@ struct FakeStore {
   uint64_t id = 0;
   uint64_t capacity_bytes = uint64_t{1} << 40;
   std::string rack;
+  bool has_foreground_load = false;
   std::map<MemberId, proto::ReplicaReport> replicas;
 };
 
@@ -135,6 +136,8 @@ class FakeNode {
     message.mutable_node_heartbeat()->mutable_statistics()->set_used_bytes(used_bytes);
     message.mutable_node_heartbeat()->mutable_statistics()->set_write_limit_bytes(
         store_.capacity_bytes / 100 * 95);
+    message.mutable_node_heartbeat()->mutable_statistics()->set_background_rate_bytes_per_second(
+        store_.has_foreground_load ? 100'000'000 : 0);
     std::erase_if(store_.replicas, [](const auto& entry) { return entry.second.is_deleted(); });
     link_.send(message);
     timer_.start(100ms, [this] { send_heartbeat(/*is_full=*/false); });
