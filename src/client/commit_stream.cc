@@ -158,6 +158,9 @@ void CommitStream::handle_commit(const CommitReply& reply, size_t index) {
   progress_time_ = now;
   if (operations_.empty()) {
     clear();
+    if (!reply.membership) {  // It answers a mutation.
+      exchange_.open(target_.node_id, /*is_idle=*/true);
+    }
   } else if (!is_retry_scheduled_ && leave_slow_primary()) {
     schedule_retry(RetryCause::kHandoff);
   } else if (!is_retry_scheduled_) {
@@ -218,7 +221,12 @@ bool CommitStream::is_superseded(const Rejection& rejection, const Operation& op
 }
 
 void CommitStream::handle_suspicion(bool is_connection_lost) {
-  if (!is_retry_scheduled_ && (is_connection_lost || locator_.has_alternative())) {
+  if (operations_.empty()) {
+    if (locator_.has_slow_survivor()) {
+      count_rare_path<"gateway.early_takeover">();
+      observer_.handle_idle_primary_failure();
+    }
+  } else if (!is_retry_scheduled_ && (is_connection_lost || locator_.has_alternative())) {
     schedule_retry(is_connection_lost ? RetryCause::kLostConnection : RetryCause::kSilentPrimary);
     observer_.handle_retry(nullptr);
   }

@@ -30,6 +30,9 @@ class CommitStream : private Exchange::Observer {
     virtual void handle_takeover_request() {}
     // The stream leaves a primary whose node is slow. Can run inside submit().
     virtual void handle_handoff() {}
+    // The stream is idle after a mutation, its primary is suspect, and the election will be slow.
+    // A barrier now takes that election off the path of the next write.
+    virtual void handle_idle_primary_failure() {}
 
    protected:
     ~Observer() = default;

@@ -1,10 +1,9 @@
 #pragma once
 
-#include <memory>
 #include <vector>
 
 #include "base/result.h"
-#include "client/node_pool.h"
+#include "client/commit_stream.h"
 
 namespace steadydisk {
 
@@ -13,23 +12,32 @@ namespace steadydisk {
 //
 // Destroying the command cancels it, though the operation may still commit. `on_done` runs at most
 // once and never inside a constructor, and may destroy the command. `pool` must outlive it.
-class GroupCommand {
+class GroupCommand final : private CommitStream::Observer {
  public:
   // `members` lists the candidates, the likely or preferred primary first. The only error is
   // kFenced, for a Fence that the group's attachment supersedes.
   GroupCommand(NodePool& pool, GroupId group_id, std::vector<Member> members, Operation operation,
-               Callback<Result<CommitReply>> on_done);
+               Callback<Result<CommitReply>> on_done, bool is_handoff = false);
   // Makes `new_primary` the group's primary. Fails with kUnavailable after a few attempts.
   GroupCommand(NodePool& pool, GroupId group_id, Member new_primary,
-               Callback<Result<CommitReply>> on_done);
-  ~GroupCommand();
+               Callback<Result<CommitReply>> on_done)
+      : GroupCommand(pool, group_id, {new_primary}, Barrier{}, std::move(on_done), true) {}
 
   // Replaces the candidates after a change of placement.
-  void set_members(std::vector<Member> members);
+  void set_members(std::vector<Member> members) {
+    stream_.get_locator().set_placement(std::move(members));
+  }
 
  private:
-  class State;
-  std::unique_ptr<State> state_;
+  void handle_commit(const CommitReply& reply, size_t /*count*/) override { finish_command(reply); }
+  void handle_fenced(AttachmentEpoch attachment) override;
+  void handle_retry(const Rejection* rejection) override;
+  void finish_command(Result<CommitReply> result);
+
+  CommitStream stream_;
+  bool is_handoff_;
+  uint32_t failure_count_ = 0;
+  Callback<Result<CommitReply>> on_done_;
 };
 
 }  // namespace steadydisk

@@ -20,8 +20,7 @@ NodeLink::NodeLink(NodePool& pool, NodeId node_id)
       dialer_(pool.runtime_, Hello{.cluster_id = pool.cluster_id_},
               {.on_message = [this](Message&& message) { handle_message(std::move(message)); },
                .on_close = [this](const Error&) { handle_close(); }},
-              &pool.tickets_),
-      silence_timer_(pool.runtime_.loop) {}
+              &pool.tickets_) {}
 
 void NodeLink::set_down(bool is_down) {
   if (is_down != is_suspect()) {
@@ -157,18 +156,29 @@ void NodeLink::handle_probe_reply(uint64_t token) {
 void NodeLink::handle_close() {
   pool_.estimator_.set_reachable(estimate_.node_id, false);
   is_reply_due_ = is_probe_pending_ = false;
-  notify_exchanges(/*is_connection_lost=*/true);
+  if (!observers_.empty()) {
+    notify_exchanges(/*is_connection_lost=*/true);
+  }
 }
 
 // An observer may close and open any exchange.
 void NodeLink::notify_exchanges(bool is_connection_lost) {
-  if (pool_.on_suspicion_ && !(is_connection_lost && observers_.empty())) {
-    pool_.on_suspicion_(estimate_.node_id);
+  // A node that has only paused answers before then, and keeps the primaries of its idle groups.
+  if (!idle_observers_.empty() && !idle_timer_.is_pending()) {
+    idle_timer_.start(kFastSamplingInterval, [this] { notify_idle_exchanges(); });
   }
   for (const auto& [id, observer] : absl::btree_map(observers_)) {
     if (observers_.contains(id)) {
       observer->handle_suspicion(is_connection_lost);
     }
+  }
+}
+
+// One in each iteration of the event loop, because a large volume has thousands of groups.
+void NodeLink::notify_idle_exchanges() {
+  if (is_suspect() && !idle_observers_.empty()) {
+    idle_timer_.start(0ns, [this] { notify_idle_exchanges(); });
+    idle_observers_.extract(idle_observers_.rbegin()->first).mapped()->handle_suspicion(false);
   }
 }
 
@@ -228,13 +238,10 @@ bool NodeLink::reset_if_silent() {
   return true;
 }
 
-Duration NodeLink::get_probe_delay() const {
-  return pool_.options_.ping_delay + estimate_.round_trip / 2;
-}
+Duration NodeLink::get_probe_delay() const { return pool_.probe_delay_ + estimate_.round_trip / 2; }
 
 Duration NodeLink::get_probe_timeout() const {
-  return pool_.estimator_.get_timeout(estimate_, pool_.get_time(),
-                                      pool_.options_.ping_delay * 5 / 2);
+  return pool_.estimator_.get_timeout(estimate_, pool_.get_time(), pool_.probe_delay_ * 5 / 2);
 }
 
 }  // namespace steadydisk

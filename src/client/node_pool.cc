@@ -5,8 +5,8 @@
 
 namespace steadydisk {
 
-NodePool::NodePool(Runtime runtime, ClusterId cluster_id, NodePoolOptions options)
-    : runtime_(runtime), cluster_id_(cluster_id), options_(options) {}
+NodePool::NodePool(Runtime runtime, ClusterId cluster_id, Duration probe_delay)
+    : runtime_(runtime), cluster_id_(cluster_id), probe_delay_(probe_delay) {}
 
 NodePool::~NodePool() = default;
 
@@ -43,16 +43,17 @@ NodeLink& NodePool::get_link(NodeId node_id) {
   return *link;
 }
 
-void Exchange::open(NodeId node_id) {
+void Exchange::open(NodeId node_id, bool is_idle) {
   close();
   id_ = pool_.next_exchange_id_++;
   link_ = &pool_.get_link(node_id);
-  link_->observers_.emplace(id_, &observer_);
+  is_idle_ = is_idle;
+  (is_idle ? link_->idle_observers_ : link_->observers_).emplace(id_, &observer_);
 }
 
 void Exchange::close() {
-  if (link_ != nullptr) {
-    std::exchange(link_, nullptr)->observers_.erase(id_);
+  if (NodeLink* link = std::exchange(link_, nullptr)) {
+    (is_idle_ ? link->idle_observers_ : link->observers_).erase(id_);
   }
 }
 

@@ -16,13 +16,6 @@ namespace steadydisk {
 
 class NodeLink;
 
-struct NodePoolOptions {
-  // A node with an unanswered request is pinged after this much silence, and becomes suspect after
-  // 2.5 times as much more. Both grow with the round trip and with false suspicions. The default
-  // suits the manager, whose commands are not urgent.
-  Duration ping_delay = 20ms;
-};
-
 struct NodeHealth {
   bool is_suspect = false;
   bool is_slow = false;     // By this client's estimate or the manager's.
@@ -37,7 +30,10 @@ struct NodeHealth {
 // and their callbacks must not destroy it.
 class NodePool {
  public:
-  NodePool(Runtime runtime, ClusterId cluster_id, NodePoolOptions options = {});
+  // A node with an unanswered request is probed after `probe_delay` of silence, and becomes suspect
+  // after 2.5 times as much more. Both grow with the round trip and with false suspicions. The
+  // default suits the manager, whose commands are not urgent.
+  NodePool(Runtime runtime, ClusterId cluster_id, Duration probe_delay = 20ms);
   ~NodePool();
 
   // An empty address closes the connection, and the node gets no further message.
@@ -52,17 +48,12 @@ class NodePool {
   NodeHealth poll_health(NodeId node_id);
   // Pings the suspects, so that a client without requests also learns of their recovery.
   void ping_suspects();
-  // `on_suspicion` runs when a node's exchanges are told that it is suspect.
-  void set_suspicion_handler(Callback<NodeId> on_suspicion) {
-    on_suspicion_ = std::move(on_suspicion);
-  }
 
   // Timeouts grow with the typical latency of commits, because a takeover only adds to an overload.
   void record_commit_latency(Duration latency) {
     estimator_.record_commit_latency(get_time(), latency);
   }
   Duration get_commit_latency() const { return estimator_.get_commit_latency(get_time()); }
-  bool is_overloaded() const { return estimator_.is_overloaded(get_time()); }
   const HealthEstimator& get_estimator() const { return estimator_; }
 
   const Runtime& get_runtime() const { return runtime_; }
@@ -79,14 +70,13 @@ class NodePool {
 
   Runtime runtime_;
   ClusterId cluster_id_;
-  NodePoolOptions options_;
+  Duration probe_delay_;
   HealthEstimator estimator_;
   Instant next_comparison_time_;               // Of any inconclusive node with its references.
   absl::flat_hash_set<NodeId> slow_node_ids_;  // From set_slow_nodes().
   Instant slow_nodes_expiry_time_;
   ContentionSignal contention_;
   TicketTable tickets_;
-  Callback<NodeId> on_suspicion_;
   absl::flat_hash_map<NodeId, std::string> addresses_;
   absl::flat_hash_map<NodeId, std::unique_ptr<NodeLink>> links_;
   uint64_t next_exchange_id_ = 1;
@@ -114,8 +104,9 @@ class Exchange {
   Exchange& operator=(const Exchange&) = delete;
   ~Exchange() { close(); }
 
-  // Both discard the replies to earlier requests.
-  void open(NodeId node_id);
+  // Both discard the replies to earlier requests. An idle exchange sends nothing and costs no
+  // timer. Its observer hears of one suspicion, once that has lasted for kFastSamplingInterval.
+  void open(NodeId node_id, bool is_idle = false);
   void close();
   bool is_open() const { return link_ != nullptr; }
 
@@ -132,6 +123,7 @@ class Exchange {
   Observer& observer_;
   NodeLink* link_ = nullptr;
   uint64_t id_ = 0;
+  bool is_idle_ = false;
 };
 
 }  // namespace steadydisk

@@ -6,7 +6,6 @@
 namespace steadydisk {
 namespace {
 
-constexpr Duration kOverloadLatency = 10ms;  // A database's timeout.
 // Bounds what queueing and false timeouts each add to a timeout.
 constexpr Duration kMaxTimeoutIncrease = 500ms;
 constexpr Duration kCommitLatencyHalfLife = 500ms;
@@ -142,10 +141,6 @@ void HealthEstimator::record_commit_latency(Instant now, Duration latency) {
 Duration HealthEstimator::get_commit_latency(Instant now) const {
   return Duration(commit_latency_.count() >>
                   std::min<int64_t>((now - commit_time_) / kCommitLatencyHalfLife, 62));
-}
-
-bool HealthEstimator::is_overloaded(Instant now) const {
-  return get_commit_latency(now) > kOverloadLatency;
 }
 
 }  // namespace steadydisk

@@ -26,8 +26,8 @@ struct NodeEstimate {
   bool is_slow() const { return signal.is_constantly_late() || signal.is_intermittently_late(); }
 };
 
-// One observer's view of the nodes: samples and time in; round trips, timeouts, slow nodes and
-// overload out. Gateways, nodes and the manager each have one. It does no I/O and reads no clock.
+// One observer's view of the nodes: samples and time in; round trips, timeouts and slow nodes
+// out. Gateways, nodes and the manager each have one. It does no I/O and reads no clock.
 //
 // Each node is compared with a few fixed others, its references. So a sample takes constant time,
 // and an observer whose own link is slow, or whose whole cluster is, finds no slow node.
@@ -57,8 +57,6 @@ class HealthEstimator {
   Duration get_timeout(const NodeEstimate& estimate, Instant now, Duration minimum) const;
   // The median of recent commits. It decays without them.
   Duration get_commit_latency(Instant now) const;
-  // True if even the median commit is late, so that elections would only add to the load.
-  bool is_overloaded(Instant now) const;
 
  private:
   size_t get_index(NodeId node_id);

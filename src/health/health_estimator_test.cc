@@ -108,11 +108,11 @@ TEST_F(HealthEstimatorTest, OverloadLengthensTheTimeoutAndHidesSmallDelays) {
   for (int count = 0; count < 500; ++count) {
     estimator.record_commit_latency(now, 40ms);
   }
-  EXPECT_TRUE(estimator.is_overloaded(now));
+  EXPECT_GT(estimator.get_commit_latency(now), 10ms);
   EXPECT_GT(estimator.get_timeout(victim, now, 2500us), 200ms);
   EXPECT_EQ(sample_victim(400ms, 5ms), NodeIds());
   sample_victim(5s, kHealthy);
-  EXPECT_FALSE(estimator.is_overloaded(now));
+  EXPECT_LE(estimator.get_commit_latency(now), 10ms);
   EXPECT_EQ(estimator.get_timeout(victim, now, 2500us), 2500us);
 }
 

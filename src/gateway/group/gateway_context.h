@@ -6,7 +6,6 @@
 
 #include "client/node_pool.h"
 #include "gateway/group/base_latency.h"
-#include "gateway/group/early_takeover.h"
 #include "gateway/group/hedge_delay.h"
 #include "gateway/group/step_queue.h"
 #include "gateway/metrics/gateway_metrics.h"
@@ -18,7 +17,7 @@ struct GatewayContext {
   using OpenSnapshots = std::multiset<std::pair<uint64_t, SnapshotEpoch>>;  // With the volume_id.
 
   GatewayContext(Runtime runtime, ClusterId cluster_id, GatewayMetrics& gateway_metrics)
-      : pool(runtime, cluster_id, {.ping_delay = 1ms}), metrics(gateway_metrics) {}
+      : pool(runtime, cluster_id, /*probe_delay=*/1ms), metrics(gateway_metrics) {}
 
   // `size` is at most kMaxTransferBlocks blocks.
   Buffer get_zeroes(size_t size) {
@@ -34,7 +33,6 @@ struct GatewayContext {
   absl::flat_hash_map<NodeId, BaseLatency> base_write_latencies;
   absl::flat_hash_map<NodeId, BaseLatency> base_read_latencies;
   RecentRate limited_flows;  // See DispatchWindow.
-  EarlyTakeover early_takeover{pool};
   // By the bit width of the number of blocks that the reply carries.
   std::array<HedgeDelay, std::bit_width(kMaxTransferBlocks) + 1> read_hedges;
   HedgeDelay background_read_hedge{1s, 10s};

@@ -73,8 +73,7 @@ void GroupClient::request_barrier() {
 void GroupClient::cancel_operations() {
   stream_.clear();
   pending_operations_.clear();
-  // Only a new fence lets this client write again, and an ended export must start no takeover.
-  last_sequence_ = 0;
+  last_sequence_ = 0;  // Only a new fence lets this client write again.
 }
 
 void GroupClient::handle_commit(const CommitReply& reply, size_t operation_count) {

@@ -58,8 +58,6 @@ class GroupClient final : private CommitStream::Observer {
   void commit_mutation(Mutation mutation, Callback<Result<>> on_done);
   // Makes sure that the group has a primary, and learns its committed membership.
   void request_barrier();
-  // True if the client has written under its fence, and has no pending operation.
-  bool is_idle_writer() const { return last_sequence_ != 0 && pending_operations_.empty(); }
   // Drops the pending operations without calling back.
   void cancel_operations();
 
@@ -91,6 +89,7 @@ class GroupClient final : private CommitStream::Observer {
   void handle_no_space(size_t index) override;
   void handle_takeover_request() override;
   void handle_handoff() override;
+  void handle_idle_primary_failure() override { request_barrier(); }
 
   GatewayContext& context_;
   Owner& owner_;
@@ -104,7 +103,6 @@ class GroupClient final : private CommitStream::Observer {
   std::vector<AvoidedMember> avoided_members_;
   LogPosition secured_position_;
   bool is_watermark_missing_ = false;
-  EarlyTakeover::Registration registration_{context_.early_takeover, *this};
 };
 
 }  // namespace steadydisk
