@@ -6,8 +6,6 @@
  * A membership change replaces spare 0 by spare 1. WITH_SPARE_CHANGE allows one that keeps the
  * voters. WITHOUT_FIRST_SPARE starts the group without a spare, as an upgrade does. WITH_OLD_SPARE
  * lets a spare return with an old or empty disk.
- *
- * Variants: SPARE_VOTES (elections need three of four), ORDERED_RECEIPTS (there is no seal).
  */
 
 /* By default the last term does not hedge, since no election could lose its entries. */
@@ -118,13 +116,6 @@ inline clear_obsolete_hedges(primary) {
    RULE(HEDGE_AWAITS_FINAL_MEMBERSHIP, \
         VERSION(position) != JOINT && VERSION(position) <= VERSION(committed_position)))
 
-#ifdef ORDERED_RECEIPTS
-#define COUNTS_RECEIPT(term, index) \
-  RULE(RECEIPT_FOLLOWS_SPARE, (index) <= spare_match_index[term_primary[term]])
-#else
-#define COUNTS_RECEIPT(term, index) true
-#endif
-
 /* H1 to H3: a backup answers from memory that it has the log of `term` through `index`. */
 inline answer_received(term, index) {
   d_step {
@@ -132,7 +123,7 @@ inline answer_received(term, index) {
      (term > promised_term[_pid] && IS_REMOVED(RECEIPT_NEEDS_DURABLE_PROMISE)) ||
      (term < promised_term[_pid] && IS_REMOVED(RECEIPT_RESPECTS_PROMISE))) &&
     MAY_HEDGE(term, index) && !IS_PRIMARY(_pid) && MAY_PARTICIPATE(_pid) &&
-    IS_MEMBERSHIP_DURABLE(_pid, POSITION_IN_TERM(term, index)) && COUNTS_RECEIPT(term, index) &&
+    IS_MEMBERSHIP_DURABLE(_pid, POSITION_IN_TERM(term, index)) &&
     IS_FIRST_ANSWER(RECEIPT_INDEX, term_primary[term], index) ->
     printf("member=%d has received term=%d through index=%d\n", _pid, term, index);
     clear_votes(_pid);
@@ -166,9 +157,7 @@ inline answer_durable(term, index) {
 #endif
     IS_FIRST_ANSWER(HEDGED_INDEX, term_primary[term], index) ->
     printf("member=%d has hedged term=%d through index=%d\n", _pid, term, index);
-#ifndef SPARE_VOTES
     hedged_position[_pid] = HIGHER(hedged_position[_pid], POSITION_IN_TERM(term, index));
-#endif
     HEDGED_INDEX(term_primary[term], _pid) = index;
     advance_commit_position(term_primary[term])
   }
@@ -267,13 +256,9 @@ inline adopt_entry(spare, index) {
 }
 
 inline start_hedge_check() {
-#ifndef SPARE_VOTES
   hedge_floor[_pid] = 0;
   readable_row_mask = readable_row_mask & ~BIT(_pid);
   hedge_answer_mask[_pid] = (IS_REMOVED(RESTART_NEEDS_HEDGE_FLOOR) -> 0 : BIT(_pid))
-#else
-  skip
-#endif
 }
 
 #if defined(WITH_OLD_DISK) || defined(WITH_DAMAGED_TAIL)
@@ -307,7 +292,7 @@ inline update_hedge_floor() {
 
 /* The log whose membership the check uses. A voter with an old disk needs a round of answers. */
 #define CHECKED_POSITION (IS_INTACT(_pid) -> durable_position[_pid] : vote_floor)
-#define CHECKED_VOTERS VOTERS(VERSION(CHECKED_POSITION))
+#define CHECKED_VOTERS (VERSION(CHECKED_POSITION) == FINAL -> NEW_VOTERS : OLD_VOTERS)
 #define CHECKED_SPARE ACTIVE_SPARE(CHECKED_POSITION)
 #define IS_CHECKING (hedge_answer_mask[_pid] != 0 && (IS_INTACT(_pid) || probe_round == 1))
 #define HAS_NO_ANSWER (IS_CHECKING && hedge_answer_mask[_pid] == BIT(_pid))
@@ -397,9 +382,6 @@ inline ask_vote_floor(voter) {
 inline seal_spare() {
   active_spare = CHECKED_SPARE;
   head = (IS_INTACT(_pid) -> promised_term[_pid] : first_round_term) + 1;
-#ifdef ORDERED_RECEIPTS
-  head = 0;
-#endif
   head = (IS_REMOVED(RESTART_SEALS_SPARE) -> 0 : head);
   printf("member=%d seals spare=%d with term=%d\n", _pid, active_spare, head);
   spare_promised_term[active_spare] = HIGHER(spare_promised_term[active_spare], head)
@@ -441,21 +423,6 @@ inline ask_old_spare() {
     add_hedge_answer(SPARE_BIT, SPARE_BIT)
   }
 }
-
-#ifdef SPARE_VOTES
-#define CANDIDATE_SPARE ACTIVE_SPARE(durable_position[_pid])
-inline request_spare_vote() {
-  d_step {
-    vote_mask[_pid] != 0 && IS_SPARE_VOUCHED_FOR(CANDIDATE_SPARE) &&
-    SPARE_EXISTS(CANDIDATE_SPARE) &&
-    promised_term[_pid] > spare_promised_term[CANDIDATE_SPARE] &&
-    RULE(SPARE_VOTE_COMPARES_LOGS, durable_position[_pid] >= spare_end[CANDIDATE_SPARE]) ->
-    printf("spare=%d votes for candidate=%d\n", CANDIDATE_SPARE, _pid);
-    spare_promised_term[CANDIDATE_SPARE] = promised_term[_pid];
-    vote_mask[_pid] = vote_mask[_pid] | SPARE_BIT
-  }
-}
-#endif
 
 /* A spare with an old disk counts as a copy, like a voter with one. */
 #define SPARE_HOLDS(spare, position) \

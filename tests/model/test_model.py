@@ -35,15 +35,13 @@ CONFIGURATIONS = {
     "spare_old_disk": f"{SPARE} MAX_TERM=2 MAX_INDEX=1 WITH_OLD_DISK",
     "old_spare": f"{SPARE} MAX_TERM=2 MAX_INDEX=1 WITH_OLD_SPARE",
     "spare_damaged_tail": f"{SPARE} MAX_TERM=2 MAX_INDEX=1 WITH_DAMAGED_TAIL",
-    "voting_spare": "log.pml WITH_SPARE MAX_TERM=2 MAX_INDEX=2 SPARE_VOTES",
-    "unsealed_spare": "log.pml WITH_SPARE MAX_TERM=2 MAX_INDEX=2 ORDERED_RECEIPTS",
 }
 
 # A full search of these takes too long or too much memory, but a counterexample is found early.
 COUNTEREXAMPLE_CONFIGURATIONS = CONFIGURATIONS | {
     "damaged_tail_three_terms": "log.pml MAX_TERM=3 MAX_INDEX=3 WITH_DAMAGED_TAIL",
     "spare_fence": f"{SPARE} MAX_TERM=2 MAX_INDEX=2 WITH_FENCE",
-    "spare_finished_change": f"{SPARE} MAX_TERM=2 MAX_INDEX=3 WITH_SPARE_CHANGE WITHOUT_WRITES",
+    "spare_finished_change": f"{SPARE} MAX_TERM=2 MAX_INDEX=3 WITH_SPARE_CHANGE",
     "spare_two_old_disks": f"{SPARE} MAX_TERM=2 MAX_INDEX=1 WITH_OLD_DISK WITH_OLD_SPARE",
     "spare_doubtful_write": (
         "log.pml WITH_SPARE MAX_TERM=2 MAX_INDEX=2 MAX_WRITE_INDEX=1 WITH_DAMAGED_TAIL"
@@ -114,9 +112,6 @@ RULE_CONFIGURATIONS = {
     "REPORT_COVERS_SUSPENDED_ENTRIES": "spare_damaged_tail",
     "UNDO_AWAITS_SPARE": "spare_doubtful_write",
     "RELEASED_ENTRY_IS_NOT_LACKING": "spare_doubtful_write",
-    "ELECTION_NEEDS_THREE_OF_FOUR": "voting_spare",
-    "SPARE_VOTE_COMPARES_LOGS": "voting_spare",
-    "RECEIPT_FOLLOWS_SPARE": "unsealed_spare",
     "SKIP_AWAITS_COMMIT": "gaps",
     "SKIP_APPLIES_DURABLE_ENTRIES": "gaps",
     "READ_CHECKS_GAPS": "gaps",
@@ -153,14 +148,15 @@ PROPERTY_VIOLATION = re.compile(
 )
 
 
-def run_search(configuration, output_directory):
+def run_search(configuration, output_directory, optimization="-O1"):
     """Builds the verifier for `configuration` in `output_directory`, and returns its report."""
     model_name, *definitions = configuration.split()
     for path in MODEL_DIRECTORY.glob("*.pml"):
         (output_directory / path.name).symlink_to(path)
     for command in (
         ["spin", *(f"-D{definition}" for definition in definitions), "-a", model_name],
-        ["gcc", "-O1", "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=2048", "-o", "pan", "pan.c"],
+        ["gcc", optimization, "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=2048",
+         "-o", "pan", "pan.c"],
     ):
         subprocess.run(command, cwd=output_directory, check=True)
     report = subprocess.run(
@@ -182,7 +178,9 @@ def test_exhaustive_search_finds_no_violation(name, tmp_path):
 @pytest.mark.parametrize("rule", RULE_CONFIGURATIONS)
 def test_removed_rule_has_counterexample(rule, tmp_path):
     configuration = COUNTEREXAMPLE_CONFIGURATIONS[RULE_CONFIGURATIONS[rule]]
-    assert PROPERTY_VIOLATION.search(run_search(f"{configuration} REMOVED_RULE={rule}", tmp_path))
+    # Most of these searches end sooner than an optimizing compiler would.
+    report = run_search(f"{configuration} REMOVED_RULE={rule}", tmp_path, optimization="-O0")
+    assert PROPERTY_VIOLATION.search(report)
 
 
 def test_every_rule_has_a_configuration():
