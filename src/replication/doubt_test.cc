@@ -120,6 +120,13 @@ TEST_F(DoubtTest, UncommittedWriteIsUndoneAlsoInASnapshot) {
   EXPECT_TRUE(has_data(3, 0, 1, /*snapshot_epoch=*/1));
 }
 
+TEST_F(DoubtTest, CorruptPreviousDataIsRepairedBeforeTheSubstituteReplacesIt) {
+  lose_power(/*is_committed=*/false);
+  corrupt_write(2, 1);
+  elect_survivor();
+  expect_seed_once_member_1_returns(1);
+}
+
 TEST_F(DoubtTest, LossOfTheSilentVoterNeverYieldsThePreviousData) {
   lose_power(/*is_committed=*/true);
   elect_survivor();

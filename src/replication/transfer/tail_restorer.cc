@@ -63,7 +63,10 @@ void TailRestorer::fill_blocks(const LogEntry& entry, size_t source_index, Versi
   const BlockNumber end_block = entry.get_mutation()->blocks.get_end();
   const bool are_gaps_filled = gaps.empty() || cursor.block >= end_block;
   if (are_gaps_filled || source_index >= answering_voters_.size()) {
-    read_previous_data(entry, are_gaps_filled);
+    context_.stored.read_blocks(entry.get_mutation()->blocks, context_.log.get_applied_index(),
+                                lifetime_.bind([=, this](const BlockData& stored) {
+                                  repair_blocks(entry, are_gaps_filled, stored.corrupt_versions, 0);
+                                }));
     return;
   }
   transfer_.start_step({.source = answering_voters_[source_index],
@@ -72,6 +75,26 @@ void TailRestorer::fill_blocks(const LogEntry& entry, size_t source_index, Versi
                        [=, this](const std::optional<VersionTransfer::Outcome>& outcome) {
                          fill_blocks(entry, outcome ? source_index : source_index + 1,
                                      outcome ? outcome->next : cursor);
+                       });
+}
+
+// The substitute replaces the previous contents on every voter, also where they are intact.
+void TailRestorer::repair_blocks(const LogEntry& entry, bool are_gaps_filled,
+                                 const std::vector<BlockVersion>& corrupt_versions,
+                                 size_t step_index) {
+  const size_t source_count = answering_voters_.size();
+  if (step_index >= corrupt_versions.size() * source_count) {
+    read_previous_data(entry, are_gaps_filled);
+    return;
+  }
+  count_rare_path<"replication.repair_before_doubtful_write">();
+  const BlockVersion& version = corrupt_versions[step_index / source_count];
+  transfer_.start_step({.source = answering_voters_[step_index % source_count],
+                        .query = VersionQuery::make_single({version.blocks.first, version.index}),
+                        .work_class = WorkClass::kCriticalRebuild,
+                        .is_repair = true},
+                       [=, this](const std::optional<VersionTransfer::Outcome>&) {
+                         repair_blocks(entry, are_gaps_filled, corrupt_versions, step_index + 1);
                        });
 }
 

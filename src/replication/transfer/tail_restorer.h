@@ -37,6 +37,9 @@ class TailRestorer {
   const LogEntry* find_unreadable_entry() const;
   void substitute_next_entry();
   void fill_blocks(const LogEntry& entry, size_t source_index, VersionCursor cursor);
+  // Step `step_index` requests one of `corrupt_versions` from one answering voter.
+  void repair_blocks(const LogEntry& entry, bool are_gaps_filled,
+                     const std::vector<BlockVersion>& corrupt_versions, size_t step_index);
   void read_previous_data(const LogEntry& entry, bool are_gaps_filled);
   void read_reverted_blocks(const LogEntry& entry, LogIndex snapshot_index);
   LogEntry make_substitute(LogEntry entry, std::optional<Buffer> previous_data) const;
