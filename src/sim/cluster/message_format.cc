@@ -26,7 +26,12 @@ std::string format_field(const T& value) {
     const auto format_fields = [](const auto&... field) {
       return std::vector<std::string>{format_field(field)...};
     };
-    return fmt::format("({})", fmt::join(std::apply(format_fields, value.get_fields()), " "));
+    std::vector<std::string> fields = std::apply(format_fields, value.get_fields());
+    if constexpr (requires { value.get_added_fields(VersionTag<2>{}); }) {
+      std::ranges::move(std::apply(format_fields, value.get_added_fields(VersionTag<2>{})),
+                        std::back_inserter(fields));
+    }
+    return fmt::format("({})", fmt::join(fields, " "));
   } else if constexpr (Sequence<T>) {
     std::vector<std::string> elements;
     elements.reserve(value.size());

@@ -31,7 +31,8 @@ constexpr std::array<std::string_view, static_cast<size_t>(Fault::kCount)> kFaul
     "node_outage",
     "node_leave",
     "slow_disk",
-    "transient_device_errors"};
+    "transient_device_errors",
+    "stalled_power_loss"};
 
 constexpr std::array<std::string_view, static_cast<size_t>(Damage::kCount)> kDamageNames = {
     "none",        "data_rot",        "bit_rot",    "lost_writes",    "misdirected_writes",
@@ -116,6 +117,9 @@ void apply_features(Random& random, Scenario& scenario) {
   }
   if (!scenario.has_feature(Feature::kSitePowerLoss)) {
     scenario.features.erase(Feature::kTailRot);
+  } else if (random.draw_chance(0.7)) {
+    // With a slower disk, small writes are inline in the journal, and recovery restores them.
+    scenario.disk_latency = {20us, 100us};
   }
   if (scenario.has_feature(Feature::kDelayedRequests)) {
     scenario.rounds.front().duration += 6s;  // Other requests must follow the client's timeout.

@@ -34,6 +34,8 @@ enum class Fault : uint8_t {
   kNodeLeave,  // A drain or maintenance, which is cancelled later.
   kSlowDisk,
   kTransientDeviceErrors,  // EAGAIN, EINTR and short transfers.
+  // Nodes lose power while their disks stall, and return while another node is unreachable.
+  kStalledPowerLoss,
   kCount,
 };
 

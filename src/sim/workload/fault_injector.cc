@@ -75,7 +75,12 @@ void FaultInjector::schedule_damage() {
     if (round_.damage == Damage::kSitePowerLoss && random_.draw_chance(0.8)) {
       await_exposed_write(/*remaining_attempt_count=*/30);
     } else {
-      schedule_event(start_burst(2ms), [this] { damage_.inject_damage(); });
+      schedule_event(start_burst(2ms), [this] {
+        if (round_.damage != Damage::kRecentDisk && random_.draw_chance(0.5)) {
+          power_off_stalled_nodes();
+        }
+        damage_.inject_damage();
+      });
     }
     schedule_damage();
   });
@@ -89,7 +94,8 @@ void FaultInjector::await_exposed_write(int remaining_attempt_count) {
     if (remaining_attempt_count == 0 || damage_.is_host_lost() || damage_.has_exposed_write()) {
       damage_.inject_damage();
     } else {
-      await_exposed_write(remaining_attempt_count - 1);
+      schedule_event(round_.duration / 100,
+                     [=, this] { await_exposed_write(remaining_attempt_count - 1); });
     }
   });
 }
@@ -197,6 +203,8 @@ void FaultInjector::inject_fault(Fault fault, Host& host) {
       return;
     case Fault::kNodeLeave:
       return start_node_leave();
+    case Fault::kStalledPowerLoss:
+      return lose_power_during_stall();
     case Fault::kCount:
       return;
   }
@@ -313,6 +321,28 @@ void FaultInjector::stall_disks(Duration max_duration) {
     schedule_undo(random_.draw_duration(duration, duration * 3 / 2),
                   [node] { node->get_disk().set_hanging(false); });
   }
+}
+
+void FaultInjector::power_off_stalled_nodes() {
+  for (const auto& node : cluster_.get_nodes()) {
+    if (node->get_disk().is_hanging() && damage_.may_crash(*node)) {
+      node->crash(CrashKind::kPowerLoss);
+      schedule_undo(draw_log_uniform(random_, 1ms, 100ms),
+                    [this, &host = *node] { damage_.start_host(host); });
+    }
+  }
+}
+
+// The unreachable node may be the only voter that has an acknowledged write, or its spare.
+void FaultInjector::lose_power_during_stall() {
+  stall_disks();
+  workload_.start_burst();
+  schedule_event(draw_log_uniform(random_, 1ms, 30ms), [this] {
+    NodeHost& node = *draw_element(random_, cluster_.get_nodes());
+    spdlog::info("isolate {}", node.get_name());
+    isolate_pair(node, node, random_.draw_duration(600ms, 3s));
+    power_off_stalled_nodes();
+  });
 }
 
 void FaultInjector::slow_down_disk() {

@@ -33,6 +33,8 @@ class FaultInjector {
   void duplicate_messages();
   void hang_disk();
   void stall_disks(Duration max_duration = 300ms);
+  void power_off_stalled_nodes();
+  void lose_power_during_stall();
   void slow_down_disk();
   void delay_reads();
   void interrupt_device_operations();
