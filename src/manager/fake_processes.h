@@ -19,9 +19,11 @@ struct FakeGroups {
   std::map<GroupId, GroupState> states;
   std::map<GroupId, MemberId> primaries;
   std::map<GroupId, uint64_t> used_bytes;  // Of a complete copy.
-  std::set<MemberId> created_member_ids;
+  std::set<MemberId> created_member_ids;   // Without the spares.
+  std::set<MemberId> created_spare_ids;
   bool is_rebuild_paused = false;
   bool is_commit_paused = false;
+  bool is_spare_creation_ignored = false;
 };
 
 struct FakeStore {
@@ -30,6 +32,8 @@ struct FakeStore {
   std::string rack;
   bool has_foreground_load = false;
   std::map<MemberId, proto::ReplicaReport> replicas;
+  std::map<MemberId, proto::ReplicaReport> spares;
+  std::set<MemberId> announced_lost_ids;
 };
 
 class FakeNode {
@@ -80,22 +84,43 @@ class FakeNode {
     }
     for (const proto::CreateReplica& creation : message.node_commands().creations()) {
       if (creation.start_count() == start_count_ &&
-          !store_.replicas.contains(creation.member_id())) {
+          !store_.replicas.contains(creation.member_id()) &&
+          !store_.spares.contains(creation.member_id())) {
         create_replica(creation);
       }
     }
     for (const proto::DeleteReplica& deletion : message.node_commands().deletions()) {
-      store_.replicas[deletion.member_id()].set_is_deleted(true);
+      if (const auto spare = store_.spares.find(deletion.member_id());
+          spare != store_.spares.end()) {
+        spare->second.set_is_deleted(true);
+      } else {
+        store_.replicas[deletion.member_id()].set_is_deleted(true);
+      }
+    }
+    for (const proto::MemberLoss& loss : message.node_commands().losses()) {
+      store_.announced_lost_ids.insert(loss.lost_member_id());
     }
   }
 
   void create_replica(const proto::CreateReplica& creation) {
-    EXPECT_TRUE(groups_.created_member_ids.insert(creation.member_id()).second);
-    proto::ReplicaReport& report = store_.replicas[creation.member_id()];
+    if (creation.is_spare() && groups_.is_spare_creation_ignored) {
+      return;
+    }
+    auto& created_ids =
+        creation.is_spare() ? groups_.created_spare_ids : groups_.created_member_ids;
+    EXPECT_TRUE(created_ids.insert(creation.member_id()).second);
+    proto::ReplicaReport& report =
+        (creation.is_spare() ? store_.spares : store_.replicas)[creation.member_id()];
     report.set_group_id(creation.group_id());
     report.set_member_id(creation.member_id());
-    report.set_is_complete(!creation.initial_voters().empty());
-    Membership membership{.generation = 1};
+    report.set_is_spare(creation.is_spare());
+    report.set_is_complete(creation.is_spare() || !creation.initial_voters().empty());
+    if (creation.is_spare()) {
+      return;
+    }
+    Membership membership{
+        .generation = 1,
+        .spare = {creation.initial_spare().id(), creation.initial_spare().node_id()}};
     for (const proto::Member& voter : creation.initial_voters()) {
       membership.voters.push_back({voter.id(), voter.node_id()});
     }
@@ -126,6 +151,13 @@ class FakeNode {
   void send_heartbeat(bool is_full) {
     proto::ToManager message;
     message.mutable_node_heartbeat()->set_is_full_report(is_full);
+    for (auto& [id, report] : store_.spares) {
+      if (is_full || report.is_deleted() || !report.is_verified()) {
+        report.set_is_verified(true);
+        *message.mutable_node_heartbeat()->add_replicas() = report;
+      }
+    }
+    std::erase_if(store_.spares, [](const auto& entry) { return entry.second.is_deleted(); });
     uint64_t used_bytes = 0;
     for (auto& [id, report] : store_.replicas) {
       if (refresh_report(report) || is_full) {

@@ -20,7 +20,7 @@ constexpr Duration kStepInterval = 2ms;
 constexpr int kMinActionLimit = 32;
 constexpr int kNodesPerAction = 10;
 constexpr int kMaxGroupsPerStep = 4096;
-// The sweep revisits groups that wait for time to pass, for a spare host or for space.
+// The sweep revisits groups that wait for time to pass, for another host or for space.
 constexpr Duration kSweepInterval = 250ms;
 constexpr int kMaxGroupsPerSweep = 8192;
 // Allows the reports that follow a commit to arrive.
@@ -35,6 +35,11 @@ SnapshotUpdate make_snapshot_update(const VolumeState& volume) {
           volume.live_epochs,
           record.size_bytes(),
           {record.import_version(), base == volume.snapshots.end() ? 0 : base->second.epoch()}};
+}
+
+// Restarted voters may need the answer of the spare that their membership names, so it must exist.
+bool is_spare_awaited(const GroupEntry& group) {
+  return group.record.has_spare() && group.spare_report == SpareReport::kNone;
 }
 
 }  // namespace
@@ -107,7 +112,8 @@ void GroupReconciler::run_sweep() {
 // Hence first members are created only while the record still lists the first voters.
 void GroupReconciler::reconcile_new_group(GroupEntry& group) {
   const GroupHealth health = assess_group(state_, group);
-  if (std::ranges::any_of(health.voters, &MemberHealth::is_gone)) {
+  if (std::ranges::any_of(health.voters, &MemberHealth::is_gone) ||
+      (group.record.has_spare() && assess_spare(state_, group) <= MemberCondition::kDown)) {
     if (Result<proto::GroupRecord> record = planner_.plan_new_group()) {
       count_rare_path<"manager.new_group_placed_again">();
       std::vector<Member> members = make_members(group.record.voters());
@@ -121,7 +127,7 @@ void GroupReconciler::reconcile_new_group(GroupEntry& group) {
     return;
   }
   create_members(group, health);
-  if (group.commits[GroupEntry::kBarrier].requested == 0 &&
+  if (group.commits[GroupEntry::kBarrier].requested == 0 && !is_spare_awaited(group) &&
       std::ranges::all_of(health.voters, &MemberHealth::is_voting)) {
     // A resized volume's groups thus start at its attachment.
     start_commit(group, GroupEntry::kBarrier, 1, make_manager_fence(state_, group));
@@ -233,6 +239,10 @@ bool GroupReconciler::reconcile_spare(GroupEntry& group, const GroupHealth& heal
     change_spare(group, planner_.find_spare_node(record));
     return false;
   }
+  if (is_spare_overdue(group, health)) {
+    count_rare_path<"manager.overdue_spare_dropped">();
+    change_spare(group, 0);
+  }
   if (!health.has_applied_generation(record.generation())) {
     return false;
   }
@@ -246,6 +256,21 @@ bool GroupReconciler::reconcile_spare(GroupEntry& group, const GroupHealth& heal
     ++action_count_;
   }
   return condition == MemberCondition::kComplete;
+}
+
+bool GroupReconciler::is_spare_overdue(GroupEntry& group, const GroupHealth& health) {
+  const proto::GroupRecord& record = group.record;
+  if (!is_spare_awaited(group) || health.has_applied_generation(record.generation()) ||
+      !health.has_voting_quorum()) {
+    group.spare_wait_start_time = Instant::max();
+    return false;
+  }
+  group.spare_wait_start_time = std::min(group.spare_wait_start_time, context_.get_time());
+  const bool are_voters_waiting = !health.has_applied_generation(get_voter_generation(record));
+  const NodeState& node = state_.get_node(record.spare().node_id());
+  return node.is_down() || (are_voters_waiting && node.is_late) ||
+         context_.get_time() - group.spare_wait_start_time >=
+             (are_voters_waiting ? context_.options.node_timeout : context_.options.member_timeout);
 }
 
 void GroupReconciler::update_candidates(const GroupEntry& group) {
@@ -267,7 +292,6 @@ void GroupReconciler::create_members(GroupEntry& group, const GroupHealth& healt
       nodes_.create_replica(group, group.record.voters(index));
     }
   }
-  // No commit waits for it: a spare that does not exist yet has secured no write.
   if (group.record.has_spare() && assess_spare(state_, group) == MemberCondition::kUncreated) {
     nodes_.create_replica(group, group.record.spare());
   }
@@ -308,7 +332,8 @@ void GroupReconciler::commit_membership(GroupEntry& group, const GroupHealth& he
   };
   if (record.generation() > std::max<uint64_t>(1, health.membership_version / 2) &&
       record.generation() > group.commits[GroupEntry::kMembership].requested &&
-      std::ranges::all_of(record.voters(), is_created) && health.has_voting_quorum()) {
+      std::ranges::all_of(record.voters(), is_created) && !is_spare_awaited(group) &&
+      health.has_voting_quorum()) {
     start_commit(group, GroupEntry::kMembership, record.generation(),
                  Membership{.generation = record.generation(),
                             .voters = make_members(record.voters()),

@@ -32,6 +32,8 @@ class GroupReconciler {
   void create_members(GroupEntry& group, const GroupHealth& health);
   // Returns true if nothing remains to do for the spare.
   bool reconcile_spare(GroupEntry& group, const GroupHealth& health);
+  // True if the next membership has waited too long for the creation of its spare.
+  bool is_spare_overdue(GroupEntry& group, const GroupHealth& health);
   void defer_backfills(const GroupEntry& group, const GroupHealth& health);
   void commit_membership(GroupEntry& group, const GroupHealth& health);
   void commit_volume_operations(GroupEntry& group);

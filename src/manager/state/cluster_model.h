@@ -193,6 +193,7 @@ struct GroupEntry {
   absl::InlinedVector<MemberReport, kReplicaCount> reports;
   std::array<CommitProgress, kCommitKindCount> commits;
   Instant next_barrier_time;
+  Instant spare_wait_start_time = Instant::max();  // Since when a commit waits for its creation.
   Instant stall_start_time = Instant::max();  // Since when it cannot commit. See group_stall.h.
   SnapshotEpoch reported_snapshot_epoch = 0;  // The highest in a full report.
   Impairment impairment;

@@ -444,7 +444,7 @@ void ClusterState::update_group(GroupEntry& group, proto::GroupRecord record) {
                    "group_id={} generation={} next_generation={}", record.id(),
                    group.record.generation(), record.generation());
   if (record.spare().id() != group.record.spare().id()) {
-    STEADYDISK_CHECK(record.generation() > group.record.generation(), "group_id={}", record.id());
+    STEADYDISK_CHECK(record.generation() != group.record.generation(), "group_id={}", record.id());
     group.spare_report = SpareReport::kNone;
   }
   group.record = std::move(record);

@@ -75,7 +75,9 @@ Result<> check_drain(const ClusterState& state, const Nodes& nodes) {
 
 // A removed store can never return, so each of its groups must be able to recover without it.
 Result<> check_forced_removal(const ClusterState& state, const NodeState& node) {
-  for (const GroupId id : node.group_ids) {
+  absl::btree_set<GroupId> group_ids = node.group_ids;
+  group_ids.insert(node.spare_group_ids.begin(), node.spare_group_ids.end());
+  for (const GroupId id : group_ids) {
     const GroupEntry& group = *state.find_group(id);
     const GroupHealth health = assess_group(state, group);
     // Until the catalog's membership has committed, the group also needs a quorum of the last
