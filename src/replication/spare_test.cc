@@ -275,6 +275,30 @@ TEST_F(SpareTest, OldUncommittedWriteNeverFollowsANewerTerm) {
   expect_seed_on_members(1, {2, 3});
 }
 
+TEST_F(SpareTest, SpareDropsAnUnreadableEntryThatHasCommitted) {
+  secure_write_and_lose_power(1);
+  corrupt_write(5, 2);
+  restart_members({1, 2, 3, 5});
+  const LogPosition position = secured_position;
+  world.run_for(2s);
+  ASSERT_TRUE(commit_operation(1, Barrier{}, get_status(2).term));
+  get_member(5).deliver_message(1, SpareAppend{.commit_position = position});
+  world.run_for(1ms);
+  EXPECT_EQ(count_spare_entries(), 0);
+  expect_seed_on_members(2, {1, 2, 3});
+}
+
+TEST_F(SpareTest, JointConfigurationRestartsWithoutItsSpareAndIncomingVoter) {
+  isolated_ids = {4};
+  drop_messages<AppendReply>();
+  ASSERT_FALSE(commit_operation(1, make_membership_replacing_member_3()));
+  lose_all_power();
+  isolated_ids = {4};
+  restart_members({1, 2, 3});
+  world.run_for(1s);
+  EXPECT_TRUE(elect_any_primary({1, 2}));
+}
+
 // The parameter is the member whose copy is unreadable. Its counterpart is missing for a while.
 class SpareDoubtTest : public SpareTest, public testing::WithParamInterface<NodeId> {
  protected:

@@ -85,8 +85,9 @@ void DeviceReplica::truncate_log(LogIndex first_index) {
 }
 
 LogEntry DeviceReplica::apply_next_entry() {
-  STEADYDISK_CHECK(!get_log_tail().empty() && get_log_tail().front().is_readable(), "member_id={}",
-                   get_member_id());
+  STEADYDISK_CHECK(
+      !get_log_tail().empty() && (get_log_tail().front().is_readable() || get_metadata().is_spare),
+      "member_id={}", get_member_id());
   LogEntry entry = get_log_tail().front();
   core_.commit_change(change::ApplyEntry{get_member_id()}, Journal::Commit::kLazy);
   return entry;

@@ -68,6 +68,10 @@ std::optional<Term> Candidate::handle_probe_reply(const ProbeReply& reply) {
   if (reply.membership.get_version() > context_.log.get_head().membership.get_version()) {
     probed_watermark_ = {};  // Voters that this member does not know may hold it.
   }
+  if (reply.membership.get_active_spare().id != 0 &&
+      (!reply.can_vote || reply.vote_floor >= probed_watermark_)) {
+    probed_watermark_ = {};  // It may be a secured position, which the spare has yet to return.
+  }
   const LogPosition last_position = context_.log.get_last_position();
   if (reply.last_position > best_position_) {
     best_position_ = reply.last_position;

@@ -76,7 +76,9 @@ void HedgeFloor::use_all_answers(const Evidence& evidence) {
   LogPosition hedged_position = get_hedged_position(context_);
   LogPosition vote_floor;
   LogPosition last_position = context_.log.get_last_position();
-  for (const Member& voter : membership_.list_all_voters()) {
+  // No incoming voter has taken part in a hedge, and one may share the host of the active spare.
+  for (const Member& voter :
+       membership_.is_joint() ? membership_.outgoing_voters : membership_.voters) {
     if (voter == context_.self) {
       continue;
     }

@@ -61,6 +61,14 @@ class ClusterFixture : public testing::Test {
     }
     return voters;
   }
+  // One of these nodes has the group's spare, which would store a late write.
+  void set_non_voter_disks_hanging(const std::vector<NodeHost*>& voters, bool is_hanging) {
+    for (const auto& node : cluster.get_nodes()) {
+      if (std::ranges::count(voters, node.get()) == 0) {
+        node->get_disk().set_hanging(is_hanging);
+      }
+    }
+  }
   Violation wait_until_healthy() {
     Violation violation;
     for (int attempt = 0; attempt < 90; ++attempt) {

@@ -146,8 +146,10 @@ TEST_P(DeviceErrorTest, FailedCopyIsNotCountedIsReportedAndIsReplaced) {
   (is_flush ? options.flush_error_probability : options.write_error_probability) = 1;
 
   voters[2]->get_disk().set_hanging(true);
+  set_non_voter_disks_hanging(voters, true);
   start_write(0, 2);
   EXPECT_FALSE(wait_for_requests(400ms));
+  set_non_voter_disks_hanging(voters, false);
   voters[2]->get_disk().set_hanging(false);
   EXPECT_TRUE(wait_for_requests());
 

@@ -233,7 +233,11 @@ class UnreadableTailTest : public ClusterFixture {
     missing_node = voters[0];
     const SimulatedDisk::Image primary_image = missing_node->get_disk().get_image();
     missing_node->get_disk().set_hanging(true);
-    voters[2]->crash(CrashKind::kPowerLoss);
+    for (const auto& node : cluster.get_nodes()) {
+      if (node.get() != voters[0] && node.get() != voters[1]) {
+        node->crash(CrashKind::kPowerLoss);  // The third voter, and the spare.
+      }
+    }
     volume->write(0, make_chunk(0, 2), [](const Result<>&) {});
     world.run_for(2ms);
     volume.reset();

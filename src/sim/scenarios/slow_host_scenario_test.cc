@@ -122,6 +122,7 @@ TEST_F(SlowHostTest, HungDeviceDelaysNoWriteAndItsPrimaryMoves) {
 }
 
 TEST_F(SlowHostTest, LateWritesNameTheirCause) {
+  set_non_voter_disks_hanging(voters, true);
   voters[1]->get_disk().set_hanging(true);
   set_device_latency(*voters[2], 15ms);
   ASSERT_TRUE(write_chunk(0, 2));
