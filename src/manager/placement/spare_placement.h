@@ -9,7 +9,7 @@
 namespace steadydisk {
 
 // The cluster version from which groups have spares.
-inline constexpr uint32_t kSpareVersion = 3;  // Becomes 2 once nodes can hold a spare.
+inline constexpr uint32_t kSpareVersion = 2;
 
 // True if `node` is well, stays, and has space for another spare.
 bool can_accept_spare(const NodeState& node);
