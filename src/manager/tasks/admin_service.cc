@@ -35,6 +35,13 @@ constexpr size_t kWindowTasksPerNode = 2;
 // 1,000 a second, or 4 for each node if that is more. See journal/fleet-scale.md.
 constexpr int64_t kMinTasksPerSecond = 1000;
 constexpr int64_t kTasksPerSecondPerNode = 4;
+// Under foreground load, a snapshot's commits are also limited to this share of the nodes' threads.
+// Unlike the nodes' own background steps, they do not yield to requests.
+constexpr int kCommitThreadPercent = 2;
+// A commit takes its three nodes this long together, as a write does.
+constexpr Duration kCommitThreadTime = 200us;
+// The groups of one volume commit together, so a longer wait after a large one would gain nothing.
+constexpr Duration kMaxStartInterval = 100ms;
 // A deletion of snapshots is this much slower while another request has tasks to start.
 constexpr int kDeletionSlowdown = 8;
 constexpr Duration kMaxStartBurst = 50ms;
@@ -142,6 +149,12 @@ void AdminService::start_operation(Operation operation, const proto::AdminReques
   if (operation.tasks.empty()) {
     send_reply(operation);
     return;
+  }
+  for (size_t index = 0; operation.is_snapshot_deletion && index < operation.tasks.size();
+       ++index) {
+    for (const VolumeId volume_id : operation.tasks[index]->list_snapshot_volumes()) {
+      operation.deletion_indexes.emplace(volume_id, index);
+    }
   }
   operations_.push_back(std::move(operation));
   last_progress_time_ = context_.get_time();
@@ -257,9 +270,12 @@ void AdminService::advance_operation(Operation& operation, int slowdown) {
     return advance_task(operation, *running.task,
                         now - running.start_time >= context_.options.request_timeout);
   });
-  const Duration start_interval =
-      slowdown * Duration(1s) /
-      std::max(kMinTasksPerSecond, kTasksPerSecondPerNode * std::ssize(context_.state.get_nodes()));
+  // A node reports a background rate only while it has foreground load.
+  const bool has_foreground_load =
+      operation.started_count + 1 < operation.tasks.size() &&
+      std::ranges::any_of(context_.state.get_nodes(), [](const NodeState& node) {
+        return node.is_up() && node.statistics.background_rate_bytes_per_second() > 0;
+      });
   Instant& next_start_time = operation.is_listing ? next_listing_time_ : operation.next_start_time;
   next_start_time = std::max(next_start_time, now - kMaxStartBurst);
   have_nodes_reported_ = have_nodes_reported_ || !context_.state.has_unreported_node();
@@ -268,10 +284,49 @@ void AdminService::advance_operation(Operation& operation, int slowdown) {
          operation.running.size() <
              std::max(kMinTaskWindow, kWindowTasksPerNode * context_.state.get_nodes().size()) &&
          context_.state.get_writer().get_backlog() < kMaxCatalogBacklog) {
-    next_start_time += start_interval;
-    std::unique_ptr<AdminTask> task = std::move(operation.tasks[operation.started_count++]);
-    if (!advance_task(operation, *task, /*is_expired=*/false)) {
-      operation.running.push_back({std::move(task), now});
+    const size_t task_index = operation.started_count++;
+    const AdminTask* task = operation.tasks[task_index].get();
+    if (task == nullptr) {
+      continue;
+    }
+    next_start_time += slowdown * get_start_interval(*task, has_foreground_load);
+    // A SnapshotUpdate lists all live snapshots, so one commit in each group serves both changes.
+    if (!operation.is_snapshot_deletion) {
+      for (const VolumeId volume_id : task->list_snapshot_volumes()) {
+        start_deletions(volume_id);
+      }
+    }
+    start_task(operation, task_index);
+  }
+}
+
+Duration AdminService::get_start_interval(const AdminTask& task, bool has_foreground_load) const {
+  int64_t commit_count = 0;
+  for (const VolumeId volume_id : task.list_snapshot_volumes()) {
+    if (const VolumeState* volume = context_.state.find_volume(volume_id)) {
+      commit_count += volume->get_ready_group_count();
+    }
+  }
+  const int64_t node_count = std::max<int64_t>(1, std::ssize(context_.state.get_nodes()));
+  const Duration task_interval =
+      Duration(1s) / std::max(kMinTasksPerSecond, kTasksPerSecondPerNode * node_count);
+  const Duration commit_interval =
+      commit_count * kCommitThreadTime * 100 / (kCommitThreadPercent * node_count);
+  return has_foreground_load ? std::clamp(commit_interval, task_interval, kMaxStartInterval)
+                             : task_interval;
+}
+
+void AdminService::start_task(Operation& operation, size_t task_index) {
+  std::unique_ptr<AdminTask> task = std::move(operation.tasks[task_index]);
+  if (task && !advance_task(operation, *task, /*is_expired=*/false)) {
+    operation.running.push_back({std::move(task), context_.get_time()});
+  }
+}
+
+void AdminService::start_deletions(VolumeId volume_id) {
+  for (Operation& operation : operations_) {
+    while (const auto entry = operation.deletion_indexes.extract(volume_id)) {
+      start_task(operation, entry.mapped());
     }
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 
 #include "manager/tasks/admin_task.h"
 #include "manager/tasks/cluster_status.h"
@@ -33,11 +34,12 @@ class AdminService {
   struct Operation {
     ConnectionId connection_id = 0;
     proto::AdminReply reply;
-    AdminTasks tasks;
+    AdminTasks tasks;                                  // Null once started.
+    std::multimap<VolumeId, size_t> deletion_indexes;  // Into `tasks`, if they delete snapshots.
     bool is_snapshot_deletion = false;
     bool is_listing = false;
-    std::string tenant;  // If the caller is a provisioner.
-    size_t started_count = 0;
+    std::string tenant;        // If the caller is a provisioner.
+    size_t started_count = 0;  // start_deletions() can also have started later tasks.
     Instant next_start_time = Instant::min();
     std::list<RunningTask> running;
     std::vector<std::string> failed_subjects;
@@ -51,6 +53,11 @@ class AdminService {
   void poll_operations();
   // `slowdown` divides the rate at which it starts tasks.
   void advance_operation(Operation& operation, int slowdown);
+  // How long after `task` its operation may start the next one.
+  Duration get_start_interval(const AdminTask& task, bool has_foreground_load) const;
+  void start_task(Operation& operation, size_t task_index);
+  // Starts the queued deletions of the volume's snapshots.
+  void start_deletions(VolumeId volume_id);
   // Returns true if the task has ended.
   bool advance_task(Operation& operation, AdminTask& task, bool is_expired);
   void send_reply(Operation& operation);

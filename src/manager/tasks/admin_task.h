@@ -57,6 +57,9 @@ class AdminTask {
   // Called after a success.
   virtual void fill_reply(proto::AdminReply& /*reply*/) const {}
 
+  // The volumes that gain or lose a snapshot, which each of their groups has to commit.
+  virtual std::vector<VolumeId> list_snapshot_volumes() const { return {}; }
+
   // The names to report if the task fails.
   const std::string& get_subject() const { return subject_; }
 

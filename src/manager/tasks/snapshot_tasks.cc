@@ -153,6 +153,12 @@ class CreateSnapshotsTask final : public AdminTask {
     }
   }
 
+  std::vector<VolumeId> list_snapshot_volumes() const override {
+    std::vector<VolumeId> ids;
+    std::ranges::transform(targets_, std::back_inserter(ids), &SnapshotTarget::volume_id);
+    return ids;
+  }
+
  private:
   VolumeState& get_volume(const SnapshotTarget& target) const {
     return *state_.find_volume(target.volume_id);
@@ -400,6 +406,8 @@ class DeleteSnapshotTask final : public AdminTask {
     info.set_volume(target_.volume_name);
     info.set_name(target_.name);
   }
+
+  std::vector<VolumeId> list_snapshot_volumes() const override { return {target_.volume_id}; }
 
  private:
   SnapshotTarget target_;
