@@ -104,6 +104,7 @@ bool CopyEvictor::evict_copies(const NodeState& node, uint64_t required_bytes) {
     int voter_index;
     MemberReport report;
     bool is_move;
+    bool has_target;  // Another node has space for its rebuild.
   };
   std::vector<Candidate> candidates;
   bool has_removable_copy = false;
@@ -134,7 +135,12 @@ bool CopyEvictor::evict_copies(const NodeState& node, uint64_t required_bytes) {
     const bool is_move =
         is_move_target && !report->is_complete && is_moving(context_.state, group, health);
     if (may_evict || is_move) {
-      candidates.push_back({&group, index, *report, is_move});
+      const PlacementRequest request = planner_.make_placement_request(group.record, health, index);
+      const bool has_target =
+          std::ranges::any_of(context_.state.get_nodes(), [&](const NodeState& other) {
+            return planner_.get_placement().is_eligible(other, request);
+          });
+      candidates.push_back({&group, index, *report, is_move, has_target});
       // The report of an unfinished copy can be far behind its size.
       candidates.back().report.used_bytes = health.used_bytes;
     }
@@ -142,14 +148,14 @@ bool CopyEvictor::evict_copies(const NodeState& node, uint64_t required_bytes) {
   if (!has_removable_copy && !awaits_late_node) {
     retry_times_[node.record.id()] = context_.get_time() + kSpaceWaitLease;
   }
-  // An unfinished copy protects least, a primary's removal delays writes, and large copies degrade
-  // the fewest groups.
+  // A group with a target is degraded only until its rebuild, an unfinished copy protects least, a
+  // primary's removal delays writes, and large copies degrade the fewest groups.
   std::ranges::stable_sort(candidates, std::greater(), [](const Candidate& candidate) {
     const MemberReport& report = candidate.report;
-    return std::tuple(candidate.is_move, !report.is_complete, !report.is_primary,
-                      report.used_bytes);
+    return std::tuple(candidate.is_move, candidate.has_target, !report.is_complete,
+                      !report.is_primary, report.used_bytes);
   });
-  for (const auto& [group, voter_index, report, is_move] : candidates) {
+  for (const auto& [group, voter_index, report, is_move, has_target] : candidates) {
     if (required_bytes == 0) {
       break;
     }
