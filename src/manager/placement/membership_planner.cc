@@ -130,7 +130,7 @@ proto::MemberRecord MembershipPlanner::mark_successor(const proto::MemberRecord&
 std::optional<proto::GroupRecord> MembershipPlanner::plan_repair(const GroupEntry& entry,
                                                                  const GroupHealth& health,
                                                                  MemberId expired_member_id,
-                                                                 bool is_mass_failure) {
+                                                                 bool is_replacement_deferred) {
   const proto::GroupRecord& group = entry.record;
   for (int index = 0; index < group.voters_size(); ++index) {
     const MemberHealth& voter = health.voters[index];
@@ -154,7 +154,7 @@ std::optional<proto::GroupRecord> MembershipPlanner::plan_repair(const GroupEntr
       }
     }
     if (!are_other_voters_voting(health, index) ||
-        (is_mass_failure && voter.condition != MemberCondition::kLost)) {
+        (is_replacement_deferred && voter.condition != MemberCondition::kLost)) {
       continue;
     }
     // A member on a late node would be replaced at once, so two late nodes would alternate.
@@ -182,6 +182,23 @@ std::optional<proto::GroupRecord> MembershipPlanner::plan_repair(const GroupEntr
         count_rare_path<"manager.replacement_cancelled">();
         return swap_voter(group, index, *predecessor, predecessor->replaced_member_id());
       }
+    }
+  }
+  return plan_move_resumption(entry, health);
+}
+
+// Like a new move, it needs a complete group, and does not remove the primary.
+std::optional<proto::GroupRecord> MembershipPlanner::plan_move_resumption(
+    const GroupEntry& entry, const GroupHealth& health) const {
+  const proto::MemberRecord* target = find_interrupted_move(entry.record);
+  if (target == nullptr || !health.is_complete()) {
+    return std::nullopt;
+  }
+  for (int index = 0; index < entry.record.voters_size(); ++index) {
+    if (entry.record.voters(index).id() == target->moved_member_id() &&
+        index != health.primary_index && can_reinstate(entry, index, *target)) {
+      count_rare_path<"manager.move_resumed">();
+      return swap_voter(entry.record, index, *target, /*replaced_member_id=*/0);
     }
   }
   return std::nullopt;

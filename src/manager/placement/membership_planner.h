@@ -23,7 +23,8 @@ class MembershipPlanner {
   // Returns the next generation, in which one voter has changed, if that helps the group.
   // `expired_member_id` is a voter to replace although its node is up, or zero.
   std::optional<proto::GroupRecord> plan_repair(const GroupEntry& entry, const GroupHealth& health,
-                                                MemberId expired_member_id, bool is_mass_failure);
+                                                MemberId expired_member_id,
+                                                bool is_replacement_deferred);
   // Returns the next generation, in which a new member on `target_id` takes over a healthy voter.
   proto::GroupRecord plan_move(const proto::GroupRecord& group, int voter_index, NodeId target_id);
   // Returns the next generation, in which a vacant voter on the failed node replaces the voter that
@@ -49,6 +50,8 @@ class MembershipPlanner {
  private:
   proto::MemberRecord make_new_member(NodeId node_id);
   void replace_spare(proto::GroupRecord& group, NodeId node_id);
+  std::optional<proto::GroupRecord> plan_move_resumption(const GroupEntry& entry,
+                                                         const GroupHealth& health) const;
   // True if the retired member can vote, and shares a host with no voter but `voter_index`.
   bool can_reinstate(const GroupEntry& entry, int voter_index,
                      const proto::MemberRecord& retired) const;

@@ -55,7 +55,13 @@ void set_liveness(const LeaderContext& context, NodeState& node, NodeState::Live
     spdlog::info("node '{}' is up again", node.record.name());
   }
   context.pool.set_node_down(node.record.id(), node.is_down());
-  context.state.mark_node_dirty(node);
+  if (node.is_down()) {
+    for (const GroupId id : list_groups_in_replacement_order(context.state, node)) {
+      context.state.mark_group_dirty(*context.state.find_group(id), kUrgent);
+    }
+  } else {
+    context.state.mark_node_dirty(node);
+  }
 }
 
 void record_heartbeat_delay(const LeaderContext& context, NodeState& node) {
@@ -178,7 +184,7 @@ void FailureDetector::detect_silence() {
     const bool was_late = std::exchange(node.is_late, now > late_time);
     if (node.is_late && !was_late) {
       spdlog::info("node '{}' is late", node.record.name());
-      context_.state.mark_node_dirty(node);
+      replacement_queue_.add_node(node, get_down_time(node));
     }
     if (node.is_late) {
       node.last_absence_time = now;

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "manager/registry/replacement_queue.h"
 #include "manager/server/leader_context.h"
 
 namespace steadydisk {
@@ -33,6 +34,10 @@ class FailureDetector {
   // True while so many hosts are silent that a partition or a power loss is the likely cause, and
   // afterwards while they keep returning.
   bool is_mass_failure() const { return is_mass_failure_; }
+  // True if the group must not get a new voter yet, unless the old one is lost.
+  bool is_replacement_deferred(GroupId id) const {
+    return is_mass_failure_ || replacement_queue_.contains_group(id);
+  }
   // When the node is down if it stays silent. An overloaded cluster gets longer than the timeout.
   Instant get_down_time(const NodeState& node) const { return node.deadline + overload_allowance_; }
 
@@ -51,6 +56,7 @@ class FailureDetector {
   void save_marks();
 
   const LeaderContext& context_;
+  ReplacementQueue replacement_queue_{context_};
   Instant start_time_;
   Instant gathering_end_time_ = Instant::max();
   Instant last_tick_time_;

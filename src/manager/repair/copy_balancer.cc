@@ -93,7 +93,8 @@ void CopyBalancer::forget_finished_moves() {
     const NodeState& source = context_.state.get_node(move.original.node_id);
     const GroupEntry* group = context_.state.find_group(move.group_id);
     return !source.is_up() || !source.replicas.contains(move.original.id) || group == nullptr ||
-           contains_member(make_members(group->record.voters()), move.original.id);
+           (contains_member(make_members(group->record.voters()), move.original.id) &&
+            find_interrupted_move(group->record) == nullptr);
   });
 }
 

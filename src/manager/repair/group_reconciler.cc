@@ -42,6 +42,17 @@ bool is_spare_awaited(const GroupEntry& group) {
   return group.record.has_spare() && group.spare_report == SpareReport::kNone;
 }
 
+// The silent target of a move keeps its partial copy for member_timeout.
+bool awaits_move_target(const LeaderContext& context, const proto::GroupRecord& group) {
+  const proto::MemberRecord* target = find_interrupted_move(group);
+  if (target == nullptr) {
+    return false;
+  }
+  const NodeState& node = context.state.get_node(target->node_id());
+  return (node.is_late || !node.is_up()) && !node.record.is_replaced() &&
+         context.get_time() - node.presence.last_message_time < context.options.member_timeout;
+}
+
 }  // namespace
 
 GroupReconciler::GroupReconciler(const LeaderContext& context, NodeRegistry& nodes,
@@ -139,7 +150,7 @@ void GroupReconciler::reconcile_group(GroupEntry& group) {
   update_failure_marks(group);
   GroupHealth health = assess_group(state_, group);
   if (auto record = planner_.plan_repair(group, health, track_impairment(group, health),
-                                         detector_.is_mass_failure())) {
+                                         detector_.is_replacement_deferred(group.record.id()))) {
     change_voters(group, std::move(*record));
     health = assess_group(state_, group);
   }
@@ -174,6 +185,9 @@ void GroupReconciler::reconcile_group(GroupEntry& group) {
   if (is_repair_pending(health)) {
     answer_repair_reports(group, health);
   } else if (health.is_complete()) {
+    if (awaits_move_target(context_, group.record)) {
+      return;
+    }
     delete_retired_members(group);
     // Status examines only unsettled groups.
     if (health.has_primary() && !has_unrepaired_versions(health) && group.dropped_members.empty() &&

@@ -154,6 +154,17 @@ bool is_moving(const ClusterState& state, const GroupEntry& group, const GroupHe
          });
 }
 
+const proto::MemberRecord* find_interrupted_move(const proto::GroupRecord& group) {
+  for (const proto::MemberRecord& target : group.retired()) {
+    const auto original =
+        std::ranges::find(group.voters(), target.moved_member_id(), &proto::MemberRecord::id);
+    if (original != group.voters().end() && original->replaced_member_id() == target.id()) {
+      return &target;
+    }
+  }
+  return nullptr;
+}
+
 std::string describe_missing_quorum(const ClusterState& state, const GroupEntry& group,
                                     const GroupHealth& health) {
   std::vector<std::string> names;

@@ -75,6 +75,9 @@ std::vector<const proto::MemberRecord*> list_predecessors(const proto::GroupReco
 // True if the group is incomplete only because of a planned move, whose original copy is intact.
 bool is_moving(const ClusterState& state, const GroupEntry& group, const GroupHealth& health);
 
+// The retired target of a move whose original is a voter again because the target fell silent.
+const proto::MemberRecord* find_interrupted_move(const proto::GroupRecord& group);
+
 // Names the group and the nodes of its voters that cannot vote.
 std::string describe_missing_quorum(const ClusterState& state, const GroupEntry& group,
                                     const GroupHealth& health);

@@ -3,6 +3,14 @@
 namespace steadydisk::sim {
 namespace {
 
+uint64_t sum_received_bytes(const proto::ClusterStatus& status) {
+  uint64_t received_bytes = 0;
+  for (const proto::NodeInfo& node : status.nodes()) {
+    received_bytes += node.statistics().rebuild_received_bytes();
+  }
+  return received_bytes;
+}
+
 // Four nodes, of which one voter has lost power and missed a write. Its replacement has received
 // part of the group.
 class RebuildTest : public ClusterFixture {
@@ -53,13 +61,62 @@ TEST_F(PausedTargetTest, ResumesItsFillAfterItsEarlyReplacement) {
   world.run_for(10s);
   EXPECT_EQ(std::ranges::count(list_voters(), paused_node), 1);
   EXPECT_EQ(get_group().complete_copy_count(), 3);
-  uint64_t received_bytes = 0;
-  const proto::ClusterStatus status = get_status();
-  for (const proto::NodeInfo& node : status.nodes()) {
-    received_bytes += node.statistics().rebuild_received_bytes();
-  }
-  EXPECT_EQ(received_bytes, kExtentSize);
+  EXPECT_EQ(sum_received_bytes(get_status()), kExtentSize);
   EXPECT_TRUE(verify_volume());
+}
+
+// A drain has moved part of a copy, and its target has been paused until the original voted again.
+class PausedMoveTest : public ClusterFixture {
+ protected:
+  PausedMoveTest() : ClusterFixture(5) {}
+
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(ClusterFixture::SetUp());
+    cluster.set_message_observer([this](Host& receiver, MessageType type) {
+      if (type == get_message_type<FetchReply>() && ++step_count_ == 16) {
+        target = &receiver;
+      }
+    });
+    original = list_voters().back();
+    ASSERT_TRUE(execute_request(
+        fmt::format("change_nodes {{ names: '{}' action: DRAIN }}", original->get_name())));
+    ASSERT_TRUE(world.run_until([&] { return target != nullptr; }, 60s));
+    target->get_process().set_paused(true);
+    world.run_for(450ms);
+    ASSERT_EQ(std::ranges::count(list_voters(), original), 1);
+  }
+
+  NodeHost* original = nullptr;
+  Host* target = nullptr;
+
+ private:
+  size_t step_count_ = 0;
+};
+
+class ResumedMoveTest : public PausedMoveTest, public testing::WithParamInterface<Duration> {};
+
+TEST_P(ResumedMoveTest, KeepsItsProgressAndReceivesTheMissedWrite) {
+  ASSERT_TRUE(write_chunk(0, 2));
+  world.run_for(GetParam());
+  target->get_process().set_paused(false);
+  world.run_for(5s);
+  EXPECT_EQ(std::ranges::count(list_voters(), target), 1);
+  EXPECT_TRUE(original->get_store()->list_replicas().empty());
+  EXPECT_EQ(sum_received_bytes(get_status()), kExtentSize + kChunkBytes);
+  EXPECT_EQ(check_replicas(cluster), std::nullopt);
+  EXPECT_TRUE(verify_volume());
+}
+
+// Pauses below and above the manager's node_timeout.
+INSTANTIATE_TEST_SUITE_P(AddedPauses, ResumedMoveTest, testing::Values(0s, 2s));
+
+TEST_F(PausedMoveTest, DrainChoosesAnotherTargetAfterTheMemberTimeout) {
+  world.run_for(40s);
+  EXPECT_TRUE(original->get_store()->list_replicas().empty());
+  EXPECT_EQ(get_group().complete_copy_count(), 3);
+  target->get_process().set_paused(false);
+  const BlockStore& store = *static_cast<NodeHost*>(target)->get_store();
+  EXPECT_TRUE(world.run_until([&] { return store.get_statistics().used_bytes == 0; }));
 }
 
 class InterruptedRebuildTest : public RebuildTest, public testing::WithParamInterface<Duration> {};

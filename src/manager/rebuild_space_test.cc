@@ -1,0 +1,76 @@
+#include "manager/manager_fixture.h"
+
+namespace steadydisk {
+namespace {
+
+// Twelve nodes with 960 small groups. The newest group of node-0 instead fills 4% of a node.
+class UnequalGroupsTest : public ManagerTest {
+ protected:
+  static constexpr int kNodeCount = 12;
+  const uint64_t kPerMilleBytes = FakeStore().capacity_bytes / 1000;
+
+  void fill_cluster_and_kill_node(uint64_t used_per_mille) {
+    start_cluster(kNodeCount);
+    create_volumes(120);
+    const uint64_t large_bytes = 40 * kPerMilleBytes;
+    const uint64_t total_bytes = used_per_mille * kPerMilleBytes * kNodeCount / kReplicaCount;
+    for (const auto& [id, state] : groups_.states) {
+      groups_.used_bytes[id] = (total_bytes - large_bytes) / groups_.states.size();
+    }
+    large_group_id_ = hosts_[0].store.replicas.rbegin()->second.group_id();
+    groups_.used_bytes[large_group_id_] = large_bytes;
+    world_.run_for(200ms);
+    kill_node(0);
+    world_.run_for(3s);
+  }
+
+  bool is_large_copy(const proto::ReplicaReport& report) const {
+    return report.group_id() == large_group_id_;
+  }
+
+  // The store with the newest member of the large group.
+  const FakeStore& find_rebuild_target() const {
+    std::map<MemberId, const FakeStore*> stores;
+    for (const Host& host : hosts_) {
+      for (const auto& [id, report] : host.store.replicas) {
+        if (is_large_copy(report)) {
+          stores[id] = &host.store;
+        }
+      }
+    }
+    return *stores.rbegin()->second;
+  }
+
+  void grow_small_groups(const FakeStore& store, uint64_t final_per_mille) {
+    uint64_t added_bytes = final_per_mille * kPerMilleBytes;
+    for (const auto& [id, report] : store.replicas) {
+      added_bytes -= report.used_bytes();
+    }
+    for (const auto& [id, report] : store.replicas) {
+      if (!is_large_copy(report)) {
+        groups_.used_bytes[report.group_id()] += added_bytes / (store.replicas.size() - 1);
+      }
+    }
+  }
+
+ private:
+  GroupId large_group_id_ = 0;
+};
+
+TEST_F(UnequalGroupsTest, RebuildFillsTheSurvivorsTo93Percent) {
+  fill_cluster_and_kill_node(853);
+  EXPECT_EQ(get_status().degraded_group_count(), 0);
+}
+
+TEST_F(UnequalGroupsTest, FullNodeEvictsCopiesThatFitOnOtherNodes) {
+  fill_cluster_and_kill_node(835);
+  ASSERT_EQ(get_status().degraded_group_count(), 0);
+  const size_t member_count = groups_.created_member_ids.size();
+  grow_small_groups(find_rebuild_target(), 947);
+  world_.run_for(5s);
+  EXPECT_GT(groups_.created_member_ids.size(), member_count);
+  EXPECT_EQ(get_status().degraded_group_count(), 0);
+}
+
+}  // namespace
+}  // namespace steadydisk
