@@ -47,6 +47,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Over 0.1% of the writes of gateway {{ $labels.gateway }} exceed 10 ms"}
+      - alert: SteadydiskSparesMissing
+        expr: steadydisk_missing_spares > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} groups have no spare member"}
       - alert: SteadydiskNodeDown
         expr: steadydisk_node_info{state!="up",mode!="maintenance"}
         for: 5m

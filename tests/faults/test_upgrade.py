@@ -13,6 +13,7 @@ from faults.history import DISCONNECTED, OK, Request, load_history
 from faults.injector import FaultInjector
 from faults.test_lifecycle import is_ok_to_stop, stop_process
 from support.cluster import BINARY, MIB, REPOSITORY, assert_failure, run_program, wait_until
+from support.spares import assert_write_is_secured, list_groups, wait_for_spares
 
 OLD_BINARY = os.path.abspath(os.environ.get(
     "STEADYDISK_PREVIOUS_BINARY", REPOSITORY / "build/previous-release/steadydisk"))
@@ -93,6 +94,8 @@ def test_rolling_upgrade_and_rollback_fail_no_request(start_old_cluster, roles):
             roll_daemon(name, BINARY)
 
         cluster.finalize_upgrade()
+        for volume in recorder.volumes:
+            wait_for_spares(cluster, volume)
         recorder.wait_for_writes()
 
         injector = FaultInjector(cluster, recorder, seed=1)
@@ -109,6 +112,21 @@ def test_rolling_upgrade_and_rollback_fail_no_request(start_old_cluster, roles):
         injector.kill_all_processes()
     assert report_violations(history_path)
     assert_no_failed_request()
+
+
+def test_groups_of_the_old_release_gain_a_spare_after_the_rise(start_old_cluster):
+    cluster = start_old_cluster("--nodes", 4, "--capacity", "128MiB", "--device-profile", "nvme")
+    cluster.create_attached_volume("disk", 32 * MIB)
+    cluster.write_export("disk", b"old" * 4096, MIB)
+    for name in list_daemons(cluster, "manager", "node", "gateway"):
+        replace_binary(cluster, name, BINARY)
+        cluster.wait_until_healthy()
+    assert [group["spare"] for group in list_groups(cluster, "disk")] == [None] * 8
+    assert cluster.get_status()["missing_spare_count"] == 0
+
+    cluster.finalize_upgrade()
+    assert_write_is_secured(cluster, "disk")
+    assert cluster.read_export("disk")[MIB:MIB + 3 * 4096] == b"old" * 4096
 
 
 def hash_files(directory):

@@ -104,7 +104,7 @@ class StatusService::StatusBuilder {
                 status_.single_copy_group_count(), format_name_set(single_copy_volume_names_));
     }
     if (unreplaced_count_ > 0) {
-      add_cause("{} groups have lost a copy, and wait for its node or for a spare host with space",
+      add_cause("{} groups have lost a copy, and wait for its node or for another host with space",
                 unreplaced_count_);
     }
     if (rebuilding_count_ > 0) {
