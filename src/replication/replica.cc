@@ -247,7 +247,8 @@ void Replica::handle_message(ChannelId channel, const ProbeRequest& request) {
                    .membership = log.get_head().membership,
                    .gaps = metadata.gaps,
                    .device_delay_us = context_.node.get_device_delay_us(),
-                   .hedged_position = find_hedged_position()};
+                   .hedged_position = restart_check_ ? restart_check_->find_hedged_position()
+                                                     : get_hedged_position(context_)};
   if (request.minimum_term == 0) {
     context_.node.transport.send_reply(channel, std::move(reply));
     return;
@@ -395,15 +396,6 @@ LogPosition Replica::get_vote_floor() const {
   return restart_check_ ? restart_check_->get_vote_floor().value_or(LogPosition{}) : LogPosition{};
 }
 
-// The vote floor replaces a hedged position that the store may have lost.
-std::optional<LogPosition> Replica::find_hedged_position() const {
-  const LogPosition position = get_hedged_position(context_);
-  if (!restart_check_ || restart_check_->is_store_intact()) {
-    return position;
-  }
-  return may_participate() ? std::optional(std::max(position, get_vote_floor())) : std::nullopt;
-}
-
 void Replica::update_roles() {
   if (restart_check_) {
     update_restart_check();
@@ -458,17 +450,9 @@ void Replica::update_restart_check() {
   ReplicaLog& log = context_.log;
   if (log.get_durable_index() >= log.get_applied_index() &&
       log.get_position(log.get_durable_index()) >= get_vote_floor()) {
-    // A group without a spare needs no hedged position, and cluster version 1 cannot store one.
-    const bool has_spare = log.get_head().membership.get_active_spare().id != 0;
-    const LogPosition hedged_position =
-        has_spare ? find_hedged_position().value_or(LogPosition{}) : LogPosition{};
+    restart_check_->clear_record();
     restart_check_.reset();
     tail_restorer_.reset();
-    log.drop_suspended_entries();
-    context_.update_metadata([&](ReplicaMetadata& metadata) {
-      metadata.restart.reset();
-      metadata.hedged_position = hedged_position;
-    });
   } else if (std::optional<RestartCheck::Blockage> blockage = restart_check_->find_blockage()) {
     tail_restorer_->substitute_entries(std::move(blockage->doubt),
                                        std::move(blockage->answering_voters));

@@ -102,8 +102,6 @@ class Replica {
   bool may_participate() const;
   bool is_promise_durable() const { return durable_term_ == context_.get_promised_term(); }
   LogPosition get_vote_floor() const;
-  // As in ProbeReply.
-  std::optional<LogPosition> find_hedged_position() const;
 
   // Runs after every event, when no role is on the call stack.
   void update_roles();

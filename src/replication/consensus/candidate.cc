@@ -42,6 +42,8 @@ void Candidate::start_attempt(Term replaced_term, LogPosition watermark, LogPosi
         voter.node_id,
         ProbeRequest{context_.make_header(voter.id), ProbeRequest::Purpose::kPreVote, nonce_});
   }
+  // The handshake overlaps the election, so that the held writes can be hedged.
+  context_.node.transport.open_link(context_.log.get_head().membership.spare.node_id);
   start_timeout(kPreVoteTimeout);
 }
 

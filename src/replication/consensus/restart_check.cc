@@ -4,6 +4,7 @@
 
 #include "base/rare_path.h"
 #include "replication/member/restart_record.h"
+#include "replication/spare/hedged_position.h"
 
 namespace steadydisk {
 namespace {
@@ -86,6 +87,26 @@ void RestartCheck::handle_seal_reply(const SealReply& reply) {
 
 bool RestartCheck::is_store_intact() const {
   return has_manager_record_ && !may_have_lost_records(get_record());
+}
+
+// The vote floor replaces a hedged position that the store may have lost.
+std::optional<LogPosition> RestartCheck::find_hedged_position() const {
+  const LogPosition position = get_hedged_position(context_);
+  if (is_store_intact()) {
+    return position;
+  }
+  return vote_floor_ ? std::optional(std::max(position, *vote_floor_)) : std::nullopt;
+}
+
+void RestartCheck::clear_record() {
+  // A group without a spare needs no hedged position, and cluster version 1 cannot store one.
+  const bool has_spare = context_.log.get_head().membership.get_active_spare().id != 0;
+  const auto hedged_position = has_spare ? find_hedged_position() : std::nullopt;
+  context_.log.drop_suspended_entries();
+  context_.update_metadata([&](ReplicaMetadata& metadata) {
+    metadata.restart.reset();
+    metadata.hedged_position = hedged_position.value_or(LogPosition{});
+  });
 }
 
 void RestartCheck::send_probes() {

@@ -31,10 +31,12 @@ class RestartCheck {
   // None until the member may vote and acknowledge. It can only fall afterwards.
   std::optional<LogPosition> get_vote_floor() const { return vote_floor_; }
   Term get_highest_term() const { return highest_term_; }
-  // False if the store may have lost its hedged position.
-  bool is_store_intact() const;
+  // As in ProbeReply.
+  std::optional<LogPosition> find_hedged_position() const;
   // Set if a quorum answers, but only a voter that has long been silent can reach the vote floor.
   std::optional<Blockage> find_blockage() const;
+  // Ends the check in the store, once the durable log has reached the vote floor. Destroy it next.
+  void clear_record();
 
  private:
   struct LastAnswer {
@@ -44,6 +46,7 @@ class RestartCheck {
 
   const RestartRecord& get_record() const { return *context_.get_metadata().restart; }
   bool matches_recorded_mark() const { return has_manager_record_ && !get_record().is_rolled_back; }
+  bool is_store_intact() const;
   void send_probes();
   void start_second_round();
   bool is_ignored(MemberId member_id) const;
