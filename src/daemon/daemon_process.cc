@@ -55,7 +55,8 @@ Result<std::unique_ptr<DaemonProcess>> DaemonProcess::create(const DaemonConfig&
   raise_descriptor_limit();
   start_asynchronous_logging(log_level);
   return UringEventLoop::create({.max_poll_duration = config.max_poll_duration.value_or(0s),
-                                 .receive_buffer_count = config.receive_buffer_count})
+                                 .receive_buffer_count = config.receive_buffer_count,
+                                 .keep_alive_idle_time = config.keep_alive_idle_time})
       .map([&](std::unique_ptr<UringEventLoop> loop) {
         return std::unique_ptr<DaemonProcess>(
             new DaemonProcess(std::move(loop), security, *profile, *fault));

@@ -18,6 +18,7 @@ struct DaemonConfig {
   std::string network_profile;
   std::string network_fault;  // A setting of nodes only.
   uint16_t receive_buffer_count = EventLoopOptions().receive_buffer_count;  // Not a setting.
+  std::chrono::seconds keep_alive_idle_time = EventLoopOptions().keep_alive_idle_time;  // Nor this.
 
   void add_settings(SettingTable& table);
 };

@@ -7,7 +7,9 @@
 namespace steadydisk {
 
 struct NodeDaemon {
-  DaemonConfig daemon;
+  // A node has four connections for each peer, and half of them are idle. The interval is below the
+  // 5 minutes after which firewalls commonly drop a connection.
+  DaemonConfig daemon{.keep_alive_idle_time = 4min};
   std::filesystem::path data_directory;
   std::filesystem::path device_path;
   uint64_t capacity_bytes = 0;

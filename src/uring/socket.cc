@@ -12,22 +12,20 @@ namespace steadydisk {
 namespace {
 
 // These free the sockets of a host that vanished. Failure detection does not depend on them.
-constexpr int kKeepAliveIdleSeconds = 10;
 constexpr int kKeepAliveIntervalSeconds = 5;
 constexpr int kKeepAliveProbeCount = 4;
-constexpr int kUserTimeoutMilliseconds =
-    1000 * (kKeepAliveIdleSeconds + kKeepAliveProbeCount * kKeepAliveIntervalSeconds);
+constexpr int kUserTimeoutMilliseconds = 30'000;
 // A Unix socket's buffer does not grow by itself, and each refill costs the reader a wake-up.
 constexpr int kUnixSendBufferBytes = 1 << 20;
 constexpr int kSendFlags = MSG_NOSIGNAL | MSG_DONTWAIT;
 
-void set_tcp_options(int descriptor) {
+void set_tcp_options(int descriptor, const EventLoopOptions& options) {
   const auto set_option = [&](int level, int name, int value) {
     setsockopt(descriptor, level, name, &value, sizeof(value));
   };
   set_option(IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
-  set_option(IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveIdleSeconds);
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE, static_cast<int>(options.keep_alive_idle_time.count()));
   set_option(IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveIntervalSeconds);
   set_option(IPPROTO_TCP, TCP_KEEPCNT, kKeepAliveProbeCount);
   // Otherwise an outgoing socket, also in TIME_WAIT, blocks a listener that needs its port.
@@ -40,7 +38,7 @@ void Socket::adopt_descriptor(FileDescriptor descriptor, const SocketAddress& ad
   descriptor_ = std::move(descriptor);
   state_ = State::kConnected;
   if (!address.is_unix()) {
-    set_tcp_options(descriptor_.get());
+    set_tcp_options(descriptor_.get(), loop_.get_options());
   } else {
     setsockopt(descriptor_.get(), SOL_SOCKET, SO_SNDBUF, &kUnixSendBufferBytes,
                sizeof(kUnixSendBufferBytes));
@@ -81,7 +79,7 @@ void Socket::connect_to_candidate(size_t index) {
   }
   descriptor_ = FileDescriptor(descriptor);
   if (!address.is_unix()) {
-    set_tcp_options(descriptor);
+    set_tcp_options(descriptor, loop_.get_options());
     // Not for an accepted socket: it would also drop a live client that has stopped reading.
     setsockopt(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, &kUserTimeoutMilliseconds,
                sizeof(kUserTimeoutMilliseconds));

@@ -46,7 +46,8 @@ Result<std::unique_ptr<UringEventLoop>> UringEventLoop::create(EventLoopOptions 
 
 UringEventLoop::UringEventLoop(EventLoopOptions options, std::unique_ptr<Ring> ring,
                                int wake_descriptor)
-    : poll_policy_(options.max_poll_duration),
+    : options_(options),
+      poll_policy_(options.max_poll_duration),
       ring_(std::move(ring)),
       wake_descriptor_(wake_descriptor) {
   read_wake_descriptor();

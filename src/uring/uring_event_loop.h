@@ -21,6 +21,8 @@ struct EventLoopOptions {
   // A power of two. All sockets share the buffers, and one iteration fills each at most once. The
   // default fits in a core's L2 cache.
   uint16_t receive_buffer_count = 32;
+  // A TCP socket probes its peer after this much silence.
+  std::chrono::seconds keep_alive_idle_time = 10s;
 };
 
 // The production EventLoop. Create, use and destroy it on one thread; only post() may be called
@@ -54,6 +56,7 @@ class UringEventLoop final : public EventLoop {
   std::shared_ptr<void> start_tasks(size_t task_count, Task task, Callback<> on_done) override;
 
   // For the I/O classes of this directory.
+  const EventLoopOptions& get_options() const { return options_; }
   Ring& get_ring() { return *ring_; }
   // Runs `callback` after the deferred callbacks, so that it submits everything they queued.
   void defer_submission(Callback<> callback) { submissions_.push_back(std::move(callback)); }
@@ -70,6 +73,7 @@ class UringEventLoop final : public EventLoop {
   void run_callbacks(std::vector<Callback<>>& queue);
   void read_wake_descriptor();
 
+  EventLoopOptions options_;
   PollPolicy poll_policy_;
   std::unique_ptr<Ring> ring_;
   TimerQueue timers_;

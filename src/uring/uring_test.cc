@@ -306,6 +306,24 @@ TEST_P(UringTest, AcceptedSocketHasNoTimeoutForAClientThatStopsReading) {
   EXPECT_EQ(timeout_ms, 0);
 }
 
+TEST_P(UringTest, SendAtOnceKeepsTheOrderAndQueuesWhatTheSocketRefuses) {
+  const auto listener = listen_and_record("127.0.0.1:0").value();
+  const auto client = connect_client(listener->get_address());
+  const Buffer data = make_pattern(32 << 20);
+  const auto bytes = data.get_bytes();
+  client->send_at_once(bytes.subspan(0, 10));  // It is still connecting.
+  ASSERT_TRUE(run_until([&] { return received_.size() == 10; }));
+  client->send_at_once(bytes.subspan(10, 10));
+  EXPECT_EQ(client->get_queued_bytes(), 0);
+  client->send(bytes.subspan(20, 10));
+  client->send_at_once(bytes.subspan(30, 10));
+  ASSERT_TRUE(run_until([&] { return received_.size() == 40; }));
+  client->send_at_once(bytes.subspan(40));
+  EXPECT_GT(client->get_queued_bytes(), 0);
+  ASSERT_TRUE(run_until([&] { return received_.size() == bytes.size(); }));
+  EXPECT_TRUE(std::ranges::equal(received_, bytes));
+}
+
 TEST_P(UringTest, DeviceStoresDataAndRejectsMisuse) {
   EXPECT_EQ(FileDevice::open(*loop_, get_path()).error().code, ErrorCode::kNotFound);
   ASSERT_TRUE(FileDevice::create_file(get_path(), 4 << 20));
