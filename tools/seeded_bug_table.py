@@ -185,8 +185,8 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
              "request->barrier_round = standby_->barrier_round + 1;", ""),
     ],
     "renewal_ignores_other_writer": [
-        Edit("gateway/group/group_client.cc", "stream_.submit(fence);",
-             "stream_.set_attachment(fence.attachment); stream_.submit(fence);"),
+        Edit("gateway/group/group_client.cc", "stream_.submit(fence,",
+             "stream_.set_attachment(fence.attachment); stream_.submit(fence,"),
     ],
     "resize_reuses_old_grant": [
         Edit("manager/state/attachment_state.cc", "start_renewal(state, volume);", ""),
@@ -208,15 +208,16 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
                           "entry.snapshot_clock_id != assignment.consistency_group_id()"),
     ],
     "stale_partial_block": [
-        Edit("gateway/group/group_write.cc", "group_.get_cache().erase_blocks(entry_blocks_);", ""),
+        Edit("gateway/group/group_write.cc",
+             "group_.partial_blocks.erase_blocks(entry_blocks_);", ""),
     ],
     "coalesced_write_overtakes": [
-        Edit("gateway/group/group_write.cc", "write.count_earlier_locks(blocks) > member_count",
+        Edit("gateway/group/group_write.cc", "write.blocker_count_ > member_count",
              "member_count < 0"),
     ],
     "prefetch_of_locked_block": [
         Edit("gateway/group/group_write.cc",
-             "count_earlier_locks({range_.blocks.get_end() - 1, 1}) == 0",
+             "count_writes({range_.blocks.get_end() - 1, 1}) == 0",
              "range_.blocks.count > 1"),
     ],
     "leak_deleted_slots": [

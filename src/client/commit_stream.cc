@@ -1,5 +1,8 @@
 #include "client/commit_stream.h"
 
+#include <absl/container/inlined_vector.h>
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/backoff.h"
@@ -31,15 +34,15 @@ CommitStream::CommitStream(NodePool& pool, GroupId group_id, std::vector<Member>
       minimum_timeout_(commit_timeout),
       timeout_(commit_timeout) {}
 
-void CommitStream::submit(Operation operation) {
+void CommitStream::submit(Operation operation, Completion on_done) {
   const auto* mutation = std::get_if<Mutation>(&operation);
-  const auto* previous = operations_.empty() ? nullptr : std::get_if<Mutation>(&operations_.back());
+  const auto* previous = operations_.empty() ? nullptr : operations_.back().get_mutation();
   // A reply acknowledges all lower sequence numbers, so a gap would acknowledge an unsent write.
   STEADYDISK_CHECK(
       mutation == nullptr || previous == nullptr || mutation->sequence == previous->sequence + 1,
       "group_id={} sequence={} previous_sequence={}", group_id_, mutation->sequence,
       previous->sequence);
-  operations_.push_back(std::move(operation));
+  operations_.push_back({std::move(operation), std::move(on_done)});
   if (operations_.size() == 1) {
     leave_slow_primary();
     start_attempt();
@@ -57,10 +60,24 @@ void CommitStream::clear() {
   retry_count_ = 0;
 }
 
+bool CommitStream::has_pending_barrier() const {
+  return std::ranges::any_of(operations_, [](const PendingOperation& pending) {
+    return std::holds_alternative<Barrier>(pending.operation);
+  });
+}
+
+void CommitStream::record_missing_watermark(MemberId member_id) {
+  count_rare_path<"gateway.watermark_missing">();
+  if (!std::exchange(is_watermark_missing_, true)) {
+    spdlog::error("member_id={} of group_id={} lacks the committed entry term={} index={}",
+                  member_id, group_id_, watermark_.term, watermark_.index);
+  }
+}
+
 void CommitStream::start_attempt() {
   exchange_.close();
   sent_count_ = 0;
-  is_retry_scheduled_ = is_timeout_extended_ = false;
+  is_retry_scheduled_ = false;
   const std::optional<Member> target = locator_.select_target();
   if (!target) {
     schedule_retry(RetryCause::kNoReachableMember);
@@ -75,22 +92,20 @@ void CommitStream::start_attempt() {
   target_ = *target;
   exchange_.open(target_.node_id);
   trace_.attempt_time = progress_time_ = pool_.get_time();
-  start_timer(timeout_);
+  timer_.start(timeout_, [this] { check_timeout(); });
   send_operations();
 }
 
 void CommitStream::send_operations() {
-  const auto is_mutation = [&](size_t index) {
-    return std::holds_alternative<Mutation>(operations_[index]);
-  };
   while (sent_count_ < std::min(operations_.size(), window_size_) &&
-         (sent_count_ == 0 || (is_mutation(0) && is_mutation(sent_count_)))) {
+         (sent_count_ == 0 ||
+          (operations_[0].get_mutation() && operations_[sent_count_].get_mutation()))) {
     const auto tag = static_cast<uint16_t>(first_tag_ + sent_count_);
     if (!exchange_.send(CommitRequest{
             .header = {group_id_, target_.id, exchange_.make_request_id(tag), watermark_},
             .replaced_term = replaced_term_,
             .attachment = attachment_,
-            .operation = operations_[sent_count_]})) {
+            .operation = operations_[sent_count_].operation})) {
       schedule_retry(RetryCause::kLostConnection);
       return;
     }
@@ -120,7 +135,11 @@ void CommitStream::schedule_retry(RetryCause cause) {
     delay = pool_.get_runtime().random.draw_duration(delay / 2, delay);
   }
   ++retry_count_;
-  start_timer(delay);
+  timer_.start(delay, [this] {
+    if (observer_.permit_retry()) {
+      start_attempt();
+    }
+  });
 }
 
 void CommitStream::handle_reply(uint16_t tag, Message&& message) {
@@ -138,17 +157,21 @@ void CommitStream::handle_reply(uint16_t tag, Message&& message) {
 
 void CommitStream::handle_commit(const CommitReply& reply, size_t index) {
   // Only mutations are pipelined, so only their replies acknowledge earlier operations.
-  STEADYDISK_CHECK(index == 0 || (std::holds_alternative<Mutation>(operations_.front()) &&
-                                  std::holds_alternative<Mutation>(operations_[index])),
-                   "group_id={} index={}", group_id_, index);
+  STEADYDISK_CHECK(
+      index == 0 || (operations_[0].get_mutation() && operations_[index].get_mutation()),
+      "group_id={} index={}", group_id_, index);
   const size_t count = index + 1;
-  operations_.erase(operations_.begin(), operations_.begin() + static_cast<ptrdiff_t>(count));
+  absl::InlinedVector<PendingOperation, 1> committed;
+  for (; committed.size() < count; operations_.pop_front()) {
+    committed.push_back(std::move(operations_.front()));
+  }
   first_tag_ += count;
   sent_count_ -= count;
   window_size_ = std::min(window_size_ + count, kMaxWindowSize);
   primary_id_ = target_.id;
   retry_count_ = 0;
   raise_watermark(reply.position);
+  secured_position_ = std::max(secured_position_, reply.secured_position);
   locator_.record_commit(reply);
   trace_.timing = reply.timing;
 
@@ -167,11 +190,13 @@ void CommitStream::handle_commit(const CommitReply& reply, size_t index) {
     send_operations();
   }
   check_invariants();
-  observer_.handle_commit(reply, count);
+  for (PendingOperation& pending : committed) {
+    pending.on_done(reply, pending.result);
+  }
 }
 
 void CommitStream::handle_rejection(const Rejection& rejection, size_t index) {
-  if (is_superseded(rejection, operations_[index])) {
+  if (is_superseded(rejection, operations_[index].operation)) {
     clear();
     observer_.handle_fenced(rejection.attachment);
     return;
@@ -182,13 +207,14 @@ void CommitStream::handle_rejection(const Rejection& rejection, size_t index) {
     return;
   }
   locator_.adopt_membership(rejection.membership);
-  auto* mutation = std::get_if<Mutation>(&operations_[index]);
+  auto* mutation = operations_[index].get_mutation();
   if (rejection.reason == Rejection::Reason::kNoSpace && mutation != nullptr &&
       mutation->kind != Mutation::Kind::kEmpty) {
     count_rare_path<"client.no_space">();
     *mutation = {.sequence = mutation->sequence, .snapshot_epoch = mutation->snapshot_epoch};
     retry_count_ = 0;
-    observer_.handle_no_space(index);
+    operations_[index].result =
+        make_error(ErrorCode::kNoSpace, "a node of group_id={} is full", group_id_);
   } else if (rejection.reason == Rejection::Reason::kBusy) {
     window_size_ = 1;
     if (leave_slow_primary()) {
@@ -204,7 +230,9 @@ void CommitStream::handle_rejection(const Rejection& rejection, size_t index) {
   }
   schedule_retry(rejection.reason == Rejection::Reason::kBusy ? RetryCause::kBackpressure
                                                               : RetryCause::kRedirection);
-  observer_.handle_retry(&rejection);
+  if (rejection.reason == Rejection::Reason::kWatermarkMissing) {
+    record_missing_watermark(rejection.member_id);
+  }
 }
 
 // A deposed primary can report an older attachment, which proves nothing.
@@ -228,12 +256,7 @@ void CommitStream::handle_suspicion(bool is_connection_lost) {
     }
   } else if (!is_retry_scheduled_ && (is_connection_lost || locator_.has_alternative())) {
     schedule_retry(is_connection_lost ? RetryCause::kLostConnection : RetryCause::kSilentPrimary);
-    observer_.handle_retry(nullptr);
   }
-}
-
-void CommitStream::start_timer(Duration delay) {
-  timer_.start(delay, [this] { handle_deadline(); });
 }
 
 // Pending operations always have a timer, so that no lost message stalls them for ever.
@@ -247,35 +270,23 @@ void CommitStream::check_invariants() const {
       "group_id={} sent_count={} operation_count={}", group_id_, sent_count_, operations_.size());
 }
 
-void CommitStream::handle_deadline() {
-  STEADYDISK_CHECK(!operations_.empty(), "group_id={}", group_id_);
-  if (is_retry_scheduled_) {
-    start_attempt();
-    if (is_retry_scheduled_) {
-      observer_.handle_retry(nullptr);
-    }
-    return;
-  }
-  // The deadline is not moved for each commit. It is extended once, because a client that was
-  // descheduled may only just have sent the request.
+// The deadline is not moved for each commit. It is extended once, because a client that was
+// descheduled may only just have sent the request.
+void CommitStream::check_timeout(bool is_extended) {
   const Instant now = pool_.get_time();
   const Duration overload_timeout =
       std::min(kOverloadTimeoutRatio * pool_.get_commit_latency(), kMaxCommitTimeout);
   const Duration remaining_time = progress_time_ + std::max(timeout_, overload_timeout) - now;
   if (remaining_time > Duration::zero()) {
-    is_timeout_extended_ = false;
-    start_timer(remaining_time);
-    return;
+    timer_.start(remaining_time, [this] { check_timeout(); });
+  } else if (!is_extended) {
+    timer_.start(minimum_timeout_ / 4, [this] { check_timeout(/*is_extended=*/true); });
+  } else {
+    count_rare_path<"client.commit_timeout">();
+    timeout_ = compute_backoff(timeout_, 1, kMaxCommitTimeout);
+    locator_.record_failure();
+    schedule_retry(RetryCause::kCommitTimeout);
   }
-  if (!std::exchange(is_timeout_extended_, true)) {
-    start_timer(minimum_timeout_ / 4);
-    return;
-  }
-  count_rare_path<"client.commit_timeout">();
-  timeout_ = compute_backoff(timeout_, 1, kMaxCommitTimeout);
-  locator_.record_failure();
-  schedule_retry(RetryCause::kCommitTimeout);
-  observer_.handle_retry(nullptr);
 }
 
 }  // namespace steadydisk

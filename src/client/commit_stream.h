@@ -13,19 +13,18 @@ namespace steadydisk {
 // pipelined and resent go-back-N. Any other operation is in flight alone.
 class CommitStream : private Exchange::Observer {
  public:
+  // The result is kNoSpace for a mutation that has committed as an empty one. The callback of any
+  // other operation may destroy the stream.
+  using Completion = Callback<const CommitReply&, const Result<>&>;
+
   // Unless it says so, no method runs inside submit() or clear().
   class Observer {
    public:
-    // The oldest `operation_count` operations have committed. May destroy the stream.
-    virtual void handle_commit(const CommitReply& reply, size_t operation_count) = 0;
     // The group's `attachment` has superseded the operations, and the stream has dropped them all.
     // May destroy the stream.
     virtual void handle_fenced(AttachmentEpoch attachment) = 0;
-    // An attempt has failed and will be repeated. `rejection` is null if there was no answer.
-    // May destroy the stream.
-    virtual void handle_retry(const Rejection* rejection) = 0;
-    // The pending mutation at `index`, oldest first, has been replaced by an empty one.
-    virtual void handle_no_space(size_t /*index*/) {}
+    // Runs before a repeated attempt. It returns false if it has cleared or destroyed the stream.
+    virtual bool permit_retry() { return true; }
     // An attempt goes to a member other than the last primary. Can run inside submit().
     virtual void handle_takeover_request() {}
     // The stream leaves a primary whose node is slow. Can run inside submit().
@@ -44,30 +43,46 @@ class CommitStream : private Exchange::Observer {
                Duration commit_timeout, Observer& observer);
 
   // The caller numbers mutations contiguously, and bounds the number of pending operations.
-  void submit(Operation operation);
+  void submit(Operation operation, Completion on_done);
   // Drops every pending operation. They may still commit.
   void clear();
 
+  bool has_pending_barrier() const;
   GroupId get_group_id() const { return group_id_; }
   PrimaryLocator& get_locator() { return locator_; }
-  // Describes the reply that Observer::handle_commit() is delivering.
+  // Describes the reply that a Completion is receiving.
   const CommitTrace& get_trace() const { return trace_; }
   AttachmentEpoch get_attachment() const { return attachment_; }
   void set_attachment(AttachmentEpoch attachment) { attachment_ = attachment; }
   LogPosition get_watermark() const { return watermark_; }
-  void raise_watermark(LogPosition position) { watermark_ = std::max(watermark_, position); }
+  // The highest position that was acknowledged before its commit. Reads must include it too.
+  LogPosition get_secured_position() const { return secured_position_; }
+  void raise_watermark(LogPosition position) {
+    watermark_ = std::max(watermark_, position);
+    is_watermark_missing_ = false;
+  }
+  void record_missing_watermark(MemberId member_id);
+  // True from a kWatermarkMissing until the next successful read or commit.
+  bool is_watermark_missing() const { return is_watermark_missing_; }
 
  private:
   // Far below the range of a tag, so that the tag of a committed operation is never ambiguous.
   static constexpr size_t kMaxWindowSize = 4096;
 
+  struct PendingOperation {
+    Operation operation;
+    Completion on_done;
+    Result<> result;
+
+    Mutation* get_mutation() { return std::get_if<Mutation>(&operation); }
+  };
+
   void handle_reply(uint16_t tag, Message&& message) override;
   void handle_suspicion(bool is_connection_lost) override;
   void handle_commit(const CommitReply& reply, size_t index);
   void handle_rejection(const Rejection& rejection, size_t index);
-  void start_timer(Duration delay);
   void check_invariants() const;
-  void handle_deadline();
+  void check_timeout(bool is_extended = false);
   bool is_superseded(const Rejection& rejection, const Operation& operation) const;
   void start_attempt();
   void send_operations();
@@ -82,8 +97,10 @@ class CommitStream : private Exchange::Observer {
   Timer timer_;
   AttachmentEpoch attachment_;
   LogPosition watermark_;
+  LogPosition secured_position_;
+  bool is_watermark_missing_ = false;
 
-  std::deque<Operation> operations_;
+  std::deque<PendingOperation> operations_;
   uint16_t first_tag_ = 0;  // Of operations_.front().
   size_t sent_count_ = 0;   // In the current attempt.
   // Limits sent_count_. Backpressure closes it, and it doubles with each round trip that commits.
@@ -96,7 +113,6 @@ class CommitStream : private Exchange::Observer {
   uint32_t retry_count_ = 0;
   Duration minimum_timeout_;
   Duration timeout_;
-  bool is_timeout_extended_ = false;
   Instant progress_time_;
   CommitTrace trace_;
 };

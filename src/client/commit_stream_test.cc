@@ -7,12 +7,8 @@
 namespace steadydisk {
 namespace {
 
-struct CommitCounter final : CommitStream::Observer {
-  void handle_commit(const CommitReply&, size_t count) override { commit_count += count; }
+struct IgnoringObserver final : CommitStream::Observer {
   void handle_fenced(AttachmentEpoch) override {}
-  void handle_retry(const Rejection*) override {}
-
-  size_t commit_count = 0;
 };
 
 // The log has a doubtful write for sequence number 1, so only number 2 is a duplicate.
@@ -29,16 +25,18 @@ TEST(CommitStreamTest, ReplyToADuplicateDoesNotAcknowledgeARejectedPredecessor) 
     const auto& mutation = std::get<Mutation>(std::get<CommitRequest>(message).operation);
     return mutation.sequence == 1 ? std::optional(Rejection::Reason::kOutOfOrder) : std::nullopt;
   };
-  CommitCounter counter;
-  CommitStream stream(pool, 1, FakeGroup().membership.voters, 100ms, counter);
-  stream.submit(Mutation{.sequence = 1});
-  stream.submit(Mutation{.sequence = 2});
+  IgnoringObserver observer;
+  size_t commit_count = 0;
+  const auto count_commit = [&](const CommitReply&, const Result<>&) { ++commit_count; };
+  CommitStream stream(pool, 1, FakeGroup().membership.voters, 100ms, observer);
+  stream.submit(Mutation{.sequence = 1}, count_commit);
+  stream.submit(Mutation{.sequence = 2}, count_commit);
   world.run_for(1s);
-  EXPECT_EQ(counter.commit_count, 0);
+  EXPECT_EQ(commit_count, 0);
 
   nodes.find_refusal = nullptr;
   world.run_for(1s);
-  EXPECT_EQ(counter.commit_count, 2);
+  EXPECT_EQ(commit_count, 2);
 }
 
 }  // namespace

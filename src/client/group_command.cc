@@ -15,7 +15,8 @@ GroupCommand::GroupCommand(NodePool& pool, GroupId group_id, std::vector<Member>
   if (is_handoff) {
     stream_.get_locator().ignore_other_members();
   }
-  stream_.submit(std::move(operation));
+  stream_.submit(std::move(operation),
+                 [this](const auto& reply, const auto&) { finish_command(reply); });
 }
 
 void GroupCommand::handle_fenced(AttachmentEpoch attachment) {
@@ -24,13 +25,15 @@ void GroupCommand::handle_fenced(AttachmentEpoch attachment) {
                             stream_.get_group_id(), attachment.grant, attachment.restart_count));
 }
 
-void GroupCommand::handle_retry(const Rejection* /*rejection*/) {
+bool GroupCommand::permit_retry() {
   if (is_handoff_ && ++failure_count_ == kMaxHandoffAttempts) {
     finish_command(make_error(
         ErrorCode::kUnavailable,
         "member_id={} did not become the primary of group_id={} in {} attempts",
         stream_.get_locator().get_likely_primary().id, stream_.get_group_id(), failure_count_));
+    return false;
   }
+  return true;
 }
 
 void GroupCommand::finish_command(Result<CommitReply> result) {

@@ -29,9 +29,8 @@ class GroupCommand final : private CommitStream::Observer {
   }
 
  private:
-  void handle_commit(const CommitReply& reply, size_t /*count*/) override { finish_command(reply); }
   void handle_fenced(AttachmentEpoch attachment) override;
-  void handle_retry(const Rejection* rejection) override;
+  bool permit_retry() override;
   void finish_command(Result<CommitReply> result);
 
   CommitStream stream_;

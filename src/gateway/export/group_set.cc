@@ -1,6 +1,6 @@
 #include "gateway/export/group_set.h"
 
-#include "gateway/group/origin_read.h"
+#include "gateway/group/origin_group.h"
 #include "group/layout.h"
 
 namespace steadydisk {
@@ -55,7 +55,7 @@ void GroupSet::update_client(size_t index) {
   if (!client.get_origin()) {
     client.set_origin(std::make_shared<OriginGroup>(context_, origin.id, origin_snapshot_epoch_));
   }
-  client.get_origin()->get_client().set_placement(origin.members);
+  client.get_origin()->client.set_placement(origin.members);
 }
 
 void GroupSet::adopt_membership(size_t index, GroupId group_id, const Membership& membership) {
@@ -64,7 +64,7 @@ void GroupSet::adopt_membership(size_t index, GroupId group_id, const Membership
   }
   GroupClient* client = clients_[index].get();
   if (client->get_stream().get_group_id() != group_id && client->get_origin()) {
-    client = &client->get_origin()->get_client();
+    client = &client->get_origin()->client;
   }
   if (client->get_stream().get_group_id() == group_id) {
     client->get_stream().get_locator().adopt_membership(membership);

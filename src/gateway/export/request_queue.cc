@@ -326,10 +326,10 @@ void RequestQueue::finish_piece(std::list<Piece>::iterator piece, Result<> resul
     stop_splitting(request);
   }
   Flow& flow = *request->flow;
-  RangeLock::Table& lock_table = piece->group->get_lock_table();
+  GroupClient& group = *piece->group;
   flow.window.remove_piece(piece->cost);
   request->pieces.erase(piece);
-  lock_table.notify_granted_locks();
+  GroupWrite::resume_writes(group);
   if (request->pieces.empty() && request->next_offset == request->end_offset) {
     complete_request(*request);
     requests_.erase(request);
@@ -351,7 +351,7 @@ void RequestQueue::stop_splitting(std::list<Request>::iterator request) {
 }
 
 void RequestQueue::cancel_requests(const Lifetime& client) {
-  std::vector<RangeLock::Table*> lock_tables;
+  std::vector<GroupClient*> groups;
   for (auto request = requests_.begin(); request != requests_.end();) {
     if (request->client != &client) {
       ++request;
@@ -366,14 +366,14 @@ void RequestQueue::cancel_requests(const Lifetime& client) {
         return false;
       }
       request->flow->window.remove_piece(piece.cost);
-      lock_tables.push_back(&piece.group->get_lock_table());
+      groups.push_back(piece.group);
       return true;
     });
     request = request->pieces.empty() ? requests_.erase(request) : std::next(request);
   }
   // Only now, because a grant would sequence a write of the client that is yet to be dropped.
-  for (RangeLock::Table* lock_table : lock_tables) {
-    lock_table->notify_granted_locks();
+  for (GroupClient* group : groups) {
+    GroupWrite::resume_writes(*group);
   }
   report_if_idle();
   for (Flow& flow : flows_) {

@@ -300,10 +300,11 @@ std::optional<ExportFault> VolumeSession::detect_fault(proto::GatewayHeartbeat& 
   }
   const std::optional<Wait> wait = find_oldest_wait();
   const GroupSet::Clients& clients = groups_.get_clients();
-  if (wait && clients[wait->group_index]->is_watermark_missing()) {
+  if (wait && clients[wait->group_index]->get_stream().is_watermark_missing()) {
     rolled_back_group_index_ = wait->group_index;
   }
-  if (rolled_back_group_index_ && clients[*rolled_back_group_index_]->is_watermark_missing()) {
+  if (rolled_back_group_index_ &&
+      clients[*rolled_back_group_index_]->get_stream().is_watermark_missing()) {
     const GroupId group_id = get_group_id(*rolled_back_group_index_);
     report.set_has_stalled_volume(true);
     report.add_alarms(fmt::format("volume {} is stalled: group_id={} has lost committed writes",

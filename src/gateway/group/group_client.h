@@ -2,20 +2,20 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include <deque>
+#include <map>
 #include <memory>
 #include <vector>
 
 #include "client/commit_stream.h"
 #include "gateway/group/gateway_context.h"
 #include "gateway/group/partial_block_cache.h"
-#include "gateway/group/range_lock.h"
 
 namespace steadydisk {
 
-class OriginGroup;
+class GroupWrite;
+struct OriginGroup;
 
-// One export's state in one group: its watermark, sequence numbers, locks and known members.
+// One export's state in one group: its watermark, sequence numbers, writes and known members.
 class GroupClient final : private CommitStream::Observer {
  public:
   // No method may destroy the GroupClient.
@@ -38,8 +38,6 @@ class GroupClient final : private CommitStream::Observer {
 
   GatewayContext& get_context() { return context_; }
   CommitStream& get_stream() { return stream_; }
-  RangeLock::Table& get_lock_table() { return lock_table_; }
-  PartialBlockCache& get_cache() { return cache_; }
   void set_placement(std::vector<Member> placement);
 
   // Null unless the volume is a clone whose copy is unfinished.
@@ -54,41 +52,29 @@ class GroupClient final : private CommitStream::Observer {
   bool check_superseded(AttachmentEpoch attachment);
   // Raises the watermark to the group's commit position, and reports the group's attachment.
   void commit_barrier(Callback<AttachmentEpoch> on_done);
-  // Assigns the sequence number and the snapshot epoch. The only error is kNoSpace.
-  void commit_mutation(Mutation mutation, Callback<Result<>> on_done);
+  // Assigns the sequence number and the snapshot epoch. `on_done` must raise the snapshot clock.
+  void commit_mutation(Mutation mutation, CommitStream::Completion on_done);
   // Makes sure that the group has a primary, and learns its committed membership.
   void request_barrier();
   // Drops the pending operations without calling back.
   void cancel_operations();
 
-  // Up to three members to read from, best first. For a volume they are the committed voters.
+  // The members that are not suspect, best first. For a volume they are committed voters.
   absl::InlinedVector<Member, kReplicaCount> rank_read_members(bool is_snapshot);
   // Ranks the member last for `duration`.
-  void avoid_member(MemberId member_id, Duration duration);
-  void record_read(const ReadReply& reply);
-  // The highest position that was acknowledged before its commit. Reads must include it too.
-  LogPosition get_secured_position() const { return secured_position_; }
-  void record_missing_watermark(MemberId member_id);
-  // True from a kWatermarkMissing until the next successful read or commit.
-  bool is_watermark_missing() const { return is_watermark_missing_; }
+  void avoid_member(MemberId member_id, Duration duration) {
+    avoidance_end_times_[member_id] = context_.pool.get_time() + duration;
+  }
+  void raise_snapshot_clock(SnapshotEpoch epoch) { owner_.raise_snapshot_clock(epoch); }
+
+  // GroupWrite maintains both. The writes are oldest first, and the volume's window bounds them.
+  std::vector<GroupWrite*> writes;
+  PartialBlockCache partial_blocks;
 
  private:
-  struct PendingOperation {
-    Callback<Result<>> on_done;  // Null for a barrier.
-    bool is_emptied = false;
-    Callback<AttachmentEpoch> on_barrier;
-  };
-  struct AvoidedMember {
-    MemberId member_id;
-    Instant end_time;
-  };
-
-  void handle_commit(const CommitReply& reply, size_t operation_count) override;
   void handle_fenced(AttachmentEpoch attachment) override;
-  void handle_retry(const Rejection* rejection) override;
-  void handle_no_space(size_t index) override;
-  void handle_takeover_request() override;
-  void handle_handoff() override;
+  void handle_takeover_request() override { context_.metrics.count_takeover_request(); }
+  void handle_handoff() override { context_.metrics.count_handoff(); }
   void handle_idle_primary_failure() override { request_barrier(); }
 
   GatewayContext& context_;
@@ -96,13 +82,8 @@ class GroupClient final : private CommitStream::Observer {
   std::shared_ptr<OriginGroup> origin_;
   AttachmentEpoch fence_attachment_;  // Of the last commit_fence().
   CommitStream stream_;
-  std::deque<PendingOperation> pending_operations_;  // Parallel to the stream's queue.
   uint64_t last_sequence_ = 0;
-  RangeLock::Table lock_table_;
-  PartialBlockCache cache_;
-  std::vector<AvoidedMember> avoided_members_;
-  LogPosition secured_position_;
-  bool is_watermark_missing_ = false;
+  std::map<MemberId, Instant> avoidance_end_times_;
 };
 
 }  // namespace steadydisk

@@ -4,7 +4,7 @@
 
 #include "base/backoff.h"
 #include "base/rare_path.h"
-#include "gateway/group/origin_read.h"
+#include "gateway/group/origin_group.h"
 
 namespace steadydisk {
 namespace {
@@ -26,8 +26,6 @@ constexpr Duration kInitialOriginTimeout = 250ms;
 constexpr Duration kMaxOriginTimeout = 4 * kRepairTimeout;
 
 }  // namespace
-
-GroupRead::Source::Source(GroupRead& owner) : read(owner), exchange(owner.pool_, *this) {}
 
 void GroupRead::Source::handle_reply(uint16_t tag, Message&& message) {
   const bool is_confirm = tag == static_cast<uint16_t>(Kind::kConfirm);
@@ -61,14 +59,12 @@ GroupRead::GroupRead(GroupClient& group, Kind kind, BlockRange blocks, SnapshotE
       options_(options),
       on_done_(std::move(on_done)),
       watermark_(group.get_stream().get_watermark()),
-      secured_position_(group.get_secured_position()),
+      secured_position_(group.get_stream().get_secured_position()),
       start_time_(pool_.get_time()),
       timer_(pool_.get_runtime().loop),
       sources_{Source(*this), Source(*this), Source(*this)} {
   start_round();
 }
-
-GroupRead::~GroupRead() = default;
 
 HedgeDelay& GroupRead::get_hedge_delay() const {
   if (options_.is_background) {
@@ -84,17 +80,14 @@ void GroupRead::start_round() {
     Source& source = sources_[index];
     source.exchange.close();
     source.member = index < members.size() ? members[index] : Member{};
-    source.is_suspect =
-        source.member.id == 0 || pool_.poll_health(source.member.node_id).is_suspect;
-    source.data = source.confirm = source.is_suspect ? Progress::kEnded : Progress::kUnsent;
-    source.has_confirmed = source.is_corrupt = false;
+    source.data = source.confirm = index < members.size() ? Progress::kUnsent : Progress::kEnded;
+    source.is_suspect = source.has_confirmed = source.is_corrupt = false;
   }
   membership_version_ = group_.get_stream().get_locator().get_membership().get_version();
   round_start_time_ = pool_.get_time();
   data_reply_.reset();
-  needs_barrier_ = false;
-  phase_ = Phase::kHedging;
-  start_timer(get_hedge_delay().get_delay());
+  needs_barrier_ = is_round_ended_ = false;
+  timer_.start(get_hedge_delay().get_delay(), [this] { hedge_requests(); });
   send_missing_requests();
 }
 
@@ -110,11 +103,12 @@ void GroupRead::end_round() {
   if (needs_barrier_ && now - start_time_ >= kBarrierDelay) {
     group_.request_barrier();
   }
-  phase_ = Phase::kBackingOff;
+  is_round_ended_ = true;
   // Under overload, rounds at a fixed rate would alone keep the members busy with refusing them.
   const Duration hedge_delay = options_.is_background ? 0ns : get_hedge_delay().get_delay();
-  start_timer(compute_backoff(std::max(kInitialRetryDelay, hedge_delay / 4), round_count_++,
-                              std::clamp(16 * hedge_delay, kMaxRetryDelay, kMaxRoundTimeout)));
+  timer_.start(compute_backoff(std::max(kInitialRetryDelay, hedge_delay / 4), round_count_++,
+                               std::clamp(16 * hedge_delay, kMaxRetryDelay, kMaxRoundTimeout)),
+               [this] { retry_round(); });
 }
 
 // Keeps one request for data, and enough for two confirmations, pending at members that are not
@@ -181,12 +175,9 @@ bool GroupRead::request_data_from_next_source() {
 
 void GroupRead::hedge_requests() {
   bool has_sent = !data_reply_ && request_data_from_next_source();
-  const bool is_confirmation_late = std::ranges::any_of(
-      sources_, [](const Source& source) { return source.confirm == Progress::kPending; });
   for (Source& source : sources_) {
     // The last member is also asked if the first has stopped, and then confirms in its stead.
-    if (source.confirm == Progress::kUnsent && !is_snapshot() &&
-        (is_confirmation_late || has_sent || data_reply_)) {
+    if (source.confirm == Progress::kUnsent && !is_snapshot()) {
       send_request(source, Kind::kConfirm);
       has_sent = true;
     }
@@ -195,28 +186,21 @@ void GroupRead::hedge_requests() {
     if (!std::exchange(is_hedged_, true)) {
       group_.get_context().metrics.count_hedged_read();
     }
-    start_timer(2 * get_hedge_delay().get_delay());
-  } else {
-    phase_ = Phase::kAwaitingReplies;
-    // A new round discards the replies that are on their way, which would add to an overload.
-    const Duration timeout = std::max(kInitialRoundTimeout, 4 * get_hedge_delay().get_delay());
-    start_timer(compute_backoff(timeout, round_count_, kMaxRoundTimeout));
+    timer_.start(2 * get_hedge_delay().get_delay(), [this] { hedge_requests(); });
+    return;
   }
-}
-
-void GroupRead::start_timer(Duration delay) {
-  timer_.start(delay, [this] { handle_deadline(); });
-}
-
-void GroupRead::handle_deadline() {
-  if (phase_ == Phase::kHedging) {
-    hedge_requests();
-  } else if (phase_ == Phase::kAwaitingReplies) {
+  // A new round discards the replies that are on their way, which would add to an overload.
+  const Duration timeout = std::max(kInitialRoundTimeout, 4 * get_hedge_delay().get_delay());
+  timer_.start(compute_backoff(timeout, round_count_, kMaxRoundTimeout), [this] {
     count_rare_path<"gateway.read_timeout">();
     needs_barrier_ = true;
     end_round();
-  } else if (corruption_start_time_ &&
-             pool_.get_time() - *corruption_start_time_ >= kRepairTimeout && round_count_ > 8) {
+  });
+}
+
+void GroupRead::retry_round() {
+  if (corruption_start_time_ && pool_.get_time() - *corruption_start_time_ >= kRepairTimeout &&
+      round_count_ > 8) {
     count_rare_path<"gateway.all_copies_corrupt">();
     on_done_(make_error(ErrorCode::kCorruption,
                         "every copy of first_block={} block_count={} in group_id={} is corrupt",
@@ -229,8 +213,7 @@ void GroupRead::handle_deadline() {
 void GroupRead::handle_read_reply(Source& source, bool is_confirm, ReadReply&& reply) {
   source.has_confirmed = true;
   if (is_confirm) {
-    if (!is_hedged_ && !data_reply_ && phase_ == Phase::kHedging &&
-        is_data_source_stalled(source)) {
+    if (!is_hedged_ && !data_reply_ && !is_round_ended_ && is_data_source_stalled(source)) {
       hedge_requests();
     }
   } else if (!is_reply_valid(reply)) {
@@ -287,7 +270,7 @@ void GroupRead::handle_rejection(Source& source, const Rejection& rejection) {
       group_.avoid_member(source.member.id, kLaggingMemberAvoidance);
       break;
     case Reason::kWatermarkMissing:
-      group_.record_missing_watermark(source.member.id);
+      stream.record_missing_watermark(source.member.id);
       [[fallthrough]];
     default:
       group_.avoid_member(source.member.id, kUnusableMemberAvoidance);
@@ -319,13 +302,14 @@ bool GroupRead::is_data_source_stalled(const Source& alternative) const {
 void GroupRead::advance_round() {
   if (!data_reply_ ||
       (!is_snapshot() && std::ranges::count(sources_, true, &Source::has_confirmed) < 2)) {
-    if (phase_ != Phase::kBackingOff) {
+    if (!is_round_ended_) {
       send_missing_requests();
     }
     return;
   }
   if (!is_snapshot()) {
-    group_.record_read(*data_reply_);
+    group_.get_stream().raise_watermark(data_reply_->position);
+    group_.raise_snapshot_clock(data_reply_->snapshot_epoch);
   }
   // Later rounds count too, because under overload no first round may succeed.
   get_hedge_delay().record_latency(pool_.get_time() - round_start_time_);
@@ -343,24 +327,33 @@ void GroupRead::read_origin() {
   for (Source& source : sources_) {
     source.exchange.close();
   }
-  if (!group_.get_origin()) {
+  origin_ = group_.get_origin();
+  if (!origin_) {
     end_round();  // The copy has ended since the reply arrived.
     return;
   }
-  timer_.cancel();
-  origin_read_ = std::make_unique<OriginRead>(
-      group_.get_origin(), blocks_, *std::exchange(data_reply_, std::nullopt), options_,
-      compute_backoff(kInitialOriginTimeout, round_count_, kMaxOriginTimeout),
-      [this](Result<ReadReply> reply) {
-        if (reply || reply.error().code == ErrorCode::kCorruption) {
-          on_done_(std::move(reply));
-          return;
-        }
-        // Destroying the read destroys this closure.
-        const std::unique_ptr<OriginRead> read = std::move(origin_read_);
-        group_.avoid_member(data_member_id_, kUnusableMemberAvoidance);
-        end_round();
-      });
+  count_rare_path<"gateway.origin_read">();
+  timer_.start(compute_backoff(kInitialOriginTimeout, round_count_, kMaxOriginTimeout), [this] {
+    count_rare_path<"gateway.origin_read_timeout">();
+    abandon_origin_read();
+  });
+  const auto finish_read = [this](Result<ReadReply> reply) {
+    if (reply) {
+      merge_origin_reply(*reply, blocks_, *data_reply_);
+      reply = std::move(*data_reply_);
+    }
+    reply || reply.error().code == ErrorCode::kCorruption ? on_done_(std::move(reply))
+                                                          : abandon_origin_read();
+  };
+  origin_read_ = std::make_unique<GroupRead>(origin_->client, kind_, blocks_,
+                                             origin_->snapshot_epoch, finish_read, options_);
+}
+
+// The clone's copy may have ended, and the origin been deleted, since the member answered.
+void GroupRead::abandon_origin_read() {
+  origin_read_.reset();
+  group_.avoid_member(data_member_id_, kUnusableMemberAvoidance);
+  end_round();
 }
 
 }  // namespace steadydisk

@@ -7,8 +7,6 @@
 
 namespace steadydisk {
 
-class OriginRead;
-
 // Reads the data, the allocation or the changes of a group's blocks, with hedging and unlimited
 // retries. It proceeds in rounds. A round names one committed membership, and only its own replies
 // count.
@@ -25,14 +23,13 @@ class GroupRead {
   GroupRead(GroupClient& group, ReadRequest::Kind kind, BlockRange blocks,
             SnapshotEpoch snapshot_epoch, Callback<Result<ReadReply>> on_done,
             Options options = {});
-  ~GroupRead();
 
  private:
   enum class Progress : uint8_t { kUnsent, kPending, kEnded };
 
   // The round's requests to one member.
   struct Source final : Exchange::Observer {
-    explicit Source(GroupRead& owner);
+    explicit Source(GroupRead& owner) : read(owner), exchange(owner.pool_, *this) {}
     void handle_reply(uint16_t tag, Message&& message) override;
     void handle_suspicion(bool is_connection_lost) override;
     bool is_pending() const { return data == Progress::kPending || confirm == Progress::kPending; }
@@ -55,14 +52,14 @@ class GroupRead {
   void send_request(Source& source, ReadRequest::Kind kind);
   bool request_data_from_next_source();
   void hedge_requests();
-  void start_timer(Duration delay);
-  void handle_deadline();
+  void retry_round();
   void handle_read_reply(Source& source, bool is_confirm, ReadReply&& reply);
   void handle_rejection(Source& source, const Rejection& rejection);
   bool is_reply_valid(const ReadReply& reply) const;
   bool is_data_source_stalled(const Source& alternative) const;
   void advance_round();
   void read_origin();
+  void abandon_origin_read();
 
   GroupClient& group_;
   NodePool& pool_;
@@ -80,13 +77,13 @@ class GroupRead {
   uint32_t round_count_ = 0;
   std::optional<Instant> corruption_start_time_;
 
-  enum class Phase : uint8_t { kHedging, kAwaitingReplies, kBackingOff };
-  Phase phase_ = Phase::kHedging;
+  bool is_round_ended_ = false;
   uint64_t membership_version_ = 0;
   std::array<Source, kReplicaCount> sources_;
   std::optional<ReadReply> data_reply_;
   MemberId data_member_id_ = 0;
-  std::unique_ptr<OriginRead> origin_read_;
+  std::shared_ptr<OriginGroup> origin_;
+  std::unique_ptr<GroupRead> origin_read_;
   bool is_hedged_ = false;
   bool needs_barrier_ = false;
 };

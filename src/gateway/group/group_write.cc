@@ -8,8 +8,7 @@
 namespace steadydisk {
 
 GroupWrite::GroupWrite(GroupClient& group, ByteRange range, Buffer data, Callback<Result<>> on_done)
-    : RangeLock(group.get_lock_table(), range.blocks, [this] { handle_lock_grant(); }),
-      group_(group),
+    : group_(group),
       range_(range),
       data_(std::move(data)),
       on_done_(std::move(on_done)),
@@ -23,23 +22,41 @@ GroupWrite::GroupWrite(GroupClient& group, ByteRange range, Buffer data, Callbac
   if (has_partial_end && (range_.offset == 0 || range_.blocks.count > 1)) {
     partial_blocks_.push_back({.index = range_.blocks.count - 1});
   }
-  if (is_granted()) {
-    handle_lock_grant();
-  } else if (has_partial_end && count_earlier_locks({range_.blocks.get_end() - 1, 1}) == 0) {
-    // No other write can change the last block before this one does.
+  const auto count_writes = [&](BlockRange blocks) {
+    return std::ranges::count_if(group.writes, [&](const GroupWrite* write) {
+      return write->range_.blocks.overlaps(blocks);
+    });
+  };
+  blocker_count_ = count_writes(range_.blocks);
+  // No other write can then change the last block before this one does.
+  if (has_partial_end && count_writes({range_.blocks.get_end() - 1, 1}) == 0) {
     fetch_partial_block(partial_blocks_.back());
+  }
+  group.writes.push_back(this);
+  start_if_unblocked();
+}
+
+GroupWrite::~GroupWrite() {
+  for (auto later = group_.writes.erase(std::ranges::find(group_.writes, this));
+       later != group_.writes.end(); ++later) {
+    (*later)->blocker_count_ -= (*later)->range_.blocks.overlaps(range_.blocks) ? 1 : 0;
   }
 }
 
-void GroupWrite::handle_lock_grant() {
-  if (is_sequenced_) {
+void GroupWrite::resume_writes(GroupClient& group) {
+  std::ranges::for_each(group.writes, &GroupWrite::start_if_unblocked);
+}
+
+void GroupWrite::start_if_unblocked() {
+  if (state_ != State::kBlocked || blocker_count_ > 0) {
     return;
   }
+  state_ = State::kFetching;
   trace_.lock_time = group_.get_context().pool.get_time();
   for (PartialBlock& partial_block : partial_blocks_) {
     fetch_partial_block(partial_block);
   }
-  merge_if_fetched();
+  commit_if_fetched();
 }
 
 void GroupWrite::fetch_partial_block(PartialBlock& partial_block) {
@@ -47,7 +64,7 @@ void GroupWrite::fetch_partial_block(PartialBlock& partial_block) {
     return;
   }
   const BlockNumber block = range_.blocks.first + partial_block.index;
-  if (const Buffer* cached_data = group_.get_cache().find_block(block)) {
+  if (const Buffer* cached_data = group_.partial_blocks.find_block(block)) {
     partial_block.old_data = *cached_data;
     return;
   }
@@ -61,14 +78,14 @@ void GroupWrite::fetch_partial_block(PartialBlock& partial_block) {
         partial_block.old_data = std::move(reply->data);
         // Destroying the read destroys this closure.
         const std::unique_ptr<GroupRead> read = std::move(partial_block.read);
-        merge_if_fetched();
+        commit_if_fetched();
       });
 }
 
-void GroupWrite::merge_if_fetched() {
-  if (!is_granted() || std::ranges::any_of(partial_blocks_, [](const PartialBlock& block) {
-        return block.old_data.empty();
-      })) {
+void GroupWrite::commit_if_fetched() {
+  if (state_ != State::kFetching ||
+      std::ranges::any_of(partial_blocks_,
+                          [](const PartialBlock& block) { return block.old_data.empty(); })) {
     return;
   }
   GatewayContext& context = group_.get_context();
@@ -84,25 +101,26 @@ void GroupWrite::merge_if_fetched() {
       data_ = {};
     }
   }
-  sequence_mutation();
-}
-
-// Whether this write starts inside the last block of `predecessor`, exactly where that ends, and
-// needs no other block's old contents that it has yet to fetch.
-bool GroupWrite::can_follow(const GroupWrite& predecessor) const {
-  return range_.offset != 0 && range_.get_first_byte() == predecessor.range_.get_end_byte() &&
-         !data_.empty() &&
-         (partial_blocks_.size() == 1 || !partial_blocks_.back().old_data.empty());
+  state_ = State::kSequenced;
+  trace_.sequence_time = context.pool.get_time();
+  group_.commit_mutation(
+      {.kind = data_.empty() ? Mutation::Kind::kTrim : Mutation::Kind::kWrite,
+       .blocks = entry_blocks_,
+       .checksums = compute_block_checksums(data_),
+       .data = data_},
+      [this](const auto& reply, const auto& result) { handle_commit(reply, result); });
 }
 
 // The entry is sequenced in the same call, so a follower cannot be withdrawn from it.
 void GroupWrite::collect_followers() {
-  const std::vector<RangeLock*>& table = group_.get_lock_table().get_locks();
   const GroupWrite* last_write = this;
-  for (auto lock = std::ranges::find(table, static_cast<RangeLock*>(this)) + 1; lock != table.end();
-       ++lock) {
-    auto& write = static_cast<GroupWrite&>(**lock);
-    if (!write.can_follow(*last_write)) {
+  for (auto later = std::ranges::find(group_.writes, this) + 1; later != group_.writes.end();
+       ++later) {
+    GroupWrite& write = **later;
+    // It must start inside the last block, exactly where the entry ends, and await no other block.
+    if (write.range_.offset == 0 ||
+        write.range_.get_first_byte() != last_write->range_.get_end_byte() || write.data_.empty() ||
+        (write.partial_blocks_.size() > 1 && write.partial_blocks_.back().old_data.empty())) {
       continue;
     }
     const BlockRange blocks = write.range_.blocks;
@@ -112,12 +130,12 @@ void GroupWrite::collect_followers() {
     const auto member_count =
         (overlaps(this) ? 1 : 0) + std::ranges::count_if(followers_, overlaps);
     // It must not overtake a write outside the entry.
-    if (write.count_earlier_locks(blocks) > member_count ||
+    if (write.blocker_count_ > member_count ||
         blocks.get_end() - entry_blocks_.first > kMaxTransferBlocks) {
       return;
     }
     count_rare_path<"gateway.write_coalesced">();
-    write.is_sequenced_ = true;
+    write.state_ = State::kSequenced;
     entry_blocks_.count = blocks.get_end() - entry_blocks_.first;
     followers_.push_back(&write);
     last_write = &write;
@@ -148,17 +166,8 @@ Buffer GroupWrite::merge_blocks() const {
   return merged;
 }
 
-void GroupWrite::sequence_mutation() {
-  is_sequenced_ = true;
-  trace_.sequence_time = group_.get_context().pool.get_time();
-  group_.commit_mutation({.kind = data_.empty() ? Mutation::Kind::kTrim : Mutation::Kind::kWrite,
-                          .blocks = entry_blocks_,
-                          .checksums = compute_block_checksums(data_),
-                          .data = data_},
-                         [this](const Result<>& result) { handle_commit(result); });
-}
-
-void GroupWrite::handle_commit(const Result<>& result) {
+void GroupWrite::handle_commit(const CommitReply& reply, const Result<>& result) {
+  group_.raise_snapshot_clock(reply.snapshot_epoch);
   const PrimaryLocator& locator = group_.get_stream().get_locator();
   trace_.commit_time = group_.get_context().pool.get_time();
   trace_.primary_node_id = locator.get_likely_primary().node_id;
@@ -166,9 +175,16 @@ void GroupWrite::handle_commit(const Result<>& result) {
   group_.get_context().pool.record_commit_latency(trace_.commit_time - trace_.sequence_time);
 
   // After kNoSpace the blocks hold either version, since an earlier copy may have committed.
-  group_.get_cache().erase_blocks(entry_blocks_);
+  group_.partial_blocks.erase_blocks(entry_blocks_);
   if (result && !data_.empty()) {
-    cache_partial_blocks();
+    const ByteRange& last_range = followers_.empty() ? range_ : followers_.back()->range_;
+    for (const uint64_t boundary : {range_.get_first_byte(), last_range.get_end_byte()}) {
+      if (const BlockNumber block = boundary / kBlockSize; boundary % kBlockSize != 0) {
+        group_.partial_blocks.insert_block(
+            block, data_.get_bytes().subspan(size_t{block - entry_blocks_.first} * kBlockSize,
+                                             kBlockSize));
+      }
+    }
   }
   for (GroupWrite* follower : followers_) {
     const Instant admission_time = follower->trace_.admission_time;
@@ -181,22 +197,6 @@ void GroupWrite::handle_commit(const Result<>& result) {
   on_done_(result);
   for (GroupWrite* follower : followers) {
     follower->on_done_(result);
-  }
-}
-
-void GroupWrite::cache_partial_blocks() {
-  const auto cache_block = [&](uint32_t index) {
-    group_.get_cache().insert_block(
-        entry_blocks_.first + index,
-        data_.get_bytes().subspan(size_t{index} * kBlockSize, kBlockSize));
-  };
-  if (range_.offset != 0) {
-    cache_block(0);
-  }
-  const ByteRange& last_range = followers_.empty() ? range_ : followers_.back()->range_;
-  if (last_range.get_end_byte() % kBlockSize != 0 &&
-      (range_.offset == 0 || entry_blocks_.count > 1)) {
-    cache_block(entry_blocks_.count - 1);
   }
 }
 

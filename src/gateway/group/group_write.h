@@ -1,10 +1,5 @@
 #pragma once
 
-#include <array>
-#include <memory>
-#include <optional>
-
-#include "gateway/group/group_client.h"
 #include "gateway/group/group_read.h"
 
 namespace steadydisk {
@@ -21,44 +16,44 @@ struct ByteRange {
   bool is_aligned() const { return size == blocks.count * kBlockSize; }
 };
 
-// One piece of a write or trim. It locks its blocks, completes partial ones with their current
-// contents, takes a sequence number and commits. The lock is held until destruction, so that no
-// merge can overlook a write that is in flight. Waiting writes that continue it within a block
-// become part of its log entry, and share its result.
-class GroupWrite : private RangeLock {
+// One piece of a write or trim. It waits until the earlier writes that overlap its blocks have been
+// destroyed, completes partial blocks with their current contents, takes a sequence number and
+// commits. Waiting writes that continue it within a block share its log entry and its result.
+class GroupWrite {
  public:
   // Empty `data` zeroes the range, which must then be aligned or inside one block. `on_done` never
-  // runs inside the constructor, and must destroy the write. After destroying writes, call
-  // notify_granted_locks() on the group's lock table.
+  // runs inside the constructor, and must destroy the write.
   GroupWrite(GroupClient& group, ByteRange range, Buffer data, Callback<Result<>> on_done);
+  ~GroupWrite();
+  // Call after destroying writes of `group`.
+  static void resume_writes(GroupClient& group);
 
   // A sequenced write may be destroyed early only after GroupClient::cancel_operations().
-  bool is_sequenced() const { return is_sequenced_; }
+  bool is_sequenced() const { return state_ == State::kSequenced; }
   const WriteTrace& get_trace() const { return trace_; }
 
  private:
+  enum class State : uint8_t { kBlocked, kFetching, kSequenced };
   struct PartialBlock {
     uint32_t index = 0;  // In `range_.blocks`.
     std::unique_ptr<GroupRead> read;
     Buffer old_data;
   };
 
-  void handle_lock_grant();
+  void start_if_unblocked();
   // Does nothing if the block is fetched, or being fetched.
   void fetch_partial_block(PartialBlock& partial_block);
-  void merge_if_fetched();
-  bool can_follow(const GroupWrite& predecessor) const;
+  void commit_if_fetched();
   void collect_followers();
   Buffer merge_blocks() const;
-  void sequence_mutation();
-  void handle_commit(const Result<>& result);
-  void cache_partial_blocks();
+  void handle_commit(const CommitReply& reply, const Result<>& result);
 
   GroupClient& group_;
   ByteRange range_;
   Buffer data_;
   Callback<Result<>> on_done_;
-  bool is_sequenced_ = false;
+  State state_ = State::kBlocked;
+  int64_t blocker_count_ = 0;  // Earlier writes that overlap `range_.blocks`.
   WriteTrace trace_;
   BlockRange entry_blocks_;             // `range_.blocks`, extended over the followers.
   std::vector<GroupWrite*> followers_;  // In ascending order.

@@ -11,7 +11,7 @@
 namespace steadydisk {
 
 // The committed contents of the blocks that a group's latest sub-block writes changed. Database
-// logs rewrite such a block many times. Use it only while holding the block's lock.
+// logs rewrite such a block many times. An entry is current only while no write changes it.
 class PartialBlockCache {
  public:
   // Null if absent.
@@ -20,8 +20,8 @@ class PartialBlockCache {
     return entry == entries_.end() ? nullptr : &entry->data;
   }
 
-  // `block` must be absent.
   void insert_block(BlockNumber block, std::span<const std::byte> bytes) {
+    erase_blocks({block, 1});
     if (entries_.size() == kCapacity) {
       entries_.erase(entries_.begin());
     }
