@@ -128,7 +128,7 @@ class Simulation {
     if (is_upgrading && world_.get_random().draw_chance(kFinalizingRoundProbability)) {
       upgrade_all_hosts();
     }
-    DamageInjector damage(cluster_, round.damage);
+    DamageInjector damage(cluster_, tear_monitor_, round.damage);
     if (round.damage != Damage::kNone && round.damage < Damage::kHostLoss) {
       tear_monitor_.record_data_loss();
     }
@@ -188,8 +188,7 @@ class Simulation {
     run_for(kReportPeriod);
     const Result<proto::ClusterStatus> status = get_status();
     has_blocks_in_doubt = has_blocks_in_doubt || !status || status->unrepaired_group_count() > 0;
-    if (!scenario_.has_feature(Feature::kTailRot) &&
-        (!has_blocks_in_doubt || world_.get_random().draw_chance(kLostBlockProbability))) {
+    if (!has_blocks_in_doubt || world_.get_random().draw_chance(kLostBlockProbability)) {
       tear_monitor_.record_data_loss();
       damage.wipe_victim();
     }

@@ -12,6 +12,11 @@ constexpr Duration kScanInterval = 5s;
 
 TearMonitor::TearMonitor(Cluster& cluster) : cluster_(cluster) { record_torn_blocks(); }
 
+void TearMonitor::record_corrupt_block(uint64_t volume_block) {
+  const BlockNumber block = locate_block(volume_block).block;
+  torn_blocks_.insert({block, block + 1});
+}
+
 bool TearMonitor::may_be_lost(Interval volume_blocks) const {
   for (uint64_t block = volume_blocks.begin; has_data_loss_ && block < volume_blocks.end; ++block) {
     if (torn_blocks_.contains(locate_block(block).block)) {
@@ -23,7 +28,8 @@ bool TearMonitor::may_be_lost(Interval volume_blocks) const {
 
 void TearMonitor::record_torn_blocks() {
   for (const auto& node : cluster_.get_nodes()) {
-    if (node->get_store() == nullptr || node->is_damaged()) {
+    if (node->get_store() == nullptr ||
+        (node->is_damaged() && !cluster_.get_scenario().has_feature(Feature::kTailRot))) {
       continue;
     }
     for (const StoredReplica* replica : node->get_store()->list_replicas()) {

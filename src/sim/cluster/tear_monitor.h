@@ -7,7 +7,7 @@ namespace steadydisk::sim {
 
 // Decides which blocks may be lost. A write that is torn on one disk cannot be told from one that
 // was acknowledged and then corrupted, so its blocks are lost if another disk is destroyed before
-// it has answered. No other block may ever be.
+// it has answered. So are those that Feature::kTailRot has corrupted. No other block may ever be.
 class TearMonitor {
  public:
   // `cluster` must outlive the monitor.
@@ -15,6 +15,7 @@ class TearMonitor {
 
   // Call before a fault destroys durable data.
   void record_data_loss() { has_data_loss_ = true; }
+  void record_corrupt_block(uint64_t volume_block);
   bool may_have_lost_blocks() const { return has_data_loss_ && !torn_blocks_.empty(); }
   // Whether one of `volume_blocks` may be lost, in any volume, since clones inherit lost blocks.
   bool may_be_lost(Interval volume_blocks) const;

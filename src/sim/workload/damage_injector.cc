@@ -15,8 +15,9 @@ constexpr uint64_t kProvingRecordCount = 16;
 
 }  // namespace
 
-DamageInjector::DamageInjector(Cluster& cluster, Damage damage)
+DamageInjector::DamageInjector(Cluster& cluster, TearMonitor& tear_monitor, Damage damage)
     : cluster_(cluster),
+      tear_monitor_(tear_monitor),
       world_(cluster.get_world()),
       random_(world_.get_random()),
       damage_(damage),
@@ -192,7 +193,6 @@ void DamageInjector::lose_host() {
       schedule_event(draw_log_uniform(random_, 1ms, 2s), [this, host] { start_host(*host); });
     }
   }
-  // The victim may have the only other copy of these writes, so it must return with its disk.
   for (const WriteId id : exposed_writes) {
     if (cluster_.get_scenario().has_feature(Feature::kTailRot) && random_.draw_chance(0.8)) {
       corrupt_write(survivor, id);
@@ -204,7 +204,9 @@ void DamageInjector::corrupt_write(NodeHost& node, WriteId id) {
   spdlog::info("corrupt write {} on {}", id, node.get_name());
   node.set_damaged(true);
   for (const auto& [index, block] : SimulatedDisk::Image(node.get_disk().get_image())) {
-    if (decode_label(block.get_bytes()).value == id) {
+    if (const SectorLabel label = decode_label(block.get_bytes()); label.value == id) {
+      tear_monitor_.record_corrupt_block(label.sector % make_sector_address(1, 0) * kSectorSize /
+                                         kBlockSize);
       node.get_disk().corrupt_block(index * Device::kDeviceBlockSize);
     }
   }

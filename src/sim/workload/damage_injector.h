@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "sim/cluster/cluster.h"
+#include "sim/cluster/tear_monitor.h"
 #include "sim/history/history.h"
 
 namespace steadydisk::sim {
@@ -12,7 +12,7 @@ namespace steadydisk::sim {
 class DamageInjector {
  public:
   // The cluster must be healthy. For Damage::kOldDisk, this keeps the victim's current image.
-  DamageInjector(Cluster& cluster, Damage damage);
+  DamageInjector(Cluster& cluster, TearMonitor& tear_monitor, Damage damage);
   ~DamageInjector();
 
   // Whether one node other than the victim has the only other copy of an unapplied write.
@@ -35,7 +35,7 @@ class DamageInjector {
   void corrupt_blocks(bool is_data_only, int count);
   void corrupt_sole_source();
   void lose_host();
-  static void corrupt_write(NodeHost& node, WriteId id);
+  void corrupt_write(NodeHost& node, WriteId id);
   std::vector<NodeHost*> shuffle_other_nodes();
   std::vector<WriteId> list_exposed_writes(NodeHost& node) const;
   void enable_device_errors(double SimulatedDisk::Options::*probability, Duration max_duration);
@@ -43,6 +43,7 @@ class DamageInjector {
   void schedule_event(Duration delay, Callback<> callback);
 
   Cluster& cluster_;
+  TearMonitor& tear_monitor_;
   SimulatedWorld& world_;
   Random& random_;
   Damage damage_;
