@@ -18,8 +18,8 @@ void TearMonitor::record_corrupt_block(uint64_t volume_block) {
 }
 
 bool TearMonitor::may_be_lost(Interval volume_blocks) const {
-  for (uint64_t block = volume_blocks.begin; has_data_loss_ && block < volume_blocks.end; ++block) {
-    if (torn_blocks_.contains(locate_block(block).block)) {
+  for (uint64_t block = volume_blocks.begin; block < volume_blocks.end; ++block) {
+    if (get_losable_blocks().contains(locate_block(block).block)) {
       return true;
     }
   }
@@ -35,14 +35,25 @@ void TearMonitor::record_torn_blocks() {
     for (const StoredReplica* replica : node->get_store()->list_replicas()) {
       for (const LogEntry& entry : replica->get_log_tail()) {
         if (!entry.is_readable()) {
-          const BlockRange blocks = entry.get_mutation()->blocks;
-          torn_blocks_.insert({blocks.first, blocks.get_end()});
+          record_torn_write(replica->get_group_id(), entry);
         }
       }
     }
   }
   cluster_.get_world().schedule_event(kScanInterval,
                                       lifetime_.bind([this] { record_torn_blocks(); }));
+}
+
+void TearMonitor::record_torn_write(GroupId group_id, const LogEntry& entry) {
+  const BlockRange blocks = entry.get_mutation()->blocks;
+  torn_blocks_.insert({blocks.first, blocks.get_end()});
+  for (const auto& [index, other_blocks] : torn_writes_[group_id]) {
+    if (index != entry.position.index && other_blocks.overlaps(blocks)) {
+      const BlockRange later_blocks = index > entry.position.index ? other_blocks : blocks;
+      overlapping_write_blocks_.insert({later_blocks.first, later_blocks.get_end()});
+    }
+  }
+  torn_writes_[group_id][entry.position.index] = blocks;
 }
 
 }  // namespace steadydisk::sim

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "base/interval_set.h"
 #include "sim/cluster/cluster.h"
 
@@ -7,7 +9,9 @@ namespace steadydisk::sim {
 
 // Decides which blocks may be lost. A write that is torn on one disk cannot be told from one that
 // was acknowledged and then corrupted, so its blocks are lost if another disk is destroyed before
-// it has answered. So are those that Feature::kTailRot has corrupted. No other block may ever be.
+// it has answered. So are those that Feature::kTailRot has corrupted.
+// Of two torn writes that overlap, the later has no known previous data, and can be lost without
+// any destroyed disk. No other block may ever be lost.
 class TearMonitor {
  public:
   // `cluster` must outlive the monitor.
@@ -16,15 +20,22 @@ class TearMonitor {
   // Call before a fault destroys durable data.
   void record_data_loss() { has_data_loss_ = true; }
   void record_corrupt_block(uint64_t volume_block);
-  bool may_have_lost_blocks() const { return has_data_loss_ && !torn_blocks_.empty(); }
+  bool may_have_lost_blocks() const { return !get_losable_blocks().empty(); }
   // Whether one of `volume_blocks` may be lost, in any volume, since clones inherit lost blocks.
   bool may_be_lost(Interval volume_blocks) const;
 
  private:
+  const IntervalSet& get_losable_blocks() const {
+    return has_data_loss_ ? torn_blocks_ : overlapping_write_blocks_;
+  }
   void record_torn_blocks();
+  void record_torn_write(GroupId group_id, const LogEntry& entry);
 
   Cluster& cluster_;
-  IntervalSet torn_blocks_;  // Numbered within their groups.
+  std::map<GroupId, std::map<LogIndex, BlockRange>> torn_writes_;
+  // Both are numbered within their groups.
+  IntervalSet torn_blocks_;
+  IntervalSet overlapping_write_blocks_;
   bool has_data_loss_ = false;
   Lifetime lifetime_;
 };
