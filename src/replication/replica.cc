@@ -244,16 +244,12 @@ void Replica::handle_message(ChannelId channel, const ProbeRequest& request) {
                    .membership = log.get_head().membership,
                    .gaps = metadata.gaps,
                    .device_delay_us = context_.node.get_device_delay_us(),
-<<<<<<< Updated upstream
                    .hedged_position = restart_check_ ? restart_check_->find_hedged_position()
                                                      : get_hedged_position(context_)};
-=======
-                   .hedged_position = find_hedged_position()};
   // Such a spare must keep its entries, but still needs the last position to offer them.
   if (contains_member(context_.list_awaited_spares(), request.header.sender.id)) {
     reply.commit_position = {};
   }
->>>>>>> Stashed changes
   if (request.minimum_term == 0) {
     context_.node.transport.send_reply(channel, std::move(reply));
     return;
