@@ -57,16 +57,17 @@ std::string format_phases(const std::vector<PhaseSummary>& phases) {
                                       format_number(phase.worst_disk_writes.p99)));
     }
   }
-  constexpr std::string_view kRow = "{:<26}{:>8}{:>9}{:>21}{:>20}\n";
-  text += "\n" +
-          fmt::format(kRow, "Phase", "seconds", "IOPS", "device/client bytes", "cores busy/stolen");
+  constexpr std::string_view kRow = "{:<26}{:>8}{:>9}{:>21}{:>20}{:>14}\n";
+  text += "\n" + fmt::format(kRow, "Phase", "seconds", "IOPS", "device/client bytes",
+                             "cores busy/stolen", "segments/I/O");
   for (const PhaseSummary& phase : phases) {
     text += fmt::format(kRow, phase.name, fmt::format("{:.1f}", phase.interval.get_seconds()),
                         format_number(std::round(phase.iops)),
                         format_number(phase.device_bytes_per_client_byte),
                         std::isnan(phase.busy_cores)
                             ? "-"
-                            : fmt::format("{:.1f}/{:.2f}", phase.busy_cores, phase.stolen_cores));
+                            : fmt::format("{:.1f}/{:.2f}", phase.busy_cores, phase.stolen_cores),
+                        format_number(phase.tcp_segments_per_request));
   }
   return text;
 }
