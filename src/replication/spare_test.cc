@@ -263,6 +263,29 @@ TEST_F(SpareTest, BackupConfirmsNothingBeforeItsMembershipIsDurable) {
   EXPECT_EQ(count_spare_entries(), 1);
 }
 
+TEST_F(SpareTest, BackupConfirmsNothingBeforeItsPromiseIsDurable) {
+  set_hanging({2});
+  ASSERT_TRUE(elect_primary(3));
+  isolated_ids = {1};
+  EXPECT_FALSE(write_block(3, 0, 2));
+  EXPECT_EQ(count_spare_entries(), 1);
+}
+
+TEST_F(SpareTest, DelayedOfferRemovesNoEntryOfANewerTerm) {
+  const LogPosition previous = watermark;
+  const LogEntry entry{{previous.term, previous.index + 1}, make_next_write({0, 1}, 2)};
+  // Member 3 stores the barrier, and does not learn that it has committed.
+  is_dropped = [](NodeId, NodeId, const Message& message) {
+    const auto* append = std::get_if<AppendRequest>(&message);
+    return append != nullptr && !append->entry;
+  };
+  ASSERT_TRUE(elect_primary(2));
+  get_member(3).deliver_message(5, SpareOffer{{}, entry.position, previous, entry});
+  world.run_for(1ms);
+  ASSERT_FALSE(get_member(3).get_stored().get_log_tail().empty());
+  EXPECT_EQ(get_member(3).get_stored().get_log_tail().back().position, watermark);
+}
+
 TEST_F(SpareTest, OldUncommittedWriteNeverFollowsANewerTerm) {
   isolated_ids = {2, 3};
   EXPECT_FALSE(write_block(1, 0, 2));
