@@ -21,8 +21,8 @@ bool is_valid_mutation(const Mutation& mutation) {
              mutation.data.size() == size_t{mutation.blocks.count} * kBlockSize &&
              mutation.checksums == compute_block_checksums(mutation.data);
     case Mutation::Kind::kTrim:
-      return mutation.blocks.is_valid(kBlocksPerExtent) && mutation.data.empty() &&
-             mutation.checksums.empty();
+      return (mutation.blocks.is_valid(kBlocksPerExtent) || mutation.is_wide_trim()) &&
+             mutation.data.empty() && mutation.checksums.empty();
     case Mutation::Kind::kEmpty:
       return mutation.data.empty() && mutation.checksums.empty();
   }

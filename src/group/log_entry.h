@@ -20,6 +20,12 @@ using ChecksumList = absl::InlinedVector<Checksum, 4>;
 // One checksum for each block of `data`, whose size is a multiple of kBlockSize.
 ChecksumList compute_block_checksums(const Buffer& data);
 
+// True if `blocks` are two or more whole extents of a group.
+inline bool is_several_extents(BlockRange blocks) {
+  return blocks.count > kBlocksPerExtent && (blocks.first | blocks.count) % kBlocksPerExtent == 0 &&
+         uint64_t{blocks.first} + blocks.count <= kBlocksPerGroup;
+}
+
 // Changes nothing. A new primary commits one before it answers.
 struct Barrier {
   STEADYDISK_FIELDS()
@@ -44,7 +50,7 @@ struct Doubt {
 struct Mutation {
   enum class Kind : uint8_t {
     kWrite,  // Up to kMaxTransferBlocks of one extent.
-    kTrim,   // Up to one extent. The blocks then read as zero.
+    kTrim,   // Up to one extent, or a wide trim. The blocks then read as zero.
     kEmpty,  // Consumes the sequence number of a write that was refused for lack of space.
   };
 
@@ -63,7 +69,10 @@ struct Mutation {
 
   STEADYDISK_FIELDS(kind, sequence, snapshot_epoch, blocks, checksums, data, uncorrectable_mask)
   STEADYDISK_FIELDS_SINCE(2, doubt)
+  FormatVersion get_min_version() const { return is_wide_trim() ? 2 : 1; }
 
+  // Only a primary makes one, to merge the tombstones of extents without data.
+  bool is_wide_trim() const { return kind == Kind::kTrim && is_several_extents(blocks); }
   bool is_uncorrectable(uint32_t offset) const { return (uncorrectable_mask >> offset & 1) != 0; }
   // The data of an uncorrectable block fails it.
   Checksum get_version_checksum(uint32_t offset) const {

@@ -47,8 +47,8 @@ tl::expected<ChangeQuery, Reason> make_change_query(const ReadRequest& request,
     return tl::unexpected(state.head.snapshot_epoch < request.base_epoch ? Reason::kBehind
                                                                          : Reason::kNoSnapshot);
   }
-  // Gaps at or below the base do not matter: a block is unchanged whichever version it had there.
-  if (gaps.intersects({query.base_index + 1, query.replaced_by_index.value_or(as_of_index) + 1})) {
+  // Gaps below the base matter too: a trim is a change only if the block had data at the base.
+  if (gaps.intersects({0, query.replaced_by_index.value_or(as_of_index) + 1})) {
     count_rare_path<"replication.changes_in_gap">();
     return tl::unexpected(Reason::kIncomplete);
   }

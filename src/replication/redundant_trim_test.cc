@@ -78,6 +78,124 @@ TEST_F(RedundantTrimTest, WriteInAGapOfThePrimaryIsTrimmed) {
   expect_hole_in_all_voters(5);
 }
 
+class WideTrimTest : public RedundantTrimTest {
+ protected:
+  void SetUp() override {
+    RedundantTrimTest::SetUp();
+    for (NodeId id = 1; id <= 4; ++id) {
+      get_member(id).get_context().runtime.versions.raise_cluster_version(2);
+    }
+  }
+  void write_and_trim(NodeId id, uint32_t extent_number) {
+    const BlockNumber block = extent_number * kBlocksPerExtent + 7;
+    ASSERT_TRUE(write_block(id, block, 1));
+    world.run_for(10ms);
+    ASSERT_TRUE(commit_operation(id, make_next_trim({block, 1})));
+    world.run_for(10ms);
+  }
+};
+
+TEST_F(WideTrimTest, ExtentsWithoutDataShareOneTombstone) {
+  ASSERT_TRUE(write_block(1, 1000 * kBlocksPerExtent, 2));
+  const uint64_t metadata_bytes = get_metadata_bytes(2);
+  const uint64_t memory_bytes = get_member(2).get_store().get_statistics().memory_bytes;
+  for (uint32_t count = 0; count < 300; ++count) {
+    write_and_trim(1, count * 771 % kExtentsPerGroup);
+  }
+  ASSERT_TRUE(commit_operation(1, make_membership_replacing_member_3()));
+  ASSERT_TRUE(wait_until_complete(4));
+  for (const NodeId id : {2, 4}) {
+    EXPECT_LT(get_metadata_bytes(id), metadata_bytes + 100);
+    EXPECT_LT(get_member(id).get_store().get_statistics().memory_bytes, memory_bytes + 2000);
+    EXPECT_TRUE(has_data(id, 1000 * kBlocksPerExtent, 2));
+  }
+}
+
+TEST_F(WideTrimTest, MetadataStopsGrowingUnderARetentionOfSnapshots) {
+  constexpr SnapshotEpoch kKeptCount = 7;
+  uint64_t early_peak_bytes = 0;
+  for (SnapshotEpoch epoch = 1; epoch <= 100; ++epoch) {
+    for (uint32_t count = 10 * epoch; count < 10 * epoch + 10; ++count) {
+      const auto get_block = [](uint32_t number) {
+        return number * 771 % kExtentsPerGroup * kBlocksPerExtent;
+      };
+      ASSERT_TRUE(write_block(1, get_block(count), 1));
+      ASSERT_TRUE(commit_operation(1, make_next_trim({get_block(count - 10), 1})));
+    }
+    for (uint32_t number = 0; number < kExtentsPerGroup; number += 8) {  // As fstrim does.
+      ASSERT_TRUE(commit_operation(1, make_next_trim({number * kBlocksPerExtent + 1, 100})));
+    }
+    IntervalSet live_epochs{{1, 2}};
+    live_epochs.insert({std::max(epoch, kKeptCount) - kKeptCount + 1, epoch + 1});
+    ASSERT_TRUE(commit_operation(1, SnapshotUpdate{epoch, live_epochs}));
+    if (epoch <= 30) {
+      early_peak_bytes = std::max(early_peak_bytes, get_metadata_bytes(2));
+    }
+    if (epoch % 10 == 0) printf("DEBUG %lu %lu\n", epoch, get_metadata_bytes(2));
+  }
+  EXPECT_LT(get_metadata_bytes(2), early_peak_bytes * 5 / 4);
+}
+
+TEST_F(WideTrimTest, MemberThatMissedTheMergedTrimDropsItsData) {
+  ASSERT_TRUE(write_block(1, 5 * kBlocksPerExtent, 1));
+  world.run_for(100ms);
+  isolated_ids = {3};
+  ASSERT_TRUE(commit_operation(1, make_next_trim({5 * kBlocksPerExtent, 1})));
+  write_and_trim(1, 0);
+  write_and_trim(1, 9);
+  isolated_ids.clear();
+  world.run_for(1s);
+  expect_hole_in_all_voters(5 * kBlocksPerExtent);
+}
+
+TEST_F(WideTrimTest, UnappliedWriteIsKept) {
+  write_and_trim(1, 0);
+  ASSERT_TRUE(write_block(1, 9 * kBlocksPerExtent, 1));
+  world.run_for(10ms);
+  isolated_ids = {1};
+  send_operation(1, make_next_write({5 * kBlocksPerExtent, 1}, 2));
+  world.run_for(1ms);
+  const uint64_t request_id = send_operation(1, make_next_trim({9 * kBlocksPerExtent, 1}));
+  world.run_for(1ms);
+  isolated_ids.clear();
+  ASSERT_TRUE(wait_for_commit(request_id));
+  EXPECT_TRUE(has_data(1, 5 * kBlocksPerExtent, 2));
+}
+
+TEST_F(WideTrimTest, WriteInAGapOfThePrimaryIsKept) {
+  drop_messages<FetchRequest>();
+  isolated_ids = {3};
+  ASSERT_TRUE(write_block(1, 5 * kBlocksPerExtent, 2));
+  isolated_ids.clear();
+  world.run_for(1s);
+  ASSERT_TRUE(get_gaps(3).contains(watermark.index));
+  ASSERT_TRUE(elect_primary(3));
+  write_and_trim(3, 0);
+  write_and_trim(3, 9);
+  EXPECT_TRUE(has_data(1, 5 * kBlocksPerExtent, 2));
+}
+
+TEST_F(WideTrimTest, OnlyTrimmedDataCountsAsChanged) {
+  ASSERT_TRUE(write_block(1, 20 * kBlocksPerExtent, 1));
+  ASSERT_TRUE(commit_operation(1, SnapshotUpdate{1, {{1, 2}}}));
+  const LogIndex base_index = watermark.index - 1;
+  write_and_trim(1, 0);
+  write_and_trim(1, 9);
+  ASSERT_TRUE(commit_operation(1, make_next_trim({20 * kBlocksPerExtent, 9})));
+  world.run_for(10ms);
+  const BlockChanges changes =
+      get_member(1).get_stored().list_changes({{0, kBlocksPerGroup}, base_index, watermark.index});
+  EXPECT_EQ(changes.end_block, kBlocksPerGroup);
+  EXPECT_EQ(changes.changed_blocks,
+            (IntervalSet{{20 * kBlocksPerExtent, 20 * kBlocksPerExtent + 1}}));
+}
+
+TEST_F(WideTrimTest, ClientCannotSendOne) {
+  EXPECT_EQ(
+      get_reason(wait_for_reply(send_operation(1, make_next_trim({0, 2 * kBlocksPerExtent})))),
+      Reason::kInvalid);
+}
+
 class CloneTrimTest : public RedundantTrimTest {
   BaseState get_base_state() const override { return BaseState::kCopying; }
 };

@@ -47,8 +47,9 @@ TEST_F(SpaceTest, WritesThatWaitForAFullBackupFitItsReserve) {
   EXPECT_GT(get_used_bytes(2), used_bytes);
 }
 
-TEST_F(SpaceTest, TrimsAreRefusedOnlyWhenABackupIsExhausted) {
+TEST_F(SpaceTest, TrimsAreRefusedOnlyWhenABackupIsExhaustedAndASnapshotHoldsTheData) {
   ASSERT_TRUE(commit_operation(1, make_next_write({0, 2}, 1)));
+  ASSERT_TRUE(commit_operation(1, SnapshotUpdate{1, {{1, 2}}}));
   Mutation trim = make_trim({0, 1});
   trim.sequence = ++last_sequence;
   get_member(1).set_peer_space_level(SpaceLevel::kCritical);
@@ -59,7 +60,31 @@ TEST_F(SpaceTest, TrimsAreRefusedOnlyWhenABackupIsExhausted) {
   get_member(1).set_peer_space_level(SpaceLevel::kExhausted);
   EXPECT_EQ(get_reason(wait_for_reply(send_operation(1, trim))), Reason::kNoSpace);
   EXPECT_TRUE(commit_operation(1, Mutation{.sequence = last_sequence}));
-  EXPECT_TRUE(commit_operation(1, SnapshotUpdate{}));
+  EXPECT_TRUE(commit_operation(1, SnapshotUpdate{.epoch = 1}));
+  world.run_for(10ms);
+  trim.sequence = ++last_sequence;
+  EXPECT_TRUE(commit_operation(1, trim));
+}
+
+class ExhaustedBackupTest : public GroupFixture {
+  uint64_t get_device_size(NodeId) const override { return 8 << 20; }
+};
+
+TEST_F(ExhaustedBackupTest, StoresATrimThatFreesItsSpace) {
+  ASSERT_TRUE(commit_operation(1, make_next_write({0, 2}, 1)));
+  BlockStore& store = get_member(2).get_store();
+  StoredReplica& filler = *store.create_replica(2, 100, {}).value();
+  for (BlockNumber index = 0; store.get_space_level() < SpaceLevel::kExhausted; ++index) {
+    ASSERT_TRUE(filler.append_entry({{1, index + 1}, make_trim({2 * index, 1})}));
+    world.run_for(10ms);
+    filler.apply_next_entry();
+  }
+  get_member(1).set_peer_space_level(SpaceLevel::kExhausted);
+  Mutation trim = make_trim({0, 2});
+  trim.sequence = ++last_sequence;
+  EXPECT_TRUE(commit_operation(1, trim));
+  world.run_for(3s);
+  EXPECT_EQ(store.get_statistics().used_bytes, 0);
 }
 
 }  // namespace

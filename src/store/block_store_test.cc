@@ -198,12 +198,26 @@ TEST_F(BlockStoreTest, FullStoreAcceptsControlEntriesAndTrims) {
   BlockNumber block = 0;
   for (; append_operation(make_write({block, 1}, 1)); ++block) {
   }
-  EXPECT_EQ(block, geometry.slot_count);
+  EXPECT_EQ(block, geometry.slot_count - kMaxTransferBlocks);
   EXPECT_EQ(merge_versions(get_replica(), {}, false).error().code, ErrorCode::kNoSpace);
   commit_operation(SnapshotUpdate{});
   commit_operation(make_trim({0, kBlocksPerExtent}));
   world.run_for(1s);
   EXPECT_TRUE(append_operation(make_write({0, 32}, 2)));
+}
+
+TEST_F(BlockStoreTest, FullStoreReplacesOneEntryAfterAnother) {
+  process.get_runtime().versions.raise_cluster_version(kNewestVersion);
+  constexpr BlockRange kBlocks{0, kMaxTransferBlocks};
+  while (append_operation(make_write(kBlocks, 1)) || append_operation(make_write({0, 1}, 1))) {
+    sync_store();
+  }
+  ASSERT_TRUE(restart_store());
+  for (LogIndex index = 1; index <= 3; ++index) {
+    EXPECT_TRUE(get_replica().replace_entry({{1, index}, make_write(kBlocks, 2)}));
+    sync_store();
+    EXPECT_FALSE(append_operation(make_write({0, 1}, 1)));
+  }
 }
 
 TEST_F(BlockStoreTest, FullMetadataAreaRestartsAndDeletes) {

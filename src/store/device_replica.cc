@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/check.h"
+#include "store/versions/trim_analysis.h"
 
 namespace steadydisk {
 namespace {
@@ -61,18 +62,30 @@ void DeviceReplica::set_metadata(ReplicaMetadata metadata) {
                       Journal::Commit::kAtOnce);
 }
 
+Result<> DeviceReplica::check_mutation_space(const Mutation& mutation, bool is_replacement) const {
+  using Threshold = ResourceUsage::Threshold;
+  if (mutation.kind == Mutation::Kind::kWrite) {
+    // A group can wait for the replacement of an unreadable entry, so appends leave slots for one.
+    return is_replacement ? core_.check_space(mutation.blocks.count, std::nullopt)
+                          : core_.check_space(mutation.blocks.count + kMaxTransferBlocks,
+                                              Threshold::kExhausted);
+  }
+  Result<> result = core_.check_space(0, Threshold::kCapacity);
+  if (!result && can_trim_free_space(mutation.blocks) && !is_trim_retaining(mutation.blocks)) {
+    return {};
+  }
+  return result;
+}
+
 Result<> DeviceReplica::store_entry(LogEntry entry, bool is_replacement) {
   SlotList slots;
   if (const Mutation* mutation = entry.get_mutation();
       mutation != nullptr && mutation->kind != Mutation::Kind::kEmpty) {
-    const bool is_write = mutation->kind == Mutation::Kind::kWrite;
-    const size_t slot_count = is_write ? mutation->blocks.count : 0;
-    if (auto space = core_.check_space(slot_count, is_write ? ResourceUsage::Threshold::kExhausted
-                                                            : ResourceUsage::Threshold::kCapacity);
-        !space) {
+    if (Result<> space = check_mutation_space(*mutation, is_replacement); !space) {
       return space;
     }
-    slots = core_.journal->allocate_slots(slot_count);
+    slots = core_.journal->allocate_slots(
+        mutation->kind == Mutation::Kind::kWrite ? mutation->blocks.count : 0);
   }
   core_.commit_change(
       change::AppendEntry{get_member_id(), std::move(entry), std::move(slots), is_replacement},
@@ -99,9 +112,21 @@ void DeviceReplica::install_state(GroupState state, ReplicaMetadata metadata) {
 }
 
 bool DeviceReplica::can_trim_free_space(BlockRange blocks) const {
-  const ExtentVersions* extent = state_.get_versions().find_extent(blocks.first);
-  const uint32_t offset = blocks.first % kBlocksPerExtent;
-  return extent != nullptr && extent->can_trim_free_space(offset, offset + blocks.count);
+  return steadydisk::can_trim_free_space(state_.get_versions(), blocks);
+}
+
+bool DeviceReplica::is_trim_retaining(BlockRange blocks) const {
+  return steadydisk::is_trim_retaining(state_.get_versions(), blocks, get_applied_state());
+}
+
+BlockRange DeviceReplica::widen_trim(BlockRange blocks, Interval extent_numbers) const {
+  return steadydisk::widen_trim(state_.get_versions(), blocks, extent_numbers, get_applied_state());
+}
+
+BlockChanges DeviceReplica::list_changes(const ChangeQuery& query) const {
+  const bool is_clone = get_applied_state().head.base_state != BaseState::kNone;
+  return scan_changes(state_.get_versions(), query,
+                      is_clone ? get_metadata().base_cursor.block : kBlocksPerGroup);
 }
 
 LogIndex DeviceReplica::get_oldest_version_index(BlockRange blocks, LogIndex as_of_index) const {

@@ -32,6 +32,8 @@ class DeviceReplica final : public StoredReplica {
   void install_state(GroupState state, ReplicaMetadata metadata) override;
 
   bool can_trim_free_space(BlockRange blocks) const override;
+  bool is_trim_retaining(BlockRange blocks) const override;
+  BlockRange widen_trim(BlockRange blocks, Interval extent_numbers) const override;
   BlockVersion get_newest_version(BlockNumber block) const override {
     const StoredVersion version =
         state_.get_versions().resolve_block(block, get_applied_state().head.position.index);
@@ -46,13 +48,12 @@ class DeviceReplica final : public StoredReplica {
                                  Callback<BlockData> on_done) override {
     start_read(blocks, as_of_index, IoClass::kBackground, std::move(on_done));
   }
-  BlockChanges list_changes(const ChangeQuery& query) const override {
-    return scan_changes(state_.get_versions(), query);
-  }
+  BlockChanges list_changes(const ChangeQuery& query) const override;
   size_t read_versions(const VersionQuery& query, Callback<VersionData> on_done) override;
   void merge_versions(VersionBatch batch, bool is_repair, Callback<Result<>> on_done) override;
 
  private:
+  Result<> check_mutation_space(const Mutation& mutation, bool is_replacement) const;
   Result<> store_entry(LogEntry entry, bool is_replacement);
   void start_read(BlockRange blocks, LogIndex as_of_index, IoClass io_class,
                   Callback<BlockData> on_done);

@@ -102,10 +102,9 @@ size_t Reclaimer::continue_scan() {
   }
   scan.next_block = blocks->get_end();
   const ExtentVersions& extent = *replica->second.get_versions().find_extent(blocks->first);
-  const uint32_t offset = blocks->first % kBlocksPerExtent;
+  const auto [first, end] = get_extent_offsets(*blocks);
   const size_t version_count = std::min(extent.count_retained_versions(), kVersionsPerStep);
-  if (extent.has_unneeded_version(offset, offset + blocks->count,
-                                  replica->second.get_applied_state())) {
+  if (extent.has_unneeded_version(first, end, replica->second.get_applied_state())) {
     journal_.commit_change(change::ReclaimVersions{member_id, *blocks}, Journal::Commit::kLazy);
   }
   return version_count;

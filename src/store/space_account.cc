@@ -21,24 +21,25 @@ SpaceLevel SpaceAccount::get_level() const {
              : SpaceLevel::kAvailable;
 }
 
-Result<> SpaceAccount::check_space(size_t slot_count, ResourceUsage::Threshold threshold) const {
+Result<> SpaceAccount::check_space(size_t slot_count,
+                                   std::optional<ResourceUsage::Threshold> threshold) const {
   if (slot_count > free_slot_count) {
     count_rare_path<"store.no_free_slot">();
     return make_error(ErrorCode::kNoSpace,
                       "the store's data area is full: slot_count={} free_slot_count={}", slot_count,
                       free_slot_count);
   }
-  if (metadata.is_above(threshold)) {
+  if (threshold && metadata.is_above(*threshold)) {
     count_rare_path<"store.metadata_full">();
     return make_error(ErrorCode::kNoSpace,
                       "the store's metadata area is full: metadata_bytes={} max_metadata_bytes={}",
-                      metadata.used_bytes, metadata.get_limit_bytes(threshold));
+                      metadata.used_bytes, metadata.get_limit_bytes(*threshold));
   }
-  if (memory.is_above(threshold)) {
+  if (threshold && memory.is_above(*threshold)) {
     return make_error(ErrorCode::kNoSpace,
                       "the block maps have used their share of memory_budget: memory_bytes={} "
                       "max_memory_bytes={}",
-                      memory.used_bytes, memory.get_limit_bytes(threshold));
+                      memory.used_bytes, memory.get_limit_bytes(*threshold));
   }
   return {};
 }

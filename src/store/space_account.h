@@ -29,8 +29,8 @@ struct SpaceAccount {
   // That of the scarcest resource.
   SpaceLevel get_level() const;
   // Fails with a kNoSpace that names the resource, unless `slot_count` slots are free and the other
-  // two are within `threshold`.
-  Result<> check_space(size_t slot_count, ResourceUsage::Threshold threshold) const;
+  // two are within `threshold`, if there is one.
+  Result<> check_space(size_t slot_count, std::optional<ResourceUsage::Threshold> threshold) const;
 };
 
 }  // namespace steadydisk

@@ -113,6 +113,8 @@ TEST_F(SpaceAccountTest, MemoryBudgetRefusesGrowthButNotDeletion) {
 
   ASSERT_TRUE(restart_store());
   EXPECT_EQ(store->get_space_level(), SpaceLevel::kExhausted);
+  EXPECT_FALSE(append_operation(make_trim({kBlocksPerExtent - 1, 1})));
+  EXPECT_TRUE(append_operation(make_trim({0, kBlocksPerExtent})));  // It merges tombstones.
   store->delete_replica(1);
   EXPECT_EQ(store->get_space_level(), SpaceLevel::kExhausted);  // Until the maps are freed.
   world.run_for(1s);

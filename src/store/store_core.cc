@@ -16,9 +16,9 @@ bool has_unneeded_version(const ReplicaState& replica) {
   const VersionMap& versions = replica.get_versions();
   for (auto blocks = versions.find_step_range(0); blocks;
        blocks = versions.find_step_range(blocks->get_end())) {
-    const uint32_t offset = blocks->first % kBlocksPerExtent;
+    const auto [first, end] = get_extent_offsets(*blocks);
     if (versions.find_extent(blocks->first)
-            ->has_unneeded_version(offset, offset + blocks->count, replica.get_applied_state())) {
+            ->has_unneeded_version(first, end, replica.get_applied_state())) {
       return true;
     }
   }
@@ -43,7 +43,8 @@ SpaceAccount StoreCore::get_account() const {
           .memory = {state.get_memory_bytes(), memory_budget.map_bytes}};
 }
 
-Result<> StoreCore::check_space(size_t slot_count, ResourceUsage::Threshold threshold) {
+Result<> StoreCore::check_space(size_t slot_count,
+                                std::optional<ResourceUsage::Threshold> threshold) {
   const SpaceAccount account = get_account();
   if (slot_count > account.free_slot_count) {
     journal->request_submission();  // Lazy records may hold slots back.

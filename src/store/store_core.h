@@ -22,7 +22,7 @@ struct StoreCore {
   void commit_change(Change change, Journal::Commit commit);
   SpaceAccount get_account() const;
   // Like SpaceAccount::check_space(). It also hastens the release of slots if too few are free.
-  Result<> check_space(size_t slot_count, ResourceUsage::Threshold threshold);
+  Result<> check_space(size_t slot_count, std::optional<ResourceUsage::Threshold> threshold);
   Result<> check_consistency() const;
 
   EventLoop& loop;

@@ -146,6 +146,8 @@ class ModelRun : StoreTestHarness {
         choice < 16 ? BlockRange{start - start % kBlocksPerExtent, kBlocksPerExtent} : blocks);
     if (choice >= 16 && choice < 21) {  // From the first range into the second.
       mutation.blocks = {offset, kBlocksPerExtent - offset - blocks.count};
+    } else if (choice >= 92 && process.get_runtime().versions.get_cluster_version() >= 2) {
+      mutation.blocks = {offset % 3 * kBlocksPerExtent, (blocks.count + 1) * kBlocksPerExtent};
     } else if (choice >= 30) {
       mutation = make_write(blocks, ++last_seed_);
       mutation.sequence = last_seed_;
@@ -256,7 +258,11 @@ class ModelRun : StoreTestHarness {
     const History history = source[random_.draw_below(source.size())];
     VersionBatch batch;
     if (history.seed == 0) {
-      batch.versions.push_back({history.blocks, history.index, true});
+      const uint32_t count = std::min(history.blocks.count, kBlocksPerExtent);
+      for (BlockNumber first = history.blocks.first; first < history.blocks.get_end();
+           first += count) {
+        batch.versions.push_back({{first, count}, history.index, true});
+      }
     } else {
       batch.data = make_test_data(history.blocks, history.seed);
       BlockNumber block = history.blocks.first;

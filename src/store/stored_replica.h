@@ -51,11 +51,12 @@ class StoredReplica {
   virtual const std::deque<LogEntry>& get_log_tail() const = 0;
 
   // `entry` must directly follow the tail. Fails only with kNoSpace, and nothing changes then: a
-  // write if too few slots are free even counting the reserve, and a write or trim if the reserve
-  // of the metadata area is used up as well.
+  // write if it would leave fewer than kMaxTransferBlocks slots free, and a write or a trim that
+  // can add metadata if the reserve of the metadata area is used up.
   virtual Result<> append_entry(LogEntry entry) = 0;
-  // Replaces the tail's entry with the same position, and keeps its successors. Fails like
-  // append_entry(). Needs cluster version 2.
+  // Replaces the tail's entry with the same position, and keeps its successors. It may use the
+  // slots that append_entry() leaves, and releases as many, so a kNoSpace is temporary. Needs
+  // cluster version 2.
   virtual Result<> replace_entry(LogEntry entry) = 0;
   // Removes the tail's entries from `first_index` on.
   virtual void truncate_log(LogIndex first_index) = 0;
@@ -67,9 +68,15 @@ class StoredReplica {
   // versions stay, except those that no snapshot of `state` retains.
   virtual void install_state(GroupState state, ReplicaMetadata metadata) = 0;
 
-  // True if the applied versions of `blocks`, which lie in one extent, include data, or two runs of
-  // tombstones that a trim would merge.
+  // The next three methods judge a trim of `blocks` by the applied versions.
+
+  // True if they include data, or two runs of tombstones that the trim would merge.
   virtual bool can_trim_free_space(BlockRange blocks) const = 0;
+  // True if the trim may add metadata, because a snapshot holds a version that it replaces.
+  virtual bool is_trim_retaining(BlockRange blocks) const = 0;
+  // Whole extents among `extent_numbers` that include `blocks`, hold no other data, and have
+  // tombstones that one trim would merge. If there are none, `blocks`, which lie in one extent.
+  virtual BlockRange widen_trim(BlockRange blocks, Interval extent_numbers) const = 0;
 
   // The newest applied version. A block with none has a tombstone with index 0.
   virtual BlockVersion get_newest_version(BlockNumber block) const = 0;

@@ -21,6 +21,12 @@ bool may_add_gap(const ReplicaMetadata& metadata) {
          metadata.fill.cursor.block >= kBlocksPerGroup;
 }
 
+// An exhausted store refuses fills, so a trim that it skipped would never free its space.
+bool may_use_space(const MemberContext& context, const Mutation& mutation) {
+  return mutation.kind != Mutation::Kind::kTrim ||
+         context.stored.is_trim_retaining(mutation.blocks);
+}
+
 }  // namespace
 
 void Backup::handle_append(ChannelId channel, AppendRequest&& request) {
@@ -45,7 +51,8 @@ void Backup::handle_append(ChannelId channel, AppendRequest&& request) {
   // The reserve is for entries that wait for this member. It skips others once they have committed.
   if (request.entry && !is_control && !request.may_use_reserve &&
       !log.contains_position(request.entry->position) &&
-      needs_reserve(*request.entry->get_mutation(), context_.node.store.get_space_level())) {
+      needs_reserve(*request.entry->get_mutation(), context_.node.store.get_space_level()) &&
+      may_use_space(context_, *request.entry->get_mutation())) {
     count_rare_path<"replication.reserve_withheld">();
     is_refused = true;
   }

@@ -121,16 +121,16 @@ std::optional<Reason> Primary::admit_mutation(AttachmentEpoch attachment, Mutati
     count_rare_path<"replication.primary_backlogged">();
     return Reason::kBusy;
   }
-  if (is_redundant_trim(context_, mutation)) {
-    count_rare_path<"replication.redundant_trim">();
-    mutation.kind = Mutation::Kind::kEmpty;
-    mutation.blocks = {};
+  if (mutation.is_wide_trim()) {
+    return Reason::kInvalid;  // Over extents with data, it would occupy the thread for too long.
   }
+  const SpaceLevel level = find_highest_space_level();
+  simplify_trim(context_, level, mutation);
   if (!mutation.data.empty() && !has_space_credit(mutation.data.size())) {
     count_rare_path<"replication.uncommitted_limit_reached">();
     return Reason::kBusy;
   }
-  if (!is_mutation_admissible(mutation, find_highest_space_level()) ||
+  if (!(is_mutation_admissible(mutation, level) || is_shrinking_trim(context_, mutation)) ||
       !append_operation(std::move(mutation))) {
     count_rare_path<"replication.write_refused_for_space">();
     return context_.node.get_time() < context_.node.space_wait_deadline ? Reason::kBusy

@@ -23,17 +23,17 @@ Contents collect_contents(const SnapshotRecord& snapshot) {
   return contents;
 }
 
-// A trim of holes is no change. True if one of `sectors` held data in every order of the writes.
-bool has_replaced_data(const History& history, const WriteRecord& trim,
-                       const IntervalSet& sectors) {
+// True if one of `sectors` holds data in `snapshot` in every order of the writes.
+bool has_data(const History& history, const SnapshotRecord& snapshot, const IntervalSet& sectors) {
   return std::ranges::any_of(history.writes, [&](const WriteRecord& write) {
-    if (write.is_zeroes || write.acknowledged > trim.issued || !sectors.intersects(write.sectors)) {
+    if (write.is_zeroes || write.acknowledged > snapshot.requested ||
+        !sectors.intersects(write.sectors)) {
       return false;
     }
     IntervalSet data_sectors = sectors.get_intersection({write.sectors});
-    for (const WriteRecord& other : history.writes) {
-      if (other.is_zeroes && &other != &trim && !other.precedes(write) && !trim.precedes(other)) {
-        data_sectors.erase(other.sectors);
+    for (const WriteRecord& trim : history.writes) {
+      if (trim.is_zeroes && !trim.precedes(write) && trim.issued < snapshot.acknowledged) {
+        data_sectors.erase(trim.sectors);
       }
     }
     return !data_sectors.empty();
@@ -52,7 +52,8 @@ Violation check_against_writes(const History& history, const ChangeRecord& recor
         !record.changed_sectors.contains_all({sectors})) {
       IntervalSet omitted{sectors};
       omitted.erase_all(record.changed_sectors);
-      if (!write.is_zeroes || has_replaced_data(history, write, omitted)) {
+      // A block that is a hole in both snapshots has not changed.
+      if (has_data(history, base, omitted) || has_data(history, target, omitted)) {
         return "omits " + format_write(history, id);
       }
     }

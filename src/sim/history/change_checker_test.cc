@@ -41,6 +41,13 @@ TEST_F(ChangeCheckerTest, RejectsAnOmittedTrimOnlyIfItReplacedData) {
   EXPECT_EQ(check_answer({{0, 8}}), std::nullopt);
 }
 
+TEST_F(ChangeCheckerTest, AcceptsAnOmittedWriteOnlyIfBothSnapshotsHaveAHole) {
+  history.writes.push_back({{0, 8}, 320, 330, /*is_zeroes=*/true});
+  EXPECT_EQ(check_answer({}), std::nullopt);
+  history.writes.push_back({{0, 1}, 10, 20});
+  EXPECT_THAT(check_answer({}), Optional(HasSubstr("omits")));
+}
+
 TEST_F(ChangeCheckerTest, RejectsAnAnswerThatContradictsTheContents) {
   history.snapshots[0].reads = {{8, 900, 901, {kZeroValue}}};
   history.snapshots[1].reads = {{8, 900, 901, {2}}};

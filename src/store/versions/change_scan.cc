@@ -28,7 +28,7 @@ class RunBuilder {
 };
 
 void scan_extent(const ExtentVersions& extent, Interval blocks, const ChangeQuery& query,
-                 BlockChanges& changes) {
+                 BlockNumber base_end, BlockChanges& changes) {
   RunBuilder changed_blocks(changes.changed_blocks);
   RunBuilder data_blocks(changes.data_blocks);
   for (BlockNumber block = blocks.begin; block < blocks.end; ++block) {
@@ -39,6 +39,12 @@ void scan_extent(const ExtentVersions& extent, Interval blocks, const ChangeQuer
          extent.resolve_block(offset, *query.replaced_by_index).index == version.index)) {
       continue;
     }
+    if (!version.has_data()) {
+      const StoredVersion base_version = extent.resolve_block(offset, query.base_index);
+      if (!base_version.has_data() && (base_version.index != 0 || block < base_end)) {
+        continue;
+      }
+    }
     changed_blocks.add_block(block);
     if (version.has_data()) {
       data_blocks.add_block(block);
@@ -48,7 +54,8 @@ void scan_extent(const ExtentVersions& extent, Interval blocks, const ChangeQuer
 
 }  // namespace
 
-BlockChanges scan_changes(const VersionMap& versions, const ChangeQuery& query) {
+BlockChanges scan_changes(const VersionMap& versions, const ChangeQuery& query,
+                          BlockNumber base_end) {
   BlockChanges changes{.end_block = query.blocks.first};
   const LogIndex threshold = query.replaced_by_index ? query.as_of_index : query.base_index;
   for (size_t extent_count = 0; changes.end_block < query.blocks.get_end();) {
@@ -56,14 +63,15 @@ BlockChanges scan_changes(const VersionMap& versions, const ChangeQuery& query) 
     const BlockNumber end =
         std::min(query.blocks.get_end(), (first / kBlocksPerExtent + 1) * kBlocksPerExtent);
     if (const ExtentVersions* extent = versions.find_extent(first);
-        extent != nullptr && extent->get_highest_index() > threshold) {
+        extent != nullptr && extent->get_highest_index() > threshold &&
+        (extent->has_data() || end > base_end)) {
       if (++extent_count > kMaxExtentsPerScan ||
           changes.changed_blocks.get_intervals().size() +
                   changes.data_blocks.get_intervals().size() >
               kMaxIntervalsPerScan) {
         break;
       }
-      scan_extent(*extent, {first, end}, query, changes);
+      scan_extent(*extent, {first, end}, query, base_end, changes);
     }
     changes.end_block = end;
   }

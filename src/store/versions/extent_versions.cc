@@ -89,6 +89,27 @@ bool ExtentVersions::can_trim_free_space(uint32_t first, uint32_t end) const {
       });
 }
 
+bool ExtentVersions::is_trim_retaining(uint32_t first, uint32_t end,
+                                       const GroupState& state) const {
+  if (end - first == kBlocksPerExtent && !whole_trims_.empty() &&
+      state.is_version_retained(whole_trims_.back(), kNoSuccessor)) {
+    return true;
+  }
+  return !newest_.visit_runs(first, end, [&](const VersionRun& run) {
+    return !state.is_version_retained(run.version.index, kNoSuccessor);
+  });
+}
+
+bool ExtentVersions::is_emptied_by_trim(uint32_t first, uint32_t end,
+                                        const GroupState& state) const {
+  return retained_slot_count_ == 0 && newest_.get_slot_count() <= end - first &&
+         newest_.visit_runs(0, kBlocksPerExtent, [&](const VersionRun& run) {
+           return !run.version.has_data() ||
+                  (run.first >= first && run.end <= end &&
+                   !state.is_version_retained(run.version.index, kNoSuccessor));
+         });
+}
+
 bool ExtentVersions::visit_versions(uint32_t first, LogIndex first_index, uint32_t end,
                                     Visitor visitor) const {
   auto entry = retained_.find_lower_bound(KeyedVersion::make_key(first, first_index));
@@ -136,7 +157,8 @@ size_t ExtentVersions::collect_slots(uint32_t first, uint32_t end, std::vector<S
 }
 
 bool ExtentVersions::is_thin() const {
-  return whole_trims_.size() + newest_.get_run_count() + retained_.size() <= kMaxThinEntryCount &&
+  return whole_trims_.size() + newest_.get_run_count() + retained_.size() <=
+             (has_only_whole_trims() ? kMaxThinWholeTrimCount : kMaxThinEntryCount) &&
          !retained_trims_;
 }
 
@@ -150,8 +172,8 @@ VersionUsage ExtentVersions::get_usage() const {
           .image_bytes = kImageHeaderBytes + version_bytes,
           .sparse_image_bytes = (is_thin() ? kThinImageHeaderBytes : kSparseImageHeaderBytes) +
                                 count_trim_overhead_bytes() + version_bytes,
-          .memory_bytes = round_to_size_class(sizeof(ExtentVersions)) + newest_.get_memory_bytes() +
-                          whole_trims_.get_memory_bytes() + retained_.get_memory_bytes() +
+          .memory_bytes = newest_.get_memory_bytes() + whole_trims_.get_memory_bytes() +
+                          retained_.get_memory_bytes() +
                           (retained_trims_ ? retained_trims_->get_memory_bytes() : 0)};
 }
 

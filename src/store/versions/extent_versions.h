@@ -53,7 +53,7 @@ struct RetentionContext {
 //
 // A trim of the whole extent is one index that counts as a tombstone of every block. An entry of
 // `newest_` is always newer than every whole trim and every retained version of its block.
-class ExtentVersions : public PooledObject<ExtentVersions> {
+class ExtentVersions {
  public:
   // Returns false to end the iteration.
   using Visitor = absl::FunctionRef<bool(const VersionRun& run)>;
@@ -65,6 +65,15 @@ class ExtentVersions : public PooledObject<ExtentVersions> {
   bool is_whole_trim_needed(LogIndex index, const GroupState& state) const;
   // See StoredReplica::can_trim_free_space().
   bool can_trim_free_space(uint32_t first, uint32_t end) const;
+  // True if a snapshot holds a version that a trim of [first, end) would replace.
+  bool is_trim_retaining(uint32_t first, uint32_t end, const GroupState& state) const;
+  // True if no data would remain after a trim of [first, end), not even for a snapshot.
+  bool is_emptied_by_trim(uint32_t first, uint32_t end, const GroupState& state) const;
+  bool has_data() const { return newest_.get_slot_count() + retained_slot_count_ > 0; }
+  bool has_only_whole_trims() const {
+    return newest_.get_run_count() == 0 && !whole_trims_.empty() && retained_.size() == 0 &&
+           !retained_trims_;
+  }
   // Visits by first offset, then by index, from (`first`, `first_index`) on. It omits whole trims
   // and retained trims. Returns false if `visitor` did.
   bool visit_versions(uint32_t first, LogIndex first_index, uint32_t end, Visitor visitor) const;
@@ -82,6 +91,7 @@ class ExtentVersions : public PooledObject<ExtentVersions> {
   bool has_unneeded_version(uint32_t first, uint32_t end, const GroupState& state) const;
   // True if a thin image can hold the extent.
   bool is_thin() const;
+  // Without the memory of this object itself.
   VersionUsage get_usage() const;
   // The end of the range from `first` that has about `retained_count` retained versions.
   uint32_t find_step_end(uint32_t first, size_t retained_count = kRetainedVersionsPerImage) const;

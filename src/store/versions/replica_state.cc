@@ -46,7 +46,7 @@ bool has_valid_layout(const LogEntry& entry, const SlotList& slots) {
            slots.size() == mutation->blocks.count && std::ranges::count(slots, kNoSlot) == 0;
   }
   if (mutation != nullptr && mutation->kind == Mutation::Kind::kTrim &&
-      !mutation->blocks.is_valid(kBlocksPerExtent)) {
+      !mutation->blocks.is_valid(kBlocksPerExtent) && !mutation->is_wide_trim()) {
     return false;
   }
   const auto* update = std::get_if<SnapshotUpdate>(&entry.operation);
@@ -224,12 +224,12 @@ bool ReplicaState::apply_change(change::MergeVersions& change, Effects& effects)
 }
 
 bool ReplicaState::apply_change(change::ReclaimVersions& change, Effects& effects) {
-  if (!change.blocks.is_valid(kBlocksPerExtent)) {
+  if (!change.blocks.is_valid(kBlocksPerExtent) && !is_several_extents(change.blocks)) {
     return false;
   }
-  const uint32_t offset = change.blocks.first % kBlocksPerExtent;
-  versions_.modify_extent(change.blocks.first, [&](ExtentVersions& extent) {
-    extent.reclaim_versions(offset, offset + change.blocks.count, make_context(effects));
+  versions_.modify_extents(get_extent_numbers(change.blocks), [&](ExtentVersions& extent) {
+    const auto [first, end] = get_extent_offsets(change.blocks);
+    extent.reclaim_versions(first, end, make_context(effects));
   });
   return true;
 }
@@ -245,19 +245,19 @@ bool ReplicaState::apply_change(change::DefineVersions& change, Effects& /*effec
   return is_valid;
 }
 
-bool ReplicaState::apply_change(change::DefineThinExtents& change, Effects& effects) {
-  change::DefineVersions extent;
-  for (std::span<const uint64_t> words = change.words; !words.empty();) {
-    const std::optional<uint32_t> number = take_thin_image(words, extent.image);
-    if (!number) {
+bool ReplicaState::apply_change(change::DefineThinExtents& change, Effects& /*effects*/) {
+  ExtentImage image;
+  bool is_valid = true;
+  for (std::span<const uint64_t> words = change.words; is_valid && !words.empty();) {
+    const std::optional<Interval> numbers = take_thin_image(words, image);
+    if (!numbers) {
       return false;
     }
-    extent.blocks = {*number * kBlocksPerExtent, kBlocksPerExtent};
-    if (!apply_change(extent, effects)) {
-      return false;
-    }
+    versions_.modify_extents(*numbers, [&](ExtentVersions& extent) {
+      is_valid = is_valid && extent.load_image(0, kBlocksPerExtent, image);
+    });
   }
-  return true;
+  return is_valid;
 }
 
 bool ReplicaState::apply_change(change::AddRetainedTrims& change, Effects& effects) {
@@ -292,13 +292,12 @@ void ReplicaState::truncate_tail(LogIndex first_index, Effects& effects) {
 
 void ReplicaState::insert_versions(BlockRange blocks, StoredVersion version, bool is_repair,
                                    Effects& effects) {
-  const uint32_t offset = blocks.first % kBlocksPerExtent;
-  versions_.modify_extent(blocks.first, [&](ExtentVersions& extent) {
+  versions_.modify_extents(get_extent_numbers(blocks), [&](ExtentVersions& extent) {
+    const auto [first, end] = get_extent_offsets(blocks);
     if (version.has_data()) {
-      extent.insert_version(offset, version, is_repair, make_context(effects));
+      extent.insert_version(first, version, is_repair, make_context(effects));
     } else {
-      effects.needs_reclaim |=
-          extent.insert_trim(offset, offset + blocks.count, version.index, make_context(effects));
+      effects.needs_reclaim |= extent.insert_trim(first, end, version.index, make_context(effects));
     }
   });
 }

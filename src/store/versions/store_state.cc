@@ -108,10 +108,11 @@ bool StoreState::encode_next_versions(const VersionMap& versions, PassCursor& cu
       return true;
     }
   }
-  const std::optional<BlockRange> blocks = versions.find_step_range(cursor.next_block);
+  std::optional<BlockRange> blocks = versions.find_step_range(cursor.next_block);
   if (!blocks) {
     return false;
   }
+  blocks->count = std::min(blocks->count, kBlocksPerExtent);
   const ExtentVersions& extent = *versions.find_extent(blocks->first);
   const uint32_t first = blocks->first % kBlocksPerExtent;
   const uint32_t end = first + blocks->count;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "store/versions/thin_image.h"
 
 namespace steadydisk {
@@ -134,7 +135,8 @@ class VersionScanner {
 }  // namespace
 
 const ExtentVersions* VersionMap::find_extent(BlockNumber block) const {
-  return extents_.find_extent(block / kBlocksPerExtent);
+  const ExtentRun* run = extents_.find_run(block / kBlocksPerExtent);
+  return run != nullptr ? &run->versions : nullptr;
 }
 
 StoredVersion VersionMap::resolve_block(BlockNumber block, LogIndex as_of_index) const {
@@ -150,21 +152,25 @@ std::optional<BlockRange> VersionMap::find_step_range(BlockNumber first,
     return std::nullopt;
   }
   const uint32_t offset = first % kBlocksPerExtent;
-  return BlockRange{first, find_extent(first)->find_step_end(offset, retained_count) - offset};
+  const ExtentRun& run = *extents_.find_run(first / kBlocksPerExtent);
+  if (offset == 0 && run.end > run.first + 1) {
+    return BlockRange{first, run.end * kBlocksPerExtent - first};
+  }
+  return BlockRange{first, run.versions.find_step_end(offset, retained_count) - offset};
 }
 
 size_t VersionMap::collect_slots(BlockRange blocks, std::vector<Slot>& slots) const {
-  const uint32_t offset = blocks.first % kBlocksPerExtent;
-  return find_extent(blocks.first)->collect_slots(offset, offset + blocks.count, slots);
+  const auto [first, end] = get_extent_offsets(blocks);
+  return find_extent(blocks.first)->collect_slots(first, end, slots);
 }
 
 std::vector<uint64_t> VersionMap::make_thin_images(BlockNumber& next_block) const {
   std::vector<uint64_t> words;
   for (auto blocks = find_step_range(next_block);
-       blocks && blocks->count == kBlocksPerExtent && find_extent(blocks->first)->is_thin() &&
+       blocks && blocks->count >= kBlocksPerExtent && find_extent(blocks->first)->is_thin() &&
        words.size() < kThinImageWordsPerStep;
        blocks = find_step_range(next_block)) {
-    append_thin_image(blocks->first / kBlocksPerExtent,
+    append_thin_image(get_extent_numbers(*blocks),
                       find_extent(blocks->first)->make_image(0, kBlocksPerExtent), words);
     next_block = blocks->get_end();
   }
@@ -179,7 +185,7 @@ VersionScan VersionMap::scan_versions(const VersionQuery& query, ScanLimits limi
        std::max(number * kBlocksPerExtent, query.start.block) < end_block;
        number = extents_.find_next_number(number + 1)) {
     const BlockNumber base = number * kBlocksPerExtent;
-    if (!scanner.scan_extent(*extents_.find_extent(number), std::max(query.start, {base, 0}),
+    if (!scanner.scan_extent(*find_extent(base), std::max(query.start, {base, 0}),
                              std::min(base + kBlocksPerExtent, end_block))) {
       return std::move(scanner.get_scan());
     }
@@ -197,16 +203,65 @@ void VersionMap::erase_range(BlockRange blocks) {
     });
     return;
   }
-  usage_.replace_part(find_extent(blocks.first)->get_usage(), {});
-  extents_.erase_extent(blocks.first / kBlocksPerExtent);
+  erase_run(*extents_.find_run(blocks.first / kBlocksPerExtent));
 }
 
-ExtentVersions& VersionMap::create_extent(uint32_t number) {
+ExtentRun& VersionMap::isolate_run(uint32_t first, uint32_t max_end) {
+  ExtentRun* run = extents_.find_run(first);
+  if (run == nullptr) {
+    return create_run(first, std::min(max_end, extents_.find_next_number(first)));
+  }
+  if (run->first < first) {
+    run = &split_run(*run, first);
+  }
+  if (run->end > max_end) {
+    split_run(*run, max_end);
+  }
+  return *run;
+}
+
+ExtentRun& VersionMap::split_run(ExtentRun& run, uint32_t number) {
+  const uint32_t end = run.end;
+  set_run_end(run, number);
+  ExtentRun& rest = create_run(number, end);
+  const VersionUsage old_usage = rest.get_usage();
+  STEADYDISK_CHECK(
+      rest.versions.load_image(0, kBlocksPerExtent, run.versions.make_image(0, kBlocksPerExtent)));
+  usage_.replace_part(old_usage, rest.get_usage());
+  return rest;
+}
+
+void VersionMap::join_runs_at(uint32_t number) {
+  ExtentRun* left = number > 0 ? extents_.find_run(number - 1) : nullptr;
+  const ExtentRun* right = extents_.find_run(number);
+  if (left != nullptr && right != nullptr && left->versions.has_only_whole_trims() &&
+      right->versions.has_only_whole_trims() && left->versions.is_thin() &&
+      std::ranges::equal(left->versions.get_whole_trims(), right->versions.get_whole_trims())) {
+    const uint32_t end = right->end;
+    erase_run(*right);
+    set_run_end(*left, end);
+  }
+}
+
+void VersionMap::set_run_end(ExtentRun& run, uint32_t end) {
+  const VersionUsage old_usage = run.get_usage();
+  run.end = end;
+  usage_.replace_part(old_usage, run.get_usage());
+}
+
+ExtentRun& VersionMap::create_run(uint32_t first, uint32_t end) {
   usage_.memory_bytes -= extents_.get_memory_bytes();
-  ExtentVersions& extent = extents_.create_extent(number);
+  ExtentRun& run = extents_.create_run(first, end);
   usage_.memory_bytes += extents_.get_memory_bytes();
-  usage_.replace_part({}, extent.get_usage());
-  return extent;
+  usage_.replace_part({}, run.get_usage());
+  return run;
+}
+
+void VersionMap::erase_run(const ExtentRun& run) {
+  usage_.replace_part(run.get_usage(), {});
+  usage_.memory_bytes -= extents_.get_memory_bytes();
+  extents_.erase_run(run.first);
+  usage_.memory_bytes += extents_.get_memory_bytes();
 }
 
 }  // namespace steadydisk
