@@ -131,6 +131,35 @@ def test_rolled_back_disks_give_an_inexact_image_and_exit_code_1(filled_cluster)
         list(names)] * 8
 
 
+def test_current_disks_are_salvaged_after_old_images_have_run(filled_cluster):
+    cluster = filled_cluster
+    names = ("node-0", "node-1")
+
+    def exchange_stores():
+        cluster.kill_processes(*names)
+        for name in names:
+            wait_until(lambda: cluster.get_node_state(name) == "down", f"{name} is down")
+            store = cluster.directory / name / "store.data"
+            other = cluster.directory / f"{name}.old"
+            removed = store.replace(cluster.directory / "removed")
+            other.replace(store)
+            removed.replace(other)
+            cluster.start_process(name)
+            wait_until(lambda: cluster.get_node_state(name) == "up", f"{name} is up")
+
+    cluster.kill_processes("node-2")
+    with pause_processes(cluster, *names):
+        for name in names:
+            run_program("cp", cluster.directory / name / "store.data",
+                        cluster.directory / f"{name}.old")
+    cluster.write_export("disk", make_image(2))
+    cluster.run_command("snapshot", "create", "disk@current")
+    exchange_stores()
+    exchange_stores()
+    _, image = salvage_disk(cluster)
+    assert list_wrong_offsets(image, make_image(2)) == []
+
+
 def test_no_copy_is_reported_and_no_file_is_overwritten(filled_cluster):
     cluster = filled_cluster
     cluster.kill_processes("node-0", "node-1", "node-2")

@@ -285,6 +285,21 @@ TEST_F(UnreadableTailTest, RetiredMemberEndsTheDoubtAfterAnotherPowerLoss) {
   EXPECT_EQ(wait_until_healthy(), std::nullopt);
 }
 
+TEST_F(UnreadableTailTest, WriteOrTrimOfTheWholeBlocksEndsTheDoubt) {
+  world.run_for(60s);
+  ASSERT_THAT(get_status().causes(), Contains(testing::HasSubstr("in doubt")));
+  volume = open_export("v");  // Cancels the read that waits.
+  pending_count = 2;
+  const auto count_success = [this](const Result<>& result) { pending_count -= result ? 1 : 0; };
+  volume->write(0, Buffer::allocate_zeroed(kChunkBytes / 2), count_success);
+  volume->write_zeroes(kChunkBytes / 2, kChunkBytes / 2, count_success);
+  ASSERT_TRUE(wait_for_requests());
+  acknowledged_seeds[0] = 0;
+  EXPECT_TRUE(verify_volume());
+  world.run_for(10s);
+  EXPECT_EQ(get_status().health(), "ok");
+}
+
 TEST_F(UnreadableTailTest, EmptyDiskMakesTheBlocksFailUntilTheyAreOverwritten) {
   world.run_for(60s);
   missing_node->get_disk().wipe();

@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 
+#include "base/rare_path.h"
 #include "sim/scenarios/cluster_fixture.h"
+#include "sim/workload/request_delayer.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -56,6 +58,23 @@ TEST_F(UpgradeScenarioTest, AbsentOrOldDaemonPreventsTheRise) {
   }
   EXPECT_EQ(finalize_upgrade(), "");
   EXPECT_EQ(get_status().upgrade().cluster_version(), kNewestVersion);
+}
+
+TEST_F(UpgradeScenarioTest, DelayedDetachIsRefusedByANewManagerAndWithheldFromAnOldOne) {
+  RequestDelayer delayer(cluster);
+  for (const FormatVersion version : {kNewestVersion, kOldestVersion}) {
+    restart_host(manager, version);
+    // Without a query of the clock, a request is held only if it has to wait for the election.
+    world.run_for(version < 2 ? 600ms : 5000ms);
+    const uint64_t expired_count = rare_path_counter<"manager.expired_request">;
+    proto::AdminRequest request;
+    request.mutable_detach_volumes()->add_names("v");
+    request.mutable_detach_volumes()->set_force(true);
+    delayer.send_request(request, [](const auto& reply) { EXPECT_FALSE(reply); });
+    world.run_for(10s);
+    EXPECT_EQ(execute_request("list_volumes {}")->volumes(0).gateway(), "gateway0");
+    EXPECT_EQ(rare_path_counter<"manager.expired_request"> - expired_count, version < 2 ? 0 : 1);
+  }
 }
 
 TEST_F(UpgradeScenarioTest, AbsentOrOldStandbyManagerPreventsTheRise) {
