@@ -6,9 +6,17 @@
 #include <new>
 #include <vector>
 
+#include "base/buffer_usage.h"
 #include "base/check.h"
 
 namespace steadydisk {
+namespace {
+
+thread_local size_t used_buffer_bytes = 0;
+
+}  // namespace
+
+size_t get_used_buffer_bytes() { return used_buffer_bytes; }
 
 // Per-thread free lists, one for each power-of-two size.
 class Buffer::Pool {
@@ -27,6 +35,7 @@ class Buffer::Pool {
   Allocation* acquire(size_t size) {
     const auto size_class = static_cast<uint32_t>(std::bit_width((size - 1) / kAlignment));
     auto& free_list = free_lists_.at(size_class);
+    used_buffer_bytes += kAlignment << size_class;
     if (free_list.empty()) {
       void* memory = operator new(kAlignment << size_class, std::align_val_t{kAlignment});
       return new Allocation{static_cast<std::byte*>(memory), 1, size_class};
@@ -40,6 +49,7 @@ class Buffer::Pool {
 
   void release(Allocation* allocation) {
     const size_t capacity = kAlignment << allocation->size_class;
+    used_buffer_bytes -= capacity;
     if (free_bytes_ + capacity > kMaxFreeBytes) {
       destroy_allocation(allocation);
       return;

@@ -25,4 +25,12 @@ void prepare_huge_page_heap() {
 #endif
 }
 
+size_t get_free_heap_bytes() {
+  size_t free_bytes = 0;
+#ifdef USE_TCMALLOC
+  MallocExtension::instance()->GetNumericProperty("tcmalloc.pageheap_free_bytes", &free_bytes);
+#endif
+  return free_bytes;
+}
+
 }  // namespace steadydisk

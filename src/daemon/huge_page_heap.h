@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstddef>
+
 namespace steadydisk {
 
 // Puts the first megabytes of the heap on huge pages. A request touches about a hundred small
@@ -8,5 +10,8 @@ namespace steadydisk {
 // Call it before serving: obtaining a huge page can take milliseconds, so the heap's later growth
 // uses small pages. It does nothing without tcmalloc. See journal/request-cost.md.
 void prepare_huge_page_heap();
+
+// The resident pages that the heap holds for later allocations. Zero without tcmalloc.
+size_t get_free_heap_bytes();
 
 }  // namespace steadydisk

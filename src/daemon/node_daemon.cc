@@ -1,15 +1,16 @@
 #include "daemon/node_daemon.h"
 
 #include <spdlog/spdlog.h>
-#include <unistd.h>
 
 #include <map>
 #include <optional>
 
 #include "config/units.h"
 #include "daemon/fault_signal_listener.h"
+#include "daemon/huge_page_heap.h"
 #include "io/profiled_device.h"
 #include "node/node.h"
+#include "posix/process_memory.h"
 #include "uring/file_device.h"
 
 namespace steadydisk {
@@ -178,7 +179,11 @@ Result<> NodeDaemon::run_daemon() {
   if (!lock) {
     return tl::unexpected(lock.error());
   }
-  node.memory.host_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  node.memory.host_bytes = read_memory_limit();
+  node.read_resident_bytes = [] {
+    const uint64_t resident_bytes = read_resident_bytes();
+    return resident_bytes - std::min(resident_bytes, get_free_heap_bytes());
+  };
   node.format_if_blank = device_path.empty();
   FaultSignalListener::block_signals();
   return DaemonProcess::create(daemon, *security)

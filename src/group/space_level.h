@@ -11,8 +11,24 @@ enum class SpaceLevel : uint8_t {
   kAvailable,
   kFull,       // Primaries admit no new write. Rebuilds continue.
   kCritical,   // Only the reserve is free. It is for log tails and repairs.
-  kExhausted,  // So little metadata space is free that primaries admit no new trim either.
+  kExhausted,  // So little metadata space is free that primaries admit no trim that needs any.
 };
+
+// What a store can run out of.
+enum class SpaceResource : uint8_t { kUnknown, kData, kMetadata, kMemory };
+
+inline const char* get_resource_name(SpaceResource resource) {
+  switch (resource) {
+    case SpaceResource::kData:
+      return "data";
+    case SpaceResource::kMetadata:
+      return "metadata";
+    case SpaceResource::kMemory:
+      return "memory";
+    default:
+      return "see the status";
+  }
+}
 
 // A clone's copy pauses while this much of a store is in use, so that it never causes the refusal
 // of a snapshot or a write.

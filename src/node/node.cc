@@ -6,13 +6,11 @@
 #include "discovery/identity_check.h"
 #include "node/discovery_service.h"
 #include "node/manager_session.h"
+#include "node/memory_monitor.h"
 #include "node/scrubber.h"
 
 namespace steadydisk {
 namespace {
-
-// For code, connections and requests in flight. A node with TLS and 400 peers used 135 MiB.
-constexpr uint64_t kBaseMemoryBytes = uint64_t{192} << 20;
 
 std::vector<std::string> list_peer_addresses(const NodeIdentity& identity) {
   std::vector<std::string> addresses;
@@ -34,7 +32,7 @@ struct Node::Services {
                   [this](ChannelId channel, Message&& message) {
                     if (std::holds_alternative<ControlFrame>(message)) {
                       discovery.handle_message(channel, message);
-                    } else {
+                    } else if (memory_monitor.admit_message(channel, message)) {
                       replicas.dispatch_message(channel, std::move(message));
                     }
                   }),
@@ -48,7 +46,8 @@ struct Node::Services {
         replicas(context, {identity.start_count, node.store_->get_journal_sequence()}),
         scrubber(context, replicas, node.options_.scrub_interval),
         announcer(node.runtime_, node.make_daemon_identity(identity),
-                  [this] { return list_peer_addresses(identity); }) {}
+                  [this] { return list_peer_addresses(identity); }),
+        memory_monitor(node.runtime_.loop, node.options_, *node.store_, transport) {}
 
   NodeIdentity identity;
   std::shared_ptr<void> version_subscription;
@@ -58,6 +57,7 @@ struct Node::Services {
   Scrubber scrubber;
   DiscoveryService discovery{identity, transport, replicas};
   IdentityAnnouncer announcer;
+  MemoryMonitor memory_monitor;
   std::optional<ManagerSession> session;
 };
 
@@ -72,7 +72,7 @@ Node::Node(Runtime runtime, Device& device, BackgroundScheduler& scheduler, Node
   }};
   store_options.format_if_blank = options_.format_if_blank;
   store_options.memory = options_.memory;
-  store_options.memory.process_bytes += kBaseMemoryBytes + options_.log_cache_bytes;
+  store_options.memory.process_bytes += MemoryMonitor::get_process_bytes(options_);
   opening_store_ = open_block_store(runtime, device, scheduler, std::move(store_options),
                                     [this](Result<std::unique_ptr<BlockStore>> store) {
                                       if (!store) {

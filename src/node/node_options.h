@@ -23,6 +23,8 @@ struct NodeOptions {
   size_t log_cache_bytes = size_t{32} << 20;
   // The node adds its own needs to `memory.process_bytes`.
   MemoryOptions memory;
+  // Null in a process with several nodes, which then limit only their block maps.
+  uint64_t (*read_resident_bytes)() = nullptr;
   // Off by default, and gains nothing: it makes every write wait for the slowest reachable copy.
   // Turn it on only to show that the benchmark detects this. See journal/replication.md.
   bool wait_for_all_copies = false;

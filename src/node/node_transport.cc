@@ -60,10 +60,39 @@ void NodeTransport::announce_space_level() {
   if (level != SpaceLevel::kAvailable && !space_timer_.is_pending()) {
     space_timer_.start(kSpacePollInterval, [this] { announce_space_level(); });
   }
-  if (std::exchange(space_level_, level) != level) {
+  const SpaceNotice notice{level, level == SpaceLevel::kAvailable ? SpaceResource::kUnknown
+                                                                  : store_.get_scarcest_resource()};
+  if (std::exchange(announced_space_, notice) != notice) {
     for (const ChannelId channel : peer_channels_) {
-      channels_.at(channel).channel->send(SpaceNotice{level});
+      channels_.at(channel).channel->send(notice);
     }
+  }
+}
+
+Rejection NodeTransport::add_full_node(Rejection rejection) const {
+  SpaceNotice fullest{store_.get_space_level(), store_.get_scarcest_resource()};
+  rejection.full_node_id = identity_.node_id;
+  for (const Member& voter : rejection.membership.list_all_voters()) {
+    if (get_peer_space_level(voter.node_id) > fullest.level) {
+      fullest = find_peer(voter.node_id)->foreground.peer_space;
+      rejection.full_node_id = voter.node_id;
+    }
+  }
+  rejection.full_resource = fullest.resource;
+  return rejection;
+}
+
+void NodeTransport::close_stalled_channel() {
+  std::pair<size_t, ChannelId> longest_queue;
+  for (auto& [channel, accepted] : channels_) {
+    const size_t queued_bytes = accepted.channel->get_queued_bytes();
+    const size_t previous_bytes = std::exchange(accepted.checked_queued_bytes, queued_bytes);
+    if (previous_bytes > 0 && queued_bytes >= previous_bytes) {
+      longest_queue = std::max(longest_queue, {queued_bytes, channel});
+    }
+  }
+  if (longest_queue.first > 0) {
+    close_channel(longest_queue.second);
   }
 }
 
@@ -81,7 +110,7 @@ void NodeTransport::send_commit_notice(NodeId node_id, const AppendRequest& noti
   if (const Link* link = prepare_link(node_id, &Peer::foreground)) {
     // The notice frees space.
     link->notices->add_notice(notice,
-                              link->peer_space_level == SpaceLevel::kAvailable ? max_delay : 0ns);
+                              link->peer_space.level == SpaceLevel::kAvailable ? max_delay : 0ns);
   }
 }
 
@@ -105,7 +134,10 @@ void NodeTransport::send_reply(ChannelId channel, const Message& message) {
     close_channel(channel);
     return;
   }
-  if (!piggyback_reply(accepted->second.peer_node_id, message)) {
+  if (const auto* rejection = std::get_if<Rejection>(&message);
+      rejection != nullptr && rejection->reason == Rejection::Reason::kNoSpace) {
+    accepted->second.channel->send(add_full_node(*rejection));
+  } else if (!piggyback_reply(accepted->second.peer_node_id, message)) {
     accepted->second.channel->send(message);
   }
 }
@@ -142,7 +174,7 @@ bool NodeTransport::has_send_capacity(NodeId node_id) const {
 
 SpaceLevel NodeTransport::get_peer_space_level(NodeId node_id) const {
   const Peer* peer = find_peer(node_id);
-  return peer != nullptr ? peer->foreground.peer_space_level : SpaceLevel::kAvailable;
+  return peer != nullptr ? peer->foreground.peer_space.level : SpaceLevel::kAvailable;
 }
 
 NodeTransport::Peer* NodeTransport::find_peer(NodeId node_id) const {
@@ -174,7 +206,7 @@ NodeTransport::Link* NodeTransport::prepare_link(NodeId node_id, Link Peer::*lin
 
 void NodeTransport::handle_connection_loss(Link& link) {
   link.unanswered_since.reset();
-  link.peer_space_level = SpaceLevel::kAvailable;
+  link.peer_space = {};
   link.notices->handle_connection_loss();
 }
 
@@ -209,7 +241,7 @@ void NodeTransport::create_dialer(Link& link, const std::string& address) {
   const auto handle_message = [this, &link](Message&& message) {
     record_reply(link);
     if (const auto* notice = std::get_if<SpaceNotice>(&message)) {
-      link.peer_space_level = notice->level;
+      link.peer_space = *notice;
     } else {
       deliver_message(0, std::move(message));
     }
@@ -287,7 +319,7 @@ void NodeTransport::handle_accepted_message(ChannelId channel, Message&& message
   if (hello->sender_node_id != 0) {
     announce_space_level();
     peer_channels_.insert(channel);
-    accepted.channel->send(SpaceNotice{space_level_});
+    accepted.channel->send(announced_space_);
   }
 }
 

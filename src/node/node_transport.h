@@ -29,6 +29,9 @@ class NodeTransport final : public Transport {
   Result<std::string> start_listening(const std::string& address);
   void set_peer_address(NodeId node_id, const std::string& address);
   void close_accepted_channels();
+  // Closes the accepted channel with the most queued bytes among those whose queue has not shrunk
+  // since the previous call.
+  void close_stalled_channel();
   bool is_channel_open(ChannelId channel) const { return channels_.contains(channel); }
 
   bool send_to_peer(NodeId node_id, const Message& message) override;
@@ -46,7 +49,7 @@ class NodeTransport final : public Transport {
     std::unique_ptr<CommitNoticeQueue> notices;
     std::optional<Instant> unanswered_since;
     Instant last_reply_time = Instant::min();
-    SpaceLevel peer_space_level = SpaceLevel::kAvailable;
+    SpaceNotice peer_space;
   };
   struct Peer {
     std::string address;
@@ -59,6 +62,7 @@ class NodeTransport final : public Transport {
     std::unique_ptr<Timer> hello_timer;  // Null once the Hello has arrived.
     std::unique_ptr<NodePolicy> policy;  // Null without TLS.
     NodeId peer_node_id = 0;             // Zero for a client.
+    size_t checked_queued_bytes = 0;     // At the last close_stalled_channel().
   };
 
   Peer* find_peer(NodeId node_id) const;
@@ -75,6 +79,8 @@ class NodeTransport final : public Transport {
   void deliver_message(ChannelId channel, Message&& message);
   // Tells the peers if the store's level has changed.
   void announce_space_level();
+  // Names the fullest of the voters' nodes in a kNoSpace.
+  Rejection add_full_node(Rejection rejection) const;
   void accept_connection(std::unique_ptr<Connection> connection);
   void handle_accepted_message(ChannelId channel, Message&& message);
   void refuse_message(ChannelId channel, const Message& message, const Error& error);
@@ -90,7 +96,7 @@ class NodeTransport final : public Transport {
   std::map<ChannelId, AcceptedChannel> channels_;
   std::set<ChannelId> peer_channels_;
   ChannelId last_channel_id_ = 0;
-  SpaceLevel space_level_ = SpaceLevel::kAvailable;
+  SpaceNotice announced_space_;
   Timer space_timer_{runtime_.loop};
   std::unique_ptr<Listener> listener_;
 };

@@ -131,7 +131,6 @@ TEST_F(WideTrimTest, MetadataStopsGrowingUnderARetentionOfSnapshots) {
     if (epoch <= 30) {
       early_peak_bytes = std::max(early_peak_bytes, get_metadata_bytes(2));
     }
-    if (epoch % 10 == 0) printf("DEBUG %lu %lu\n", epoch, get_metadata_bytes(2));
   }
   EXPECT_LT(get_metadata_bytes(2), early_peak_bytes * 5 / 4);
 }

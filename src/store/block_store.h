@@ -74,7 +74,11 @@ class BlockStore {
   // What a foreground operation would wait now: the larger of the recent typical latency and the
   // age of the oldest operation in flight.
   virtual Duration get_device_delay() const = 0;
+  // For the only store of a process. Until the next call, its block maps are also charged for the
+  // unused parts of their pool's spans, and for what the rest of the process uses beyond its share.
+  virtual void record_resident_bytes(uint64_t resident_bytes) = 0;
   virtual SpaceLevel get_space_level() const = 0;
+  virtual SpaceResource get_scarcest_resource() const = 0;
   virtual StoreStatistics get_statistics() const = 0;
 
   // Slow, for tests. Checks that every slot is free, owned exactly once or about to be freed, and

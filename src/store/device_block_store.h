@@ -27,7 +27,14 @@ class DeviceBlockStore final : public BlockStore {
 
   size_t get_pending_bytes() const override { return core_->journal->get_pending_bytes(); }
   Duration get_device_delay() const override { return core_->device.get_delay(); }
+  void record_resident_bytes(uint64_t resident_bytes) override {
+    core_->excess_memory_bytes = core_->memory_budget.count_excess_bytes(
+        core_->state.get_memory_bytes(), get_pool_usage(), resident_bytes);
+  }
   SpaceLevel get_space_level() const override { return core_->get_account().get_level(); }
+  SpaceResource get_scarcest_resource() const override {
+    return core_->get_account().get_scarcest_resource();
+  }
   StoreStatistics get_statistics() const override;
   Result<> check_consistency() const override { return core_->check_consistency(); }
 

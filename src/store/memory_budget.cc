@@ -2,6 +2,7 @@
 
 #include "store/persistence/checkpoint_replay.h"
 #include "store/persistence/checkpointer.h"
+#include "store/versions/memory_pool.h"
 
 namespace steadydisk {
 namespace {
@@ -14,6 +15,13 @@ constexpr uint64_t kDefaultBaseMapBytes = uint64_t{512} << 20;
 
 }  // namespace
 
+uint64_t MemoryBudget::count_excess_bytes(uint64_t object_bytes, const PoolUsage& pool,
+                                          uint64_t resident_bytes) const {
+  // The maps grow into the empty spans before they take more memory.
+  const uint64_t expected_bytes = total_bytes - map_bytes + object_bytes + pool.empty_span_bytes;
+  return std::max(pool.fragmented_bytes, std::max(resident_bytes, expected_bytes) - expected_bytes);
+}
+
 Result<MemoryBudget> plan_memory_budget(const MemoryOptions& options, const Geometry& geometry) {
   const uint64_t fixed_bytes = options.process_bytes + geometry.journal.block_count * kBlockSize +
                                CheckpointReplay::get_max_memory_bytes(geometry) +
@@ -23,6 +31,13 @@ Result<MemoryBudget> plan_memory_budget(const MemoryOptions& options, const Geom
   const uint64_t total_bytes = options.budget_bytes != 0
                                    ? options.budget_bytes
                                    : std::min(default_bytes, options.host_bytes);
+  if (const uint64_t needed_bytes = std::max(total_bytes, fixed_bytes + kMinMapBytes);
+      needed_bytes > options.host_bytes) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "the node needs a memory_budget of {} MiB, but its host or cgroup allows {} MiB",
+        ((needed_bytes - 1) >> 20) + 1, options.host_bytes >> 20);
+  }
   if (total_bytes < fixed_bytes + kMinMapBytes) {
     return make_error(ErrorCode::kInvalidArgument,
                       "memory_budget is {} MiB, but a node with this device needs at least {} MiB",

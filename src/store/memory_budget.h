@@ -8,10 +8,12 @@
 namespace steadydisk {
 
 struct Geometry;
+struct PoolUsage;
 
 struct MemoryOptions {
   // For the whole process. Zero selects one that suits the device, up to `host_bytes`.
   uint64_t budget_bytes = 0;
+  // The host's memory, or the cgroup's limit if that is less.
   uint64_t host_bytes = std::numeric_limits<uint64_t>::max();
   // The part of the budget that the process needs outside the store.
   uint64_t process_bytes = 0;
@@ -22,9 +24,14 @@ struct MemoryBudget {
   // What remains for replicas and block maps beside the process and the store's buffers, including
   // those of a recovery.
   uint64_t map_bytes = 0;
+
+  // What counts against `map_bytes` beside the maps' own `object_bytes`.
+  uint64_t count_excess_bytes(uint64_t object_bytes, const PoolUsage& pool,
+                              uint64_t resident_bytes) const;
 };
 
-// Fails with kInvalidArgument if `options.budget_bytes` leaves too little for the maps.
+// Fails with kInvalidArgument if the budget exceeds `options.host_bytes`, or leaves too little for
+// the maps.
 Result<MemoryBudget> plan_memory_budget(const MemoryOptions& options, const Geometry& geometry);
 
 }  // namespace steadydisk

@@ -21,6 +21,17 @@ SpaceLevel SpaceAccount::get_level() const {
              : SpaceLevel::kAvailable;
 }
 
+SpaceResource SpaceAccount::get_scarcest_resource() const {
+  const SpaceLevel level = get_level();
+  if (level == SpaceLevel::kAvailable ||
+      SpaceAccount{geometry, free_slot_count}.get_level() == level) {
+    return SpaceResource::kData;
+  }
+  return SpaceAccount{geometry, free_slot_count, metadata}.get_level() == level
+             ? SpaceResource::kMetadata
+             : SpaceResource::kMemory;
+}
+
 Result<> SpaceAccount::check_space(size_t slot_count,
                                    std::optional<ResourceUsage::Threshold> threshold) const {
   if (slot_count > free_slot_count) {

@@ -28,6 +28,8 @@ struct SpaceAccount {
 
   // That of the scarcest resource.
   SpaceLevel get_level() const;
+  // The one that determines the level. kData while none is full.
+  SpaceResource get_scarcest_resource() const;
   // Fails with a kNoSpace that names the resource, unless `slot_count` slots are free and the other
   // two are within `threshold`, if there is one.
   Result<> check_space(size_t slot_count, std::optional<ResourceUsage::Threshold> threshold) const;

@@ -121,6 +121,42 @@ TEST_F(SpaceAccountTest, MemoryBudgetRefusesGrowthButNotDeletion) {
   EXPECT_EQ(store->get_statistics().memory_bytes, 0);
 }
 
+TEST_F(SpaceAccountTest, ResidentMemoryBeyondTheOtherSharesRefusesWrites) {
+  const uint64_t budget_bytes = store->get_statistics().memory_budget_bytes;
+  store->record_resident_bytes(budget_bytes - (8 << 20));
+  EXPECT_THAT(append_operation(make_write({0, 1}, 1)).error().message, HasSubstr("memory_budget"));
+  store->record_resident_bytes(budget_bytes / 2);
+  EXPECT_EQ(store->get_space_level(), SpaceLevel::kAvailable);
+}
+
+TEST_F(SpaceAccountTest, PartlyUsedSpansCountUntilTheyAreEmpty) {
+  StoredReplica& other = **store->create_replica(2, 2, {});
+  for (uint32_t extent = 0; extent < kExtentsPerGroup; ++extent) {
+    const Mutation trim = make_trim({extent * kBlocksPerExtent, 1});
+    ASSERT_TRUE(other.append_entry({{1, extent + 1}, trim}));
+    commit_operation(trim);
+    other.apply_next_entry();
+  }
+  const auto sample_memory_bytes = [&] {
+    world.run_for(1s);
+    store->record_resident_bytes(0);
+    return store->get_statistics().memory_bytes;
+  };
+  const uint64_t peak_bytes = sample_memory_bytes();
+  store->delete_replica(2);
+  EXPECT_GT(sample_memory_bytes(), peak_bytes * 3 / 4);
+  store->delete_replica(1);
+  EXPECT_EQ(sample_memory_bytes(), 0);
+}
+
+TEST(MemoryBudgetTest, BudgetAboveTheHostsLimitIsRefused) {
+  EXPECT_THAT(
+      plan_memory_budget({.budget_bytes = 1 << 30, .host_bytes = 1 << 29}, Geometry(1 << 16))
+          .error()
+          .message,
+      HasSubstr("1024 MiB, but its host or cgroup allows 512 MiB"));
+}
+
 TEST(MemoryBudgetTest, DefaultHoldsAFullStoreAndFitsTheHost) {
   const Geometry geometry(uint64_t{1} << 30);
   EXPECT_GT(plan_memory_budget({}, geometry)->map_bytes * 3 / 4, geometry.slot_count * 24);

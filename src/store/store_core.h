@@ -32,6 +32,7 @@ struct StoreCore {
   StoreState state;
   std::optional<Geometry> geometry;
   MemoryBudget memory_budget;
+  uint64_t excess_memory_bytes = 0;  // See BlockStore::record_resident_bytes().
   std::optional<DataArea> data_area;
   std::optional<Checkpointer> checkpointer;
   std::optional<Journal> journal;

@@ -5,6 +5,7 @@
 #include "base/time.h"
 #include "group/block_changes.h"
 #include "group/log_entry.h"
+#include "group/space_level.h"
 
 // Messages between a node and its clients, the gateways and the manager. A node answers on the
 // connection that carried the request. Any message can be lost with its connection, and every
@@ -202,9 +203,13 @@ struct Rejection {
   Member primary_hint;
   AttachmentEpoch attachment;
   Membership membership;  // The newest that the member knows to be committed.
+  // kNoSpace only.
+  NodeId full_node_id = 0;
+  SpaceResource full_resource = SpaceResource::kUnknown;
 
   STEADYDISK_FIELDS(group_id, member_id, request_id, reason, term, primary_hint, attachment,
                     membership)
+  STEADYDISK_FIELDS_SINCE(2, full_node_id, full_resource)
 };
 
 }  // namespace steadydisk

@@ -162,8 +162,11 @@ struct FetchReply {
 // Sent to a peer on connecting and on every change.
 struct SpaceNotice {
   SpaceLevel level = SpaceLevel::kAvailable;
+  SpaceResource resource = SpaceResource::kUnknown;  // The one that determines `level`.
 
   STEADYDISK_FIELDS(level)
+  STEADYDISK_FIELDS_SINCE(2, resource)
+  bool operator==(const SpaceNotice&) const = default;
 };
 
 }  // namespace steadydisk

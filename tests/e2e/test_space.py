@@ -1,14 +1,16 @@
 """Trims and thin volumes against the account of data, metadata and memory."""
 
 import json
+import os
 import random
 import re
+import subprocess
 from pathlib import Path
 
 import nbd
 import pytest
 
-from support.cluster import MIB, REPOSITORY, assert_failure, run_program, wait_until
+from support.cluster import BINARY, MIB, REPOSITORY, assert_failure, run_program, wait_until
 
 GIB = 1 << 30
 BLOCK = b"\x01" * 4096
@@ -52,16 +54,42 @@ def test_nightly_trims_and_snapshots_cost_what_they_replace(make_cluster):
     assert get_node_statistics(cluster)["metadata_bytes"] < 100 << 10
 
 
-def test_memory_budget_refuses_writes_until_the_volume_is_deleted(make_cluster):
-    budget_bytes = 248 * MIB  # It leaves 9 MiB for the block maps.
+def test_writes_and_trims_over_a_thin_volume_leave_no_metadata(make_cluster):
     cluster = make_cluster()
-    cluster.start_cluster(nodes=3)
+    cluster.start_cluster(nodes=3, capacity="64MiB")
+    cluster.create_attached_volume("disk", 64 * GIB)
+    kept_offset, *offsets = random.Random(1).sample(range(0, 64 * GIB, EXTENT_SIZE), 2000)
+    with cluster.open_export("disk") as handle:
+        handle.pwrite(BLOCK, kept_offset)
+        cluster.run_command("snapshot", "create", "disk@before")
+        for offset in offsets:
+            handle.pwrite(BLOCK, offset)
+        for offset in offsets:
+            handle.trim(len(BLOCK), offset)
+    cluster.run_command("snapshot", "create", "disk@after")
+    cluster.kill_processes(*cluster.get_pids())
+    cluster.resume_cluster()
+    cluster.wait_until_healthy()
+    assert get_node_statistics(cluster)["metadata_bytes"] < 8 << 10
+    with cluster.open_export("disk") as handle:
+        assert handle.pread(len(BLOCK), kept_offset) == BLOCK
+        assert all(handle.pread(len(BLOCK), offset) == bytes(len(BLOCK)) for offset in offsets)
+
+
+def restart_with_memory_budget(cluster, budget_bytes):
     cluster.stop_cluster()
     manifest_path = cluster.directory / "cluster.json"
     manifest = json.loads(manifest_path.read_text())
     manifest["node_settings"]["memory_budget"] = str(budget_bytes)
     manifest_path.write_text(json.dumps(manifest))
     cluster.resume_cluster()
+
+
+def test_memory_budget_refuses_writes_until_the_volume_is_deleted(make_cluster):
+    budget_bytes = 248 * MIB  # It leaves 9 MiB for the block maps.
+    cluster = make_cluster()
+    cluster.start_cluster(nodes=3)
+    restart_with_memory_budget(cluster, budget_bytes)
     cluster.create_attached_volume("other", MIB)
     cluster.create_attached_volume("thin", 3712 * GIB)
     offsets = random.Random(1).sample(range(0, 3712 * GIB, len(BLOCK)), 20000)
@@ -80,10 +108,31 @@ def test_memory_budget_refuses_writes_until_the_volume_is_deleted(make_cluster):
     cluster.resume_cluster()
     assert read_peak_resident_bytes(cluster) < budget_bytes
 
+    restart_with_memory_budget(cluster, 2 * budget_bytes)
+    cluster.write_export("other", BLOCK)
+    restart_with_memory_budget(cluster, budget_bytes)
     cluster.run_command("volume", "detach", "thin")
     cluster.run_command("volume", "delete", "thin")
     cluster.wait_until_healthy()
     cluster.write_export("other", BLOCK)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mount namespaces need root")
+def test_default_memory_budget_fits_the_cgroup(cluster):
+    """The limit is a file that only this node's mount namespace has."""
+    cluster.kill_processes("node-0")
+    script = (f'mount -t tmpfs none /sys/fs/cgroup && echo {300 * MIB} > /sys/fs/cgroup/memory.max'
+              ' && exec "$@"')
+    command = ["unshare", "--mount", "sh", "-c", script, "sh", BINARY, "node", "--config",
+               cluster.directory / "config/node-0.toml"]
+    assert_failure(run_program(*command, "--memory-budget", "1GiB", check=False),
+                   "1024 MiB, but its host or cgroup allows 300 MiB")
+    with subprocess.Popen(command, stderr=subprocess.DEVNULL) as node:
+        try:
+            wait_until(lambda: get_node_statistics(cluster)["memory_budget_bytes"] == 300 * MIB,
+                       "the node reports the cgroup's limit")
+        finally:
+            node.kill()
 
 
 def test_space_alerts_fire_only_for_their_nodes(tmp_path):

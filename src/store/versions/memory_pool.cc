@@ -64,6 +64,7 @@ class MemoryPool {
       span.first_free_object = *static_cast<void**>(object);
     }
     span.used_bytes += object_bytes;
+    object_bytes_ += object_bytes;
     if (span.used_bytes == kPoolSpanBytes) {
       unlink_span(list, span);
     }
@@ -80,15 +81,23 @@ class MemoryPool {
       link_span(list, span);
     }
     span.used_bytes -= object_bytes;
+    object_bytes_ -= object_bytes;
     if (span.used_bytes == 0) {
       unlink_span(list, span);
       link_span(empty_spans_, span);
+      --used_span_count_;
     }
   }
 
   size_t get_peak_bytes() {
     const std::lock_guard lock(mutex_);
     return span_count_ * kPoolSpanBytes;
+  }
+
+  PoolUsage get_usage() {
+    const std::lock_guard lock(mutex_);
+    return {.fragmented_bytes = used_span_count_ * kPoolSpanBytes - object_bytes_,
+            .empty_span_bytes = (span_count_ - used_span_count_) * kPoolSpanBytes};
   }
 
  private:
@@ -120,12 +129,15 @@ class MemoryPool {
       }
       span = &slabs_.back()->headers[span_count_++ % Slab::kSpanCount];
     }
+    ++used_span_count_;
     return *span = {};
   }
 
   std::mutex mutex_;  // Recovery allocates on several threads.
   std::vector<std::unique_ptr<Slab>> slabs_;
   size_t span_count_ = 0;  // Those that have ever been in use.
+  size_t used_span_count_ = 0;
+  size_t object_bytes_ = 0;
   SpanHeader* empty_spans_ = nullptr;
   std::array<SpanHeader*, kPoolSpanBytes / kMinObjectBytes + 1> partial_spans_{};
 };
@@ -150,6 +162,8 @@ void free_pooled_bytes(void* object, size_t size_bytes) {
 }
 
 size_t get_peak_pooled_bytes() { return get_pool().get_peak_bytes(); }
+
+PoolUsage get_pool_usage() { return get_pool().get_usage(); }
 
 void request_huge_pages(void* memory, size_t size_bytes) {
   if (std::align(kHugePageBytes, kHugePageBytes, memory, size_bytes) != nullptr) {

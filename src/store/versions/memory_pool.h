@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstddef>
+#include <cstdint>
 #include <vector>
 
 // The allocator of the block maps, which have millions of objects: malloc takes milliseconds to
@@ -33,6 +34,13 @@ void* allocate_pooled_bytes(size_t size_bytes);
 void free_pooled_bytes(void* object, size_t size_bytes);
 // The largest size that the spans in use have had in this process.
 size_t get_peak_pooled_bytes();
+
+// The resident memory of the pool that holds no object.
+struct PoolUsage {
+  uint64_t fragmented_bytes = 0;  // In spans that are in use, so it serves only their size classes.
+  uint64_t empty_span_bytes = 0;
+};
+PoolUsage get_pool_usage();
 
 // Asks for huge pages for the aligned part of a region that is not yet in use.
 void request_huge_pages(void* memory, size_t size_bytes);

@@ -1,0 +1,67 @@
+#include "node/memory_monitor.h"
+
+#include "base/buffer_usage.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr Duration kSampleInterval = 100ms;
+// For code, free buffers and connections.
+constexpr uint64_t kBaseBytes = uint64_t{112} << 20;
+// The store's backlog, and the uncommitted data that may wait for one peer.
+constexpr uint64_t kRequestBytes = uint64_t{48} << 20;
+
+// In its size class, a buffer takes up to twice the size of its data.
+uint64_t get_max_buffer_bytes(const NodeOptions& options) {
+  return kRequestBytes + 2 * options.log_cache_bytes;
+}
+
+}  // namespace
+
+uint64_t MemoryMonitor::get_process_bytes(const NodeOptions& options) {
+  return kBaseBytes + get_max_buffer_bytes(options);
+}
+
+MemoryMonitor::MemoryMonitor(EventLoop& loop, const NodeOptions& options, BlockStore& store,
+                             NodeTransport& transport)
+    : options_(options), store_(store), transport_(transport), timer_(loop) {
+  if (options.read_resident_bytes != nullptr) {
+    sample_memory();
+  }
+}
+
+bool MemoryMonitor::are_buffers_exhausted() const {
+  return options_.read_resident_bytes != nullptr &&
+         get_used_buffer_bytes() > get_max_buffer_bytes(options_);
+}
+
+void MemoryMonitor::sample_memory() {
+  timer_.start(kSampleInterval, [this] { sample_memory(); });
+  store_.record_resident_bytes(options_.read_resident_bytes());
+  // The replies to a client that has stopped reading would keep all others waiting.
+  if (are_buffers_exhausted()) {
+    transport_.close_stalled_channel();
+  }
+}
+
+bool MemoryMonitor::admit_message(ChannelId channel, const Message& message) {
+  if (!are_buffers_exhausted()) {
+    return true;
+  }
+  const auto reject = [&](const RequestHeader& header, Rejection::Reason reason) {
+    transport_.send_reply(channel,
+                          Rejection{header.group_id, header.member_id, header.request_id, reason});
+    return false;
+  };
+  if (const auto* read = std::get_if<ReadRequest>(&message);
+      read != nullptr && read->kind != ReadRequest::Kind::kConfirm) {
+    return reject(read->header, Rejection::Reason::kBusy);
+  }
+  const auto* request = std::get_if<CommitRequest>(&message);
+  const auto* mutation = request != nullptr ? std::get_if<Mutation>(&request->operation) : nullptr;
+  // Only the primary knows when kBusy is safe for a write: see Primary::handle_request().
+  return mutation == nullptr || mutation->data.empty() ||
+         reject(request->header, Rejection::Reason::kUnavailable);
+}
+
+}  // namespace steadydisk
