@@ -58,6 +58,14 @@ NodeHealth NodeLink::poll_health() {
           static_cast<uint32_t>(observers_.size())};
 }
 
+void NodeLink::send_keepalive() {
+  if (unanswered_keepalive_count_++ == 0) {
+    dialer_.send(Ping{.token = Duration::max().count()});  // Its reply is no sample.
+  } else {
+    send_probe(pool_.get_time());  // The failure detector replaces a connection that stays silent.
+  }
+}
+
 // A Ping is prompt on a link that lacks bandwidth or drops large packets, so it clears no doubt.
 bool NodeLink::needs_padding() const {
   return is_suspect() || estimate_.signal.is_latest_sample_late() ||
@@ -110,6 +118,9 @@ void NodeLink::handle_message(Message&& message) {
   is_reply_due_ = false;
   if (probe_step_ != 0) {
     schedule_silence_check(get_probe_delay());
+  }
+  if (std::exchange(unanswered_keepalive_count_, 0) > 0) {
+    pool_.on_keepalive_reply(estimate_.node_id);
   }
   const auto handle_body = [&]<typename Body>(const Body& body) {
     if constexpr (requires { body.device_delay_us; }) {

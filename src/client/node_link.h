@@ -22,6 +22,7 @@ class NodeLink {
   void set_address(const std::string& address) { dialer_.set_address(address); }
   void set_down(bool is_down);
   NodeHealth poll_health();
+  void send_keepalive();
 
  private:
   friend class Exchange;
@@ -59,6 +60,7 @@ class NodeLink {
 
   Instant probe_time_ = Instant::min();
   bool is_probe_pending_ = false;
+  uint32_t unanswered_keepalive_count_ = 0;
   Duration device_delay_{};
   Instant device_delay_time_;
 };

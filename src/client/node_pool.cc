@@ -34,6 +34,10 @@ void NodePool::ping_suspects() {
   }
 }
 
+void NodePool::send_keepalive(NodeId node_id) {
+  links_.contains(node_id) ? get_link(node_id).send_keepalive() : on_keepalive_reply(node_id);
+}
+
 NodeLink& NodePool::get_link(NodeId node_id) {
   std::unique_ptr<NodeLink>& link = links_[node_id];
   if (link == nullptr) {

@@ -48,6 +48,9 @@ class NodePool {
   NodeHealth poll_health(NodeId node_id);
   // Pings the suspects, so that a client without requests also learns of their recovery.
   void ping_suspects();
+  // A ping whose late reply makes no node suspect. An unused node counts as replying at once.
+  void send_keepalive(NodeId node_id);
+  Callback<NodeId> on_keepalive_reply;
 
   // Timeouts grow with the typical latency of commits, because a takeover only adds to an overload.
   void record_commit_latency(Duration latency) {

@@ -49,6 +49,20 @@ void IdentityAnnouncer::announce_identity() {
   }
 }
 
+void IdentityAnnouncer::relay_heartbeat(const std::string& gateway_name,
+                                        const proto::GatewayHeartbeat& heartbeat) {
+  proto::DiscoveryMessage message;
+  message.mutable_identity()->set_kind(proto::IdentityMessage::HEARTBEAT);
+  message.mutable_identity()->set_identity(identity_.key);
+  proto::RelayedHeartbeat& relayed = *message.mutable_identity()->mutable_heartbeat();
+  relayed.set_gateway_name(gateway_name);
+  *relayed.mutable_links() = heartbeat.links();
+  *relayed.mutable_volume_faults() = heartbeat.volume_faults();
+  for (const auto& [address, link] : links_) {
+    link->send(message);
+  }
+}
+
 std::unique_ptr<DiscoveryLink> IdentityAnnouncer::create_link(const std::string& address) {
   const auto answer_query = [this, address](const proto::DiscoveryMessage& query) {
     if (query.identity().kind() == proto::IdentityMessage::QUERY) {

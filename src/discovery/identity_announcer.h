@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 
+#include "control/control.pb.h"
 #include "control/duplicate_sighting.h"
 #include "discovery/daemon_identity.h"
 #include "io/runtime.h"
@@ -23,6 +24,8 @@ class IdentityAnnouncer {
   void set_cluster_id(ClusterId cluster_id) { identity_.cluster_id = cluster_id; }
   // Call when the list of nodes has changed.
   void schedule_announcement();
+  // For a gateway: sends the links and faults of `heartbeat` to the manager through each relay.
+  void relay_heartbeat(const std::string& gateway_name, const proto::GatewayHeartbeat& heartbeat);
   // Of the last process that was told that this one is running. Empty if that was long ago.
   std::string get_duplicate_location() const {
     return duplicate_.get_location(runtime_.loop.get_time());

@@ -7,6 +7,7 @@
 
 #include "base/rare_path.h"
 #include "control/health_report.h"
+#include "control/link_monitor.h"
 #include "control/manager_link.h"
 #include "discovery/discovery_link.h"
 #include "discovery/identity_announcer.h"
@@ -111,6 +112,7 @@ class Gateway::Implementation {
     cluster_id_ = cluster_id;
     context_ = std::make_unique<GatewayContext>(runtime_, cluster_id, metrics_);
     context_->on_change = [this] { schedule_advance(); };
+    context_->pool.on_keepalive_reply = [this](NodeId id) { link_monitor_.record_reply(id); };
     exports_ = std::make_unique<ExportTable>(*context_);
     version_subscription_ = runtime_.versions.subscribe_to_rise([this] { mark_state_changed(); });
     mark_state_changed();
@@ -218,6 +220,7 @@ class Gateway::Implementation {
   void set_node_address(NodeId node_id, const std::string& address) {
     if (std::exchange(node_addresses_[node_id], address) != address) {
       context_->pool.set_node_address(node_id, address);
+      link_monitor_.set_monitored(node_id, !address.empty());
       mark_state_changed();
     }
     if (address.empty()) {
@@ -269,11 +272,15 @@ class Gateway::Implementation {
     schedule_advance();
   }
 
+  bool has_manager() const {
+    return is_registered_ &&
+           manager_link_->get_last_leader_time() > runtime_.loop.get_time() - kGroupSearchDelay;
+  }
+
   void search_for_awaited_groups() {
     const Instant threshold = runtime_.loop.get_time() - kGroupSearchDelay;
-    const bool has_manager = is_registered_ && manager_link_->get_last_leader_time() > threshold;
     IntervalSet group_ids =
-        has_manager ? IntervalSet() : exports_->list_awaited_group_ids(threshold);
+        has_manager() ? IntervalSet() : exports_->list_awaited_group_ids(threshold);
     if (group_ids.empty() || !is_discovery_supported(runtime_)) {
       group_search_.reset();
       return;
@@ -392,6 +399,10 @@ class Gateway::Implementation {
                          options_.name)});
       }
       faults_ = exports_->detect_faults();
+      *faults_.mutable_links() = link_monitor_.make_report();
+      if (announcer_ && !has_manager()) {
+        announcer_->relay_heartbeat(options_.name, faults_);
+      }
       search_for_awaited_groups();
       context_->pool.ping_suspects();
     }
@@ -439,6 +450,8 @@ class Gateway::Implementation {
   Timer admission_timer_{runtime_.loop};
   std::optional<IdentityAnnouncer> announcer_;  // Exists once this process may send fences.
   std::optional<GroupSearch> group_search_;
+  LinkMonitor link_monitor_{runtime_.loop,
+                            [this](NodeId id) { context_->pool.send_keepalive(id); }};
   bool is_advance_scheduled_ = false;
   std::shared_ptr<void> version_subscription_;
 

@@ -49,6 +49,34 @@ TEST_F(ControlHostTest, StoppedStandbyDegradesTheClusterUntilItReturns) {
   EXPECT_EQ(read_status().health(), "ok");
 }
 
+TEST_F(ControlHostTest, DeletingItsKeyRetiresAManager) {
+  standby_.reset();
+  world_.run_for(10s);
+  ASSERT_EQ(read_status().health(), "degraded");
+  standby_store_->commit_transaction({}, {{"steadydisk/manager/other", std::nullopt}},
+                                     [](const auto&) {});
+  world_.run_for(5s);
+  EXPECT_EQ(read_status().managers_size(), 1);
+  EXPECT_THAT(read_status().causes(), testing::Not(testing::Contains(HasSubstr("other"))));
+}
+
+TEST_F(ControlHostTest, CloneExitsAlthoughItHasRunLongerThanItsPausedOriginal) {
+  standby_process_.set_paused(true);
+  SimulatedProcess process(world_, "clone");
+  const std::unique_ptr<KeyValueStore> store = etcd_.create_client(process);
+  std::optional<Manager> clone;
+  clone.emplace(process.get_runtime(), *store, ManagerOptions{"other", "clone:1"},
+                [&](const Error& error) {
+                  EXPECT_EQ(error.code, ErrorCode::kAlreadyExists);
+                  world_.schedule_event(0s, [&] { clone.reset(); });
+                });
+  world_.run_for(60s);
+  ASSERT_TRUE(clone);
+  standby_process_.set_paused(false);
+  world_.run_for(20s);
+  EXPECT_FALSE(clone);
+}
+
 TEST_F(ControlHostTest, StandbyThatCannotReachEtcdCountsAsDown) {
   world_.get_network().set_partitioned("other", SimulatedEtcd::kHost, true);
   world_.run_for(10s);

@@ -1,6 +1,7 @@
 #include "node/discovery_service.h"
 
 #include "control/control_frame.h"
+#include "discovery/daemon_identity.h"
 
 namespace steadydisk {
 namespace {
@@ -26,6 +27,11 @@ void DiscoveryService::relay_identity_message(ChannelId channel, proto::Discover
     announced.insert(channel);
   } else if (body.kind() == proto::IdentityMessage::RUNNING) {
     transport_.send_reply(body.query_channel_id(), make_control_frame(message));
+  } else if (body.kind() == proto::IdentityMessage::HEARTBEAT) {
+    // NodePolicy has checked only the identity against the sender's certificate.
+    if (body.identity() == DaemonIdentity::make_gateway_key(body.heartbeat().gateway_name())) {
+      on_heartbeat_(body.heartbeat());
+    }
   } else if (body.kind() == proto::IdentityMessage::QUERY) {
     body.set_query_channel_id(channel);
     for (const ChannelId other : announced) {

@@ -14,8 +14,12 @@ namespace steadydisk {
 class DiscoveryService {
  public:
   DiscoveryService(const NodeIdentity& identity, NodeTransport& transport,
-                   const ReplicaSet& replicas)
-      : identity_(identity), transport_(transport), replicas_(replicas) {}
+                   const ReplicaSet& replicas,
+                   Callback<const proto::RelayedHeartbeat&> on_heartbeat)
+      : identity_(identity),
+        transport_(transport),
+        replicas_(replicas),
+        on_heartbeat_(std::move(on_heartbeat)) {}
 
   void handle_message(ChannelId channel, const Message& message);
 
@@ -26,6 +30,7 @@ class DiscoveryService {
   const NodeIdentity& identity_;
   NodeTransport& transport_;
   const ReplicaSet& replicas_;
+  Callback<const proto::RelayedHeartbeat&> on_heartbeat_;
   // By identity. A closed channel stays until the next message for that identity.
   std::map<std::string, std::set<ChannelId>> announced_channels_;
 };

@@ -45,6 +45,7 @@ void fill_report(const Replica& replica, proto::ReplicaReport& report) {
   report.set_base_cursor(status.base_cursor);
   report.set_needs_origin(status.needs_origin);
   report.set_is_committed_voter(status.is_committed_voter);
+  report.set_grant(status.grant);
   report.set_revert_grant(status.revert_grant);
   report.set_revert_cursor(status.revert_cursor);
   report.mutable_lagging_member_ids()->Add(status.lagging_member_ids.begin(),
@@ -125,7 +126,14 @@ void ManagerSession::report_store_failure(const Error& error) {
   }
 }
 
+void ManagerSession::relay_heartbeat(const proto::RelayedHeartbeat& heartbeat) {
+  if (heartbeat_timer_.is_pending()) {
+    relayed_heartbeats_[heartbeat.gateway_name()] = heartbeat;
+  }
+}
+
 void ManagerSession::send_registration() {
+  relayed_heartbeats_.clear();
   is_registered_ = false;
   connection_lifetime_.reset();
   heartbeat_timer_.cancel();
@@ -239,6 +247,8 @@ void ManagerSession::handle_commands(const proto::NodeCommands& commands) {
 void ManagerSession::handle_directory(const proto::DirectoryUpdate& update) {
   bool is_changed = false;
   for (const proto::NodeAddress& peer : update.nodes()) {
+    parts_.link_monitor.set_monitored(
+        peer.node_id(), !peer.is_replaced() && peer.node_id() != parts_.identity.node_id);
     if (parts_.identity.set_peer_address(peer.node_id(), peer.address())) {
       parts_.transport.set_peer_address(peer.node_id(), peer.address());
       is_changed = true;
@@ -336,6 +346,10 @@ void ManagerSession::send_heartbeat(proto::NodeHeartbeat heartbeat) {
   heartbeat.mutable_mark()->set_start_count(durable_start_count_);
   heartbeat.mutable_mark()->set_journal_sequence(store.get_journal_sequence());
   heartbeat.set_failure(failure_);
+  *heartbeat.mutable_links() = parts_.link_monitor.make_report();
+  for (auto& [name, relayed] : std::exchange(relayed_heartbeats_, {})) {
+    *heartbeat.add_relayed_heartbeats() = std::move(relayed);
+  }
   heartbeat.set_duplicate_location(parts_.announcer.get_duplicate_location());
   *heartbeat.mutable_health() = prober_.make_report();
   heartbeat.set_event_loop_delay_us(

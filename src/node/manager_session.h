@@ -3,6 +3,7 @@
 #include <set>
 #include <string>
 
+#include "control/link_monitor.h"
 #include "control/manager_link.h"
 #include "discovery/identity_announcer.h"
 #include "node/node_identity.h"
@@ -23,6 +24,7 @@ class ManagerSession {
     NodeTransport& transport;
     ReplicaSet& replicas;
     IdentityAnnouncer& announcer;
+    LinkMonitor& link_monitor;
   };
 
   // `options.advertised_address` is set.
@@ -30,6 +32,8 @@ class ManagerSession {
 
   void report_replica(MemberId member_id);
   void report_store_failure(const Error& error);
+  // Sends `heartbeat` with the node's next one, if it has a manager.
+  void relay_heartbeat(const proto::RelayedHeartbeat& heartbeat);
 
  private:
   struct ReportedSizes {
@@ -56,6 +60,7 @@ class ManagerSession {
   bool has_compared_record_ = false;
   uint64_t durable_start_count_ = 0;
   std::string failure_;
+  std::map<std::string, proto::RelayedHeartbeat> relayed_heartbeats_;  // By gateway.
   std::set<MemberId> changed_member_ids_;
   std::map<MemberId, ReportedSizes> reported_sizes_;
   MemberId next_refreshed_member_id_ = 0;

@@ -32,6 +32,8 @@ struct Node::Services {
                   [this](ChannelId channel, Message&& message) {
                     if (std::holds_alternative<ControlFrame>(message)) {
                       discovery.handle_message(channel, message);
+                    } else if (const auto* pong = std::get_if<Pong>(&message)) {
+                      link_monitor.record_reply(static_cast<NodeId>(pong->token));
                     } else if (memory_monitor.admit_message(channel, message)) {
                       replicas.dispatch_message(channel, std::move(message));
                     }
@@ -47,7 +49,11 @@ struct Node::Services {
         scrubber(context, replicas, node.options_.scrub_interval),
         announcer(node.runtime_, node.make_daemon_identity(identity),
                   [this] { return list_peer_addresses(identity); }),
-        memory_monitor(node.runtime_.loop, node.options_, *node.store_, transport) {}
+        memory_monitor(node.runtime_.loop, node.options_, *node.store_, transport) {
+    for (const PeerAddress& peer : identity.peers) {
+      link_monitor.set_monitored(peer.node_id, peer.node_id != identity.node_id);
+    }
+  }
 
   NodeIdentity identity;
   std::shared_ptr<void> version_subscription;
@@ -55,9 +61,14 @@ struct Node::Services {
   NodeContext context;
   ReplicaSet replicas;
   Scrubber scrubber;
-  DiscoveryService discovery{identity, transport, replicas};
+  DiscoveryService discovery{identity, transport, replicas, [this](const auto& heartbeat) {
+                               session->relay_heartbeat(heartbeat);
+                             }};
   IdentityAnnouncer announcer;
   MemoryMonitor memory_monitor;
+  LinkMonitor link_monitor{context.runtime.loop, [this](NodeId node_id) {
+                             transport.send_to_peer(node_id, Ping{.token = node_id});
+                           }};
   std::optional<ManagerSession> session;
 };
 
@@ -135,7 +146,7 @@ Result<> Node::start_services(NodeIdentity identity) {
   services_ = std::move(services);
   services_->session.emplace(
       ManagerSession::Parts{services_->context, services_->identity, services_->transport,
-                            services_->replicas, services_->announcer},
+                            services_->replicas, services_->announcer, services_->link_monitor},
       options_, [this](const Error& error) { report_fatal_error(error); });
   services_->context.on_status_change = [this](MemberId member_id) {
     services_->session->report_replica(member_id);

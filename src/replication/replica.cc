@@ -528,6 +528,7 @@ void Replica::update_status() {
   status.is_committed_voter = contains_member(head.membership.voters, context_.self.id) &&
                               (!head.membership.is_joint() ||
                                contains_member(head.membership.outgoing_voters, context_.self.id));
+  status.grant = head.fence.attachment.grant;
   if (head.base_state != BaseState::kNone) {
     status.base_cursor = get_base_end(context_);
     status.needs_origin = base_copier_ && base_copier_->needs_origin();

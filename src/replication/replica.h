@@ -34,6 +34,7 @@ struct ReplicaStatus {
   BlockNumber revert_cursor = 0;
   RepairStatus repair;
   bool is_committed_voter = false;
+  uint64_t grant = 0;
 
   bool operator==(const ReplicaStatus&) const = default;
 };

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "control/control_frame.h"
+#include "control/volume_availability.h"
 #include "manager/state/attachment_state.h"
 #include "manager/state/late_writes.h"
 #include "manager/state/names.h"
@@ -57,6 +58,13 @@ Result<Admission> GatewayRegistry::register_gateway(ConnectionId id,
   context_.server.close_connection(gateway.presence.connection_id);
   handle_close(gateway.presence.connection_id);
   sessions_.try_emplace(id, context_, gateway, request.accepts_group_changes());
+  if (gateway.presence.session_id != request.session_id()) {
+    const bool was_short_run =
+        gateway.presence.session_id != 0 &&
+        gateway.presence.last_message_time - gateway.start_time < kMinStableRunTime;
+    gateway.short_run_count = was_short_run ? gateway.short_run_count + 1 : 0;
+    gateway.start_time = context_.get_time();
+  }
   gateway.presence = {id, request.session_id(), context_.get_time()};
   gateway.is_down = false;
   gateway.heartbeat.Clear();
@@ -73,6 +81,9 @@ void GatewayRegistry::handle_heartbeat(ConnectionId id, const proto::GatewayHear
   if (GatewayState* gateway = find_gateway(id)) {
     gateway->presence.last_message_time = context_.get_time();
     gateway->is_down = false;
+    if (heartbeat.has_links()) {
+      gateway->presence.links = heartbeat.links();
+    }
     gateway->presence.record_duplicate_report(heartbeat.duplicate_location());
     proto::GatewayStatistics statistics = std::move(*gateway->heartbeat.mutable_statistics());
     gateway->heartbeat = heartbeat;

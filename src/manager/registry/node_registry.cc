@@ -340,6 +340,17 @@ void NodeRegistry::handle_heartbeat(ConnectionId id, const proto::NodeHeartbeat&
   node->failure = heartbeat.failure();
   node->presence.record_duplicate_report(heartbeat.duplicate_location());
   node->statistics = heartbeat.statistics();
+  if (heartbeat.has_links()) {
+    node->presence.links = heartbeat.links();
+  }
+  for (const proto::RelayedHeartbeat& relayed : heartbeat.relayed_heartbeats()) {
+    if (GatewayState* gateway = context_.state.find_gateway(relayed.gateway_name());
+        gateway != nullptr && gateway->is_down) {
+      gateway->relay_time = context_.get_time();
+      gateway->presence.links = relayed.links();
+      *gateway->heartbeat.mutable_volume_faults() = relayed.volume_faults();
+    }
+  }
 
   if (heartbeat.is_full_report()) {
     node->has_full_report = true;
@@ -378,6 +389,7 @@ void NodeRegistry::record_report(NodeState& node, const proto::ReplicaReport& re
     delete_replica(member);
     return;
   }
+  group->volume->reported_grant = std::max(group->volume->reported_grant, report.grant());
   group->reported_snapshot_epoch =
       std::max(group->reported_snapshot_epoch, report.snapshot_epoch());
   if (group->has_member(member)) {

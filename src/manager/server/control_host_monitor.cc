@@ -77,7 +77,7 @@ void ControlHostMonitor::write_own_record() {
       server_.count_waiting_daemons(runtime_.loop.get_time() - options_.leader_timeout / 2));
   record.set_process_id(process_id_);
   record.set_location(options_.location);
-  record.set_write_count(++write_count_);
+  record.set_start_count(start_count_);
   record.set_duplicate_process_id(duplicate_process_id_);
   record.set_duplicate_location(duplicate_.get_location(runtime_.loop.get_time()));
   store_.commit_transaction(
@@ -90,7 +90,7 @@ void ControlHostMonitor::detect_duplicate(const proto::ManagerRecord& record) {
   if (record.process_id() == process_id_) {
     return;
   }
-  if (std::pair(record.write_count(), record.process_id()) < std::pair(write_count_, process_id_)) {
+  if (std::pair(record.start_count(), record.process_id()) > std::pair(start_count_, process_id_)) {
     duplicate_.record_location(record.location(), runtime_.loop.get_time());
     duplicate_process_id_ = record.process_id();
   } else if (record.duplicate_process_id() == process_id_ && on_duplicate_) {
@@ -110,13 +110,17 @@ void ControlHostMonitor::record_managers(const std::vector<KeyValueStore::Item>&
     const std::string name = item.key.substr(kManagerKeyBegin.size());
     ManagerEntry& entry = managers_[name] = previous[name];
     entry.record.ParseFromString(item.value);
-    if (name == options_.name && write_count_ > 0 && entry.revision != item.revision) {
+    if (name == options_.name && start_count_ > 0 && entry.revision != item.revision) {
       detect_duplicate(entry.record);
     }
     if (entry.revision != 0) {
       entry.liveness.record_check(entry.revision != item.revision);
     }
     entry.revision = item.revision;
+  }
+  if (start_count_ == 0) {
+    const auto own = managers_.find(options_.name);
+    start_count_ = (own != managers_.end() ? own->second.record.start_count() : 0) + 1;
   }
 }
 

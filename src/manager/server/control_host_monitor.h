@@ -67,7 +67,7 @@ class ControlHostMonitor {
   const ManagerOptions& options_;
   Callback<const Error&> on_duplicate_;
   uint64_t process_id_ = runtime_.random.draw_bits() | 1;
-  uint64_t write_count_ = 0;
+  uint64_t start_count_ = 0;  // Zero until the first read.
   uint64_t duplicate_process_id_ = 0;
   DuplicateSighting duplicate_;
   std::map<std::string, ManagerEntry> managers_;

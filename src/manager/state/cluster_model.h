@@ -10,6 +10,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -33,6 +34,7 @@ struct ProcessPresence {
   uint64_t session_id = 0;
   Instant last_message_time;
   DuplicateSighting duplicate;
+  std::optional<proto::LinkReport> links;  // None from a process of version 1.
 
   // The process repeats `location` in its heartbeats for as long as the status is to show it.
   void record_duplicate_report(const std::string& location) {
@@ -115,6 +117,9 @@ struct GatewayState {
   bool is_down = false;                  // False also while a new leader waits for it to register.
   Instant down_time;                     // When `is_down` was set.
   absl::btree_set<VolumeId> volume_ids;  // With the volume or one of its snapshots attached here.
+  Instant relay_time = Instant::min();   // Of the last RelayedHeartbeat.
+  Instant start_time;                    // When its process first registered with this leader.
+  uint32_t short_run_count = 0;  // The preceding processes that all ended within kMinStableRunTime.
   absl::btree_set<VolumeId> dirty_volume_ids;
   uint64_t assignment_bytes = 0;                            // The sum over `volume_ids`.
   absl::btree_map<VolumeId, ChangedGroups> changed_groups;  // Of dirty volumes.
@@ -221,6 +226,7 @@ struct VolumeState {
   absl::btree_map<SnapshotEpoch, std::string> inherited_snapshot_names;
   uint64_t snapshot_revision = 1;          // Raised when the groups need a new SnapshotUpdate.
   std::vector<std::string> gateway_names;  // Those that list it in GatewayState::volume_ids.
+  uint64_t reported_grant = 0;             // The highest that a member has reported.
   uint64_t assignment_bytes = 0;  // The result of estimate_assignment_bytes() when last published.
   VolumeLateWrites late_writes;
 

@@ -2,6 +2,7 @@
 
 #include "control/volume_availability.h"
 #include "manager/state/attachment_state.h"
+#include "manager/state/group_links.h"
 #include "manager/state/group_stall.h"
 #include "manager/state/node_space.h"
 
@@ -13,6 +14,17 @@ constexpr size_t kMaxVolumeCauses = 16;
 // After a pause of the manager every gateway is down, until it has connected again.
 constexpr Duration kReconnectionTimeout = 1s;
 
+bool is_silent(const GatewayState& gateway, Instant now) {
+  return gateway.is_down && now - gateway.down_time >= kReconnectionTimeout &&
+         gateway.relay_time <= now - kUnavailabilityDelay;
+}
+
+bool is_restarting(const GatewayState& gateway) {
+  return gateway.short_run_count >= 2 &&
+         std::max(gateway.presence.last_message_time, gateway.relay_time) - gateway.start_time <
+             kMinStableRunTime;
+}
+
 }  // namespace
 
 void AvailabilityAssessment::add_group(const GroupEntry& group, const GroupHealth& health,
@@ -21,8 +33,10 @@ void AvailabilityAssessment::add_group(const GroupEntry& group, const GroupHealt
     return;
   }
   if (!health.may_have_quorum()) {
-    add_volume(*group.volume, unavailability::kNoQuorum,
-               [&] { return describe_missing_quorum(state_, group, health); });
+    if (!has_connected_quorum(state_, group, find_gateway(*group.volume))) {
+      add_volume(*group.volume, unavailability::kNoQuorum,
+                 [&] { return describe_missing_quorum(state_, group, health); });
+    }
   } else if (const std::optional<std::string> cause = describe_group_stall(state_, group, now)) {
     add_volume(*group.volume, unavailability::kNoPrimary, [&] { return *cause; });
   }
@@ -42,15 +56,20 @@ bool AvailabilityAssessment::add_next_processes(size_t work_limit, Instant now) 
   return work_count < work_limit;
 }
 
-// A hypervisor pauses its guest after ENOSPC, so the gateway sees no further request fail.
 size_t AvailabilityAssessment::add_node(const NodeState& node) {
-  if (!node.is_up() || !node.statistics.is_full()) {
+  const bool is_partitioned = has_broken_link(state_, node.presence);
+  if (!node.is_up() || !(node.statistics.is_full() || is_partitioned)) {
     return 0;
   }
   for (const GroupId id : node.group_ids) {
     const GroupEntry& group = *state_.find_group(id);
-    if (group.is_ready() && std::ranges::count(group.record.voters(), node.record.id(),
-                                               &proto::MemberRecord::node_id) > 0) {
+    if (is_partitioned) {
+      add_group_if_partitioned(group);
+    }
+    // A hypervisor pauses its guest after ENOSPC, so the gateway sees no further request fail.
+    if (node.statistics.is_full() && group.is_ready() &&
+        std::ranges::count(group.record.voters(), node.record.id(), &proto::MemberRecord::node_id) >
+            0) {
       add_volume(*group.volume, unavailability::kNodeFull, [&] {
         return fmt::format("group {} refuses writes, because node {} is full ({})", id,
                            node.record.name(), find_scarcest_resource(node).name);
@@ -61,29 +80,71 @@ size_t AvailabilityAssessment::add_node(const NodeState& node) {
 }
 
 size_t AvailabilityAssessment::add_gateway(const GatewayState& gateway, Instant now) {
-  if (gateway.is_down && now - gateway.down_time >= kReconnectionTimeout) {
-    for (const VolumeId id : gateway.volume_ids) {
-      if (const VolumeState& volume = state_.get_volume(id);
-          volume.record.gateway() == gateway.name) {
-        add_volume(volume, unavailability::kGatewayDown, [&] {
-          return fmt::format("gateway {} is down, or cannot reach the manager", gateway.name);
-        });
-      }
-    }
+  if (is_silent(gateway, now)) {
+    add_silent_gateway(gateway);
     return gateway.volume_ids.size();
   }
   for (const proto::VolumeFault& fault : gateway.heartbeat.volume_faults()) {
-    if (is_current_fault(gateway, fault)) {
+    if (is_current_fault(gateway, fault, now)) {
       add_volume(state_.get_volume(fault.volume_id()), fault.reason(), [&] {
         return fmt::format("gateway {} reports: {}", gateway.name, fault.cause());
       });
     }
   }
-  return gateway.heartbeat.volume_faults_size();
+  size_t work_count = gateway.heartbeat.volume_faults_size();
+  if (!is_restarting(gateway) && !has_broken_link(state_, gateway.presence)) {
+    return work_count;
+  }
+  for (const VolumeId id : gateway.volume_ids) {
+    const VolumeState& volume = state_.get_volume(id);
+    work_count += volume.groups.size();
+    for (const GroupEntry& group : volume.groups) {
+      add_group_if_partitioned(group);
+    }
+    if (is_restarting(gateway) && volume.record.gateway() == gateway.name) {
+      add_volume(volume, unavailability::kGatewayRestarting, [&] {
+        return fmt::format("the last {} processes of gateway {} each ran for less than {} s",
+                           gateway.short_run_count, gateway.name, kMinStableRunTime / 1s);
+      });
+    }
+  }
+  return work_count;
+}
+
+void AvailabilityAssessment::add_silent_gateway(const GatewayState& gateway) {
+  for (const VolumeId id : gateway.volume_ids) {
+    const VolumeState& volume = state_.get_volume(id);
+    if (volume.record.gateway() == gateway.name) {
+      add_volume(volume, unavailability::kGatewayDown, [&] {
+        return fmt::format("gateway {} is down, or cannot reach the manager", gateway.name);
+      });
+    } else if (volume.record.standby_gateway() == gateway.name &&
+               volume.reported_grant == get_standby_grant(volume)) {
+      add_volume(volume, unavailability::kExportFenced, [&] {
+        return fmt::format(
+            "its export has ended, because the migration's destination {} has taken over and is "
+            "down",
+            gateway.name);
+      });
+    }
+  }
+}
+
+void AvailabilityAssessment::add_group_if_partitioned(const GroupEntry& group) {
+  const GatewayState* gateway = find_gateway(*group.volume);
+  if (gateway != nullptr && group.is_ready() && !has_connected_quorum(state_, group, gateway)) {
+    add_volume(*group.volume, unavailability::kNetworkPartition,
+               [&] { return describe_broken_links(state_, group, gateway); });
+  }
+}
+
+const GatewayState* AvailabilityAssessment::find_gateway(const VolumeState& volume) const {
+  const auto entry = state_.get_gateways().find(volume.record.gateway());
+  return entry != state_.get_gateways().end() ? &entry->second : nullptr;
 }
 
 bool AvailabilityAssessment::is_current_fault(const GatewayState& gateway,
-                                              const proto::VolumeFault& fault) const {
+                                              const proto::VolumeFault& fault, Instant now) const {
   if (!gateway.volume_ids.contains(fault.volume_id())) {
     return false;
   }
@@ -94,7 +155,7 @@ bool AvailabilityAssessment::is_current_fault(const GatewayState& gateway,
   }
   // The destination of a migration fences the source before the manager learns of it.
   if (is_migrating(volume) && fault.reason() == unavailability::kExportFenced &&
-      !state_.get_gateways().at(record.standby_gateway()).is_down) {
+      !is_silent(state_.get_gateways().at(record.standby_gateway()), now)) {
     return false;
   }
   return record.gateway() == gateway.name && fault.grant() >= record.first_grant();

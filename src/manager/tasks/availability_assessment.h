@@ -23,7 +23,12 @@ class AvailabilityAssessment {
   // Both return the number of groups or volumes that they have visited.
   size_t add_node(const NodeState& node);
   size_t add_gateway(const GatewayState& gateway, Instant now);
-  bool is_current_fault(const GatewayState& gateway, const proto::VolumeFault& fault) const;
+  void add_silent_gateway(const GatewayState& gateway);
+  void add_group_if_partitioned(const GroupEntry& group);
+  // Null if the volume is detached.
+  const GatewayState* find_gateway(const VolumeState& volume) const;
+  bool is_current_fault(const GatewayState& gateway, const proto::VolumeFault& fault,
+                        Instant now) const;
   void add_volume(const VolumeState& volume, const std::string& reason,
                   absl::FunctionRef<std::string()> describe_cause);
 

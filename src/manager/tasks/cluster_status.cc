@@ -6,6 +6,7 @@
 
 #include "control/duplicate_report.h"
 #include "manager/state/group_health.h"
+#include "manager/state/group_links.h"
 #include "manager/state/group_stall.h"
 #include "manager/state/late_writes.h"
 #include "manager/state/names.h"
@@ -71,7 +72,8 @@ class StatusService::StatusBuilder {
         continue;
       }
       add_degraded_group(health, group.volume->record.name());
-      if (health.may_have_quorum() && !describe_group_stall(state_, group, context_.get_time())) {
+      if (health.may_have_quorum() ? !describe_group_stall(state_, group, context_.get_time())
+                                   : has_connected_quorum(state_, group, nullptr)) {
         ++(std::ranges::any_of(health.voters, &MemberHealth::is_gone) ? unreplaced_count_
                                                                       : rebuilding_count_);
       } else {

@@ -105,6 +105,84 @@ TEST_F(AvailabilityTest, ReportsAnIdleVolumeWhoseGroupCannotElect) {
   EXPECT_EQ(get_status().health(), "degraded");
 }
 
+TEST_F(AvailabilityTest, ReportsAnIdleVolumeWhoseGatewayReachesOneNode) {
+  checker.reset();
+  world.get_network().set_partitioned("gateway0", "node0", true);
+  expect_never_unavailable(6s, /*is_writing=*/false);
+  world.get_network().set_link_blocked("node1", "gateway0", true);
+  expect_unavailable("network_partition", "gateway gateway0 cannot reach node");
+  world.get_network().heal_partitions();
+  EXPECT_EQ(wait_until_healthy(), std::nullopt);
+}
+
+TEST_F(AvailabilityTest, ReportsAnIdleVolumeWhoseNodesCannotReachEachOther) {
+  checker.reset();
+  world.get_network().set_partitioned("node0", "node1", true);
+  world.get_network().set_partitioned("node0", "node2", true);
+  expect_never_unavailable(6s, /*is_writing=*/false);
+  world.get_network().set_link_blocked("node1", "node2", true);
+  expect_unavailable("network_partition", "node node1 cannot reach node");
+  world.get_network().heal_partitions();
+  EXPECT_EQ(wait_until_healthy(), std::nullopt);
+}
+
+TEST_F(AvailabilityTest, ReportsAnIdleSourceThatADeadDestinationHasFenced) {
+  checker.reset();
+  ASSERT_TRUE(execute_request("migrate_volumes { names: 'v' gateway: 'gateway1' }"));
+  world.get_network().set_partitioned("gateway1", "manager0", true);
+  volume = open_export("v", 1);
+  ASSERT_TRUE(write_chunk(0, 2));
+  expect_never_unavailable(6s, /*is_writing=*/false);
+  volume.reset();
+  get_gateway(1).crash(CrashKind::kPowerLoss);
+  expect_unavailable("export_fenced", "destination gateway1 has taken over and is down");
+  cluster.get_managers()[0]->crash(CrashKind::kKill);
+  cluster.get_managers()[0]->start();
+  expect_unavailable("export_fenced", "destination gateway1 has taken over and is down");
+}
+
+TEST_F(AvailabilityTest, DeadDestinationThatHasNotWrittenLeavesTheSourceAvailable) {
+  ASSERT_TRUE(execute_request("migrate_volumes { names: 'v' gateway: 'gateway1' }"));
+  get_gateway(1).crash(CrashKind::kKill);
+  expect_never_unavailable(6s, /*is_writing=*/true);
+}
+
+TEST_F(AvailabilityTest, ReportsAGatewayThatKeepsRestarting) {
+  set_partitioned_from_nodes("gateway0", true);
+  for (int count = 0; count < 20; ++count) {
+    kill_gateway();
+    get_gateway(0).start();
+    world.run_for(1s);
+  }
+  ASSERT_EQ(get_status().unavailable_volume_count(), 1);
+  EXPECT_EQ(get_status().unavailable_volumes(0).reason(), "gateway_restarting");
+  world.get_network().heal_partitions();
+  world.run_for(5s);
+  EXPECT_EQ(get_status().health(), "ok");
+}
+
+TEST_F(AvailabilityTest, GatewayThatOnlyTheNodesHearIsJudgedByItsRelayedReports) {
+  world.get_network().set_partitioned("gateway0", "manager0", true);
+  expect_never_unavailable(6s, /*is_writing=*/true);
+  expect_never_unavailable(6s, /*is_writing=*/false);
+  EXPECT_EQ(get_status().health(), "degraded");
+  world.get_network().set_partitioned("gateway0", "node0", true);
+  world.get_network().set_partitioned("gateway0", "node1", true);
+  expect_unavailable("requests_stalled", "group");
+}
+
+TEST_F(AvailabilityTest, NodesThatOnlyTheManagerCannotHearStillFormAQuorum) {
+  for (const char* name : {"node0", "node1"}) {
+    world.get_network().set_partitioned(name, "manager0", true);
+  }
+  expect_never_unavailable(10s, /*is_writing=*/true);
+  EXPECT_EQ(get_status().health(), "degraded");
+  checker.reset();
+  cluster.get_nodes()[0]->crash(CrashKind::kPowerLoss);
+  cluster.get_nodes()[1]->crash(CrashKind::kPowerLoss);
+  expect_unavailable("no_quorum", "node0");
+}
+
 TEST_F(AvailabilityTest, ReportsAGroupWithoutAQuorum) {
   cluster.get_nodes()[0]->crash(CrashKind::kKill);
   cluster.get_nodes()[1]->crash(CrashKind::kKill);

@@ -1,0 +1,57 @@
+#include "control/link_monitor.h"
+
+#include "control/volume_availability.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr Duration kTickInterval = 100ms;
+constexpr size_t kNodesPerTick = 16;
+constexpr Duration kPingInterval = 1s;
+constexpr Duration kPingTimeout = 300ms;
+
+}  // namespace
+
+void LinkMonitor::set_monitored(NodeId node_id, bool is_monitored) {
+  if (!is_monitored) {
+    next_ping_ticks_.erase(node_id);
+    silence_start_ticks_.erase(node_id);
+  } else if (next_ping_ticks_.try_emplace(node_id, tick_).second) {
+    silence_start_ticks_[node_id] = std::nullopt;
+    if (!timer_.is_pending()) {
+      timer_.start(kTickInterval, [this] { run_tick(); });
+    }
+  }
+}
+
+void LinkMonitor::run_tick() {
+  timer_.start(kTickInterval, [this] { run_tick(); });
+  ++tick_;
+  for (size_t count = std::min(kNodesPerTick, next_ping_ticks_.size()); count > 0; --count) {
+    const auto next = next_ping_ticks_.lower_bound(next_node_id_);
+    auto& [node_id, ping_tick] = next != next_ping_ticks_.end() ? *next : *next_ping_ticks_.begin();
+    next_node_id_ = node_id + 1;
+    if (ping_tick <= tick_) {
+      ping_tick = tick_ + kPingInterval / kTickInterval;
+      std::optional<Tick>& start_tick = silence_start_ticks_[node_id];
+      start_tick = start_tick.value_or(tick_);
+      send_ping_(node_id);
+    }
+  }
+}
+
+proto::LinkReport LinkMonitor::make_report() const {
+  proto::LinkReport report;
+  for (const auto& [node_id, start_tick] : silence_start_ticks_) {
+    const Duration silence = start_tick ? (tick_ - *start_tick) * kTickInterval : kPingTimeout;
+    if (silence >= kPingTimeout) {
+      report.add_silent_node_ids(node_id);
+    }
+    if (silence >= kUnavailabilityDelay) {
+      report.add_unreachable_node_ids(node_id);
+    }
+  }
+  return report;
+}
+
+}  // namespace steadydisk

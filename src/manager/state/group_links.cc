@@ -1,0 +1,93 @@
+#include "manager/state/group_links.h"
+
+#include <algorithm>
+
+#include "manager/state/names.h"
+
+namespace steadydisk {
+namespace {
+
+bool is_reachable(const ProcessPresence& observer, const NodeState& node) {
+  if (!observer.links) {
+    return !node.is_down();
+  }
+  return !std::ranges::binary_search(
+      node.is_down() ? observer.links->silent_node_ids() : observer.links->unreachable_node_ids(),
+      node.record.id());
+}
+
+// The last report of a node that is down is outdated.
+bool are_connected(const NodeState& first, const NodeState& second) {
+  return !(first.is_down() && second.is_down()) &&
+         (first.is_down() || is_reachable(first.presence, second)) &&
+         (second.is_down() || is_reachable(second.presence, first));
+}
+
+bool may_vote(const ClusterState& state, const GroupEntry& group,
+              const proto::MemberRecord& voter) {
+  const MemberCondition condition = assess_member(state, group, voter).condition;
+  if (condition != MemberCondition::kDown) {
+    return condition != MemberCondition::kLost && condition != MemberCondition::kUnverified;
+  }
+  const MemberReport* report = group.find_report(voter);
+  return state.get_node(voter.node_id()).failure.empty() && report != nullptr &&
+         report->is_verified;
+}
+
+}  // namespace
+
+bool has_connected_quorum(const ClusterState& state, const GroupEntry& group,
+                          const GatewayState* gateway) {
+  absl::InlinedVector<const NodeState*, kReplicaCount> usable_nodes;
+  for (const proto::MemberRecord& voter : group.record.voters()) {
+    const NodeState& node = state.get_node(voter.node_id());
+    if (!may_vote(state, group, voter) ||
+        (gateway != nullptr && !is_reachable(gateway->presence, node))) {
+      continue;
+    }
+    if (std::ranges::any_of(usable_nodes,
+                            [&](const NodeState* other) { return are_connected(node, *other); })) {
+      return true;
+    }
+    usable_nodes.push_back(&node);
+  }
+  return false;
+}
+
+std::string describe_broken_links(const ClusterState& state, const GroupEntry& group,
+                                  const GatewayState* gateway) {
+  std::vector<std::string> parts;
+  const auto add_observer = [&](const std::string& name, const ProcessPresence& observer) {
+    std::vector<std::string> names;
+    for (const proto::MemberRecord& voter : group.record.voters()) {
+      if (const NodeState& node = state.get_node(voter.node_id());
+          !node.is_down() && !is_reachable(observer, node)) {
+        names.push_back(node.record.name());
+      }
+    }
+    if (!names.empty()) {
+      parts.push_back(fmt::format("{} cannot reach {}", name, format_name_list(names)));
+    }
+  };
+  if (gateway != nullptr) {
+    add_observer("gateway " + gateway->name, gateway->presence);
+  }
+  for (const proto::MemberRecord& voter : group.record.voters()) {
+    if (const NodeState& node = state.get_node(voter.node_id()); node.is_down()) {
+      parts.push_back(fmt::format("node {} is down", node.record.name()));
+    } else {
+      add_observer("node " + node.record.name(), node.presence);
+    }
+  }
+  return fmt::format("group {} has no two connected copies: {}", group.record.id(),
+                     fmt::join(parts, "; "));
+}
+
+bool has_broken_link(const ClusterState& state, const ProcessPresence& presence) {
+  return presence.links &&
+         std::ranges::any_of(presence.links->unreachable_node_ids(), [&](NodeId id) {
+           return id > 0 && id <= state.get_nodes().size() && !state.get_node(id).is_down();
+         });
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "manager/state/group_health.h"
+
+// What the LinkReports of nodes and gateways say about a group. `gateway` may be null, and only the
+// nodes' reports count then.
+namespace steadydisk {
+
+// True if two usable voters reach each other, and `gateway` reaches both. A voter that the manager
+// cannot hear is usable while both others report that it answers them.
+bool has_connected_quorum(const ClusterState& state, const GroupEntry& group,
+                          const GatewayState* gateway);
+
+// Names the links that keep has_connected_quorum() false.
+std::string describe_broken_links(const ClusterState& state, const GroupEntry& group,
+                                  const GatewayState* gateway);
+
+// True if `presence` cannot reach a node that the manager hears.
+bool has_broken_link(const ClusterState& state, const ProcessPresence& presence);
+
+}  // namespace steadydisk
