@@ -31,6 +31,14 @@ A first design let a manager exit if its record was overwritten during its first
 of a dead predecessor can arrive that late. Now the older process writes the newer one's random id into
 the record, and only that makes it exit.
 
+Age was first counted in a process's own writes, so an original that was paused for longer than it had run
+looked newer than its clone, and exited. Each process now takes the start count of the record that it first
+reads, plus one. etcd's revision would also order them, but goes back in a restore.
+
+On a loaded machine a clone once ran for 180 s without being refused. Both processes read and then wrote every 2 s.
+If the clone's read falls between the original's read and write, its own write replaces the verdict before it
+reads again, in every period. The simulator reproduces that with a constant etcd latency. The period is now random.
+
 ## A clone that has replaced its original
 
 The first design treated this as a restart, and overlooked that the original can return. Tests on a real

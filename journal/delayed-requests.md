@@ -34,3 +34,16 @@ single stamp, a nightly snapshot would make a concurrent detach fail.
 
 A volume's stamp is saved with its next change, so that attaching 12,000 volumes does not write 12,000
 records at once. A request that changed nothing therefore orders others only until a failover.
+
+## Under a manager of release 0.1.0
+
+Seed 5008167 failed at `ca3760f`: a forced detach that was held for 6 s ended a newer attachment. The upgrade's
+driver had rolled the manager back to version 1 at 15.17 s, and the request was issued at 15.81 s. So the client
+sent it without a clock, as it must. That release's `DetachVolumes` has only `names` and `force`, so nothing that
+a client can send makes it conditional. Refusing forced detaches until the managers are upgraded would block
+the recovery from a dead hypervisor. The limit stays, and is documented.
+
+The simulator now drops a held request only on connections to a manager of version 1. A new manager still
+receives it, also at cluster version 1. The case is rare even with both features forced (400 such seeds passed
+before the change): the delayer lets a client's first message pass, which for an old leader is the request itself,
+unless it has to wait for an election.

@@ -294,9 +294,9 @@ No random run found anything. Each of these came from varying a documented case 
 | With no manager, a clone replaces a paused gateway. Resume the original, and start a manager. | It admitted the fenced original and ended the clone, so nothing served. | Fixed in 95feeea |
 | Remove a running gateway's NBD socket. | No client could connect, and `health` was `ok`. | Fixed in 1e82c56 |
 | Trim part of a block on a full cluster. | `ENOSPC` | Documented |
-| Write and then trim one block in each of 20,400 extents, on nodes of 16 MiB. | The metadata is full with under 1 MiB of data. Only deleting the volume frees it. | Open; a documented limit |
-| A migration's destination takes over without a manager, and dies. | `health` is `degraded` until the source sends a request. | Open |
-| A manager is paused for longer than it has run, while its clone starts. | The original exits instead of the clone, because age is counted in writes to etcd. | Open. With an older original, the clone exited in 8 of 8 trials. |
+| Write and then trim one block in each of 20,400 extents, on nodes of 16 MiB. | The metadata is full with under 1 MiB of data. Only deleting the volume frees it. | [Fixed](trims.md#tombstones-that-replaced-data) |
+| A migration's destination takes over without a manager, and dies. | `health` is `degraded` until the source sends a request. | [Fixed](availability.md#idle-volumes-and-a-manager-that-is-cut-off) |
+| A manager is paused for longer than it has run, while its clone starts. | The original exits instead of the clone, because age is counted in writes to etcd. | [Fixed](cloned-daemons.md#managers). With an older original, the clone exited in 8 of 8 trials. |
 
 These trials gave no wrong answer at 3fd64d2:
 
@@ -353,7 +353,7 @@ A first attempt seemed to hang in every cycle. Its probe read 4 MiB at a time, w
 held to about 5 MB/s beside that load.
 
 Two of 40,000 simulator seeds fail at that commit. In 5008167, a delayed forced detach ends a newer attachment during an
-upgrade, probably because a version-1 manager leads. In 5022893, a block is in doubt in a round that removes a disk,
+upgrade, because [a version-1 manager leads](delayed-requests.md#under-a-manager-of-release-010). In 5022893, a block is in doubt in a round that removes a disk,
 and ends with no intact copy.
 
 At a load average near 180, `bench aged --scale 0.01` once left 70 groups degraded for 180 s. The cause is not

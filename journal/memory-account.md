@@ -50,16 +50,40 @@ spans' headers and the larger extent object. The p99 during a deletion may be 7%
 ## The account
 
 Memory has the thresholds that metadata had, so the replication protocol needed no change: a
-store's level is that of its scarcest resource. The account adds up size classes. It does not read
-the resident size, which never falls after a deletion and differs between runs of the simulator.
+store's level is that of its scarcest resource. The account adds up size classes. The resident
+size cannot replace that sum: it never falls after a deletion, and differs between runs of the simulator.
 
 The default budget gives a slot 24 bytes before writes stop, against 12 to 18 in a dense volume. A
 fixed share of the host was rejected: half of a 24 GiB host would have made a full 4 TB node refuse
 writes after its upgrade. A store that exceeds its budget opens all the same, because nothing could
 free its space otherwise.
 
-Two things are allowed for but not enforced: free objects in partly used spans, and the buffers of
-connections.
+## Resident memory
+
+The account at first covered only the maps' objects. Four things could exceed the budget:
+
+| Cause | Evidence | Fix |
+| --- | --- | --- |
+| Reads were bounded for each group, at 64 MiB, and replies for each client, at 128 MiB | Ten clients that each send 500 reads of 128 KiB and take no reply: a peak of 635 MiB, against 231 MiB for everything but the maps | One limit for all buffers of the thread. The peak is 145 MiB. |
+| Partly used spans | Of two interleaved volumes, deleting one halves the objects and frees almost no span | The spans' unused bytes are charged to the maps. |
+| Connections and `malloc` | By calculation: 135 MiB with 400 peers, and 1,000 are allowed | So is resident memory above the other shares and the pool's empty spans. |
+| The default ignored cgroups | A node with `memory.max` of 300 MiB planned over 700 MiB | The lowest limit of its cgroup and its ancestors |
+
+The first attempt to overflow the buffers used one real gateway and three hung devices, and reached only 39 MiB:
+a gateway's window is 4 MiB. It takes dozens of stalled gateways, so the test speaks the wire protocol itself.
+
+Charging buffers to the maps as well would have been one mechanism less, but a burst of reads would then cause
+`ENOSPC`, and QEMU pauses its guest on that. Peers' messages are never refused for memory: two nodes full of
+uncommitted entries would each wait for the other.
+
+The heap's free pages are resident but reusable, so they are not charged. Otherwise deleting replicas would free nothing.
+
+## A substitute in a full store
+
+The substitute for an unreadable write needs new slots before the old ones are released, so a member without
+a free slot could never vote again. Overwriting the entry's own slots was rejected: after a second crash, the
+previous contents in such a slot could pass for proof of a torn write. Appends now leave 32 slots, the size of the
+largest entry.
 
 ## Growth over volume lifecycles
 

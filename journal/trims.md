@@ -67,12 +67,52 @@ three ways.
 
 The extent's model test then passed 8,000 seeds.
 
+## Tombstones that replaced data
+
+The first design kept such a tombstone until its volume was deleted, and argued that this matters only
+at 900 times a node's capacity. A trial then filled nodes of 16 MiB by writing and trimming one block in
+each of 20,400 extents. A file system that allocates round robin on a thin volume does the same, slowly.
+
+| Option | Verdict |
+| --- | --- |
+| Drop tombstones below an index that all voters have reached | Not built. A rolled-back disk or a reinstated member refutes any such proof. It would have to discard all its blocks, acknowledged ones included. |
+| Each member drops them, and a fill compares what the target holds | Not built. A catch-up would cost the size of the group, not of the gap. |
+| A packed array of indexes | Not built. It saves a constant factor, from 17 bytes an extent to 10. |
+| **The primary widens a trim over the empty extents around it, and equal extents share one object** | Chosen |
+
+A wide trim is an ordinary entry, so all members keep the same versions, and fills did not change: a
+scan returns one tombstone for each extent of a run, and the target joins them again. Sharing is only a
+representation, so a replay cannot release other slots than the running store did. Without snapshots, a
+group has at most one run more than it has extents with data.
+
+| Steps | Before | Now |
+| --- | --- | --- |
+| Three local nodes. Write one block in 1,999 extents of a 64 GiB volume, then trim each. | 54,017 bytes of metadata | Under 8 KiB, also after a restart |
+| One group. Each night, write 10 new extents, trim the previous 10 and the free space, and keep 7 snapshots and the first. | Grows every night | 9.9 KB on night 30, and 10.1 KB on night 100 |
+
+Three rules bound what widening costs:
+
+- **Retained data ends the range.** Otherwise each trim of a snapshotted volume would visit every extent
+  trimmed before it. Those extents are merged by a later trim, also one of holes.
+- **A run gets at most four whole trims.** Each snapshot can retain one, and a write into a run copies the
+  list twice. With 1,000 snapshots, a 4 KiB write would cost 16 KB of metadata. The first idea, to skip runs
+  with any retained trim, would never merge again under one permanent snapshot.
+- **A wide trim visits at most eight runs for each that it merges.**
+
+It has one visible cost. A wide trim would have marked up to 8 GiB as changed, so the change scan now omits a
+block that is a hole at both ends. That needs the version at the base, so a member with any earlier gap no
+longer answers. A block that is written and trimmed between two snapshots is no longer listed.
+
+## A store without metadata space
+
+Trims were refused from 88% on, although a trim adds metadata only if a snapshot retains what it replaces.
+Three places refused them: the primary, the store at 100%, and the backup. The backup was the easiest to miss.
+It skipped the trim to keep its reserve, and an exhausted store refuses fills, so the one node that needed the
+space never got it.
+
 ## What remains
 
-A tombstone that replaced data stays until its blocks are written again or the volume is deleted: from
-17 bytes of metadata and 150 of memory for an extent that was once written. Dropping it needs proof that no member, retired
-ones included, still holds the data. By calculation, that matters once a node's volumes have touched
-about 900 times its capacity. A primary with a gap or an uncopied base leaves the same for trims of holes.
+A primary with a gap or an uncopied base stores a tombstone for a trim of holes, until a later trim merges it.
 
 A store that `b206e4c` filled with the 500 GiB discard is still full after the upgrade, at 4.9 MB of
 metadata. `upgrade finalize` brings it to 2.6 MB, 61% of the limit, through the
