@@ -6,6 +6,7 @@
 namespace steadydisk {
 namespace {
 
+constexpr int kCommitsPerSlowPeriod = 200;
 // Bounds what queueing and false timeouts each add to a timeout.
 constexpr Duration kMaxTimeoutIncrease = 500ms;
 constexpr Duration kCommitLatencyHalfLife = 500ms;
@@ -79,8 +80,11 @@ std::optional<DelaySignal::Thresholds> HealthEstimator::compute_thresholds(size_
   }
   // A delay that is a small part of every commit's latency justifies no election.
   const Duration minimum = std::max(min_late_delay_, get_commit_latency(now) / kOutlierRatio);
-  return DelaySignal::Thresholds{compute_late_threshold(minimum, select_median(delays)),
-                                 slow_period_, select_median(stall_scores)};
+  // Under load the queues move from node to node, and last longer the longer a commit takes.
+  const Duration period =
+      std::clamp(kCommitsPerSlowPeriod * get_commit_latency(now), slow_period_, 7 * slow_period_);
+  return DelaySignal::Thresholds{compute_late_threshold(minimum, select_median(delays)), period,
+                                 select_median(stall_scores)};
 }
 
 void HealthEstimator::record_sample(NodeId node_id, Instant now, Duration delay,

@@ -116,6 +116,14 @@ TEST_F(HealthEstimatorTest, OverloadLengthensTheTimeoutAndHidesSmallDelays) {
   EXPECT_EQ(estimator.get_timeout(victim, now, 2500us), 2500us);
 }
 
+TEST_F(HealthEstimatorTest, LongCommitsLengthenTheTimeToAVerdict) {
+  for (int count = 0; count < 500; ++count) {
+    estimator.record_commit_latency(now, 4ms);
+  }
+  EXPECT_EQ(sample_victim(450ms, 5ms), NodeIds());
+  EXPECT_EQ(sample_victim(300ms, 5ms), NodeIds{kVictimId});
+}
+
 TEST_F(HealthEstimatorTest, FalseTimeoutsOfASlowNodeLengthenNoTimeout) {
   sample_victim(1s, 90ms);
   estimator.record_false_timeout(kVictimId, now);

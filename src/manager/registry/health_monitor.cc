@@ -18,6 +18,8 @@ constexpr int kRelapseWindow = 10;
 constexpr int kMaxProbation = 32;
 // The quorum hides a slow device from writes, so its verdict is not urgent.
 constexpr Duration kDeviceSlowPeriod = 5 * kSlowPeriod;
+// A queue looks like a slow link for a moment. Gateways act on their own verdicts meanwhile.
+constexpr Duration kLinkConfirmationPeriod = 9 * kTickInterval / 2;
 // Half of a SATA link. At this throughput a device's delay is a queue, and shows no fault.
 constexpr double kBusyDeviceBytesPerSecond = 250e6;
 
@@ -51,13 +53,13 @@ bool HealthMonitor::record_samples(NodeId node_id, const proto::NodeHeartbeat& h
   const uint64_t bytes =
       total_bytes - std::exchange(histories_[node_id - 1].device_bytes, total_bytes);
   const bool was_slow = device.signal.is_constantly_late();
-  device_estimator_.record_sample(
-      node_id, now,
-      std::chrono::microseconds(std::min<uint64_t>(statistics.device_delay_us(), UINT32_MAX)),
-      /*is_caused_by_load=*/static_cast<double>(bytes) >
-          kBusyDeviceBytesPerSecond * interval.count());
-  loop_estimator_.record_sample(node_id, now,
-                                std::chrono::microseconds(heartbeat.event_loop_delay_us()));
+  const Duration loop_delay = 1us * heartbeat.event_loop_delay_us();
+  const Duration device_delay = 1us * std::min<uint64_t>(statistics.device_delay_us(), UINT32_MAX);
+  // An operation spans two iterations of the event loop, each of twice the mean wait.
+  const bool is_busy = device_delay < 4 * loop_delay + kMinLateDeviceDelay ||
+                       static_cast<double>(bytes) > kBusyDeviceBytesPerSecond * interval.count();
+  device_estimator_.record_sample(node_id, now, device_delay, /*is_caused_by_load=*/is_busy);
+  loop_estimator_.record_sample(node_id, now, loop_delay);
   return !was_slow && device.signal.is_constantly_late();
 }
 
@@ -107,8 +109,16 @@ void HealthMonitor::run_tick() {
   histories_.resize(context_.state.get_nodes().size());
   for (NodeState& node : context_.state.get_nodes()) {
     const auto entry = verdicts.find(node.record.id());
-    apply_verdict(node, add_own_measurements(
-                            node, entry != verdicts.end() ? entry->second : HealthVerdict()));
+    HealthVerdict observed = entry != verdicts.end() ? entry->second : HealthVerdict();
+    Instant& healthy_time = histories_[node.record.id() - 1].healthy_time;
+    if (observed.cause == SlowCause::kNone) {
+      healthy_time = context_.get_time();
+    } else if ((observed.cause == SlowCause::kNetworkDelay ||
+                observed.cause == SlowCause::kBandwidth) &&
+               context_.get_time() - healthy_time <= kLinkConfirmationPeriod) {
+      observed = {};
+    }
+    apply_verdict(node, add_own_measurements(node, observed));
   }
   assign_probe_targets();
   send_notices(verdicts);

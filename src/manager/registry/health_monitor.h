@@ -36,6 +36,7 @@ class HealthMonitor {
     // When the node may get primaries and copies again after it was last slow.
     std::optional<Instant> probation_end_time;
     uint32_t relapse_count = 0;
+    Instant healthy_time;       // Of the last tick at which no quorum found the node slow.
     uint64_t device_bytes = 0;  // Read and written until the last sample.
   };
   using Verdicts = std::map<NodeId, HealthVerdict>;

@@ -26,6 +26,15 @@ TEST_F(HealthyClusterTest, JitterAndShortPausesLeaveTheStatusOk) {
   EXPECT_EQ(count_handoffs(), 0);
 }
 
+TEST_F(HealthyClusterTest, DelayOfUnderASecondGetsNoVerdictFromTheManager) {
+  victim.set_network_profile({.delay = 3ms});
+  world.schedule_event(900ms, [this] { victim.set_network_profile({}); });
+  for (int count = 0; count < 30; ++count) {
+    run_load(100ms);
+    ASSERT_EQ(list_slow_causes(), Causes());
+  }
+}
+
 // No write waits for the busiest of three devices, so bulk writes keep a queue on it.
 TEST_F(HealthyClusterTest, DeviceDelayCountsOnlyAtLowThroughput) {
   NodeHost& node = *list_voters()[0];
