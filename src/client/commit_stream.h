@@ -29,9 +29,6 @@ class CommitStream : private Exchange::Observer {
     virtual void handle_takeover_request() {}
     // The stream leaves a primary whose node is slow. Can run inside submit().
     virtual void handle_handoff() {}
-    // The stream is idle after a mutation, its primary is suspect, and the election will be slow.
-    // A barrier now takes that election off the path of the next write.
-    virtual void handle_idle_primary_failure() {}
 
    protected:
     ~Observer() = default;
@@ -84,6 +81,7 @@ class CommitStream : private Exchange::Observer {
   void check_invariants() const;
   void check_timeout(bool is_extended = false);
   bool is_superseded(const Rejection& rejection, const Operation& operation) const;
+  void request_early_takeover();
   void start_attempt();
   void send_operations();
   void schedule_retry(RetryCause cause);

@@ -11,6 +11,10 @@ constexpr Duration kUnusedSamplingInterval = 10 * kSamplingInterval;
 constexpr Duration kConnectionTimeout = 2s;
 constexpr size_t kMaxQueuedBytes = size_t{64} << 20;
 constexpr size_t kPaddingBytes = 8 << 10;  // A database page.
+// In probe timeouts. A node that has only paused answers sooner, and keeps its idle primaries.
+constexpr int kIdleTimeoutRatio = 6;
+// Each starts an election, and a large volume has thousands of groups.
+constexpr Duration kIdleNotificationInterval = 100us;
 
 }  // namespace
 
@@ -174,9 +178,8 @@ void NodeLink::handle_close() {
 
 // An observer may close and open any exchange.
 void NodeLink::notify_exchanges(bool is_connection_lost) {
-  // A node that has only paused answers before then, and keeps the primaries of its idle groups.
   if (!idle_observers_.empty() && !idle_timer_.is_pending()) {
-    idle_timer_.start(kFastSamplingInterval, [this] { notify_idle_exchanges(); });
+    idle_timer_.start(kIdleTimeoutRatio * get_probe_timeout(), [this] { notify_idle_exchanges(); });
   }
   for (const auto& [id, observer] : absl::btree_map(observers_)) {
     if (observers_.contains(id)) {
@@ -185,10 +188,9 @@ void NodeLink::notify_exchanges(bool is_connection_lost) {
   }
 }
 
-// One in each iteration of the event loop, because a large volume has thousands of groups.
 void NodeLink::notify_idle_exchanges() {
   if (is_suspect() && !idle_observers_.empty()) {
-    idle_timer_.start(0ns, [this] { notify_idle_exchanges(); });
+    idle_timer_.start(kIdleNotificationInterval, [this] { notify_idle_exchanges(); });
     idle_observers_.extract(idle_observers_.rbegin()->first).mapped()->handle_suspicion(false);
   }
 }
@@ -249,7 +251,10 @@ bool NodeLink::reset_if_silent() {
   return true;
 }
 
-Duration NodeLink::get_probe_delay() const { return pool_.probe_delay_ + estimate_.round_trip / 2; }
+// It grows with the timeout, or every write on a busy cluster's sparse links would cause a probe.
+Duration NodeLink::get_probe_delay() const {
+  return std::max(pool_.probe_delay_ + estimate_.round_trip / 2, get_probe_timeout() * 2 / 5);
+}
 
 Duration NodeLink::get_probe_timeout() const {
   return pool_.estimator_.get_timeout(estimate_, pool_.get_time(), pool_.probe_delay_ * 5 / 2);

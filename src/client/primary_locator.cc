@@ -50,15 +50,6 @@ bool PrimaryLocator::has_alternative() {
   });
 }
 
-bool PrimaryLocator::has_slow_survivor() {
-  const Duration late_delay =
-      compute_late_threshold(kMinLateDeviceDelay, pool_.get_commit_latency());
-  return std::ranges::any_of(membership_.voters, [&](const Member& voter) {
-    const NodeHealth health = pool_.poll_health(voter.node_id);
-    return !health.is_suspect && (health.is_slow || health.device_delay > late_delay);
-  });
-}
-
 bool PrimaryLocator::has_faster_successor(const NodeHealth& target) {
   bool has_successor = false;
   for (const Member& voter : membership_.voters) {

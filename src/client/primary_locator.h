@@ -32,8 +32,6 @@ class PrimaryLocator {
   std::optional<Member> select_target();
   // True if a member other than the target is not suspect.
   bool has_alternative();
-  // True if an election among the voters that are not suspect has to wait for a slow one.
-  bool has_slow_survivor();
   // Drops the target, so that another voter takes over, if its node is slow and another's is not,
   // or has a much shorter round trip. A minimum interval limits the repetitions of a handoff that
   // fails.

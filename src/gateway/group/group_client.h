@@ -75,7 +75,6 @@ class GroupClient final : private CommitStream::Observer {
   void handle_fenced(AttachmentEpoch attachment) override;
   void handle_takeover_request() override { context_.metrics.count_takeover_request(); }
   void handle_handoff() override { context_.metrics.count_handoff(); }
-  void handle_idle_primary_failure() override { request_barrier(); }
 
   GatewayContext& context_;
   Owner& owner_;

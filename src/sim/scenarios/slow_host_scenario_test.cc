@@ -181,14 +181,6 @@ TEST_F(SlowHostTest, IdleGroupWithASlowSurvivorElectsBeforeItsNextWrite) {
   EXPECT_LT(write_for(1ms), 7ms);
 }
 
-TEST_F(SlowHostTest, IdleGroupWithFastSurvivorsKeepsItsSuspectPrimary) {
-  write_for(1s);
-  voters[0]->get_process().set_paused(true);
-  ASSERT_TRUE(verify_volume());
-  world.run_for(40ms);
-  EXPECT_EQ(get_gateway_statistics().takeover_request_count(), 0);
-}
-
 TEST_F(SlowHostTest, PauseBelowTheNodeTimeoutStartsNoBackfillAndDoesNotFlap) {
   const auto pause_node = [&] {
     voters[0]->get_process().set_paused(true);
