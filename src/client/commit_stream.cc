@@ -181,9 +181,6 @@ void CommitStream::handle_commit(const CommitReply& reply, size_t index) {
   progress_time_ = now;
   if (operations_.empty()) {
     clear();
-    if (!reply.membership) {  // It answers a mutation.
-      exchange_.open(target_.node_id, /*is_idle=*/true);
-    }
   } else if (!is_retry_scheduled_ && leave_slow_primary()) {
     schedule_retry(RetryCause::kHandoff);
   } else if (!is_retry_scheduled_) {
@@ -249,24 +246,8 @@ bool CommitStream::is_superseded(const Rejection& rejection, const Operation& op
 }
 
 void CommitStream::handle_suspicion(bool is_connection_lost) {
-  if (operations_.empty()) {
-    request_early_takeover();
-  } else if (!is_retry_scheduled_ && (is_connection_lost || locator_.has_alternative())) {
+  if (!is_retry_scheduled_ && (is_connection_lost || locator_.has_alternative())) {
     schedule_retry(is_connection_lost ? RetryCause::kLostConnection : RetryCause::kSilentPrimary);
-  }
-}
-
-// Takes the election off the path of the next write. The barrier is not queued and its reply is
-// ignored, because a write behind it would wait for a second commit.
-void CommitStream::request_early_takeover() {
-  if (const std::optional<Member> target = locator_.select_target()) {
-    count_rare_path<"gateway.early_takeover">();
-    observer_.handle_takeover_request();
-    primary_id_ = target->id;
-    exchange_.open(target->node_id, /*is_idle=*/true);
-    std::ignore = exchange_.send(CommitRequest{.header = {group_id_, target->id, 0, watermark_},
-                                               .replaced_term = locator_.get_term(),
-                                               .operation = Barrier{}});
   }
 }
 

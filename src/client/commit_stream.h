@@ -81,7 +81,6 @@ class CommitStream : private Exchange::Observer {
   void check_invariants() const;
   void check_timeout(bool is_extended = false);
   bool is_superseded(const Rejection& rejection, const Operation& operation) const;
-  void request_early_takeover();
   void start_attempt();
   void send_operations();
   void schedule_retry(RetryCause cause);

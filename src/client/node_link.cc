@@ -11,10 +11,6 @@ constexpr Duration kUnusedSamplingInterval = 10 * kSamplingInterval;
 constexpr Duration kConnectionTimeout = 2s;
 constexpr size_t kMaxQueuedBytes = size_t{64} << 20;
 constexpr size_t kPaddingBytes = 8 << 10;  // A database page.
-// In probe timeouts. A node that has only paused answers sooner, and keeps its idle primaries.
-constexpr int kIdleTimeoutRatio = 6;
-// Each starts an election, and a large volume has thousands of groups.
-constexpr Duration kIdleNotificationInterval = 100us;
 
 }  // namespace
 
@@ -171,27 +167,15 @@ void NodeLink::handle_probe_reply(uint64_t token) {
 void NodeLink::handle_close() {
   pool_.estimator_.set_reachable(estimate_.node_id, false);
   is_reply_due_ = is_probe_pending_ = false;
-  if (!observers_.empty()) {
-    notify_exchanges(/*is_connection_lost=*/true);
-  }
+  notify_exchanges(/*is_connection_lost=*/true);
 }
 
 // An observer may close and open any exchange.
 void NodeLink::notify_exchanges(bool is_connection_lost) {
-  if (!idle_observers_.empty() && !idle_timer_.is_pending()) {
-    idle_timer_.start(kIdleTimeoutRatio * get_probe_timeout(), [this] { notify_idle_exchanges(); });
-  }
   for (const auto& [id, observer] : absl::btree_map(observers_)) {
     if (observers_.contains(id)) {
       observer->handle_suspicion(is_connection_lost);
     }
-  }
-}
-
-void NodeLink::notify_idle_exchanges() {
-  if (is_suspect() && !idle_observers_.empty()) {
-    idle_timer_.start(kIdleNotificationInterval, [this] { notify_idle_exchanges(); });
-    idle_observers_.extract(idle_observers_.rbegin()->first).mapped()->handle_suspicion(false);
   }
 }
 

@@ -37,7 +37,6 @@ class NodeLink {
   void handle_probe_reply(uint64_t token);
   void handle_close();
   void notify_exchanges(bool is_connection_lost);
-  void notify_idle_exchanges();
   void schedule_silence_check(Duration delay, uint32_t probe_step = 0);
   void check_silence();
   bool reset_if_silent();
@@ -48,8 +47,6 @@ class NodeLink {
   const NodeEstimate& estimate_;
   Dialer dialer_;
   absl::btree_map<uint64_t, Exchange::Observer*> observers_;  // By the id of an open exchange.
-  absl::btree_map<uint64_t, Exchange::Observer*> idle_observers_;
-  Timer idle_timer_{pool_.runtime_.loop};
 
   Timer silence_timer_{pool_.runtime_.loop};
   bool is_reply_due_ = false;  // Something was sent after the last message arrived.

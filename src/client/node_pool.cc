@@ -47,17 +47,16 @@ NodeLink& NodePool::get_link(NodeId node_id) {
   return *link;
 }
 
-void Exchange::open(NodeId node_id, bool is_idle) {
+void Exchange::open(NodeId node_id) {
   close();
   id_ = pool_.next_exchange_id_++;
   link_ = &pool_.get_link(node_id);
-  is_idle_ = is_idle;
-  (is_idle ? link_->idle_observers_ : link_->observers_).emplace(id_, &observer_);
+  link_->observers_.emplace(id_, &observer_);
 }
 
 void Exchange::close() {
   if (NodeLink* link = std::exchange(link_, nullptr)) {
-    (is_idle_ ? link->idle_observers_ : link->observers_).erase(id_);
+    link->observers_.erase(id_);
   }
 }
 

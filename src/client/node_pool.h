@@ -107,9 +107,8 @@ class Exchange {
   Exchange& operator=(const Exchange&) = delete;
   ~Exchange() { close(); }
 
-  // Both discard the replies to earlier requests. An idle exchange sends nothing and costs no
-  // timer. Its observer hears of one suspicion, once that has lasted for kFastSamplingInterval.
-  void open(NodeId node_id, bool is_idle = false);
+  // Both discard the replies to earlier requests.
+  void open(NodeId node_id);
   void close();
   bool is_open() const { return link_ != nullptr; }
 
@@ -126,7 +125,6 @@ class Exchange {
   Observer& observer_;
   NodeLink* link_ = nullptr;
   uint64_t id_ = 0;
-  bool is_idle_ = false;
 };
 
 }  // namespace steadydisk

@@ -29,39 +29,6 @@ TEST_F(FailoverTest, LeavesAPausedPrimaryForTheFastestDevice) {
   EXPECT_EQ(group.primary.id, 3);
 }
 
-// Volume 2 has written once through node 1 and is idle. Node 2 has a slow device.
-class EarlyTakeoverTest : public FailoverTest {
- protected:
-  void SetUp() override {
-    add_volume(2);
-    publish_assignments();
-    idle_volume = open_volume("v2");
-    ASSERT_TRUE(wait_for(start_write(*idle_volume, 0, 4096, 'b')));
-    nodes.device_delays[2] = 5ms;
-  }
-
-  MemberId get_idle_primary_after_pause() {
-    process.post_completion([this] { start_read(*volume, 0, 512); });
-    world.run_for(10ms);
-    nodes.get_process(1).set_paused(true);
-    measure_write();
-    world.run_for(20ms);
-    return nodes.groups[2000].primary.id;
-  }
-
-  std::unique_ptr<Volume> idle_volume;
-};
-
-TEST_F(EarlyTakeoverTest, MovesTheIdleGroupOfASuspect) {
-  EXPECT_EQ(get_idle_primary_after_pause(), 3);
-}
-
-TEST_F(EarlyTakeoverTest, IgnoresAnEndedExportThatIsStillOpen) {
-  assignments.mutable_volumes()->RemoveLast();
-  publish_assignments();
-  EXPECT_EQ(get_idle_primary_after_pause(), 1);
-}
-
 TEST_F(FailoverTest, ASuspicionCoversAllGroupsAndEnds) {
   world.get_network().set_partitioned("gateway", "node1", true);
   measure_write();

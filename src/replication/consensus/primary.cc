@@ -327,7 +327,8 @@ void Primary::answer_secured_waiters() {
       continue;
     }
     if (waiter.threshold > secured_index) {
-      hedger_.update_hedging(waiter.start_time +
+      // A write that has waited for an election is late already.
+      hedger_.update_hedging(waiter.start_time - 1us * waiter.election_us +
                              context_.node.hedge_policy.get_delay(waiter.appended_bytes));
       return;
     }

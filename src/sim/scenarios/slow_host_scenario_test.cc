@@ -169,16 +169,32 @@ TEST_F(SlowHostTest, SecondFailureBeforeTheNodeTimeoutDelaysNoWrite) {
   EXPECT_TRUE(verify_volume());
 }
 
-// A read reveals the failure. Only an election that needs a slow device starts before the write.
-TEST_F(SlowHostTest, IdleGroupWithASlowSurvivorElectsBeforeItsNextWrite) {
+// The election needs the slow device, and the spare replaces it for the write.
+TEST_F(SlowHostTest, FirstWriteAfterAFailureWaitsOnlyOnceForASlowSurvivor) {
   set_device_latency(*voters[2], 5ms);
   write_for(1s);
   voters[0]->get_process().set_paused(true);
   start_read(*volume, 0, acknowledged_seeds[0]);
   ASSERT_TRUE(wait_for_requests());
   world.run_for(40ms);
-  EXPECT_EQ(get_gateway_statistics().takeover_request_count(), 1);
   EXPECT_LT(write_for(1ms), 7ms);
+  EXPECT_EQ(get_gateway_statistics().takeover_request_count(), 1);
+}
+
+// The backups receive the write, so the new primary treats its resend as a duplicate.
+TEST_F(SlowHostTest, ResentWriteWaitsOnlyOnceForASlowSurvivor) {
+  set_device_latency(*voters[2], 5ms);
+  write_for(1s);
+  world.get_network().set_link_blocked(voters[0]->get_name(), "gateway0", true);
+  EXPECT_LT(write_for(1ms), 11ms);  // The gateway's timeout takes 3.6 ms of it.
+}
+
+TEST_F(SlowHostTest, IdleGroupWithFastSurvivorsKeepsItsSuspectPrimary) {
+  write_for(1s);
+  voters[0]->get_process().set_paused(true);
+  ASSERT_TRUE(verify_volume());
+  world.run_for(40ms);
+  EXPECT_EQ(get_gateway_statistics().takeover_request_count(), 0);
 }
 
 TEST_F(SlowHostTest, PauseBelowTheNodeTimeoutStartsNoBackfillAndDoesNotFlap) {
