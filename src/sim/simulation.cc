@@ -66,9 +66,13 @@ class Simulation {
           [this, index](std::span<const std::byte> block) {
             recorder_.get_durability_checker().record_durable_block(index, block);
           });
-      cluster_.get_nodes()[index]->get_frame_tap().set_entry_observer(
-          [this](std::span<const std::byte> data) {
-            recorder_.get_durability_checker().record_received_entry(data);
+      cluster_.get_nodes()[index]->get_frame_tap().set_write_observer(
+          [this](MessageType type, std::span<const std::byte> data) {
+            if (type == get_message_type<CommitRequest>()) {
+              recorder_.record_request_data(data);
+            } else {
+              recorder_.get_durability_checker().record_received_entry(data);
+            }
           });
     }
   }

@@ -61,7 +61,7 @@ class FrameTap::TappedConnection final : public Connection {
       const auto part = bytes.first(std::min(bytes.size(), remaining_size_));
       bytes = bytes.subspan(part.size());
       remaining_size_ -= part.size();
-      if (is_in_prefix || is_duplicated_ || is_logged_ || entry_size_ > 0) {
+      if (is_in_prefix || is_duplicated_ || is_logged_ || write_size_ > 0) {
         frame_.insert(frame_.end(), part.begin(), part.end());
       }
       if (remaining_size_ == 0 && is_in_prefix) {
@@ -71,8 +71,9 @@ class FrameTap::TappedConnection final : public Connection {
         if (is_logged_) {
           log_frame();
         }
-        if (entry_size_ > 0) {
-          tap_.on_entry_(std::span(frame_).last(entry_size_));
+        if (write_size_ > 0) {
+          tap_.on_write_(static_cast<MessageType>(frame_[kPrefixSize - 1]),
+                         std::span(frame_).last(write_size_));
         }
         if (is_duplicated_) {
           duplicates_.push_back(frame_);
@@ -91,9 +92,10 @@ class FrameTap::TappedConnection final : public Connection {
     is_duplicated_ = tap_.duplication_probability_ > 0 && is_group_message(type) &&
                      tap_.random_.draw_chance(tap_.duplication_probability_);
     is_logged_ = spdlog::should_log(spdlog::level::trace) && is_group_message(type);
-    const bool has_entry =
-        type == get_message_type<AppendRequest>() || type == get_message_type<SpareOffer>();
-    entry_size_ = has_entry && tap_.on_entry_ ? header.payload_size : 0;
+    const bool is_write = type == get_message_type<CommitRequest>() ||
+                          type == get_message_type<AppendRequest>() ||
+                          type == get_message_type<SpareOffer>();
+    write_size_ = is_write && tap_.on_write_ ? header.payload_size : 0;
     tap_.on_message_(type);
   }
 
@@ -115,7 +117,7 @@ class FrameTap::TappedConnection final : public Connection {
   std::unique_ptr<Connection> connection_;
   // Only the prefix, unless the frame is duplicated, logged or observed. Empty between frames.
   Bytes frame_;
-  size_t entry_size_ = 0;
+  size_t write_size_ = 0;
   size_t remaining_size_ = kPrefixSize;
   bool is_duplicated_ = false;
   bool is_logged_ = false;

@@ -28,9 +28,9 @@ class FrameTap final : public Network {
 
   // The chance that a group message is delivered a second time, after any number of later ones.
   void set_duplication_probability(double probability) { duplication_probability_ = probability; }
-  // Reports the data of each log entry that the process receives from another member.
-  void set_entry_observer(Callback<std::span<const std::byte>> observer) {
-    on_entry_ = std::move(observer);
+  // Reports the data of each CommitRequest, AppendRequest and SpareOffer that the process receives.
+  void set_write_observer(Callback<MessageType, std::span<const std::byte>> observer) {
+    on_write_ = std::move(observer);
   }
 
   std::unique_ptr<Connection> connect(const std::string& address) override;
@@ -43,7 +43,7 @@ class FrameTap final : public Network {
   Network& network_;
   Random& random_;
   Callback<MessageType> on_message_;
-  Callback<std::span<const std::byte>> on_entry_;
+  Callback<MessageType, std::span<const std::byte>> on_write_;
   double duplication_probability_ = 0;
 };
 

@@ -14,6 +14,9 @@ TearMonitor::TearMonitor(Cluster& cluster) : cluster_(cluster) { record_torn_blo
 
 void TearMonitor::record_corrupt_block(uint64_t volume_block) {
   const BlockNumber block = locate_block(volume_block).block;
+  if (torn_blocks_.contains(block)) {
+    twice_corrupt_blocks_.insert({block, block + 1});
+  }
   torn_blocks_.insert({block, block + 1});
 }
 
@@ -47,6 +50,9 @@ void TearMonitor::record_torn_blocks() {
 void TearMonitor::record_torn_write(GroupId group_id, const LogEntry& entry) {
   const BlockRange blocks = entry.get_mutation()->blocks;
   torn_blocks_.insert({blocks.first, blocks.get_end()});
+  if (twice_corrupt_blocks_.intersects({blocks.first, blocks.get_end()})) {
+    overlapping_write_blocks_.insert({blocks.first, blocks.get_end()});
+  }
   for (const auto& [index, other_blocks] : torn_writes_[group_id]) {
     if (index != entry.position.index && other_blocks.overlaps(blocks)) {
       const BlockRange later_blocks = index > entry.position.index ? other_blocks : blocks;

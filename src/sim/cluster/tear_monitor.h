@@ -10,8 +10,8 @@ namespace steadydisk::sim {
 // Decides which blocks may be lost. A write that is torn on one disk cannot be told from one that
 // was acknowledged and then corrupted, so its blocks are lost if another disk is destroyed before
 // it has answered. So are those that Feature::kTailRot has corrupted.
-// Of two torn writes that overlap, the later has no known previous data, and can be lost without
-// any destroyed disk. No other block may ever be lost.
+// A torn write whose previous data is unreadable too can be lost without any destroyed disk. No
+// other block may ever be lost.
 class TearMonitor {
  public:
   // `cluster` must outlive the monitor.
@@ -33,9 +33,10 @@ class TearMonitor {
 
   Cluster& cluster_;
   std::map<GroupId, std::map<LogIndex, BlockRange>> torn_writes_;
-  // Both are numbered within their groups.
+  // These are numbered within their groups.
   IntervalSet torn_blocks_;
   IntervalSet overlapping_write_blocks_;
+  IntervalSet twice_corrupt_blocks_;
   bool has_data_loss_ = false;
   Lifetime lifetime_;
 };

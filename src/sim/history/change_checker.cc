@@ -57,7 +57,9 @@ Violation check_against_writes(const History& history, const ChangeRecord& recor
         return "omits " + format_write(history, id);
       }
     }
-    if (write.acknowledged > base.requested && write.issued < target.acknowledged) {
+    // A new primary may store a resent write again, which changes no block's contents.
+    if (std::max(write.acknowledged, write.resent) > base.requested &&
+        write.issued < target.acknowledged) {
       unexplained.erase(
           {write.sectors.begin / kSectorsPerBlock * kSectorsPerBlock,
            (write.sectors.end - 1) / kSectorsPerBlock * kSectorsPerBlock + kSectorsPerBlock});

@@ -31,6 +31,13 @@ TEST_F(ChangeCheckerTest, RejectsOmittedAndInventedBlocks) {
   EXPECT_THAT(check_answer({{0, 24}}), Optional(HasSubstr("unwritten")));
 }
 
+TEST_F(ChangeCheckerTest, AcceptsAnEarlierWriteOnlyIfItsResendArrivedAfterTheBase) {
+  history.writes.push_back({.sectors = {16, 24}, .issued = 10, .acknowledged = 20, .resent = 90});
+  EXPECT_THAT(check_answer({{0, 24}}), Optional(HasSubstr("unwritten")));
+  history.writes.back().resent = 250;
+  EXPECT_EQ(check_answer({{0, 24}}), std::nullopt);
+}
+
 TEST_F(ChangeCheckerTest, RejectsAnOmittedTrimOnlyIfItReplacedData) {
   history.writes.push_back({{16, 24}, 320, 330, /*is_zeroes=*/true});
   EXPECT_EQ(check_answer({{0, 8}}), std::nullopt);

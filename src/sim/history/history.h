@@ -38,6 +38,7 @@ struct WriteRecord {
   // after `abandoned` (an error or a closed handle), and all requests issued after `fenced`.
   Tick abandoned = kNever;
   Tick fenced = kNever;
+  Tick resent = 0;  // When a node last received a repeated request with this write's data.
 
   bool covers(SectorAddress sector) const {
     return sectors.begin <= sector && sector < sectors.end;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "sim/history/sector_pattern.h"
+
 namespace steadydisk::sim {
 
 Tick Recorder::advance_tick() {
@@ -70,6 +72,18 @@ void Recorder::acknowledge_write(WriteId id) {
 void Recorder::abandon_write(WriteId id) {
   spdlog::debug("abandon write {}", id);
   history_.writes[id].abandoned = advance_tick();
+}
+
+void Recorder::record_request_data(std::span<const std::byte> data) {
+  if (request_checksums_.insert(compute_checksum(data)).second) {
+    return;
+  }
+  const Tick now = advance_tick();
+  for (size_t offset = 0; offset < data.size(); offset += kSectorSize) {
+    if (const WriteId id = decode_label(data.subspan(offset)).value; id != kCorruptValue) {
+      history_.writes.at(id).resent = now;
+    }
+  }
 }
 
 void Recorder::record_read(ReadRecord read, std::optional<size_t> snapshot_index, bool is_standby) {

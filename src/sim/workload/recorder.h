@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/checksum.h"
 #include "sim/history/durability_checker.h"
 #include "sim/history/history.h"
 #include "simio/simulated_world.h"
@@ -77,6 +78,8 @@ class Recorder {
                       AttachmentId attachment_id, bool is_fenced);
   void acknowledge_write(WriteId id);
   void abandon_write(WriteId id);
+  // Call with the data of each CommitRequest that a node receives.
+  void record_request_data(std::span<const std::byte> data);
   void record_read(ReadRecord read, std::optional<size_t> snapshot_index, bool is_standby);
   void record_changes(ChangeRecord record) { history_.changes.push_back(std::move(record)); }
 
@@ -112,6 +115,7 @@ class Recorder {
   const TearMonitor& tear_monitor_;
   History history_;
   DurabilityChecker durability_checker_;
+  absl::flat_hash_set<Checksum> request_checksums_;
   Tick last_tick_ = 0;
   std::deque<VolumeModel> volumes_;
   std::deque<Lineage> lineages_;
