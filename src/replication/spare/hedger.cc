@@ -29,20 +29,21 @@ void Hedger::update_hedging(std::optional<Instant> deadline) {
     hedged_index_ = 0;
     send_to_spare(log.get_commit_index(), std::nullopt);
   }
-  deadline_ = deadline;
   if (!deadline || get_spare().id == 0 || hedged_index_ == log.get_last_index()) {
     timer_.cancel();
     return;
   }
-  // An entry cannot commit before a hedged predecessor, so it is late already.
-  const Duration delay = hedged_index_ != 0 ? 0ns : *deadline - context_.node.get_time();
-  if (timer_.is_pending() && hedged_index_ == 0) {
+  // A write is late already if it has waited for an election, or follows a hedged entry.
+  const bool is_late = log.get_commit_index() < first_index_ || hedged_index_ != 0;
+  const Instant now = context_.node.get_time();
+  deadline_ = is_late ? now : std::max(now, *deadline);
+  if (timer_.is_pending()) {
     return;
   }
   context_.node.transport.open_link(get_spare().node_id);
   // Even without a delay, a timer lets a loop that was descheduled first read its acknowledgements.
-  timer_.start(std::max(delay, Duration::zero()), [this] {
-    if (hedged_index_ == 0 && *deadline_ > context_.node.get_time()) {
+  timer_.start(*deadline_ - now, [this] {
+    if (*deadline_ > context_.node.get_time()) {
       update_hedging(deadline_);
     } else if (may_hedge()) {
       hedge_log();
