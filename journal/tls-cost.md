@@ -102,3 +102,5 @@ busy without it. The largest term on both processors is the kernel's cost for ea
 
 The wrong guess was that the cipher is the largest cost. That was true on the machine that was easy to
 profile, and the first change therefore did nothing for the machine that had the problem.
+
+[request-cost.md](request-cost.md) continues this work.
