@@ -72,5 +72,27 @@ TEST_F(UnequalGroupsTest, FullNodeEvictsCopiesThatFitOnOtherNodes) {
   EXPECT_EQ(get_status().degraded_group_count(), 0);
 }
 
+// The move's original replaces the failed voter, so the target's copy is the additional one.
+TEST_F(ManagerTest, TargetOfAMoveIsEvictableAfterAnotherVoterHasFailed) {
+  start_cluster(4);
+  ASSERT_EQ(get_failure("create_volumes { names: 'v' size_bytes: 4194304 }"), "");
+  const proto::GroupInfo group = run_request("list_volumes { name: 'v' }").volumes(0).groups(0);
+  groups_.is_rebuild_paused = true;
+  const std::string request = "change_nodes { names: '" + group.nodes(1) + "' action: ";
+  ASSERT_EQ(get_failure(request + "DRAIN }"), "");
+  world_.run_for(35s);
+  ASSERT_EQ(get_status().moving_group_count(), 1);
+  ASSERT_EQ(get_failure(request + "RESUME }"), "");
+
+  kill_node(group.nodes(2).back() - '0');
+  world_.run_for(1s);
+  groups_.is_rebuild_paused = false;
+  world_.run_for(2s);
+  ASSERT_EQ(get_status().degraded_group_count(), 0);
+  groups_.used_bytes[group.group_id()] = FakeStore().capacity_bytes / 1000 * 947;
+  world_.run_for(2s);
+  EXPECT_EQ(get_status().degraded_group_count(), 1);
+}
+
 }  // namespace
 }  // namespace steadydisk

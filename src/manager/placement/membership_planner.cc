@@ -149,8 +149,15 @@ std::optional<proto::GroupRecord> MembershipPlanner::plan_repair(const GroupEntr
         count_rare_path<"manager.retired_member_reinstated">();
         const bool is_predecessor =
             std::ranges::count(list_predecessors(group, index), &retired) > 0;
-        return swap_voter(group, index, retired,
-                          is_predecessor ? retired.replaced_member_id() : returnable_id);
+        proto::GroupRecord record = swap_voter(
+            group, index, retired, is_predecessor ? retired.replaced_member_id() : returnable_id);
+        // If that was the original of a move, the move's target now makes up for the failure.
+        for (proto::MemberRecord& other : *record.mutable_voters()) {
+          if (other.moved_member_id() == retired.id()) {
+            other = mark_successor(group.voters(index), other);
+          }
+        }
+        return record;
       }
     }
     if (!are_other_voters_voting(health, index) ||

@@ -30,11 +30,11 @@ constexpr double kScarceSpaceFraction = 0.8;
 constexpr int kSlowNodeTimeoutRatio = 10;
 constexpr size_t kMaxMovesPerSlowNode = 2;
 
-// A move in such a group would keep the node from being stopped.
-bool has_voter_in_maintenance(const ClusterState& state, const proto::GroupRecord& group) {
+// A move in such a group would keep a node from being stopped, or compete with a replacement.
+bool has_late_or_maintained_voter(const ClusterState& state, const proto::GroupRecord& group) {
   return std::ranges::any_of(group.voters(), [&](const proto::MemberRecord& voter) {
     const NodeState& node = state.get_node(voter.node_id());
-    return node.is_in_maintenance() && !node.record.is_draining();
+    return node.is_late || (node.is_in_maintenance() && !node.record.is_draining());
   });
 }
 
@@ -181,7 +181,7 @@ bool CopyBalancer::start_moves(NodeLoad& source, Reason reason) {
     GroupEntry& group = *context_.state.find_group(id);
     const int voter_index = find_voter_index(group.record, *source.node);
     if (!group.is_ready() || !group.record.retired().empty() || voter_index < 0 ||
-        has_voter_in_maintenance(context_.state, group.record)) {
+        has_late_or_maintained_voter(context_.state, group.record)) {
       continue;
     }
     // Removing a primary would make the gateway find a new one while its writes wait.
