@@ -97,12 +97,13 @@ void CommitStream::start_attempt() {
 }
 
 void CommitStream::send_operations() {
+  const LogPosition required_position = std::max(watermark_, secured_position_);
   while (sent_count_ < std::min(operations_.size(), window_size_) &&
          (sent_count_ == 0 ||
           (operations_[0].get_mutation() && operations_[sent_count_].get_mutation()))) {
     const auto tag = static_cast<uint16_t>(first_tag_ + sent_count_);
     if (!exchange_.send(CommitRequest{
-            .header = {group_id_, target_.id, exchange_.make_request_id(tag), watermark_},
+            .header = {group_id_, target_.id, exchange_.make_request_id(tag), required_position},
             .replaced_term = replaced_term_,
             .attachment = attachment_,
             .operation = operations_[sent_count_].operation})) {

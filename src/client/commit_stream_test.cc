@@ -39,5 +39,33 @@ TEST(CommitStreamTest, ReplyToADuplicateDoesNotAcknowledgeARejectedPredecessor) 
   EXPECT_EQ(commit_count, 2);
 }
 
+// Otherwise a member whose rollback is undetected could lead without the acknowledged write.
+TEST(CommitStreamTest, RequestsNameASecuredPositionButTheWatermarkStaysCommitted) {
+  constexpr LogPosition kCommitted{2, 5};
+  constexpr LogPosition kSecured{3, 7};
+  SimulatedWorld world;
+  CommitRequest last_request;
+  const FakeServer node(world, "node", [&](Channel& channel, Message&& message) {
+    if (const auto* request = std::get_if<CommitRequest>(&message)) {
+      last_request = *request;
+      channel.send(CommitReply{.request_id = request->header.request_id,
+                               .position = kCommitted,
+                               .secured_position = kSecured});
+    }
+  });
+  SimulatedProcess process(world, "client");
+  NodePool pool(process.get_runtime(), 1);
+  pool.set_node_address(1, "node:1");
+  IgnoringObserver observer;
+  CommitStream stream(pool, 1, {{1, 1}}, 100ms, observer);
+  for (uint64_t sequence = 1; sequence <= 2; ++sequence) {
+    stream.submit(Mutation{.sequence = sequence}, [](const CommitReply&, const Result<>&) {});
+    world.run_for(2ms);
+  }
+  EXPECT_EQ(last_request.header.watermark, kSecured);
+  EXPECT_EQ(last_request.replaced_term, kSecured.term);
+  EXPECT_EQ(stream.get_watermark(), kCommitted);
+}
+
 }  // namespace
 }  // namespace steadydisk

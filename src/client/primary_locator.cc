@@ -80,7 +80,7 @@ bool PrimaryLocator::leave_slow_target() {
 }
 
 void PrimaryLocator::record_commit(const CommitReply& reply) {
-  term_ = std::max(term_, reply.position.term);
+  term_ = std::max({term_, reply.position.term, reply.secured_position.term});
   failed_member_ids_.clear();
   if (reply.membership) {
     adopt_membership(*reply.membership);
