@@ -26,11 +26,21 @@ class ControlHostTest : public ManagerTest {
         standby_process_.get_runtime(), *standby_store_, ManagerOptions{"other", "other:1"},
         [](const Error& error) { ADD_FAILURE() << error.message; });
   }
+  void start_clone() {
+    clone_.emplace(clone_process_.get_runtime(), *clone_store_, ManagerOptions{"other", "clone:1"},
+                   [this](const Error& error) {
+                     EXPECT_EQ(error.code, ErrorCode::kAlreadyExists);
+                     world_.schedule_event(0s, [this] { clone_.reset(); });
+                   });
+  }
   proto::ClusterStatus read_status() { return run_request("get_status {}").status(); }
 
   SimulatedProcess standby_process_{world_, "other"};
   std::unique_ptr<KeyValueStore> standby_store_;
   std::unique_ptr<Manager> standby_;
+  SimulatedProcess clone_process_{world_, "clone"};
+  std::unique_ptr<KeyValueStore> clone_store_ = etcd_.create_client(clone_process_);
+  std::optional<Manager> clone_;
 };
 
 TEST_F(ControlHostTest, StoppedStandbyDegradesTheClusterUntilItReturns) {
@@ -62,19 +72,22 @@ TEST_F(ControlHostTest, DeletingItsKeyRetiresAManager) {
 
 TEST_F(ControlHostTest, CloneExitsAlthoughItHasRunLongerThanItsPausedOriginal) {
   standby_process_.set_paused(true);
-  SimulatedProcess process(world_, "clone");
-  const std::unique_ptr<KeyValueStore> store = etcd_.create_client(process);
-  std::optional<Manager> clone;
-  clone.emplace(process.get_runtime(), *store, ManagerOptions{"other", "clone:1"},
-                [&](const Error& error) {
-                  EXPECT_EQ(error.code, ErrorCode::kAlreadyExists);
-                  world_.schedule_event(0s, [&] { clone.reset(); });
-                });
+  start_clone();
   world_.run_for(60s);
-  ASSERT_TRUE(clone);
+  ASSERT_TRUE(clone_);
   standby_process_.set_paused(false);
   world_.run_for(20s);
-  EXPECT_FALSE(clone);
+  EXPECT_FALSE(clone_);
+}
+
+TEST_F(ControlHostTest, CloneExitsAlthoughItReadsJustBeforeItsOriginalWrites) {
+  etcd_.get_options().latency = {5ms, 5ms};
+  standby_.reset();
+  start_standby();
+  world_.run_for(5 * ManagerOptions().leader_timeout + 2ms);
+  start_clone();
+  world_.run_for(20s);
+  EXPECT_FALSE(clone_);
 }
 
 TEST_F(ControlHostTest, StandbyThatCannotReachEtcdCountsAsDown) {

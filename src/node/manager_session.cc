@@ -354,6 +354,8 @@ void ManagerSession::send_heartbeat(proto::NodeHeartbeat heartbeat) {
   *heartbeat.mutable_health() = prober_.make_report();
   heartbeat.set_event_loop_delay_us(
       count_microseconds(parts_.context.runtime.loop.get_stall_detector().get_load().mean_delay));
+  // Otherwise the status could show free space while a primary still refuses writes.
+  parts_.transport.announce_space_level();
   *heartbeat.mutable_statistics() = collect_statistics(parts_.context);
   proto::ToManager message;
   *message.mutable_node_heartbeat() = std::move(heartbeat);

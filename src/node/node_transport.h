@@ -28,6 +28,8 @@ class NodeTransport final : public Transport {
   // Returns the bound address.
   Result<std::string> start_listening(const std::string& address);
   void set_peer_address(NodeId node_id, const std::string& address);
+  // Tells the peers if the store's level has changed.
+  void announce_space_level();
   void close_accepted_channels();
   // Closes the accepted channel with the most queued bytes among those whose queue has not shrunk
   // since the previous call.
@@ -77,8 +79,6 @@ class NodeTransport final : public Transport {
   void schedule_bulk_link(NodeId node_id, Peer& peer);
   void create_dialer(Link& link, const std::string& address);
   void deliver_message(ChannelId channel, Message&& message);
-  // Tells the peers if the store's level has changed.
-  void announce_space_level();
   // Names the fullest of the voters' nodes in a kNoSpace.
   Rejection add_full_node(Rejection rejection) const;
   void accept_connection(std::unique_ptr<Connection> connection);
