@@ -228,6 +228,7 @@ TEST_F(BlockStoreTest, FullMetadataAreaRestartsAndDeletes) {
     was_full |= store->get_space_level() == SpaceLevel::kFull;
   }
   EXPECT_TRUE(was_full);
+  EXPECT_EQ(store->get_scarcest_resource(), SpaceResource::kMetadata);
   EXPECT_EQ(store->get_space_level(), SpaceLevel::kExhausted);
   EXPECT_EQ(store->create_replica(2, 2, {}).error().code, ErrorCode::kNoSpace);
   for (int count = 1; count <= 20000; ++count) {

@@ -113,7 +113,8 @@ TEST_F(RecoveryTest, ReplayedEntryWithReusedSlotsIsNotJudgedTorn) {
 
 TEST_F(RecoveryTest, ReplacedVersionSurvivesLossOfTheRecordThatReleasesIt) {
   commit_operation(make_write({0, 1}, 1));
-  for (BlockNumber block = 1; count_used_slots() + 1 < geometry.slot_count; ++block) {
+  const uint64_t appendable_slot_count = geometry.slot_count - kMaxTransferBlocks;
+  for (BlockNumber block = 1; count_used_slots() + 1 < appendable_slot_count; ++block) {
     commit_operation(make_write({block, 1}, 1));
   }
   const LogIndex index = get_applied_index();
@@ -138,13 +139,17 @@ TEST_F(RecoveryTest, ScatteredBatchIsDurableAfterOneFlush) {
     apply_tail();
     ++block;
   }
-  // Each round frees 32 isolated slots, which are then the only free ones.
-  for (uint64_t seed = 2; seed < 22; ++seed) {
+  const auto free_isolated_slots = [&] {
     for (int count = 0; count < 32; ++count) {
       commit_operation(make_trim({block -= 2, 1}));
     }
     store->set_node_metadata("frees the slots");
     sync_store();
+  };
+  free_isolated_slots();
+  commit_operation(make_write({4096, 32}, 1));  // Takes the adjacent slots that appends left.
+  for (uint64_t seed = 2; seed < 22; ++seed) {
+    free_isolated_slots();
     const uint64_t flush_count = disk.get_statistics().flush_count;
     const BlockRange blocks{static_cast<BlockNumber>(4096 + 32 * seed), 32};
     commit_operation(make_write(blocks, seed));

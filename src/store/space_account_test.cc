@@ -107,6 +107,7 @@ TEST_F(SpaceAccountTest, MemoryBudgetRefusesGrowthButNotDeletion) {
   }
   apply_tail();
   EXPECT_EQ(levels.size(), 4);
+  EXPECT_EQ(store->get_scarcest_resource(), SpaceResource::kMemory);
   EXPECT_THAT(result.error().message, HasSubstr("memory_budget"));
   EXPECT_THAT(append_operation(make_write({0, 1}, 1)).error().message, HasSubstr("memory_budget"));
   EXPECT_THAT(store->create_replica(2, 2, {}).error().message, HasSubstr("memory_budget"));
