@@ -242,6 +242,33 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
              "mutation.uncorrectable_mask |= uint32_t{1} << offset;",
              ""),
     ],
+    "unreadable_journal_block_is_fatal": [
+        Edit("store/persistence/journal_loader.cc",
+             "kMaxUnreadableBlockCount = 32;", "kMaxUnreadableBlockCount = 0;"),
+    ],
+    "standby_ignores_watch_gap": [
+        Edit("catalog/catalog_mirror.cc", "change.key == kLeaderKey && parse_leader_sequence(",
+             "false && parse_leader_sequence("),
+    ],
+    "fence_waits_for_state_file": [
+        Edit("gateway/gateway.cc", "announcer_ && exports_->advance_attachments(",
+             "announcer_ && !save_error_ && !is_saving_ && exports_->advance_attachments("),
+    ],
+    "leader_never_resigns": [
+        Edit("manager/manager.cc", "standby_name == nullptr", "true"),
+    ],
+    "no_snapshot_limit": [
+        disable_condition("manager/tasks/growth_checks.cc",
+                          "volume.snapshots.size() >= limits.snapshots_per_volume"),
+    ],
+    "wide_trim_ignores_gaps": [
+        Edit("replication/consensus/redundant_trim.cc",
+             "context.get_metadata().gaps.empty() &&", ""),
+    ],
+    "wide_trim_ignores_tail": [
+        disable_condition("replication/consensus/redundant_trim.cc",
+                          "write->kind == Mutation::Kind::kWrite"),
+    ],
     "redundant_trim_ignores_gaps": [
         Edit("replication/consensus/redundant_trim.cc", "(gaps.empty() ||", "(true ||"),
     ],
@@ -257,6 +284,19 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
 
 # Bugs whose interleaving the simulator rarely reaches, with the unit test that must fail instead.
 UNIT_TESTS: dict[str, UnitTest] = {
+    "unreadable_journal_block_is_fatal": UnitTest(
+        "store_test", "UnreadableJournalTest.UnusedBlocksAreSkippedAndThenRewritten"),
+    "standby_ignores_watch_gap": UnitTest(
+        "manager_test", "StandbyTest.NeverLeadsWithAMirrorWhoseWatchHadAGap"),
+    "fence_waits_for_state_file": UnitTest(
+        "sim_scenarios_test", "GatewayRestartTest.ServesWhileItsFileSystemIsFull"),
+    "leader_never_resigns": UnitTest(
+        "manager_test", "StandbyTest.LeaderResignsOnlyIfMoreDaemonsReachTheStandby"),
+    "no_snapshot_limit": UnitTest(
+        "manager_test", "GrowthLimitTest.VolumeAboveTheSnapshotLimitKeepsWorkingAndCanShrink"),
+    "wide_trim_ignores_gaps": UnitTest(
+        "replication_test", "WideTrimTest.WriteInAGapOfThePrimaryIsKept"),
+    "wide_trim_ignores_tail": UnitTest("replication_test", "WideTrimTest.UnappliedWriteIsKept"),
     "redundant_trim_ignores_gaps": UnitTest(
         "replication_test", "RedundantTrimTest.WriteInAGapOfThePrimaryIsTrimmed"),
     "redundant_trim_ignores_origin": UnitTest(
