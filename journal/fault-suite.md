@@ -358,3 +358,24 @@ and ends with no intact copy.
 
 At a load average near 180, `bench aged --scale 0.01` once left 70 groups degraded for 180 s. The cause is not
 confirmed; a slow rebuild may have let the snapshots grow until copies were [evicted](rebuild-space.md).
+
+## Tests that had never failed
+
+The tests of the unreadable journal block, the standby's watch gap, the gateway's full file system, the leader's
+resignation and the snapshot limit had been written with their fixes. Each fix is now a seeded bug. With all five
+inserted in one build, each test failed, and none needed a change.
+
+## Documented remedies
+
+Each action in `docs/runbook.md` and `docs/disasters.md` was matched with a test. Eleven had none: attaching a
+fenced export again, putting back current disks, adding a node for a missing copy and for space, a disk in another
+machine, ending etcd's space alarm, retiring a manager, `node resume` of a stopped node, a larger memory budget,
+overwriting blocks in doubt, and repeating a removal or deletion after a catalog restore. Two texts were wrong:
+
+| The runbook said | Result | Resolution |
+| --- | --- | --- |
+| After two disks of a group have gone back in time, put back the current ones. | The group stays unavailable. The old images have raised the manager's marks, so the current disks now count as rolled back. | That is necessary: an old image may have acknowledged writes of other groups. The remedy is now a salvage, which returns every write. |
+| Add nodes if one lacks metadata or memory. | By reading: the balancer compares only data. | Add a larger node, and drain the full one. |
+
+No test covers that drain of a node without metadata space, the replacement of an etcd member after a `CORRUPT`
+alarm as opposed to its loss, or the hints for `smartctl`, `ethtool` and `systemctl`.

@@ -88,7 +88,7 @@ group has at most one run more than it has extents with data.
 | Steps | Before | Now |
 | --- | --- | --- |
 | Three local nodes. Write one block in 1,999 extents of a 64 GiB volume, then trim each. | 54,017 bytes of metadata | Under 8 KiB, also after a restart |
-| One group. Each night, write 10 new extents, trim the previous 10 and the free space, and keep 7 snapshots and the first. | Grows every night | 9.9 KB on night 30, and 10.1 KB on night 100 |
+| One group. Each night, write 10 new extents, trim the previous 10 and the free space, and keep 7 snapshots and the first. | 9.3 KB on night 30, and 26.8 KB on night 100 | 9.9 KB on night 30, and 10.1 KB on night 100 |
 
 Three rules bound what widening costs:
 
