@@ -35,10 +35,6 @@ class FeedbackController {
   // Background work has used `cost_bytes` of the rate. A negative value is a refund.
   void record_usage(double cost_bytes) { window_.used_bytes += cost_bytes; }
   double get_rate() const { return rate_; }
-  // What background work may add to the latency of a foreground write.
-  Duration get_delay_budget() const {
-    return get_delay_budget(baselines_[static_cast<size_t>(DeviceOperation::kWrite)]);
-  }
   LimitReason get_limit_reason() const { return reason_; }
 
  private:

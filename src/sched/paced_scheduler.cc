@@ -140,18 +140,17 @@ size_t PacedScheduler::get_step_read_count() const {
   return std::min(kIdleStepBytes / kMinReadBytes, get_step_cost_limit() / kStepBytesPerRead);
 }
 
-// The thread is a queue without preemption, and a cost byte takes about 1 ns of it. By the
-// Pollaczek-Khinchine formula, background work with a share b of the thread's time adds
+// Steps have the lower priority on the thread, but are not preempted. With a share b of its time,
+// they add
 //
-//   b / (1 - utilization) * (step duration / 2 + mean_delay)
+//   b / (b + idle share) * step duration / 2
 //
-// to the wait of each event. This is the rate at which that equals the delay budget that the device
-// has too. The measured load includes the background work, so work that takes longer than its cost
-// lowers its own rate.
+// to the mean wait of each event. A write waits four times: at the primary and at a backup, before
+// and after the device. So with b equal to the idle share it loses one step duration, which is also
+// the device's smallest delay budget. A cost byte takes about 1 ns of the thread. The measured load
+// includes the steps, so work that takes longer than its cost lowers its own rate.
 double PacedScheduler::get_thread_rate() const {
-  const LoopLoad& load = loop_.get_stall_detector().get_load();
-  const auto residual_duration = kLoadedStepBytes * 0.5ns + load.mean_delay;
-  return 1e9 * (1 - load.utilization) * (device_controller_.get_delay_budget() / residual_duration);
+  return 1e9 * (1 - loop_.get_stall_detector().get_load().utilization);
 }
 
 double PacedScheduler::get_rate() const {
