@@ -12,6 +12,7 @@ class SpareTest : public GroupFixture {
 
   void SetUp() override {
     GroupFixture::SetUp();
+    get_member(4).get_context().runtime.versions.raise_cluster_version(2);
     ASSERT_TRUE(write_block(1, 0, 1));
     world.run_for(3s);
   }
@@ -320,6 +321,47 @@ TEST_F(SpareTest, JointConfigurationRestartsWithoutItsSpareAndIncomingVoter) {
   restart_members({1, 2, 3});
   world.run_for(1s);
   EXPECT_TRUE(elect_any_primary({1, 2}));
+}
+
+TEST_F(SpareTest, WriteBehindAnUncommittedJointConfigurationIsSecuredAndRecovered) {
+  isolated_ids = {3, 4};
+  set_hanging({2});
+  send_operation(1, make_membership_replacing_member_3());
+  ASSERT_TRUE(write_block(1, 0, 2));
+  lose_all_power();
+  restart_members({2, 3, 5});
+  world.run_for(2s);
+  ASSERT_TRUE(elect_primary(2));
+  expect_seed_on_members(2, {2, 4});
+}
+
+TEST_F(SpareTest, IncomingVoterConfirmsNoWrite) {
+  isolated_ids = {2, 3};
+  send_operation(1, make_membership_replacing_member_3());
+  world.run_for(100ms);
+  EXPECT_FALSE(write_block(1, 0, 2));
+  EXPECT_EQ(count_spare_entries(), 2);
+}
+
+TEST_F(SpareTest, FinalConfigurationWaitsForTheCommitOfAHedgedWrite) {
+  isolated_ids = {3};
+  set_hanging({2});
+  const LogIndex joint_index = watermark.index + 1;
+  send_operation(1, make_membership_replacing_member_3());
+  world.run_for(1ms);
+  ASSERT_TRUE(write_block(1, 0, 2));
+  is_dropped = [&](NodeId, NodeId, const Message& message) {
+    const auto* reply = std::get_if<AppendReply>(&message);
+    return reply != nullptr && reply->index > joint_index;
+  };
+  set_hanging({2}, false);
+  world.run_for(100ms);
+  const StoredReplica& stored = get_member(1).get_stored();
+  ASSERT_EQ(stored.get_applied_state().head.position.index, joint_index);
+  EXPECT_EQ(stored.get_log_tail().size(), 1);
+  deliver_all_messages();
+  world.run_for(1s);
+  EXPECT_EQ(get_status(1).membership_version, Membership::get_final_version(2));
 }
 
 // The parameter is the member whose copy is unreadable. Its counterpart is missing for a while.

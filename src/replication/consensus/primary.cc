@@ -375,7 +375,8 @@ void Primary::send_commit_reply(const Waiter& waiter) {
 void Primary::advance_membership() {
   const ReplicaLog& log = context_.log;
   const Membership& current = log.get_head().membership;
-  if (log.get_commit_index() < first_index_ || !log.is_membership_committed()) {
+  if (log.get_commit_index() < first_index_ || !log.is_membership_committed() ||
+      (current.is_joint() && hedger_.has_uncommitted_hedge())) {
     return;
   }
   if (current.is_joint()) {

@@ -101,11 +101,7 @@ Result<> ReplicaLog::append_entry(LogEntry entry) {
   drop_suspended_entries();
   Result<> result = stored_.append_entry(std::move(entry));
   if (result) {
-    const LogEntry& appended = stored_.get_log_tail().back();
-    head_.apply_entry(appended);
-    if (std::holds_alternative<Membership>(appended.operation)) {
-      membership_index_ = index;
-    }
+    advance_head(stored_.get_log_tail().back());
   }
   request_sync();
   return result;
@@ -195,15 +191,20 @@ void ReplicaLog::check_invariants() const {
                    "gap_end={} applied_index={}", gaps.back().end, applied_index);
 }
 
+void ReplicaLog::advance_head(const LogEntry& entry) {
+  head_.apply_entry(entry);
+  if (const auto* membership = std::get_if<Membership>(&entry.operation)) {
+    membership_index_ = entry.position.index;
+    final_membership_index_ = membership->is_joint() ? final_membership_index_ : membership_index_;
+  }
+}
+
 void ReplicaLog::rebuild_head() {
   head_ = get_applied_state().head;
-  membership_index_ = 0;
+  membership_index_ = final_membership_index_ = 0;
   for (const LogEntry& entry :
        std::views::take_while(stored_.get_log_tail(), &LogEntry::is_readable)) {
-    head_.apply_entry(entry);
-    if (std::holds_alternative<Membership>(entry.operation)) {
-      membership_index_ = entry.position.index;
-    }
+    advance_head(entry);
   }
 }
 

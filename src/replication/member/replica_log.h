@@ -47,9 +47,11 @@ class ReplicaLog {
   bool contradicts_commit(LogPosition position) const;
 
   bool is_membership_committed() const { return membership_index_ <= commit_index_; }
-  // True if a restart would find the newest membership, and none that a truncation has removed.
+  // True if a restart would find the membership that named the active spare, and no entry that a
+  // truncation has removed.
   bool is_membership_durable() const {
-    return durable_index_ >= std::max({membership_index_, rewritten_index_, get_applied_index()});
+    return durable_index_ >=
+           std::max({final_membership_index_, rewritten_index_, get_applied_index()});
   }
   const Membership& get_committed_membership() const;
 
@@ -76,6 +78,7 @@ class ReplicaLog {
   void check_invariants() const;
 
  private:
+  void advance_head(const LogEntry& entry);
   void rebuild_head();
   void request_sync();
   void apply_entries();
@@ -87,8 +90,9 @@ class ReplicaLog {
   UnrepairedBlocks& unrepaired_;
   Callback<> on_durable_;
   GroupHead head_;
-  LogIndex membership_index_ = 0;  // Of the last membership entry in the tail, or lower.
-  LogIndex rewritten_index_ = 0;   // Where the last truncation began.
+  LogIndex membership_index_ = 0;        // Of the last membership entry in the tail, or lower.
+  LogIndex final_membership_index_ = 0;  // Likewise, of the last that is not joint.
+  LogIndex rewritten_index_ = 0;         // Where the last truncation began.
   LogIndex commit_index_;
   LogIndex durable_index_ = 0;
   LogIndex release_index_ = 0;

@@ -6,6 +6,15 @@
 #include "replication/spare/hedged_position.h"
 
 namespace steadydisk {
+namespace {
+
+// Any two such voters are a quorum, also of a joint configuration.
+bool is_in_all_voter_lists(const Membership& membership, MemberId member_id) {
+  return contains_member(membership.voters, member_id) &&
+         (!membership.is_joint() || contains_member(membership.outgoing_voters, member_id));
+}
+
+}  // namespace
 
 Hedger::Hedger(MemberContext& context, Term term, LogIndex first_index,
                Callback<uint32_t> on_local_sync)
@@ -51,6 +60,17 @@ void Hedger::update_hedging(std::optional<Instant> deadline) {
   });
 }
 
+// A restarted voter takes a final membership as proof that all earlier hedges have committed. So a
+// joint one permits a hedge only while no member can have its final one.
+bool Hedger::does_membership_permit_hedge() const {
+  const ReplicaLog& log = context_.log;
+  const Membership& membership = log.get_head().membership;
+  const bool is_own_uncommitted_entry =
+      log.get_commit_index() >= first_index_ && !log.is_membership_committed();
+  return (membership.is_joint() ? is_own_uncommitted_entry : log.is_membership_committed()) &&
+         is_in_all_voter_lists(membership, context_.self.id);
+}
+
 bool Hedger::may_hedge() const {
   const ReplicaLog& log = context_.log;
   const GroupHead& head = log.get_head();
@@ -59,8 +79,8 @@ bool Hedger::may_hedge() const {
       !head.doubtful_writes.empty() &&
       head.doubtful_writes.back().position.index > log.get_commit_index();
   // After a restart, the primary must find the spare in its own stored log.
-  return !head.membership.is_joint() && log.is_membership_committed() &&
-         log.is_membership_durable() && !has_uncommitted_doubt && !head.is_reverting() &&
+  return does_membership_permit_hedge() && log.is_membership_durable() && !has_uncommitted_doubt &&
+         !head.is_reverting() &&
          log.get_last_index() - log.get_commit_index() <= HedgePolicy::kMaxEntryCount &&
          !contains_member(context_.list_awaited_spares(), get_spare().id) &&
          !context_.node.options.wait_for_all_copies;
@@ -85,8 +105,10 @@ void Hedger::hedge_log() {
     ++node.statistics.hedged_entry_count;
   }
   for (const Member& backup : context_.list_other_voters()) {
-    node.transport.send_to_peer(
-        backup.node_id, HedgeRequest{context_.make_header(backup.id), term_, round_, last_index});
+    if (is_in_all_voter_lists(log.get_head().membership, backup.id)) {
+      node.transport.send_to_peer(
+          backup.node_id, HedgeRequest{context_.make_header(backup.id), term_, round_, last_index});
+    }
   }
   record_hedged_position(context_, last_index,
                          lifetime_.bind([this, last_index](uint32_t device_us) {

@@ -17,6 +17,7 @@ class Hedger {
 
   // Zero if no uncommitted index is secured.
   LogIndex get_secured_index() const;
+  bool has_uncommitted_hedge() const { return hedged_index_ > context_.log.get_commit_index(); }
 
   // Call after each append, commit and reply. `deadline` is when the oldest unanswered mutation
   // becomes late, if there is one.
@@ -26,7 +27,8 @@ class Hedger {
   void discard_backup_replies();
 
  private:
-  const Member& get_spare() const { return context_.log.get_head().membership.spare; }
+  const Member& get_spare() const { return context_.log.get_head().membership.get_active_spare(); }
+  bool does_membership_permit_hedge() const;
   bool may_hedge() const;
   void hedge_log();
   bool send_to_spare(LogIndex previous_index, std::optional<LogEntry> entry);
@@ -42,8 +44,8 @@ class Hedger {
   LogIndex hedged_index_ = 0;  // Zero once it has committed, and the spare has been told.
   LogIndex sent_index_ = 0;    // The spare has been sent the uncommitted entries through it.
 
-  // The highest index of each kind of reply. A membership entry commits before the next hedge, so
-  // those of an earlier membership are below the commit index.
+  // The highest index of each kind of reply. Those for an earlier spare are below the commit
+  // index.
   LogIndex spare_durable_index_ = 0;
   LogIndex local_durable_index_ = 0;
   LogIndex backup_durable_index_ = 0;
