@@ -1,118 +1,115 @@
 # The spare member
 
+[The rules](../docs/spare.md) are in the manual, and [their verification](spare-model.md) has its own entry.
+
 ## The problem
 
-A write commits on any two of three voters, so it is late when two devices stall together. That is 20
-to 70 writes in a million above 10 ms in `storm`, with no failure. A queueing model gives 22, and none
-with a fourth member that stores only the late writes.
+A write commits on any two of three voters, so it is late when two devices stall together. That was 20
+to 70 writes in a million above 10 ms in `storm`, with no failure. A queueing model with no software cost
+gives 22, so no tuning could help. It gives none with a fourth member that stores only the late writes.
 
-## The design: acknowledge early, commit as before
+## What the spare's copy counts for
 
-The spare does not vote, and **the commit rule does not change**. An entry commits, and is applied,
-only when two voters hold it durably. The spare adds an earlier state, **secured**: the entry is durable
-on two hosts and every later primary will have it. A write is acknowledged once it is secured or committed.
-
-A secured entry stays in the log tails until it commits. No voter can skip it, so the spare is never a
-source for a fill, and gaps, retirement and space credits keep their rules.
-
-### Membership
-
-- `Membership.spare` names it, or none. The manager chooses it on a fourth host, creates it like a
-  replacement member, and changes it with an ordinary generation, through a joint configuration. That
-  has the previous one in `outgoing_spare`. It needs cluster version 2.
-- A spare's id is never reused or reinstated. The manager deletes a replaced spare once the final
-  configuration has committed, which commits every entry that it helped to secure.
-- The **active spare** of a membership is `outgoing_spare` if it is joint, and `spare` otherwise.
-
-### Hedging
-
-When a write is uncommitted after the hedge delay, the primary **hedges** its log through the last index `n`:
-
-1. It sends the spare every entry above its commit index (`SpareAppend`).
-2. It sends each backup a `HedgeRequest` for `n`, and handles one itself.
-
-It does not while its newest membership is joint or uncommitted, or an uncommitted entry is doubtful.
-
-| Rule | A voter answers a `HedgeRequest` only if |
+| Option | Verdict |
 | --- | --- |
-| H1 | Its log matches the primary's through `n`, in memory, and it has promised exactly the primary's term |
-| H2 | That promise is durable |
-| H3 | Its newest membership is durable |
+| The entry commits on any two of four | A voter can then skip an entry that only one other voter holds. The spare becomes a source for fills and repairs, and counts in lost verdicts and in retirement. Not built. |
+| The gateway completes the write early, but keeps it pending and locked | The next log write to the same block would wait for the stalled devices. Not built. |
+| **The entry is acknowledged early, and commits as before** | Chosen. It stays in the log tails, so gaps, installs, retirement and space credits keep their rules. |
 
-It then raises its **hedged position** (`ReplicaMetadata.hedged_position`) to `n`, answers `kReceived` at
-once, and answers `kDurable` when the entries and that record are durable.
+The price is a second position in the gateway. A read's watermark commits entries, so it must stay a
+committed position. Reads overlay the secured mutations from memory, since waiting for their commit would only move
+the stall to the read of a partial block.
 
-Index `n`, of the primary's own term, is **secured** when all of these hold:
+The spare does not vote. [The three ways to elect](spare-model.md#three-ways-to-elect) were compared in the model.
 
-| Rule | Condition |
+## The spare's storage
+
+It is an ordinary stored replica, for which applying an entry frees its slots. That took about 20 lines in the store, and
+reuses checkpoints, the proof of torn writes, rollback detection and the manager's commands. One log for all
+spares of a node would save memory, but needs each of those again. An idle spare measures 2,720 bytes of heap, over 10,000
+of them: 1.1 MB a node at 400,000 groups on 1,000 hosts. A primary grows by 192 bytes.
+
+## Why voters record a hedge
+
+After a power loss with the spare's host missing, a voter's unreadable entry is either torn, or a secured write
+that has rotted.
+
+| Option | Verdict |
 | --- | --- |
-| S1 | The spare durably holds every entry from a committed position through `n` |
-| S2 | One voter has answered `kDurable` for `n` |
-| S3 | The primary and one backup have answered `kReceived` or `kDurable` for `n` |
+| Drop it once all voters answer without it, as before | Returns older data after two faults that the protocol reported before. |
+| Always make it a doubtful write | Every ordinary tear would wait for the spare, and fail if that never returns. |
+| Write a marker after the entry is durable, and count the copy only then | Proves rot, so no new doubt arises. But two serial writes on the 5 ms node take 10.6 ms, which would be about 1.8 late writes in a million. |
+| **Write the marker together with the entry** | Chosen. Only a tear of a hedged entry needs the spare. The marker also keeps the vote floors of all other restarts as they were. |
 
-A restart probe makes the primary discard the backups' answers, also those in flight. Only mutations
-are answered early. Fences, snapshots, barriers and memberships are answered when they commit.
-Elections are unchanged: by S3, each quorum has a voter whose log has the entry, unless it has restarted.
+## Results
 
-### The spare's log
+These are from the simulator, which has no CPU cost. `DeviceStallFixture` has 12 nodes, 96 groups and 4,000 writes of 8 KiB a
+second. The runs gave devices 200 to 380 µs with a tail to 630 µs, a 20 ms stall every 4 s, and one node 5 ms
+more. The round trip was 120 µs. "Without" is the same build with hedging refused.
 
-It is a committed base position and the entries that follow it.
+| 3 runs of 100 s, 1.2 million writes | Without | With the spare |
+| --- | --- | --- |
+| p50 and p99, ms | 0.51 and 0.71 | 0.51 and 0.71 |
+| p99.9, ms | 5.65 to 5.76 | 1.23 to 1.24 |
+| p99.99, ms | 7.0 to 7.5 | 1.39 to 1.40 |
+| Writes above 10 ms | 54, or 45 in a million | 0 |
+| Entries sent to the spare | | 0.5% |
+| p99 of the second in which a node stops, ms | 0.77, 5.43, 4.54 | 0.80, 1.08, 1.18 |
 
-| Event | The spare |
-| --- | --- |
-| A term below its promise, or a restart that the manager's record has not vouched for | Refuses |
-| `previous` is in its log, or below its base | Appends the entry, replacing any conflicting suffix |
-| Otherwise, `previous` is committed | Drops its log, and takes `previous` as its base |
-| Otherwise | Refuses |
-| It learns of a committed position, from the primary or by asking the voters after a second | Drops the entries through it |
-| `SealRequest` | Durably promises the term. It answers with its last position, and offers its entries to all voters. |
+Two later changes each removed a cause of late writes after a failure. These runs have 30,000 writes a second.
 
-A spare that was rolled back, or whose journal ends in a damaged record, never stores or vouches again.
-It reports itself as incomplete, and the manager replaces it.
-
-### Restart
-
-A restarted voter may have forgotten entries for which it answered `kReceived`. Its vote floor is the higher
-of the previous floor and a **hedge floor**, and it takes no part until it has both. The hedge floor is
-the lowest that any row gives. A voter is **intact** if the manager's record vouches for it and its damaged
-position is known. An intact voter uses the newest membership of its own stored log, suspended
-entries included. Any other uses that of the best log among the answers.
-
-| Row | The voter is | Condition | Hedge floor |
+| 30 stops of a node, no stalls | Without | With the spare | Also hedging at once after an election |
 | --- | --- | --- | --- |
-| R0 | Any | The membership has no active spare | None |
-| R1 | Intact | An answer has a later membership that is not joint | None |
-| R2 | Intact | A primary answers, whose term is at least the voter's promise at the restart | Its last position |
-| R3 | Intact | Every other voter answers with a hedged position | The highest, its own included |
-| R4 | Not intact | Every other voter answers, and can vote | The highest of their vote floors |
-| R5 | Any | The spare is sealed, and is vouched for | The spare's last position |
-| R6 | Any | The spare is sealed and every other voter answers, unless both the spare and a voter are rolled back | The highest readable position of the four |
+| Longest write of a stop: median, ms | 4.8 | 4.8 | 4.8 |
+| The five worst, ms | 13.4 to 16.9 | 8.4 to 11.5 | 7.0 to 10.1 |
+| Writes above 10 ms | 38 | 7 | 1 |
 
-- A voter reports its hedged position, capped at the end of its stored log. One that is not intact reports
-  none until it has a vote floor, and that floor from then on.
-- The **seal** is one term above the voter's promise at the restart. For a voter that is not intact, it is one above the
-  highest term in the first round of answers. It stops a primary that still counts a forgotten `kReceived`.
-- A voter seals only after 200 ms, while no primary answers and its log is below its hedge floor or it has none.
+| 10 stops, with one device always stalled during the replacements; 121,000 writes | Without | With the spare | Also hedging in a joint configuration |
+| --- | --- | --- | --- |
+| Writes above 10 ms | 1,923 | 34 | 22 |
+| Of those, with the cause `device` | 1,875 | 33 | 7 |
 
-**Adoption.** Any voter, restarted or not, appends an offered entry if its log contains the predecessor,
-the index is above its commit index, and the spare's last position is above its own and of no lower a term than its
-suspended entries. It first promises the term of that position and ends any candidacy. It acknowledges nothing.
+Twelve of the last 22 had the cause `redirection`, probably all in one stop. That was not investigated.
 
-**Doubtful writes.** An unreadable entry of the spare becomes a doubtful write on a restarted voter, by the rule for that
-voter's own suspended entries. A voter's unreadable entry above its hedged position was never counted with the spare, so
-the previous rules apply. At or below it, a silent spare counts as a silent voter.
+| Groups that stall, of 96 in each trial | Without | With the spare |
+| --- | --- | --- |
+| Two of 12 hosts die, 8 trials | 4.5%, calculated | 5.2%; calculated 4.5% |
+| A power loss with one host missing, 4 trials | 0 | 0 |
+| A power loss with two hosts missing, 8 trials | 4.5%, calculated | 9.2%; calculated 9.1% |
 
-### Reads
+The last row is the design's cost. A group whose voter and spare are both missing cannot know whether they held an
+acknowledged write. It also waits if both are reported lost, because only a salvage tells the operator what may be missing.
 
-`CommitReply.position` and the watermark remain committed positions. An early reply also has a
-`secured_position`, which the gateway sends with each read while it is above the watermark. A member serves the read only
-if its log contains that position, and overlays the unapplied mutations through it from memory.
+## The hedge delay
 
-### Bounds
+The same setup, with runs of 20 to 30 s. Each cell has p99.9 in ms and the share of hedged entries.
 
-| Bound | Value |
-| --- | --- |
-| Uncommitted entries of a group that can be secured | 256, the window of an append stream |
-| Entries of all spares on a node | 16 MiB, and none while its store is full or backlogged |
-| Share of a node's entries that are hedged | A token bucket, refilled by commits |
-| Hedge delay | Derived from quantiles of the node's recent commit latency, for each size class |
+| Delay | Round trip of 120 µs | Round trip of 2.4 ms | Devices 6 times slower |
+| --- | --- | --- | --- |
+| No hedging | 5.65 | 10.16 | 5.95 |
+| 1 ms | 1.55, 0.2% | 10.17, 12.5% | 5.70, 12.5% |
+| 1.5 times p90, as for reads | 1.28, 0.3% | 9.27, 0.2% | 5.70, 0.5% |
+| **Upper quartile plus three interquartile ranges** | 1.24, 0.5% | 8.28, 0.2% | 5.51, 0.9% |
+
+A constant spends the whole budget on timely writes as soon as the hardware differs. A multiple of a percentile also multiplies
+the round trip, which has no variance. At 2.4 ms the last two rules had 3 and 8 late writes in 80,000, against 115
+without hedging, so that count does not favor the chosen one.
+
+## What the first version got wrong
+
+The model and the simulator found most of these.
+
+- A voter with an old disk lost its hedged position for good. It now keeps its vote floor instead.
+- A spare that returned after a doubtful write had committed learned of that commit, and dropped the only intact copy.
+- The spare offered its entries only if its promise exceeded their term. A lagging voter's seal can be lower.
+- In a joint configuration, a restart waited for the incoming voter, which can share the old spare's host.
+- Only the watermark kept a member with an undetected rollback from leading, and it omitted secured writes.
+- Joint configurations were excluded as too short to matter. But each needs both survivors of a failure, so a single stall made writes late.
+- A release had no reply, so the transport would have reset an otherwise idle connection after 3 s.
+
+## What remains
+
+- A takeover needs a durable vote from both survivors. With the 5 ms node among them it ends near 10 ms, and with a stalled one after 20 ms.
+- Nothing is hedged from the commit of a joint configuration to that of the final one.
+- The spare does not help when the primary's process or the gateway stalls.
+- A group waits for its silent voter if the spare's entry is unreadable, and no restarted voter's log ends at its predecessor.
