@@ -47,7 +47,7 @@
 #define SECURING_NEEDS_DURABLE_VOTER 32
 #define SECURING_NEEDS_BACKUP_RECEIPT 33
 #define SECURING_NEEDS_OWN_TERM 34
-#define HEDGE_AWAITS_FINAL_MEMBERSHIP 35
+#define INHERITED_JOINT_IS_NOT_HEDGED 35
 #define RECEIPT_NEEDS_DURABLE_PROMISE 36
 #define RECEIPT_RESPECTS_PROMISE 37
 #define OLD_SPARE_NEVER_VOUCHES 38
@@ -71,6 +71,7 @@
 #define FENCE_AWAITS_COMMIT 56
 #define UNDO_AWAITS_SPARE 57
 #define RELEASED_ENTRY_IS_NOT_LACKING 58
+#define FINAL_AWAITS_SECURED_ENTRIES 59
 
 #define HIGHER(left, right) ((left) > (right) -> (left) : (right))
 
@@ -244,7 +245,14 @@ inline append_fence() {
 inline append_membership() {
   d_step {
     CAN_APPEND && VERSION(HEAD) != FINAL && commit_position[_pid] != 0 &&
+#ifdef WITH_SPARE
+    (VERSION(HEAD) == INITIAL || TERM(acknowledged_position) != TERM(HEAD) ||
+     RULE(FINAL_AWAITS_SECURED_ENTRIES, acknowledged_position == committed_position)) &&
+#endif
     RULE(FINAL_AWAITS_JOINT_COMMIT, VERSION(commit_position[_pid]) == VERSION(HEAD)) ->
+#ifdef WITH_SPARE
+    joint_term_mask = joint_term_mask | (VERSION(HEAD) == INITIAL -> BIT(TERM(HEAD)) : 0);
+#endif
     append_entry(entry_state[head - 1] + (IS_REMOVED(CHANGE_USES_JOINT) -> FINAL : 1))
   }
 }

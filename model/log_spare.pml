@@ -5,12 +5,14 @@
  *
  * A membership change replaces spare 0 by spare 1. WITH_SPARE_CHANGE allows one that keeps the
  * voters. WITHOUT_FIRST_SPARE starts the group without a spare, as an upgrade does. WITH_OLD_SPARE
- * lets a spare return with an old or empty disk.
+ * lets a spare return with an old or empty disk. MAX_RESTART_COUNT limits the restarts that forget
+ * entries.
  */
 
-/* By default the last term does not hedge, since no election could lose its entries. */
-#ifndef MAX_HEDGED_TERM
-#define MAX_HEDGED_TERM (MAX_TERM - 1)
+#ifdef HEDGED_TERM
+#define IS_HEDGED_TERM(term) ((term) == HEDGED_TERM)
+#else
+#define IS_HEDGED_TERM(term) ((term) < MAX_TERM) /* No election can lose the last term's entries. */
 #endif
 
 #define SPARE_BIT BIT(MEMBER_COUNT)
@@ -38,11 +40,17 @@ byte hedged_index[MEMBER_COUNT * MEMBER_COUNT];
 #define IS_FIRST_ANSWER(get_index, primary, index) \
   (get_index(primary, 0) < (index) && get_index(primary, 1) < (index) && \
    get_index(primary, 2) < (index) && get_index(primary, MEMBER_COUNT - 1) < (index))
+byte joint_term_mask; /* The terms whose primary has itself appended the joint configuration. */
 
 /* A voter's volatile state. */
 byte readable_row_mask; /* The restarted voters that collect the answers of R6. */
 byte first_round_term; /* The highest term in the first round of the voter with an old disk. */
 byte durable_term[MEMBER_COUNT]; /* Nonzero if the promise is unsynced, which H2 excludes. */
+
+#ifndef MAX_RESTART_COUNT
+#define MAX_RESTART_COUNT 255 /* No limit. */
+#endif
+byte restart_count;
 
 #define IS_INTACT(member) (!has_rolled_back || !HAS_BIT(unverified_mask, member))
 
@@ -62,9 +70,12 @@ inline end_hedging(member) {
 
 #define IS_MEMBERSHIP_DURABLE(member, position) \
   RULE(RECEIPT_NEEDS_DURABLE_MEMBERSHIP, \
-       VERSION(position) == INITIAL || VERSION(durable_position[member]) >= VERSION(position))
+       VERSION(position) != FINAL || VERSION(durable_position[member]) == FINAL)
 
-/* S1 to S3 for index `ordinal` of the log that ends at `head`. */
+/*
+ * S1 to S3 for index `ordinal` of the log that ends at `head`. No hedge of a joint configuration
+ * is in progress once the final one is appended.
+ */
 inline secure_entry(primary) {
   receipt_mask =
     (IS_MEMBERSHIP_DURABLE(primary, POSITION_IN_TERM(TERM(head), ordinal)) -> BIT(primary) : 0);
@@ -75,7 +86,8 @@ inline secure_entry(primary) {
   }
   receipt_mask = receipt_mask | hedged_mask;
   if
-  :: RULE(SECURING_NEEDS_SPARE, spare_match_index[primary] >= ordinal) &&
+  :: (VERSION(POSITION_IN_TERM(TERM(head), ordinal)) != JOINT || VERSION(head) == JOINT) &&
+     RULE(SECURING_NEEDS_SPARE, spare_match_index[primary] >= ordinal) &&
      RULE(SECURING_NEEDS_DURABLE_VOTER, hedged_mask != 0) && HAS_BIT(receipt_mask, primary) &&
      RULE(SECURING_NEEDS_BACKUP_RECEIPT, HAS_TWO_BITS(receipt_mask)) &&
      RULE(SECURING_NEEDS_OWN_TERM, entry_term[POSITION(TERM(head), ordinal)] == TERM(head)) ->
@@ -105,16 +117,20 @@ inline clear_obsolete_hedges(primary) {
 }
 
 #define MAY_HEDGE(term, index) \
-  ((term) <= MAX_HEDGED_TERM && (index) <= INDEX(term_end[term]) && \
+  (IS_HEDGED_TERM(term) && (index) <= INDEX(term_end[term]) && \
    term_primary[term] != NO_MEMBER && \
    !CONTAINS(acknowledged_position, POSITION_IN_TERM(term, index)) && \
    RULE(SECURING_NEEDS_OWN_TERM, entry_term[POSITION(term, index)] == (term)) && \
    MAY_HEDGE_POSITION(term_primary[term], POSITION_IN_TERM(term, index)))
+#define HEDGING_VOTERS(position) \
+  ((VERSION(position) != FINAL -> OLD_VOTERS : 15) & \
+   (VERSION(position) != INITIAL -> NEW_VOTERS : 15))
 #define MAY_HEDGE_POSITION(primary, position) \
-  (SPARE_EXISTS(ACTIVE_SPARE(position)) && HAS_BIT(VOTERS(VERSION(position)), primary) && \
-   HAS_BIT(VOTERS(VERSION(position)), _pid) && \
-   RULE(HEDGE_AWAITS_FINAL_MEMBERSHIP, \
-        VERSION(position) != JOINT && VERSION(position) <= VERSION(committed_position)))
+  (SPARE_EXISTS(ACTIVE_SPARE(position)) && HAS_BIT(HEDGING_VOTERS(position), primary) && \
+   HAS_BIT(HEDGING_VOTERS(position), _pid) && \
+   (VERSION(position) == JOINT -> \
+    RULE(INHERITED_JOINT_IS_NOT_HEDGED, HAS_BIT(joint_term_mask, promised_term[primary])) : \
+    VERSION(position) <= VERSION(committed_position)))
 
 /* H1 to H3: a backup answers from memory that it has the log of `term` through `index`. */
 inline answer_received(term, index) {
@@ -175,7 +191,7 @@ inline answer_durable(term, index) {
 /* A spare stores and acknowledges one entry of the log of `term`, however long ago it was sent. */
 inline store_on_spare(spare, term, index) {
   d_step {
-    term <= MAX_HEDGED_TERM && index <= INDEX(term_end[term]) &&
+    IS_HEDGED_TERM(term) && index <= INDEX(term_end[term]) &&
     ACTIVE_SPARE(POSITION_IN_TERM(term, index)) == spare &&
     SPARE_EXISTS(spare) && IS_SPARE_VOUCHED_FOR(spare) &&
     RULE(SPARE_RESPECTS_PROMISE, term >= spare_promised_term[spare]) &&
@@ -273,7 +289,11 @@ inline start_hedge_check() {
  */
 inline restart_voter() {
   d_step {
-    LAST_POSITION(_pid) != durable_position[_pid] || hedge_floor[_pid] != 0 ->
+    restart_count < MAX_RESTART_COUNT &&
+    (LAST_POSITION(_pid) != durable_position[_pid] || hedge_floor[_pid] != 0) ->
+#if MAX_RESTART_COUNT < 255
+    restart_count++;
+#endif
     printf("member=%d restarts and forgets its unsynced entries\n", _pid);
     head = (durable_term[_pid] != 0 -> durable_term[_pid] : promised_term[_pid]);
     end_role(_pid);

@@ -41,14 +41,17 @@ CONFIGURATIONS = {
 COUNTEREXAMPLE_CONFIGURATIONS = CONFIGURATIONS | {
     "damaged_tail_three_terms": "log.pml MAX_TERM=3 MAX_INDEX=3 WITH_DAMAGED_TAIL",
     "spare_fence": f"{SPARE} MAX_TERM=2 MAX_INDEX=2 WITH_FENCE",
-    "spare_finished_change": f"{SPARE} MAX_TERM=2 MAX_INDEX=3 WITH_SPARE_CHANGE",
+    "spare_finished_change": f"{SPARE} MAX_TERM=2 MAX_INDEX=3 WITH_SPARE_CHANGE MAX_RESTART_COUNT=1",
+    "spare_inherited_change": (
+        f"{SPARE} MAX_TERM=3 MAX_INDEX=2 WITH_SPARE_CHANGE WITHOUT_WRITES HEDGED_TERM=2"
+    ),
     "spare_two_old_disks": f"{SPARE} MAX_TERM=2 MAX_INDEX=1 WITH_OLD_DISK WITH_OLD_SPARE",
     "spare_doubtful_write": (
         "log.pml WITH_SPARE MAX_TERM=2 MAX_INDEX=2 MAX_WRITE_INDEX=1 WITH_DAMAGED_TAIL"
     ),
-    "spare_in_last_term": "log.pml WITH_SPARE MAX_TERM=2 MAX_INDEX=2 MAX_HEDGED_TERM=2",
+    "spare_in_last_term": "log.pml WITH_SPARE MAX_TERM=2 MAX_INDEX=2 HEDGED_TERM=2",
     "spare_inherited_entry": (
-        "log.pml WITH_SPARE MAX_TERM=3 MAX_INDEX=2 MAX_WRITE_INDEX=1 MAX_HEDGED_TERM=3"
+        "log.pml WITH_SPARE MAX_TERM=3 MAX_INDEX=2 MAX_WRITE_INDEX=1 HEDGED_TERM=3"
     ),
 }
 
@@ -101,7 +104,8 @@ RULE_CONFIGURATIONS = {
     "RESTART_IGNORES_OLD_PRIMARY": "spare_three_terms",
     "SECURING_NEEDS_OWN_TERM": "spare_inherited_entry",
     "WAIVER_NEEDS_FINAL_MEMBERSHIP": "spare_change",
-    "HEDGE_AWAITS_FINAL_MEMBERSHIP": "spare_finished_change",
+    "FINAL_AWAITS_SECURED_ENTRIES": "spare_finished_change",
+    "INHERITED_JOINT_IS_NOT_HEDGED": "spare_inherited_change",
     "RECEIPT_NEEDS_DURABLE_MEMBERSHIP": "spare_upgrade",
     "FENCE_AWAITS_COMMIT": "spare_fence",
     "OLD_DISK_ASKS_FOR_FLOORS": "spare_old_disk",

@@ -32,16 +32,21 @@ class GatewayRestartTest : public ClusterFixture {
   }
 
   SimulatedStateFile& state_file = get_gateway(0).get_state_file();
+  size_t request_count = 0;
 };
 
 // The predecessor runs on another simulated host, so that only its own messages are delayed. It is
-// cut off at each moment of its start, and so also between sending its fence and the delivery.
+// cut off at each moment after its first request to the group, and so also between sending its
+// fence and the delivery.
 TEST_F(GatewayRestartTest, DelayedFenceOfADeadProcessNeverFencesItsSuccessor) {
   proto::GatewayState state;
   ASSERT_TRUE(state.ParseFromString(state_file.get_contents()));
   SimulatedProcess process(world, "predecessor");
   process.set_identity({PeerRole::kGateway, "gateway0"});
   SimulatedStateFile predecessor_file(process);
+  cluster.set_message_observer([this](Host&, MessageType type) {
+    request_count += type == get_message_type<CommitRequest>() ? 1 : 0;
+  });
   for (Duration lifetime = 0us; lifetime < 3ms; lifetime += 25us) {
     kill_gateway();
     world.run_for(10ms);
@@ -52,6 +57,8 @@ TEST_F(GatewayRestartTest, DelayedFenceOfADeadProcessNeverFencesItsSuccessor) {
       const Gateway predecessor(process.get_runtime(), predecessor_file,
                                 {"gateway0", {cluster.get_managers()[0]->get_address()}},
                                 [](const Error& error) { ADD_FAILURE() << error.message; });
+      request_count = 0;
+      ASSERT_TRUE(world.run_until([&] { return request_count > 0; }));
       world.run_for(lifetime);
       set_links_to_nodes_blocked("predecessor", true);
       world.run_for(1ms);

@@ -183,6 +183,38 @@ TEST_F(SpareScenarioTest, ReadsReturnTheWriteAfterTheLossOfThePrimaryThatStoredI
   EXPECT_TRUE(write_chunk(1, 3));
 }
 
+// The spare no longer has the first write, and the primary has its only intact copy.
+TEST_F(SpareScenarioTest, VoterAdoptsTheSecuredWriteThatFollowsItsDoubtfulWrite) {
+  stall_disk(*voters[2]);
+  ASSERT_TRUE(write_chunk(1, 3));
+  ASSERT_TRUE(secure_write(*voters[0]));
+  power_off_site();
+  ASSERT_EQ(corrupt_test_data(voters[1]->get_disk(), kChunkBlocks, /*seed=*/3), 1);
+  start_site(voters[0]);
+  start_reads(*volume, acknowledged_seeds);
+  world.run_for(60s);
+  EXPECT_EQ(pending_count, 1);
+  voters[0]->start();
+  EXPECT_TRUE(wait_for_requests());
+}
+
+// Only a hedged position tells the restarted primary and the third voter about the write.
+TEST_F(SpareScenarioTest, VoterWithAnOldDiskRecordsTheSecuredWriteAgain) {
+  const SimulatedDisk::Image image = save_old_image(*voters[1]);
+  ASSERT_TRUE(secure_write(*voters[1]));
+  const LogPosition position = find_member(*voters[1])->get_metadata().hedged_position;
+  power_off(*voters[1]);
+  voters[1]->get_disk().restore_image(image);
+  voters[1]->start();
+  world.run_for(2s);
+  const ReplicaMetadata& metadata = find_member(*voters[1])->get_metadata();
+  ASSERT_FALSE(metadata.restart);
+  EXPECT_GE(metadata.hedged_position, position);
+  power_off_site();
+  start_site(spare);
+  EXPECT_TRUE(verify_volume());
+}
+
 TEST_F(SpareScenarioTest, WritesStallWhileTwoVotersAreUnreachable) {
   SimulatedNetwork& network = world.get_network();
   const std::vector<std::function<void(NodeHost&, bool)>> faults = {
