@@ -37,6 +37,12 @@ The model has one log for each group. In the product, a deposed primary can appe
 without committing it, and refuse the successor with it. Found by reading, not reproduced: it needs a count
 above the successor's. So the file's count, and the count in a refusal, are otherwise no longer used.
 
+## The regression test
+
+The seed no longer has this schedule. `GatewayRestartTest.DelayedFenceOfADeadProcessNeverFencesItsSuccessor`
+has its steps, but a seeded bug showed that it had stopped testing them: it ended the predecessor within 3 ms,
+and the later duplicate check delays the first request by 60 ms. It now counts from that request.
+
 ## A state file that cannot be written
 
 The first plan was to ignore the file's errors altogether. But a file with grant 14 under groups with

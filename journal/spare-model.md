@@ -39,7 +39,7 @@ Each rule has a counterexample when it is removed.
 | The spare acknowledges an entry without its predecessors | `SPARE_STORES_PREDECESSORS` |
 | It drops an entry before two voters have the data | `RELEASE_AWAITS_COMMIT`, `SKIP_AWAITS_COMMIT` |
 | An old entry is adopted after a newer one | `ADOPTION_MATCHES_PREDECESSOR`, `ADOPTION_KEEPS_NEWER_LOG` |
-| A fence or a membership is not on two voters' disks | `FENCE_AWAITS_COMMIT`, `RECEIPT_NEEDS_DURABLE_MEMBERSHIP`, `HEDGE_AWAITS_FINAL_MEMBERSHIP`, `WAIVER_NEEDS_FINAL_MEMBERSHIP` |
+| A fence or a membership is not on two voters' disks | `FENCE_AWAITS_COMMIT`, `RECEIPT_NEEDS_DURABLE_MEMBERSHIP`, `FINAL_AWAITS_SECURED_ENTRIES`, `INHERITED_JOINT_IS_NOT_HEDGED`, `WAIVER_NEEDS_FINAL_MEMBERSHIP` |
 | A read misses a secured write | `READ_NAMES_SECURED_POSITION` |
 | A write is acknowledged with too few copies | `SECURING_NEEDS_SPARE`, `_DURABLE_VOTER`, `_BACKUP_RECEIPT`, `_OWN_TERM` |
 | A voter forgets a receipt | `RESTART_NEEDS_HEDGE_FLOOR`, `RESTART_SEALS_SPARE`, `PROBE_DISCARDS_RECEIPTS`, `RECEIPT_NEEDS_DURABLE_PROMISE` and five more |
@@ -51,17 +51,19 @@ counterexample within the bounds, and so has no switch: that a joint configurati
 
 ## Searches
 
-Those in [the manual](../docs/model.md) are exhaustive. The larger ones below ran once. All but the first used
-hash compaction, which can omit a state with a very small probability, and all but the first and the last stop
-the voters of the last term.
+Those in [the manual](../docs/model.md) are exhaustive. The larger ones below ran once. Unless marked exhaustive,
+they used hash compaction, which can omit a state with a very small probability. All but the first and the last
+stop the voters of the last term.
 
 | Terms | Entries | Adds | States | Result |
 | --- | --- | --- | --- | --- |
 | 2 | 2, one write | An unreadable entry, through its undo | 7,483,807 | Exhaustive |
 | 2 | 3 | | 11,591,419 | Finished |
-| 2 | 3 | The spare's replacement | 23,117,658 | Finished |
-| 2 | 2 | A backup's, or the primary's, replacement with the spare's | 9,189,149 and 9,309,489 | Finished |
-| 2 | 3, one write | A backup's replacement with the spare's | 13,757,844 | Finished |
+| 2 | 3 | The spare's replacement, with one restart | 7,925,603 | Exhaustive |
+| 3 | 2, no writes | The spare's replacement | 9,901,797 | Finished |
+| 2 | 2 | A backup's replacement with the spare's | 15,518,355 | Finished |
+| 2 | 3, no writes | The same | 983,080 | Finished |
+| 2 | 1, no writes | The spare's replacement, a voter's old disk | 2,104,285 | Finished |
 | 2 | 2 | A fence | 3,331,252 | Finished |
 | 2 | 2 | An old spare | 7,076,837 | Finished |
 | 2 | 1 | An old spare and a voter's old disk | 7,002,245 | Finished |
@@ -73,3 +75,36 @@ the voters of the last term.
 The first version passed 5 million states with 2 terms and 2 entries, unfinished. Counting only the first answer
 of each kind, and clearing answers once their entry is acknowledged, took the voting variant from 2,480,945
 states to 380,012. Not hedging in the last term took it to 75,626.
+
+## What each method found
+
+| Fault | Found by | Fix |
+| --- | --- | --- |
+| A spare returns, learns that a doubtful write's position has committed, drops the original and denies having it. The write is undone | Reading the rules, then the model | Voters withhold the commit position from such a spare |
+| A voter with an old disk catches up without its hedged position. The primary restarts, and elects the third voter | The model, after 8 million states | It stores its vote floor as its hedged position |
+| A lagging voter's seal is not above the spare's last term, so the spare offers nothing | Reading the code | Any seal request starts the offers |
+| A spare answers the seal and dies before its offers. The doubt omits it | Reading the code | The doubt names it |
+| That fix made a voter ignore the spare's probes, so it never reached its floor | 2 of 1,500 `tail_rot` seeds | It answers, without the commit position |
+| A membership names a spare that was never created. After a power loss with a host missing, nobody can seal it | 1 of 1,000 seeds | The manager waits for the spare's report |
+| An incoming voter shares the outgoing spare's host, and that one host dies | 2 of 1,000 `tail_rot` seeds | The restart awaits only the outgoing voters |
+| A spare aborts when it drops an unreadable entry | 1 of 1,000 `tail_rot` seeds | The store allows that for a spare |
+| A spare outlives all three voters that it knows, and keeps an entry for ever | 1 of 2,000 `tail_rot` seeds | The manager replaces it with the last of them |
+
+The model checks only safety. Everything that the simulator found in the spare was a stall, an abort or a leak.
+
+## Coverage in the simulator
+
+In 3,000 default seeds with 2.8 million requests:
+
+| Path | Count |
+| --- | --- |
+| Writes acknowledged through the spare | 76,934 |
+| Secured mutations that a read had to include | 173,541 |
+| Seals answered | 30,255 |
+| Entries adopted | 2,726 |
+| Offers of an unreadable entry | 671 |
+| Spares found rolled back or damaged | 815 |
+| Spares replaced after a loss | 1,813 |
+| Primaries deposed by a seal | 18 |
+| Conflicting entries that a spare truncated | 9 |
+| Doubtful writes | 55 |

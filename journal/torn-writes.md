@@ -85,8 +85,7 @@ Each was reproduced before its fix.
 - **An early loss report dropped the entry**, so the result depended on whether the operator acted within
   15 s. A member with suspended entries now ignores the report. Substituting at once would save up to 15 s,
   but that time lets a surviving gateway resend the data. The cost is that an unprovable tear together with a
-  lost disk always loses those blocks. The simulator met that in 1 of 2,500 seeds, and its health check still
-  counts it as a failure.
+  lost disk always loses those blocks. The simulator met that in 1 of 2,500 seeds.
 - **A resend was acknowledged with one real copy**, in three ways:
 
   | Cause | Fix | Rejected without being built |
@@ -101,8 +100,32 @@ Each was reproduced before its fix.
 - **A message with a doubt aborted a node** at cluster version 1, in the store's format check. Members now
   refuse it, and refuse a client's doubt at any version.
 
+## Reaching doubts in the random simulator
+
+A doubt needs a write that exactly one survivor holds, unreadably, while the missing host is in its group.
+
+| Method, in seeds with a site power loss and a corrupt survivor | Doubtful writes in 100 seeds |
+| --- | --- |
+| Corrupt a random survivor's latest writes | 0.7 |
+| Stop half of the nodes first, and corrupt unapplied writes | 2.3 |
+| Stall half of the disks, and cut the power only once such a write exists | 8.7 |
+| Search for longer, let stalled disks drop their queues, and mostly avoid inline batches; with spares | 48 |
+
+Default seeds now have about 2 in 100. Three in ten hosts that leave a doubt return with an empty disk.
+
+Seed 5,022,893 at ca3760f had an unprovable tear and a removed disk, and failed the health check. The checker was
+wrong: the survivor cannot tell that history from an acknowledged write that rotted, so the previous data could
+break P2. The simulator now records the unreadable entries in the stores, and accepts the loss of only their
+blocks.
+
+The new seeds found an avoidable loss. If the block's previous version was corrupt on the same node, the substitute
+had no previous data, although the other survivor's copy was intact. The member now repairs it first.
+
 ## What remains
 
+- A substitute has no previous data if it overlaps an earlier doubtful write, or if only the silent voter has
+  that data intact. Its blocks are then lost unless that voter returns with the write, although no second disk
+  has failed.
 - Before this change, a host that returned with an empty disk ended the stall and dropped the entry. Now,
   after the first 15 s, it turns a doubt into a lost block. Older data is never returned, and `volume salvage`
   has the previous contents, but only while a member that received the substitute exists.

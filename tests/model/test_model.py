@@ -41,7 +41,9 @@ CONFIGURATIONS = {
 COUNTEREXAMPLE_CONFIGURATIONS = CONFIGURATIONS | {
     "damaged_tail_three_terms": "log.pml MAX_TERM=3 MAX_INDEX=3 WITH_DAMAGED_TAIL",
     "spare_fence": f"{SPARE} MAX_TERM=2 MAX_INDEX=2 WITH_FENCE",
-    "spare_finished_change": f"{SPARE} MAX_TERM=2 MAX_INDEX=3 WITH_SPARE_CHANGE MAX_RESTART_COUNT=1",
+    "spare_finished_change": (
+        f"{SPARE} MAX_TERM=2 MAX_INDEX=3 WITH_SPARE_CHANGE MAX_RESTART_COUNT=1"
+    ),
     "spare_inherited_change": (
         f"{SPARE} MAX_TERM=3 MAX_INDEX=2 WITH_SPARE_CHANGE WITHOUT_WRITES HEDGED_TERM=2"
     ),
