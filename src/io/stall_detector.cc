@@ -27,11 +27,12 @@ void StallDetector::record_iteration(Instant due_time, Instant end_time) {
     return;
   }
   ++stall_count_;
-  if (due_time > stall_end_time_) {
-    stall_start_time_ = due_time;
+  if (due_time > stalls_[0].end_time) {
+    std::shift_right(stalls_.begin(), stalls_.end(), 1);
+    stalls_[0].start_time = due_time;
   }
-  stall_end_time_ = end_time;
-  stalled_due_times_ = {std::max(stalled_due_times_[1], stall_start_time_), due_time};
+  stalls_[0].end_time = end_time;
+  stalled_due_times_ = {std::max(stalled_due_times_[1], stalls_[0].start_time), due_time};
   if (duration >= kWarningThreshold && end_time >= next_warning_time_) {
     next_warning_time_ = end_time + kWarningInterval;
     spdlog::warn("event loop stalled: duration_us={} stall_count={}", duration / 1us, stall_count_);
@@ -53,24 +54,40 @@ void StallDetector::record_load(Duration duration, Instant end_time) {
 }
 
 Duration StallDetector::get_stall_duration_since(Instant start_time) const {
-  return stall_end_time_ > start_time ? stall_end_time_ - stall_start_time_ : Duration::zero();
+  Duration duration{};
+  for (const Stall& stall : stalls_) {
+    if (stall.end_time <= start_time - kStallThreshold / 2) {
+      break;
+    }
+    duration += stall.end_time - stall.start_time;
+  }
+  return duration;
 }
 
 Instant StallDetector::get_earliest_arrival_time(Instant now) const {
   // The input that has accumulated takes several iterations to read.
-  if (stall_count_ > 0 && std::min(now, due_time_) - stall_end_time_ < kStallThreshold) {
+  if (stall_count_ > 0 && std::min(now, due_time_) - stalls_[0].end_time < kStallThreshold) {
     return stalled_due_times_[0];
   }
   return now - kStallThreshold >= due_time_ ? due_time_ : now;
 }
 
 Instant StallDetector::get_departure_time(Instant time) const {
-  return time >= stall_start_time_ ? std::max(time, stall_end_time_) : time;
+  for (const Stall& stall : stalls_) {
+    if (time >= stall.start_time) {
+      return std::max(time, stall.end_time);
+    }
+  }
+  return time;
 }
 
 Duration StallDetector::get_stall_overlap(Instant start_time, Instant end_time) const {
-  return std::max(Duration::zero(),
-                  std::min(end_time, stall_end_time_) - std::max(start_time, stall_start_time_));
+  Duration overlap{};
+  for (const Stall& stall : stalls_) {
+    overlap += std::max(Duration::zero(), std::min(end_time, stall.end_time) -
+                                              std::max(start_time, stall.start_time));
+  }
+  return overlap;
 }
 
 }  // namespace steadydisk

@@ -32,20 +32,25 @@ class StallDetector {
 
   uint64_t get_stall_count() const { return stall_count_; }
   const LatencyHistogram& get_iteration_latency() const { return iteration_latency_; }
-  // The whole duration of the most recent stall, or zero if it ended before `start_time`.
+  // The whole durations of the stalls that may have delayed input delivered at `start_time`, and of
+  // later ones.
   Duration get_stall_duration_since(Instant start_time) const;
   // When input that is delivered at `now` may have arrived: the start of a stall that is in
   // progress or has just ended, and otherwise `now`.
   Instant get_earliest_arrival_time(Instant now) const;
-  // When output that was queued at `time` left: the end of the most recent stall if that includes
+  // When output that was queued at `time` left: the end of the stall that includes
   // `time`, and otherwise `time`.
   Instant get_departure_time(Instant time) const;
-  // The part of the most recent stall that lies in the interval.
+  // The part of the recent stalls that lies in the interval.
   Duration get_stall_overlap(Instant start_time, Instant end_time) const;
   // Of the latest complete window, which lasts kLoadWindow, or until the next iteration after that.
   const LoopLoad& get_load() const { return load_; }
 
  private:
+  struct Stall {
+    Instant start_time;
+    Instant end_time;
+  };
   struct Window {
     Instant start_time;
     double busy_nanoseconds = 0;
@@ -58,9 +63,8 @@ class StallDetector {
   LoopLoad load_;
   LatencyHistogram iteration_latency_;
   uint64_t stall_count_ = 0;
-  Instant stall_start_time_;
-  Instant stall_end_time_;
-  // Of the last two iterations of the stall. Each iteration reads input, so none is older.
+  std::array<Stall, 32> stalls_;  // The most recent first. Consecutive iterations are joined.
+  // Of the last two iterations of stalls_[0]. Each iteration reads input, so none is older.
   std::array<Instant, 2> stalled_due_times_;
   Instant last_end_time_;
   Instant due_time_ = Instant::max();  // Of the running iteration.

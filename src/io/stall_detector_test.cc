@@ -45,6 +45,15 @@ TEST(StallDetectorTest, ExtendsTheRequestsThatAStallHasDelayed) {
   EXPECT_EQ(detector.get_stall_overlap(kStart - 9ms, kStart - 1ms), 0ms);
 }
 
+TEST(StallDetectorTest, ShortStallDoesNotHideAnEarlierLongOne) {
+  StallDetector detector;
+  detector.record_iteration(kStart, kStart + 30ms);
+  detector.record_iteration(kStart + 31ms, kStart + 34ms);
+  EXPECT_EQ(detector.get_stall_overlap(kStart, kStart + 35ms), 33ms);
+  EXPECT_EQ(detector.get_stall_duration_since(kStart + 30'100us), 33ms);
+  EXPECT_EQ(detector.get_departure_time(kStart + 1ms), kStart + 30ms);
+}
+
 TEST(StallDetectorTest, LoadTellsLongIterationsFromShortOnesOfEqualUtilization) {
   for (const Duration duration : {Duration(20us), Duration(1ms)}) {
     StallDetector detector;

@@ -21,8 +21,7 @@ void GatewayMetrics::record_write(std::string_view volume_name, uint64_t size,
                                   const RequestTimes& times, const WriteTrace& trace) {
   unmeasured_writes_.push_back({std::string(volume_name), size, times, trace});
   if (!measurement_timer_.is_pending()) {
-    // The detector knows only its most recent stall, and no second one can end this soon.
-    measurement_timer_.start(StallDetector::kStallThreshold / 2, [this] {
+    measurement_timer_.start(1ms, [this] {
       for (CompletedWrite& write : unmeasured_writes_) {
         measure_write(write);
       }
