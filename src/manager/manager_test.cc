@@ -200,6 +200,22 @@ TEST_F(ManagerTest, StatusCountsMoreGroupsThanOneStepAssesses) {
   EXPECT_TRUE(wait_for_health("ok"));
 }
 
+TEST_F(ManagerTest, HealthIsNotOkWhileGroupsWaitForTheirFirstElection) {
+  start_cluster(3);
+  create_volumes(2500);
+  for (int index = 0; index < 3; ++index) {
+    kill_node(index);
+  }
+  groups_.primaries.clear();
+  restart_manager();
+  for (int index = 0; index < 3; ++index) {
+    start_node(index);
+  }
+  ASSERT_TRUE(wait_for_health("ok"));
+  const auto lacks_primary = [](const auto& entry) { return entry.second == 0; };
+  EXPECT_EQ(std::ranges::count_if(groups_.primaries, lacks_primary), 0);
+}
+
 TEST_F(ManagerTest, SecondLiveProcessIsRefusedAndRestartedNodeIsAdmitted) {
   start_cluster(3);
   SimulatedProcess process(world_, "duplicate");

@@ -8,6 +8,7 @@
 #include "base/rare_path.h"
 #include "control/control_frame.h"
 #include "manager/registry/failure_detector.h"
+#include "manager/state/group_stall.h"
 #include "manager/state/volume_copy.h"
 
 namespace steadydisk {
@@ -395,6 +396,9 @@ void NodeRegistry::record_report(NodeState& node, const proto::ReplicaReport& re
   if (group->has_member(member)) {
     if (report.is_spare() ? store_spare_report(*group, report)
                           : store_report(*group, member, report)) {
+      if (node.is_up() && group->is_ready()) {
+        track_group_stall(state, *group, context_.get_time());
+      }
       mark_reported_group(state, *group);
     }
   } else if (!contains_member(group->dropped_members, member.id)) {

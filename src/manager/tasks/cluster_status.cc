@@ -36,7 +36,8 @@ std::string format_name_set(const std::set<std::string>& names) {
 bool is_changing_primary(const ClusterState& state, const GroupEntry& group, Instant now) {
   constexpr Duration kMaxTakeoverDuration = 500ms;
   const Instant earliest_time = now - kMaxTakeoverDuration;
-  return group.stall_start_time > earliest_time &&
+  // After a cold start, a group waits for the reconciler before its stall has a start time.
+  return group.stall_start_time > earliest_time && group.stall_start_time <= now &&
          std::ranges::all_of(group.record.voters(), [&](const proto::MemberRecord& voter) {
            return state.get_node(voter.node_id()).last_absence_time < earliest_time;
          });
