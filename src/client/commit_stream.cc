@@ -211,8 +211,10 @@ void CommitStream::handle_rejection(const Rejection& rejection, size_t index) {
     count_rare_path<"client.no_space">();
     *mutation = {.sequence = mutation->sequence, .snapshot_epoch = mutation->snapshot_epoch};
     retry_count_ = 0;
-    operations_[index].result =
-        make_error(ErrorCode::kNoSpace, "a node of group_id={} is full", group_id_);
+    operations_[index].result = make_error(
+        ErrorCode::kNoSpace, "{} of group_id={} is full ({})",
+        rejection.full_node_id != 0 ? fmt::format("node_id={}", rejection.full_node_id) : "a node",
+        group_id_, get_resource_name(rejection.full_resource));
   } else if (rejection.reason == Rejection::Reason::kBusy) {
     window_size_ = 1;
     if (leave_slow_primary()) {

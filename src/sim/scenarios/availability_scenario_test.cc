@@ -199,6 +199,7 @@ TEST_F(AvailabilityTest, ReportsAnIdleVolumeOnAFullNode) {
     filler->write(offset, make_chunk(0, 1), [&](const Result<>& written) { result = written; });
     ASSERT_TRUE(world.run_until([&] { return result.has_value(); }));
   }
+  EXPECT_THAT(result->error().message, testing::MatchesRegex("node_id=[1-3] of .* is full .data."));
   ASSERT_TRUE(execute_request("detach_volumes { names: 'filler' force: true }"));
   expect_unavailable("node_full", "refuses writes");
 }
