@@ -31,13 +31,13 @@ def wait_for_cause(cluster, text):
     wait_until(lambda: text in " ".join(cluster.get_status()["causes"]), f"status says {text}")
 
 
-def test_added_node_ends_the_wait_for_a_spare_host(make_cluster):
+def test_added_node_ends_the_wait_for_another_host(make_cluster):
     cluster = make_cluster()
     cluster.start_cluster(nodes=3, capacity="64MiB")
     cluster.create_attached_volume("disk", MIB)
     cluster.write_export("disk", b"a" * MIB)
     cluster.kill_processes("node-0")
-    wait_for_cause(cluster, "spare host")
+    wait_for_cause(cluster, "another host")
     with run_node(cluster, "added", "added", "--capacity", "64MiB"):
         cluster.wait_until_healthy()
         cluster.kill_processes("node-1")
