@@ -103,6 +103,10 @@ It has one visible cost. A wide trim would have marked up to 8 GiB as changed, s
 block that is a hole at both ends. That needs the version at the base, so a member with any earlier gap no
 longer answers. A block that is written and trimmed between two snapshots is no longer listed.
 
+A clone cannot know that a block was a hole until it has copied it, so its answer can shrink. That failed the
+simulator's comparison of repeated answers in 3 of 1,500 seeds with `free_space_trims`. Both answers are right, so
+the checker now allows exactly that difference. A stable answer would need the index of `BaseCopyEnd` in the group's state.
+
 ## A store without metadata space
 
 Trims were refused from 88% on, although a trim adds metadata only if a snapshot retains what it replaces.

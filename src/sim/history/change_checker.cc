@@ -88,12 +88,22 @@ Violation check_against_contents(const ChangeRecord& record, const Contents& bas
   return std::nullopt;
 }
 
-Violation compare_answers(const ChangeRecord& first, const ChangeRecord& second) {
+// A clone lists a trimmed block until it has copied it, and so knows whether it was a hole before.
+IntervalSet list_stable_changes(const History& history, const ChangeRecord& record) {
+  IntervalSet inherited_holes = history.inherited_sectors;
+  inherited_holes.erase_all(record.data_sectors);
+  IntervalSet sectors = record.changed_sectors;
+  sectors.erase_all(inherited_holes);
+  return sectors;
+}
+
+Violation compare_answers(const History& history, const ChangeRecord& first,
+                          const ChangeRecord& second) {
   const IntervalSet overlap{{std::max(first.sectors.begin, second.sectors.begin),
                              std::min(first.sectors.end, second.sectors.end)}};
   if (first.base_index == second.base_index && first.target_index == second.target_index &&
-      first.changed_sectors.get_intersection(overlap) !=
-          second.changed_sectors.get_intersection(overlap)) {
+      list_stable_changes(history, first).get_intersection(overlap) !=
+          list_stable_changes(history, second).get_intersection(overlap)) {
     return "differs from an earlier answer";
   }
   return std::nullopt;
@@ -110,7 +120,7 @@ Violation check_changes(const History& history) {
     log.report(check_against_contents(*record, contents[record->base_index],
                                       contents[record->target_index]));
     std::for_each(history.changes.begin(), record, [&](const ChangeRecord& earlier) {
-      log.report(compare_answers(earlier, *record));
+      log.report(compare_answers(history, earlier, *record));
     });
     if (log.get_first()) {
       return fmt::format("changes: the difference from {} to {} {}",

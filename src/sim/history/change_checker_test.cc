@@ -67,6 +67,10 @@ TEST_F(ChangeCheckerTest, RejectsAnAnswerThatContradictsTheContents) {
 TEST_F(ChangeCheckerTest, RejectsAnswersThatDisagree) {
   history.changes = {{0, 1, {0, 24}, {{0, 8}}}, {0, 1, {0, 24}, {{0, 16}}}};
   EXPECT_THAT(check_changes(history), Optional(HasSubstr("earlier answer")));
+  history.inherited_sectors = {{0, 24}};
+  EXPECT_EQ(check_changes(history), std::nullopt);
+  history.changes[1].data_sectors = {{8, 16}};
+  EXPECT_THAT(check_changes(history), Optional(HasSubstr("earlier answer")));
 }
 
 }  // namespace

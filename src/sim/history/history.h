@@ -79,6 +79,7 @@ struct History {
   std::vector<ReadRecord> reads;          // Of volumes, not of snapshots.
   std::vector<ReadRecord> standby_reads;  // Through the destination of an unfinished migration.
   std::vector<SnapshotRecord> snapshots;
+  IntervalSet inherited_sectors;  // Of each clone or revert.
   std::vector<ChangeRecord> changes;
 };
 

@@ -33,6 +33,7 @@ void Recorder::record_restore(VolumeModel& volume, SnapshotModel snapshot) {
       {.sectors = {lineage.first_sector, make_sector_address(lineages_.size(), 0)},
        .issued = advance_tick(),
        .fenced = advance_tick()});
+  history_.inherited_sectors.insert(history_.writes.back().sectors);
   spdlog::info("{} continues as {} from {}", volume.name, format_sector(lineage.first_sector),
                history_.snapshots[snapshot.index].name);
 }
