@@ -287,6 +287,14 @@ TEST_F(SpareTest, DelayedOfferRemovesNoEntryOfANewerTerm) {
   EXPECT_EQ(get_member(3).get_stored().get_log_tail().back().position, watermark);
 }
 
+TEST_F(SpareTest, OfferIsIgnoredIfItsPredecessorHasAnotherTerm) {
+  const LogPosition previous{watermark.term + 1, watermark.index};
+  const LogEntry entry{{previous.term, previous.index + 1}, make_next_write({0, 1}, 2)};
+  get_member(3).deliver_message(5, SpareOffer{{}, entry.position, previous, entry});
+  world.run_for(1ms);
+  EXPECT_TRUE(get_member(3).get_stored().get_log_tail().empty());
+}
+
 TEST_F(SpareTest, OldUncommittedWriteNeverFollowsANewerTerm) {
   isolated_ids = {2, 3};
   EXPECT_FALSE(write_block(1, 0, 2));

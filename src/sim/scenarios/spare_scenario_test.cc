@@ -190,6 +190,7 @@ TEST_F(SpareScenarioTest, VoterAdoptsTheSecuredWriteThatFollowsItsDoubtfulWrite)
   ASSERT_TRUE(secure_write(*voters[0]));
   power_off_site();
   ASSERT_EQ(corrupt_test_data(voters[1]->get_disk(), kChunkBlocks, /*seed=*/3), 1);
+  voters[1]->get_disk().get_options().extra_read_delay = 5ms;  // Offers precede the substitute.
   start_site(voters[0]);
   start_reads(*volume, acknowledged_seeds);
   world.run_for(60s);
