@@ -60,6 +60,7 @@ stop the voters of the last term.
 | 2 | 2, one write | An unreadable entry, through its undo | 7,483,807 | Exhaustive |
 | 2 | 3 | | 11,591,419 | Finished |
 | 2 | 3 | The spare's replacement, with one restart | 7,925,603 | Exhaustive |
+| 2 | 3 | The spare's replacement | 50,355,810 | Finished |
 | 3 | 2, no writes | The spare's replacement | 9,901,797 | Finished |
 | 2 | 2 | A backup's replacement with the spare's | 15,518,355 | Finished |
 | 2 | 3, no writes | The same | 983,080 | Finished |

@@ -19,6 +19,12 @@ def disable_condition(path: str, condition: str) -> Edit:
     return Edit(path, condition, f"(false && ({condition}))")
 
 
+ADOPTION = "replication/spare/adoption.cc"
+HEDGE_FLOOR = "replication/spare/hedge_floor.cc"
+HEDGER = "replication/spare/hedger.cc"
+RESTART_CHECK = "replication/consensus/restart_check.cc"
+SPARE = "replication/spare/spare.cc"
+
 SEEDED_BUGS: dict[str, list[Edit]] = {
     "acknowledge_one_copy": [
         Edit("replication/consensus/primary.cc",
@@ -280,10 +286,151 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
         disable_condition("replication/consensus/redundant_trim.cc",
                           "other->blocks.overlaps(mutation.blocks)"),
     ],
+    "unconditional_opening_fence": [
+        Edit("replication/replica.cc", "|| has_other_writer_intervened",
+             "|| (false && has_other_writer_intervened)"),
+    ],
+    "secure_without_spare": [
+        Edit(HEDGER, "std::min({spare_durable_index_, voter_durable_index,",
+             "std::min({voter_durable_index,"),
+    ],
+    "secure_without_durable_voter": [
+        Edit(HEDGER, "std::max(local_durable_index_, backup_durable_index_)", "hedged_index_"),
+    ],
+    "secure_without_receipt": [
+        Edit(HEDGER, "voter_durable_index, backup_received_index_}", "voter_durable_index}"),
+    ],
+    "spare_acknowledges_from_memory": [
+        Edit(SPARE, "reply.index = position.index;",
+             "reply.index = position.index; node_.transport.send_reply(channel, reply);"),
+    ],
+    "spare_lacks_predecessors": [
+        Edit(SPARE, "release_entries(request.commit_position,",
+             "release_entries(request.previous,"),
+    ],
+    "spare_releases_uncommitted_entries": [
+        Edit(SPARE, "release_entries(reply.commit_position,",
+             "release_entries(reply.last_position,"),
+    ],
+    "spare_ignores_seal": [
+        disable_condition(SPARE, "request.term < get_promised_term()"),
+        Edit(SPARE, ".term = get_promised_term(),", ".term = request.term,"),
+    ],
+    "spare_offers_nothing": [Edit(SPARE, "is_sealed_ = true;", "")],
+    "old_spare_vouches": [
+        Edit(HEDGE_FLOOR, "seal_ && seal_->integrity == SpareIntegrity::kIntact", "seal_"),
+    ],
+    "read_ignores_secured_position": [
+        Edit("replication/read_server.cc", "request.secured_position <= request.header.watermark",
+             "true"),
+    ],
+    "control_operation_is_secured": [
+        Edit("replication/consensus/primary.cc", "    if (!waiter.is_mutation) {\n      continue;",
+             "    if (false) {\n      continue;"),
+    ],
+    "receipt_before_durable_membership": [
+        Edit("replication/consensus/backup.cc", "context_.log.is_membership_durable()", "true"),
+    ],
+    "receipt_before_durable_promise": [
+        Edit("replication/consensus/backup.cc", "if (is_promise_durable &&",
+             "if ((true || is_promise_durable) &&"),
+    ],
+    "restart_probe_keeps_receipts": [
+        Edit("replication/consensus/primary.cc", "hedger_.discard_backup_replies();", ""),
+    ],
+    "no_hedge_floor": [Edit(HEDGE_FLOOR, "get_spare().id == 0", "true")],
+    "hedge_floor_ignores_hedged_positions": [
+        Edit(HEDGE_FLOOR, "lower_floor(hedged_position);", "lower_floor({});"),
+    ],
+    "hedge_floor_ends_at_joint_membership": [
+        Edit(HEDGE_FLOOR, "!answer.membership.is_joint()", "true"),
+    ],
+    "old_disk_reports_hedged_position": [
+        Edit(RESTART_CHECK, "if (is_store_intact())", "if (true)"),
+    ],
+    "old_disk_loses_hedged_position": [
+        Edit(RESTART_CHECK, "metadata.hedged_position = hedged_position.value_or(LogPosition{});",
+             "(void)hedged_position;"),
+    ],
+    "adoption_ignores_predecessor_term": [
+        Edit(ADOPTION, "log.contains_position(offer.previous)",
+             "offer.previous.index <= log.get_last_index()"),
+    ],
+    "adoption_replaces_newer_log": [
+        Edit(ADOPTION, "offer.last_position > log.get_last_position()", "true"),
+    ],
+    "doubt_omits_spare": [
+        disable_condition(RESTART_CHECK, "hedge_floor_.may_spare_hold_next_entry()"),
+    ],
+    "awaited_spare_learns_commit": [
+        disable_condition(
+            "replication/replica.cc",
+            "contains_member(context_.list_awaited_spares(), request.header.sender.id)"),
+    ],
+    "spare_deleted_before_final_membership": [
+        disable_condition("manager/repair/group_reconciler.cc",
+                          "!health.has_applied_generation(record.generation())"),
+    ],
+    "awaited_spare_deleted": [
+        Edit("manager/repair/group_reconciler.cc",
+             "!record.retired_spares().empty() && !is_repair_pending(health)",
+             "!record.retired_spares().empty()"),
+    ],
+    "awaited_spare_gets_no_answer": [
+        Edit("replication/replica.cc", "reply.commit_position = {};", "return;"),
+    ],
+    "hedge_floor_awaits_incoming_voter": [
+        disable_condition(HEDGE_FLOOR, "membership_.is_joint()"),
+    ],
+    "membership_names_uncreated_spare": [
+        disable_condition("manager/repair/group_reconciler.cc",
+                          "group.spare_report == SpareReport::kNone"),
+    ],
+    "substitute_without_repair": [
+        Edit("replication/transfer/tail_restorer.cc",
+             "step_index >= corrupt_versions.size() * source_count", "true"),
+    ],
 }
 
 # Bugs whose interleaving the simulator rarely reaches, with the unit test that must fail instead.
 UNIT_TESTS: dict[str, UnitTest] = {
+    "unconditional_opening_fence": UnitTest(
+        "sim_scenarios_test",
+        "GatewayRestartTest.DelayedFenceOfADeadProcessNeverFencesItsSuccessor"),
+    "spare_ignores_seal": UnitTest(
+        "replication_test", "SpareTest.SealStopsAPrimaryThatCountsAForgottenConfirmation"),
+    "old_spare_vouches": UnitTest(
+        "sim_scenarios_test", "SpareScenarioTest.OldSpareLetsNoVoterElectWithoutTheMissingPrimary"),
+    "receipt_before_durable_membership": UnitTest(
+        "replication_test", "SpareTest.BackupConfirmsNothingBeforeItsMembershipIsDurable"),
+    "receipt_before_durable_promise": UnitTest(
+        "replication_test", "SpareTest.BackupConfirmsNothingBeforeItsPromiseIsDurable"),
+    "restart_probe_keeps_receipts": UnitTest(
+        "replication_test", "SpareTest.RestartProbeDiscardsTheConfirmation"),
+    "hedge_floor_ignores_hedged_positions": UnitTest(
+        "replication_test", "SpareTest.VotersKeepTheWriteWhenTheSpareIsMissingAfterAPowerLoss"),
+    "hedge_floor_ends_at_joint_membership": UnitTest(
+        "sim_scenarios_test", "SpareScenarioTest.VoterWithAnOldDiskRecordsTheSecuredWriteAgain"),
+    "hedge_floor_awaits_incoming_voter": UnitTest(
+        "replication_test", "SpareTest.JointConfigurationRestartsWithoutItsSpareAndIncomingVoter"),
+    "old_disk_reports_hedged_position": UnitTest(
+        "replication_test", "SpareTest.SpareSuppliesTheWriteWhenItsVoterIsRolledBack"),
+    "old_disk_loses_hedged_position": UnitTest(
+        "sim_scenarios_test", "SpareScenarioTest.VoterWithAnOldDiskRecordsTheSecuredWriteAgain"),
+    "adoption_ignores_predecessor_term": UnitTest(
+        "replication_test", "SpareTest.OfferIsIgnoredIfItsPredecessorHasAnotherTerm"),
+    "adoption_replaces_newer_log": UnitTest(
+        "replication_test", "SpareTest.DelayedOfferRemovesNoEntryOfANewerTerm"),
+    "doubt_omits_spare": UnitTest("sim_scenarios_test", "*DoubtfulSecuredWriteTest*"),
+    "awaited_spare_learns_commit": UnitTest("sim_scenarios_test", "*DoubtfulSecuredWriteTest*"),
+    "awaited_spare_deleted": UnitTest("sim_scenarios_test", "*DoubtfulSecuredWriteTest*"),
+    "awaited_spare_gets_no_answer": UnitTest(
+        "sim_scenarios_test",
+        "SpareScenarioTest.VoterAdoptsTheSecuredWriteThatFollowsItsDoubtfulWrite"),
+    "spare_deleted_before_final_membership": UnitTest(
+        "sim_scenarios_test", "SpareScenarioTest.DrainedSpareKeepsItsWriteUntilTwoVotersHaveIt"),
+    "substitute_without_repair": UnitTest(
+        "replication_test", "DoubtTest.CorruptPreviousDataIsRepairedBeforeTheSubstituteReplacesIt"),
     "unreadable_journal_block_is_fatal": UnitTest(
         "store_test", "UnreadableJournalTest.UnusedBlocksAreSkippedAndThenRewritten"),
     "standby_ignores_watch_gap": UnitTest(
