@@ -343,6 +343,19 @@ TEST_F(SpareTest, WriteBehindAnUncommittedJointConfigurationIsSecuredAndRecovere
   expect_seed_on_members(2, {2, 4});
 }
 
+TEST_F(SpareTest, OutgoingVoterAdoptsForOneThatLacksThePredecessor) {
+  set_hanging({2});
+  ASSERT_TRUE(write_block(1, 1, 9));
+  isolated_ids = {3, 4};
+  send_operation(1, make_membership_replacing_member_3());
+  ASSERT_TRUE(write_block(1, 0, 2));
+  lose_all_power();
+  restart_members({2, 3, 5});
+  world.run_for(2s);
+  ASSERT_TRUE(elect_primary(3));
+  expect_seed_on_members(2, {2, 4});
+}
+
 TEST_F(SpareTest, IncomingVoterConfirmsNoWrite) {
   isolated_ids = {2, 3};
   send_operation(1, make_membership_replacing_member_3());

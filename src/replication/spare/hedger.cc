@@ -119,11 +119,13 @@ void Hedger::hedge_log() {
 
 bool Hedger::send_to_spare(LogIndex previous_index, std::optional<LogEntry> entry) {
   const ReplicaLog& log = context_.log;
+  const Membership& membership = log.get_head().membership;
+  // An outgoing voter may be the only one that has the predecessor of the spare's entries.
+  const auto& voters = membership.is_joint() ? membership.outgoing_voters : membership.voters;
   return context_.node.transport.send_to_peer(
-      hedged_spare_.node_id,
-      SpareAppend{context_.make_header(hedged_spare_.id), term_,
-                  log.get_position(log.get_commit_index()), log.get_head().membership.voters,
-                  log.get_position(previous_index), std::move(entry)});
+      hedged_spare_.node_id, SpareAppend{context_.make_header(hedged_spare_.id), term_,
+                                         log.get_position(log.get_commit_index()), voters,
+                                         log.get_position(previous_index), std::move(entry)});
 }
 
 void Hedger::handle_reply(const HedgeReply& reply) {
