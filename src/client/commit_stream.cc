@@ -115,7 +115,8 @@ void CommitStream::send_operations() {
 }
 
 bool CommitStream::leave_slow_primary() {
-  if (!locator_.leave_slow_target()) {
+  // A secured reply means that two devices are late, and an election would wait for one of them.
+  if (secured_position_ > watermark_ || !locator_.leave_slow_target()) {
     return false;
   }
   observer_.handle_handoff();

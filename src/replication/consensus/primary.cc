@@ -327,8 +327,7 @@ void Primary::answer_secured_waiters() {
       continue;
     }
     if (waiter.threshold > secured_index) {
-      // A write that has waited for an election is late already.
-      hedger_.update_hedging(waiter.start_time - 1us * waiter.election_us +
+      hedger_.update_hedging(waiter.start_time +
                              context_.node.hedge_policy.get_delay(waiter.appended_bytes));
       return;
     }

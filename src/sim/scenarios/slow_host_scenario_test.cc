@@ -121,6 +121,18 @@ TEST_F(SlowHostTest, HungDeviceDelaysNoWriteAndItsPrimaryMoves) {
   EXPECT_TRUE(verify_volume());
 }
 
+TEST_F(SlowHostTest, PrimaryThatSecuresWritesIsNotHandedOff) {
+  voters[0]->get_disk().set_hanging(true);
+  voters[1]->get_disk().set_hanging(true);
+  for (uint64_t seed = 2; seed < 42; ++seed) {
+    const auto is_acknowledged = std::make_shared<bool>();
+    volume->write(0, make_test_data({0, 1}, seed),
+                  [=](const Result<>& result) { *is_acknowledged = result.has_value(); });
+    world.run_for(10ms);
+    ASSERT_TRUE(*is_acknowledged) << "seed=" << seed;
+  }
+}
+
 TEST_F(SlowHostTest, LateWritesNameTheirCause) {
   set_non_voter_disks_hanging(voters, true);
   voters[1]->get_disk().set_hanging(true);
