@@ -385,6 +385,29 @@ TEST_F(SpareTest, FinalConfigurationWaitsForTheCommitOfAHedgedWrite) {
   EXPECT_EQ(get_status(1).membership_version, Membership::get_final_version(2));
 }
 
+TEST_F(SpareTest, SealOfALaggingVoterMakesTheSpareOfferANewerTerm) {
+  isolated_ids = {3};
+  ASSERT_TRUE(elect_primary(2));
+  isolated_ids = {1, 3};
+  ASSERT_FALSE(write_block(2, 0, 2));
+  isolated_ids = {2};
+  discard_pending_writes(3);
+  restart_members({3});
+  world.run_for(2s);
+  ASSERT_TRUE(elect_primary(1));
+  expect_seed_on_members(2, {1, 3});
+}
+
+TEST_F(SpareTest, DoubtNamesASealedSpareWhoseOffersAreLost) {
+  secure_write_and_lose_power(1);
+  corrupt_write(1, 2);
+  drop_messages<SpareOffer>();
+  restart_members({1, 2, 3, 5});
+  world.run_for(20s);
+  ASSERT_TRUE(elect_primary(1));
+  expect_seed_on_members(2, {1, 2, 3});
+}
+
 // The parameter is the member whose copy is unreadable. Its counterpart is missing for a while.
 class SpareDoubtTest : public SpareTest, public testing::WithParamInterface<NodeId> {
  protected:
