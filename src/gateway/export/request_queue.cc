@@ -43,6 +43,7 @@ RequestQueue::RequestQueue(GatewayContext& context,
 
 void RequestQueue::submit(VolumeRequest&& volume_request) {
   const auto request = requests_.insert(requests_.end(), Request{std::move(volume_request)});
+  request->unsplit = {request->offset, request->end_offset};
   if (failure_ || request->error) {
     request->error = failure_ ? failure_ : request->error;
     complete_request(*request);
@@ -203,7 +204,7 @@ RequestQueue::Selection RequestQueue::select_request(Flow& flow) {
   const auto smallest = std::ranges::min_element(oldest, end, {}, &WaitingRequest::size_bytes);
   const bool is_overtaking =
       smallest != next && flow.overtaking_credit > 0 &&
-      smallest->size_bytes < next->request->end_offset - next->request->next_offset;
+      smallest->size_bytes < next->request->unsplit.end - next->request->unsplit.begin;
   const auto selected = is_overtaking ? smallest : next;
   // Overlapping writes lock their blocks in the order of their arrival.
   const bool overlaps_earlier = selected->request->is_write() &&
@@ -217,9 +218,8 @@ void RequestQueue::dispatch_pieces(Flow& flow) {
   while (is_serving_ && !flow.waiting.empty()) {
     const auto [waiting, is_overtaking] = select_request(flow);
     const auto request = waiting->request;
-    const uint64_t end = request->find_piece_end(request->next_offset);
-    const size_t cost =
-        get_transfer_cost(request->transfers_data() ? end - request->next_offset : 0);
+    const Interval bytes = request->get_next_piece();
+    const size_t cost = get_transfer_cost(request->transfers_data() ? bytes.end - bytes.begin : 0);
     const Instant now = context_.pool.get_time();
     if (const Instant start_time = flow.window.get_start_time(cost); start_time > now) {
       if (start_time != Instant::max()) {
@@ -235,32 +235,32 @@ void RequestQueue::dispatch_pieces(Flow& flow) {
                                kOvertakingRatio * static_cast<int64_t>(cost);
       flow.next_turn = waiting->turn + 1;
     }
-    if (end == request->end_offset) {
+    request->remove_piece(bytes);
+    if (request->is_split()) {
       flow.waiting.erase(waiting);
     } else {
-      waiting->turn = get_turn(*request, end);
+      waiting->turn = get_turn(*request, request->unsplit.begin);
     }
-    start_piece(request, end, cost);
+    start_piece(request, bytes, cost);
   }
 }
 
-void RequestQueue::start_piece(std::list<Request>::iterator request, uint64_t end, size_t cost) {
-  const uint64_t offset = std::exchange(request->next_offset, end);
-  const uint32_t group_index = locate_block(offset / kBlockSize).group_index;
+void RequestQueue::start_piece(std::list<Request>::iterator request, Interval bytes, size_t cost) {
+  const uint32_t group_index = locate_block(bytes.begin / kBlockSize).group_index;
   const auto piece = request->pieces.emplace(request->pieces.end());
   piece->request = request;
   piece->group = groups_[group_index].get();
-  piece->offset = offset;
+  piece->bytes = bytes;
   piece->start_time = context_.pool.get_time();
   piece->cost = cost;
   piece->index = request->piece_count++;
   request->flow->window.add_piece(cost, piece->start_time);
-  const ByteRange range = request->get_piece_range(offset);
+  const ByteRange range = request->get_piece_range(bytes);
   if (request->is_write()) {
     piece->operation.emplace<GroupWrite>(
         *piece->group, range,
         request->data.empty() ? Buffer()
-                              : request->data.get_slice(offset - request->offset, end - offset),
+                              : request->data.get_slice(bytes.begin - request->offset, range.size),
         [this, piece](Result<> result) { handle_write(piece, std::move(result)); });
     return;
   }
@@ -295,7 +295,7 @@ void RequestQueue::handle_read(std::list<Piece>::iterator piece, Result<ReadRepl
     record_latency(*piece, context_.base_read_latencies[node_id],
                    context_.pool.get_time() - piece->start_time);
   }
-  request.add_reply(piece->offset, piece->index, *reply);
+  request.add_reply(piece->bytes, piece->index, *reply);
   finish_piece(piece, {});
 }
 
@@ -307,7 +307,7 @@ void RequestQueue::handle_write(std::list<Piece>::iterator piece, Result<> resul
                    trace.commit_time - trace.sequence_time);
   }
   if (result && !request.error && !request.data.empty() && request.pieces.size() == 1 &&
-      request.next_offset == request.end_offset) {
+      request.is_split()) {
     append_detector_.record_acknowledgement(request.offset, request.end_offset,
                                             request.flow == &flows_[kAppendFlow]);
     context_.metrics.record_write(name_, request.data.size(), request.times, trace);
@@ -330,7 +330,7 @@ void RequestQueue::finish_piece(std::list<Piece>::iterator piece, Result<> resul
   flow.window.remove_piece(piece->cost);
   request->pieces.erase(piece);
   GroupWrite::resume_writes(group);
-  if (request->pieces.empty() && request->next_offset == request->end_offset) {
+  if (request->pieces.empty() && request->is_split()) {
     complete_request(*request);
     requests_.erase(request);
   }
@@ -339,9 +339,10 @@ void RequestQueue::finish_piece(std::list<Piece>::iterator piece, Result<> resul
 }
 
 void RequestQueue::stop_splitting(std::list<Request>::iterator request) {
-  if (std::exchange(request->next_offset, request->end_offset) == request->end_offset) {
+  if (request->is_split()) {
     return;
   }
+  request->unsplit = {};
   if (request->flow == nullptr) {
     unadmitted_requests_.erase(std::ranges::find(unadmitted_requests_, request));
   } else {
@@ -400,7 +401,7 @@ std::optional<RequestQueue::PendingPiece> RequestQueue::find_oldest_piece() cons
   for (const Request& request : requests_) {
     if (!request.is_background && !request.pieces.empty() &&
         (!oldest || request.pieces.front().start_time < oldest->start_time)) {
-      oldest = PendingPiece{request.pieces.front().start_time, request.pieces.front().offset};
+      oldest = PendingPiece{request.pieces.front().start_time, request.pieces.front().bytes.begin};
     }
   }
   return oldest;

@@ -65,7 +65,7 @@ class RequestQueue {
     std::list<Request>::iterator request;
     Instant start_time;
     GroupClient* group = nullptr;
-    uint64_t offset = 0;
+    Interval bytes;
     size_t cost = 0;
     size_t index = 0;
     std::variant<std::monostate, GroupRead, GroupWrite> operation;
@@ -97,12 +97,11 @@ class RequestQueue {
   struct Request : VolumeRequest {
     // Compares the parts that are not yet split.
     bool overlaps(const Request& other) const {
-      return next_offset < other.end_offset && other.next_offset < end_offset;
+      return unsplit.begin < other.unsplit.end && other.unsplit.begin < unsplit.end;
     }
 
     uint64_t barrier_round = 0;  // The first that started after the request arrived.
     Flow* flow = nullptr;        // Null until the admission.
-    uint64_t next_offset = offset;
     size_t piece_count = 0;
     std::list<Piece> pieces;
   };
@@ -121,7 +120,7 @@ class RequestQueue {
   FlowIndex select_flow(const Request& request) const;
   static Selection select_request(Flow& flow);
   void dispatch_pieces(Flow& flow);
-  void start_piece(std::list<Request>::iterator request, uint64_t end, size_t cost);
+  void start_piece(std::list<Request>::iterator request, Interval bytes, size_t cost);
   void record_latency(const Piece& piece, BaseLatency& base_latency, Duration latency);
   void handle_read(std::list<Piece>::iterator piece, Result<ReadReply> reply);
   void handle_write(std::list<Piece>::iterator piece, Result<> result);

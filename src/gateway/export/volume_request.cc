@@ -33,7 +33,7 @@ IntervalSet merge_ranges(std::vector<Interval>& ranges, Interval bounds) {
 }  // namespace
 
 uint64_t VolumeRequest::find_piece_end(uint64_t piece_offset) const {
-  const uint64_t end = std::min(end_offset, round_down(piece_offset, kExtentSize) + kExtentSize);
+  const uint64_t end = std::min(unsplit.end, round_down(piece_offset, kExtentSize) + kExtentSize);
   const uint64_t block_offset = round_down(piece_offset, kBlockSize);
   if (transfers_data()) {
     return end - piece_offset <= kMaxPieceBytes ? end : block_offset + kMaxPieceBytes;
@@ -46,20 +46,33 @@ uint64_t VolumeRequest::find_piece_end(uint64_t piece_offset) const {
   return is_partial_block ? std::min(end, block_offset + kBlockSize) : round_down(end, kBlockSize);
 }
 
-ByteRange VolumeRequest::get_piece_range(uint64_t piece_offset) const {
-  const auto [group_index, block] = locate_block(piece_offset / kBlockSize);
-  const auto head_bytes = static_cast<uint32_t>(piece_offset % kBlockSize);
-  const uint64_t end_bytes =
-      is_change_query() ? get_group_size(end_offset, group_index) - block * uint64_t{kBlockSize}
-                        : head_bytes + find_piece_end(piece_offset) - piece_offset;
-  return {.blocks = {block, static_cast<uint32_t>((end_bytes + kBlockSize - 1) / kBlockSize)},
-          .offset = head_bytes,
-          .size = is_change_query() ? 0 : static_cast<uint32_t>(end_bytes - head_bytes)};
+// A partial last block has to be read first. That read would queue behind the other pieces, and
+// its round trip would add to theirs.
+Interval VolumeRequest::get_next_piece() const {
+  const uint64_t end = find_piece_end(unsplit.begin);
+  return is_write() && end < unsplit.end && unsplit.end % kBlockSize != 0
+             ? Interval{round_down(unsplit.end, kBlockSize), unsplit.end}
+             : Interval{unsplit.begin, end};
 }
 
-void VolumeRequest::add_reply(uint64_t piece_offset, size_t piece_index, const ReadReply& reply) {
-  const ByteRange range = get_piece_range(piece_offset);
-  const uint32_t group_index = locate_block(piece_offset / kBlockSize).group_index;
+void VolumeRequest::remove_piece(Interval piece) {
+  unsplit = piece.begin == unsplit.begin ? Interval{piece.end, unsplit.end}
+                                         : Interval{unsplit.begin, piece.begin};
+}
+
+ByteRange VolumeRequest::get_piece_range(Interval piece) const {
+  const auto [group_index, block] = locate_block(piece.begin / kBlockSize);
+  const uint64_t last_index =
+      is_change_query() ? (get_group_size(end_offset, group_index) - 1) / kBlockSize - block
+                        : (piece.end - 1) / kBlockSize - piece.begin / kBlockSize;
+  return {.blocks = {block, static_cast<uint32_t>(last_index + 1)},
+          .offset = static_cast<uint32_t>(piece.begin % kBlockSize),
+          .size = static_cast<uint32_t>(piece.end - piece.begin)};
+}
+
+void VolumeRequest::add_reply(Interval piece, size_t piece_index, const ReadReply& reply) {
+  const ByteRange range = get_piece_range(piece);
+  const uint32_t group_index = locate_block(piece.begin / kBlockSize).group_index;
   if (is_read()) {
     buffers.resize(std::max(buffers.size(), piece_index + 1));
     buffers[piece_index] = reply.data.get_slice(range.offset, range.size);

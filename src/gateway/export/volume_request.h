@@ -24,11 +24,15 @@ struct VolumeRequest {
   // Zeroing and queries transfer no data.
   bool transfers_data() const { return is_read() || !data.empty(); }
 
-  // These describe the piece that starts at `piece_offset`. A change query has one piece for each
-  // group of its stripe, which covers all the group's blocks in the range.
+  bool is_split() const { return unsplit.begin == unsplit.end; }
+  // A change query has one piece for each group of its stripe, which stands for all the group's
+  // blocks in the range.
   uint64_t find_piece_end(uint64_t piece_offset) const;
-  ByteRange get_piece_range(uint64_t piece_offset) const;
-  void add_reply(uint64_t piece_offset, size_t piece_index, const ReadReply& reply);
+  // The piece lies at one end of `unsplit`.
+  Interval get_next_piece() const;
+  void remove_piece(Interval piece);
+  ByteRange get_piece_range(Interval piece) const;
+  void add_reply(Interval piece, size_t piece_index, const ReadReply& reply);
   // Passes `error` or the result to `on_done` later, so that no caller is in mid-update then.
   void defer_completion(EventLoop& loop);
 
@@ -44,6 +48,7 @@ struct VolumeRequest {
   uint32_t base_group_count = 0;
   RequestTimes times;
 
+  Interval unsplit;
   std::optional<Error> error;
   std::vector<Buffer> buffers;  // By piece index.
   // A query's result ends where the shortest answer does. The ranges are unsorted volume offsets.
