@@ -78,6 +78,29 @@ TEST_F(DispatchTest, AppendsAndReadsDoNotWaitForOtherWrites) {
   EXPECT_FALSE(other_write->has_value());
 }
 
+TEST_F(DispatchTest, ALogIsFoundAmongOtherWritesAndKeepsItsWindowWhenItWraps) {
+  ASSERT_TRUE(write_bytes(1 << 20, 8192, 'a'));
+  for (uint64_t index = 0; index < 10; ++index) {
+    ASSERT_TRUE(write_bytes((2 << 20) + index * (128 << 10), 8192, 'b'));
+  }
+  block_write_flow();
+  const auto other_write = start_write(*volume, 0, kMaxPieceBytes, 'c');
+  for (const uint64_t offset : {8 << 10, 72 << 10, 0, 64 << 10}) {
+    const auto log_write = start_write(*volume, (1 << 20) + offset, kMaxPieceBytes, 'd');
+    world.run_for(10ms);
+    EXPECT_TRUE(log_write->has_value()) << "offset=" << offset;
+  }
+  EXPECT_FALSE(other_write->has_value());
+}
+
+TEST_F(DispatchTest, ThePartialLastBlockDoesNotWaitForTheOtherPieces) {
+  ASSERT_TRUE(write_bytes(3 << 20, kBlockSize, 'a'));
+  group.mutations.clear();
+  ASSERT_TRUE(write_bytes(0, (3 << 20) + kSectorSize, 'b'));
+  EXPECT_LT(find_entry_index(3 << 20), find_entry_index((3 << 20) - kMaxPieceBytes));
+  EXPECT_EQ(read_sectors((3 << 20) - kSectorSize, 3 * kSectorSize).value(), "bba");
+}
+
 TEST_F(DispatchTest, AnUnalignedWriteOf64KibIsOneEntry) {
   ASSERT_TRUE(write_bytes(512, 64 << 10, 'a'));
   EXPECT_EQ(group.mutations.size(), 1);

@@ -3,39 +3,60 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
-#include <limits>
+#include <utility>
+
+#include "base/interval_set.h"
 
 namespace steadydisk {
 
 // Recognizes the writes of a volume's logs. Such a write extends an acknowledged one, possibly
-// rewriting its end. A copy with several writes in flight starts beyond the acknowledged ones.
+// rewriting its end, or returns to where its log began. A copy with several writes in flight starts
+// beyond the acknowledged ones.
 class AppendDetector {
  public:
-  AppendDetector() { tail_offsets_.fill(std::numeric_limits<uint64_t>::max()); }
-
-  bool is_append(uint64_t offset, uint64_t end_offset) const {
-    return find_tail_index(offset, end_offset) < tail_offsets_.size();
+  // Call once for each write, when it arrives.
+  bool detect_append(Interval write) {
+    const auto is_extended = [&](Interval earlier) {
+      return earlier.end != 0 && write.begin <= earlier.end && earlier.end < write.end;
+    };
+    auto* log = std::ranges::find_if(logs_, [&](const Log& known) {
+      return is_extended(known.bytes) || (known.bytes.end != 0 && write.begin == known.bytes.begin);
+    });
+    if (log == logs_.end()) {
+      if (!is_extended(get_recent_write(write.begin))) {
+        return false;
+      }
+      (--log)->bytes = std::exchange(get_recent_write(write.begin), {});
+    }
+    log->last_write = write;
+    std::rotate(logs_.begin(), log, log + 1);
+    return true;
   }
 
-  // `was_append` is the result of is_append() when the write arrived.
-  void record_acknowledgement(uint64_t offset, uint64_t end_offset, bool was_append) {
-    const size_t index = was_append ? find_tail_index(offset, end_offset) : tail_offsets_.size();
-    auto* const tail = tail_offsets_.begin() + std::min(index, tail_offsets_.size() - 1);
-    *tail = end_offset;
-    if (was_append) {
-      std::rotate(tail_offsets_.begin(), tail, tail + 1);
+  void record_acknowledgement(Interval write) {
+    if (auto* log = std::ranges::find(logs_, write, &Log::last_write); log != logs_.end()) {
+      log->bytes.end = write.end;
+    } else {
+      get_recent_write(write.end) = write;
     }
   }
 
  private:
-  size_t find_tail_index(uint64_t offset, uint64_t end_offset) const {
-    const auto is_extended = [&](uint64_t tail) { return offset <= tail && tail < end_offset; };
-    return std::ranges::find_if(tail_offsets_, is_extended) - tail_offsets_.begin();
+  struct Log {
+    Interval bytes;  // From its first write to the end of its last acknowledged one.
+    Interval last_write;
+  };
+
+  // The unit is far larger than the page that a log rewrites, so both offsets mostly share an
+  // entry.
+  Interval& get_recent_write(uint64_t end_offset) {
+    return recent_writes_[(end_offset >> 16) % recent_writes_.size()];
   }
 
-  // The ends of up to three logs, such as a redo log, a binary log and a file system's journal,
-  // most recently extended first. Other writes replace only the last entry, so they evict no log.
-  std::array<uint64_t, 4> tail_offsets_{};
+  // Such as a redo log, a binary log and a file system's journal. Most recently written first.
+  std::array<Log, 4> logs_{};
+  // A hash table, so that a checkpoint between a log's first two writes does not hide the log.
+  std::array<Interval, 61> recent_writes_{};
 };
 
 }  // namespace steadydisk

@@ -140,7 +140,7 @@ void RequestQueue::request_promotion() {
   }
 }
 
-RequestQueue::FlowIndex RequestQueue::select_flow(const Request& request) const {
+RequestQueue::FlowIndex RequestQueue::select_flow(const Request& request) {
   if (!request.is_write()) {
     return request.is_background ? kBackgroundFlow : kReadFlow;
   }
@@ -152,9 +152,8 @@ RequestQueue::FlowIndex RequestQueue::select_flow(const Request& request) const 
       return index;
     }
   }
-  return !request.data.empty() && append_detector_.is_append(request.offset, request.end_offset)
-             ? kAppendFlow
-             : kWriteFlow;
+  return !request.data.empty() && append_detector_.detect_append(request.unsplit) ? kAppendFlow
+                                                                                  : kWriteFlow;
 }
 
 void RequestQueue::admit_request(std::list<Request>::iterator request, Instant now) {
@@ -308,8 +307,7 @@ void RequestQueue::handle_write(std::list<Piece>::iterator piece, Result<> resul
   }
   if (result && !request.error && !request.data.empty() && request.pieces.size() == 1 &&
       request.is_split()) {
-    append_detector_.record_acknowledgement(request.offset, request.end_offset,
-                                            request.flow == &flows_[kAppendFlow]);
+    append_detector_.record_acknowledgement({request.offset, request.end_offset});
     context_.metrics.record_write(name_, request.data.size(), request.times, trace);
   }
   finish_piece(piece, std::move(result));

@@ -117,7 +117,7 @@ class RequestQueue {
   void start_barrier_round();
   void request_promotion();
   void admit_request(std::list<Request>::iterator request, Instant now);
-  FlowIndex select_flow(const Request& request) const;
+  FlowIndex select_flow(const Request& request);
   static Selection select_request(Flow& flow);
   void dispatch_pieces(Flow& flow);
   void start_piece(std::list<Request>::iterator request, Interval bytes, size_t cost);
