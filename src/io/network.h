@@ -44,9 +44,9 @@ class Connection {
 
   // While paused, on_data is not called and the peer is subject to flow control.
   virtual void set_receiving_paused(bool is_paused) = 0;
-  // While throttled, one loop iteration receives at most one small buffer from this connection, so
-  // that a stream of large payloads does not hold up the loop's other connections.
-  virtual void set_receiving_throttled(bool /*is_throttled*/) {}
+  // Tells, from inside on_data, that the next bytes belong in `destination`. The next on_data may
+  // then pass a prefix of that memory, filled without holding up the loop's other connections.
+  virtual void set_receive_destination(const Buffer& /*destination*/) {}
 
   // Whether the peer has closed both directions, even if bytes before its close are still unread.
   // On a Unix socket this is true as soon as the peer's close() or shutdown() has returned.

@@ -62,9 +62,6 @@ class ProfiledNetwork::ProfiledConnection final : public Connection {
       inbound_timer_.start(0ns, [this] { deliver_inbound_bytes(); });
     }
   }
-  void set_receiving_throttled(bool is_throttled) override {
-    connection_->set_receiving_throttled(is_throttled);
-  }
   bool is_closed_by_peer() const override { return connection_->is_closed_by_peer(); }
   const PeerIdentity* get_peer_identity() const override {
     return connection_->get_peer_identity();

@@ -27,7 +27,6 @@ class MemoryBudget {
     // release_requests() or when `on_available` is called.
     bool try_charge_request(size_t bytes);
     void release_requests(size_t request_count, size_t bytes);
-    size_t get_bytes() const { return bytes_; }
     bool exceeds_reservation() const { return bytes_ > budget_.limits_.reserved_connection_bytes; }
 
     // May destroy the account.

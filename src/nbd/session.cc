@@ -13,10 +13,6 @@
 namespace steadydisk::nbd {
 namespace {
 
-// Twice what a volume can have in flight. Further payloads would only wait in its queue, so they
-// are copied in small steps. Below this, a log write must not wait behind them in the socket.
-constexpr size_t kMaxUnthrottledBytes = 8 << 20;
-
 // The memory that a valid request holds, apart from a constant.
 size_t get_charged_bytes(const Request& request, const Export& target) {
   switch (request.command) {
@@ -65,6 +61,10 @@ void Session::handle_data(std::span<const std::byte> bytes) {
       context_.loop.get_stall_detector().get_earliest_arrival_time(context_.loop.get_time()));
   const auto remainder = consume_input(bytes);
   backlog_.assign(remainder.begin(), remainder.end());
+  if (state_ == State::kRequestPayload && destination_ != nullptr) {
+    connection_->set_receive_destination(
+        payload_.get_slice(payload_.size() - missing_size_, missing_size_));
+  }
   finish_event();
 }
 
@@ -113,7 +113,8 @@ std::span<const std::byte> Session::consume_input(std::span<const std::byte> byt
   while (!is_blocked_) {
     const size_t size = std::min(missing_size_, bytes.size());
     if (destination_ != nullptr) {
-      destination_ = std::copy_n(bytes.data(), size, destination_);
+      destination_ = destination_ == bytes.data() ? destination_ + size
+                                                  : std::copy_n(bytes.data(), size, destination_);
     }
     bytes = bytes.subspan(size);
     missing_size_ -= size;
@@ -218,7 +219,6 @@ void Session::admit_request() {
   }
   // An invalid write still has a payload, which is discarded.
   const size_t payload_size = request_.command == Command::kWrite ? request_.size : 0;
-  connection_->set_receiving_throttled(account_.get_bytes() > kMaxUnthrottledBytes);
   payload_ = Buffer::allocate(request_failure_ ? 0 : payload_size);
   payload_start_time_ = context_.loop.get_time();
   expect_input(State::kRequestPayload, payload_.data(), payload_size);

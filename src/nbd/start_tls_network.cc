@@ -33,8 +33,8 @@ class StartTlsConnection final : public Connection {
   void set_receiving_paused(bool is_paused) override {
     transport_->set_receiving_paused(is_paused);
   }
-  void set_receiving_throttled(bool is_throttled) override {
-    transport_->set_receiving_throttled(is_throttled);
+  void set_receive_destination(const Buffer& destination) override {
+    transport_->set_receive_destination(destination);
   }
   bool is_closed_by_peer() const override { return transport_->is_closed_by_peer(); }
 

@@ -11,6 +11,8 @@ constexpr Duration kRefusalLinger = 1s;
 constexpr size_t kMaxHandshakeBacklogBytes = 64 << 10;
 // Encrypting this much takes about 0.1 ms, which bounds the delay of other connections.
 constexpr size_t kMaxQueuedRecordBytes = 256 << 10;
+// Of one large payload, in one iteration of the loop.
+constexpr size_t kMaxDecryptedPayloadBytes = kMaxQueuedRecordBytes / 4;
 
 // A fatal unexpected_message alert, and text for a person or a parser that needs a whole header.
 constexpr std::string_view kPlaintextRefusal(
@@ -172,9 +174,10 @@ void Stream::decrypt_backlog() {
 
 void Stream::start(Connection::Handlers handlers) { handlers_ = std::move(handlers); }
 
-void Stream::set_receiving_throttled(bool is_throttled) {
+void Stream::set_receive_destination(const Buffer& destination) {
   if (state_ == State::kOpen) {
-    transport_->set_receiving_throttled(is_throttled);
+    transport_->set_receive_destination(
+        Buffer::allocate(std::min(destination.size(), kMaxDecryptedPayloadBytes)));
   }
 }
 

@@ -43,7 +43,7 @@ class Stream : public std::enable_shared_from_this<Stream> {
   void send_buffer(Buffer buffer);
   size_t get_queued_bytes() const;
   void set_receiving_paused(bool is_paused);
-  void set_receiving_throttled(bool is_throttled);
+  void set_receive_destination(const Buffer& destination);
   bool is_closed_by_peer() const { return !transport_ || transport_->is_closed_by_peer(); }
   const PeerIdentity& get_peer() const { return session_->get_peer(); }
 

@@ -28,8 +28,8 @@ class TlsConnection final : public Connection {
   void send(Buffer buffer) override { stream_->send_buffer(std::move(buffer)); }
   size_t get_queued_bytes() const override { return stream_->get_queued_bytes(); }
   void set_receiving_paused(bool is_paused) override { stream_->set_receiving_paused(is_paused); }
-  void set_receiving_throttled(bool is_throttled) override {
-    stream_->set_receiving_throttled(is_throttled);
+  void set_receive_destination(const Buffer& destination) override {
+    stream_->set_receive_destination(destination);
   }
   bool is_closed_by_peer() const override { return stream_->is_closed_by_peer(); }
   const PeerIdentity* get_peer_identity() const override { return &stream_->get_peer(); }

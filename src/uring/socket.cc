@@ -17,6 +17,11 @@ constexpr int kKeepAliveProbeCount = 4;
 constexpr int kUserTimeoutMilliseconds = 30'000;
 // A Unix socket's buffer does not grow by itself, and each refill costs the reader a wake-up.
 constexpr int kUnixSendBufferBytes = 1 << 20;
+// An io_uring worker copies a larger payload or reply, which would stall the loop for up to 0.5 ms
+// for each MiB. This much takes about as long as waking the worker. See journal/dispatcher.md.
+constexpr size_t kMaxInlineCopyBytes = 128 << 10;
+// Less is not worth leaving the multishot receive.
+constexpr size_t kMinDestinationBytes = kMaxInlineCopyBytes / 2;
 constexpr int kSendFlags = MSG_NOSIGNAL | MSG_DONTWAIT;
 
 void set_tcp_options(int descriptor, const EventLoopOptions& options) {
@@ -37,6 +42,7 @@ void set_tcp_options(int descriptor, const EventLoopOptions& options) {
 void Socket::adopt_descriptor(FileDescriptor descriptor, const SocketAddress& address) {
   descriptor_ = std::move(descriptor);
   state_ = State::kConnected;
+  is_local_client_ = address.is_unix();
   if (!address.is_unix()) {
     set_tcp_options(descriptor_.get(), loop_.get_options());
   } else {
@@ -155,10 +161,19 @@ const msghdr* Socket::prepare_send_header() {
   return &send_header_;
 }
 
+// Not between daemons, whose small messages would wait for the worker behind a large one.
+bool Socket::should_send_on_worker() const {
+  return is_local_client_ && send_queue_.get_size() > kMaxInlineCopyBytes;
+}
+
 // A direct call goes out before the iteration's device operations, and needs no completion.
 // The ring takes what remains and reports errors, so a socket sends directly once per iteration.
 void Socket::flush_send_queue() {
   if (state_ == State::kClosed) {
+    return;
+  }
+  if (should_send_on_worker()) {
+    submit_send();
     return;
   }
   const msghdr* header = prepare_send_header();
@@ -184,6 +199,7 @@ void Socket::submit_send() {
         self->handle_send(completion.res);
       });
   io_uring_prep_sendmsg(entry, descriptor_.get(), prepare_send_header(), MSG_NOSIGNAL);
+  entry->flags |= should_send_on_worker() ? IOSQE_ASYNC : 0;
 }
 
 void Socket::handle_send(int result) {
@@ -204,21 +220,27 @@ void Socket::submit_receive() {
       is_waiting_for_buffer_ || receive_error_ || !backlog_.empty()) {
     return;
   }
-  io_uring_sqe* entry =
-      loop_.get_ring().add_operation([self = shared_from_this()](const io_uring_cqe& completion) {
-        self->handle_receive(completion);
+  const Buffer destination = is_receiving_payloads_ ? receive_destination_ : Buffer();
+  io_uring_sqe* entry = loop_.get_ring().add_operation(
+      [self = shared_from_this(), destination](const io_uring_cqe& completion) {
+        self->handle_receive(completion, destination);
       });
-  if (is_throttled_) {
+  receive_operation_ = entry->user_data;
+  if (!destination.empty()) {
+    io_uring_prep_recv(entry, descriptor_.get(), destination.data(), destination.size(), 0);
+    entry->flags |= destination.size() > kMaxInlineCopyBytes ? IOSQE_ASYNC : 0;
+    return;
+  }
+  if (std::exchange(is_receiving_payloads_, false)) {
     io_uring_prep_recv(entry, descriptor_.get(), nullptr, 0, 0);
   } else {
     io_uring_prep_recv_multishot(entry, descriptor_.get(), nullptr, 0, 0);
   }
   entry->flags |= IOSQE_BUFFER_SELECT;
   entry->buf_group = Ring::kReceiveBufferGroup;
-  receive_operation_ = entry->user_data;
 }
 
-void Socket::handle_receive(const io_uring_cqe& completion) {
+void Socket::handle_receive(const io_uring_cqe& completion, const Buffer& destination) {
   if ((completion.flags & IORING_CQE_F_MORE) == 0) {
     receive_operation_.reset();
   }
@@ -226,7 +248,9 @@ void Socket::handle_receive(const io_uring_cqe& completion) {
     return;
   }
   if (completion.res > 0) {
-    const auto bytes = loop_.get_ring().get_received_bytes(completion);
+    receive_destination_ = {};
+    const auto bytes = destination.empty() ? loop_.get_ring().get_received_bytes(completion)
+                                           : destination.get_bytes().first(completion.res);
     if (is_paused_ || !backlog_.empty()) {
       backlog_.push_back(Buffer::copy_from(bytes));
     } else {
@@ -248,6 +272,7 @@ void Socket::deliver_backlog() {
   while (state_ == State::kConnected && !is_paused_ && !backlog_.empty()) {
     const Buffer buffer = std::move(backlog_.front());
     backlog_.pop_front();
+    receive_destination_ = {};
     handlers_.on_data(buffer.get_bytes());
   }
   // A paused owner may still be answering a peer that has closed only its sending direction.
@@ -268,8 +293,10 @@ void Socket::set_receiving_paused(bool is_paused) {
   }
 }
 
-void Socket::set_receiving_throttled(bool is_throttled) {
-  if (!std::exchange(is_throttled_, is_throttled) && is_throttled && receive_operation_) {
+void Socket::set_receive_destination(const Buffer& destination) {
+  receive_destination_ = destination;
+  if (destination.size() >= kMinDestinationBytes && !std::exchange(is_receiving_payloads_, true) &&
+      receive_operation_) {
     loop_.get_ring().cancel_operation(*receive_operation_);
   }
 }

@@ -32,7 +32,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   void send_at_once(std::span<const std::byte> bytes);
   size_t get_queued_bytes() const { return state_ == State::kClosed ? 0 : send_queue_.get_size(); }
   void set_receiving_paused(bool is_paused);
-  void set_receiving_throttled(bool is_throttled);
+  void set_receive_destination(const Buffer& destination);
   bool is_closed_by_peer() const;
   // No handler is called afterwards.
   void close_silently();
@@ -47,11 +47,12 @@ class Socket : public std::enable_shared_from_this<Socket> {
   size_t try_send(const void* data, size_t size) const;
   void schedule_send();
   const msghdr* prepare_send_header();
+  bool should_send_on_worker() const;
   void flush_send_queue();
   void submit_send();
   void handle_send(int result);
   void submit_receive();
-  void handle_receive(const io_uring_cqe& completion);
+  void handle_receive(const io_uring_cqe& completion, const Buffer& destination);
   void deliver_backlog();
   void close_with_error(const Error& error);
   Error make_socket_error(int error_number) const;
@@ -60,6 +61,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   std::string description_;
   State state_ = State::kConnecting;
   FileDescriptor descriptor_;
+  bool is_local_client_ = false;  // Accepted on a Unix socket.
   std::vector<SocketAddress> candidates_;
   Connection::Handlers handlers_;
 
@@ -71,7 +73,9 @@ class Socket : public std::enable_shared_from_this<Socket> {
   std::optional<uint64_t> receive_operation_;
   bool is_waiting_for_buffer_ = false;
   bool is_paused_ = false;
-  bool is_throttled_ = false;
+  Buffer receive_destination_;  // Valid until the next on_data.
+  // Set by a large destination. A multishot receive would also take the payloads after it.
+  bool is_receiving_payloads_ = false;
   // What the kernel had received before a pause took effect.
   std::deque<Buffer> backlog_;
   std::optional<Error> receive_error_;  // Reported after the backlog.

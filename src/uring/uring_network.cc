@@ -34,8 +34,8 @@ class UringConnection final : public Connection {
   void send_at_once(std::span<const std::byte> bytes) override { socket_->send_at_once(bytes); }
   size_t get_queued_bytes() const override { return socket_->get_queued_bytes(); }
   void set_receiving_paused(bool is_paused) override { socket_->set_receiving_paused(is_paused); }
-  void set_receiving_throttled(bool is_throttled) override {
-    socket_->set_receiving_throttled(is_throttled);
+  void set_receive_destination(const Buffer& destination) override {
+    socket_->set_receive_destination(destination);
   }
   bool is_closed_by_peer() const override { return socket_->is_closed_by_peer(); }
 

@@ -128,21 +128,24 @@ TEST_P(UringTest, DeliversACompletionBeforeTheSubmissionsButNotAChainOfThem) {
   EXPECT_THAT(order, ElementsAre("first completion", "submission", "second completion"));
 }
 
-TEST_P(UringTest, ThrottledConnectionReceivesOneBufferInEachIteration) {
+TEST_P(UringTest, ReceivesLargePayloadsInPlaceAndEchoesThem) {
   UringNetwork network(*loop_);
-  const Buffer data = make_pattern(4 << 20);
+  const Buffer data = make_pattern(8 << 20);
+  const Buffer received = Buffer::allocate_zeroed(data.size());
   std::unique_ptr<Connection> server;
-  std::vector<std::byte> received;
-  size_t iteration_bytes = 0;
-  size_t max_throttled_bytes = 0;
+  size_t received_bytes = 0;
+  size_t copied_bytes = 0;
   const auto receive_bytes = [&](std::span<const std::byte> bytes) {
-    received.insert(received.end(), bytes.begin(), bytes.end());
-    iteration_bytes += bytes.size();
-    loop_->defer([&] { iteration_bytes = 0; });
-    // It is throttled from 1 MiB on, and what the kernel had already received ends before 2.5 MiB.
-    server->set_receiving_throttled(received.size() >= 1 << 20 && received.size() < 7 << 19);
-    if (received.size() >= 5 << 19 && received.size() < 7 << 19) {
-      max_throttled_bytes = std::max(max_throttled_bytes, iteration_bytes);
+    if (bytes.data() != received.data() + received_bytes) {
+      std::ranges::copy(bytes, received.data() + received_bytes);
+      // The first multishot receive ends before this offset.
+      copied_bytes += received_bytes >= 3 << 20 ? bytes.size() : 0;
+    }
+    received_bytes += bytes.size();
+    if (const size_t missing_bytes = -received_bytes % (1 << 20); missing_bytes > 0) {
+      server->set_receive_destination(received.get_slice(received_bytes, missing_bytes));
+    } else if (received_bytes == data.size()) {
+      server->send(received);
     }
   };
   const auto accept_connection = [&](std::unique_ptr<Connection> connection) {
@@ -151,11 +154,13 @@ TEST_P(UringTest, ThrottledConnectionReceivesOneBufferInEachIteration) {
   };
   const auto listener = network.listen("unix:" + get_path(), accept_connection).value();
   const std::unique_ptr<Connection> client = network.connect(listener->get_address());
-  client->start({.on_data = [](auto) {}});
+  std::vector<std::byte> echo;
+  client->start(
+      {.on_data = [&](auto bytes) { echo.insert(echo.end(), bytes.begin(), bytes.end()); }});
   client->send(data);
-  ASSERT_TRUE(run_until([&] { return received.size() == data.size(); }));
-  EXPECT_TRUE(std::ranges::equal(received, data.get_bytes()));
-  EXPECT_LE(max_throttled_bytes, 32 << 10);
+  ASSERT_TRUE(run_until([&] { return echo.size() == data.size(); }));
+  EXPECT_TRUE(std::ranges::equal(echo, data.get_bytes()));
+  EXPECT_LE(copied_bytes, 5 * (32 << 10));  // One receive buffer at the start of each payload.
 }
 
 TEST_P(UringTest, ServesEverySocketWhenReceiveBuffersAreScarce) {
