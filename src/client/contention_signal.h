@@ -22,13 +22,14 @@ class ContentionSignal {
 
   // The queueing delay that holds up one sensitive request on average, by Little's law.
   Duration get_tolerated_delay(Instant now) const {
-    const uint32_t rate = std::max({get_local_rate(now), remote_rate_.get_rate(now), 1U});
-    return std::min(kMaxToleratedDelay, Duration(1s) / rate);
+    return Duration(1s) /
+           (kAssumedRate + std::max(get_local_rate(now), remote_rate_.get_rate(now)));
   }
 
  private:
-  // Keeps a device or an event loop busy, and is a tenth of a database's write timeout.
-  static constexpr Duration kMaxToleratedDelay = 1ms;
+  // Stands for the requests that may come. It limits the delay to 1 ms, which keeps a device or an
+  // event loop busy, and is a tenth of a database's write timeout.
+  static constexpr int64_t kAssumedRate = 1000;
 
   uint32_t get_local_rate(Instant now) const {
     return static_cast<uint32_t>(local_rate_.get_rate(now));

@@ -428,9 +428,10 @@ class Gateway::Implementation {
       *heartbeat.mutable_health() =
           make_health_report(context_->pool.get_estimator(), runtime_.loop.get_time());
       metrics_.get_late_writes().fill_heartbeat(heartbeat);
-      *heartbeat.mutable_statistics() = metrics_.get_statistics();
-      heartbeat.mutable_statistics()->set_certificate_expiry_unix_seconds(
-          runtime_.network.get_certificate_expiry());
+      auto& statistics = *heartbeat.mutable_statistics() = metrics_.get_statistics();
+      statistics.set_tolerated_delay_us(
+          context_->pool.get_contention().get_tolerated_delay(runtime_.loop.get_time()) / 1us);
+      statistics.set_certificate_expiry_unix_seconds(runtime_.network.get_certificate_expiry());
     }
     manager_link_->send(message);
   }

@@ -138,7 +138,11 @@ void SimulatedDisk::submit_operation(Operation operation) {
 
 void SimulatedDisk::schedule_operation(uint64_t id) {
   const bool is_read = operations_.at(id).kind == Operation::Kind::kRead;
-  world_.schedule_event(options_.latency.draw_latency(world_.get_random()) +
+  const Duration now = world_.get_elapsed_time();
+  idle_time_ =
+      std::max(idle_time_, now) +
+      options_.time_per_byte * static_cast<int64_t>(operations_.at(id).transfer.count_bytes());
+  world_.schedule_event(idle_time_ - now + options_.latency.draw_latency(world_.get_random()) +
                             (is_read ? options_.extra_read_delay : 0ns),
                         lifetime_.bind([this, id] { complete_operation(id); }));
 }

@@ -23,6 +23,7 @@ class SimulatedDisk {
   // Each probability applies to one operation. Changes take effect at once.
   struct Options {
     LatencyModel latency{20us, 200us};
+    Duration time_per_byte{};     // In one FIFO queue, before `latency`.
     Duration extra_read_delay{};  // Later writes overtake such a read.
     double read_error_probability = 0;
     double write_error_probability = 0;  // The write may still have reached any of its sectors.
@@ -110,6 +111,7 @@ class SimulatedDisk {
   Statistics statistics_;
   Callback<std::span<const std::byte>> on_block_durable_ = [](auto) {};
   bool is_hanging_ = false;
+  Duration idle_time_{};  // The elapsed time at which the FIFO queue becomes empty.
   Image image_;
   std::map<uint64_t, std::vector<OverwrittenBlock>> volatile_history_;
   uint64_t write_number_ = 0;

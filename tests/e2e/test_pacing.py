@@ -127,6 +127,40 @@ def test_rebuild_finishes_under_saturation_and_status_describes_it(
     cluster.assert_contents("disk", data)
 
 
+def test_bulk_writer_yields_only_beside_another_gateways_small_writes(
+        make_cluster: Callable[[], Cluster]) -> None:
+    cluster = make_cluster()
+    # A smaller store refuses 1 MiB of uncommitted writes, and the resent ones would count twice.
+    cluster.start_cluster(nodes=3, gateways=2, capacity="768MiB")
+    size = 32 * MIB
+    cluster.create_attached_volume("quiet", size)
+    cluster.create_attached_volume("bulk", size, "gateway-1")
+
+    def get_bulk_statistics() -> Any:
+        return next(gateway["statistics"] for gateway in cluster.get_status()["gateways"]
+                    if gateway["name"] == "gateway-1")
+
+    def measure_tolerated_delay_us() -> int:
+        """Returns the queueing delay that the bulk writer's gateway permits after one write."""
+        write_count = get_bulk_statistics()["write_count"]
+        data = random.Random(write_count).randbytes(size)
+        with cluster.open_export("bulk", "gateway-1") as handle:
+            handle.pwrite(data, 0)
+        wait_until(lambda: get_bulk_statistics()["write_count"] > write_count,
+                   "the write is reported")
+        delay_us = int(get_bulk_statistics()["tolerated_delay_us"])
+        cluster.assert_contents("bulk", data, "gateway-1")
+        return delay_us
+
+    assert measure_tolerated_delay_us() == 1000
+    with write_serially(cluster, "quiet") as offsets:
+        wait_until(lambda: measure_tolerated_delay_us() < 1000, "the bulk writer yields")
+    bulk_bytes = get_bulk_statistics()["written_bytes"]
+    wait_until(lambda: count_commits(cluster) - len(offsets) > bulk_bytes / (80 << 10),
+               "the bulk writer's log entries have a mean size below 80 KiB")
+    wait_until(lambda: measure_tolerated_delay_us() == 1000, "the bulk writer no longer yields")
+
+
 def test_queued_unaligned_sequential_writes_share_log_entries(
         make_cluster: Callable[[], Cluster]) -> None:
     cluster = make_cluster()

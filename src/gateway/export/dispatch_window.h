@@ -3,7 +3,6 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "client/recent_rate.h"
 #include "gateway/export/volume_request.h"
 
 namespace steadydisk {
@@ -20,9 +19,9 @@ constexpr size_t get_transfer_cost(size_t data_bytes) { return data_bytes + (siz
 // keeps a limit for bursts. See journal/dispatcher.md.
 class DispatchWindow {
  public:
-  // Takes a gateway about as long to send as a commit takes on a short network.
-  static constexpr size_t kBurstLimit = size_t{512} << 10;
-  // 1 GB/s at a commit latency of 4 ms. It also bounds the length of a RangeLock::Table.
+  // A flow below its rate can have this much in flight, which covers a large log write.
+  static constexpr size_t kBurstLimit = size_t{1} << 20;
+  // 1 GB/s at a commit latency of 4 ms. It also bounds the length of GroupClient::writes.
   static constexpr size_t kMaxLimit = size_t{4} << 20;
 
   struct Sample {
@@ -32,12 +31,11 @@ class DispatchWindow {
     Duration base_latency{};
     Duration tolerated_delay{};
     bool has_backlog = false;  // Other pieces wait for the window.
+    double flow_count = 1;     // How many flows divide `queued_cost`.
   };
 
-  // `limited_flows` is shared by the gateway's windows. Its rate is how many are limiting a flow.
-  DispatchWindow(RecentRate& limited_flows, size_t queued_cost, size_t initial_limit)
-      : limited_flows_(limited_flows),
-        queued_cost_(static_cast<double>(queued_cost)),
+  DispatchWindow(size_t queued_cost, size_t initial_limit)
+      : queued_cost_(static_cast<double>(queued_cost)),
         limit_(static_cast<double>(initial_limit)) {}
 
   // When a piece may start, or Instant::max() if another must end first. A limit below `cost`
@@ -50,14 +48,17 @@ class DispatchWindow {
   void remove_piece(size_t cost);
 
  private:
-  RecentRate& limited_flows_;
+  void schedule_probe(Instant now);
+  void adapt_limit(const Sample& sample, Duration interval);
+
   double queued_cost_;
   double limit_;
   size_t in_flight_cost_ = 0;
   Instant sample_time_;
-  Duration sample_latency_{};
-  Duration base_latency_{};
-  Instant paced_time_;  // When the next piece may start, if the limit allows it.
+  Sample sample_;  // The latest.
+  Instant probe_time_;
+  size_t probe_piece_count_ = 0;  // That have yet to start.
+  Instant paced_time_;            // When the next piece may start, if the limit allows it.
 };
 
 }  // namespace steadydisk

@@ -26,8 +26,7 @@ class DispatchWindowTest : public testing::Test {
   };
 
   Flow& add_flow(size_t request_bytes) {
-    return flows.emplace_back(
-        Flow{{limited_flows_, kQueuedCost, DispatchWindow::kBurstLimit}, request_bytes});
+    return flows.emplace_back(Flow{{kQueuedCost, DispatchWindow::kBurstLimit}, request_bytes});
   }
 
   Summary run_flows(Duration duration) {
@@ -42,7 +41,7 @@ class DispatchWindowTest : public testing::Test {
         const Duration latency = now_ - start_time;
         flow->window.record_sample(
             {cost, flow->request_bytes, latency, base_latency_.record_latency(latency, now_),
-             tolerated_delay, true},
+             tolerated_delay, true, static_cast<double>(flows.size())},
             now_);
         flow->window.remove_piece(cost);
         flow->served_cost += static_cast<double>(cost);
@@ -84,7 +83,6 @@ class DispatchWindowTest : public testing::Test {
 
   Instant now_{1h};
   Instant idle_time_;
-  RecentRate limited_flows_;
   BaseLatency base_latency_;
   std::deque<Piece> pieces_;
 };
@@ -133,7 +131,8 @@ TEST_F(DispatchWindowTest, SmallRequestsKeepTheirRateBesideManyLargeFlows) {
   run_flows(2s);
   run_flows(1s);
   EXPECT_GT(small_flow.served_cost, 0.4e9);
-  EXPECT_GT(flows.back().served_cost, 0.4e9 / 30);
+  EXPECT_LT(small_flow.served_cost, 0.65e9);
+  EXPECT_GT(std::ranges::min_element(flows, {}, &Flow::served_cost)->served_cost, 0.29e9 / 30);
 }
 
 TEST_F(DispatchWindowTest, LastingOverloadLeavesOnePieceOfEachFlowInFlight) {

@@ -163,12 +163,10 @@ void RequestQueue::admit_request(std::list<Request>::iterator request, Instant n
   flow.waiting.push_back(
       {request->end_offset - request->offset, get_turn(*request, request->offset), request});
   dispatch_pieces(flow);
-  if (&flow == &flows_[kBackgroundFlow]) {
-    return;
-  }
-  if (!flow.waiting.empty()) {
-    backlog_end_time_ = now + RecentRate::kTimeConstant;
-  } else if (now >= backlog_end_time_) {
+  // A volume that has recently waited for a window is limited by throughput.
+  if (!request->is_background && std::ranges::all_of(flows_, [&](const Flow& other) {
+        return now - other.wait_time >= RecentRate::kTimeConstant;
+      })) {
     context_.pool.get_contention().record_sensitive_request(now);
   }
 }
@@ -221,6 +219,11 @@ void RequestQueue::dispatch_pieces(Flow& flow) {
     const size_t cost = get_transfer_cost(request->transfers_data() ? bytes.end - bytes.begin : 0);
     const Instant now = context_.pool.get_time();
     if (const Instant start_time = flow.window.get_start_time(cost); start_time > now) {
+      if (!request->is_background) {
+        const Duration interval = now - std::exchange(flow.wait_time, now);
+        (&flow == &flows_[kAppendFlow] ? context_.limited_logs : context_.limited_flows)
+            .add_amount(std::min(interval, RecentRate::kTimeConstant) / 1.0s, now);
+      }
       if (start_time != Instant::max()) {
         count_rare_path<"gateway.flow_paused">();
         flow.pause_timer.start(start_time - now, [this, &flow] { dispatch_pieces(flow); });
@@ -273,13 +276,17 @@ void RequestQueue::start_piece(std::list<Request>::iterator request, Interval by
 void RequestQueue::record_latency(const Piece& piece, BaseLatency& base_latency, Duration latency) {
   const Instant now = context_.pool.get_time();
   const Request& request = *piece.request;
+  // Logs yield only to each other.
+  const double other_flow_count =
+      request.flow == &flows_[kAppendFlow] ? 0 : context_.limited_flows.get_rate(now);
   request.flow->window.record_sample(
       {.cost = piece.cost,
        .request_bytes = request.transfers_data() ? request.end_offset - request.offset : 0,
        .latency = latency,
        .base_latency = base_latency.record_latency(latency, now),
        .tolerated_delay = context_.pool.get_contention().get_tolerated_delay(now),
-       .has_backlog = !request.flow->waiting.empty()},
+       .has_backlog = !request.flow->waiting.empty(),
+       .flow_count = context_.limited_logs.get_rate(now) + other_flow_count},
       now);
 }
 

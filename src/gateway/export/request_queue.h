@@ -85,12 +85,12 @@ class RequestQueue {
   struct Flow {
     Flow(GatewayContext& context, size_t queued_cost,
          size_t initial_limit = DispatchWindow::kBurstLimit)
-        : window(context.limited_flows, queued_cost, initial_limit),
-          pause_timer(context.pool.get_runtime().loop) {}
+        : window(queued_cost, initial_limit), pause_timer(context.pool.get_runtime().loop) {}
 
     DispatchWindow window;
     Timer pause_timer;
     std::deque<WaitingRequest> waiting;  // Oldest first.
+    Instant wait_time;                   // When a piece last had to wait.
     uint32_t next_turn = 0;
     int64_t overtaking_credit = 0;  // In cost. Requests overtake only while it is positive.
   };
@@ -144,8 +144,6 @@ class RequestQueue {
   std::unique_ptr<Standby> standby_;
   std::deque<std::list<Request>::iterator> unadmitted_requests_;
   std::array<Flow, kFlowCount> flows_;
-  // Until then the volume counts as limited by throughput, so its requests are not sensitive.
-  Instant backlog_end_time_;
   AppendDetector append_detector_;
   std::list<Request> requests_;
 };

@@ -32,7 +32,9 @@ struct GatewayContext {
   // By the group's primary.
   absl::flat_hash_map<NodeId, BaseLatency> base_write_latencies;
   absl::flat_hash_map<NodeId, BaseLatency> base_read_latencies;
-  RecentRate limited_flows;  // See DispatchWindow.
+  // Their rates count the flows of appends, and the other flows, that wait for their windows.
+  RecentRate limited_logs;
+  RecentRate limited_flows;
   // By the bit width of the number of blocks that the reply carries.
   std::array<HedgeDelay, std::bit_width(kMaxTransferBlocks) + 1> read_hedges;
   HedgeDelay background_read_hedge{1s, 10s};

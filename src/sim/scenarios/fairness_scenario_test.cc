@@ -13,8 +13,7 @@ struct BulkTraffic {
   }
 };
 
-// The volume "bulk" sends requests without a pause, and "quiet" sends 50 a second. Both are on
-// gateway1, whose link is the bottleneck.
+// The volume "bulk" on gateway1 sends requests without a pause, and "quiet" sends 50 a second.
 class FairnessTest : public ClusterFixture, public testing::WithParamInterface<BulkTraffic> {
  protected:
   static constexpr int kBusyIops = 10'000;
@@ -27,13 +26,15 @@ class FairnessTest : public ClusterFixture, public testing::WithParamInterface<B
 
   FairnessTest() : ClusterFixture(3, uint64_t{4} << 30) {}
 
-  void SetUp() override {
-    ASSERT_NO_FATAL_FAILURE(ClusterFixture::SetUp());
+  // The bottleneck is what the volumes share: their gateway's link, or else the devices.
+  void attach_volumes(size_t quiet_gateway_index) {
     ASSERT_TRUE(
         execute_request("create_volumes { names: ['bulk', 'quiet'] size_bytes: 25165824 }"));
-    ASSERT_TRUE(execute_request("attach_volumes { names: ['bulk', 'quiet'] gateway: 'gateway1' }"));
+    ASSERT_TRUE(execute_request("attach_volumes { names: 'bulk' gateway: 'gateway1' }"));
+    ASSERT_TRUE(execute_request(fmt::format(
+        "attach_volumes {{ names: 'quiet' gateway: 'gateway{}' }}", quiet_gateway_index)));
     bulk_volume_ = open_export("bulk", 1);
-    quiet_volume_ = open_export("quiet", 1);
+    quiet_volume_ = open_export("quiet", quiet_gateway_index);
     for (uint64_t index = 0; index < GetParam().queue_depth; ++index) {
       for (Volume* target : {bulk_volume_.get(), quiet_volume_.get()}) {
         ++pending_count;
@@ -41,7 +42,28 @@ class FairnessTest : public ClusterFixture, public testing::WithParamInterface<B
       }
     }
     ASSERT_TRUE(wait_for_requests());
-    get_gateway(1).set_network_profile({.bits_per_second = 8 * kLinkBytesPerSecond});
+    if (quiet_gateway_index == 1) {
+      get_gateway(1).set_network_profile({.bits_per_second = 8 * kLinkBytesPerSecond});
+      return;
+    }
+    for (const auto& node : cluster.get_nodes()) {
+      node->get_disk().get_options().time_per_byte = Duration(1s) / kLinkBytesPerSecond;
+    }
+  }
+
+  // A device's time for the pieces that the bulk flow may keep queued, and for one in service.
+  static Duration get_queue_time() {
+    return Duration(1s) * (GetParam().is_write ? 3 : 2) * (72 << 10) / kLinkBytesPerSecond;
+  }
+
+  void set_round_trip(Duration round_trip) {
+    // The default would limit each connection to a third of the link.
+    world.get_network().get_options().window_bytes = 4 << 20;
+    world.get_network().get_options().latency = {round_trip / 2, round_trip / 2 + 50us};
+  }
+
+  void stop_bulk_requests() { bulk_volume_ = open_export("bulk", 1); }
+  void start_bulk_requests() {
     for (uint64_t index = 0; index < GetParam().queue_depth; ++index) {
       start_bulk_request(get_offset(index));
     }
@@ -106,6 +128,8 @@ class FairnessTest : public ClusterFixture, public testing::WithParamInterface<B
 };
 
 TEST_P(FairnessTest, BulkVolumeShortensItsQueueOnlyWhileAnotherGatewayIsBusy) {
+  ASSERT_NO_FATAL_FAILURE(attach_volumes(1));
+  start_bulk_requests();
   const Measurement sparse = measure_traffic(50, 500ms);
   EXPECT_GT(sparse.link_utilization, 0.9);
   EXPECT_LT(sparse.mean_quiet_latency, 3ms);
@@ -115,11 +139,43 @@ TEST_P(FairnessTest, BulkVolumeShortensItsQueueOnlyWhileAnotherGatewayIsBusy) {
   EXPECT_GT(measure_traffic(0, 650ms).link_utilization, 0.9);
 }
 
+TEST_P(FairnessTest, BulkVolumeYieldsOnlyWhileAnotherGatewayHasSmallRequests) {
+  ASSERT_NO_FATAL_FAILURE(attach_volumes(0));
+  set_round_trip(100us);
+  const Duration idle_latency = measure_traffic(kBusyIops, 0s).mean_quiet_latency;
+  start_bulk_requests();
+  // After 2 s, gateway1 has no sample from before its own queue.
+  const Measurement sparse = measure_traffic(0, 2s);
+  EXPECT_LT(sparse.mean_quiet_latency, idle_latency + get_queue_time() + 1ms);
+  const Measurement busy = measure_traffic(kBusyIops, 400ms);
+  EXPECT_LT(busy.mean_quiet_latency, idle_latency * 5 / 4 + get_queue_time());
+  EXPECT_LT(busy.mean_quiet_latency, sparse.mean_quiet_latency - 400us);
+  EXPECT_GT(busy.link_utilization, sparse.link_utilization / 2);
+  const Measurement recovered = measure_traffic(0, 650ms);
+  EXPECT_GT(recovered.link_utilization, sparse.link_utilization * 3 / 4);
+  EXPECT_GT(recovered.mean_quiet_latency, busy.mean_quiet_latency + 400us);
+}
+
+TEST_P(FairnessTest, DelayOfAnotherGatewayIsBoundedAtAnyRoundTrip) {
+  ASSERT_NO_FATAL_FAILURE(attach_volumes(0));
+  for (const Duration round_trip : {6000us, 2000us, 500us}) {
+    stop_bulk_requests();
+    set_round_trip(round_trip);
+    world.run_for(6s);  // The base latencies expire.
+    const Duration idle_latency = measure_traffic(kBusyIops, 0s).mean_quiet_latency;
+    start_bulk_requests();
+    const Measurement busy = measure_traffic(kBusyIops, 600ms);
+    EXPECT_LT(busy.mean_quiet_latency, idle_latency * 5 / 4 + get_queue_time())
+        << "round_trip_us=" << round_trip / 1us;
+    EXPECT_GT(busy.link_utilization, 0.5) << "round_trip_us=" << round_trip / 1us;
+  }
+}
+
 TEST_P(FairnessTest, ContendedRateDoesNotFallWithTheRoundTrip) {
-  // The default would limit each connection to a third of the link.
-  world.get_network().get_options().window_bytes = 4 << 20;
-  for (const Duration round_trip : {2ms, 6ms}) {
-    world.get_network().get_options().latency = {round_trip / 2, round_trip / 2 + 50us};
+  ASSERT_NO_FATAL_FAILURE(attach_volumes(1));
+  start_bulk_requests();
+  for (const Duration round_trip : {500us, 2000us, 6000us}) {
+    set_round_trip(round_trip);
     EXPECT_GT(measure_traffic(kBusyIops, 3s).link_utilization, 0.9)
         << "round_trip_us=" << round_trip / 1us;
   }
