@@ -53,6 +53,16 @@ TEST_F(ParallelFillTest, KeepsSeveralStepsInFlightFromBothSources) {
   EXPECT_GT(std::min(sent_block_counts[1], sent_block_counts[2]), kBlockCount / 4);
 }
 
+TEST_F(ParallelFillTest, AvoidsASourceForWhichOtherFillsWait) {
+  FetchWindow& window = get_member(3).get_context().fetch_windows[2];
+  std::list<FetchWindow::Slot> other_slots;
+  for (int count = 0; count < 64; ++count) {
+    other_slots.emplace_back(window, /*is_critical=*/false, [] {});
+  }
+  EXPECT_TRUE(world.run_until([&] { return get_status(3).is_complete; }, 1s));
+  expect_complete_with_no_block_merged_twice();
+}
+
 TEST_F(ParallelFillTest, LeavesASilentSourceBeforeItsStepsTimeOut) {
   isolated_ids = {2};
   EXPECT_TRUE(world.run_until([&] { return get_status(3).is_complete; }, 2s));

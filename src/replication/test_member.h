@@ -66,7 +66,7 @@ class TestMember final : public Transport {
       replica_.emplace(*context_, get_stored(), get_mark()).compare_with_record(recorded_mark_);
     }
   }
-  const NodeContext& get_context() const { return *context_; }
+  NodeContext& get_context() { return *context_; }
   void report_loss(MemberId member_id) { replica_->record_lost_member(member_id); }
 
   void deliver_message(ChannelId channel, Message message) {

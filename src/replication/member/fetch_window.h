@@ -39,6 +39,8 @@ class FetchWindow {
   void record_reply(Duration transit_time, Duration foreground_delay, Instant now);
   // Whether network delay has recently kept a fetch waiting.
   bool is_limiting(Instant now) const { return now < limiting_end_time_; }
+  // Granted or waiting.
+  size_t count_slots() const { return granted_count_ + queues_[0].size() + queues_[1].size(); }
   size_t get_limit() const { return window_.get_limit(); }
 
  private:

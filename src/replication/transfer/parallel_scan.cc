@@ -63,10 +63,12 @@ void ParallelScan::start_steps() {
   }
 }
 
-// A faster source finishes its steps sooner, and so gets more of them.
+// A faster source finishes its steps sooner, and so gets more of them. The fetches of all the
+// node's fills count, because each may have only two steps, which would then stay with their
+// sources.
 void ParallelScan::start_step(RangeIterator range) {
   range->source = std::ranges::min(sources_, {}, [&](const Member& source) {
-    return std::ranges::count(ranges_, std::optional(source), &Range::source);
+    return context_.node.fetch_windows[source.node_id].count_slots();
   });
   const auto step_blocks =
       static_cast<uint32_t>(context_.node.scheduler.get_step_bytes() / kBlockSize);
