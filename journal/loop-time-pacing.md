@@ -1,5 +1,7 @@
 # Pacing by the event loop's time
 
+[idle-priority.md](idle-priority.md) has replaced the formula below.
+
 ## Problem
 
 The [pacing controller](pacing.md) compares device operations that start behind a background step with

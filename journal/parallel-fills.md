@@ -26,7 +26,9 @@ ranges after the first.
 
 In the catalog, a replacement now names the voter that it replaced, so the retired members form a chain. Any
 of them can be reinstated, and the newest replacement's fill is deferred while any is likely to return. A
-planned move whose target pauses still returns to its original copy and starts again.
+planned move was thought to start again after any pause of its target. A test showed that it did so only from
+600 ms on: the reinstated original has a gap, and its fill is deferred until the target is down. The target now keeps
+its partial copy for `member_timeout`, and the move resumes when it answers.
 
 ## Measurements
 
@@ -63,7 +65,7 @@ full-size status samples the limit was the device controller. It counts a read a
 tail, a third of one step's device time, so it limits how often reads meet a step and not by how much a client
 is delayed. The table shows that a budget of one step would about double the rate for 2% of write p99 on the
 device. It was not adopted: the simulator has no CPU cost, and the storm, whose threads are busy, was not
-measured with it.
+measured with it. It was [adopted later](idle-priority.md#the-devices-budget).
 
 `InterruptedRebuildTest` took any receiver of a fetch reply for the rebuild's target. A restarted source also
 fetches, so the test could pause the wrong node while the rebuild finished. It now follows the first receiver.

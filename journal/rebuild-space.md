@@ -73,6 +73,23 @@ the member's deletion may be in flight: it could acknowledge a write and then va
 sends no deletion to a node that is late or down, and erases the id from the record before it sends one.
 A manager of the previous release does not, so the id is recorded only from cluster version 2 on.
 
+## A rebuild that never finished
+
+`aged` at scale 0.01 failed once on an overloaded machine, with 70 groups degraded after 180 s. A `node_timeout` of
+15 s reproduced it, and one of 6 s finished at 93.8%. The new snapshot retains 0.4% of the capacity each second, and
+the cluster is sized for 4 s of that. After about 8 s three copies no longer fit, and the eviction then undid the whole
+rebuild, as designed. So the scenario was a timed test. Its load now ends when the snapshot has the age for which it
+is sized, which at full size is 10 s after the storm.
+
+The same shape in the simulator, with a bounded load, showed the first fault below. The second is its
+sibling, and a random seed found the third.
+
+| Fault | Fix |
+| --- | --- |
+| At 93.3%, two nodes at 94.5% evicted their largest copies, which fitted nowhere. They were left at 90.4%, and the groups degraded | Copies that fit on another node are evicted first |
+| Small groups filled all survivors evenly, until a large one fitted on none | The largest groups are replaced first |
+| A voter died during a move, and the move's original took its position. No member recorded the failure, so the target could not evict, and guests got `ENOSPC` | The target gets the record |
+
 ## Left open
 
 - Snapshots are refused from 90% on, and a rebuild does not yield to them.
