@@ -5,7 +5,7 @@
 With TLS, the write p99 of the storm's rebuild interval was 1.67 times idle, and
 [no rate](loop-time-pacing.md) met both 1.25 and 35 MB/s. A temporary build traced the stages of every write,
 and each loop's load. Among the slowest 2% of the writes, the device's part rose from 0.48 to 0.60 ms during
-the fills. The waits for the nodes' threads rose from 1.4 to 2.2 ms. Fetches already have their own
+the fills. The waits for threads rose from 1.4 to 2.2 ms. Fetches already have their own
 connections, so no small message waits behind one.
 
 | Zen 5, `ca3760f` | Utilization of a node's thread, mean / highest, % | Write p50, ms |

@@ -49,11 +49,22 @@ volume, and one commit serves both. The two changes were not timed apart. `bench
 no stolen time, then had a write p99 of 1.28 ms idle and 1.33 ms in the 10 s with these events. It met its four
 targets with 1.00, 0.97, 0.97 and 1.05.
 
+## Whole storms
+
+One run each with short phases and no spare members, in this order on a new VM, with at most 0.05 stolen cores.
+
+| | Idle write p99, ms | Rebuild interval / idle | MB/s per survivor |
+| --- | --- | --- | --- |
+| Both changes, and idle priority | 1.34 | **1.95** | 45 |
+| None of the three | 1.44 | **1.35** | 39 |
+| All but the spread replacements | 1.80 | 1.19 | **31** |
+
+They decide nothing. The first had stalls before any of the changes acted: 40% of the writes were slow from 100 to
+200 ms, and the first second's read p99 was 4.4 ms against 1.3 to 1.4. The guess is the VM's first touch of the
+memory that holds entries for the silent node. In the third, the processor was about a fifth slower.
+
 ## Open
 
 - With 400 nodes, a commit shares no packet, and 96,000 of them in 7.5 s exceed the 10,000 writes a second of
   `fleet`. The leader needs about 45 µs for each group, with a flat profile (100 emulated hosts, no TLS, a busy
   machine). Only a snapshot without a commit in each idle group would change that. It was not designed.
-- One storm on a new VM had stalls of 4 to 7 ms in these seconds, and a ratio of 1.95 for the rebuild interval. The
-  next three on that VM had no such stalls. The guess is the first touch of the memory that holds entries for the
-  silent node.
