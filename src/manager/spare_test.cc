@@ -92,6 +92,21 @@ TEST_F(SpareTest, DeadNodesLoseTheirSparesAndVotersDisplaceOthers) {
   EXPECT_FALSE(hosts_[1].store.spares.contains(former_id));
 }
 
+TEST_F(SpareTest, NoSpareOutlivesAllOfItsFirstVoters) {
+  start_cluster(8);
+  create_volumes(20);
+  for (int index = 0; index < 3; ++index) {
+    kill_node(index);
+    world_.run_for(1min);
+    ASSERT_TRUE(wait_for_health("ok"));
+  }
+  ASSERT_TRUE(wait_for_all_spares());
+  for (const auto& [id, state] : groups_.states) {
+    const Membership& membership = state.head.membership;
+    EXPECT_LT(std::ranges::min(membership.voters, {}, &Member::id).id, membership.spare.id);
+  }
+}
+
 TEST_F(SpareTest, IncompleteAndMissingSparesAreReplaced) {
   start_cluster(4);
   create_volumes(2);

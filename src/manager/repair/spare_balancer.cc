@@ -92,7 +92,11 @@ void SpareBalancer::improve_placement(GroupEntry& group) {
   const proto::GroupRecord& record = group.record;
   const std::deque<NodeState>& nodes = state_.get_nodes();
   NodeId target_id = 0;
-  if (record.has_spare()) {
+  // After a lost release, a spare asks the voters that it knows, so it must not outlive them all.
+  const bool has_older_voter = std::ranges::any_of(
+      record.voters(),
+      [&](const proto::MemberRecord& voter) { return voter.id() < record.spare().id(); });
+  if (record.has_spare() && has_older_voter) {
     const NodeState& source = state_.get_node(record.spare().node_id());
     const auto is_far_above = [&](size_t count) {
       return source.spare_count > count + count / 4 + kCountTolerance;
