@@ -80,6 +80,16 @@ Twelve of the last 22 had the cause `redirection`, probably all in one stop. Tha
 The last row is the design's cost. A group whose voter and spare are both missing cannot know whether they held an
 acknowledged write. It also waits if both are reported lost, because only a salvage tells the operator what may be missing.
 
+### Real processes
+
+Two runs of `storm` with TLS, on a quiet Zen 3 machine at commit 08ac62f, had 0 and 3 late writes in the 900,000 of the idle phase,
+and 3 and 4 in the storm. Nearly all waited for an election: 3 and 6 a run, against a target of 2. p99.9 was 2.27 and 2.18 ms, where
+it had been about 6. One run of `commit` had no late write while idle, and 68 in 861,000 in the storm, which misses its target. Those
+were stalls of processes and takeovers during the rebuild.
+
+In a profile of `storm`, the hedger, the spare and all timers together had 809 of the daemons' 264,737 samples. That omits the
+kernel's share of the timers and of the hedged packets. No pair of runs with and without spares was quiet enough to compare.
+
 ## The hedge delay
 
 The same setup, with runs of 20 to 30 s. Each cell has p99.9 in ms and the share of hedged entries.
@@ -105,6 +115,7 @@ The model and the simulator found most of these.
 - In a joint configuration, a restart waited for the incoming voter, which can share the old spare's host.
 - Only the watermark kept a member with an undetected rollback from leading, and it omitted secured writes.
 - Joint configurations were excluded as too short to matter. But each needs both survivors of a failure, so a single stall made writes late.
+- With the primary's and a backup's device hung, the gateway handed off a primary that was securing writes, and the election stalled.
 - A release had no reply, so the transport would have reset an otherwise idle connection after 3 s.
 
 ## What remains
