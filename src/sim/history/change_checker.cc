@@ -23,24 +23,29 @@ Contents collect_contents(const SnapshotRecord& snapshot) {
   return contents;
 }
 
-// True if one of `sectors` holds data in `snapshot` in every order of the writes.
-bool has_data(const History& history, const SnapshotRecord& snapshot, const IntervalSet& sectors) {
-  return std::ranges::any_of(history.writes, [&](const WriteRecord& write) {
-    if (write.is_zeroes || write.acknowledged > snapshot.requested ||
-        !sectors.intersects(write.sectors)) {
-      return false;
+// The sectors that hold data in `snapshot` in every order of the writes.
+IntervalSet list_data_sectors(const History& history, const SnapshotRecord& snapshot) {
+  IntervalSet data_sectors;
+  for (const WriteRecord& write : history.writes) {
+    if (write.is_zeroes || write.acknowledged > snapshot.requested) {
+      continue;
     }
-    IntervalSet data_sectors = sectors.get_intersection({write.sectors});
+    IntervalSet untrimmed_sectors{write.sectors};
     for (const WriteRecord& trim : history.writes) {
       if (trim.is_zeroes && !trim.precedes(write) && trim.issued < snapshot.acknowledged) {
-        data_sectors.erase(trim.sectors);
+        untrimmed_sectors.erase(trim.sectors);
       }
     }
-    return !data_sectors.empty();
-  });
+    for (const Interval sectors : untrimmed_sectors.get_intervals()) {
+      data_sectors.insert(sectors);
+    }
+  }
+  return data_sectors;
 }
 
-Violation check_against_writes(const History& history, const ChangeRecord& record) {
+// `data_sectors` has one element for each snapshot.
+Violation check_against_writes(const History& history, const ChangeRecord& record,
+                               const std::vector<IntervalSet>& data_sectors) {
   const SnapshotRecord& base = history.snapshots[record.base_index];
   const SnapshotRecord& target = history.snapshots[record.target_index];
   IntervalSet unexplained = record.changed_sectors;
@@ -53,7 +58,8 @@ Violation check_against_writes(const History& history, const ChangeRecord& recor
       IntervalSet omitted{sectors};
       omitted.erase_all(record.changed_sectors);
       // A block that is a hole in both snapshots has not changed.
-      if (has_data(history, base, omitted) || has_data(history, target, omitted)) {
+      if (!omitted.get_intersection(data_sectors[record.base_index]).empty() ||
+          !omitted.get_intersection(data_sectors[record.target_index]).empty()) {
         return "omits " + format_write(history, id);
       }
     }
@@ -114,9 +120,13 @@ Violation compare_answers(const History& history, const ChangeRecord& first,
 Violation check_changes(const History& history) {
   std::vector<Contents> contents;
   std::ranges::transform(history.snapshots, std::back_inserter(contents), collect_contents);
+  std::vector<IntervalSet> data_sectors;
+  std::ranges::transform(
+      history.snapshots, std::back_inserter(data_sectors),
+      [&](const SnapshotRecord& snapshot) { return list_data_sectors(history, snapshot); });
   for (auto record = history.changes.begin(); record != history.changes.end(); ++record) {
     ViolationLog log;
-    log.report(check_against_writes(history, *record));
+    log.report(check_against_writes(history, *record, data_sectors));
     log.report(check_against_contents(*record, contents[record->base_index],
                                       contents[record->target_index]));
     std::for_each(history.changes.begin(), record, [&](const ChangeRecord& earlier) {
