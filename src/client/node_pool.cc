@@ -8,7 +8,11 @@ namespace steadydisk {
 NodePool::NodePool(Runtime runtime, ClusterId cluster_id, Duration probe_delay)
     : runtime_(runtime), cluster_id_(cluster_id), probe_delay_(probe_delay) {}
 
-NodePool::~NodePool() = default;
+NodePool::~NodePool() {
+  // Connections must not close in hash order, which differs between two runs of a simulator seed.
+  const absl::btree_map<NodeId, std::unique_ptr<NodeLink>> ordered_links(
+      std::make_move_iterator(links_.begin()), std::make_move_iterator(links_.end()));
+}
 
 void NodePool::set_node_address(NodeId node_id, const std::string& address) {
   addresses_[node_id] = address;
