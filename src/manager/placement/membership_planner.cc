@@ -132,6 +132,10 @@ std::optional<proto::GroupRecord> MembershipPlanner::plan_repair(const GroupEntr
                                                                  MemberId expired_member_id,
                                                                  bool is_replacement_deferred) {
   const proto::GroupRecord& group = entry.record;
+  // A member on a slow node may never catch up, so it returns only in place of an absent voter.
+  const auto is_slow = [&](const proto::MemberRecord& member) {
+    return state_.get_node(member.node_id()).is_slow;
+  };
   for (int index = 0; index < group.voters_size(); ++index) {
     const MemberHealth& voter = health.voters[index];
     const bool is_absent = voter.is_gone() || needs_early_replacement(state_, group, index);
@@ -145,7 +149,8 @@ std::optional<proto::GroupRecord> MembershipPlanner::plan_repair(const GroupEntr
                              !state_.get_node(group.voters(index).node_id()).is_up() &&
                              is_voter_redundant(health, index);
     for (const proto::MemberRecord& retired : group.retired()) {
-      if (!is_evicting && can_reinstate(entry, index, retired)) {
+      if (!is_evicting && (is_absent || !is_slow(retired)) &&
+          can_reinstate(entry, index, retired)) {
         count_rare_path<"manager.retired_member_reinstated">();
         const bool is_predecessor =
             std::ranges::count(list_predecessors(group, index), &retired) > 0;
@@ -183,7 +188,7 @@ std::optional<proto::GroupRecord> MembershipPlanner::plan_repair(const GroupEntr
     for (const proto::MemberRecord* predecessor : predecessors) {
       // The first has a whole copy. A later one is an interrupted replacement, which resumes its
       // fill unless the voter has overtaken it.
-      if (can_reinstate(entry, index, *predecessor) &&
+      if (!is_slow(*predecessor) && can_reinstate(entry, index, *predecessor) &&
           (predecessor == predecessors.front() || voter.report == nullptr ||
            entry.find_report(*predecessor)->used_bytes > voter.report->used_bytes)) {
         count_rare_path<"manager.replacement_cancelled">();

@@ -201,8 +201,7 @@ void GroupReconciler::reconcile_group(GroupEntry& group) {
 
 MemberId GroupReconciler::track_impairment(GroupEntry& group, const GroupHealth& health) {
   // A copy on a slow node can fall behind and catch up in turn, and so never reach the timeout.
-  if (group.record.retired().empty() &&
-      health.count_voters(MemberCondition::kComplete) == kReplicaCount - 1) {
+  if (health.count_voters(MemberCondition::kComplete) == kReplicaCount - 1) {
     for (int index = 0; index < group.record.voters_size(); ++index) {
       const NodeState& node = state_.get_node(group.record.voters(index).node_id());
       // No entry with data can reach a node whose link drops large packets.

@@ -154,5 +154,15 @@ TEST_F(GrayTest, CopiesThatASlowNodeCannotKeepCurrentAreReplaced) {
   }
 }
 
+// The pause replaces and reinstates the node's voters, which leaves a retired member in each group.
+TEST_F(GrayTest, SlowNodeThatAlsoPausesLosesTheCopiesThatItCannotKeepCurrent) {
+  victim.set_network_profile({.bits_per_second = 3'000'000});
+  victim.get_process().set_paused(true);
+  run_load(400ms);
+  victim.get_process().set_paused(false);
+  run_load(25s);
+  EXPECT_EQ(get_status().degraded_group_count(), 0);
+}
+
 }  // namespace
 }  // namespace steadydisk::sim
