@@ -115,8 +115,10 @@ void CommitStream::send_operations() {
 }
 
 bool CommitStream::leave_slow_primary() {
-  // A secured reply means that two devices are late, and an election would wait for one of them.
-  if (secured_position_ > watermark_ || !locator_.leave_slow_target()) {
+  // While a write is only secured, no two voters' devices respond, and an election needs two. A
+  // primary with a full backlog, which closes the window, secures nothing more.
+  const bool is_securing_writes = secured_position_ > watermark_ && window_size_ > 1;
+  if (is_securing_writes || !locator_.leave_slow_target()) {
     return false;
   }
   observer_.handle_handoff();
