@@ -5,7 +5,6 @@
 namespace steadydisk {
 namespace {
 
-constexpr uint64_t kMinRunSampleCount = 5;
 constexpr double kAveragedSampleCount = 200;
 constexpr double kStallOfLateDelay = 5;  // kMinLateResponseDelay is five healthy round trips.
 // However long the stalls are, a verdict takes three.
@@ -21,7 +20,9 @@ void DelaySignal::record_sample(Instant now, Duration delay, const Thresholds& t
     run_sample_count_ = 0;
     stall = is_late ? std::min(kStallOfLateDelay * delay / thresholds.late_delay, kMaxStall) : 0;
   }
-  if (++run_sample_count_ >= kMinRunSampleCount &&
+  // Sparse samples can be late in a row by chance. Very long ones cannot, and take long to collect.
+  const uint64_t min_sample_count = is_late && delay > thresholds.late_run_duration ? 3 : 5;
+  if (++run_sample_count_ >= min_sample_count &&
       now - run_start_time_ >= (is_late ? 1 : 2) * thresholds.late_run_duration) {
     is_constantly_late_ = is_late;
   }

@@ -56,6 +56,14 @@ TEST_F(HealthEstimatorTest, DetectsAConstantDelayAndItsEnd) {
   EXPECT_FALSE(victim.is_slow());
 }
 
+TEST_F(HealthEstimatorTest, ThreeVeryLongSamplesSuffice) {
+  for (int count = 0; count < 3; ++count) {
+    EXPECT_FALSE(victim.is_slow());
+    estimator.record_sample(kVictimId, now += 500ms, 500ms);
+  }
+  EXPECT_TRUE(victim.is_slow());
+}
+
 TEST_F(HealthEstimatorTest, KeepsAnIntermittentlyLateNodeSlow) {
   EXPECT_EQ(sample_victim(3s, 4ms, 0.1), NodeIds{kVictimId});
   for (int count = 0; count < 600; ++count) {

@@ -55,6 +55,9 @@ bool HealthMonitor::record_samples(NodeId node_id, const proto::NodeHeartbeat& h
   const bool was_slow = device.signal.is_constantly_late();
   const Duration loop_delay = 1us * heartbeat.event_loop_delay_us();
   const Duration device_delay = 1us * std::min<uint64_t>(statistics.device_delay_us(), UINT32_MAX);
+  if (bytes == 0 && device_delay > 0ns && device_delay == device.latest_delay) {
+    return false;  // An idle device repeats its last delay for a second.
+  }
   // An operation spans two iterations of the event loop, each of twice the mean wait.
   const bool is_busy = device_delay < 4 * loop_delay + kMinLateDeviceDelay ||
                        static_cast<double>(bytes) > kBusyDeviceBytesPerSecond * interval.count();
@@ -115,6 +118,7 @@ void HealthMonitor::run_tick() {
       healthy_time = context_.get_time();
     } else if ((observed.cause == SlowCause::kNetworkDelay ||
                 observed.cause == SlowCause::kBandwidth) &&
+               observed.delay < kSlowPeriod &&
                context_.get_time() - healthy_time <= kLinkConfirmationPeriod) {
       observed = {};
     }

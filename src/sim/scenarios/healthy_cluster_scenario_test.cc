@@ -52,8 +52,10 @@ TEST_F(HealthyClusterTest, DeviceDelayCountsOnlyAtLowThroughput) {
     write_repeatedly(chunk);
   }
   node.get_disk().get_options().latency = {4ms, 4200us};
-  world.run_for(1650ms);
-  EXPECT_EQ(list_slow_causes(), Causes());
+  for (int count = 0; count < 30; ++count) {  // An idle device still reports its last delay.
+    world.run_for(100ms);
+    EXPECT_EQ(list_slow_causes(), Causes());
+  }
   EXPECT_EQ(count_handoffs(), 0);
 
   run_load(1s);
