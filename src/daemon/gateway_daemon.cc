@@ -68,10 +68,11 @@ Result<> GatewayDaemon::run_daemon() {
   }
   const Runtime runtime = (*process)->get_runtime();
   AtomicStateFile state_file((*process)->get_loop(), data_directory / "gateway.state");
-  Gateway service(runtime, state_file, gateway, (*process)->make_fatal_error_handler());
+  const auto service =
+      start_gateway(runtime, state_file, gateway, (*process)->make_fatal_error_handler());
   nbd::StartTlsNetwork start_tls_network((*process)->get_transport());
   std::optional<TlsNetwork> tcp_network;
-  const auto server = NbdServer::start_server(runtime.loop, (*process)->get_transport(), service,
+  const auto server = NbdServer::start_server(runtime.loop, (*process)->get_transport(), *service,
                                               get_nbd_socket_address(nbd_socket));
   if (!server) {
     return tl::unexpected(server.error());

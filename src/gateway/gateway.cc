@@ -58,12 +58,10 @@ Result<proto::GatewayState> load_state(StateFile& state_file, const std::string&
   return state;
 }
 
-}  // namespace
-
 // The gateway's control plane: its state file, and its dialogue with the manager.
-class Gateway::Implementation {
+class ManagedGateway final : public Gateway {
  public:
-  Implementation(Runtime runtime, StateFile& state_file, GatewayOptions options,
+  ManagedGateway(Runtime runtime, StateFile& state_file, GatewayOptions options,
                  Callback<const Error&> on_fatal_error)
       : runtime_(runtime),
         state_file_(state_file),
@@ -95,9 +93,15 @@ class Gateway::Implementation {
     send_periodic_heartbeat();
   }
 
-  // Null until the gateway has joined a cluster.
-  ExportTable* get_exports() { return exports_.get(); }
-  const GatewayMetrics& get_metrics() const { return metrics_; }
+  std::vector<std::string> list_names() const override {
+    return exports_ ? exports_->list_names() : std::vector<std::string>();
+  }
+  Result<std::unique_ptr<Volume>> open_volume(const std::string& name) override {
+    return exports_ ? exports_->open_volume(name)
+                    : make_error(ErrorCode::kNotFound,
+                                 "cannot open {}: no manager has answered yet", name);
+  }
+  proto::GatewayStatistics get_statistics() const override { return metrics_.get_statistics(); }
 
  private:
   void report_fatal_error(const Error& error) {
@@ -334,7 +338,8 @@ class Gateway::Implementation {
     }
     // Finding a new alarm takes a scan of all volumes, which waits for the periodic heartbeat.
     if (!faults_.alarms().empty()) {
-      faults_ = exports_->detect_faults();
+      const proto::GatewayHeartbeat previous = std::exchange(faults_, exports_->detect_faults());
+      *faults_.mutable_links() = previous.links();
     }
     send_heartbeat();
   }
@@ -446,7 +451,7 @@ class Gateway::Implementation {
   ClusterId cluster_id_ = 0;
   std::map<NodeId, std::string> node_addresses_;
   std::unique_ptr<GatewayContext> context_;
-  std::unique_ptr<ExportTable> exports_;
+  std::unique_ptr<ExportTable> exports_;  // Both are null until the gateway has joined a cluster.
   std::optional<IdentityCheck> identity_check_;  // From the first known node on.
   Timer admission_timer_{runtime_.loop};
   std::optional<IdentityAnnouncer> announcer_;  // Exists once this process may send fences.
@@ -476,27 +481,13 @@ class Gateway::Implementation {
   Lifetime lifetime_;
 };
 
-Gateway::Gateway(Runtime runtime, StateFile& state_file, GatewayOptions options,
-                 Callback<const Error&> on_fatal_error)
-    : implementation_(std::make_unique<Implementation>(runtime, state_file, std::move(options),
-                                                       std::move(on_fatal_error))) {}
+}  // namespace
 
-Gateway::~Gateway() = default;
-
-std::vector<std::string> Gateway::list_names() const {
-  const ExportTable* exports = implementation_->get_exports();
-  return exports != nullptr ? exports->list_names() : std::vector<std::string>();
-}
-
-Result<std::unique_ptr<Volume>> Gateway::open_volume(const std::string& name) {
-  if (ExportTable* exports = implementation_->get_exports()) {
-    return exports->open_volume(name);
-  }
-  return make_error(ErrorCode::kNotFound, "cannot open {}: no manager has answered yet", name);
-}
-
-proto::GatewayStatistics Gateway::get_statistics() const {
-  return implementation_->get_metrics().get_statistics();
+std::unique_ptr<Gateway> start_gateway(Runtime runtime, StateFile& state_file,
+                                       GatewayOptions options,
+                                       Callback<const Error&> on_fatal_error) {
+  return std::make_unique<ManagedGateway>(runtime, state_file, std::move(options),
+                                          std::move(on_fatal_error));
 }
 
 }  // namespace steadydisk

@@ -60,8 +60,8 @@ class GatewayTest : public testing::Test {
     volume.reset();
     gateway.reset();
     process.restart();
-    gateway.emplace(process.get_runtime(), state_file, GatewayOptions{name, {"manager:1"}},
-                    [this](const Error& error) { fatal_error = error; });
+    gateway = start_gateway(process.get_runtime(), state_file, GatewayOptions{name, {"manager:1"}},
+                            [this](const Error& error) { fatal_error = error; });
   }
 
   std::unique_ptr<Volume> open_volume(const std::string& name) {
@@ -138,7 +138,7 @@ class GatewayTest : public testing::Test {
   SimulatedProcess process{world, "gateway"};
   SimulatedStateFile state_file{process};
   std::optional<Error> fatal_error;
-  std::optional<Gateway> gateway;
+  std::unique_ptr<Gateway> gateway;
   std::unique_ptr<Volume> volume;
 
  private:

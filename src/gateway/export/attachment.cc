@@ -25,8 +25,6 @@ void Attachment::update_assignment(const proto::VolumeAssignment& assignment) {
   assigned_grant_ = {assignment.grant(), assignment.size_bytes()};
 }
 
-void Attachment::start_standby() { change_state(State::kPreparingStandby, State::kStandby); }
-
 void Attachment::promote_standby() {
   change_state(state_ == State::kStandby ? State::kStandby : State::kPreparingStandby,
                State::kPreparing);
@@ -48,8 +46,6 @@ void Attachment::commit_fence() {
     change_state(State::kOpening, State::kFenced);
   }
 }
-
-void Attachment::start_serving() { change_state(State::kFenced, State::kServing); }
 
 // The clients of this process are newer than that fence, so no other writer has followed them.
 bool Attachment::try_adopt_grant(AttachmentEpoch newer) {

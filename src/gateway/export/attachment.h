@@ -58,12 +58,12 @@ class Attachment {
   bool can_continue(const proto::VolumeAssignment& assignment) const;
   void update_assignment(const proto::VolumeAssignment& assignment);
 
-  void start_standby();
+  void start_standby() { change_state(State::kPreparingStandby, State::kStandby); }
   void promote_standby();
   // Opens the attachment, or renews it.
   void start_fence();
   void commit_fence();
-  void start_serving();
+  void start_serving() { change_state(State::kFenced, State::kServing); }
   // A group has the attachment `newer`. Returns true, in kPreparing, if that is the fence of an
   // earlier process of this gateway with the assigned grant. Otherwise the attachment must end.
   bool try_adopt_grant(AttachmentEpoch newer);

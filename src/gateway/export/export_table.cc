@@ -32,14 +32,6 @@ void ExportTable::Entry::visit_sessions(absl::FunctionRef<void(VolumeSession&)> 
   }
 }
 
-ExportTable::Entry& ExportTable::get_entry(uint64_t volume_id) {
-  Entry& entry = entries_[volume_id];
-  if (!entry.assignment) {
-    entry.assignment = std::make_shared<Assignment>(context_);
-  }
-  return entry;
-}
-
 bool ExportTable::apply_update(const proto::AssignmentUpdate& update) {
   for (const proto::GroupChange& change : update.group_changes()) {
     set_group(get_entry(change.volume_id()), change.is_origin(), change.index(), change.placement(),
@@ -278,7 +270,7 @@ void ExportTable::use_grant_if_ready(Entry& entry, uint64_t min_restart_count) {
     return;
   }
   if (attachment.get_state() == State::kPreparingStandby) {
-    session.start_standby();
+    session.start_serving();
   } else if (attachment.get_state() == State::kPreparing || attachment.is_renewal_due()) {
     session.start_fence(min_restart_count);
   }
@@ -298,7 +290,7 @@ bool ExportTable::try_release(uint64_t volume_id, uint64_t grant) {
   if (header.is_standby()) {
     entry.is_released = entry.session->has_ended() || entry.session->get_attachment().is_standby();
   } else {
-    entry.is_released = (entry.session->has_ended() || !entry.session->has_handles()) &&
+    entry.is_released = (entry.session->has_ended() || entry.session.use_count() == 1) &&
                         !entry.has_dependent_snapshot_client();
   }
   return entry.is_released;
@@ -307,11 +299,8 @@ bool ExportTable::try_release(uint64_t volume_id, uint64_t grant) {
 bool ExportTable::Entry::has_dependent_snapshot_client() const {
   return std::ranges::any_of(get_header().snapshots(), [&](const proto::SnapshotExport& snapshot) {
     const auto element = snapshot_sessions.find(snapshot.epoch());
-    if (snapshot.is_attached() || element == snapshot_sessions.end()) {
-      return false;
-    }
-    const std::shared_ptr<VolumeSession> snapshot_session = element->second.lock();
-    return snapshot_session && snapshot_session->has_handles();
+    return !snapshot.is_attached() && element != snapshot_sessions.end() &&
+           !element->second.expired();
   });
 }
 
@@ -377,20 +366,17 @@ void ExportTable::describe_attachments(proto::GatewayHeartbeat& heartbeat) const
 
 proto::GatewayHeartbeat ExportTable::detect_faults() {
   proto::GatewayHeartbeat report;
-  const auto add_fault = [&](uint64_t volume_id, uint64_t grant, const ExportFault& found) {
-    proto::VolumeFault& fault = *report.add_volume_faults();
-    fault.set_volume_id(volume_id);
-    fault.set_grant(grant);
-    fault.set_reason(found.reason);
-    fault.set_cause(found.cause);
-  };
   for (const auto& [volume_id, entry] : entries_) {
-    if (const auto fault = entry.session ? entry.session->detect_fault(report) : std::nullopt) {
-      add_fault(volume_id, entry.get_header().grant(), *fault);
-    }
+    auto found = entry.session ? entry.session->detect_fault(report) : std::nullopt;
     if (entry.refused_grant) {
-      add_fault(volume_id, *entry.refused_grant,
-                {unavailability::kExportMissing, "the assignment is invalid"});
+      found = {unavailability::kExportMissing, "the assignment is invalid"};
+    }
+    if (found) {
+      proto::VolumeFault& fault = *report.add_volume_faults();
+      fault.set_volume_id(volume_id);
+      fault.set_grant(entry.refused_grant.value_or(entry.get_header().grant()));
+      fault.set_reason(found->reason);
+      fault.set_cause(found->cause);
     }
   }
   return report;

@@ -50,6 +50,8 @@ class ExportTable {
 
  private:
   struct Entry {
+    explicit Entry(GatewayContext& context) : assignment(std::make_shared<Assignment>(context)) {}
+
     const proto::VolumeAssignment& get_header() const { return assignment->header; }
     bool has_header() const { return assignment->encoded_header != nullptr; }
     bool is_openable() const { return session && !session->has_ended() && !is_released; }
@@ -59,13 +61,13 @@ class ExportTable {
 
     std::shared_ptr<Assignment> assignment;
     std::optional<uint64_t> refused_grant;   // Of the last header, if that was invalid.
-    std::shared_ptr<VolumeSession> session;  // Null without a grant.
+    std::shared_ptr<VolumeSession> session;  // Null without a grant. Handles are its other owners.
     bool is_released = false;
     uint64_t snapshot_clock_id = 0;  // The consistency_group_id of the session's clock.
     std::map<SnapshotEpoch, std::weak_ptr<VolumeSession>> snapshot_sessions;
   };
 
-  Entry& get_entry(uint64_t volume_id);
+  Entry& get_entry(uint64_t id) { return entries_.try_emplace(id, context_).first->second; }
   void set_group(Entry& entry, bool is_origin, size_t index, const proto::GroupPlacement& placement,
                  const std::string& access_ticket);
   // These two return true if the header in the state file is outdated.

@@ -13,12 +13,8 @@ constexpr AttachmentEpoch kLowestCondition{0, 1};
 
 }  // namespace
 
-FenceRound::FenceRound(const GroupSet::Clients& clients, Options options,
-                       Callback<AttachmentEpoch> on_refusal)
-    : clients_(clients),
-      options_(options),
-      on_refusal_(std::move(on_refusal)),
-      next_read_index_(options.owned_group_count) {
+FenceRound::FenceRound(const GroupSet::Clients& clients, Options options, GroupClient::Owner& owner)
+    : clients_(clients), options_(options), owner_(owner) {
   STEADYDISK_CHECK(options.group_count <= clients.size() && options.fence.session_id != 0 &&
                        options.fence.attachment.restart_count > 0,
                    "group_count={} client_count={}", options.group_count, clients.size());
@@ -39,7 +35,7 @@ void FenceRound::read_attachment(size_t index, Term previous_term) {
   clients_[index]->commit_barrier([this, index, previous_term](AttachmentEpoch found) {
     AttachmentEpoch& planned = options_.fence.attachment;
     if (found.grant > planned.grant) {
-      std::exchange(on_refusal_, nullptr)(found);
+      owner_.handle_newer_attachment(found);
       return;
     }
     CommitStream& stream = clients_[index]->get_stream();
@@ -75,17 +71,15 @@ void FenceRound::start_fences() {
 bool FenceRound::record_commit() {
   STEADYDISK_CHECK(committed_count_ < next_fence_index_);
   ++committed_count_;
-  while (committed_prefix_count_ < next_fence_index_ &&
-         clients_[committed_prefix_count_]->get_stream().get_attachment() ==
-             options_.fence.attachment) {
-    ++committed_prefix_count_;
-  }
   start_fences();
   return committed_count_ == options_.group_count;
 }
 
 size_t FenceRound::get_awaited_index() const {
-  return reading_indexes_.empty() ? committed_prefix_count_ : *reading_indexes_.begin();
+  const auto unfenced = std::ranges::find_if(clients_, [&](const auto& client) {
+    return client->get_stream().get_attachment() != options_.fence.attachment;
+  });
+  return reading_indexes_.empty() ? unfenced - clients_.begin() : *reading_indexes_.begin();
 }
 
 }  // namespace steadydisk

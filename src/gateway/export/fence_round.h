@@ -2,8 +2,6 @@
 
 #include <absl/container/btree_set.h>
 
-#include <vector>
-
 #include "gateway/export/group_set.h"
 
 namespace steadydisk {
@@ -22,11 +20,9 @@ class FenceRound {
     size_t owned_group_count = 0;
   };
 
-  // No request of `clients` may be in flight, and their owner calls record_commit(). `on_refusal`
-  // reports a higher grant, like GroupClient::Owner::handle_newer_attachment(). Cancel the clients'
-  // operations before destroying an unfinished round, which `on_refusal` may do.
-  FenceRound(const GroupSet::Clients& clients, Options options,
-             Callback<AttachmentEpoch> on_refusal);
+  // No request of `clients` may be in flight. Their `owner` calls record_commit(), and is told of a
+  // higher grant. It may then destroy the round, after it has cancelled the clients' operations.
+  FenceRound(const GroupSet::Clients& clients, Options options, GroupClient::Owner& owner);
 
   // Returns true once the fence has committed in every group.
   bool record_commit();
@@ -41,12 +37,11 @@ class FenceRound {
 
   const GroupSet::Clients& clients_;
   Options options_;
-  Callback<AttachmentEpoch> on_refusal_;
+  GroupClient::Owner& owner_;
   absl::btree_set<size_t> reading_indexes_;
-  size_t next_read_index_;
+  size_t next_read_index_ = options_.owned_group_count;
   size_t next_fence_index_ = 0;
   size_t committed_count_ = 0;
-  size_t committed_prefix_count_ = 0;
 };
 
 }  // namespace steadydisk

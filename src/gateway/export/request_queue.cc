@@ -187,7 +187,7 @@ void RequestQueue::pause_serving(Callback<> on_idle) {
 
 void RequestQueue::report_if_idle() {
   if (on_idle_ && std::ranges::all_of(flows_, &DispatchWindow::is_empty, &Flow::window)) {
-    std::exchange(on_idle_, nullptr)();
+    context_.pool.get_runtime().loop.defer(std::exchange(on_idle_, nullptr));
   }
 }
 
@@ -401,12 +401,13 @@ void RequestQueue::fail_requests(const Error& error) {
   requests_.clear();
 }
 
-std::optional<RequestQueue::PendingPiece> RequestQueue::find_oldest_piece() const {
-  std::optional<PendingPiece> oldest;
+std::optional<RequestQueue::Wait> RequestQueue::find_oldest_piece() const {
+  std::optional<Wait> oldest;
   for (const Request& request : requests_) {
     if (!request.is_background && !request.pieces.empty() &&
         (!oldest || request.pieces.front().start_time < oldest->start_time)) {
-      oldest = PendingPiece{request.pieces.front().start_time, request.pieces.front().bytes.begin};
+      const Piece& piece = request.pieces.front();
+      oldest = Wait{piece.start_time, locate_block(piece.bytes.begin / kBlockSize).group_index};
     }
   }
   return oldest;

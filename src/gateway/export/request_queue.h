@@ -20,9 +20,10 @@ namespace steadydisk {
 // Within a flow, smaller requests overtake larger ones, which keep a quarter of the window.
 class RequestQueue {
  public:
-  struct PendingPiece {
+  // Of a piece or a fence.
+  struct Wait {
     Instant start_time;
-    uint64_t offset = 0;
+    size_t group_index = 0;
   };
   struct FailedRequest {
     Instant end_time;
@@ -37,8 +38,7 @@ class RequestQueue {
   // Requests wait until this call.
   void start_serving();
   bool is_serving() const { return is_serving_; }
-  // Starts no more pieces until start_serving(). `on_idle`, if set, runs once none is in flight,
-  // possibly inside this call, and must only schedule work.
+  // Starts no more pieces until start_serving(). `on_idle` is deferred once none is in flight.
   void pause_serving(Callback<> on_idle);
   // Zero is unlimited. The limits also apply to the requests that are waiting.
   void set_limits(uint64_t iops, uint64_t bytes_per_second);
@@ -56,7 +56,7 @@ class RequestQueue {
   bool needs_promotion() const { return standby_ && !standby_->on_promotion_needed; }
 
   // These two show whether the volume is available. The first omits background reads.
-  std::optional<PendingPiece> find_oldest_piece() const;
+  std::optional<Wait> find_oldest_piece() const;
   const std::optional<FailedRequest>& get_last_failed_request() const { return last_failed_; }
 
  private:

@@ -22,13 +22,11 @@ class VolumeSession::Handle final : public Volume {
  public:
   explicit Handle(std::shared_ptr<VolumeSession> session)
       : session_(std::move(session)), size_(session_->size_) {
-    ++session_->handle_count_;
     if (session_->is_snapshot()) {
       hold_snapshot("", session_->snapshot_epoch_);
     }
   }
   ~Handle() override {
-    --session_->handle_count_;
     session_->requests_.cancel_requests(lifetime_);
     for (const auto& [name, snapshot] : held_snapshots_) {
       session_->context_.open_snapshots.erase(snapshot);
@@ -182,11 +180,6 @@ void VolumeSession::update_assignment() {
   groups_.update_clients();
 }
 
-void VolumeSession::start_standby() {
-  attachment_->start_standby();
-  start_queue();
-}
-
 void VolumeSession::promote_standby() {
   count_rare_path<"gateway.standby_promoted">();
   attachment_->promote_standby();
@@ -198,10 +191,8 @@ void VolumeSession::start_fence(uint64_t min_restart_count) {
   attachment_->start_fence();
   pause_time_ = std::min(pause_time_, context_.pool.get_time());
   // A fence restarts the sequence numbers, so no mutation may be in flight.
-  requests_.pause_serving(fence_lifetime_.bind([this, min_restart_count] {
-    context_.pool.get_runtime().loop.defer(
-        fence_lifetime_.bind([this, min_restart_count] { start_fence_round(min_restart_count); }));
-  }));
+  requests_.pause_serving(
+      fence_lifetime_.bind([this, min_restart_count] { start_fence_round(min_restart_count); }));
 }
 
 void VolumeSession::start_fence_round(uint64_t min_restart_count) {
@@ -213,7 +204,7 @@ void VolumeSession::start_fence_round(uint64_t min_restart_count) {
       FenceRound::Options{.fence = {{grant.number, min_restart_count}, session_id_},
                           .group_count = get_group_count(grant.size_bytes),
                           .owned_group_count = is_renewal ? get_group_count(size_) : 0},
-      [this](AttachmentEpoch attachment) { handle_newer_attachment(attachment); });
+      *this);
 }
 
 void VolumeSession::handle_fence_commit() {
@@ -231,7 +222,7 @@ void VolumeSession::handle_fence_commit() {
 }
 
 void VolumeSession::start_serving() {
-  attachment_->start_serving();
+  attachment_->is_standby() ? attachment_->start_standby() : attachment_->start_serving();
   start_queue();
 }
 
@@ -284,13 +275,8 @@ GroupId VolumeSession::get_group_id(size_t index) const {
 }
 
 std::optional<VolumeSession::Wait> VolumeSession::find_oldest_wait() const {
-  if (fence_round_) {
-    return Wait{pause_time_, fence_round_->get_awaited_index()};
-  }
-  if (const auto piece = requests_.find_oldest_piece()) {
-    return Wait{piece->start_time, locate_block(piece->offset / kBlockSize).group_index};
-  }
-  return std::nullopt;
+  return fence_round_ ? Wait{pause_time_, fence_round_->get_awaited_index()}
+                      : requests_.find_oldest_piece();
 }
 
 std::optional<ExportFault> VolumeSession::detect_fault(proto::GatewayHeartbeat& report) {

@@ -26,7 +26,6 @@ class VolumeSession final : public GroupClient::Owner {
                 const proto::SnapshotExport* snapshot, Callback<> on_change);
 
   static std::unique_ptr<Volume> open_handle(std::shared_ptr<VolumeSession> session);
-  bool has_handles() const { return handle_count_ > 0; }
 
   GroupSet& get_groups() { return groups_; }
   // Call when the header of the assignment has changed.
@@ -34,22 +33,17 @@ class VolumeSession final : public GroupClient::Owner {
 
   // These are for the volume itself, and follow the transitions of its Attachment.
   const Attachment& get_attachment() const { return *attachment_; }
-  void start_standby();
   // True if a client of the standby has written, or a group already has the standby's grant.
   bool needs_promotion() const { return requests_.needs_promotion(); }
   void promote_standby();
   void start_fence(uint64_t min_restart_count);
-  void start_serving();
+  void start_serving();  // As the writer or as a standby.
 
   // Fails all present and future requests.
   void end_session(const Error& error);
   bool has_ended() const { return requests_.get_failure().has_value(); }
 
-  // A request or a fence that waits for a group.
-  struct Wait {
-    Instant start_time;
-    size_t group_index = 0;
-  };
+  using Wait = RequestQueue::Wait;
   std::optional<Wait> find_oldest_wait() const;
   // For the volume itself. It also adds the export's alarm to `report`.
   std::optional<ExportFault> detect_fault(proto::GatewayHeartbeat& report);
@@ -75,7 +69,6 @@ class VolumeSession final : public GroupClient::Owner {
   uint64_t session_id_ = context_.pool.get_runtime().random.draw_bits() | 1;
   Callback<> on_change_;
   std::optional<Attachment> attachment_;  // Empty for a snapshot.
-  size_t handle_count_ = 0;
   // Since when requests wait for the attachment. Instant::max() while they are served.
   Instant pause_time_ = context_.pool.get_time();
   std::optional<size_t> rolled_back_group_index_;  // Of the last that lacked committed writes.

@@ -20,12 +20,7 @@ struct GatewayContext {
       : pool(runtime, cluster_id, /*probe_delay=*/1ms), metrics(gateway_metrics) {}
 
   // `size` is at most kMaxTransferBlocks blocks.
-  Buffer get_zeroes(size_t size) {
-    if (zeroes.empty()) {
-      zeroes = Buffer::allocate_zeroed(size_t{kMaxTransferBlocks} * kBlockSize);
-    }
-    return zeroes.get_slice(0, size);
-  }
+  Buffer get_zeroes(size_t size) const { return zeroes.get_slice(0, size); }
 
   NodePool pool;
   GatewayMetrics& metrics;
@@ -38,7 +33,7 @@ struct GatewayContext {
   // By the bit width of the number of blocks that the reply carries.
   std::array<HedgeDelay, std::bit_width(kMaxTransferBlocks) + 1> read_hedges;
   HedgeDelay background_read_hedge{1s, 10s};
-  Buffer zeroes;
+  Buffer zeroes = Buffer::allocate_zeroed(size_t{kMaxTransferBlocks} * kBlockSize);
   OpenSnapshots open_snapshots;  // Clients use them, so the manager refuses to delete them.
   Callback<> on_change;  // Of an attachment or of `open_snapshots`. It must only schedule work.
   // Another process with this gateway's identity has fenced one of its attachments.

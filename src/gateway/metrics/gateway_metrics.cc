@@ -34,15 +34,15 @@ void GatewayMetrics::measure_write(CompletedWrite& write) {
   const StallDetector& stalls = loop_.get_stall_detector();
   write.reply_time = stalls.get_departure_time(write.trace.commit_time);
   const WriteStages stages(write);
-  written_bytes_ += write.size_bytes;
-  write_latency_.record(write.get_latency());
+  counters_.set_written_bytes(counters_.written_bytes() + write.size_bytes);
+  latencies_[kWrite].record(write.get_latency());
   activities_.record_write(write.volume_name, write.reply_time, write.get_latency());
-  queue_latency_.record(stages.queue);
-  network_latency_.record(stages.network);
-  replication_latency_.record(stages.replication);
-  device_latency_.record(stages.device);
+  latencies_[kQueue].record(stages.queue);
+  latencies_[kNetwork].record(stages.network);
+  latencies_[kReplication].record(stages.replication);
+  latencies_[kDevice].record(stages.device);
   if (stages.retry + stages.election > Duration::zero()) {
-    retry_latency_.record(stages.retry + stages.election);
+    latencies_[kRetry].record(stages.retry + stages.election);
   }
   if (write.get_latency() > kLateWriteLatency) {
     const LatencyCause cause = find_latency_cause(
@@ -54,21 +54,13 @@ void GatewayMetrics::measure_write(CompletedWrite& write) {
 
 proto::GatewayStatistics GatewayMetrics::get_statistics() const {
   const StallDetector& stalls = loop_.get_stall_detector();
-  proto::GatewayStatistics statistics;
-  statistics.set_read_count(read_latency_.get_count());
-  statistics.set_write_count(write_latency_.get_count());
-  statistics.set_written_bytes(written_bytes_);
-  statistics.set_hedged_read_count(hedged_read_count_);
-  statistics.set_takeover_request_count(takeover_request_count_);
-  statistics.set_handoff_count(handoff_count_);
+  proto::GatewayStatistics statistics = counters_;
+  statistics.set_read_count(latencies_[kRead].get_count());
+  statistics.set_write_count(latencies_[kWrite].get_count());
   statistics.set_event_loop_stall_count(stalls.get_stall_count());
-  *statistics.add_latencies() = encode_histogram("read", read_latency_);
-  *statistics.add_latencies() = encode_histogram("write", write_latency_);
-  *statistics.add_latencies() = encode_histogram("write_queue", queue_latency_);
-  *statistics.add_latencies() = encode_histogram("write_retry", retry_latency_);
-  *statistics.add_latencies() = encode_histogram("write_network", network_latency_);
-  *statistics.add_latencies() = encode_histogram("write_replication", replication_latency_);
-  *statistics.add_latencies() = encode_histogram("write_device", device_latency_);
+  for (size_t stage = 0; stage < kStageNames.size(); ++stage) {
+    *statistics.add_latencies() = encode_histogram(kStageNames[stage], latencies_[stage]);
+  }
   *statistics.add_latencies() = encode_histogram("event_loop", stalls.get_iteration_latency());
   for (const auto& [cause, count] : late_write_counts_) {
     proto::LateWriteCount& entry = *statistics.add_late_write_counts();

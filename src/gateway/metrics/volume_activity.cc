@@ -1,12 +1,12 @@
 #include "gateway/metrics/volume_activity.h"
 
 #include <algorithm>
-#include <span>
+#include <utility>
 
 namespace steadydisk {
 namespace {
 
-constexpr ptrdiff_t kVolumesPerRanking = 8;
+constexpr int kVolumesPerRanking = 8;
 
 }  // namespace
 
@@ -29,22 +29,16 @@ void VolumeActivityTable::fill_statistics(Instant now, proto::GatewayStatistics&
   for (const auto& entry : age == 1 ? current_ : previous_) {
     entries.push_back(&entry);
   }
-  auto selected_end = entries.begin();
   // The name breaks ties, so the hash table's order has no effect.
-  const auto select_highest = [&](auto get_rank) {
-    const auto first = std::exchange(
-        selected_end, selected_end + std::min(kVolumesPerRanking, entries.end() - selected_end));
-    std::ranges::partial_sort(
-        first, selected_end, entries.end(), std::greater(), [&](const auto* entry) {
-          return std::pair(get_rank(entry->second), std::string_view(entry->first));
-        });
-  };
-  select_highest([](const Activity& activity) {
-    return std::max(activity.reads.maximum, activity.writes.maximum);
-  });
-  select_highest(
-      [](const Activity& activity) { return activity.reads.count + activity.writes.count; });
-  for (const auto* entry : std::span(entries.begin(), selected_end)) {
+  for (int index = 0; index < 2 * kVolumesPerRanking && !entries.empty(); ++index) {
+    const auto highest = std::ranges::max_element(entries, {}, [&](const auto* entry) {
+      const auto& [reads, writes] = entry->second;
+      const uint64_t maximum_ns = std::max(reads.maximum, writes.maximum).count();
+      return std::pair(index < kVolumesPerRanking ? maximum_ns : reads.count + writes.count,
+                       std::string_view(entry->first));
+    });
+    const auto* entry = std::exchange(*highest, entries.back());
+    entries.pop_back();
     const auto& [reads, writes] = entry->second;
     proto::VolumeActivity& volume = *statistics.add_volume_activities();
     volume.set_name(entry->first);

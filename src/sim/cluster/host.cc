@@ -105,9 +105,9 @@ bool NodeHost::repair_host(const Error& error) {
 
 void GatewayHost::create_daemon() {
   get_process().set_identity({PeerRole::kGateway, get_name()});
-  gateway_ = std::make_unique<Gateway>(
-      get_runtime(), state_file_, GatewayOptions{get_name(), get_environment().manager_addresses},
-      make_fatal_error_handler());
+  gateway_ = start_gateway(get_runtime(), state_file_,
+                           GatewayOptions{get_name(), get_environment().manager_addresses},
+                           make_fatal_error_handler());
 }
 
 void GatewayHost::destroy_daemon(CrashKind) {

@@ -30,9 +30,9 @@ class ClonedDaemonTest : public ClusterFixture {
   std::unique_ptr<Gateway> start_gateway_clone() {
     process.set_identity({PeerRole::kGateway, "gateway0"});
     state_file.set_contents(get_gateway(0).get_state_file().get_contents());
-    return std::make_unique<Gateway>(
-        process.get_runtime(), state_file,
-        GatewayOptions{"gateway0", {manager.get_address()}, "host clone"}, make_exit_handler());
+    return start_gateway(process.get_runtime(), state_file,
+                         GatewayOptions{"gateway0", {manager.get_address()}, "host clone"},
+                         make_exit_handler());
   }
   void expect_gateway_clone_to_change_nothing() {
     const std::unique_ptr<Gateway> clone = start_gateway_clone();

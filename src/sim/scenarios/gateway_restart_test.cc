@@ -54,9 +54,10 @@ TEST_F(GatewayRestartTest, DelayedFenceOfADeadProcessNeverFencesItsSuccessor) {
     state.set_version(1);  // The predecessor then starts at the saved count.
     predecessor_file.set_contents(state.SerializeAsString());
     {
-      const Gateway predecessor(process.get_runtime(), predecessor_file,
-                                {"gateway0", {cluster.get_managers()[0]->get_address()}},
-                                [](const Error& error) { ADD_FAILURE() << error.message; });
+      const auto predecessor =
+          start_gateway(process.get_runtime(), predecessor_file,
+                        {"gateway0", {cluster.get_managers()[0]->get_address()}},
+                        [](const Error& error) { ADD_FAILURE() << error.message; });
       request_count = 0;
       ASSERT_TRUE(world.run_until([&] { return request_count > 0; }));
       world.run_for(lifetime);

@@ -51,11 +51,11 @@ void CloneInjector::clone_gateway() {
   spdlog::info("clone {}", original.get_name());
   process_.set_identity({PeerRole::kGateway, original.get_name()});
   state_file_.set_contents(original.get_state_file().get_contents());
-  gateway_ = std::make_unique<Gateway>(process_.get_runtime(), state_file_,
-                                       GatewayOptions{.name = original.get_name(),
-                                                      .manager_addresses = manager_addresses_,
-                                                      .location = kLocation},
-                                       make_exit_handler());
+  gateway_ = start_gateway(process_.get_runtime(), state_file_,
+                           GatewayOptions{.name = original.get_name(),
+                                          .manager_addresses = manager_addresses_,
+                                          .location = kLocation},
+                           make_exit_handler());
   for (const std::string& name : gateway_->list_names()) {
     if (auto handle = gateway_->open_volume(name); handle && !(*handle)->is_read_only()) {
       // The history has no such data, so the checkers also notice if it lands unacknowledged.
