@@ -127,6 +127,47 @@ TEST_F(DoubtTest, CorruptPreviousDataIsRepairedBeforeTheSubstituteReplacesIt) {
   expect_seed_once_member_1_returns(1);
 }
 
+// Member 2 cannot read two writes to block 0. Members 1 and 3 have acknowledged the first.
+class OverlappingDoubtTest : public DoubtTest {
+ protected:
+  void SetUp() override {
+    DoubtTest::SetUp();
+    is_dropped = [](NodeId, NodeId, const Message& message) {
+      const auto* append = std::get_if<AppendRequest>(&message);
+      return append != nullptr && !append->entry;
+    };
+    ASSERT_TRUE(write_block(1, 0, 2));
+    const LogEntry entry{{watermark.term, watermark.index + 1}, make_next_write({0, 1}, 3)};
+    get_member(1).lose_power();
+    get_member(2).deliver_message(
+        1, AppendRequest{.term = watermark.term, .previous = watermark, .entry = entry});
+    world.run_for(5ms);
+    get_member(2).lose_power();
+    corrupt_write(2, 2);
+    corrupt_write(2, 3);
+    deliver_all_messages();
+    get_member(2).restart();
+    world.run_for(20s);
+  }
+};
+
+TEST_F(OverlappingDoubtTest, GroupWaitsForTheSilentVoterInsteadOfLosingTheAcknowledgedWrite) {
+  EXPECT_FALSE(elect_primary(2));
+  get_member(1).restart();
+  world.run_for(2s);
+  EXPECT_TRUE(elect_primary(3));
+  world.run_for(20s);
+  for (NodeId id = 1; id <= 3; ++id) {
+    EXPECT_TRUE(has_data(id, 0, 2)) << "member_id=" << id;
+  }
+}
+
+TEST_F(OverlappingDoubtTest, GroupServesAfterALossReport) {
+  report_loss_of_member_1(2s);
+  ASSERT_TRUE(elect_primary(2));
+  EXPECT_TRUE(write_block(2, 0, 4));
+}
+
 TEST_F(DoubtTest, LossOfTheSilentVoterNeverYieldsThePreviousData) {
   lose_power(/*is_committed=*/true);
   elect_survivor();

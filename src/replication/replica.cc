@@ -456,7 +456,8 @@ void Replica::update_restart_check() {
     tail_restorer_.reset();
   } else if (std::optional<RestartCheck::Blockage> blockage = restart_check_->find_blockage()) {
     tail_restorer_->substitute_entries(std::move(blockage->doubt),
-                                       std::move(blockage->answering_voters));
+                                       std::move(blockage->answering_voters),
+                                       blockage->are_silent_members_lost);
   }
 }
 

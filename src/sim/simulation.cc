@@ -27,6 +27,7 @@ constexpr Duration kHealTimeout = 90s;
 constexpr double kFinalizingRoundProbability = 0.4;
 // The share of lost hosts that return with an empty disk although blocks are in doubt.
 constexpr double kLostBlockProbability = 0.3;
+constexpr Duration kSubstitutionDelay = 20s;  // Until every possible doubtful write is stored.
 constexpr Duration kIdlePeriod = 1500ms;
 // The manager has saved a store's mark within this time.
 constexpr Duration kMarkRecordingDelay = 3200ms;
@@ -174,11 +175,22 @@ class Simulation {
     wait_until_passing("health", [&] { return check_health(); });
   }
 
+  // One survivor has skipped a write, and the other's copy is corrupt. Its blocks are then unknown.
+  bool is_lost_host_sole_source() const {
+    return scenario_.has_feature(Feature::kTailRot) && has_gap_without_source(cluster_);
+  }
+
   // A torn write whose other copy may be on the lost host leaves its blocks in doubt. Requests for
   // them wait for that host, which then returns with its disk, or makes them lost blocks.
   void check_liveness(DamageInjector& damage) {
     bool has_blocks_in_doubt = false;
     wait_until_passing("liveness", [&] {
+      if (tear_monitor_.has_unknown_previous_data() || is_lost_host_sole_source()) {
+        count_rare_path<"sim.liveness_waived">();
+        run_for(kSubstitutionDelay);
+        has_blocks_in_doubt = true;
+        return Violation();
+      }
       const Result<proto::ClusterStatus> status = get_status();
       has_blocks_in_doubt = status && status->unrepaired_group_count() > 0;
       if (has_blocks_in_doubt) {
@@ -192,7 +204,8 @@ class Simulation {
     run_for(kReportPeriod);
     const Result<proto::ClusterStatus> status = get_status();
     has_blocks_in_doubt = has_blocks_in_doubt || !status || status->unrepaired_group_count() > 0;
-    if (!has_blocks_in_doubt || world_.get_random().draw_chance(kLostBlockProbability)) {
+    if (!is_lost_host_sole_source() &&
+        (!has_blocks_in_doubt || world_.get_random().draw_chance(kLostBlockProbability))) {
       tear_monitor_.record_data_loss();
       damage.wipe_victim();
     }

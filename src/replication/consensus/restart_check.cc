@@ -147,6 +147,12 @@ void RestartCheck::start_second_round() {
   send_probes();
 }
 
+bool RestartCheck::is_reported_lost(MemberId member_id) const {
+  const auto report = loss_report_times_.find(member_id);
+  return report != loss_report_times_.end() &&
+         context_.node.get_time() - report->second < kLossReportLifetime;
+}
+
 // A torn tail is the ordinary result of a power loss, and no lost voter can supply it. Any other
 // damage together with a lost voter is two faults, and the member keeps waiting.
 bool RestartCheck::is_ignored(MemberId member_id) const {
@@ -155,10 +161,8 @@ bool RestartCheck::is_ignored(MemberId member_id) const {
       context_.node.runtime.versions.get_cluster_version() >= 2) {
     return false;
   }
-  const auto report = loss_report_times_.find(member_id);
-  return report != loss_report_times_.end() &&
-         context_.node.get_time() - report->second < kLossReportLifetime &&
-         matches_recorded_mark() && get_record().damaged_position != kUnknownPosition;
+  return is_reported_lost(member_id) && matches_recorded_mark() &&
+         get_record().damaged_position != kUnknownPosition;
 }
 
 // A voter can answer with an uncommitted entry that only it holds, and be lost afterwards.
@@ -255,6 +259,11 @@ std::optional<RestartCheck::Blockage> RestartCheck::find_blockage() const {
   if (hedge_floor_.may_spare_hold_next_entry()) {
     blockage.doubt.silent_spare = hedge_floor_.get_spare();
   }
+  const MemberId spare_id = blockage.doubt.silent_spare.id;
+  blockage.are_silent_members_lost =
+      std::ranges::all_of(blockage.doubt.silent_voter_ids,
+                          [&](MemberId member_id) { return is_reported_lost(member_id); }) &&
+      (spare_id == 0 || hedge_floor_.get_sealed_term() != 0 || is_reported_lost(spare_id));
   return blockage.doubt == Doubt{} ? std::nullopt : std::optional(blockage);
 }
 

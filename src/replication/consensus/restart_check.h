@@ -14,6 +14,7 @@ class RestartCheck {
   struct Blockage {
     Doubt doubt;  // Names the silent members.
     std::vector<Member> answering_voters;
+    bool are_silent_members_lost = false;
   };
 
   // Records `mark`, the store's mark at this start, unless an earlier restart is still unverified.
@@ -49,6 +50,7 @@ class RestartCheck {
   bool is_store_intact() const;
   void send_probes();
   void start_second_round();
+  bool is_reported_lost(MemberId member_id) const;
   bool is_ignored(MemberId member_id) const;
   LogPosition find_best_remaining_position() const;
   bool have_all_voters_answered() const;

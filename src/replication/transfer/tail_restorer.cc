@@ -37,7 +37,9 @@ void TailRestorer::restore_from_request(const Mutation& mutation) {
   }
 }
 
-void TailRestorer::substitute_entries(Doubt doubt, std::vector<Member> answering_voters) {
+void TailRestorer::substitute_entries(Doubt doubt, std::vector<Member> answering_voters,
+                                      bool are_silent_members_lost) {
+  are_silent_members_lost_ = are_silent_members_lost;
   answering_voters_ = std::move(answering_voters);
   doubt_ = std::move(doubt);
   substitute_next_entry();
@@ -106,6 +108,12 @@ void TailRestorer::read_previous_data(const LogEntry& entry, bool are_gaps_fille
           .empty();
   read_log_blocks(
       context_, blocks, lifetime_, [this, entry, is_certain](std::optional<Buffer> data) {
+        // Such a substitute could not be undone, and would destroy acknowledged data.
+        if (!(is_certain && data) && !are_silent_members_lost_) {
+          count_rare_path<"replication.doubtful_write_withheld">();
+          is_reading_ = false;
+          return;
+        }
         finish_entry(make_substitute(entry, is_certain ? std::move(data) : std::nullopt));
       });
 }

@@ -23,7 +23,9 @@ class TailRestorer {
   }
   // Replaces each unreadable entry with a doubtful write. It stops if the store is full, and a
   // later call continues. It calls MemberContext::on_change, but never inside this call.
-  void substitute_entries(Doubt doubt, std::vector<Member> answering_voters);
+  // Unless `are_silent_members_lost`, it also stops at an entry whose previous data is unknown.
+  void substitute_entries(Doubt doubt, std::vector<Member> answering_voters,
+                          bool are_silent_members_lost);
   void handle_fetch_reply(FetchReply& reply) { transfer_.handle_reply(reply); }
 
  private:
@@ -50,6 +52,7 @@ class TailRestorer {
   std::vector<Member> answering_voters_;
   std::optional<SpareEntry> spare_entry_;
   VersionTransfer transfer_;
+  bool are_silent_members_lost_ = false;
   bool is_reading_ = false;
   Lifetime lifetime_;
 };

@@ -18,6 +18,13 @@ bool holds_index(const StoredReplica* replica, LogIndex index) {
          !replica->get_metadata().gaps.contains(index);
 }
 
+// A spare never counts for a committed entry.
+void append_copies(BlockStore& store, std::vector<StoredReplica*>& replicas) {
+  std::ranges::copy_if(
+      store.list_replicas(), std::back_inserter(replicas),
+      [](const StoredReplica* replica) { return !replica->get_metadata().is_spare; });
+}
+
 // Until a group is ready, its members are still being created, and the manager deletes them all if
 // one is lost. Such a group has its first voters, no data and no gateway's fence.
 bool may_be_unready(const StoredReplica* replica) {
@@ -59,10 +66,7 @@ Violation check_redundancy(const Cluster& cluster) {
     if (node->get_store() == nullptr || node->was_ever_damaged()) {
       ++unknown_node_count;
     } else {
-      // A spare never counts for a committed entry.
-      std::ranges::copy_if(
-          node->get_store()->list_replicas(), std::back_inserter(replicas),
-          [](const StoredReplica* replica) { return !replica->get_metadata().is_spare; });
+      append_copies(*node->get_store(), replicas);
     }
   }
   std::ranges::sort(replicas, {}, &StoredReplica::get_group_id);
@@ -77,6 +81,28 @@ Violation check_redundancy(const Cluster& cluster) {
 }
 
 }  // namespace
+
+bool has_gap_without_source(const Cluster& cluster) {
+  std::vector<StoredReplica*> replicas;
+  for (const auto& node : cluster.get_nodes()) {
+    if (node->get_store() != nullptr) {
+      append_copies(*node->get_store(), replicas);
+    }
+  }
+  for (const StoredReplica* replica : replicas) {
+    for (const Interval gap : replica->get_metadata().gaps.get_intervals()) {
+      for (LogIndex index = gap.begin; index < gap.end; ++index) {
+        if (std::ranges::none_of(replicas, [&](const StoredReplica* source) {
+              return source->get_group_id() == replica->get_group_id() &&
+                     holds_index(source, index);
+            })) {
+          return true;
+        }
+      }
+    }
+  }
+  return false;
+}
 
 RedundancyChecker::RedundancyChecker(Cluster& cluster, ViolationLog& violations)
     : cluster_(cluster), violations_(violations) {

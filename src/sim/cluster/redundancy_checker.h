@@ -20,4 +20,7 @@ class RedundancyChecker {
   Lifetime lifetime_;
 };
 
+// Whether a running member has a gap that no running member can fill.
+bool has_gap_without_source(const Cluster& cluster);
+
 }  // namespace steadydisk::sim

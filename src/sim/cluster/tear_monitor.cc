@@ -22,7 +22,7 @@ void TearMonitor::record_corrupt_block(uint64_t volume_block) {
 
 bool TearMonitor::may_be_lost(Interval volume_blocks) const {
   for (uint64_t block = volume_blocks.begin; block < volume_blocks.end; ++block) {
-    if (get_losable_blocks().contains(locate_block(block).block)) {
+    if (has_data_loss_ && torn_blocks_.contains(locate_block(block).block)) {
       return true;
     }
   }
@@ -50,14 +50,9 @@ void TearMonitor::record_torn_blocks() {
 void TearMonitor::record_torn_write(GroupId group_id, const LogEntry& entry) {
   const BlockRange blocks = entry.get_mutation()->blocks;
   torn_blocks_.insert({blocks.first, blocks.get_end()});
-  if (twice_corrupt_blocks_.intersects({blocks.first, blocks.get_end()})) {
-    overlapping_write_blocks_.insert({blocks.first, blocks.get_end()});
-  }
+  has_unknown_previous_data_ |= twice_corrupt_blocks_.intersects({blocks.first, blocks.get_end()});
   for (const auto& [index, other_blocks] : torn_writes_[group_id]) {
-    if (index != entry.position.index && other_blocks.overlaps(blocks)) {
-      const BlockRange later_blocks = index > entry.position.index ? other_blocks : blocks;
-      overlapping_write_blocks_.insert({later_blocks.first, later_blocks.get_end()});
-    }
+    has_unknown_previous_data_ |= index != entry.position.index && other_blocks.overlaps(blocks);
   }
   torn_writes_[group_id][entry.position.index] = blocks;
 }
