@@ -88,6 +88,7 @@ states to 380,012. Not hedging in the last term took it to 75,626.
 | That fix made a voter ignore the spare's probes, so it never reached its floor | 2 of 1,500 `tail_rot` seeds | It answers, without the commit position |
 | A membership names a spare that was never created. After a power loss with a host missing, nobody can seal it | 1 of 1,000 seeds | The manager waits for the spare's report |
 | An incoming voter shares the outgoing spare's host, and that one host dies | 2 of 1,000 `tail_rot` seeds | The restart awaits only the outgoing voters |
+| In a joint configuration the spare offers nothing to the outgoing voter, which alone has the predecessor | Reading the code | It gets the outgoing voters |
 | A spare aborts when it drops an unreadable entry | 1 of 1,000 `tail_rot` seeds | The store allows that for a spare |
 | A spare outlives all three voters that it knows, and keeps an entry for ever | 1 of 2,000 `tail_rot` seeds | The manager replaces it with the last of them |
 

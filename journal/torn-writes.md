@@ -121,11 +121,18 @@ blocks.
 The new seeds found an avoidable loss. If the block's previous version was corrupt on the same node, the substitute
 had no previous data, although the other survivor's copy was intact. The member now repairs it first.
 
+They also lost blocks that two unreadable writes overlapped, since the later substitute had no previous data.
+That was first taken for a documented limit, and the checker was changed to accept it. That was wrong. It needs
+no corruption: a lagging backup can tear an acknowledged write and its successor, as at the end of a database's
+log, and the substitute then destroyed the two intact copies. `OverlappingDoubtTest` reproduces it. A member
+now stores no such substitute until the silent members are reported as lost. The group waits instead, which an
+operator can end. The simulator waives its liveness check in 11% of the `tail_rot` seeds for this, more than
+need it.
+
 ## What remains
 
-- A substitute has no previous data if it overlaps an earlier doubtful write, or if only the silent voter has
-  that data intact. Its blocks are then lost unless that voter returns with the write, although no second disk
-  has failed.
+- A group waits for a missing host if a torn write's previous data is unknown. A member could instead fetch
+  the earlier of two overlapping writes from the other survivor's log.
 - Before this change, a host that returned with an empty disk ended the stall and dropped the entry. Now,
   after the first 15 s, it turns a doubt into a lost block. Older data is never returned, and `volume salvage`
   has the previous contents, but only while a member that received the substitute exists.

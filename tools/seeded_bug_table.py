@@ -386,6 +386,9 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
         disable_condition("manager/repair/group_reconciler.cc",
                           "group.spare_report == SpareReport::kNone"),
     ],
+    "substitute_without_previous_data": [
+        disable_condition("replication/transfer/tail_restorer.cc", "!are_silent_members_lost_"),
+    ],
     "substitute_without_repair": [
         Edit("replication/transfer/tail_restorer.cc",
              "step_index >= corrupt_versions.size() * source_count", "true"),
@@ -429,6 +432,7 @@ UNIT_TESTS: dict[str, UnitTest] = {
         "SpareScenarioTest.VoterAdoptsTheSecuredWriteThatFollowsItsDoubtfulWrite"),
     "spare_deleted_before_final_membership": UnitTest(
         "sim_scenarios_test", "SpareScenarioTest.DrainedSpareKeepsItsWriteUntilTwoVotersHaveIt"),
+    "substitute_without_previous_data": UnitTest("replication_test", "OverlappingDoubtTest.*"),
     "substitute_without_repair": UnitTest(
         "replication_test", "DoubtTest.CorruptPreviousDataIsRepairedBeforeTheSubstituteReplacesIt"),
     "unreadable_journal_block_is_fatal": UnitTest(
