@@ -1,6 +1,7 @@
 """The spare members of a cluster, as `volume show` lists them."""
 
 import signal
+import time
 from typing import Any
 
 import nbd
@@ -28,23 +29,40 @@ def count_secured_writes(cluster: Cluster) -> int:
     return sum(node["statistics"]["secured_write_count"] for node in cluster.get_status()["nodes"])
 
 
+def write_while_devices_hang(cluster: Cluster, handle: Any, names: list[str], block: bytes) -> bool:
+    """Returns whether the write completed before the devices resumed."""
+    for name in names:
+        cluster.signal_process(name, signal.SIGUSR1)
+    try:
+        cookie = handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(block)), 0)
+        deadline = time.monotonic() + 1
+        while handle.aio_in_flight() > 0 and time.monotonic() < deadline:
+            handle.poll(100)
+        has_completed: bool = handle.aio_in_flight() == 0
+    finally:
+        for name in names:
+            cluster.signal_process(name, signal.SIGUSR2)
+
+    def poll_write() -> bool:
+        handle.poll(0)
+        return bool(handle.aio_command_completed(cookie))
+    wait_until(poll_write, "the write completes")
+    return has_completed
+
+
 def assert_write_is_secured(cluster: Cluster, volume: str) -> None:
     """A write to block 0 completes while the devices of two voters hang. Needs a device profile."""
-    group = wait_for_spares(cluster, volume)[0]
     block = b"s" * 4096
     with cluster.open_export(volume) as handle:
-        for _ in range(200):  # The hedge delay and the hedge budget follow earlier commits.
-            handle.pwrite(bytes(4096), 0)
-        for name in group["nodes"][1:]:
-            cluster.signal_process(name, signal.SIGUSR1)
-
+        # A loaded machine can start an election, which needs two devices. That voids the attempt.
         def is_write_secured() -> bool:
-            cookie = handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(block)), 0)
-            wait_until(lambda: handle.poll(100) and handle.aio_command_completed(cookie),
-                       "the write completes")
-            return count_secured_writes(cluster) > initial_count
+            wait_for_spares(cluster, volume)
+            for _ in range(200):  # The hedge delay and the hedge budget follow earlier commits.
+                handle.pwrite(bytes(4096), 0)
+            group = list_groups(cluster, volume)[0]
+            backups = [name for name in group["nodes"] if name != group["primary"]]
+            return (write_while_devices_hang(cluster, handle, backups, block)
+                    and count_secured_writes(cluster) > initial_count)
         initial_count = count_secured_writes(cluster)
-        wait_until(is_write_secured, "a node counts a secured write")
-        for name in group["nodes"][1:]:
-            cluster.signal_process(name, signal.SIGUSR2)
+        wait_until(is_write_secured, "a write is secured while two devices hang")
         assert handle.pread(4096, 0) == block
