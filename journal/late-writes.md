@@ -58,3 +58,40 @@ its own last sign of life. An idle gateway had none for up to 500 ms, so it now 
 Two details matter. A serial client sends its next write microseconds after the stall has ended, so the
 arrival is never earlier than the connection's last reply. And a stall can fall between a commit and the
 system call that sends the reply, so every write is measured 1 ms later, when that is known.
+
+A client wrote serially while its gateway was stopped 40 times for 30 ms, on a loaded machine:
+
+| Late writes, at the client / at the gateway | Before | After |
+| --- | --- | --- |
+| Back to back | 43 / 34 | 42 / 41 |
+| 5 ms apart | 46 / 16 | 41 / 41 |
+| An idle gateway's CPU, cores | 0.001 | 0.014 |
+
+The detector at first kept only its most recent stall. A `storm` on too few cores then put 178 of 1,610 late 8 KiB
+writes down to `request_transfer`: a stall of 3 ms had replaced the one of 30 ms. It now keeps 32.
+
+## What is left with a spare member
+
+A shared machine cannot show one write in a million: in that `storm`, 89% of the idle phase's late writes had a stall
+or the network stage as their cause, or were those 178. So the causes that belong to the protocol come from the simulator, which has
+no CPU cost. It ran `DeviceStallFixture` with 12 nodes, 96 groups and 10,000 writes a second. Each device stalled for 20 ms
+every 4 s, and one added 5 ms to every operation. Each trial chose another node.
+
+| Event | Trials | Writes | Late | Longest, ms |
+| --- | --- | --- | --- | --- |
+| None | 10 | 500,685 | 0 | 6.9 |
+| A node is paused, and its groups are rebuilt | 10 | 500,428 | 5 | 10.7 |
+| It resumes | 10 | 300,116 | 0 | 6.0 |
+| A node is killed, and starts again | 3 | 179,611 | 0 | 7.1 |
+| A device hangs | 8 | 240,322 | 4 | 13.3 |
+| Maintenance and a restart | 4 | 160,002 | 0 | 5.9 |
+
+| Writes | Cause | Stages | Explanation |
+| --- | --- | --- | --- |
+| 5 | `election` after a pause | 2.9 to 3.6 ms of silence, then 5.9 to 6.7 ms of election | The election needs a durable promise from both survivors, and its duration is that of the slow device. |
+| 1 | `election` after a hang | 6.4 ms of election, 6.2 ms of device | The same, and the write then waited for a device for as long again. |
+| 3 | `device` during a hang | 10 to 12 ms | A write needs two of four devices. These are consistent with three that were hung, stalled or slow at once; the other two devices were not traced. |
+
+The first cause costs half a write for each silent host at this load. Removing it needs an election that counts the spare's promise
+in place of a slow voter's, which is a change of the protocol and was not tried. These runs have no snapshots, log
+writes, checkpoints or full stores.
