@@ -585,7 +585,8 @@ void ClusterState::clear_reports(NodeState& node) {
         group.record.spare().node_id() == node.record.id()) {
       group.spare_report = SpareReport::kNone;
     }
-    mark_group_dirty(group, kRoutine);
+    // As urgent as a voter's report, or a new leader would reconcile the group twice.
+    mark_group_dirty(group, kUrgent);
   }
   node.replicas.clear();
   node.unknown_member_ids.clear();
