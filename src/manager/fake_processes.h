@@ -139,6 +139,7 @@ class FakeNode {
     const auto previous_fields = get_fields();
     const bool is_voter = contains_member(membership.voters, report.member_id());
     report.set_is_verified(true);
+    report.set_is_committed_voter(is_voter);
     report.set_is_primary(is_voter && groups_.primaries[report.group_id()] == report.member_id());
     if (is_voter) {
       report.set_membership_version(membership.get_version());

@@ -166,6 +166,24 @@ TEST_F(SpareTest, MaintenanceReturnsOnceNoGroupUsesASpareOfTheNode) {
   EXPECT_GT(hosts_[0].store.spares.size(), 45);
 }
 
+TEST_F(SpareTest, NeitherHolderOfASecuredWriteCanBeRemovedWhileTheOtherIsDown) {
+  start_cluster(4);
+  ASSERT_EQ(get_failure("create_volumes { names: 'v' size_bytes: 4096 }"), "");
+  ASSERT_TRUE(wait_for_all_spares());
+  const proto::GroupInfo group = run_request("list_volumes { name: 'v' }").volumes(0).groups(0);
+  const int primary_index = group.primary().back() - '0';
+  const int spare_index = group.spare().back() - '0';
+  groups_.is_commit_paused = true;
+  kill_node(primary_index);
+  kill_node(spare_index);
+  world_.run_for(5s);
+  EXPECT_THAT(change_node(primary_index, "REMOVE force: true"), HasSubstr("the last copy"));
+  EXPECT_THAT(change_node(spare_index, "REMOVE force: true"), HasSubstr("the last copy"));
+  start_node(spare_index);
+  world_.run_for(1s);
+  EXPECT_EQ(change_node(primary_index, "REMOVE force: true"), "");
+}
+
 TEST_F(SpareTest, SilentSpareIsAnnouncedAsLostOnlyAfterItsNodeIsRemoved) {
   start_cluster(4);
   ASSERT_EQ(get_failure("create_volumes { names: 'v' size_bytes: 4096 }"), "");

@@ -73,6 +73,19 @@ Result<> check_drain(const ClusterState& state, const Nodes& nodes) {
   return {};
 }
 
+// True if a voter and a spare that are both unusable may hold the only copies of an acknowledged
+// write. A primary has every such write.
+bool may_lack_secured_writes(const ClusterState& state, const GroupEntry& group,
+                             const GroupHealth& health) {
+  const auto is_unusable = [&](const proto::MemberRecord& member) {
+    return !assess_member(state, group, member).is_voting();
+  };
+  return !health.has_primary() &&
+         (has_unusable_spare(state, group) || !list_lost_spare_ids(state, group).empty()) &&
+         (std::ranges::any_of(group.record.voters(), is_unusable) ||
+          std::ranges::any_of(group.record.retired(), is_unusable));
+}
+
 // A removed store can never return, so each of its groups must be able to recover without it.
 Result<> check_forced_removal(const ClusterState& state, const NodeState& node) {
   absl::btree_set<GroupId> group_ids = node.group_ids;
@@ -97,6 +110,13 @@ Result<> check_forced_removal(const ClusterState& state, const NodeState& node) 
                         "without node '{}', group {} of volume '{}' has fewer than two reachable "
                         "copies or no complete one; salvage and delete the volume first",
                         node.record.name(), id, group.volume->record.name());
+    }
+    if (may_lack_secured_writes(state, group, health)) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "group {} of volume '{}' lacks a voter and its spare, so node '{}' may "
+                        "have the last copy of acknowledged writes; start either of them, or "
+                        "salvage and delete the volume first",
+                        id, group.volume->record.name(), node.record.name());
     }
   }
   return {};
