@@ -7,6 +7,8 @@ namespace steadydisk {
 namespace {
 
 constexpr int kCommitsPerSlowPeriod = 200;
+// Of a long network. Under overload even the shortest round trip queues.
+constexpr Duration kMaxBaseRoundTrip = 2ms;
 // Bounds what queueing and false timeouts each add to a timeout.
 constexpr Duration kMaxTimeoutIncrease = 500ms;
 constexpr Duration kCommitLatencyHalfLife = 500ms;
@@ -92,6 +94,8 @@ void HealthEstimator::record_sample(NodeId node_id, Instant now, Duration delay,
   const size_t index = get_index(node_id);
   NodeEstimate& estimate = estimates_[index];
   update_round_trip(estimate, delay);
+  base_round_trip_ =
+      std::min<Duration>({delay, base_round_trip_ + kMaxBaseRoundTrip / 64, kMaxBaseRoundTrip});
   estimate.sample_time = now;
   estimate.latest_delay = delay;
   if (const auto thresholds = compute_thresholds(index, now)) {
@@ -126,10 +130,8 @@ Duration HealthEstimator::get_timeout_penalty(Instant now) const {
 
 Duration HealthEstimator::get_timeout(const NodeEstimate& estimate, Instant now,
                                       Duration minimum) const {
-  // A commit that does not queue takes two round trips and a durable write. Queueing also
-  // lengthens the round trip, so only that of a long network counts.
-  const Duration queueing_delay =
-      get_commit_latency(now) - 2 * std::min<Duration>(estimate.round_trip, 2ms) - 1ms;
+  // A commit that does not queue takes two round trips and a durable write.
+  const Duration queueing_delay = get_commit_latency(now) - 2 * base_round_trip_ - 1ms;
   return std::max({minimum, estimate.round_trip * 3 / 2 + 1ms,
                    std::min(8 * queueing_delay, kMaxTimeoutIncrease)}) +
          get_timeout_penalty(now);

@@ -69,6 +69,7 @@ class HealthEstimator {
   Duration slow_period_;
   absl::flat_hash_map<NodeId, size_t> indexes_;  // Into estimates_.
   std::deque<NodeEstimate> estimates_;
+  Duration base_round_trip_{};  // The recent minimum over all nodes.
   Duration commit_latency_{};
   Instant commit_time_;
   Duration timeout_penalty_{};

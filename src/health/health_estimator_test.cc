@@ -132,6 +132,16 @@ TEST_F(HealthEstimatorTest, LongCommitsLengthenTheTimeToAVerdict) {
   EXPECT_EQ(sample_victim(300ms, 5ms), NodeIds{kVictimId});
 }
 
+TEST_F(HealthEstimatorTest, QueuedRoundTripsDoNotHideTheQueueingOfCommits) {
+  sample_nodes(100ms, [](NodeId id) { return id % 6 == 0 ? kHealthy : 1500us; });
+  for (int count = 0; count < 500; ++count) {
+    estimator.record_commit_latency(now, 4ms);
+  }
+  EXPECT_GT(estimator.get_timeout(victim, now, 2500us), 15ms);
+  sample_nodes(100ms, [](NodeId) { return 1500us; });  // A long network without a queue.
+  EXPECT_LT(estimator.get_timeout(victim, now, 2500us), 4ms);
+}
+
 TEST_F(HealthEstimatorTest, FalseTimeoutsOfASlowNodeLengthenNoTimeout) {
   sample_victim(1s, 90ms);
   estimator.record_false_timeout(kVictimId, now);

@@ -118,7 +118,7 @@ void HealthMonitor::run_tick() {
       healthy_time = context_.get_time();
     } else if ((observed.cause == SlowCause::kNetworkDelay ||
                 observed.cause == SlowCause::kBandwidth) &&
-               observed.delay < kSlowPeriod &&
+               observed.delay < kSlowPeriod && !node.is_slow &&
                context_.get_time() - healthy_time <= kLinkConfirmationPeriod) {
       observed = {};
     }
