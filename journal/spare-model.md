@@ -110,3 +110,26 @@ In 3,000 default seeds with 2.8 million requests:
 | Primaries deposed by a seal | 18 |
 | Conflicting entries that a spare truncated | 9 |
 | Doubtful writes | 55 |
+
+## Seeded bugs
+
+The table has 26 for the spare. The first six below ran with `tools/seeded_bugs.py`. To save builds, the others
+were compiled into one binary and switched at run time.
+
+| Bug | Failing seed | Check |
+| --- | --- | --- |
+| `secure_without_spare`, `secure_without_durable_voter`, `spare_acknowledges_from_memory` | 1 | durability |
+| `secure_without_receipt` | 1 | reachability |
+| `spare_lacks_predecessors` | 143 | progress |
+| `spare_releases_uncommitted_entries` | 263 | linearizability |
+| `read_ignores_secured_position`, `no_hedge_floor` | 1 | linearizability |
+| `spare_offers_nothing` | 1 | liveness |
+| `control_operation_is_secured` | 28 | linearizability |
+| `membership_names_uncreated_spare` | 88 | liveness |
+| `hedge_floor_ignores_hedged_positions`, `doubt_omits_spare`, `awaited_spare_deleted`, `spare_deleted_before_final_membership` | The 15th with `tail_rot` | linearizability, liveness, health, health |
+| `awaited_spare_learns_commit` | The 161st with `tail_rot` | linearizability |
+
+The other ten fail a directed test. Of those, `receipt_before_durable_membership` survived 200 `tail_rot` seeds,
+and the rest were not searched to a result. Two more bugs failed no test and were dropped, since other rules
+appear to cover them: the append stream's window also bounds the backlog, and a backup that has promised a
+newer term can confirm only entries that it had when it voted.
