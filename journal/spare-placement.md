@@ -61,3 +61,7 @@ sizes are reliable, and durations are not.
 | A rack's voters replaced, s | 2.7 / 2.8 | 5.9 / 6.0 | |
 
 Both runs at 1,000 hosts ended in the cold start, at its limit of 180 s. A failover handles a third more reports.
+
+A later run at 1,000 hosts on six reserved cores of that machine, with the fix for the double reconciliation, took 8.9 and 6.1 s
+from each fault to the next step, which includes restarting the manager. So the target of 5 s is not confirmed; a quieter machine had
+4.3 s without spares. The profile has no single hot spot: its top entries are the lookups and the recording of the reports.
