@@ -79,7 +79,8 @@ so that miss is probably the [virtual disk](virtual-disk.md).
 
 In a full storm at 33 MB/s, the busiest node did 82% as much background work as the least busy ones, and
 finished 2 s after them. A fill counted only its own steps when it chose a source, and with two steps each stayed
-on one. It now counts all the node's fetches from each source.
+on one. It now counts all the node's fetches from each source. In the next storm all nodes finished in the same
+second, at 59 MB/s. The machine was a quarter faster in that run, so the change's own gain is not known.
 
 ## Open
 

@@ -63,8 +63,27 @@ They decide nothing. The first had stalls before any of the changes acted: 40% o
 200 ms, and the first second's read p99 was 4.4 ms against 1.3 to 1.4. The guess is the VM's first touch of the
 memory that holds entries for the silent node. In the third, the processor was about a fifth slower.
 
+Later runs had full phases, spare members and less CPU time per request. None lost over 0.02 cores.
+
+| | Write p99 in ms: idle / storm / rebuild interval | Ratios to idle | MB/s per survivor |
+| --- | --- | --- | --- |
+| Before, Zen 3, median of two | 1.34 / 1.70 / 2.23 | **1.27**, **1.67** | 38 |
+| `08ac62f`, Zen 3 | 1.27 / 1.42 / 1.67 | 1.12, **1.32** | 37 |
+| The same again | 1.55 / 1.49 / 1.59 | 0.97, 1.03 | 37 |
+| With the [choice of sources](idle-priority.md#choosing-the-source), Zen 5 | 1.11 / 1.16 / 1.46 | 1.04, **1.31** | 59 |
+
+In the last, stalls early in the idle phase flatter the ratios. Its final 8 s had 0.94 ms, which would make them 1.24
+and 1.56. The p99 was 1.69 ms in the first second, 1.54 while snapshots and fills overlapped, and 1.10 with fills alone.
+
+## A wrong guess
+
+The commits of one poll of the tasks arrive together, every 25 ms, so they seemed to explain that overlap's p99.
+Polling every 5 ms gained nothing in 14 alternating rounds: 0.5% of the writes were slow either way. It was not kept.
+Those rounds had no fills.
+
 ## Open
 
 - With 400 nodes, a commit shares no packet, and 96,000 of them in 7.5 s exceed the 10,000 writes a second of
   `fleet`. The leader needs about 45 µs for each group, with a flat profile (100 emulated hosts, no TLS, a busy
   machine). Only a snapshot without a commit in each idle group would change that. It was not designed.
+- Snapshots cost little alone, and fills too, but not together. The cause was not found.
