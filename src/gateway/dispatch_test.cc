@@ -93,6 +93,19 @@ TEST_F(DispatchTest, ALogIsFoundAmongOtherWritesAndKeepsItsWindowWhenItWraps) {
   EXPECT_FALSE(other_write->has_value());
 }
 
+TEST_F(DispatchTest, PairsOfAdjacentWritesDoNotDisplaceALog) {
+  for (const uint64_t offset : {0, 8192, 16384}) {
+    ASSERT_TRUE(write_bytes(offset, 8192, 'a'));
+  }
+  for (uint64_t index = 0; index < 20; ++index) {
+    ASSERT_TRUE(write_bytes((1 << 20) + index / 2 * (128 << 10) + index % 2 * 8192, 8192, 'b'));
+  }
+  block_write_flow();
+  const auto log_write = start_write(*volume, 24 << 10, kMaxPieceBytes, 'c');
+  world.run_for(10ms);
+  EXPECT_TRUE(log_write->has_value());
+}
+
 TEST_F(DispatchTest, ThePartialLastBlockDoesNotWaitForTheOtherPieces) {
   ASSERT_TRUE(write_bytes(3 << 20, kBlockSize, 'a'));
   group.mutations.clear();

@@ -22,6 +22,8 @@ class AppendDetector {
     auto* log = std::ranges::find_if(logs_, [&](const Log& known) {
       return is_extended(known.bytes) || (known.bytes.end != 0 && write.begin == known.bytes.begin);
     });
+    // Two writes can be adjacent by chance, so a new log displaces none of the first half.
+    auto* const position = logs_.begin() + (log == logs_.end() ? logs_.size() / 2 : 0);
     if (log == logs_.end()) {
       if (!is_extended(get_recent_write(write.begin))) {
         return false;
@@ -29,7 +31,7 @@ class AppendDetector {
       (--log)->bytes = std::exchange(get_recent_write(write.begin), {});
     }
     log->last_write = write;
-    std::rotate(logs_.begin(), log, log + 1);
+    std::rotate(position, log, log + 1);
     return true;
   }
 
@@ -54,7 +56,7 @@ class AppendDetector {
   }
 
   // Such as a redo log, a binary log and a file system's journal. Most recently written first.
-  std::array<Log, 4> logs_{};
+  std::array<Log, 8> logs_{};
   // A hash table, so that a checkpoint between a log's first two writes does not hide the log.
   std::array<Interval, 61> recent_writes_{};
 };
