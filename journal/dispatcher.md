@@ -160,10 +160,134 @@ requests yield less.
   Spreading stayed for its gain above. The quarter stayed because growth on a long path is otherwise only
   0.7 MB a second; its own gain was not measured.
 
+## Second pass
+
+`database` and the writing half of `neighbor` **still miss their targets.** This pass found why, and fixed
+four defects that the scenarios' p99 hardly shows.
+
+### Roofline of the devices
+
+`tools/device_queue_model.py` has the storm's load on twelve `fiora` devices. Figures are p99 in ms.
+
+| Added traffic | Others' writes / reads | Log up to 256 KiB / 1 MiB |
+| --- | --- | --- |
+| None | 0.58 / 0.22 | |
+| Twelve logs | 0.97 / 0.44 | 1.62 / 1.97 |
+| And scans of 720 MB/s | 1.10 / 0.46 | 1.74 / 2.02 |
+| Logs with 1, 2 and 3 ms of software time for each MiB | 0.99 / 0.44 | 1.98 / 2.85, 2.34 / 3.77, 3.29 / 4.73 |
+| Writers of 500 MB/s, in bursts of 64 KiB, 256 KiB and 1 MiB | 0.62 / 0.30, 0.84 / 0.48, 2.07 / 1.31 | |
+| Readers of 500 MB/s, in bursts of 64 KiB and 1 MiB | 0.60 / 0.25, 1.33 / 0.65 | |
+
+So the devices permit both targets. But 3 ms needs under 2.7 ms of software time for each MiB, with no
+fixed cost at all, because a small log write waits in the guest for the large one before it.
+
+### Where the time goes
+
+Full size with TLS on a quiet Zen 3 VM, at `f1f771c` with a temporary trace. Means of the middle half of
+the log writes, in ms, for the piece that committed last:
+
+| | NBD payload | Window | Partial block | To the primary | To the backup | Device |
+| --- | --- | --- | --- | --- | --- | --- |
+| Under 64 KiB, without scans and checkpoints | 0 | 0 | 0.30 | 0.27 | 0.25 | 0.44 |
+| 128 to 256 KiB | 0.02 | 0.02 | 0.62 | 0.60 | 0.52 | 0.49 |
+| Over 700 KB | 1.06 | 4.19 | 0.77 | 0.91 | 0.68 | 0.53 |
+| The same with them (0.2 stolen cores) | 1.52 | 4.62 | 0.98 | 1.04 | 0.69 | 0.50 |
+
+The device never has a queue to speak of. **The busiest gateway's thread is 81 to 88% busy with the storm's
+load alone,** and the nodes' 63 to 71%. Any bulk flow takes that gateway to 94% and more. Without any scan
+or checkpoint, the best variant below still had a log p99 of 5.9 / 7.5 ms, and the others' write p99 was
+2.5 ms or more. So the logs' own bursts cause most of the others' rise; the scans were the wrong guess.
+
+We did not build an order by cost on the nodes. A group's log, the shared journal and each connection
+are FIFO, the thread's time is spent before a request could be classified, and the scarcest thread is the
+gateway's. Both targets need less time for each packet and byte, or several threads in each daemon.
+
+### Each change's own gain
+
+One build switched the variants within a run on that VM, for 2 to 5 s each, **once**. The VM's speed drifted
+by as much as many differences, so only the large ones count. No run alternated with `b206e4c`.
+
+| Cumulative change | Readers, MB/s, and the others' write / read p99 | Writers |
+| --- | --- | --- |
+| No neighbor | 1.79 / 0.92 | 1.41 / 0.92 |
+| Before | 471, 1.63 / 1.13 | 315, 3.31 / 2.28 |
+| A time constant of 8 round trips, and bursts no longer than the tolerated delay | 421, 2.02 / 1.58 | 417, 2.77 / 1.77 |
+| 64 KiB of NBD data in each iteration. Not kept. | 406, 2.11 / 1.45 | 392, 2.76 / 1.87 |
+| Instead, io_uring's workers copy it (`1c30010`) | 528, 1.47 / 0.96 | 460, 2.57 / 1.67 |
+| That with one confirmation for each read request. Not kept. | 493, 1.69 / 1.21 | |
+| With pieces of 128 KiB. Not kept. | 374, 1.61 / 1.13 | 325, 2.47 / 1.47 |
+| With half the queued cost. Not kept. | 341, 1.23 / 0.73 | 242, 2.06 / 1.31 |
+
+These p99 are medians over intervals of 100 ms. The last row is the other end of the trade-off: 1.5x costs
+half the rate. We did not fit the constant to it. On half the cluster on Zen 5, in five alternating rounds,
+the workers raised one reader from 283 to 327 MB/s, and lowered the others' p99 from 1.80 / 1.28 to
+1.43 / 0.95. For a writer they made no clear difference there, and neither did 2, 8 or 32 round trips.
+
+| Change | Measure | Without | With |
+| --- | --- | --- | --- |
+| The partial last block first (`fa59e5a`) | Over 700 KB, sum of the stages, ms | 8.1 | 7.7 |
+| A window of 1.2 MB for bursts, not 512 KiB. 1 MiB was kept. | The same | 5.5 | 4.7 |
+| Scans get a quarter of the queued cost. Counting the logs among the flows, which was kept, gives about half. | Log p99, ms, and scans, MB/s | 10.0 / 12.1, 854 | 7.0 / 10.0, 240 |
+| A hash table of recent writes (`f01482f`) | p50 of a log of 128 KiB beside random writes at depth 64, ms | 9.8, 8.5 | 6.3, 7.4 |
+| And a new log displaces no proven one | The same, with fio on three nodes | 9.0, 9.1 | 2.4, 2.7 |
+| The probe of the base latency (`3f3b2af`) | Another gateway's write in `FairnessTest`, 0.42 ms when idle | 2.79 | 1.32 |
+
+### Result
+
+At `fa8c886`, one run on another Zen 3 VM, which was slower: its idle p99 was 1.66 / 1.07 ms. The first
+column is from the first pass, on a third VM and without spare members.
+
+| | Before | After |
+| --- | --- | --- |
+| Log p99 up to 256 KiB: idle / storm / checkpoint, ms | 10.5 / 11.7 / 18.3 | 10.2 / 8.7 / 15.5 |
+| Up to 1 MiB | 13.7 / 14.2 / 21.8 | 12.5 / 11.5 / 17.8 |
+| The other disks' write p99: idle / storm, ms | 3.83 / 4.61 | 3.42 / 3.49 |
+| Scans, MB/s | 751 | 410 |
+| Writing neighbors, MB/s, and write / read ratio (now phases of 6 s) | 368, 1.4-2.2 / 1.6-2.5 | 322, 2.5 / 2.1 |
+| Reading neighbors | 362, 1.1-1.7 / 1.4-2.1 | 354, 1.3 / 1.5 |
+| Beside 50 IOPS, share of the rate alone | 91% | 96% |
+
+### Two defects that no scenario showed
+
+**A gateway took its own queue for the base latency.** `2f7f848` had moved the quiet volume of
+`FairnessTest` to the bulk volume's gateway, where it supplied unqueued samples. With it on the other
+gateway and a FIFO device, the queue was 2.4 ms however busy that gateway was. Letting only lone pieces
+raise the base was rejected on paper: small requests behind the same queue look lone too. The probe's first
+form let the limit grow while the queue was empty, and its second skipped the limit's floor, which starved
+four volumes in `OverloadTest`. It costs 1 to 5% of a flow's rate by calculation; one noisy comparison
+gave 302 against 342 MB/s.
+
+**A log was not recognized beside other writes,** since one entry held the last of them. This was the worst
+gap in other traffic, as a database's background writer never stops. The rest, as the others' write p99
+over idle, on the two VMs:
+
+| | `f1f771c` | `fa8c886` |
+| --- | --- | --- |
+| One disk with 8 KiB at depth 128 | 1.9 | 1.8 |
+| 60 volumes read 256 KiB at depth 4; 32 KiB | 2.1; 3.7 | 1.5; 3.0 |
+| Bursts of 128 requests | 1.2 | 1.5 |
+| Writes of 66,048 bytes at depth 16: random; sequential | 2.0; 1.6 | 1.7; 1.3 |
+
+### Size
+
+| | `b206e4c` | `ca3760f` | `fa8c886` |
+| --- | --- | --- | --- |
+| Limiters in the dispatcher and the NBD server, without the user's limits and the memory budget | 7 | 2 | 1 |
+| `constexpr` durations in `src/gateway` and `src/client` | 50 | 34 | 31 |
+| Lines there, without tests | 6,037 | 7,021 | 6,027 |
+
+`a507ddb` removed 680 of those lines. A search for duplicate text found none; the duplication was in
+mechanisms. Change queries, a standby's requests and ordinary requests each had a queue with its own
+cancellation, failure and completion, and every session copied parts of its assignment.
+
 ## Open points
 
-- The other disks in `database` have a higher p99 than before, because the scans get three times as much.
+- Many volumes with requests of 32 KiB saturate a gateway, because small requests yield less.
+- An open-loop disk with 8 KiB requests is throttled once its read rate times the queueing delay exceeds
+  4.5 requests. The gateway cannot tell it from a closed loop.
 - Jitter counts as queueing, since the base is a minimum. On a busy machine a flow therefore gets less
   than its own harm justifies: one disk with 64 KiB at depth 16 fell from 272 to 162 MB/s.
-- A request is received whole before its first piece starts, and a read is answered whole.
+- A request is received whole before its first piece starts, and a read is answered whole. The payload
+  of 1 MiB takes up to 1.5 ms on a saturated gateway. At depth 1 on an idle cluster, such writes got
+  164 MB/s without the workers and 151 with them.
 - Overload is tested in the simulator and in a model. The runs on 60 machines were not repeated.
