@@ -52,7 +52,8 @@ counterexample within the bounds, and so has no switch: that a joint configurati
 ## Searches
 
 Those in [the manual](../docs/model.md) are exhaustive. The larger ones below ran once. Unless marked exhaustive,
-they used hash compaction, which can omit a state with a very small probability. All but the first and the last
+they used hash compaction, which is not exhaustive: in two configurations that ran both ways, it missed 0.1% and
+0.2% of the states. All but the first and the last
 stop the voters of the last term.
 
 | Terms | Entries | Adds | States | Result |
@@ -113,7 +114,7 @@ In 3,000 default seeds with 2.8 million requests:
 
 ## Seeded bugs
 
-The table has 26 for the spare. The first six below ran with `tools/seeded_bugs.py`. To save builds, the others
+The table has 28 for the spare. The first six below ran with `tools/seeded_bugs.py`. To save builds, the others
 were compiled into one binary and switched at run time.
 
 | Bug | Failing seed | Check |
@@ -129,7 +130,7 @@ were compiled into one binary and switched at run time.
 | `hedge_floor_ignores_hedged_positions`, `doubt_omits_spare`, `awaited_spare_deleted`, `spare_deleted_before_final_membership` | The 15th with `tail_rot` | linearizability, liveness, health, health |
 | `awaited_spare_learns_commit` | The 161st with `tail_rot` | linearizability |
 
-The other ten fail a directed test. Of those, `receipt_before_durable_membership` survived 200 `tail_rot` seeds,
+The other twelve fail a directed test. Of those, `receipt_before_durable_membership` survived 200 `tail_rot` seeds,
 and the rest were not searched to a result. Two more bugs failed no test and were dropped, since other rules
 appear to cover them: the append stream's window also bounds the backlog, and a backup that has promised a
 newer term can confirm only entries that it had when it voted.
