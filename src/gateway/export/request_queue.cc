@@ -96,7 +96,9 @@ void RequestQueue::admit_requests() {
 }
 
 void RequestQueue::begin_standby(uint64_t grant, Callback<> on_promotion_needed) {
-  standby_.reset(new Standby{grant, std::move(on_promotion_needed)});
+  standby_ = std::make_unique<Standby>();
+  standby_->grant = grant;
+  standby_->on_promotion_needed = std::move(on_promotion_needed);
 }
 
 void RequestQueue::end_standby() {
