@@ -161,3 +161,32 @@ for it. One run each on 18 reserved cores of a shared machine:
 | Before | 13, 37 | 11.7 | 1.19 |
 | After | 0, 34 | 7.6 | 0.63 |
 | After, with this switched off | 14, 58 | 11.2 | 2.06, in a disturbed run |
+
+## Early takeovers with a spare
+
+With a [spare](spare-member.md), a write after an election no longer waits for the slow survivor a second
+time. We compared three designs in a simulated storm: 12 nodes, 2,880 groups, 60,000 IOPS, the delays and
+stalls of `fiora`, and a snapshot of every disk. The simulator has no CPU cost.
+
+| Design | Late writes of each seed | Writes that waited for an election |
+| --- | --- | --- |
+| A queued barrier for groups with a slow survivor (`9ea34e9`), with a longer warm-up | 1, 4, 3 | Not counted |
+| An unqueued barrier for every idle group, after 15 ms (`ab22b30`) | 6, 2, 0, 1, 1, 1, 3, 3 | 72 to 96 |
+| The same, and the hedge starts at once after an election | 1, 5, 3, 3, 1, 1, 6, 1 | 76 to 87 |
+| None | 12, 0, 1, 1, 1, 4, 4, 1 | 141 to 157 |
+
+The last three rows count only the cause `election`. The queued barrier caused late writes of its own: one
+that arrived behind it waited for the vote, the barrier's commit and its own, 12 to 15 ms. The unqueued one
+halves the exposure, but a device stall during its burst of elections then meets many of them. The
+differences are within the spread, so `818f731` removed the mechanism, which also spares the primaries
+of a node that only pauses. A group without a spare again waits twice for a slow survivor, once.
+
+The immediate hedge was kept. A resent write is a duplicate without data, whose size class had a hedge delay
+of 5 ms, so it took 15.5 to 17.3 ms. It now takes 10.6 to 11.4 ms.
+
+Two causes remain, each with one or two writes a run:
+
+- A write in the first 1.5 ms, to a group with the slow survivor: 3.6 ms of detection and 6.5 ms of election.
+- An election that meets a device stall. Both votes must be durable, and the spare stores none.
+
+Only a vote that needs no device would remove them.

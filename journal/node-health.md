@@ -9,7 +9,8 @@ and the gateway then waited 10 s before it handed them off again. A delay of 2 m
 threshold, although it adds 4 ms to each write of that node's groups.
 
 We first built the link model and the `gray` scenario (`084b4df`), to measure that mechanism.
-[docs/latency.md](../docs/latency.md#slow-nodes) has the rule that replaced it.
+[docs/latency.md](../docs/latency.md#slow-nodes) has the current rule. This entry describes its first
+version, and [false-verdicts.md](false-verdicts.md) the revision that followed from its open faults.
 
 ## Options
 
@@ -81,7 +82,7 @@ With a tenth of a core some group was degraded until the fault ended, so the lim
 shown. At scale 0.03 on a busy machine, `26b0f0e` named all seven causes: packet loss after 10.1 s, and
 the others within 3.6 s. Those runs had stolen time, and their latencies say nothing.
 
-### Open: takeovers without a fault
+### Takeovers without a fault
 
 The idle phase of a full-size `storm` had 14 to 121 takeovers in [failover.md](failover.md), without TLS
 and on another machine. With the estimator, `commit` and `database` had 1,250 to 1,810. The manager's
