@@ -13,10 +13,10 @@ hypervisor, and had 1,440 idle takeovers:
 | --- | --- |
 | Writes whose primary was suspect after a pause | About half |
 | The balancer, which undoes such moves from 30 s after the start | About a third |
-| Early takeovers of a suspect's idle groups | About a fifth |
+| Early takeovers of a suspect's idle groups | About a sixth |
 | Handoffs from a slow node | 3 takeovers |
 
-So the guess was mostly wrong. No stall caused a handoff. Writing the volumes caused about 480 takeover
+So the guess was mostly wrong. No stall caused a handoff. Writing the volumes caused about 420 takeover
 requests, none of them a handoff, and the balancer's repair of those falls into the idle phase.
 False verdicts were a second, rarer source: the final bulk reads made two healthy devices slow.
 
@@ -26,11 +26,11 @@ False verdicts were a second, rarer source: the final bulk reads made two health
 | --- | --- | --- |
 | The timeout grows with the queueing in a commit, taken as its latency minus two round trips. Bulk writes lengthen the round trip too: commits of 2.5 to 5 ms and round trips near 1.3 ms showed almost none. | Subtract the recent minimum over all nodes. | Takeovers while writing the volumes, at scale 0.09 on a busy machine: 32, 42, 20 before and 29, 24, 19 after. That is within the noise, and no quiet run has this change alone. |
 | No write waits for the busiest of three devices, so its queue stands. | A device that moves over 250 MB/s cannot become slow. Only the manager knows that rate, so gateways judge only a hung device. | A simulator test |
-| An idle device repeats its last delay for a second. The previous change exposed this: 5 false verdicts in 7 clusters. | Such samples are ignored. | The same test failed without it. |
+| An idle device repeats its last delay for a second. That probably explains 5 false verdicts in 7 clusters. | Such samples are ignored. | The same test failed without it. |
 | A device's delay includes its event loop's. | Two iterations are discounted. | Two false verdicts on 6 cores. No test. |
 | Queues move from node to node: six false verdicts of 0.5 to 1 s on 12 cores. | A gateway's period grows with its commit latency, and the manager confirms a constant delay for 2 s. | Not enough: 3 of 7 full-size clusters still had one, all three with stolen time. |
 | A burst counted once for each sample in it. | Only a run's first sample counts, by its delay. | A unit test. The filter for erratic clusters is gone. |
-| Early takeovers | [Removed](failover.md#early-takeovers-with-a-spare) | A fifth of the traced takeovers |
+| Early takeovers | [Removed](failover.md#early-takeovers-with-a-spare) | A sixth of the traced takeovers |
 | Voters report a new term before its primary does, so the group had no primary for a round trip. | It is not degraded for 500 ms, unless a voter's node was just absent. | The simulator, with a round trip of 2 to 3 ms and short pauses, reproduced the flicker. |
 
 At `08ac62f`, before the first and third changes, two quiet storms had 385 and 238 idle takeovers. In the
@@ -51,7 +51,10 @@ cleared every doubt, and reads returned to the node.
 | Pad every ping | 300 gateways would send each node 200 Mbit/s. |
 | Pad only the probes of a late or suspect node, and its references' | Built. A slow node gets one a second from each gateway. |
 
-Both tests have their first bounds and load again. Without a manager they passed in 15 more runs with other seeds.
+Both tests have their first bounds and load again. The latency bounds also held with 8 other seeds.
+Other assertions failed in 4 of those. In three, the node kept a single copy after dropping large packets,
+and the balancer gives such a node no primary. In one, a group was degraded at one poll under packet loss,
+which we did not trace.
 
 ## `gray` at full size
 
