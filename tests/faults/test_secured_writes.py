@@ -10,7 +10,7 @@ import pytest
 
 from faults.connection import Connection
 from faults.history import BLOCK_SIZE, encode_block
-from support.cluster import MIB, TIMEOUT_SECONDS
+from support.cluster import MIB, TIMEOUT_SECONDS, assert_failure, wait_until
 from support.spares import wait_for_spares
 
 BLOCK_COUNT = 24
@@ -77,9 +77,8 @@ def try_secured_writes(cluster, blocks):
     return None
 
 
-@pytest.mark.parametrize("lost_role, is_emptied",
-                         [("primary", False), ("primary", True), ("spare", False)])
-def test_write_on_only_the_primary_and_the_spare_survives(cluster, lost_role, is_emptied):
+def kill_members_after_secured_writes(cluster):
+    """Returns the roles and the acknowledged data. Also kills the gateway, which could resend."""
     deadline = time.monotonic() + TIMEOUT_SECONDS
     roles = None
     while not roles:
@@ -87,9 +86,15 @@ def test_write_on_only_the_primary_and_the_spare_survives(cluster, lost_role, is
         blocks = [encode_block(0, index, next(WRITE_IDS)) for index in range(BLOCK_COUNT)]
         roles = try_secured_writes(cluster, blocks)
     primary, backups, spare = roles
-    names = [primary, *backups, spare, "gateway-0"]
-    cluster.kill_processes(*names)
+    cluster.kill_processes(primary, *backups, spare, "gateway-0")
+    return roles, b"".join(blocks)
 
+
+@pytest.mark.parametrize("lost_role, is_emptied",
+                         [("primary", False), ("primary", True), ("spare", False)])
+def test_write_on_only_the_primary_and_the_spare_survives(cluster, lost_role, is_emptied):
+    (primary, backups, spare), data = kill_members_after_secured_writes(cluster)
+    names = [primary, *backups, spare, "gateway-0"]
     lost_node = primary if lost_role == "primary" else spare
     if is_emptied:
         shutil.rmtree(cluster.directory / lost_node)
@@ -97,7 +102,22 @@ def test_write_on_only_the_primary_and_the_spare_survives(cluster, lost_role, is
         names.remove(lost_node)
     for name in names:
         cluster.start_process(name)
-    assert open_connection(cluster).read_bytes(0, BLOCK_COUNT * BLOCK_SIZE) == b"".join(blocks)
+    assert open_connection(cluster).read_bytes(0, len(data)) == data
+
+
+def test_forced_removal_refuses_both_holders_of_a_secured_write(cluster):
+    (primary, backups, spare), data = kill_members_after_secured_writes(cluster)
+    for name in [*backups, "gateway-0"]:
+        cluster.start_process(name)
+    wait_until(lambda: all(cluster.get_node_state(name) == "up" for name in backups), "they are up")
+
+    def remove_node(name):
+        return cluster.run_command("node", "remove", "--force", name, check=False)
+    for name in (primary, spare):
+        wait_until(lambda: "still holds" not in remove_node(name).stderr, "node_timeout has passed")
+        assert_failure(remove_node(name), name, "salvage")
+    cluster.start_process(spare)
+    assert open_connection(cluster).read_bytes(0, len(data)) == data
 
 
 @pytest.mark.parametrize("survivor_role", ["primary", "backup"])
