@@ -186,10 +186,11 @@ std::optional<proto::GroupRecord> MembershipPlanner::plan_repair(const GroupEntr
     }
     const std::vector<const proto::MemberRecord*> predecessors = list_predecessors(group, index);
     for (const proto::MemberRecord* predecessor : predecessors) {
-      // The first has a whole copy. A later one is an interrupted replacement, which resumes its
-      // fill unless the voter has overtaken it.
+      // The first usually has a whole copy. Any other resumes its fill only if it has more data
+      // than the voter, since incomplete members can be each other's predecessors.
       if (!is_slow(*predecessor) && can_reinstate(entry, index, *predecessor) &&
-          (predecessor == predecessors.front() || voter.report == nullptr ||
+          ((predecessor == predecessors.front() && entry.find_report(*predecessor)->is_complete) ||
+           voter.report == nullptr ||
            entry.find_report(*predecessor)->used_bytes > voter.report->used_bytes)) {
         count_rare_path<"manager.replacement_cancelled">();
         return swap_voter(group, index, *predecessor, predecessor->replaced_member_id());
