@@ -394,8 +394,9 @@ void NodeRegistry::record_report(NodeState& node, const proto::ReplicaReport& re
   group->reported_snapshot_epoch =
       std::max(group->reported_snapshot_epoch, report.snapshot_epoch());
   if (group->has_member(member)) {
-    if (report.is_spare() ? store_spare_report(*group, report)
-                          : store_report(*group, member, report)) {
+    // A crash can preserve a spare's creation without its metadata. It then reports as incomplete.
+    const bool is_spare = report.is_spare() || member.id == group->record.spare().id();
+    if (is_spare ? store_spare_report(*group, report) : store_report(*group, member, report)) {
       if (node.is_up() && group->is_ready()) {
         track_group_stall(state, *group, context_.get_time());
       }
