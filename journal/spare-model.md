@@ -92,6 +92,7 @@ states to 380,012. Not hedging in the last term took it to 75,626.
 | In a joint configuration the spare offers nothing to the outgoing voter, which alone has the predecessor | Reading the code | It gets the outgoing voters |
 | A spare aborts when it drops an unreadable entry | 1 of 1,000 `tail_rot` seeds | The store allows that for a spare |
 | A spare outlives all three voters that it knows, and keeps an entry for ever | 1 of 2,000 `tail_rot` seeds | The manager replaces it with the last of them |
+| A crash keeps the creation of a spare without its metadata. It reports as a voter, and its new group never becomes ready | 1 of 10,000 seeds | The manager counts it as a lost spare |
 
 The model checks only safety. Everything that the simulator found in the spare was a stall, an abort or a leak.
 
