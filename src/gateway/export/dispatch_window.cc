@@ -34,6 +34,7 @@ Instant DispatchWindow::get_start_time(size_t cost) const {
 // On a long path, a whole window sent at once would queue behind itself.
 void DispatchWindow::add_piece(size_t cost, Instant now) {
   in_flight_cost_ += cost;
+  dispatched_cost_ = in_flight_cost_;
   probe_piece_count_ -= probe_piece_count_ > 0 ? 1 : 0;
   paced_time_ = std::max(paced_time_, now - sample_.tolerated_delay) +
                 std::chrono::duration_cast<Duration>(sample_.base_latency *
@@ -89,7 +90,7 @@ void DispatchWindow::adapt_limit(const Sample& sample, Duration interval) {
 
   // A limit far above the cost in flight has not been tested against the delay.
   const auto tested_limit =
-      static_cast<double>(std::clamp(2 * in_flight_cost_, kBurstLimit, kMaxLimit));
+      static_cast<double>(std::clamp(2 * dispatched_cost_, kBurstLimit, kMaxLimit));
   limit_ = std::min(limit_, sample.has_backlog ? kMaxLimit / divisor : tested_limit);
 }
 

@@ -54,6 +54,7 @@ class DispatchWindow {
   double queued_cost_;
   double limit_;
   size_t in_flight_cost_ = 0;
+  size_t dispatched_cost_ = 0;  // In flight at the last dispatch: a drain must not cut the limit.
   Instant sample_time_;
   Sample sample_;  // The latest.
   Instant probe_time_;
