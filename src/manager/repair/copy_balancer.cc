@@ -4,6 +4,7 @@
 
 #include "base/rare_path.h"
 #include "manager/registry/health_quorum.h"
+#include "manager/repair/copy_evictor.h"
 #include "manager/repair/group_sample.h"
 
 namespace steadydisk {
@@ -36,6 +37,21 @@ bool has_late_or_maintained_voter(const ClusterState& state, const proto::GroupR
     const NodeState& node = state.get_node(voter.node_id());
     return node.is_late || (node.is_in_maintenance() && !node.record.is_draining());
   });
+}
+
+bool holds_substitute(const ClusterState& state, const NodeState& node, const GroupEntry& group) {
+  const int index = find_voter_index(group.record, node);
+  return index >= 0 &&
+         find_substituted_node(state, group.record, group.record.voters(index)) != nullptr;
+}
+
+uint64_t count_substitute_bytes(ClusterState& state, const NodeState& node) {
+  uint64_t size_bytes = 0;
+  for (const GroupId id : node.group_ids) {
+    const GroupEntry& group = *state.find_group(id);
+    size_bytes += holds_substitute(state, node, group) ? assess_group(state, group).used_bytes : 0;
+  }
+  return size_bytes;
 }
 
 }  // namespace
@@ -101,7 +117,9 @@ void CopyBalancer::forget_finished_moves() {
 void CopyBalancer::compute_loads() {
   loads_.clear();
   targets_.clear();
+  has_absent_node_ = false;
   for (const NodeState& node : context_.state.get_nodes()) {
+    has_absent_node_ |= node.is_late || node.is_down();
     NodeLoad& load = loads_.emplace_back(NodeLoad{.node = &node});
     load.used_fraction = node.get_used_fraction(node.incoming_bytes) -
                          load.get_fraction(node.statistics.reclaim_backlog_bytes());
@@ -164,6 +182,13 @@ bool CopyBalancer::start_moves(NodeLoad& source, Reason reason) {
   }
   bool has_target = false;
   remaining_check_count_ -= kChecksPerSource;
+  // Substitutes are evictable. If their size caused the move of another copy, the target would lose
+  // space that no eviction returns.
+  double substitute_fraction = 0;
+  if (reason == Reason::kImbalance && has_absent_node_) {
+    remaining_check_count_ -= static_cast<int>(source.node->group_ids.size());
+    substitute_fraction = source.get_fraction(count_substitute_bytes(context_.state, *source.node));
+  }
   // A source that loses too large a copy is refilled with many small ones, so those come first.
   const auto is_small = [&](GroupId id) {
     const GroupHealth health = assess_group(context_.state, *context_.state.find_group(id));
@@ -189,8 +214,13 @@ bool CopyBalancer::start_moves(NodeLoad& source, Reason reason) {
     if (!health.is_complete() || !health.has_primary() || health.primary_index == voter_index) {
       continue;
     }
-    NodeLoad* target = choose_target(
-        source, planner_.make_placement_request(group.record, health, voter_index), reason);
+    NodeLoad effective_source = source;
+    if (!holds_substitute(context_.state, *source.node, group)) {
+      effective_source.used_fraction -= substitute_fraction;
+    }
+    NodeLoad* target =
+        choose_target(effective_source,
+                      planner_.make_placement_request(group.record, health, voter_index), reason);
     has_target |= target != nullptr;
     if (target != nullptr && !target->is_busy()) {
       count_rare_path<"manager.copy_moved">();

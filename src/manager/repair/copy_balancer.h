@@ -63,6 +63,7 @@ class CopyBalancer {
   double mean_fraction_ = 0;
   double tolerance_ = 0;
   int remaining_check_count_ = 0;
+  bool has_absent_node_ = false;
 };
 
 }  // namespace steadydisk

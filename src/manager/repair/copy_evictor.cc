@@ -37,6 +37,18 @@ uint64_t get_excess_bytes(const NodeState& node) {
 
 }  // namespace
 
+const NodeState* find_substituted_node(const ClusterState& state, const proto::GroupRecord& group,
+                                       const proto::MemberRecord& voter) {
+  if (voter.failed_node_id() == 0 || voter.failed_node_id() > state.get_nodes().size()) {
+    return nullptr;
+  }
+  const NodeState& node = state.get_node(voter.failed_node_id());
+  const bool is_substituted = (node.is_down() ? is_capacity_missing(node) : node.is_late) &&
+                              node.record.start_count() == voter.failed_start_count() &&
+                              find_voter_index(group, node) < 0;
+  return is_substituted ? &node : nullptr;
+}
+
 CopyEvictor::CopyEvictor(const LeaderContext& context, NodeRegistry& nodes,
                          MembershipPlanner& planner, GroupReconciler& reconciler,
                          const FailureDetector& detector)
@@ -175,13 +187,8 @@ bool CopyEvictor::evict_copies(const NodeState& node, uint64_t required_bytes) {
 
 bool CopyEvictor::is_substitute(const proto::GroupRecord& group,
                                 const proto::MemberRecord& voter) const {
-  if (voter.failed_node_id() == 0 || voter.failed_node_id() > context_.state.get_nodes().size()) {
-    return false;
-  }
-  const NodeState& failed_node = context_.state.get_node(voter.failed_node_id());
-  return is_capacity_missing(failed_node) &&
-         failed_node.record.start_count() == voter.failed_start_count() &&
-         find_voter_index(group, failed_node) < 0;
+  const NodeState* node = find_substituted_node(context_.state, group, voter);
+  return node != nullptr && node->is_down();
 }
 
 uint64_t CopyEvictor::count_evicted_bytes(const NodeState& node) const {

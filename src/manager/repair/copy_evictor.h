@@ -7,6 +7,11 @@
 
 namespace steadydisk {
 
+// Returns the late or down node whose copy `voter` replaces, or null. Once that node is down,
+// `voter` is evictable.
+const NodeState* find_substituted_node(const ClusterState& state, const proto::GroupRecord& group,
+                                       const proto::MemberRecord& voter);
+
 // Returns the space of a rebuild to the guests. When a node is about to refuse writes, it gives up
 // third copies that it holds in place of a node which is still down. Their groups then wait for
 // space with two copies, as if the rebuild had never reached them. It also cancels the unfinished
