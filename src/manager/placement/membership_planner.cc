@@ -240,7 +240,8 @@ proto::GroupRecord MembershipPlanner::plan_eviction(const proto::GroupRecord& gr
   proto::MemberRecord vacancy;
   // Under its former id, the failed node's copy votes as soon as the node returns.
   const MemberId failed_member_id = group.voters(voter_index).failed_member_id();
-  vacancy.set_id(failed_member_id != 0 ? failed_member_id : state_.allocate_id());
+  STEADYDISK_CHECK(failed_member_id != 0, "group_id={}", group.id());
+  vacancy.set_id(failed_member_id);
   vacancy.set_node_id(failed_node_id);
   vacancy.set_is_vacant(true);
   return swap_voter(group, voter_index, std::move(vacancy), /*replaced_member_id=*/0);

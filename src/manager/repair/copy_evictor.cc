@@ -39,7 +39,10 @@ uint64_t get_excess_bytes(const NodeState& node) {
 
 const NodeState* find_substituted_node(const ClusterState& state, const proto::GroupRecord& group,
                                        const proto::MemberRecord& voter) {
-  if (voter.failed_node_id() == 0 || voter.failed_node_id() > state.get_nodes().size()) {
+  // With failed_member_id=0 the vacancy could never vote, so one more lost disk would end the
+  // quorum.
+  if (voter.failed_member_id() == 0 || voter.failed_node_id() == 0 ||
+      voter.failed_node_id() > state.get_nodes().size()) {
     return nullptr;
   }
   const NodeState& node = state.get_node(voter.failed_node_id());
