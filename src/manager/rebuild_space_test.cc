@@ -94,5 +94,30 @@ TEST_F(ManagerTest, TargetOfAMoveIsEvictableAfterAnotherVoterHasFailed) {
   EXPECT_EQ(get_status().degraded_group_count(), 1);
 }
 
+TEST_F(ManagerTest, ImbalanceFromRebuiltCopiesMovesNoOriginalCopy) {
+  start_cluster(5);
+  create_volumes(20);
+  const uint64_t per_mille_bytes = FakeStore().capacity_bytes / 1000;
+  for (const auto& [id, state] : groups_.states) {
+    groups_.used_bytes[id] = per_mille_bytes;
+  }
+  world_.run_for(40s);
+  const auto& replicas = hosts_[1].store.replicas;
+  const auto original_replicas = replicas;
+  kill_node(0);
+  world_.run_for(3s);
+  for (const auto& [id, report] : replicas) {
+    if (!original_replicas.contains(id)) {
+      groups_.used_bytes[report.group_id()] = 20 * per_mille_bytes;
+    }
+  }
+  const size_t replica_count = replicas.size();
+  world_.run_for(30s);
+  EXPECT_LT(replicas.size(), replica_count);
+  for (const auto& [id, report] : original_replicas) {
+    EXPECT_TRUE(replicas.contains(id)) << "member_id=" << id;
+  }
+}
+
 }  // namespace
 }  // namespace steadydisk

@@ -111,6 +111,34 @@ TEST_F(RebuildSpaceTest, WritesFailOnceOnlyOriginalCopiesRemain) {
   verify_filler();
 }
 
+// At cluster version 1, a rebuilt member does not record failed_member_id.
+class UnfinalizedRebuildSpaceTest : public RebuildSpaceTest {
+ protected:
+  void SetUp() override {
+    install_on_all_hosts(kOldestVersion);
+    ASSERT_EQ(wait_until_healthy(), std::nullopt);
+    install_on_all_hosts(kNewestVersion);
+    RebuildSpaceTest::SetUp();
+    ASSERT_EQ(get_status().upgrade().cluster_version(), kOldestVersion);
+  }
+
+  void install_on_all_hosts(FormatVersion version) {
+    for (Host* host : cluster.get_hosts()) {
+      host->crash(CrashKind::kKill);
+      host->install_version(version);
+      host->start();
+    }
+  }
+};
+
+TEST_F(UnfinalizedRebuildSpaceTest, GroupsKeepAQuorumWhenTheNodeReturnsAndAnotherFails) {
+  fill_cluster();
+  cluster.get_nodes().front()->crash(CrashKind::kPowerLoss);
+  world.run_for(5s);
+  failed_node.start();
+  verify_filler();
+}
+
 // Restoring v@old needs 4 MiB on each node, because v@new retains the current contents.
 class FullClusterOperationTest : public FillerFixture {
  protected:
