@@ -236,3 +236,27 @@ mechanism had no directed test; `EarlyTakeoverTest` covers both cases.
 The balancer asked whether the volume was ready, not the group. When that new group was then placed
 again, only its voters were deleted, and the retired member stayed as an empty replica (seed
 1,093,606). The balancer now skips such groups. Only the random simulator covers this.
+
+## Found by seeds 7,120,000 to 7,129,999
+
+Two failed at `34fb999`, both in the [eviction of rebuilt copies](rebuild-space.md).
+
+### An eviction left a voter that could never vote
+
+At cluster version 1 a rebuilt member does not record the failed member's id, so its eviction gave the
+vacancy a new id. The failed node returned, but its copy was no voter. One lost disk then left the group
+permanently without a quorum (seed 7,125,067).
+
+The first fix created the vacancy as an empty member once the catalog's voters had no quorum. The same
+seed then failed in another group, where a vacancy was retired in the catalog but still part of a joint
+configuration. So new ids are gone: a member without `failed_member_id` is not evicted. The cost is that
+guests get `ENOSPC` earlier, as in 0.1.0, after a rebuild at cluster version 1, or if a node reconnects,
+has its old copies deleted and fails again. `UnfinalizedRebuildSpaceTest` covers the quorum.
+
+### The balancer turned evictable space into permanent space
+
+A node received several rebuilt copies, and the balancer then moved one of its ordinary copies away. The
+target could not evict that copy, and refused writes that would have fitted before the failure (seed
+7,123,021). When the balancer considers an ordinary copy, it now subtracts the source's evictable copies
+from its load. Those can still move, and stay evictable. `ImbalanceFromRebuiltCopiesMovesNoOriginalCopy`
+covers it.

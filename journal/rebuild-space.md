@@ -27,9 +27,7 @@ copies. A removed or replaced node counts only until its last copy has been rebu
 A membership always has three voters, so an eviction replaces the member with a vacant voter on the
 dead node, which is never created. The group is then in the state that it had before the rebuild, and
 the protocol is unchanged. The evicted member is retired, and is deleted once both other voters are
-complete and have applied the final membership. If one of them fails first, it is reinstated. A
-manager of the previous release takes the vacant voter for a dead one, so eviction does not wait for
-the cluster version.
+complete and have applied the final membership. If one of them fails first, it is reinstated.
 
 Eviction starts at 94.5%. On a 4 TB node that leaves 20 GB, but on 512 MiB a guest fills the rest
 within one heartbeat. So while it may be able to free space, the manager gives the nodes a lease of
@@ -72,6 +70,7 @@ Without a rebuild it would have served. The vacancy now takes the old member's i
 the member's deletion may be in flight: it could acknowledge a write and then vanish. So the manager
 sends no deletion to a node that is late or down, and erases the id from the record before it sends one.
 A manager of the previous release does not, so the id is recorded only from cluster version 2 on.
+A member without that id is [not evicted](bugs.md#an-eviction-left-a-voter-that-could-never-vote).
 
 ## A rebuild that never finished
 
@@ -95,3 +94,4 @@ sibling, and a random seed found the third.
 - Snapshots are refused from 90% on, and a rebuild does not yield to them.
 - A node that returns has lost the copies that were rebuilt, and the balancer refills it only after
   30 s. Until then the others can neither evict nor move.
+- If the failed node never created its member, the vacancy cannot vote when that node returns.
