@@ -291,3 +291,19 @@ cancellation, failure and completion, and every session copied parts of its assi
   of 1 MiB takes up to 1.5 ms on a saturated gateway. At depth 1 on an idle cluster, such writes got
   164 MB/s without the workers and 151 with them.
 - Overload is tested in the simulator and in a model. The runs on 60 machines were not repeated.
+
+## Two failures of the restored tests
+
+Unrelated changes shifted the timing of `FairnessTest`, and two cases failed.
+
+- **A window collapsed whenever its requests finished together.** Round-robin dispatch ends six requests of
+  1 MiB at once. During that drain the limit followed twice the cost in flight down to 1 MiB, and regrew for 70 ms.
+  At a round trip of 6 ms the flow got 38% of the devices. The limit is now compared with the cost in flight at
+  the last dispatch, and the case passes its bound of 50%.
+- **A mean of 20 requests was 1.434 ms against a bound of 1.428.** The next eight such means were 1.24 to 1.39 ms.
+  The test now averages 80 requests, with the same bound and the same start.
+
+That longer trace showed a fault that is **not fixed**. After about 4 s beside the bulk writer, the other gateway's reader
+at 10,000 IOPS stopped counting as latency-sensitive, presumably because it began to wait for its own window.
+The tolerated delay rose from 0.09 to 0.95 ms and stayed there, and the quiet volume's mean from 1.3 to 2.1 ms. A first
+guess, that synchronized requests suppress the probes, was wrong: the trace had one each second.

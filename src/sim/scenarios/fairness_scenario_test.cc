@@ -69,14 +69,14 @@ class FairnessTest : public ClusterFixture, public testing::WithParamInterface<B
     }
   }
 
-  // Measures 400 ms after `settling_time`. Meanwhile gateway0 reads one block at `remote_iops`.
-  Measurement measure_traffic(int remote_iops, Duration settling_time) {
+  // Measures `duration` after `settling_time`. Meanwhile gateway0 reads a block at `remote_iops`.
+  Measurement measure_traffic(int remote_iops, Duration settling_time, Duration duration = 400ms) {
     run_small_requests(remote_iops, settling_time);
     bulk_bytes_ = 0;
     quiet_count_ = 0;
     quiet_latency_sum_ = {};
-    run_small_requests(remote_iops, 400ms);
-    return {bulk_bytes_ / 0.4 / kLinkBytesPerSecond, quiet_latency_sum_ / quiet_count_};
+    run_small_requests(remote_iops, duration);
+    return {bulk_bytes_ * 1s / duration / kLinkBytesPerSecond, quiet_latency_sum_ / quiet_count_};
   }
 
  private:
@@ -147,7 +147,8 @@ TEST_P(FairnessTest, BulkVolumeYieldsOnlyWhileAnotherGatewayHasSmallRequests) {
   // After 2 s, gateway1 has no sample from before its own queue.
   const Measurement sparse = measure_traffic(0, 2s);
   EXPECT_LT(sparse.mean_quiet_latency, idle_latency + get_queue_time() + 1ms);
-  const Measurement busy = measure_traffic(kBusyIops, 400ms);
+  // The mean of 20 requests varies by 8%, which is the margin of the next bound.
+  const Measurement busy = measure_traffic(kBusyIops, 400ms, 1600ms);
   EXPECT_LT(busy.mean_quiet_latency, idle_latency * 5 / 4 + get_queue_time());
   EXPECT_LT(busy.mean_quiet_latency, sparse.mean_quiet_latency - 400us);
   EXPECT_GT(busy.link_utilization, sparse.link_utilization / 2);
