@@ -2,7 +2,7 @@
 
 With a [spare](../docs/spare.md), a write is acknowledged while only one voter has it on disk. This check was
 made without any part in writing that code. It used only NBD, the command line, signals and the store files.
-It also covers the other changes since `ca3760f`. The first pass ran `ff8b4c9`.
+It also covers the other changes since `ca3760f`. The first pass ran `ff8b4c9`, and the [repeats](#repeats) ran the fixes.
 
 ## Promises and their checks
 
@@ -34,7 +34,7 @@ It also covers the other changes since `ca3760f`. The first pass ran `ff8b4c9`.
 3. **An election stalls a group that the spare was serving**, because it needs two working devices. With the
    devices of the primary and a backup hung, the gateway's handoff stopped writes after 0.14 s. That handoff is
    fixed, but writes now stop after 0.7 to 0.9 s, when the manager moves the primary. With two backups hung for
-   3 s on the virtual machines, 11 of 54 groups stalled, probably after false takeovers. Stalls of 20 ms are not affected.
+   3 s on the virtual machines, 11 of 54 groups stalled, probably after false takeovers.
 4. **`health` was `unavailable` in 7 of 19 samples in which I/O flowed** 9 s into a partition. In each, the manager
    had lost its link to at least one node. Not fixed.
 5. **Two missing hosts stall more groups after a power loss.** With two of five off, 64 of 100 groups waited; three
@@ -70,7 +70,7 @@ The other 48 acknowledged 2,091 writes.
 
 | Run at `ff8b4c9` | Faults | Acknowledged writes | Violations |
 | --- | --- | --- | --- |
-| `faults.continuous`, `fiora`, TLS, 420 s | Over 68 | 220,068 | 0 |
+| `faults.continuous`, `fiora`, TLS, 420 s | 74 | 220,068 | 0 |
 | Two hung backups, then the loss of the primary or the spare, alone or with all nodes or the gateway; `mixed`, `sectors`, `large` | 110 | 203,850, of which about 7,000 were secured in those hangs | 0 |
 | Random partitions between namespaces | 62 | 201,891 | 0 |
 | `faults.image_model` with an upgrade | 32 | 21,166 | 0 |
@@ -78,6 +78,25 @@ The other 48 acknowledged 2,091 writes.
 [`test_secured_writes.py`](../tests/faults/test_secured_writes.py) keeps the central cases. A build with the seeded
 bugs `no_hedge_floor` and `secure_without_receipt` failed both cases of a lost primary, and the P4 case of
 a surviving primary. The removal test fails at `ff8b4c9`.
+
+## Repeats
+
+None found a violation or a lost write. `100dfb5` differs from `0567751` only in eviction and rebalancing.
+
+| Run | `0567751` | `100dfb5` |
+| --- | --- | --- |
+| Power losses on the VMs; the gateway was killed in two of each | 4 | 3 |
+| Acknowledged writes there | 276,471 | 82,621 |
+| Found on only one voter and the spare | 27 | 52 |
+| Of those, the primary then stayed off or was emptied | 1 | 9 |
+| Of those, the spare did | 22 | 23 |
+| Groups with two voters partitioned, and their acknowledgements | 28, none | 32, none |
+| `faults.continuous`: faults, writes | 82, 574,821 | 76, 225,382 |
+| Two hung backups and a lost host, now mostly during a drain: faults, writes | 44, 148,603 | 35, 103,537 |
+| `faults.image_model` with an upgrade: faults, images | 38, 178 | Not run |
+| Partitions: stalls reported, and false `unavailable` among samples with I/O | 9 of 9, and 3 of 9 | Not run |
+| Upgrade, full cluster and sparse volume | Passed | Passed |
+| Corrupt, old and emptied holders, commit notices, memory | Passed | Not run |
 
 ## Mistakes of the check
 
@@ -93,8 +112,9 @@ a surviving primary. The removal test fails at `ff8b4c9`.
 | Change since `ca3760f` | Verdict |
 | --- | --- |
 | The read bound of `8874ef3` and the load of `640bab0` | Restored to the letter. |
-| The two tests that `2f7f848` dropped | Restored in purpose. They now bound the other gateway's mean latency instead of the bulk rate. |
+| The two tests that `2f7f848` dropped | Restored in purpose, not to the letter. They bound the other gateway's mean latency, and no longer require the bulk rate to fall to a quarter. |
 | `SmallRequestsKeepTheirRateBesideManyLargeFlows`, `3f3b2af` | **The floor of a large flow fell from 0.4 to 0.29** of a thirtieth of the capacity, together with a change of the window. It now covers every flow, not only the last. |
+| A mean of 80 requests instead of 20 in `FairnessTest`, `100dfb5` | **Changed after a failure by 0.4%.** The bound is the same and covers four times as long, but a slow first 400 ms can now pass. The interval ends before an [unfixed fault](dispatcher.md#two-failures-of-the-restored-tests) that would fail it. |
 | `TearMonitor` | **Wider than the documented limit.** After any destroyed disk, a block number that was ever torn may fail in every group. A run with lost blocks skips its replica checks and later rounds. Wrong data is never accepted. |
 | Liveness in the simulator | Waived for the rest of a run once two torn writes overlap, and under `tail_rot` while a gap has no source. |
 | `change_checker`: resends, holes in both snapshots, a clone's holes | Justified. The first and the last accept only extra blocks, and the comparison with the contents is unchanged. |
