@@ -9,7 +9,6 @@ namespace steadydisk {
 namespace {
 
 using testing::ElementsAre;
-using testing::IsEmpty;
 
 class CommitNoticeQueueTest : public testing::Test {
  protected:

@@ -11,8 +11,9 @@ class SpareScenarioTest : public ClusterFixture {
  protected:
   explicit SpareScenarioTest(size_t node_count = 5) : ClusterFixture(node_count) {}
 
+  void create_volume() { ClusterFixture::SetUp(); }
   void SetUp() override {
-    ClusterFixture::SetUp();
+    create_volume();
     voters = list_voters();
     spare = find_spare();
     ASSERT_NE(spare, nullptr);
@@ -327,7 +328,7 @@ class SpareUpgradeTest : public SpareScenarioTest {
  protected:
   void SetUp() override {
     install_on_all_hosts(kOldestVersion);
-    ClusterFixture::SetUp();
+    create_volume();
   }
   void install_on_all_hosts(FormatVersion version) {
     for (Host* host : cluster.get_hosts()) {
