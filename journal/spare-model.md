@@ -135,3 +135,19 @@ The other twelve fail a directed test. Of those, `receipt_before_durable_members
 and the rest were not searched to a result. Two more bugs failed no test and were dropped, since other rules
 appear to cover them: the append stream's window also bounds the backlog, and a backup that has promised a
 newer term can confirm only entries that it had when it voted.
+
+## Two restarted voters waited for each other
+
+Seed 7229365 at `100dfb5` stalled a group for good. An intact voter had been down while its spare was replaced
+and deleted, and an eviction then reinstated it through a joint configuration. R1 needs a membership that is not
+joint, there was no primary, and R3 needs the hedged position of the third voter. That one had an old disk, and
+reports none until every other voter can vote.
+
+Accepting a joint membership with another spare in R1 was rejected by reasoning: a deposed primary can append
+one on top of an older membership. R7 instead accepts a commit of a later term than the voter's promise. The
+other two voters elected that term's primary, so the earlier primary has stepped down, and its secured entries
+precede the commit. The rule also ends some waits for a silent voter and a silent spare.
+
+The seed and `CommitOfALaterTermGivesARestartedVoterItsHedgeFloor` fail without the rule. The model has a
+counterexample without the comparison of terms. With it, the searches of the test suite pass, and so does a full
+search with three terms, two indexes and one restart, of 1.5 million states.

@@ -370,6 +370,17 @@ inline ask_primary(voter) {
   }
 }
 
+/* R7. Backups have no commit position here, so any answer may report the latest commit. */
+inline ask_commit_position() {
+  d_step {
+    HAS_NO_ANSWER && IS_INTACT(_pid) &&
+    RULE(COMMIT_FLOOR_NEEDS_LATER_TERM, TERM(committed_position) > promised_term[_pid]) ->
+    printf("member=%d takes the commit position of a later term\n", _pid);
+    head = committed_position;
+    set_hedge_floor()
+  }
+}
+
 /* R3. */
 inline ask_hedged_position(voter) {
   d_step {

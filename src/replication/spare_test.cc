@@ -96,6 +96,21 @@ TEST_F(SpareTest, AcknowledgesNothingWithTwoVotersUnreachable) {
   EXPECT_EQ(count_spare_entries(), 1);
 }
 
+TEST_F(SpareTest, CommitOfALaterTermGivesARestartedVoterItsHedgeFloor) {
+  get_member(3).lose_power();
+  ASSERT_TRUE(elect_primary(2));
+  set_hanging({1});
+  ASSERT_TRUE(write_block(2, 0, 2));
+  ASSERT_GT(secured_position, watermark);
+  get_member(2).lose_power();
+  get_member(5).lose_power();
+  set_hanging({1}, false);
+  restart_members({3});
+  world.run_for(2s);
+  ASSERT_TRUE(elect_any_primary({3, 1}));
+  expect_seed_on_members(2, {1, 3});
+}
+
 TEST_F(SpareTest, AcknowledgesNothingOnOneDurableCopy) {
   set_hanging({1, 2, 3});
   EXPECT_FALSE(write_block(1, 0, 2));
