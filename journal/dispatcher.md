@@ -301,7 +301,8 @@ Unrelated changes shifted the timing of `FairnessTest`, and two cases failed.
   At a round trip of 6 ms the flow got 38% of the devices. The limit is now compared with the cost in flight at
   the last dispatch, and the case passes its bound of 50%.
 - **A mean of 20 requests was 1.434 ms against a bound of 1.428.** The next eight such means were 1.24 to 1.39 ms.
-  The test now averages 80 requests, with the same bound and the same start.
+  Averaging over four times the interval passed, but a review found it less strict. The test now sends four times
+  the requests in the original interval, with the same bound.
 
 That longer trace showed a fault that is **not fixed**. After about 4 s beside the bulk writer, the other gateway's reader
 at 10,000 IOPS stopped counting as latency-sensitive, presumably because it began to wait for its own window.

@@ -69,14 +69,14 @@ class FairnessTest : public ClusterFixture, public testing::WithParamInterface<B
     }
   }
 
-  // Measures `duration` after `settling_time`. Meanwhile gateway0 reads a block at `remote_iops`.
-  Measurement measure_traffic(int remote_iops, Duration settling_time, Duration duration = 400ms) {
-    run_small_requests(remote_iops, settling_time);
+  // Measures 400 ms after `settling_time`. Meanwhile gateway0 reads one block at `remote_iops`.
+  Measurement measure_traffic(int remote_iops, Duration settling_time, int quiet_iops = 50) {
+    run_small_requests(remote_iops, 50, settling_time);
     bulk_bytes_ = 0;
     quiet_count_ = 0;
     quiet_latency_sum_ = {};
-    run_small_requests(remote_iops, duration);
-    return {bulk_bytes_ * 1s / duration / kLinkBytesPerSecond, quiet_latency_sum_ / quiet_count_};
+    run_small_requests(remote_iops, quiet_iops, 400ms);
+    return {bulk_bytes_ / 0.4 / kLinkBytesPerSecond, quiet_latency_sum_ / quiet_count_};
   }
 
  private:
@@ -103,12 +103,12 @@ class FairnessTest : public ClusterFixture, public testing::WithParamInterface<B
     });
   }
 
-  void run_small_requests(int remote_iops, Duration duration) {
+  void run_small_requests(int remote_iops, int quiet_iops, Duration duration) {
     for (int64_t index = 0; index < duration * kBusyIops / 1s; ++index) {
       if (remote_iops > 0 && index % (kBusyIops / remote_iops) == 0) {
         volume->read(0, kBlockSize, [](const auto& result) { EXPECT_TRUE(result); });
       }
-      if (index % (kBusyIops / 50) == 0) {
+      if (index % (kBusyIops / quiet_iops) == 0) {
         start_request(*quiet_volume_, get_offset(quiet_count_ % 6), kBlockSize,
                       [this, start_time = world.get_elapsed_time()] {
                         quiet_latency_sum_ += world.get_elapsed_time() - start_time;
@@ -147,8 +147,8 @@ TEST_P(FairnessTest, BulkVolumeYieldsOnlyWhileAnotherGatewayHasSmallRequests) {
   // After 2 s, gateway1 has no sample from before its own queue.
   const Measurement sparse = measure_traffic(0, 2s);
   EXPECT_LT(sparse.mean_quiet_latency, idle_latency + get_queue_time() + 1ms);
-  // The mean of 20 requests varies by 8%, which is the margin of the next bound.
-  const Measurement busy = measure_traffic(kBusyIops, 400ms, 1600ms);
+  // The mean of only 20 requests varies by 8%, which is the margin of the next bound.
+  const Measurement busy = measure_traffic(kBusyIops, 400ms, /*quiet_iops=*/200);
   EXPECT_LT(busy.mean_quiet_latency, idle_latency * 5 / 4 + get_queue_time());
   EXPECT_LT(busy.mean_quiet_latency, sparse.mean_quiet_latency - 400us);
   EXPECT_GT(busy.link_utilization, sparse.link_utilization / 2);
