@@ -133,3 +133,31 @@ None found a violation or a lost write. `100dfb5` differs from `0567751` only in
 - A physical drive, a torn 4 KiB block, and a power loss of the gateway's machine. On the VMs the gateway survived, and
   could resend unanswered writes. Local runs killed it too, but keep the page cache.
 - More than six nodes, racks, a cloned spare, and the loss of etcd while a write is secured.
+
+## The repeat for R7
+
+A second reviewer checked `282b737`. **R7 as committed there loses an acknowledged write.** Reading the code found
+this, and a deterministic unit test reproduced it:
+
+1. A candidate whose device hangs wins with the other two votes, so its own promise is not durable. Its barrier commits.
+2. One backup is partitioned. The other and the spare secure a write.
+3. The primary restarts with its earlier promise, while both holders are silent. The gateway restarts too.
+4. R7 takes a commit of the primary's own term for a later one. The two voters without the write elect a primary.
+
+After the first backup returned, no voter had the write, although no disk was lost. Without R7 the group waits and keeps
+it. With a reachable spare it also survived. In a trial fix, a primary ignored hedge replies until its promise was
+durable. That passed the new test and the rest of `replication_test`; no simulator seed or cluster ran it.
+The reading found no other loss in old disks, joint configurations, doubtful writes or repeated restarts.
+
+No run on local clusters reached that state:
+
+| Run at `282b737` | Faults | Acknowledged writes | Violations |
+| --- | --- | --- | --- |
+| `test_secured_writes.py`, 6 cases | | | 0 |
+| `faults.continuous`, `fiora`, TLS, 220 s | 48 | 148,553 | 0 |
+| Two hung backups and the loss of the primary or the spare, 170 s | 33 | 104,268, with 2,318 secured | 0 |
+
+`FairnessTest` at `e189b1c` is as strict as at `0567751` in its bounds, settling times and intervals. In one interval the
+quiet volume sends 200 requests a second instead of 50, at times that include the original ones. That adds 1.5% to its
+gateway's load and lowers the variance of the mean. It is still a change of the workload after a failure, and still ends
+before the unfixed fault. This verdict comes from reading only.
