@@ -156,3 +156,23 @@ time on one complete copy. **C1 and R2 had stolen time (‡), and count neither 
 
 `pacing` followed C2, and `failover` C3; [performance.md](../docs/performance.md) has both. `snapshots` was
 interrupted by the comparison's time limit after 156 s, and gave no report. `aged` and `storm-disk` did not run.
+
+## With spare members
+
+`bench storm` with TLS on two idle Zen 3 VMs. A1 and A2 are `08ac62f` on the first. On the second, `b948f14` (C)
+alternated with release 0.1.0 (R) in the order of the columns. Every run was correct.
+
+| | A1 | A2 | C0 | R1‡ | C1‡ | R2‡ | C2 | R3 | C3 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Stolen cores, idle | 0.00 | 0.01 | 0.02 | 1.41 | 0.36 | 0.42 | 0.00 | 0.00 | 0.00 |
+| Idle write p99, ms | 1.27 | 1.55 | 1.96 | 9.87 | 3.34 | 4.21 | 1.34 | 1.70 | 1.36 |
+| Storm write p99 | 1.42 | 1.49 | 2.15 | 8.20 | 1.93 | 5.95 | 1.39 | 2.16 | 1.40 |
+| Rebuild interval / idle | 1.32 | 1.03 | 1.32 | 0.96 | 0.53 | 1.90 | 1.14 | 1.64 | 1.23 |
+| Storm write p99.9 | 2.27 | 2.18 | 3.28 | 13.9 | 3.77 | 9.80 | 2.08 | 6.50 | 2.15 |
+| Late writes, idle / storm | 0 / 3 | 3 / 4 | 3 / 4 | | 74 / 7 | | 1 / 11 | | 0 / 3 |
+| Of those, for a takeover | 3 | 6 | 6 | | 22 | | 11 | | 3 |
+| Idle takeovers | 385 | 238 | 207 | 1,660 | 311 | 770 | 86 | 122 | 271 |
+| Rebuild, MB/s per survivor | 37 | 37 | 28 | 47 | 41 | 46 | 44 | 42 | 42 |
+
+Only R3 and C3 are a pair without stolen time. A2's idle phase was slower than its storm, which flatters its ratios.
+The idle takeovers remain, and their cause is open.

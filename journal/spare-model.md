@@ -150,4 +150,4 @@ precede the commit. The rule also ends some waits for a silent voter and a silen
 
 The seed and `CommitOfALaterTermGivesARestartedVoterItsHedgeFloor` fail without the rule. The model has a
 counterexample without the comparison of terms. With it, the searches of the test suite pass, and so does a full
-search with three terms, two indexes and one restart, of 1.5 million states.
+search of 12 million states, with three terms, two indexes and hedges in the first term.
