@@ -144,10 +144,13 @@ joint, there was no primary, and R3 needs the hedged position of the third voter
 reports none until every other voter can vote.
 
 Accepting a joint membership with another spare in R1 was rejected by reasoning: a deposed primary can append
-one on top of an older membership. R7 instead accepts a commit of a later term than the voter's promise. The
-other two voters elected that term's primary, so the earlier primary has stepped down, and its secured entries
-precede the commit. The rule also ends some waits for a silent voter and a silent spare.
+one on top of an older membership.
 
-The seed and `CommitOfALaterTermGivesARestartedVoterItsHedgeFloor` fail without the rule. The model has a
-counterexample without the comparison of terms. With it, the searches of the test suite pass, and so does a full
-search of 12 million states, with three terms, two indexes and hedges in the first term.
+Commit `282b737` added a rule R7: a commit of a later term than the voter's promise gives the floor. The seed then
+passed, and so did the model, also in a full search of 12 million states with three terms. 80,000 seeds lost no write.
+**The rule still lost an acknowledged write, and was reverted.** The [independent check](spare-check.md) found the case by
+reading. A candidate with a hung device wins on the other two votes, and secures a write before its own promise is
+durable. After its restart, R7 takes its own term for a later one. Why the model has no such trace is not known.
+
+**The stall is therefore open.** A primary that ignores hedge replies until its promise is durable passes the unit
+tests with R7. The model and the simulator must first be made to find the loss.

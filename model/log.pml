@@ -72,7 +72,6 @@
 #define UNDO_AWAITS_SPARE 57
 #define RELEASED_ENTRY_IS_NOT_LACKING 58
 #define FINAL_AWAITS_SECURED_ENTRIES 59
-#define COMMIT_FLOOR_NEEDS_LATER_TERM 60
 
 #define HIGHER(left, right) ((left) > (right) -> (left) : (right))
 
@@ -555,7 +554,6 @@ end:
   :: restart_voter()
   :: ask_spare()
   FOR_EACH_MEMBER(ask_primary)
-  :: ask_commit_position()
   FOR_EACH_MEMBER(ask_hedged_position)
   FOR_EACH_POSITION(answer_received)
   FOR_EACH_POSITION(answer_durable)

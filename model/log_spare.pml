@@ -1,6 +1,6 @@
 /*
  * WITH_SPARE of log.pml: a fourth member that stores only late entries, voters that confirm entries
- * from memory, and restarts that forget them. H1 to H3, S1 to S3 and R0 to R7 are the rules of
+ * from memory, and restarts that forget them. H1 to H3, S1 to S3 and R0 to R6 are the rules of
  * docs/spare.md.
  *
  * A membership change replaces spare 0 by spare 1. WITH_SPARE_CHANGE allows one that keeps the
@@ -366,17 +366,6 @@ inline ask_primary(voter) {
     printf("member=%d takes the last position of primary=%d\n", _pid, voter);
     receive_restart_probe(voter);
     head = LAST_POSITION(voter);
-    set_hedge_floor()
-  }
-}
-
-/* R7. Backups have no commit position here, so any answer may report the latest commit. */
-inline ask_commit_position() {
-  d_step {
-    HAS_NO_ANSWER && IS_INTACT(_pid) &&
-    RULE(COMMIT_FLOOR_NEEDS_LATER_TERM, TERM(committed_position) > promised_term[_pid]) ->
-    printf("member=%d takes the commit position of a later term\n", _pid);
-    head = committed_position;
     set_hedge_floor()
   }
 }

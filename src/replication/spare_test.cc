@@ -96,19 +96,29 @@ TEST_F(SpareTest, AcknowledgesNothingWithTwoVotersUnreachable) {
   EXPECT_EQ(count_spare_entries(), 1);
 }
 
-TEST_F(SpareTest, CommitOfALaterTermGivesARestartedVoterItsHedgeFloor) {
-  get_member(3).lose_power();
+TEST_F(SpareTest, PrimaryWithoutADurablePromiseLosesNoSecuredWrite) {
+  set_hanging({2});
   ASSERT_TRUE(elect_primary(2));
-  set_hanging({1});
-  ASSERT_TRUE(write_block(2, 0, 2));
-  ASSERT_GT(secured_position, watermark);
-  get_member(2).lose_power();
-  get_member(5).lose_power();
-  set_hanging({1}, false);
-  restart_members({3});
+  ASSERT_TRUE(write_block(2, 1, 7));
+  world.run_for(300ms);
+  isolated_ids = {3};
+  const bool is_acknowledged = static_cast<bool>(write_block(2, 0, 2));
+  discard_pending_writes(2);
+  get_member(1).lose_power();
+  deliver_all_messages();
+  isolated_ids = {};
+  watermark = secured_position = {};  // The gateway restarts too.
+  isolated_ids = {5};
+  restart_members({2});
   world.run_for(2s);
-  ASSERT_TRUE(elect_any_primary({3, 1}));
-  expect_seed_on_members(2, {1, 3});
+  const bool is_elected = elect_any_primary({3, 2});
+  isolated_ids = {};
+  restart_members({1});
+  world.run_for(2s);
+  ASSERT_TRUE(is_elected || elect_any_primary({1, 2, 3}));
+  if (is_acknowledged) {
+    expect_seed_on_members(2, {1, 2, 3});
+  }
 }
 
 TEST_F(SpareTest, AcknowledgesNothingOnOneDurableCopy) {

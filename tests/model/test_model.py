@@ -101,7 +101,6 @@ RULE_CONFIGURATIONS = {
     "RESTART_NEEDS_HEDGE_FLOOR": "spare",
     "RESTART_SEALS_SPARE": "spare",
     "HEDGE_FLOOR_AWAITS_ALL_VOTERS": "spare",
-    "COMMIT_FLOOR_NEEDS_LATER_TERM": "spare",
     "PROBE_DISCARDS_RECEIPTS": "spare",
     "RECEIPT_NEEDS_DURABLE_PROMISE": "spare_three_terms",
     "RESTART_IGNORES_OLD_PRIMARY": "spare_three_terms",

@@ -67,11 +67,6 @@ void HedgeFloor::use_single_answer(const ProbeReply& answer) {
   if (answer.is_primary && answer.promised_term >= confirmed_term_) {
     lower_floor(answer.last_position);
   }
-  // The other two voters elected that term's primary, so the one that had the confirmations has
-  // stepped down, and its secured entries precede this position.
-  if (answer.commit_position.term > confirmed_term_) {
-    lower_floor(answer.commit_position);
-  }
 }
 
 void HedgeFloor::use_all_answers(const Evidence& evidence) {
