@@ -154,3 +154,6 @@ durable. After its restart, R7 takes its own term for a later one. Why the model
 
 **The stall is therefore open.** A primary that ignores hedge replies until its promise is durable passes the unit
 tests with R7. The model and the simulator must first be made to find the loss.
+
+Two other seeds fail with and without R7, and are not diagnosed. In 7320591, `status` does not name a clone that has
+not served for ten polls. In 7344902, the difference between two snapshots lists a block that was not written.
