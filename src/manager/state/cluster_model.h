@@ -302,4 +302,8 @@ inline void copy_voters(const proto::GroupRecord& group,
   }
 }
 
+inline uint32_t get_stripe_count(const VolumeState& volume) {
+  return (volume.groups.size() + kGroupsPerStripe - 1) / kGroupsPerStripe;
+}
+
 }  // namespace steadydisk

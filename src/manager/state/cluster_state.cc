@@ -5,14 +5,12 @@
 #include <utility>
 
 #include "base/check.h"
-#include "base/rare_path.h"
 #include "group/layout.h"
 #include "manager/state/assignment_size.h"
 
 namespace steadydisk {
 namespace {
 
-constexpr int kMaxRecordsPerLoadStep = 2000;
 constexpr size_t kPrefetchCount = 32;
 
 template <typename Object>
@@ -22,13 +20,6 @@ void prefetch_object(const Object& object) {
   for (size_t offset = 0; offset < sizeof(Object); offset += kCacheLineBytes) {
     __builtin_prefetch(bytes + offset);
   }
-}
-
-template <typename Record>
-Record take_last_record(std::vector<Record>& records) {
-  Record record = std::move(records.back());
-  records.pop_back();
-  return record;
 }
 
 void append_planned_groups(VolumeState& volume) {
@@ -44,10 +35,6 @@ proto::GatewayRecord make_gateway_record(const std::string& name) {
   return record;
 }
 
-uint32_t get_stripe_count(const VolumeState& volume) {
-  return (volume.groups.size() + kGroupsPerStripe - 1) / kGroupsPerStripe;
-}
-
 proto::StripeRecord make_empty_stripe(const VolumeState& volume, uint32_t stripe_index) {
   proto::StripeRecord stripe;
   stripe.set_volume_id(volume.record.id());
@@ -55,122 +42,10 @@ proto::StripeRecord make_empty_stripe(const VolumeState& volume, uint32_t stripe
   return stripe;
 }
 
-template <typename Record>
-auto make_load_error(const Record& record) {
-  return make_error(ErrorCode::kCorruption, "load catalog: key={} contradicts the other records",
-                    make_key(record));
-}
-
 }  // namespace
 
 ClusterState::ClusterState(CatalogWriter& writer, Handlers handlers)
     : writer_(writer), handlers_(std::move(handlers)) {}
-
-Result<bool> ClusterState::load_next_records(CatalogContents& contents) {
-  Result<> result = contents.cluster ? load_processes(contents) : Result<>{};
-  for (int count = 0; result && count < kMaxRecordsPerLoadStep; ++count) {
-    if (!contents.volumes.empty()) {
-      insert_volume(take_last_record(contents.volumes));
-    } else if (!contents.stripes.empty()) {
-      result = load_stripe(take_last_record(contents.stripes));
-    } else if (!contents.snapshots.empty()) {
-      result = load_snapshot(take_last_record(contents.snapshots));
-    } else if (const auto next = volumes_by_name_.upper_bound(last_loaded_volume_name_);
-               next != volumes_by_name_.end()) {
-      last_loaded_volume_name_ = next->first;
-      result = finish_loading_volume(*next->second);
-    } else {
-      return true;
-    }
-  }
-  return result.map([] { return false; });
-}
-
-Result<> ClusterState::load_processes(CatalogContents& contents) {
-  cluster_ = *std::exchange(contents.cluster, std::nullopt);
-  groups_.reserve(contents.stripes.size() * kGroupsPerStripe);
-  volumes_.reserve(contents.volumes.size());
-  std::ranges::sort(contents.nodes, {}, &proto::NodeRecord::id);
-  for (proto::NodeRecord& record : contents.nodes) {
-    if (record.id() != nodes_.size() + 1) {
-      return make_load_error(record);
-    }
-    nodes_.emplace_back().record = std::move(record);
-  }
-  for (const proto::GatewayRecord& record : contents.gateways) {
-    gateways_[record.name()].name = record.name();
-  }
-  std::ranges::sort(contents.deletions, {}, &proto::DeletionRecord::sequence);
-  deletions_.assign(contents.deletions.begin(), contents.deletions.end());
-  return {};
-}
-
-Result<> ClusterState::load_snapshot(proto::SnapshotRecord snapshot) {
-  VolumeState* volume = find_volume(snapshot.volume_id());
-  if (volume == nullptr) {
-    return make_load_error(snapshot);
-  }
-  volume->live_epochs.insert({snapshot.epoch(), snapshot.epoch() + 1});
-  snapshot_count_ += volume->snapshots.contains(snapshot.name()) ? 0 : 1;
-  proto::SnapshotRecord& stored = volume->snapshots[snapshot.name()];
-  stored = std::move(snapshot);
-  return {};
-}
-
-Result<> ClusterState::load_stripe(proto::StripeRecord stripe) {
-  VolumeState* volume = find_volume(stripe.volume_id());
-  if (volume == nullptr || stripe.index() >= get_stripe_count(*volume)) {
-    count_rare_path<"manager.orphan_stripe">();
-    writer_.erase_record(stripe);
-    return {};
-  }
-  const auto has_known_node = [&](const proto::MemberRecord& member) {
-    return member.node_id() != 0 && member.node_id() <= nodes_.size();
-  };
-  size_t group_index = size_t{stripe.index()} * kGroupsPerStripe;
-  for (proto::GroupRecord& record : *stripe.mutable_groups()) {
-    if (group_index == volume->groups.size()) {
-      break;  // The rest belongs to a resize that was never recorded.
-    }
-    if (record.voters_size() != kReplicaCount ||
-        !std::ranges::all_of(record.voters(), has_known_node) ||
-        !std::ranges::all_of(record.retired(), has_known_node) ||
-        !std::ranges::all_of(record.retired_spares(), has_known_node) ||
-        (record.has_spare() && !has_known_node(record.spare())) ||
-        record.spare_change_count() > record.generation()) {
-      return make_load_error(stripe);
-    }
-    GroupEntry& group = volume->groups[group_index++];
-    group.record = std::move(record);
-    index_group(group);
-  }
-  return {};
-}
-
-Result<> ClusterState::finish_loading_volume(VolumeState& volume) {
-  if (std::ranges::any_of(volume.groups, [](auto& group) { return group.record.id() == 0; })) {
-    return make_load_error(volume.record);
-  }
-  for (const proto::SnapshotReference& reference :
-       {volume.record.origin(), volume.record.revert()}) {
-    const VolumeState* source = find_volume(reference.volume_id());
-    if (reference.volume_id() != 0 &&
-        (source == nullptr || !source->snapshots.contains(reference.name()))) {
-      return make_load_error(volume.record);
-    }
-  }
-  if (volume.record.has_origin()) {
-    find_volume(volume.record.origin().volume_id())->clone_ids.insert(volume.record.id());
-  }
-  for (const auto& [name, snapshot] : volume.snapshots) {
-    if (!snapshot.is_ready()) {
-      volume.inherited_snapshot_names[snapshot.epoch()] = name;
-    }
-  }
-  tenants_.account_volume(volume);
-  publish_volume(volume);
-  return {};
-}
 
 uint64_t ClusterState::allocate_id() {
   cluster_.set_next_id(cluster_.next_id() + 1);

@@ -24,6 +24,14 @@ class SpareScenarioTest : public ClusterFixture {
                                                       : std::vector<StoredReplica*>{};
     return replicas.empty() ? nullptr : replicas.front();
   }
+  void expect_secured_write_to_survive_loss_of_primary() {
+    voters = list_voters();
+    ASSERT_TRUE(write_chunk(1, 1));
+    ASSERT_TRUE(secure_write(*voters[0]));
+    power_off_site();
+    start_site(voters[0]);
+    EXPECT_TRUE(verify_volume());
+  }
   NodeHost* find_spare() {
     for (const auto& node : cluster.get_nodes()) {
       const StoredReplica* member = find_member(*node);
@@ -316,12 +324,7 @@ TEST_F(SpareScenarioTest, ReplacementOfADeadSpareSecuresWrites) {
   spare->crash(CrashKind::kPowerLoss);
   world.run_for(90s);
   ASSERT_NE(find_spare(), nullptr);
-  voters = list_voters();
-  ASSERT_TRUE(write_chunk(1, 1));
-  ASSERT_TRUE(secure_write(*voters[0]));
-  power_off_site();
-  start_site(voters[0]);
-  EXPECT_TRUE(verify_volume());
+  expect_secured_write_to_survive_loss_of_primary();
 }
 
 class SpareUpgradeTest : public SpareScenarioTest {
@@ -347,12 +350,7 @@ TEST_F(SpareUpgradeTest, GroupOfThePreviousReleaseGetsASpareWhenTheClusterVersio
   EXPECT_EQ(find_spare(), nullptr);
   ASSERT_TRUE(execute_request("finalize_upgrade {}"));
   world.run_for(60s);
-  voters = list_voters();
-  ASSERT_TRUE(write_chunk(1, 1));
-  ASSERT_TRUE(secure_write(*voters[0]));
-  power_off_site();
-  start_site(voters[0]);
-  EXPECT_TRUE(verify_volume());
+  expect_secured_write_to_survive_loss_of_primary();
 }
 
 }  // namespace
