@@ -41,10 +41,12 @@ TEST(GoldenTest, BinaryVersion2) {
   expect_equal_examples(read_golden_file("binary-2.txt"), make_binary_examples<2>());
 }
 
-// Each file has the fields that its version has added.
+// Each file has the fields that its version has added. The fields of protobuf-2.1.txt need no new
+// version, because a peer of version 2 may ignore them.
 TEST(GoldenTest, Protobuf) {
   Examples golden = read_golden_file("protobuf-1.txt");
   golden.merge(read_golden_file("protobuf-2.txt"));
+  golden.merge(read_golden_file("protobuf-2.1.txt"));
   expect_equal_examples(golden, make_protobuf_examples());
 }
 
