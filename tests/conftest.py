@@ -8,6 +8,7 @@ import pytest
 pytest.register_assert_rewrite("support")
 
 from support.cluster import Cluster, run_steadydisk  # noqa: E402
+from support.process_cluster import ProcessCluster  # noqa: E402
 
 
 @contextlib.contextmanager
@@ -34,6 +35,13 @@ def cluster(make_cluster):
     cluster = make_cluster()
     cluster.start_cluster()
     return cluster
+
+
+@pytest.fixture
+def process_cluster():
+    """A ProcessCluster that is not yet started."""
+    with contextlib.ExitStack() as stack:
+        yield ProcessCluster(stack)
 
 
 @pytest.fixture(scope="module")

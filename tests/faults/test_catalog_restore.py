@@ -2,9 +2,9 @@
 
 import random
 import shutil
-import tomllib
 
-from support.cluster import MIB, run_program, wait_until
+from support.catalog_backup import back_up_catalog, restore_catalog
+from support.cluster import MIB, wait_until
 
 VOLUME_BYTES = 8 * MIB
 
@@ -14,11 +14,9 @@ def make_data(seed):
 
 
 def test_old_catalog_is_merged_while_a_client_keeps_writing(cluster):
-    backup_path = cluster.directory / "catalog.db"
-    endpoint = tomllib.loads((cluster.directory / "config/manager-0.toml").read_text())["etcd"]
     cluster.create_attached_volume("old", VOLUME_BYTES)
     cluster.write_export("old", make_data(1))
-    run_program("etcdctl", "--endpoints", endpoint, "snapshot", "save", backup_path)
+    backup_path = back_up_catalog(cluster)
 
     cluster.run_command("snapshot", "create", "old@later")
     cluster.create_attached_volume("new", VOLUME_BYTES)
@@ -29,13 +27,7 @@ def test_old_catalog_is_merged_while_a_client_keeps_writing(cluster):
     cluster.wait_until_healthy()
 
     with cluster.open_export("old") as handle:
-        etcd_directory = cluster.get_processes()["etcd-0"]["data_directory"]
-        cluster.kill_processes("etcd-0", "manager-0")
-        shutil.rmtree(etcd_directory)
-        run_program(shutil.which("etcdutl") or "etcdctl", "snapshot", "restore", backup_path,
-                    "--data-dir", etcd_directory)
-        cluster.start_process("etcd-0")
-        cluster.start_process("manager-0")
+        restore_catalog(cluster, backup_path)
 
         def is_merged():
             handle.pwrite(make_data(3), 0)
