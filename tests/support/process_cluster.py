@@ -9,7 +9,6 @@ import shutil
 import signal
 import subprocess
 import tempfile
-from pathlib import Path
 from typing import Any, Optional
 
 from support.cluster import BINARY, MIB, TIMEOUT_SECONDS, Cluster, wait_until
