@@ -37,7 +37,7 @@ bool is_valid_change_request(const ReadRequest& request) {
 
 tl::expected<ChangeQuery, Reason> make_change_query(const ReadRequest& request,
                                                     LogIndex as_of_index, const GroupState& state,
-                                                    const IntervalSet& gaps) {
+                                                    const IntervalSet& gaps, BlockNumber base_end) {
   ChangeQuery query{request.blocks, 0, as_of_index};
   if (request.kind == ReadRequest::Kind::kExclusiveVersions) {
     query = make_exclusive_query(request, as_of_index, state);
@@ -50,6 +50,10 @@ tl::expected<ChangeQuery, Reason> make_change_query(const ReadRequest& request,
   // Gaps below the base matter too: a trim is a change only if the block had data at the base.
   if (gaps.intersects({0, query.replaced_by_index.value_or(as_of_index) + 1})) {
     count_rare_path<"replication.changes_in_gap">();
+    return tl::unexpected(Reason::kIncomplete);
+  }
+  // A clone's base versions are older than every snapshot, so only this query would list them.
+  if (query.base_index == 0 && query.blocks.get_end() > base_end) {
     return tl::unexpected(Reason::kIncomplete);
   }
   return query;

@@ -218,7 +218,7 @@ void ReadServer::queue_background_read(ChannelId channel, const ReadRequest& req
 
 void ReadServer::send_changes(ChannelId channel, const ReadRequest& request, LogIndex as_of_index) {
   const auto query = make_change_query(request, as_of_index, context_.log.get_applied_state(),
-                                       context_.get_metadata().gaps);
+                                       context_.get_metadata().gaps, get_base_end(context_));
   if (!query) {
     context_.reject_request(channel, request.header.request_id, query.error());
     return;
