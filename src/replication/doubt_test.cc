@@ -100,6 +100,25 @@ TEST_F(DoubtTest, CommittedWriteIsRepairedFromTheSilentVoter) {
   expect_seed_once_member_1_returns(2);
 }
 
+TEST_F(DoubtTest, EntryThatBecomesReadableIsNotSubstituted) {
+  lose_power(/*is_committed=*/true);
+  SimulatedDisk& disk = get_member(2).get_disk();
+  SimulatedDisk::Image image = disk.get_image();
+  for (auto& [slot, contents] : image) {
+    // Only one bit is flipped, so one half of the corrupt slot is intact.
+    const auto has_equal_half = [&](size_t offset) {
+      return std::ranges::equal(contents.get_bytes().subspan(offset, kBlockSize / 2),
+                                unreadable_write.data.get_bytes().first(kBlockSize / 2));
+    };
+    if (has_equal_half(0) || has_equal_half(kBlockSize / 2)) {
+      contents = unreadable_write.data;
+    }
+  }
+  disk.restore_image(std::move(image));
+  elect_survivor();
+  EXPECT_TRUE(has_data(3, 0, 2));
+}
+
 TEST_F(DoubtTest, CommittedWriteOutlastsTheTermHistory) {
   lose_power(/*is_committed=*/true);
   elect_survivor();

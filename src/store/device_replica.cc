@@ -93,6 +93,15 @@ Result<> DeviceReplica::store_entry(LogEntry entry, bool is_replacement) {
   return {};
 }
 
+void DeviceReplica::read_entry_data(LogIndex index, Callback<Buffer> on_done) {
+  const size_t tail_offset = index - get_applied_state().head.position.index - 1;
+  core_.data_area->read_slots(
+      state_.list_tail_versions(tail_offset), IoClass::kBackground,
+      lifetime_.bind([on_done = std::move(on_done)](SlotData result) mutable {
+        on_done(result.is_corrupt.none() ? std::move(result.data) : Buffer{});
+      }));
+}
+
 void DeviceReplica::truncate_log(LogIndex first_index) {
   core_.commit_change(change::TruncateLog{get_member_id(), first_index}, Journal::Commit::kAtOnce);
 }

@@ -17,6 +17,8 @@ namespace {
 
 constexpr size_t kTailReadDepth = 32;
 constexpr size_t kRecordsPerStep = 256;
+// What recovery cannot read counts as damaged, so a transient error must not decide that.
+constexpr size_t kReadRetryCount = 2;
 
 // The steps of open_block_store(), in the order of their definition. Nothing that recovery
 // concludes takes effect before its last superblock write, so a crash repeats it.
@@ -31,6 +33,7 @@ class Recovery {
         step_timer_(runtime.loop) {
     core_->device.set_failure_handler(
         [this](const Error& error) { finish(tl::unexpected(error)); });
+    core_->device.set_read_retry_count(kReadRetryCount);
     // A killed process leaves writes that are readable but not yet durable.
     core_->device.flush_writes([this] {
       load_or_format_superblock(core_->device, random_, options_.format_if_blank,
@@ -151,14 +154,11 @@ class Recovery {
     for (; tail_read_count_ < kTailReadDepth && !unread_tail_writes_.empty(); ++tail_read_count_) {
       const TailWrite write = unread_tail_writes_.front();
       unread_tail_writes_.pop_front();
-      const SlotList& slots = write.replica->get_tail_slots()[write.tail_offset];
-      const LogEntry& entry = write.replica->get_tail()[write.tail_offset];
-      DataArea::VersionList versions;
-      for (size_t block = 0; block < slots.size(); ++block) {
-        if (!check_slot(core_->data_area->get_allocator().is_free(slots[block]), slots[block])) {
+      DataArea::VersionList versions = write.replica->list_tail_versions(write.tail_offset);
+      for (const StoredVersion& version : versions) {
+        if (!check_slot(core_->data_area->get_allocator().is_free(version.slot), version.slot)) {
           return;
         }
-        versions.push_back({0, slots[block], entry.get_mutation()->checksums[block]});
       }
       core_->data_area->read_slots(
           std::move(versions), IoClass::kBackground, [this, write](SlotData result) {
@@ -253,6 +253,7 @@ class Recovery {
       core_->checkpointer->set_journal_progress(journal_end_, true);
       return;
     }
+    core_->device.set_read_retry_count(0);  // A running node asks another member instead.
     // The store replaces the checkpoint handler, which is running now.
     step_timer_.start(0ns, [this] {
       finish(std::make_unique<DeviceBlockStore>(std::move(core_), std::move(options_.on_failure)));

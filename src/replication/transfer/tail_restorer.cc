@@ -49,8 +49,26 @@ void TailRestorer::substitute_next_entry() {
   if (find_unreadable_entry() == nullptr || std::exchange(is_reading_, true)) {
     return;
   }
-  const ReplicaLog& log = context_.log;
   const LogEntry& entry = *find_unreadable_entry();
+  if (!may_replace_entries()) {
+    start_substitution(entry);  // It is the spare's.
+    return;
+  }
+  // A read error may have outlasted the recovery, and the substitute would free the intact data.
+  context_.stored.read_entry_data(entry.position.index,
+                                  lifetime_.bind([this, restored = entry](Buffer data) mutable {
+                                    if (data.empty()) {
+                                      start_substitution(restored);
+                                      return;
+                                    }
+                                    count_rare_path<"replication.entry_restored_from_device">();
+                                    std::get<Mutation>(restored.operation).data = std::move(data);
+                                    finish_entry(std::move(restored));
+                                  }));
+}
+
+void TailRestorer::start_substitution(const LogEntry& entry) {
+  const ReplicaLog& log = context_.log;
   if (const std::optional<SnapshotEpoch> epoch = log.get_head().fence.revert_epoch) {
     read_reverted_blocks(
         entry, log.get_applied_state().find_snapshot(*epoch).value_or(log.get_applied_index()));

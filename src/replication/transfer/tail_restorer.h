@@ -38,6 +38,7 @@ class TailRestorer {
   // The unreadable entry that follows the log, or null.
   const LogEntry* find_unreadable_entry() const;
   void substitute_next_entry();
+  void start_substitution(const LogEntry& entry);
   void fill_blocks(const LogEntry& entry, size_t source_index, VersionCursor cursor);
   // Step `step_index` requests one of `corrupt_versions` from one answering voter.
   void repair_blocks(const LogEntry& entry, bool are_gaps_filled,

@@ -6,8 +6,6 @@ namespace steadydisk {
 namespace {
 
 constexpr uint64_t kBlocksPerRead = 256;
-// A transient error must not turn an intact record into a damaged one.
-constexpr size_t kMaxAttemptCount = 3;
 // Above it the device has failed, not some of its sectors. A failed read can take seconds.
 constexpr size_t kMaxUnreadableBlockCount = 32;
 
@@ -41,10 +39,9 @@ void JournalLoader::read_next_blocks() {
 void JournalLoader::finish_read(uint64_t block_count, const Result<>& result) {
   if (result) {
     position_ += block_count;
-    attempt_count_ = 0;
   } else if (block_count > 1) {
     failed_read_end_ = position_ + block_count;
-  } else if (++attempt_count_ == kMaxAttemptCount) {
+  } else {
     last_error_ = result.error();
     if (++unreadable_block_count_ > kMaxUnreadableBlockCount) {
       device_.report_failure(result.error());
@@ -54,7 +51,6 @@ void JournalLoader::finish_read(uint64_t block_count, const Result<>& result) {
                  last_error_.message);
     std::ranges::fill(journal_.get_bytes().subspan(position_++ * kBlockSize, kBlockSize),
                       std::byte{0});
-    attempt_count_ = 0;
   }
   read_next_blocks();
 }

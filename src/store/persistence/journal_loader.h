@@ -24,7 +24,6 @@ class JournalLoader {
   Buffer journal_;
   uint64_t position_ = 0;
   uint64_t failed_read_end_ = 0;  // The blocks below it are read one at a time.
-  size_t attempt_count_ = 0;      // The failed reads of the single block at `position_`.
   size_t unreadable_block_count_ = 0;
   Error last_error_;
 };

@@ -36,10 +36,20 @@ void StoreDevice::report_failure(Error error) {
   }));
 }
 
-void StoreDevice::read_blocks(uint64_t first_block, Buffer destination, IoClass io_class,
-                              Device::Completion on_done) {
+void StoreDevice::start_read(uint64_t first_block, Buffer destination, IoClass io_class,
+                             size_t retry_count, Device::Completion on_done) {
   if (has_failed_) {
     return;
+  }
+  if (retry_count > 0) {
+    on_done = [=, this, report = std::move(on_done)](Result<> result) mutable {
+      if (result) {
+        report(std::move(result));
+        return;
+      }
+      count_rare_path<"store.read_retried">();
+      start_read(first_block, std::move(destination), io_class, retry_count - 1, std::move(report));
+    };
   }
   read_bytes_ += destination.size();
   device_.read(first_block * Device::kDeviceBlockSize, std::move(destination),

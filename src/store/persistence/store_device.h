@@ -39,8 +39,13 @@ class StoreDevice {
   void report_failure(Error error);
   bool has_failed() const { return has_failed_; }
 
+  // Each later read fails only after `count` further attempts. The initial value is 0.
+  void set_read_retry_count(size_t count) { read_retry_count_ = count; }
   void read_blocks(uint64_t first_block, Buffer destination, IoClass io_class,
-                   Device::Completion on_done);
+                   Device::Completion on_done) {
+    start_read(first_block, std::move(destination), io_class, read_retry_count_,
+               std::move(on_done));
+  }
   // The write is durable at `on_done`. An error in these methods is a failure of the store.
   void write_blocks(uint64_t first_block, BufferList buffers, IoClass io_class, Callback<> on_done);
   // `writes` is not empty. They start at once, and all are durable at `on_done`.
@@ -69,6 +74,8 @@ class StoreDevice {
   uint64_t get_written_bytes() const { return written_bytes_; }
 
  private:
+  void start_read(uint64_t first_block, Buffer destination, IoClass io_class, size_t retry_count,
+                  Device::Completion on_done);
   void start_write(uint64_t first_block, BufferList buffers, Device::Durability durability,
                    Callback<> on_done);
   std::optional<uint64_t> start_operation(IoClass io_class);
@@ -79,6 +86,7 @@ class StoreDevice {
   BackgroundScheduler& scheduler_;
   Callback<const Error&> on_failure_;
   bool has_failed_ = false;
+  size_t read_retry_count_ = 0;
   InFlightQueue foreground_operations_;
   std::array<Duration, 7> recent_latencies_{};
   uint64_t latency_count_ = 0;

@@ -271,6 +271,16 @@ bool ReplicaState::apply_change(change::AddRetainedTrims& change, Effects& effec
   return is_valid;
 }
 
+absl::InlinedVector<StoredVersion, 4> ReplicaState::list_tail_versions(size_t tail_offset) const {
+  const LogEntry& entry = tail_.at(tail_offset);
+  absl::InlinedVector<StoredVersion, 4> versions;
+  for (const Slot slot : tail_slots_[tail_offset]) {
+    versions.push_back(
+        {entry.position.index, slot, entry.get_mutation()->checksums[versions.size()]});
+  }
+  return versions;
+}
+
 void ReplicaState::set_tail_data(size_t tail_offset, Buffer data) {
   std::get<Mutation>(tail_[tail_offset].operation).data = std::move(data);
 }

@@ -28,6 +28,8 @@ class ReplicaState {
   const ReplicaMetadata& get_metadata() const { return metadata_; }
   const std::deque<LogEntry>& get_tail() const { return tail_; }
   const std::deque<SlotList>& get_tail_slots() const { return tail_slots_; }
+  // The slot and the checksum of each block of a tail entry.
+  absl::InlinedVector<StoredVersion, 4> list_tail_versions(size_t tail_offset) const;
   const VersionMap& get_versions() const { return versions_; }
   // Includes the tail and the metadata.
   VersionUsage get_usage() const;
