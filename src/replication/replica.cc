@@ -98,7 +98,7 @@ void Replica::handle_message(ChannelId channel, CommitRequest&& request) {
   const auto* mutation = std::get_if<Mutation>(&request.operation);
   if (is_valid_operation(request.operation) && (mutation == nullptr || !mutation->doubt)) {
     if (mutation != nullptr && tail_restorer_) {
-      tail_restorer_->restore_from_request(*mutation);
+      tail_restorer_->restore_from_request(request.attachment, *mutation);
     }
     dispatch_request(channel, std::move(request));
   } else {

@@ -60,17 +60,12 @@ void Primary::handle_request(ChannelId channel, CommitRequest&& request) {
   const LogIndex previous_index = log.get_last_index();
 
   std::optional<Reason> refusal;
+  std::optional<Mutation> resend;
   if (!log.contains_position(request.header.watermark)) {
     refusal =
         request.header.watermark.term > term_ ? Reason::kNotPrimary : Reason::kWatermarkMissing;
   } else if (mutation != nullptr) {
-    // kBusy lets the client keep its later requests, but the reply to a duplicate among them would
-    // acknowledge this one too.
-    const bool precedes_duplicate = mutation->sequence < log.get_head().last_sequence;
-    refusal = admit_mutation(request.attachment, std::move(*mutation));
-    if (refusal == Reason::kBusy && precedes_duplicate) {
-      refusal = Reason::kOutOfOrder;
-    }
+    refusal = admit_mutation(request.attachment, std::move(*mutation), resend);
   } else {
     refusal = admit_control_operation(std::move(request.operation));
   }
@@ -96,30 +91,77 @@ void Primary::handle_request(ChannelId channel, CommitRequest&& request) {
   } else {
     control_waiter_count_ += waiter.is_mutation ? 0 : 1;
     waiters_.push_back(waiter);
+    if (resend) {
+      compare_resend(waiters_.back(), std::move(*resend));
+    }
     answer_waiters();
   }
 }
 
-std::optional<Reason> Primary::admit_mutation(AttachmentEpoch attachment, Mutation&& mutation) {
+std::optional<Reason> Primary::admit_mutation(AttachmentEpoch attachment, Mutation&& mutation,
+                                              std::optional<Mutation>& resend) {
   const ReplicaLog& log = context_.log;
   if (attachment != log.get_head().fence.attachment) {
     return Reason::kWatermarkMissing;  // The gateway saw its fence commit.
   }
   if (waiters_.size() >= kMaxWaiterCount) {
-    return Reason::kBusy;
+    return get_busy_reason(mutation);
   }
-  if (log.get_head().contains_mutation(mutation.sequence) &&
-      !needs_rewrite(context_, mutation, first_index_)) {
+  if (log.get_head().contains_mutation(mutation.sequence)) {
     count_rare_path<"replication.duplicate_mutation">();
+    if (may_need_rewrite(context_, mutation, first_index_)) {
+      resend = std::move(mutation);
+    }
     return std::nullopt;
   }
   if (mutation.sequence > log.get_head().last_sequence + 1) {
     return Reason::kOutOfOrder;
   }
+  return append_mutation(std::move(mutation));
+}
+
+// kBusy lets the client keep its later requests, but the reply to a duplicate among them would
+// acknowledge this one too.
+Reason Primary::get_busy_reason(const Mutation& mutation) const {
+  return mutation.sequence < context_.log.get_head().last_sequence ? Reason::kOutOfOrder
+                                                                   : Reason::kBusy;
+}
+
+void Primary::compare_resend(Waiter& waiter, Mutation resend) {
+  waiter.is_comparing = true;
+  const BlockRange blocks = resend.blocks;
+  context_.stored.read_blocks(
+      blocks, context_.log.get_applied_index(),
+      lifetime_.bind([this, &waiter, attachment = context_.log.get_head().fence.attachment,
+                      resend = std::move(resend)](const BlockData& stored) mutable {
+        if (attachment == context_.log.get_head().fence.attachment &&
+            needs_rewrite(context_, resend, first_index_, stored)) {
+          rewrite_resend(waiter, std::move(resend));
+        }
+        waiter.is_comparing = false;
+        answer_waiters();
+      }));
+}
+
+void Primary::rewrite_resend(Waiter& waiter, Mutation resend) {
+  const size_t size = resend.data.size();
+  if (const std::optional<Reason> refusal = append_mutation(std::move(resend))) {
+    waiter.is_answered = true;
+    context_.reject_request(waiter.channel, waiter.request_id, *refusal);
+    return;
+  }
+  count_rare_path<"replication.resend_rewritten">();
+  waiter.threshold = context_.log.get_last_index();
+  waiter.appended_bytes = size;
+  space_credit_.charge_bytes(size);
+}
+
+std::optional<Reason> Primary::append_mutation(Mutation&& mutation) {
+  const Reason busy_reason = get_busy_reason(mutation);
   if (context_.node.is_store_backlogged()) {
     // Only the client can tell a hung device from an overloaded cluster, by comparing the nodes.
     count_rare_path<"replication.primary_backlogged">();
-    return Reason::kBusy;
+    return busy_reason;
   }
   if (mutation.is_wide_trim()) {
     return Reason::kInvalid;  // Over extents with data, it would occupy the thread for too long.
@@ -128,12 +170,12 @@ std::optional<Reason> Primary::admit_mutation(AttachmentEpoch attachment, Mutati
   simplify_trim(context_, level, mutation);
   if (!mutation.data.empty() && !has_space_credit(mutation.data.size())) {
     count_rare_path<"replication.uncommitted_limit_reached">();
-    return Reason::kBusy;
+    return busy_reason;
   }
   if (!(is_mutation_admissible(mutation, level) || is_shrinking_trim(context_, mutation)) ||
       !append_operation(std::move(mutation))) {
     count_rare_path<"replication.write_refused_for_space">();
-    return context_.node.get_time() < context_.node.space_wait_deadline ? Reason::kBusy
+    return context_.node.get_time() < context_.node.space_wait_deadline ? busy_reason
                                                                         : Reason::kNoSpace;
   }
   return std::nullopt;
@@ -301,7 +343,8 @@ void Primary::answer_waiters() {
   if (inherited_bytes_ > 0 && context_.log.get_commit_index() >= first_index_) {
     space_credit_.release_bytes(std::exchange(inherited_bytes_, 0));
   }
-  while (!waiters_.empty() && waiters_.front().threshold <= context_.log.get_commit_index()) {
+  while (!waiters_.empty() && !waiters_.front().is_comparing &&
+         waiters_.front().threshold <= context_.log.get_commit_index()) {
     Waiter& waiter = waiters_.front();
     if (waiter.is_mutation) {
       context_.node.statistics.commit_latency.record(context_.node.get_time() - waiter.start_time);
@@ -321,7 +364,8 @@ void Primary::answer_waiters() {
 // control operations wait for their commit.
 void Primary::answer_secured_waiters() {
   const LogIndex secured_index = hedger_.get_secured_index();
-  for (; secured_waiter_count_ < waiters_.size(); ++secured_waiter_count_) {
+  for (; secured_waiter_count_ < waiters_.size() && !waiters_[secured_waiter_count_].is_comparing;
+       ++secured_waiter_count_) {
     Waiter& waiter = waiters_[secured_waiter_count_];
     if (!waiter.is_mutation) {
       continue;

@@ -41,11 +41,20 @@ class Primary {
     size_t appended_bytes;  // The data that this request added to the log.
     uint32_t election_us;   // Zero unless it arrived before the term's first commit.
     bool is_answered = false;
+    // Its data is being compared. Replies are cumulative, so no later waiter is answered meanwhile.
+    bool is_comparing = false;
   };
 
-  // Returns why the operation is refused. Otherwise it is in the log.
-  std::optional<Rejection::Reason> admit_mutation(AttachmentEpoch attachment, Mutation&& mutation);
+  // These return why the operation is refused. Otherwise it is in the log.
+  // A duplicate that may need a rewrite is moved to `resend`.
+  std::optional<Rejection::Reason> admit_mutation(AttachmentEpoch attachment, Mutation&& mutation,
+                                                  std::optional<Mutation>& resend);
+  std::optional<Rejection::Reason> append_mutation(Mutation&& mutation);
   std::optional<Rejection::Reason> admit_control_operation(Operation&& operation);
+  Rejection::Reason get_busy_reason(const Mutation& mutation) const;
+  // Appends `resend` again if the stored blocks equal its data. `waiter` is in `waiters_`.
+  void compare_resend(Waiter& waiter, Mutation resend);
+  void rewrite_resend(Waiter& waiter, Mutation resend);
   bool has_space_credit(size_t size) const;
   SpaceLevel find_highest_space_level() const;
 
@@ -81,6 +90,7 @@ class Primary {
   std::optional<Membership> requested_membership_;
   Timer tick_timer_;
   Hedger hedger_;
+  Lifetime lifetime_;
 };
 
 }  // namespace steadydisk

@@ -16,7 +16,8 @@ std::vector<Mutation> list_doubt_notices(const GroupHead& head) {
   return notices;
 }
 
-bool needs_rewrite(const MemberContext& context, const Mutation& mutation, LogIndex first_index) {
+bool may_need_rewrite(const MemberContext& context, const Mutation& mutation,
+                      LogIndex first_index) {
   // At cluster version 1, the sequence numbers in a log must ascend.
   if (mutation.kind != Mutation::Kind::kWrite ||
       context.node.runtime.versions.get_cluster_version() < 2) {
@@ -34,6 +35,12 @@ bool needs_rewrite(const MemberContext& context, const Mutation& mutation, LogIn
     const Mutation* other = entry.get_mutation();
     return other != nullptr && other->blocks.overlaps(mutation.blocks);
   });
+}
+
+bool needs_rewrite(const MemberContext& context, const Mutation& mutation, LogIndex first_index,
+                   const BlockData& stored) {
+  return may_need_rewrite(context, mutation, first_index) && stored.corrupt_versions.empty() &&
+         std::ranges::equal(stored.data.get_bytes(), mutation.data.get_bytes());
 }
 
 }  // namespace steadydisk

@@ -13,9 +13,14 @@ namespace steadydisk {
 // the original that the position may have committed with substitutes.
 std::vector<Mutation> list_doubt_notices(const GroupHead& head);
 
-// True if the member applied the duplicate `mutation` below `first_index`, the start of its term,
-// and its blocks still have that data. The other copy may have been found unreadable since, so the
-// primary appends it again, which changes no block.
-bool needs_rewrite(const MemberContext& context, const Mutation& mutation, LogIndex first_index);
+// A primary appends a duplicate again if it applied that write below `first_index`, the start of
+// its term, and the blocks still have that data: the other copy may have been found unreadable
+// since. This is true if the checksums of the newest versions permit that.
+bool may_need_rewrite(const MemberContext& context, const Mutation& mutation, LogIndex first_index);
+
+// `stored` was read for `mutation` while may_need_rewrite() was true. A newer write can have the
+// same checksums, so only equal bytes prove that a rewrite changes no block.
+bool needs_rewrite(const MemberContext& context, const Mutation& mutation, LogIndex first_index,
+                   const BlockData& stored);
 
 }  // namespace steadydisk

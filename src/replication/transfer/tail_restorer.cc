@@ -21,13 +21,20 @@ const LogEntry* TailRestorer::find_unreadable_entry() const {
              : nullptr;
 }
 
-void TailRestorer::restore_from_request(const Mutation& mutation) {
+void TailRestorer::restore_from_request(AttachmentEpoch attachment, const Mutation& mutation) {
   if (!may_replace_entries()) {
     return;
   }
+  AttachmentEpoch entry_attachment = context_.log.get_head().fence.attachment;
   for (const LogEntry& entry : context_.log.get_suspended_entries()) {
-    if (!entry.is_readable() && entry.get_mutation()->blocks == mutation.blocks &&
-        entry.get_mutation()->checksums == mutation.checksums) {
+    if (const auto* fence = std::get_if<Fence>(&entry.operation)) {
+      entry_attachment = fence->attachment;
+    }
+    // Different data can have the same checksums, and a substitute has other data than its request.
+    const Mutation* write = entry.get_mutation();
+    if (!entry.is_readable() && !entry.is_doubtful() && entry_attachment == attachment &&
+        write->sequence == mutation.sequence && write->blocks == mutation.blocks &&
+        write->checksums == mutation.checksums) {
       count_rare_path<"replication.entry_restored_from_request">();
       LogEntry restored = entry;
       std::get<Mutation>(restored.operation).data = mutation.data;
@@ -139,16 +146,21 @@ void TailRestorer::read_previous_data(const LogEntry& entry, bool are_gaps_fille
 // A revert's write copies the snapshot, so the member usually has its data a second time. The
 // previous contents are of no use, since the revert does not visit these blocks again.
 void TailRestorer::read_reverted_blocks(const LogEntry& entry, LogIndex snapshot_index) {
-  context_.stored.read_blocks(entry.get_mutation()->blocks, snapshot_index,
-                              lifetime_.bind([this, restored = entry](BlockData snapshot) mutable {
-                                auto& mutation = std::get<Mutation>(restored.operation);
-                                if (compute_block_checksums(snapshot.data) == mutation.checksums) {
-                                  mutation.data = std::move(snapshot.data);
-                                  finish_entry(std::move(restored));
-                                } else {
-                                  finish_entry(make_substitute(std::move(restored), std::nullopt));
-                                }
-                              }));
+  const BlockRange blocks = entry.get_mutation()->blocks;
+  // A gap can hide the snapshot's version behind an older one with the same checksum.
+  const bool is_complete = !context_.get_metadata().gaps.intersects(
+      {context_.stored.get_oldest_version_index(blocks, snapshot_index) + 1, snapshot_index + 1});
+  context_.stored.read_blocks(
+      blocks, snapshot_index,
+      lifetime_.bind([this, is_complete, restored = entry](BlockData snapshot) mutable {
+        auto& mutation = std::get<Mutation>(restored.operation);
+        if (is_complete && compute_block_checksums(snapshot.data) == mutation.checksums) {
+          mutation.data = std::move(snapshot.data);
+          finish_entry(std::move(restored));
+        } else {
+          finish_entry(make_substitute(std::move(restored), std::nullopt));
+        }
+      }));
 }
 
 LogEntry TailRestorer::make_substitute(LogEntry entry, std::optional<Buffer> previous_data) const {

@@ -13,9 +13,9 @@ class TailRestorer {
  public:
   explicit TailRestorer(MemberContext& context) : context_(context), transfer_(context) {}
 
-  // Gives the data of `mutation`, which is valid, to each unreadable entry with the same blocks and
-  // checksums. A gateway resends its unanswered writes to every member.
-  void restore_from_request(const Mutation& mutation);
+  // Gives the data of `mutation`, which is valid, to the unreadable entries that stored this
+  // request. A gateway resends its unanswered writes to every member.
+  void restore_from_request(AttachmentEpoch attachment, const Mutation& mutation);
   // The spare holds `entry`, which follows `previous`, but cannot read its data. It counts as
   // suspended while the log ends at `previous`.
   void add_unreadable_entry(LogPosition previous, LogEntry entry) {

@@ -1,0 +1,97 @@
+#include "replication/group_fixture.h"
+
+namespace steadydisk {
+namespace {
+
+// Two blocks of these texts have the same checksum.
+constexpr std::string_view kFirstText = "balance=00071828";
+constexpr std::string_view kCollidingText = "balance=00089478";
+
+class ChecksumCollisionTest : public GroupFixture {
+ protected:
+  void SetUp() override {
+    GroupFixture::SetUp();
+    for (NodeId id = 1; id <= 4; ++id) {
+      get_member(id).get_context().runtime.versions.raise_cluster_version(2);
+    }
+    first_write = make_text_write(kFirstText);
+    colliding_write = make_text_write(kCollidingText);
+    ASSERT_EQ(first_write.checksums, colliding_write.checksums);
+  }
+
+  Mutation make_text_write(std::string_view text) {
+    Mutation write = make_next_write({0, 1}, 0);
+    for (size_t offset = 0; offset < kBlockSize; offset += text.size()) {
+      std::ranges::copy(std::as_bytes(std::span(text)), write.data.data() + offset);
+    }
+    write.checksums = compute_block_checksums(write.data);
+    return write;
+  }
+  std::string read_text(NodeId id) {
+    const Buffer data = std::get<ReadReply>(read_block(id, 0).value()).data;
+    return {reinterpret_cast<const char*>(data.data()), kFirstText.size()};
+  }
+  // Member 2 restarts with `colliding_write` unreadable, and member 1 stays down.
+  void suspend_colliding_write() {
+    ASSERT_TRUE(commit_operation(1, first_write));
+    world.run_for(1s);
+    isolated_ids = {3};
+    ASSERT_TRUE(commit_operation(1, colliding_write));
+    get_member(1).lose_power();
+    get_member(2).lose_power();
+    SimulatedDisk& disk = get_member(2).get_disk();
+    for (const auto& [slot, contents] : SimulatedDisk::Image(disk.get_image())) {
+      if (std::ranges::equal(contents.get_bytes(), colliding_write.data.get_bytes())) {
+        disk.corrupt_block(slot * kBlockSize);
+      }
+    }
+    deliver_all_messages();
+    get_member(2).restart();
+    ASSERT_FALSE(is_suspended_write_restored());
+  }
+  bool is_suspended_write_restored() {
+    world.run_for(10ms);
+    return get_member(2).get_stored().get_log_tail().back().is_readable();
+  }
+
+  Mutation first_write;
+  Mutation colliding_write;
+};
+
+TEST_F(ChecksumCollisionTest, DelayedDuplicateDoesNotReplaceANewerWrite) {
+  ASSERT_TRUE(commit_operation(1, first_write));
+  ASSERT_TRUE(commit_operation(1, colliding_write));
+  ASSERT_TRUE(elect_primary(2));
+  world.run_for(1s);
+  ASSERT_TRUE(commit_operation(2, first_write));
+  EXPECT_EQ(read_text(2), kCollidingText);
+}
+
+TEST_F(ChecksumCollisionTest, WriteDuringTheComparisonIsKeptAndAnsweredAfterTheResend) {
+  ASSERT_TRUE(commit_operation(1, first_write));
+  ASSERT_TRUE(elect_primary(2));
+  world.run_for(1s);
+  get_member(2).get_disk().get_options().extra_read_delay = 100ms;
+  const uint64_t resend_id = send_operation(2, first_write);
+  const uint64_t write_id = send_operation(2, colliding_write);
+  EXPECT_FALSE(wait_for_reply(write_id, 50ms));
+  ASSERT_TRUE(wait_for_commit(resend_id) && wait_for_commit(write_id));
+  EXPECT_EQ(read_text(2), kCollidingText);
+}
+
+TEST_F(ChecksumCollisionTest, UnreadableEntryIsRestoredOnlyFromItsOwnRequest) {
+  suspend_colliding_write();
+  send_operation(2, first_write);
+  EXPECT_FALSE(is_suspended_write_restored());
+
+  Mutation fenced_write = first_write;
+  fenced_write.sequence = colliding_write.sequence;
+  send_request(2, CommitRequest{.attachment = {1, 0}, .operation = fenced_write});
+  EXPECT_FALSE(is_suspended_write_restored());
+
+  send_operation(2, colliding_write);
+  EXPECT_TRUE(is_suspended_write_restored());
+}
+
+}  // namespace
+}  // namespace steadydisk
