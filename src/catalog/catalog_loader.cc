@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "catalog/catalog_keys.h"
+#include "catalog/record_text.h"
 
 namespace steadydisk {
 namespace {
@@ -49,6 +50,23 @@ Result<> CatalogLoader::decode_record(const EncodedCatalog::value_type& item, Re
   return {};
 }
 
+// Releases before 0.2.1 stored the names of certificates, and truncated messages, unchecked.
+template <typename Record>
+Result<> CatalogLoader::decode_record_with_text(const EncodedCatalog::value_type& item,
+                                                std::vector<Record>& records) {
+  if (decode_record(item, records.emplace_back())) {
+    return {};
+  }
+  const std::string key = convert_to_utf8(item.first);
+  if (key != item.first && records_.contains(key)) {
+    records.pop_back();
+    return {};
+  }
+  const std::string& value = contents_.converted_records[item.first] =
+      convert_record_to_utf8(*Record::descriptor(), item.second);
+  return decode_record({key, value}, records.back());
+}
+
 Result<> CatalogLoader::decode_item(const EncodedCatalog::value_type& item) {
   std::string_view kind = item.first;
   kind.remove_prefix(std::string_view(kRecordKeyBegin).size());
@@ -85,13 +103,13 @@ Result<> CatalogLoader::decode_item(const EncodedCatalog::value_type& item) {
     return decode_record(item, contents_.snapshots.emplace_back());
   }
   if (kind == "schedule") {
-    return decode_record(item, contents_.schedules.emplace_back());
+    return decode_record_with_text(item, contents_.schedules);
   }
   if (kind == "tenant") {
     return decode_record(item, contents_.tenants.emplace_back());
   }
   if (kind == "request") {
-    return decode_record(item, contents_.requests.emplace_back());
+    return decode_record_with_text(item, contents_.requests);
   }
   if (kind == "deletion") {
     return decode_record(item, contents_.deletions.emplace_back());

@@ -22,6 +22,8 @@ struct CatalogContents {
   std::vector<proto::Schedule> schedules;
   std::vector<proto::TenantRecord> tenants;
   std::vector<proto::RequestRecord> requests;
+  // By stored key, the new values of the records whose text was not UTF-8.
+  EncodedCatalog converted_records;
 };
 
 // Decodes a catalog in steps. The records of one kind are in no particular order. It sets
@@ -37,6 +39,9 @@ class CatalogLoader {
   void decode_next_records();
   template <typename Record>
   Result<> decode_record(const EncodedCatalog::value_type& item, Record& record);
+  template <typename Record>
+  Result<> decode_record_with_text(const EncodedCatalog::value_type& item,
+                                   std::vector<Record>& records);
   Result<> decode_item(const EncodedCatalog::value_type& item);
 
   const EncodedCatalog& records_;

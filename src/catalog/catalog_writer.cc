@@ -50,6 +50,12 @@ void CatalogWriter::reserve_changes(size_t change_count) {
   reserved_change_count_ = change_count;
 }
 
+void CatalogWriter::replace_record(const std::string& old_key, std::string value) {
+  reserve_changes(2);
+  add_change(old_key, std::nullopt);
+  add_change(convert_to_utf8(old_key), std::move(value));
+}
+
 void CatalogWriter::add_change(std::string key, std::optional<std::string> value) {
   if (reserved_change_count_ == 0) {
     reserve_changes(1);

@@ -8,6 +8,7 @@
 
 #include "catalog/catalog_keys.h"
 #include "catalog/leader_election.h"
+#include "catalog/record_text.h"
 
 namespace steadydisk {
 
@@ -27,14 +28,21 @@ class CatalogWriter {
   // Until this call every change and every callback waits, so a standby can prepare to lead.
   void start_committing(Leadership leadership);
 
+  // A record that does not parse would stop every later leader, so its text is made valid.
   template <typename Record>
   void put_record(const Record& record) {
-    add_change(make_key(record), record.SerializeAsString());
+    std::string value = record.SerializeAsString();
+    if (!Record().ParseFromString(value)) {
+      value = convert_record_to_utf8(*Record::descriptor(), value);
+    }
+    add_change(convert_to_utf8(make_key(record)), std::move(value));
   }
   template <typename Record>
   void erase_record(const Record& record) {
-    add_change(make_key(record), std::nullopt);
+    add_change(convert_to_utf8(make_key(record)), std::nullopt);
   }
+  // Stores what CatalogLoader has converted.
+  void replace_record(const std::string& old_key, std::string value);
   // Makes the next `change_count` changes atomic. Add them before returning to the event loop.
   void reserve_changes(size_t change_count);
 

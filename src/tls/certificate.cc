@@ -22,7 +22,13 @@ std::string get_subject_field(const X509& certificate, int field_id) {
   if (index < 0 || X509_NAME_get_index_by_NID(subject, field_id, index) >= 0) {
     return "";
   }
-  return convert_string(X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index)));
+  // The name becomes a Protobuf string, and the field may have any of ASN.1's encodings.
+  unsigned char* bytes = nullptr;
+  const int size =
+      ASN1_STRING_to_UTF8(&bytes, X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index)));
+  std::string text(bytes, bytes + std::max(size, 0));
+  OPENSSL_free(bytes);
+  return text;
 }
 
 std::string get_serial_number(const X509& certificate) {

@@ -21,6 +21,9 @@ class AdminService {
   void handle_request(ConnectionId id, proto::AdminRequest request);
   // Takes the records that ClusterState does not hold.
   void load_records(CatalogContents contents) {
+    for (auto& [key, value] : contents.converted_records) {
+      context_.state.get_writer().replace_record(key, std::move(value));
+    }
     tenants_.load_tenants(contents.tenants);
     ledger_.load_records(std::move(contents.requests));
     scheduler_.load_schedules(contents.schedules);
