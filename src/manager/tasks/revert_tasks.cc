@@ -8,6 +8,7 @@
 #include "manager/state/node_space.h"
 #include "manager/state/volume_guards.h"
 #include "manager/tasks/listing.h"
+#include "manager/tasks/snapshot_cuts.h"
 
 namespace steadydisk {
 namespace {
@@ -179,6 +180,7 @@ Result<AdminTasks> plan_revert(const AdminContext& context, const proto::Snapsho
   }
   // By the id of the consistency group's first volume.
   std::map<VolumeId, std::vector<proto::SnapshotRecord>> cuts;
+  const proto::SnapshotRecord* first_snapshot = nullptr;
   for (const proto::SnapshotName& name : *names) {
     const auto snapshot = find_ready_snapshot(state, name.volume(), name.snapshot());
     if (!snapshot) {
@@ -186,21 +188,22 @@ Result<AdminTasks> plan_revert(const AdminContext& context, const proto::Snapsho
     }
     VolumeState& volume = *state.find_volume(name.volume());
     *reply.add_snapshots() = make_snapshot_info(volume, **snapshot);
+    first_snapshot = first_snapshot != nullptr ? first_snapshot : *snapshot;
     if (request_id != 0 && volume.record.revert_request_id() == request_id) {
       continue;
     }
     if (Result<> revertible = check_revertible(volume); !revertible) {
       return tl::unexpected(revertible.error());
     }
-    auto& cut = cuts[state.list_epoch_peers(volume).front()->record.id()];
-    cut.push_back(**snapshot);
-    if (!request.consistency_group().empty() &&
-        (cut.back().epoch() != cut.front().epoch() ||
-         cut.back().create_request_id() != cut.front().create_request_id())) {
+    cuts[state.list_epoch_peers(volume).front()->record.id()].push_back(**snapshot);
+    if (!request.consistency_group().empty() && !were_taken_together(*first_snapshot, **snapshot)) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "snapshot '{}@{}' was not taken together with the rest of consistency "
-                        "group '{}'; name each snapshot to revert to them all the same",
-                        name.volume(), name.snapshot(), request.consistency_group());
+                        "group '{}'{}; name each snapshot to revert to them all the same",
+                        name.volume(), name.snapshot(), request.consistency_group(),
+                        is_recovered_snapshot(*first_snapshot) || is_recovered_snapshot(**snapshot)
+                            ? ", or a catalog restore has lost the record of that"
+                            : "");
     }
   }
   AdminTasks tasks;

@@ -3,9 +3,11 @@
 #include <absl/time/time.h>
 #include <spdlog/spdlog.h>
 
+#include "base/utf8.h"
 #include "manager/state/names.h"
 #include "manager/tasks/listing.h"
 #include "manager/tasks/request_order.h"
+#include "manager/tasks/snapshot_cuts.h"
 #include "manager/tasks/snapshot_protection.h"
 
 namespace steadydisk {
@@ -79,6 +81,19 @@ std::vector<VolumeState*> list_scheduled_volumes(ClusterState& state,
     }
   }
   return volumes;
+}
+
+const proto::SnapshotRecord* find_snapshot_if_ready(const VolumeState& volume,
+                                                    const std::string& name) {
+  const auto found = volume.snapshots.find(name);
+  return found != volume.snapshots.end() && found->second.is_ready() ? &found->second : nullptr;
+}
+
+// A manual snapshot, or one of a run under a clock that was ahead, can have the run's name too.
+bool is_from_latest_run(const proto::Schedule& schedule, const proto::SnapshotRecord* snapshot) {
+  return snapshot != nullptr &&
+         (is_recovered_snapshot(*snapshot) ||
+          (snapshot->schedule() == schedule.name() && snapshot->id() >= schedule.run_first_id()));
 }
 
 void add_name(const VolumeState& volume, const std::string& snapshot,
@@ -156,6 +171,9 @@ Result<> SnapshotScheduler::set_schedule(const proto::Schedule& schedule) {
                              static_cast<int64_t>(schedule.interval_seconds()));
     entry.record.set_last_run_unix_seconds(previous.last_run_unix_seconds());
     entry.record.set_last_error(previous.last_error());
+    entry.record.set_unfinished_run_unix_seconds(previous.unfinished_run_unix_seconds());
+    entry.record.set_run_first_id(previous.name().empty() ? context_.state.get_next_id()
+                                                          : previous.run_first_id());
     entry.record.clear_is_retention_paused();
     update_status(entry.record);
     entry.retry_time = {};
@@ -181,8 +199,7 @@ void SnapshotScheduler::check_schedules() {
   }
 }
 
-// Retention also follows a failed creation. It counts only ready snapshots, so a volume that gets
-// no new one loses no old one.
+// Retention also follows a failed creation, for the volumes that have got their snapshot.
 void SnapshotScheduler::start_run(Entry& entry, int64_t due_time) {
   const proto::Schedule& record = entry.record;
   if ((!record.consistency_group().empty() || !record.volumes().empty()) &&
@@ -200,12 +217,28 @@ void SnapshotScheduler::start_run(Entry& entry, int64_t due_time) {
       executor_(request, entry.lifetime.bind(std::move(on_done)));
     }
   };
-  execute_request(
-      make_creation(entry.record, due_time), [=, this, &entry](const Result<>& created) {
-        execute_request(make_deletion(entry.record), [=, this, &entry](const Result<>& deleted) {
-          finish_run(entry, due_time, created ? deleted : created);
+  record_run_start(entry.record, due_time);
+  proto::AdminRequest creation;
+  const Result<> selected =
+      select_missing_snapshots(record, due_time, *creation.mutable_create_snapshots());
+  execute_request(creation, [=, this, &entry](const Result<>& created) {
+    execute_request(
+        make_deletion(entry.record, due_time), [=, this, &entry](const Result<>& deleted) {
+          finish_run(entry, due_time, !created ? created : !deleted ? deleted : selected);
         });
-      });
+  });
+}
+
+void SnapshotScheduler::record_run_start(proto::Schedule& schedule, int64_t due_time) {
+  if (schedule.unfinished_run_unix_seconds() == due_time) {
+    return;
+  }
+  // A manager before release 0.2.1 may have begun this run, without recording it.
+  const bool is_inherited =
+      schedule.run_first_id() == 0 && due_time >= schedule.next_run_unix_seconds();
+  schedule.set_run_first_id(is_inherited ? 1 : context_.state.get_next_id());
+  schedule.set_unfinished_run_unix_seconds(due_time);
+  context_.state.get_writer().put_record(schedule);
 }
 
 void SnapshotScheduler::finish_run(Entry& entry, int64_t due_time, const Result<>& result) {
@@ -216,8 +249,9 @@ void SnapshotScheduler::finish_run(Entry& entry, int64_t due_time, const Result<
     record.set_next_run_unix_seconds(find_due_time(record, due_time) +
                                      static_cast<int64_t>(record.interval_seconds()));
     record.clear_last_error();
+    record.clear_unfinished_run_unix_seconds();
   } else {
-    record.set_last_error(result.error().message.substr(0, kMaxErrorLength));
+    record.set_last_error(truncate_utf8(result.error().message, kMaxErrorLength));
     spdlog::warn("schedule '{}' failed: {}", record.name(), record.last_error());
     entry.retry_time =
         context_.get_time() +
@@ -235,30 +269,61 @@ void SnapshotScheduler::update_status(const proto::Schedule& schedule) {
   }
 }
 
-proto::AdminRequest SnapshotScheduler::make_creation(const proto::Schedule& schedule,
-                                                     int64_t due_time) const {
-  proto::AdminRequest request;
-  proto::SnapshotSelection& selection = *request.mutable_create_snapshots();
+// Completing a consistency group would give one name to two cuts.
+Result<> SnapshotScheduler::select_missing_snapshots(const proto::Schedule& schedule,
+                                                     int64_t due_time,
+                                                     proto::SnapshotSelection& selection) const {
   selection.set_schedule(schedule.name());
   const std::string name = make_snapshot_name(schedule.name(), due_time);
-  for (const VolumeState* volume : list_scheduled_volumes(context_.state, schedule)) {
-    const auto existing = volume->snapshots.find(name);
-    if (volume->record.is_ready() &&
-        (existing == volume->snapshots.end() || !existing->second.is_ready())) {
-      add_name(*volume, name, selection);
+  const std::vector<VolumeState*> volumes = list_scheduled_volumes(context_.state, schedule);
+  absl::btree_set<uint64_t> omitted_group_ids;
+  std::vector<std::string> foreign_names;
+  for (const VolumeState* volume : volumes) {
+    if (const proto::SnapshotRecord* snapshot = find_snapshot_if_ready(*volume, name)) {
+      omitted_group_ids.insert(volume->record.consistency_group_id());
+      if (!is_from_latest_run(schedule, snapshot)) {
+        foreign_names.push_back(volume->record.name() + "@" + name);
+      }
     }
   }
-  return request;
+  std::vector<std::string> omitted_names;
+  for (const VolumeState* volume : volumes) {
+    const proto::VolumeRecord& record = volume->record;
+    if (!record.is_ready() || find_snapshot_if_ready(*volume, name) != nullptr) {
+      continue;
+    }
+    if (!omitted_group_ids.contains(record.consistency_group_id())) {
+      add_name(*volume, name, selection);
+    } else if (record.id() < schedule.run_first_id()) {  // A newer volume waits for the next run.
+      omitted_names.push_back(record.name());
+    }
+  }
+  if (!foreign_names.empty()) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "a snapshot that this run has not taken already exists: {}",
+                      format_name_list(foreign_names));
+  }
+  if (!omitted_names.empty()) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "snapshot '{}' was taken in a consistency group without these volumes: {}",
+                      name, format_name_list(omitted_names));
+  }
+  return {};
 }
 
 // A snapshot that cannot be deleted now is left for a later run.
-proto::AdminRequest SnapshotScheduler::make_deletion(const proto::Schedule& schedule) const {
+proto::AdminRequest SnapshotScheduler::make_deletion(const proto::Schedule& schedule,
+                                                     int64_t due_time) const {
   proto::AdminRequest request;
   if (schedule.is_retention_paused()) {
     return request;
   }
+  const std::string new_name = make_snapshot_name(schedule.name(), due_time);
   std::vector<const proto::SnapshotRecord*> snapshots;
   for (const VolumeState* volume : list_scheduled_volumes(context_.state, schedule)) {
+    if (!is_from_latest_run(schedule, find_snapshot_if_ready(*volume, new_name))) {
+      continue;
+    }
     snapshots.clear();
     for (const auto& [name, snapshot] : volume->snapshots) {
       if (snapshot.is_ready() && snapshot.schedule() == schedule.name()) {

@@ -35,8 +35,11 @@ class SnapshotScheduler {
   void update_status(const proto::Schedule& schedule);
   void start_run(Entry& entry, int64_t due_time);
   void finish_run(Entry& entry, int64_t due_time, const Result<>& result);
-  proto::AdminRequest make_creation(const proto::Schedule& schedule, int64_t due_time) const;
-  proto::AdminRequest make_deletion(const proto::Schedule& schedule) const;
+  void record_run_start(proto::Schedule& schedule, int64_t due_time);
+  // Fails if it has to omit a volume that needs the snapshot, and still selects the others.
+  Result<> select_missing_snapshots(const proto::Schedule& schedule, int64_t due_time,
+                                    proto::SnapshotSelection& selection) const;
+  proto::AdminRequest make_deletion(const proto::Schedule& schedule, int64_t due_time) const;
 
   const LeaderContext& context_;
   Executor executor_;

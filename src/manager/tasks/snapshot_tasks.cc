@@ -10,6 +10,7 @@
 #include "manager/tasks/backup_requests.h"
 #include "manager/tasks/growth_checks.h"
 #include "manager/tasks/listing.h"
+#include "manager/tasks/snapshot_cuts.h"
 #include "manager/tasks/snapshot_protection.h"
 
 namespace steadydisk {
@@ -111,10 +112,19 @@ class CreateSnapshotsTask final : public AdminTask {
         schedule_(request.schedule()),
         import_grant_(request.import_grant()),
         request_id_(request_id),
-        accepts_existing_(request.if_not_exists() && targets_.size() == 1) {}
+        accepts_existing_(request.if_not_exists()) {}
 
   Outcome advance_task(bool is_expired) override {
     if (revisions_.empty() && !is_ready_ && !adopt_finished_snapshots()) {
+      // Replacing the pending snapshot would make an equal request fail.
+      if (accepts_existing_ && std::ranges::any_of(targets_, [&](const SnapshotTarget& target) {
+            const proto::SnapshotRecord* snapshot = target.find_by_name(state_);
+            return snapshot != nullptr && !snapshot->is_ready();
+          })) {
+        return wait_or_fail(is_expired, [&] {
+          return fmt::format("another request is still taking snapshot '{}'", get_subject());
+        });
+      }
       if (Result<> allowed = check_targets(); !allowed) {
         return allowed;
       }
@@ -146,11 +156,7 @@ class CreateSnapshotsTask final : public AdminTask {
   }
 
   void fill_reply(proto::AdminReply& reply) const override {
-    for (const SnapshotTarget& target : targets_) {
-      if (const proto::SnapshotRecord* snapshot = target.find_by_id(state_)) {
-        *reply.add_snapshots() = make_snapshot_info(get_volume(target), *snapshot);
-      }
-    }
+    reply.mutable_snapshots()->Add(infos_.begin(), infos_.end());
   }
 
   std::vector<VolumeId> list_snapshot_volumes() const override {
@@ -169,15 +175,21 @@ class CreateSnapshotsTask final : public AdminTask {
     is_ready_ = std::ranges::all_of(targets_, [&](const SnapshotTarget& target) {
       const proto::SnapshotRecord* snapshot = target.find_by_name(state_);
       return snapshot != nullptr && snapshot->is_ready() &&
+             were_taken_together(*targets_.front().find_by_name(state_), *snapshot) &&
              (accepts_existing_ ||
               (schedule_.empty() ? request_id_ != 0 && snapshot->create_request_id() == request_id_
                                  : snapshot->schedule() == schedule_));
     });
     for (size_t index = 0; is_ready_ && index < targets_.size(); ++index) {
-      targets_[index].snapshot_id = targets_[index].find_by_name(state_)->id();
-      gateway_wait_.add_gateways(context_, get_volume(targets_[index]).gateway_names);
+      add_result(get_volume(targets_[index]), *targets_[index].find_by_name(state_));
     }
     return is_ready_;
+  }
+
+  // Another request may delete the snapshot before the gateways have answered.
+  void add_result(const VolumeState& volume, const proto::SnapshotRecord& snapshot) {
+    infos_.push_back(make_snapshot_info(volume, snapshot));
+    gateway_wait_.add_gateways(context_, volume.gateway_names);
   }
 
   Result<> check_targets() const {
@@ -254,6 +266,7 @@ class CreateSnapshotsTask final : public AdminTask {
       snapshot.set_volume_id(target.volume_id);
       snapshot.set_name(target.name);
       snapshot.set_epoch(epoch);
+      snapshot.set_cut_id(targets_.front().snapshot_id);
       snapshot.set_size_bytes(get_volume(target).record.size_bytes());
       snapshot.set_create_request_id(request_id_);
       snapshot.set_created_unix_seconds(context_.get_unix_seconds());
@@ -305,7 +318,7 @@ class CreateSnapshotsTask final : public AdminTask {
       proto::SnapshotRecord snapshot = *target.find_by_id(state_);
       snapshot.set_is_ready(true);
       state_.put_snapshot(get_volume(target), snapshot);
-      gateway_wait_.add_gateways(context_, get_volume(target).gateway_names);
+      add_result(get_volume(target), snapshot);
       if (import_grant_ != 0) {
         get_volume(target).record.clear_import_state();
         state_.save_volume(get_volume(target));
@@ -320,6 +333,7 @@ class CreateSnapshotsTask final : public AdminTask {
   bool accepts_existing_;
   std::vector<uint64_t> revisions_;  // That the groups of each target must commit.
   bool is_ready_ = false;
+  std::vector<proto::SnapshotInfo> infos_;
   GatewayWait gateway_wait_;
 };
 
@@ -415,19 +429,69 @@ class DeleteSnapshotTask final : public AdminTask {
   GatewayWait gateway_wait_;
 };
 
-// An earlier run took the snapshot in all volumes of a consistency group or in none. Completing any
-// other group would give one name to two cuts.
-Result<> check_resumable(ClusterState& state, VolumeState& volume,
-                         const proto::SnapshotRecord& snapshot,
-                         const std::set<std::string>& target_names) {
-  for (const VolumeState* peer : state.list_epoch_peers(volume)) {
-    const auto found = peer->snapshots.find(snapshot.name());
-    if (target_names.contains(peer->record.name() + "@" + snapshot.name()) &&
-        (found == peer->snapshots.end() || found->second.epoch() != snapshot.epoch())) {
+// Fails the request for some of its names, and lets the other tasks run.
+class RefusalTask final : public AdminTask {
+ public:
+  RefusalTask(const AdminContext& context, const SnapshotTargets& targets, Error error)
+      : AdminTask(context, format_name_list(list_names(targets), targets.size())),
+        error_(std::move(error)) {}
+
+  Outcome advance_task(bool /*is_expired*/) override { return tl::unexpected(error_); }
+
+ private:
+  Error error_;
+};
+
+// Each element has the targets of one name in one consistency group, which must be one cut.
+Result<std::vector<SnapshotTargets>> group_by_name(ClusterState& state, SnapshotTargets targets) {
+  std::vector<SnapshotTargets> groups;
+  std::map<std::pair<uint64_t, std::string>, size_t> indexes;
+  for (SnapshotTarget& target : targets) {
+    const Result<VolumeState*> volume = find_ready_volume(state, target.volume_name);
+    if (!volume) {
+      return tl::unexpected(volume.error());
+    }
+    const auto [entry, is_new] =
+        indexes.try_emplace({(*volume)->record.consistency_group_id(), target.name}, groups.size());
+    (is_new ? groups.emplace_back() : groups[entry->second]).push_back(std::move(target));
+  }
+  return groups;
+}
+
+// Joins the groups of different names in one consistency group, unless they share a volume.
+std::vector<SnapshotTargets> merge_into_cuts(const ClusterState& state,
+                                             std::vector<SnapshotTargets> groups) {
+  std::vector<SnapshotTargets> cuts;
+  // By consistency group, and then by the number of its earlier cuts.
+  std::map<std::pair<uint64_t, int>, size_t> indexes;
+  std::map<VolumeId, int> next_cut_numbers;
+  for (SnapshotTargets& group : groups) {
+    int cut_number = 0;
+    for (const SnapshotTarget& target : group) {
+      cut_number = std::max(cut_number, next_cut_numbers[target.volume_id]);
+    }
+    const auto [entry, is_new] = indexes.try_emplace(
+        {state.get_volume(group.front().volume_id).record.consistency_group_id(), cut_number},
+        cuts.size());
+    SnapshotTargets& cut = is_new ? cuts.emplace_back() : cuts[entry->second];
+    for (SnapshotTarget& target : group) {
+      next_cut_numbers[target.volume_id] = cut_number + 1;
+      cut.push_back(std::move(target));
+    }
+  }
+  return cuts;
+}
+
+// Completing or accepting a group that is not one cut would give one name to two instants.
+Result<> check_single_cut(ClusterState& state, const SnapshotTargets& group,
+                          const SnapshotTarget& existing) {
+  for (const SnapshotTarget& target : group) {
+    const proto::SnapshotRecord* snapshot = target.find_by_name(state);
+    if (snapshot == nullptr || !were_taken_together(*existing.find_by_name(state), *snapshot)) {
       return make_error(ErrorCode::kAlreadyExists,
-                        "snapshot '{}@{}' already exists, but was not taken together with volume "
+                        "snapshot '{}' already exists, but was not taken together with volume "
                         "'{}' of its consistency group",
-                        volume.record.name(), snapshot.name(), peer->record.name());
+                        existing.format_name(), target.volume_name);
     }
   }
   return {};
@@ -439,46 +503,43 @@ Result<AdminTasks> plan_snapshot_creation(const AdminContext& context,
                                           const proto::SnapshotSelection& request,
                                           uint64_t request_id) {
   ClusterState& state = context.state;
-  Result<SnapshotTargets> targets = select_targets(state, request);
-  if (!targets) {
-    return tl::unexpected(targets.error());
-  }
-  std::set<std::string> target_names;
-  if (request.resume() || request.if_not_exists()) {
-    std::ranges::move(list_names(*targets), std::inserter(target_names, target_names.end()));
+  Result<std::vector<SnapshotTargets>> groups =
+      select_targets(state, request).and_then([&](SnapshotTargets targets) {
+        return group_by_name(state, std::move(targets));
+      });
+  if (!groups) {
+    return tl::unexpected(groups.error());
   }
   const bool is_for_all = request.names().empty() && request.consistency_group().empty();
   AdminTasks tasks;
-  std::vector<SnapshotTargets> cuts;
-  // By consistency group, and then by the number of the volume's earlier names in the request.
-  std::map<std::pair<uint64_t, int>, size_t> cut_indexes;
-  std::map<VolumeId, int> name_counts;
-  for (SnapshotTarget& target : *targets) {
-    const Result<VolumeState*> volume = find_ready_volume(state, target.volume_name);
-    if (!volume) {
-      return tl::unexpected(volume.error());
+  std::vector<SnapshotTargets> new_groups;
+  for (SnapshotTargets& group : *groups) {
+    const SnapshotTarget* existing = nullptr;
+    for (const SnapshotTarget& target : group) {
+      const proto::SnapshotRecord* snapshot = target.find_by_name(state);
+      if (snapshot == nullptr || !snapshot->is_ready()) {
+        continue;
+      }
+      existing = &target;
+      if ((request_id != 0 && snapshot->create_request_id() == request_id) ||
+          (request.if_not_exists() && request.names_size() == 1)) {
+        tasks.push_back(std::make_unique<ConfirmSnapshotTask>(context, target));
+      } else if (!request.if_not_exists() && (!is_for_all || !request.resume())) {
+        // An existing snapshot lacks the writes that were acknowledged since, which would break P3.
+        return make_error(ErrorCode::kAlreadyExists, "snapshot '{}' already exists{}",
+                          target.format_name(),
+                          is_for_all ? ": use a new name, or pass --resume to keep the existing "
+                                       "snapshots and take only the missing ones"
+                                     : "");
+      }
     }
-    const proto::SnapshotRecord* existing = target.find_by_name(state);
-    if (existing == nullptr || !existing->is_ready()) {
-      const auto [entry, is_new] = cut_indexes.try_emplace(
-          {(*volume)->record.consistency_group_id(), name_counts[target.volume_id]++}, cuts.size());
-      (is_new ? cuts.emplace_back() : cuts[entry->second]).push_back(std::move(target));
-    } else if ((request_id != 0 && existing->create_request_id() == request_id) ||
-               (request.if_not_exists() && request.names_size() == 1)) {
-      tasks.push_back(std::make_unique<ConfirmSnapshotTask>(context, target));
-    } else if (!request.if_not_exists() && (!is_for_all || !request.resume())) {
-      // An existing snapshot lacks the writes that were acknowledged since, which would break P3.
-      return make_error(ErrorCode::kAlreadyExists, "snapshot '{}' already exists{}",
-                        target.format_name(),
-                        is_for_all ? ": use a new name, or pass --resume to keep the existing "
-                                     "snapshots and take only the missing ones"
-                                   : "");
-    } else if (Result<> resumable = check_resumable(state, **volume, *existing, target_names);
-               !resumable) {
-      return tl::unexpected(resumable.error());
+    if (existing == nullptr) {
+      new_groups.push_back(std::move(group));
+    } else if (Result<> single = check_single_cut(state, group, *existing); !single) {
+      tasks.push_back(std::make_unique<RefusalTask>(context, group, single.error()));
     }
   }
-  for (SnapshotTargets& cut : cuts) {
+  for (SnapshotTargets& cut : merge_into_cuts(state, std::move(new_groups))) {
     tasks.push_back(
         std::make_unique<CreateSnapshotsTask>(context, std::move(cut), request, request_id));
   }
