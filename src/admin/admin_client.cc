@@ -31,13 +31,15 @@ AdminClient::AdminClient(Runtime runtime, std::vector<std::string> manager_addre
            .on_message = [this](const proto::FromManager& message) { handle_message(message); }}) {}
 
 void AdminClient::send_request(proto::AdminRequest request,
-                               Callback<Result<proto::AdminReply>> on_done) {
+                               Callback<Result<proto::AdminReply>> on_done,
+                               std::function<bool()> is_cancelled) {
   const uint64_t request_id = runtime_.random.draw_bits() | kRequestIdBit;
   request.set_request_id(request_id);
   PendingRequest& pending = pending_requests_[request_id];
   *pending.message.mutable_admin_request() = std::move(request);
   pending.start_time = runtime_.loop.get_time();
   pending.on_done = std::move(on_done);
+  pending.is_cancelled = std::move(is_cancelled);
   start_attempt(pending);
   if (!timeout_timer_.is_pending()) {
     timeout_timer_.start(kTimeoutCheckInterval, [this] { check_timeouts(); });
@@ -52,19 +54,11 @@ void AdminClient::repeat_requests() {
 
 void AdminClient::start_attempt(const PendingRequest& pending) {
   const proto::AdminRequest& request = pending.message.admin_request();
-  // Such a manager would ignore the retry_key, and run a repetition as a new request.
-  const bool is_leader_old =
-      link_.get_last_leader_time() != Instant::min() && link_.get_version() < 2;
-  if (is_leader_old && !request.retry_key().empty() && !is_read_only_request(request)) {
-    complete_request(
-        request.request_id(),
-        make_error(
-            ErrorCode::kFailedPrecondition,
-            "a request id needs cluster_version=2, but the leading manager runs release 0.1.0"));
-    return;
+  if (link_.get_last_leader_time() == Instant::min() && !is_read_only_request(request)) {
+    return;  // The manager's version is not yet known.
   }
   if (is_read_only_request(request) || link_.get_version() < 2) {
-    link_.send(pending.message);
+    send_or_refuse(pending, nullptr);
     return;
   }
   proto::ToManager message;
@@ -79,7 +73,29 @@ void AdminClient::send_with_clock(PendingRequest& pending, const proto::CatalogC
     *request.mutable_issue_clock() = clock;
   }
   request.mutable_issue_clock()->set_leader_time_ns(clock.leader_time_ns());
-  link_.send(pending.message);
+  send_or_refuse(pending, &clock);
+}
+
+void AdminClient::send_or_refuse(const PendingRequest& pending, const proto::CatalogClock* clock) {
+  const proto::AdminRequest& request = pending.message.admin_request();
+  const auto refuse_request = [&](ErrorCode code, const char* message) {
+    complete_request(request.request_id(), make_error(code, "{}", message));
+  };
+  // A clock that was read after the caller had left would order the request after its later ones.
+  if (pending.is_cancelled && pending.is_cancelled()) {
+    refuse_request(ErrorCode::kUnavailable, "the request was cancelled");
+  } else if (clock == nullptr && !request.retry_key().empty() && !is_read_only_request(request)) {
+    // Such a manager would ignore the retry_key, and run a repetition as a new request.
+    refuse_request(
+        ErrorCode::kFailedPrecondition,
+        "a request id needs cluster_version=2, but the leading manager runs release 0.1.0");
+  } else if (request.subject_id() != 0 && (clock == nullptr || !clock->checks_subject_id()) &&
+             (request.has_delete_volumes() || request.has_delete_snapshots())) {
+    refuse_request(ErrorCode::kUnsupportedVersion,
+                   "a deletion by id needs a leading manager of release 0.2.1 or later");
+  } else {
+    link_.send(pending.message);
+  }
 }
 
 void AdminClient::handle_message(const proto::FromManager& message) {

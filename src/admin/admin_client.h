@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -26,8 +27,9 @@ class AdminClient {
   // Assigns `request` its request_id, and repeats it under that id after each reconnect. A reply
   // with a failure becomes an error. After a timeout, which is kUnavailable, the request may still
   // take effect, unless a later one has changed its subjects. `on_done` never runs inside this
-  // call.
-  void send_request(proto::AdminRequest request, Callback<Result<proto::AdminReply>> on_done);
+  // call. Once `is_cancelled` returns true, the request fails instead of being sent or repeated.
+  void send_request(proto::AdminRequest request, Callback<Result<proto::AdminReply>> on_done,
+                    std::function<bool()> is_cancelled = nullptr);
   std::vector<proto::EtcdMemberInfo> list_alarmed_etcd_members() const {
     return link_.list_alarmed_etcd_members();
   }
@@ -37,11 +39,14 @@ class AdminClient {
     proto::ToManager message;
     Instant start_time;
     Callback<Result<proto::AdminReply>> on_done;
+    std::function<bool()> is_cancelled;
   };
 
   void repeat_requests();
   void start_attempt(const PendingRequest& pending);
   void send_with_clock(PendingRequest& pending, const proto::CatalogClock& clock);
+  // `clock` is null for a manager of release 0.1.0, and for a read-only request.
+  void send_or_refuse(const PendingRequest& pending, const proto::CatalogClock* clock);
   void handle_message(const proto::FromManager& message);
   void check_timeouts();
   void complete_request(uint64_t request_id, Result<proto::AdminReply> result);

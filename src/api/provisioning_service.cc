@@ -11,6 +11,7 @@ using grpc::Status;
 constexpr uint32_t kMaxPageSize = 1000;
 
 void convert_volume(const proto::VolumeInfo& info, v1::Volume& volume) {
+  volume.set_id(info.id());
   volume.set_name(info.name());
   volume.set_size_bytes(info.size_bytes());
   volume.set_state(info.state());
@@ -22,6 +23,7 @@ void convert_volume(const proto::VolumeInfo& info, v1::Volume& volume) {
 }
 
 void convert_snapshot(const proto::SnapshotInfo& info, v1::Snapshot& snapshot) {
+  snapshot.set_id(info.id());
   snapshot.set_volume(info.volume());
   snapshot.set_name(info.name());
   snapshot.set_size_bytes(info.size_bytes());
@@ -206,6 +208,9 @@ class ProvisioningService final : public v1::Provisioning::Service {
                      proto::AdminRequest request, auto& response) {
     if constexpr (requires { input.request_id(); }) {
       request.set_retry_key(input.request_id());
+    }
+    if constexpr (requires { input.id(); }) {
+      request.set_subject_id(input.id());
     }
     proto::AdminReply reply;
     Status status = forwarder_.forward_request(context, std::move(request), reply);

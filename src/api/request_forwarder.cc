@@ -9,6 +9,25 @@ namespace {
 
 constexpr Duration kCancellationCheckInterval = 100ms;
 
+// Lets the event loop check a call, whose context ends when its gRPC thread returns.
+class CallMonitor {
+ public:
+  explicit CallMonitor(const grpc::ServerContext& context) : context_(&context) {}
+
+  // The call's thread may return once this has been true, or once the request has its reply.
+  bool check_cancellation() {
+    const std::lock_guard lock(mutex_);
+    if (context_ != nullptr && context_->IsCancelled()) {
+      context_ = nullptr;
+    }
+    return context_ == nullptr;
+  }
+
+ private:
+  std::mutex mutex_;
+  const grpc::ServerContext* context_;
+};
+
 }  // namespace
 
 RequestForwarder::RequestForwarder(UringEventLoop& loop, Runtime runtime,
@@ -35,15 +54,18 @@ grpc::Status RequestForwarder::forward_request(const grpc::ServerContext& contex
 
   const auto promise = std::make_shared<std::promise<Result<proto::AdminReply>>>();
   std::future<Result<proto::AdminReply>> future = promise->get_future();
-  loop_.post([this, caller, promise, request = std::move(request)]() mutable {
-    client_.send_request(std::move(request),
-                         [this, caller, promise](Result<proto::AdminReply> result) {
-                           release_request(caller);
-                           promise->set_value(std::move(result));
-                         });
+  const auto monitor = std::make_shared<CallMonitor>(context);
+  loop_.post([this, caller, promise, monitor, request = std::move(request)]() mutable {
+    client_.send_request(
+        std::move(request),
+        [this, caller, promise](Result<proto::AdminReply> result) {
+          release_request(caller);
+          promise->set_value(std::move(result));
+        },
+        [monitor] { return monitor->check_cancellation(); });
   });
   while (future.wait_for(kCancellationCheckInterval) != std::future_status::ready) {
-    if (context.IsCancelled()) {
+    if (monitor->check_cancellation()) {
       return {grpc::UNAVAILABLE, "the call was cancelled; the request may still take effect"};
     }
   }

@@ -22,7 +22,8 @@ class RequestForwarder {
   RequestForwarder(UringEventLoop& loop, Runtime runtime,
                    std::vector<std::string> manager_addresses, Authenticator& authenticator);
 
-  // Blocks until the manager has replied or the call is cancelled. Thread-safe.
+  // Blocks until the manager has replied or the call is cancelled. A cancelled call is not sent, or
+  // sent again. Thread-safe.
   grpc::Status forward_request(const grpc::ServerContext& context, proto::AdminRequest request,
                                proto::AdminReply& reply);
 
@@ -34,7 +35,7 @@ class RequestForwarder {
   AdminClient client_;
   Authenticator& authenticator_;
   std::mutex mutex_;
-  // Until the manager's reply, also if the call is cancelled earlier.
+  // Until the manager's reply, also if the call is cancelled after it has been sent.
   std::map<std::string, int> request_counts_;  // By caller.
   int total_request_count_ = 0;
 };

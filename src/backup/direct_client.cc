@@ -34,7 +34,13 @@ Result<> DirectClient::apply_access(const proto::AdminReply& reply) {
   if (!access.ParseFromString(reply.volume_access()) || !access.has_assignment()) {
     return make_error(ErrorCode::kCorruption, "the manager's reply has no valid volume_access");
   }
+  // A manager before release 0.2.1 ignores subject_id.
+  if (exports_ && access.assignment().volume_id() != volume_id_) {
+    return make_error(ErrorCode::kNotFound, "volume '{}' with id={} has been deleted",
+                      access.assignment().name(), volume_id_);
+  }
   if (!exports_) {
+    volume_id_ = access.assignment().volume_id();
     context_.emplace(environment_.runtime, access.cluster_id(), metrics_);
     context_->on_change = [this] {
       advance_timer_.start(0ns, [this] { exports_->advance_attachments(kRestartCount); });

@@ -34,6 +34,8 @@ class DirectClient {
   Result<proto::AdminReply> send_request(proto::AdminRequest request);
   // Sends `request`, and serves the VolumeAccess of its reply.
   Result<proto::AdminReply> request_access(proto::AdminRequest request);
+  // Of the first VolumeAccess. One for another volume is refused.
+  uint64_t get_volume_id() const { return volume_id_; }
   // Sends such a request every few seconds, which also keeps the placement current. If the manager
   // refuses one, every request of the exports fails.
   void start_renewals(std::function<proto::AdminRequest()> make_request);
@@ -77,6 +79,7 @@ class DirectClient {
   std::optional<Error> renewal_error_;
   Timer renewal_timer_;
   Timer advance_timer_;
+  uint64_t volume_id_ = 0;
   bool is_renewal_in_flight_ = false;
 };
 

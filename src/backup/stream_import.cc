@@ -22,7 +22,13 @@ Result<> visit_records(StreamReader& reader,
   }
 }
 
-// The client's side of one grant of an import.
+// Another command has ended the import, taken it over or deleted its volume.
+bool is_superseded(const Error& error) {
+  return error.code == ErrorCode::kFenced || error.code == ErrorCode::kNotFound;
+}
+
+// The client's side of one grant of an import. Grants repeat in other volumes, so each request
+// also has the volume's id.
 class ImportSession {
  public:
   ImportSession(const Environment& environment, std::string volume_name)
@@ -35,7 +41,10 @@ class ImportSession {
     const bool is_resumed = state_.is_started();
     if (!is_resumed) {
       if (Result<> unmodified = check_unmodified(); !unmodified) {
-        return make_refusal_error(unmodified.error(), cancel_import());
+        // Even a volume that this session has created stays: its data is another writer's.
+        const Error cause = client_.explain_error(unmodified.error());
+        return make_refusal_error(
+            cause, is_superseded(cause) ? Result<>() : cancel_import(/*deletes_volume=*/false));
       }
     }
     const uint64_t resumed_offset = state_.applied_offset();
@@ -62,7 +71,7 @@ class ImportSession {
                      ? Result<>()
                      : start_writes(0).and_then([&] { return restore_base(client_, get_pair()); });
         })
-        .and_then([&] { return cancel_import(); });
+        .and_then([&] { return cancel_import(is_volume_created_); });
   }
 
   // The query covers every group, so it returns only once they have fenced the import's client.
@@ -72,12 +81,13 @@ class ImportSession {
           return visit_changes(client_, *volume_, state_.base_snapshot(), {0, volume_->get_size()},
                                [](Interval, bool) { return Result<>(); });
         })
-        .and_then([&] { return cancel_import(); });
+        .and_then([&] { return cancel_import(/*deletes_volume=*/false); });
   }
 
  private:
   proto::AdminRequest make_request(Action action) const {
     proto::AdminRequest request;
+    request.set_subject_id(client_.get_volume_id());
     proto::ChangeImport& change = *request.mutable_change_import();
     change.set_action(action);
     change.set_volume(volume_name_);
@@ -105,8 +115,11 @@ class ImportSession {
     proto::AdminRequest creation;
     creation.mutable_create_volumes()->add_names(volume_name_);
     creation.mutable_create_volumes()->set_size_bytes(header.size_bytes);
-    return send_request(creation).and_then([&] {
+    return client_.send_request(creation).and_then([&](const proto::AdminReply& reply) {
       is_volume_created_ = true;
+      for (const proto::VolumeInfo& volume : reply.volumes()) {
+        request.set_subject_id(volume.id());
+      }
       return take_grant(request);
     });
   }
@@ -178,6 +191,7 @@ class ImportSession {
   Result<> create_snapshot() {
     client_.stop_renewals();
     proto::AdminRequest request;
+    request.set_subject_id(client_.get_volume_id());
     proto::SnapshotSelection& selection = *request.mutable_create_snapshots();
     proto::SnapshotName& name = *selection.add_names();
     name.set_volume(volume_name_);
@@ -186,17 +200,16 @@ class ImportSession {
     return send_request(request);
   }
 
-  Result<> cancel_import() {
+  // A separate deletion could arrive after another writer has used the volume.
+  Result<> cancel_import(bool deletes_volume) {
     client_.stop_renewals();
-    return send_request(make_request(proto::ChangeImport::CANCEL)).and_then([&] {
-      proto::AdminRequest deletion;
-      deletion.mutable_delete_volumes()->add_names(volume_name_);
-      return is_volume_created_ ? send_request(deletion) : Result<>();
-    });
+    proto::AdminRequest request = make_request(proto::ChangeImport::CANCEL);
+    request.mutable_change_import()->set_deletes_volume(deletes_volume);
+    return send_request(request);
   }
 
   tl::unexpected<Error> make_refusal_error(const Error& cause, const Result<>& cleanup) const {
-    if (cleanup) {
+    if (cleanup || is_superseded(cleanup.error())) {
       return tl::unexpected(cause);
     }
     return make_unfinished_error({cause.code, fmt::format("{}; cleaning up failed: {}",
@@ -204,6 +217,9 @@ class ImportSession {
   }
 
   tl::unexpected<Error> make_unfinished_error(const Error& cause) const {
+    if (is_superseded(cause)) {
+      return tl::unexpected(cause);
+    }
     return make_error(cause.code,
                       "{}. The import is unfinished: run it again to resume, or run `steadydisk "
                       "snapshot abort-import {}`",

@@ -50,13 +50,13 @@ def test_volume_lifecycle_with_typed_errors_and_pages(secure):
         ("INVALID_ARGUMENT", "CreateVolume", dict(name="red/b/c", size_bytes=MIB)),
         ("INVALID_ARGUMENT", "GetVolume", dict(name="")),
         ("NOT_FOUND", "GetVolume", dict(name="red/b")),
-        ("NOT_FOUND", "DeleteVolume", dict(name="red/b")),
-        ("OK", "DeleteVolume", dict(name="red/b", if_exists=True)),
-        ("FAILED_PRECONDITION", "DeleteVolume", dict(name="red/a")),
+        ("NOT_FOUND", "DeleteVolume", dict(request_id="1", name="red/b")),
+        ("OK", "DeleteVolume", dict(request_id="2", name="red/b", if_exists=True)),
+        ("FAILED_PRECONDITION", "DeleteVolume", dict(request_id="3", name="red/a")),
         ("ALREADY_EXISTS", "CreateSnapshot", dict(volume="red/a", name="s")),
         ("OK", "CreateSnapshot", dict(volume="red/a", name="s", if_not_exists=True)),
-        ("NOT_FOUND", "DeleteSnapshot", dict(volume="red/a", name="t")),
-        ("OK", "DeleteSnapshot", dict(volume="red/a", name="t", if_exists=True)),
+        ("NOT_FOUND", "DeleteSnapshot", dict(request_id="4", volume="red/a", name="t")),
+        ("OK", "DeleteSnapshot", dict(request_id="5", volume="red/a", name="t", if_exists=True)),
     ]:
         assert client.get_code(method, **fields) == code, (method, fields)
 

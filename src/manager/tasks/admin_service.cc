@@ -106,6 +106,9 @@ Result<> AdminService::admit_request(ConnectionId id, proto::AdminRequest& reque
       return result;
     }
   }
+  if (Result<> bound = check_api_call_is_bound(request); !bound) {
+    return bound;
+  }
   const PeerIdentity* peer = context_.server.find_identity(id);
   const PeerIdentity caller =
       peer != nullptr ? identify_caller(*peer, request) : PeerIdentity{PeerRole::kAdmin};
@@ -137,10 +140,14 @@ void AdminService::start_operation(Operation operation, const proto::AdminReques
   operation.reply.set_request_id(request.request_id());
   operation.is_snapshot_deletion = request.has_delete_snapshots();
   operation.is_listing = request.has_list_volumes() && request.list_volumes().name().empty();
-  if (Result<AdminTasks> tasks =
-          recent_deletions_.order_request(request, context_.get_time())
-              .and_then([&] { return check_request_order(context_.state, request); })
-              .and_then([&] { return plan_request(request, operation.reply); })) {
+  if (const Result<> found = check_subject_id(context_.state, request); !found) {
+    if (!request.delete_volumes().if_exists() && !request.delete_snapshots().if_exists()) {
+      operation.first_error = found.error();
+    }
+  } else if (Result<AdminTasks> tasks =
+                 recent_deletions_.order_request(request, context_.get_time())
+                     .and_then([&] { return check_request_order(context_.state, request); })
+                     .and_then([&] { return plan_request(request, operation.reply); })) {
     stamp_subjects(context_.state, request);
     operation.tasks = std::move(*tasks);
   } else {

@@ -8,6 +8,7 @@
 #include "manager/tasks/growth_checks.h"
 #include "manager/tasks/listing.h"
 #include "manager/tasks/snapshot_protection.h"
+#include "manager/tasks/volume_tasks.h"
 
 namespace steadydisk {
 namespace {
@@ -204,8 +205,9 @@ class ImportTask final : public AdminTask {
       return fail_as_deleted();
     }
     const proto::ChangeImport::Action action = request_.action();
-    // Repeating it succeeds.
-    if (action == proto::ChangeImport::CANCEL && !volume->record.has_import_state()) {
+    // Repeating it succeeds until the volume has another writer.
+    if (action == proto::ChangeImport::CANCEL && !volume->record.has_import_state() &&
+        volume->record.grant() == request_.grant()) {
       return Result<>{};
     }
     if (!is_applied_) {
@@ -234,13 +236,19 @@ class ImportTask final : public AdminTask {
     }
     Outcome marked = wait_for_mark(*volume, is_expired);
     if (marked && *marked && action == proto::ChangeImport::CANCEL) {
-      volume->record.clear_import_state();
-      state_.save_volume(*volume);
+      // A volume that had snapshots before the import began stays.
+      if (!request_.deletes_volume() || !delete_volume(context_, *volume)) {
+        volume->record.clear_import_state();
+        state_.save_volume(*volume);
+      }
     }
     return marked;
   }
 
   void fill_reply(proto::AdminReply& reply) const override {
+    if (request_.action() == proto::ChangeImport::CANCEL) {
+      return;
+    }
     const VolumeState& volume = state_.get_volume(volume_id_);
     const proto::ImportState& import_state = volume.record.import_state();
     *reply.mutable_import_state() = import_state;
@@ -308,8 +316,8 @@ void set_import_mark(ClusterState& state, VolumeState& volume, bool is_unfinishe
 
 Result<> check_import_grant(const VolumeState& volume, uint64_t grant) {
   if (!volume.record.has_import_state()) {
-    return make_error(ErrorCode::kFailedPrecondition, "volume '{}' has no unfinished import",
-                      volume.record.name());
+    return make_error(grant == 0 ? ErrorCode::kFailedPrecondition : ErrorCode::kFenced,
+                      "volume '{}' has no unfinished import", volume.record.name());
   }
   if (volume.record.import_state().grant() != grant) {
     return make_error(ErrorCode::kFenced, "another client has taken over the import of volume '{}'",

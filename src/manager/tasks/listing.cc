@@ -158,6 +158,7 @@ Result<const proto::SnapshotRecord*> find_ready_snapshot(ClusterState& state,
 proto::VolumeInfo make_volume_info(const ClusterState& state, const VolumeState& volume,
                                    bool with_groups) {
   proto::VolumeInfo info;
+  info.set_id(volume.record.id());
   info.set_name(volume.record.name());
   info.set_size_bytes(volume.record.size_bytes());
   info.set_state(get_state_name(volume.record));
@@ -197,6 +198,7 @@ proto::VolumeInfo make_volume_info(const ClusterState& state, const VolumeState&
 proto::SnapshotInfo make_snapshot_info(const VolumeState& volume,
                                        const proto::SnapshotRecord& snapshot) {
   proto::SnapshotInfo info;
+  info.set_id(snapshot.id());
   info.set_volume(volume.record.name());
   info.set_name(snapshot.name());
   info.set_size_bytes(snapshot.size_bytes());

@@ -14,6 +14,7 @@ using Request = proto::AdminRequest;
 struct Subject {
   const char* kind;
   std::string name;
+  uint64_t id = 0;                       // Of a volume or snapshot.
   bool is_newer = false;                 // It was created after the request was issued.
   proto::RequestStamp* stamp = nullptr;  // Null if the request commutes with the others.
   // Saves the record. A volume has none, because a request can name thousands, and its tasks save
@@ -31,7 +32,7 @@ class SubjectCollector {
     for (NodeState& node : state.get_nodes()) {
       if (!node.record.is_replaced() &&
           std::ranges::count(request.change_nodes().names(), node.record.name()) > 0) {
-        subjects_.push_back({"node", node.record.name(), node.record.id() > clock_.node_count(),
+        subjects_.push_back({"node", node.record.name(), 0, node.record.id() > clock_.node_count(),
                              node.record.mutable_stamp(),
                              [&node](CatalogWriter& writer) { writer.put_record(node.record); }});
       }
@@ -70,10 +71,9 @@ class SubjectCollector {
       add_volume(state_.find_volume(name), &proto::VolumeRecord::mutable_limit_stamp);
     }
     add_volume(state_.find_volume(request.resize_volume().name()), nullptr);
-    // The other actions name their grant.
-    if (const proto::ChangeImport& change = request.change_import(); change.grant() == 0) {
-      add_volume(state_.find_volume(change.volume()), kAttachment);
-    }
+    // A grant orders the steps of one volume's imports.
+    add_volume(state_.find_volume(request.change_import().volume()),
+               request.change_import().grant() == 0 ? kAttachment : nullptr);
     for (const proto::SnapshotName& name : request.create_snapshots().names()) {
       add_volume(state_.find_volume(name.volume()), nullptr);
     }
@@ -125,7 +125,7 @@ class SubjectCollector {
   void add_volume(VolumeState* volume, VolumeStamp get_stamp) {
     if (volume != nullptr) {
       proto::VolumeRecord& record = volume->record;
-      subjects_.push_back({"volume", record.name(), record.id() >= clock_.next_id(),
+      subjects_.push_back({"volume", record.name(), record.id(), record.id() >= clock_.next_id(),
                            get_stamp != nullptr ? (record.*get_stamp)() : nullptr});
     }
   }
@@ -133,7 +133,7 @@ class SubjectCollector {
   void add_snapshot(VolumeState* volume, const std::string& name, SnapshotStamp get_stamp) {
     if (volume != nullptr && volume->snapshots.contains(name)) {
       proto::SnapshotRecord& record = volume->snapshots.at(name);
-      subjects_.push_back({"snapshot", volume->record.name() + "@" + name,
+      subjects_.push_back({"snapshot", volume->record.name() + "@" + name, record.id(),
                            record.id() >= clock_.next_id(),
                            get_stamp != nullptr ? (record.*get_stamp)() : nullptr,
                            [&record](CatalogWriter& writer) { writer.put_record(record); }});
@@ -169,6 +169,7 @@ proto::CatalogClock read_catalog_clock(const ClusterState& state, Instant now) {
   clock.set_leader_time_ns(now.time_since_epoch() / 1ns);
   clock.set_next_id(state.get_next_id());
   clock.set_node_count(state.get_nodes().size());
+  clock.set_checks_subject_id(true);
   return clock;
 }
 
@@ -178,6 +179,32 @@ Result<> check_request_delay(const Request& request, Instant now) {
     count_rare_path<"manager.expired_request">();
     return make_error(ErrorCode::kUnavailable, "the request has expired after delay_ms={}",
                       delay / 1ms);
+  }
+  return {};
+}
+
+Result<> check_api_call_is_bound(const Request& request) {
+  const bool is_deletion = request.has_delete_volumes() || request.has_delete_snapshots();
+  if (request.has_caller() && request.retry_key().empty() &&
+      (is_deletion ? request.subject_id() == 0 : request.detach_volumes().force())) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{}, because a delayed call could otherwise undo a later one",
+                      is_deletion ? "a deletion needs a request_id, or the id of its object"
+                                  : "a forced detach needs a request_id");
+  }
+  return {};
+}
+
+Result<> check_subject_id(ClusterState& state, const Request& request) {
+  if (request.subject_id() == 0) {
+    return {};
+  }
+  for (const Subject& subject : SubjectCollector(state, request).take_subjects()) {
+    if (subject.id != request.subject_id()) {
+      return make_error(ErrorCode::kNotFound,
+                        "{} '{}' with id={} does not exist; that name now has id={}", subject.kind,
+                        subject.name, request.subject_id(), subject.id);
+    }
   }
   return {};
 }

@@ -14,6 +14,11 @@ proto::CatalogClock read_catalog_clock(const ClusterState& state, Instant now);
 
 // Fails if the request's client may have timed out. A client that is still waiting sends it again.
 Result<> check_request_delay(const proto::AdminRequest& request, Instant now);
+// The API daemon reads the clock only when a call arrives, so `issue_clock` does not reveal an
+// earlier delay. Fails for a destructive call that has neither a retry_key nor a subject_id.
+Result<> check_api_call_is_bound(const proto::AdminRequest& request);
+// Fails if the request's name now belongs to another object than `subject_id`.
+Result<> check_subject_id(ClusterState& state, const proto::AdminRequest& request);
 // Fails if another request has created or changed one of the subjects since `issue_clock`.
 Result<> check_request_order(ClusterState& state, const proto::AdminRequest& request);
 // Call once the request is accepted. A volume's stamp becomes durable with its next change.

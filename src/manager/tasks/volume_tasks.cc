@@ -190,7 +190,7 @@ class DeleteVolumeTask final : public AdminTask {
     if (volume == nullptr) {
       return Result<>{};
     }
-    return check_deletable(*volume).map([&] { erase_volume(context_, *volume); });
+    return delete_volume(context_, *volume);
   }
 
  private:
@@ -239,6 +239,10 @@ Result<> check_consistency_group_size(ClusterState& state, const std::string& na
                       count, kMaxConsistencyGroupSize);
   }
   return {};
+}
+
+Result<> delete_volume(const AdminContext& context, VolumeState& volume) {
+  return check_deletable(volume).map([&] { erase_volume(context, volume); });
 }
 
 Result<AdminTasks> plan_volume_creation(const AdminContext& context,

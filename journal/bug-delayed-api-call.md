@@ -1,0 +1,21 @@
+# A timed-out API call deleted a newer volume
+
+**Found by** an independent tester (a model) of the API.
+
+**How it showed.** `DeleteVolume(if_exists)` timed out on one API daemon and succeeded on another. The client created and
+wrote a volume of that name. Seconds later the first call deleted it.
+
+**Cause.** The daemon reads the catalog's clock on the caller's behalf, so a call is ordered by that moment. After a delay
+between daemon and manager, it read the clock for a caller that had left. A delay between client and daemon is invisible
+to it: gRPC's deadline is relative, and its server has no way to ask whether the client is still waiting.
+
+**Fix.** `AdminClient` checks for cancellation after the clock has arrived and before each send. A call that has been
+sent keeps its admission until the reply, or cancelling would bypass the limit. For the other link, the manager refuses an
+API deletion or forced detach that has no request id. A deletion may name its object's id instead, which also holds if the
+client never repeats the call. The check is in the manager, so it follows authorization and covers older API daemons. The
+client does not send a deletion by id to a manager that would ignore the id.
+
+**Tests.** `tests/e2e/test_api_callers.py` and `RequestOrderTest`.
+
+**Cost and limits.** Clients that sent these calls without an id must add one. A delayed call whose request id was never
+repeated is, to the cluster, a new call. Other calls without an id can still act late, but destroy nothing.

@@ -1,0 +1,27 @@
+# A stale import deleted or corrupted a later volume
+
+**Found by** independent testers (models) of backups and of the control plane.
+
+**How it showed.** An import was suspended and aborted, and the volume was then written. When the import continued, it
+deleted the volume. In another case the volume was deleted and imported again. The first import then recorded its own
+progress in the second one, whose resumption exited 0 with half of its blocks wrong.
+
+**Cause.** Each step named the volume and a grant, and grants start at 1 in every volume. Each step read a new catalog
+clock, so the order check saw nothing. `CANCEL` succeeded for any volume without an import, and a separate, unconditional
+deletion followed it.
+
+**Fix.**
+
+- `AdminRequest.subject_id` binds a request to a volume, and is checked in one place. Every step of an import has it,
+  from the reply to the volume's creation on. The client also refuses a placement of another volume.
+- `CANCEL` without an import succeeds only while the volume's grant is the request's.
+- `CANCEL` itself deletes the volume, in the step that ends the import. A conditional deletion was the other option, but
+  an older manager would ignore the condition. It ignores this flag too, and then only leaves an empty volume.
+- An import that finds data in the volume that it created no longer deletes it. The new test found this case: another
+  client can write between the creation and `BEGIN`.
+
+**Test.** `StaleImportTest` suspends an import at each of its steps, with three kinds of replacement and two of stream.
+All six failed before the fix.
+
+**Cost and limits.** Two Protobuf fields. The whole protection needs both the command line and the leading manager of
+0.2.1. Progress that 0.2.0 recorded for the wrong import cannot be recognized, so such an import must be aborted.

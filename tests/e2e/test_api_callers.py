@@ -1,0 +1,77 @@
+"""API calls that outlive their callers, and callers with unusual certificates."""
+
+import contextlib
+import shutil
+import socket
+from pathlib import Path
+from typing import Callable, Iterator
+
+import pytest
+
+from support.api import ApiClient
+from support.api_cluster import ApiCluster
+from support.cluster import MIB, Cluster, run_program, wait_until
+from support.relay import Relay
+
+
+@pytest.fixture
+def secure(make_cluster: Callable[[], Cluster]) -> Iterator[ApiCluster]:
+    with contextlib.ExitStack() as stack:
+        yield ApiCluster(stack, make_cluster())
+
+
+def test_cancelled_call_is_not_sent_after_a_partition(secure: ApiCluster) -> None:
+    relay = Relay(secure.stack, secure.manager_address)
+    with socket.create_server((secure.host, 0)) as probe:
+        address = probe.getsockname()
+    secure.start_daemon("second-api", address, "api", "--tls-directory", secure.api_credential,
+                        "--managers", relay.address, "--listen", "%s:%d" % address)
+    client = ApiClient(address, secure.issue_credential("admin", "platform"))
+    secure.stack.callback(client.channel.close)
+    client.retry_call("CreateVolume", request_id="1", name="db", size_bytes=MIB)
+
+    relay.start_partition()
+    call = client.start_call("DeleteVolume", timeout=0.5, request_id="2", name="db")
+    assert call.code().name == "DEADLINE_EXCEEDED"
+    secure.cluster.run_command("volume", "delete", "db")
+    secure.cluster.run_command("volume", "create", "db", "--size", MIB)
+    relay.resume_forwarding()
+    # The daemon would have sent the deletion before this request.
+    client.retry_call("CreateVolume", request_id="3", name="later", size_bytes=MIB)
+    assert [volume.name for volume in client.list_items("volumes")] == ["db", "later"]
+
+
+def test_destructive_call_needs_a_request_id_or_the_id_of_its_object(secure: ApiCluster) -> None:
+    client = secure.connect_client("admin", "platform")
+    old_volume = client.call_method("CreateVolume", name="db", size_bytes=MIB)
+    snapshot = client.call_method("CreateSnapshot", volume="db", name="s")
+    assert client.get_code("DetachVolume", name="db", force=True) == "INVALID_ARGUMENT"
+    assert client.get_code("DeleteSnapshot", volume="db", name="s") == "INVALID_ARGUMENT"
+    client.call_method("DeleteSnapshot", volume="db", name="s", id=snapshot.id)
+    assert client.get_code("DeleteVolume", name="db", if_exists=True) == "INVALID_ARGUMENT"
+    client.call_method("DeleteVolume", name="db", id=old_volume.id)
+
+    volume = client.call_method("CreateVolume", name="db", size_bytes=MIB)
+    assert client.get_code("DeleteVolume", name="db", id=old_volume.id) == "NOT_FOUND"
+    client.call_method("DeleteVolume", name="db", id=old_volume.id, if_exists=True)
+    assert client.call_method("GetVolume", name="db").id == volume.id
+
+
+def test_certificate_name_in_another_encoding_is_converted(secure: ApiCluster,
+                                                           tmp_path: Path) -> None:
+    # The mask makes the name a T61String, whose bytes are not UTF-8.
+    (tmp_path / "request.cnf").write_text(
+        "[req]\nprompt = no\nutf8 = yes\nstring_mask = default\ndistinguished_name = subject\n"
+        "[subject]\nOU = admin\nCN = José\n", encoding="utf-8")
+    (tmp_path / "extensions.cnf").write_text("extendedKeyUsage = clientAuth\n")
+    run_program("openssl", "req", "-new", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256",
+                "-nodes", "-config", "request.cnf", "-keyout", "key.pem", "-out", "request.pem",
+                cwd=tmp_path)
+    run_program("openssl", "x509", "-req", "-in", "request.pem", "-set_serial", 4660, "-days", 30,
+                "-CA", secure.authority / "ca-cert.pem", "-CAkey", secure.authority / "ca-key.pem",
+                "-extfile", "extensions.cnf", "-out", "cert.pem", cwd=tmp_path)
+    shutil.copy(secure.authority / "ca-cert.pem", tmp_path)
+    client = ApiClient(secure.addresses["api"], tmp_path)
+    secure.stack.callback(client.channel.close)
+    client.call_method("CreateVolume", request_id="1", name="db", size_bytes=MIB)
+    wait_until(lambda: '"name":"José"' in secure.read_log("manager-0"), "the call is audited")
