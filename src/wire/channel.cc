@@ -1,5 +1,7 @@
 #include "wire/channel.h"
 
+#include <map>
+
 #include "io/throttled_warning.h"
 
 namespace steadydisk {
@@ -84,8 +86,10 @@ Result<> Channel::record_peer_versions() {
 }
 
 void Channel::refuse_peer(Error error) {
-  thread_local ThrottledWarning warning;
-  warning.log_warning(std::chrono::steady_clock::now(), "closing a connection: " + error.message);
+  // One for each code, so that a client of another protocol does not hide an incompatible release.
+  thread_local std::map<ErrorCode, ThrottledWarning> warnings;
+  warnings[error.code].log_warning(std::chrono::steady_clock::now(),
+                                   "closing a connection: " + error.message);
   if (error.code != ErrorCode::kUnsupportedVersion) {
     close_with_error(std::move(error));
     return;

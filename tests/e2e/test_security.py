@@ -355,6 +355,7 @@ def test_change_is_refused_while_it_cannot_be_audited(secure):
 @pytest.mark.parametrize("kind, version", [("manager", 1), ("node", 2)])
 def test_listener_answers_another_wire_version_with_its_own(shared, kind, version):
     """A control frame always has version 1, and a data frame at least the cluster version."""
+    shared.get_alert(kind, shared.tls_directory / "admin")  # Its warning must not hide the next.
     with shared.connect_tls(kind, shared.tls_directory / "admin") as connection:
         connection.sendall(struct.pack("<HH16x", 0xD15C, 999))
         reply = b"".join(iter(lambda: connection.recv(4096), b""))

@@ -70,13 +70,20 @@ def test_node_stays_within_its_memory_budget_and_serves_other_clients(make_clust
         return cluster.get_status()["nodes"][0]["statistics"]
 
     with contextlib.ExitStack() as stack:
-        for _ in range(10):
+        def add_client():
             client = socket.create_connection(get_listen_address(cluster, "node-0"))
             with contextlib.suppress(ConnectionError):
                 stack.enter_context(client).sendall(hello + reads * 500)
             cluster.write_export("disk", b"b" * MIB)  # It needs node-0.
-        wait_until(lambda: get_statistics()["device_read_bytes"] > 1000 * READ_BYTES,
-                   "the node has reported its reads")
+
+        # The node's buffers hold fewer than 1,000 replies. It refuses further reads until it has
+        # closed a stalled connection, which can happen after the tenth client.
+        def has_read_enough():
+            add_client()
+            return get_statistics()["device_read_bytes"] > 1000 * READ_BYTES
+        for _ in range(10):
+            add_client()
+        wait_until(has_read_enough, "the node has reported its reads")
         cluster.assert_contents("disk", b"b" * MIB)
     statistics = get_statistics()
     unused_map_bytes = statistics["memory_limit_bytes"] * 4 // 3

@@ -12,6 +12,8 @@ constexpr Duration kMaxQueueingDelay = 1ms;
 // A fetch and its reply each wait for a busy thread, about as long as a device completion does.
 // That wait is no network queue, and a smaller window would not shorten it.
 constexpr int kToleratedForegroundDelays = 2;
+// A device delay also includes the device's own time, which can be as long as the node timeout.
+constexpr Duration kMaxToleratedDelay = 20ms;
 constexpr Duration kLimitingPeriod = 1s;
 
 }  // namespace
@@ -36,8 +38,8 @@ FetchWindow::Slot::~Slot() {
 }
 
 void FetchWindow::record_reply(Duration transit_time, Duration foreground_delay, Instant now) {
-  const Duration max_queueing_delay =
-      std::max(kMaxQueueingDelay, kToleratedForegroundDelays * foreground_delay);
+  const Duration max_queueing_delay = std::clamp(kToleratedForegroundDelays * foreground_delay,
+                                                 kMaxQueueingDelay, kMaxToleratedDelay);
   if (window_.record_sample({transit_time, max_queueing_delay, has_waiting_slots()}, now)) {
     count_rare_path<"replication.fetch_window_cut">();
     if (has_waiting_slots()) {

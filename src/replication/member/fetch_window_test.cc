@@ -13,8 +13,10 @@ namespace {
 // 16 fills fetch from one source through a FIFO link with an unlimited buffer.
 class LinkModel {
  public:
-  LinkModel(Duration reply_duration, Duration round_trip)
-      : reply_duration_(reply_duration), round_trip_(round_trip) {
+  LinkModel(Duration reply_duration, Duration round_trip, Duration foreground_delay = 400us)
+      : reply_duration_(reply_duration),
+        round_trip_(round_trip),
+        foreground_delay_(foreground_delay) {
     for (auto& slot : slots_) {
       request_slot(slot);
     }
@@ -45,7 +47,7 @@ class LinkModel {
     link_idle_time_ = std::max(link_idle_time_, now) + reply_duration_;
     timers_.emplace_back(process_).start(link_idle_time_ + round_trip_ - now, [&, now] {
       ++reply_count_;
-      window.record_reply(process_.get_time() - now, 400us, process_.get_time());
+      window.record_reply(process_.get_time() - now, foreground_delay_, process_.get_time());
       request_slot(slot);
     });
   }
@@ -54,6 +56,7 @@ class LinkModel {
   SimulatedProcess process_{world_, "node"};
   Duration reply_duration_;
   Duration round_trip_;
+  Duration foreground_delay_;
   Instant link_idle_time_;
   uint32_t reply_count_ = 0;
   std::list<Timer> timers_;
@@ -68,6 +71,12 @@ TEST(FetchWindowTest, FillsALinkWithoutFillingItsBuffer) {
     EXPECT_GT(link.get_utilization(), 0.9);
     EXPECT_LE(link.max_queueing_delay, 2ms + reply_duration);
   }
+}
+
+TEST(FetchWindowTest, SlowDevicesDoNotPermitALongNetworkQueue) {
+  const LinkModel link(25ms, 200us, /*foreground_delay=*/200ms);
+  EXPECT_GT(link.get_utilization(), 0.9);
+  EXPECT_LE(link.max_queueing_delay, 50ms);
 }
 
 TEST(FetchWindowTest, OpensOnALongFastLink) {
