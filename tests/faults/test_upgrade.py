@@ -12,11 +12,9 @@ from faults.continuous import make_recorder
 from faults.history import DISCONNECTED, OK, Request, load_history
 from faults.injector import FaultInjector
 from faults.test_lifecycle import is_ok_to_stop, stop_process
-from support.cluster import BINARY, MIB, REPOSITORY, assert_failure, run_program, wait_until
+from support.cluster import BINARY, MIB, OLD_BINARY, assert_failure, run_program, wait_until
 from support.spares import assert_write_is_secured, list_groups, wait_for_spares
 
-OLD_BINARY = os.path.abspath(os.environ.get(
-    "STEADYDISK_PREVIOUS_BINARY", REPOSITORY / "build/previous-release/steadydisk"))
 OLD_SOFTWARE = {"release": "0.1.0", "supported_version": 1}
 
 

@@ -14,6 +14,8 @@ import nbd
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = os.path.abspath(
     os.environ.get("STEADYDISK_BINARY", REPOSITORY / "build/release/steadydisk"))
+OLD_BINARY = os.path.abspath(os.environ.get(
+    "STEADYDISK_PREVIOUS_BINARY", REPOSITORY / "build/previous-release/steadydisk"))
 MIB = 1 << 20
 # Only ends a test that hangs. It is far above any expected duration.
 TIMEOUT_SECONDS = 180

@@ -1,0 +1,1 @@
+"""One test for each entry of the README's "Known issues"."""

@@ -1,0 +1,137 @@
+"""Steps that several tests share."""
+
+import mmap
+import os
+import signal
+from pathlib import Path
+from typing import Any, Optional
+
+import nbd
+
+from known_issues.expectations import STALL_SECONDS
+from support.cluster import BINARY, MIB, wait_until
+from support.nbd_client import NbdClient
+from support.process_cluster import ProcessCluster
+from support.spares import list_groups, wait_for_spares
+
+BLOCK_BYTES = 4096
+EXTENT_BYTES = 4 * MIB
+STRIPE_BYTES = 8 * EXTENT_BYTES  # Its first extent belongs to the volume's first group.
+OLD_BLOCK, NEW_BLOCK = b"o" * BLOCK_BYTES, b"n" * BLOCK_BYTES
+
+
+def create_disk(cluster: ProcessCluster, size_bytes: int, data: bytes = b"",
+                name: str = "disk") -> NbdClient:
+    cluster.create_attached_volume(name, size_bytes)
+    client = NbdClient(cluster, name)
+    client.write_range(data)
+    return client
+
+
+def create_disk_with_spare(cluster: ProcessCluster) -> NbdClient:
+    """Starts four nodes, whose devices hang on SIGUSR1."""
+    cluster.start_cluster(device_profile="nvme")
+    client = create_disk(cluster, EXTENT_BYTES)
+    wait_for_spares(cluster, "disk")
+    for _ in range(200):  # The hedge delay and the hedge budget follow earlier commits.
+        client.write_range(OLD_BLOCK)
+    return client
+
+
+def create_filled_volumes(cluster: ProcessCluster, volume_count: int) -> list[NbdClient]:
+    """Each volume is one group, with data in its first 3 MiB."""
+    names = [f"disk-{index}" for index in range(volume_count)]
+    cluster.run_command("volume", "create", *names, "--size", EXTENT_BYTES)
+    cluster.run_command("volume", "attach", *names, "--gateway", "gateway-0")
+    clients = [NbdClient(cluster, name) for name in names]
+    for client in clients:
+        client.write_range(os.urandom(3 * MIB))
+    return clients
+
+
+def fill_first_group(client: NbdClient, extent_count: int) -> None:
+    for index in range(extent_count):
+        client.write_range(b"o" * EXTENT_BYTES, index * STRIPE_BYTES)
+
+
+def get_first_group(cluster: ProcessCluster) -> Any:
+    return list_groups(cluster, "disk")[0]
+
+
+def find_primary(cluster: ProcessCluster) -> tuple[str, list[str]]:
+    """Returns the primary of the first group, and its other voters."""
+    group: dict[str, Any] = {}
+
+    def has_primary() -> bool:
+        group.update(get_first_group(cluster))
+        return group["primary"] in group["nodes"]
+    wait_until(has_primary, "the first group has a primary")
+    return group["primary"], [name for name in group["nodes"] if name != group["primary"]]
+
+
+def find_busiest_primary(cluster: ProcessCluster) -> str:
+    return str(max(cluster.get_status()["nodes"], key=lambda node: node["primary_count"])["name"])
+
+
+def list_statistics(cluster: ProcessCluster, key: str) -> list[int]:
+    """Returns a value for each node, in the order of their names."""
+    return [node["statistics"][key] for node in cluster.get_status()["nodes"]]
+
+
+def wait_until_stored(cluster: ProcessCluster, size_bytes: int) -> None:
+    """For a cluster of three nodes."""
+    wait_until(lambda: min(list_statistics(cluster, "used_bytes")) >= size_bytes,
+               f"every node stores {size_bytes=}")
+    cluster.wait_until_healthy()
+
+
+def wait_until_down(cluster: ProcessCluster, *names: str) -> None:
+    wait_until(lambda: all(cluster.get_node_state(name) == "down" for name in names),
+               f"{names} are down")
+
+
+def restart_daemon(cluster: ProcessCluster, name: str, binary: str = BINARY) -> None:
+    cluster.kill_processes(name, signal_number=signal.SIGTERM)
+    cluster.binaries[name] = binary
+    cluster.start_process(name)
+    cluster.wait_until_joined()
+
+
+def pause_during_write(cluster: ProcessCluster, client: NbdClient, name: str) -> None:
+    """Causes a takeover if `name` is the primary of the first group. Overwrites block 0."""
+    cluster.signal_process(name, signal.SIGSTOP)
+    cookie = client.start_write(OLD_BLOCK, 0)
+    is_answered = client.poll_reply(cookie, 0.15)
+    cluster.signal_process(name, signal.SIGCONT)
+    if not is_answered:
+        client.wait_for_reply(cookie)
+    for _ in range(8):  # Prompt commits restore the gateway's commit timeout.
+        client.write_range(OLD_BLOCK)
+
+
+def try_read(client: NbdClient, size: int, offset: int = 0,
+             timeout_seconds: float = STALL_SECONDS) -> Optional[bytes]:
+    """Returns None if the read fails or stalls."""
+    try:
+        return client.read_range(size, offset, timeout_seconds)
+    except (nbd.Error, TimeoutError):
+        return None
+
+
+def get_store_path(cluster: ProcessCluster, name: str) -> Path:
+    settings = cluster.settings[name]
+    if name in cluster.devices:
+        return Path(settings["device"]).with_suffix(".image")
+    return Path(settings["data_directory"]) / "store.data"
+
+
+def corrupt_data(cluster: ProcessCluster, name: str, prefix: bytes) -> int:
+    """Flips a bit after each occurrence of `prefix` in the node's store, and returns the count."""
+    count = 0
+    with get_store_path(cluster, name).open("r+b") as file, mmap.mmap(file.fileno(), 0) as store:
+        while (offset := store.find(prefix)) >= 0:
+            store[offset + len(prefix)] ^= 1
+            store.seek(offset + len(prefix))
+            count += 1
+        store.flush()
+    return count

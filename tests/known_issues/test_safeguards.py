@@ -1,0 +1,115 @@
+"""Protections that do not hold."""
+
+import os
+import signal
+import time
+
+from known_issues.expectations import expect_true, fails_usually, poll_until
+from known_issues.steps import (
+    BLOCK_BYTES, EXTENT_BYTES, NEW_BLOCK, OLD_BLOCK, STRIPE_BYTES, corrupt_data, create_disk,
+    create_disk_with_spare, find_primary, list_statistics, restart_daemon, wait_until_stored)
+from support.cluster import MIB, OLD_BINARY, wait_until
+from support.nbd_client import NbdClient
+from support.process_cluster import ProcessCluster, make_clock_environment
+from support.spares import write_while_devices_hang
+
+
+@fails_usually
+def test_scrub_pass_repairs_a_large_corrupt_region(process_cluster: ProcessCluster) -> None:
+    cluster, extent_count, prefix = process_cluster, 24, os.urandom(16)
+    size_bytes = extent_count * EXTENT_BYTES
+    cluster.start_cluster(nodes=3, capacity_bytes=192 * MIB, scrub_interval="10s")
+    client = create_disk(cluster, extent_count * STRIPE_BYTES)
+    for index in range(extent_count):
+        client.write_range(prefix.ljust(BLOCK_BYTES) * 1024, index * STRIPE_BYTES)
+    wait_until_stored(cluster, size_bytes)
+    assert corrupt_data(cluster, "node-0", prefix) > 0
+    initial_bytes = list_statistics(cluster, "scrubbed_bytes")[0]
+    poll_until(lambda: list_statistics(cluster, "scrubbed_bytes")[0]
+               > initial_bytes + 1.25 * size_bytes, 60)
+
+    expect_true(poll_until(lambda: cluster.get_status()["health"] != "ok"
+                           or list_statistics(cluster, "repaired_block_count")[0]
+                           >= size_bytes // BLOCK_BYTES, 5),
+                "health=ok, and a scrub pass has left corrupt blocks")
+
+
+@fails_usually
+def test_open_snapshot_of_a_paused_gateway_is_not_deleted(process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=3)
+    create_disk(cluster, EXTENT_BYTES, OLD_BLOCK)
+    cluster.run_command("snapshot", "create", "disk@first")
+    reader = NbdClient(cluster, "disk@first")
+    assert reader.read_range(BLOCK_BYTES) == OLD_BLOCK
+    cluster.signal_process("gateway-0", signal.SIGSTOP)
+    wait_until(lambda: cluster.get_status()["gateways"][0]["state"] == "down", "it is down")
+
+    result = cluster.run_command("snapshot", "delete", "disk@first", check=False)
+    expect_true(result.returncode != 0, "the snapshot is deleted without --force")
+
+
+@fails_usually
+def test_upgrade_finalize_is_refused_just_after_a_standby_stops(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.binaries = {"manager-0": OLD_BINARY, "manager-1": OLD_BINARY}
+    cluster.start_cluster(nodes=3, managers=2)
+    for name in cluster.list_names("manager"):
+        restart_daemon(cluster, name)
+    standby_names = []
+
+    def is_upgraded() -> bool:
+        status = cluster.get_status()
+        standby_names[:] = [manager["name"] for manager in status["managers"]
+                            if manager["state"] == "standby"]
+        return bool(standby_names) and not status["upgrade"]["blockers"]
+    wait_until(is_upgraded, "every daemon is upgraded")
+    cluster.kill_processes(standby_names[0], signal_number=signal.SIGTERM)
+    cluster.run_command("upgrade", "finalize", check=False)
+
+    expect_true(cluster.get_status()["upgrade"]["cluster_version"] == 1,
+                "the version has risen while a manager is absent")
+
+
+@fails_usually
+def test_unaligned_write_zeroes_is_atomic(process_cluster: ProcessCluster) -> None:
+    cluster, attempt_count, size_bytes = process_cluster, 40, 2 * BLOCK_BYTES
+    cluster.start_cluster(nodes=3, device_profile="nvme")
+    client = create_disk(cluster, EXTENT_BYTES, b"o" * MIB)
+    offsets = [attempt * 4 * BLOCK_BYTES + 512 for attempt in range(attempt_count)]
+    for attempt, offset in enumerate(offsets):
+        writer = NbdClient(cluster, "disk")
+        writer.handle.aio_zero(size_bytes, offset)
+        time.sleep(attempt * 50e-6)
+        writer.close_connection()
+    time.sleep(1)  # The abandoned requests end.
+
+    for offset in offsets:
+        expect_true(len(set(client.read_range(size_bytes, offset))) == 1, f"{offset=} is torn")
+
+
+@fails_usually
+def test_maintenance_outlasts_a_failover_to_a_clock_that_is_ahead(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster()
+    create_disk(cluster, STRIPE_BYTES, os.urandom(STRIPE_BYTES))
+    cluster.run_command("node", "maintenance", "node-0", "--duration", "30m")
+    cluster.environments["manager-0"] = make_clock_environment(40 * 60)
+    restart_daemon(cluster, "manager-0")
+
+    expect_true(not poll_until(
+        lambda: cluster.get_status()["nodes"][0]["maintenance_remaining_seconds"] == 0, 5),
+        "the maintenance has ended")
+
+
+@fails_usually
+def test_no_write_is_acknowledged_while_only_one_voter_can_store_it(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    client = create_disk_with_spare(cluster)
+    backups = find_primary(cluster)[1]
+
+    expect_true(not write_while_devices_hang(cluster, client.handle, backups, NEW_BLOCK),
+                "the write is acknowledged with one full copy and the spare's log")

@@ -1,0 +1,238 @@
+"""Volumes that do not serve, or are not rebuilt, although enough copies are intact."""
+
+import itertools
+import os
+import random
+import signal
+import time
+
+from known_issues.expectations import (
+    STALL_SECONDS, expect_replies, expect_true, fails_always, fails_usually, poll_until)
+from known_issues.steps import (
+    BLOCK_BYTES, EXTENT_BYTES, NEW_BLOCK, OLD_BLOCK, STRIPE_BYTES, corrupt_data, create_disk,
+    create_disk_with_spare, find_busiest_primary, find_primary, get_first_group, list_statistics,
+    pause_during_write, wait_until_down, wait_until_stored)
+from support.cluster import MIB, wait_until
+from support.nbd_client import NbdClient
+from support.process_cluster import ProcessCluster
+from support.spares import list_groups, wait_for_spares
+
+
+@fails_usually
+def test_two_restarted_voters_do_not_wait_for_each_other(process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(device_profile="nvme", manager_settings={"node_timeout": "4s"})
+    client = create_disk(cluster, EXTENT_BYTES, OLD_BLOCK)
+    spare = wait_for_spares(cluster, "disk")[0]["spare"]
+    primary, (backup, absent_voter) = find_primary(cluster)
+    # The spare is deleted while a voter is absent.
+    cluster.signal_process(absent_voter, signal.SIGSTOP)
+    cluster.run_command("node", "drain", spare, "--no-wait", check=False)
+    poll_until(lambda: get_first_group(cluster)["spare"] is None)
+    time.sleep(0.5)
+    cluster.kill_processes(absent_voter, spare)
+    cluster.run_command("node", "resume", spare, check=False)
+    wait_until_down(cluster, absent_voter, spare)
+    client.write_range(NEW_BLOCK, BLOCK_BYTES)
+    pause_during_write(cluster, client, backup)
+    time.sleep(1)
+    # The joint configuration that replaces that voter reaches the backup, but cannot commit.
+    cluster.signal_process(backup, signal.SIGUSR1)
+    cluster.start_process(spare)
+    poll_until(lambda: spare in get_first_group(cluster)["nodes"])
+    time.sleep(0.4)
+    cluster.kill_processes(primary)
+    cluster.signal_process(backup, signal.SIGUSR2)
+    cluster.start_process(absent_voter)
+    cluster.erase_disk(primary)
+    cluster.start_process(primary)
+
+    with expect_replies():
+        assert client.read_range(BLOCK_BYTES, BLOCK_BYTES, 2 * STALL_SECONDS) == NEW_BLOCK
+
+
+@fails_usually
+def test_returning_node_catches_up_with_trims_and_writes(process_cluster: ProcessCluster) -> None:
+    cluster, size_bytes, old_offset = process_cluster, 88 * MIB, 512 * MIB
+    cluster.start_cluster(nodes=3, capacity_bytes=128 * MIB)
+    client = create_disk(cluster, 2 * old_offset)
+    client.write_range(os.urandom(size_bytes), old_offset)
+    wait_until_stored(cluster, size_bytes)
+    cluster.kill_processes("node-0")
+    wait_until_down(cluster, "node-0")
+    client.handle.trim(size_bytes, old_offset)
+    wait_until(lambda: max(list_statistics(cluster, "used_bytes")[1:]) < MIB, "the space is free")
+    client.write_range(os.urandom(size_bytes))
+    cluster.start_process("node-0")
+    cluster.wait_until_joined()
+
+    expect_true(poll_until(lambda: cluster.get_status()["health"] == "ok", 2 * STALL_SECONDS),
+                "node-0 does not catch up")
+
+
+@fails_usually
+def test_request_that_waits_for_a_block_permits_its_overwrite(
+        process_cluster: ProcessCluster) -> None:
+    cluster, data = process_cluster, os.urandom(STRIPE_BYTES)
+    cluster.start_cluster(nodes=3)
+    client = create_disk(cluster, len(data), data)
+    wait_until_stored(cluster, len(data))
+    cluster.kill_processes("node-0")
+    for name in ("node-1", "node-2"):
+        assert corrupt_data(cluster, name, data[:64]) > 0
+    waiting_client = NbdClient(cluster, "disk")
+    waiting_client.poll_reply(waiting_client.start_write(bytes(512), 0), 2)
+
+    with expect_replies():
+        client.write_range(NEW_BLOCK, 0, STALL_SECONDS)
+
+
+@fails_usually
+def test_stuck_checkpoint_write_stalls_no_group(process_cluster: ProcessCluster) -> None:
+    cluster, data = process_cluster, os.urandom(8 * BLOCK_BYTES)
+    cluster.start_cluster(capacity_bytes=256 * MIB, has_fault_device=True)
+    client = create_disk(cluster, STRIPE_BYTES)
+    for _ in range(4):  # An unrelated takeover can move the primaries away first.
+        device = cluster.devices[find_busiest_primary(cluster)]
+        device.add_rule("hang", "write", device.checkpoint_log, count=1)
+        end_time = time.monotonic() + 8
+        while time.monotonic() < end_time:
+            with expect_replies():
+                for cookie in [client.start_write(data, random.randrange(1024) * len(data))
+                               for _ in range(8)]:
+                    client.wait_for_reply(cookie, STALL_SECONDS)
+        device.clear_rules()
+        cluster.wait_until_healthy()
+
+
+@fails_usually
+def test_three_dead_disks_on_live_hosts_are_rebuilt(process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=0)
+    hosts = {cluster.add_node(host=f"host-{index // 2}"): index // 2 for index in range(12)}
+    cluster.wait_until_joined()
+    names = [f"disk-{index}" for index in range(4)]
+    cluster.run_command("volume", "create", *names, "--size", EXTENT_BYTES)
+    cluster.wait_until_healthy()
+    voter_sets = [set(list_groups(cluster, name)[0]["nodes"]) for name in names]
+    # Three voters on three hosts, which share as few groups as possible.
+    victims = min((nodes for nodes in itertools.combinations(set.union(*voter_sets), 3)
+                   if len({hosts[name] for name in nodes}) == 3),
+                  key=lambda nodes: max(len(voters & set(nodes)) for voters in voter_sets))
+    cluster.kill_processes(*victims)
+    wait_until_down(cluster, *victims)
+
+    expect_true(poll_until(lambda: cluster.get_status()["degraded_group_count"] == 0),
+                "the copies are not rebuilt")
+
+
+@fails_usually
+def test_spare_keeps_securing_writes_while_two_devices_hang(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    client = create_disk_with_spare(cluster)
+    primary, backups = find_primary(cluster)
+    for name in (primary, backups[0]):
+        cluster.signal_process(name, signal.SIGUSR1)
+
+    with expect_replies():
+        for _ in range(60):
+            client.write_range(NEW_BLOCK, 0, STALL_SECONDS)
+            time.sleep(0.1)
+
+
+@fails_usually
+def test_voter_restarts_without_a_manager_and_another_voter(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster()
+    client = create_disk(cluster, EXTENT_BYTES, OLD_BLOCK)
+    primary, backups = find_primary(cluster)
+    cluster.kill_processes("manager-0", primary, backups[0])
+    cluster.start_process(backups[0])
+
+    with expect_replies():
+        assert client.read_range(BLOCK_BYTES, 0, STALL_SECONDS) == OLD_BLOCK
+
+
+@fails_usually
+def test_gateway_restarts_without_a_manager_after_a_group_peer_was_detached(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=3)
+    cluster.run_command("volume", "create", "data", "log", "--size", EXTENT_BYTES,
+                        "--consistency-group", "database")
+    cluster.run_command("volume", "attach", "data", "log", "--gateway", "gateway-0")
+    cluster.kill_processes("gateway-0")
+    cluster.run_command("volume", "detach", "log", "--force")
+    cluster.kill_processes("manager-0")
+    cluster.start_process("gateway-0")
+    client = NbdClient(cluster, "data")
+
+    with expect_replies():
+        client.write_range(NEW_BLOCK, 0, STALL_SECONDS)
+
+
+@fails_usually
+def test_new_snapshot_is_readable_from_one_restarted_copy(process_cluster: ProcessCluster) -> None:
+    cluster, data = process_cluster, os.urandom(STRIPE_BYTES)
+    cluster.start_cluster(nodes=3, gateways=2)
+    create_disk(cluster, len(data), data)
+    wait_until_stored(cluster, len(data))
+    cluster.run_command("snapshot", "create", "disk@first")
+    cluster.kill_processes("node-0", "node-1", "node-2")
+    cluster.start_process("node-2")
+    wait_until_down(cluster, "node-0", "node-1")
+    cluster.wait_until_joined()
+    cluster.run_command("volume", "attach", "disk@first", "--gateway", "gateway-1")
+    client = NbdClient(cluster, "disk@first", "gateway-1")
+
+    with expect_replies():
+        assert client.read_range(len(data), 0, STALL_SECONDS) == data
+
+
+@fails_usually
+def test_revert_ends_although_a_primary_cannot_read(process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=5, has_fault_device=True)
+    client = create_disk(cluster, STRIPE_BYTES)
+    for command in (["snapshot", "create", "disk@first"], ["volume", "detach", "disk", "--force"]):
+        for offset in range(0, STRIPE_BYTES, EXTENT_BYTES):
+            client.write_range(os.urandom(32 * BLOCK_BYTES), offset)
+        cluster.run_command(*command)
+    cluster.wait_until_healthy()
+    device = cluster.devices[find_busiest_primary(cluster)]
+    device.add_rule("error", "read", device.all_blocks)
+    cluster.run_command("snapshot", "revert", "disk@first", "--no-wait")
+
+    expect_true(poll_until(lambda: cluster.run_command(
+        "volume", "attach", "disk", "--gateway", "gateway-0", check=False).returncode == 0,
+        2 * STALL_SECONDS), "the revert does not end")
+
+
+@fails_usually
+def test_two_restarted_voters_serve_without_the_spare(process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    client = create_disk_with_spare(cluster)
+    backups = find_primary(cluster)[1]
+    cluster.kill_processes(*cluster.list_names("node"))
+    for name in backups:
+        cluster.start_process(name)
+
+    with expect_replies():
+        assert client.read_range(BLOCK_BYTES, 0, 15 + STALL_SECONDS) == OLD_BLOCK
+
+
+@fails_always
+def test_node_starts_with_unreadable_blocks_beside_its_superblocks(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=1, gateways=0, has_fault_device=True)
+    cluster.kill_processes("node-0", signal_number=signal.SIGTERM)
+    for block in (5, 21):  # A superblock uses the first of its area's 16 blocks.
+        cluster.devices["node-0"].add_rule("error", "read", range(block, block + 1))
+    cluster.start_process("node-0")
+    wait_until(lambda: not cluster.is_running("node-0") or cluster.is_listening("node-0"),
+               "node-0 listens or exits")
+
+    expect_true(cluster.is_running("node-0"), "node-0 does not start")

@@ -1,0 +1,190 @@
+"""Commands and requests that report something untrue."""
+
+import contextlib
+import json
+import os
+import signal
+import struct
+
+from known_issues.expectations import (
+    STALL_SECONDS, expect_replies, expect_true, fails_always, fails_usually, poll_until)
+from known_issues.steps import (
+    BLOCK_BYTES, EXTENT_BYTES, NEW_BLOCK, OLD_BLOCK, STRIPE_BYTES, corrupt_data, create_disk,
+    fill_first_group, get_first_group, restart_daemon, try_read, wait_until_down,
+    wait_until_stored)
+from support.catalog_backup import back_up_catalog, restore_catalog
+from support.cluster import MIB, OLD_BINARY
+from support.nbd_client import NbdClient
+from support.process_cluster import ProcessCluster
+from support.spares import list_groups
+
+
+@fails_usually
+def test_salvage_calls_no_truncated_image_exact(process_cluster: ProcessCluster) -> None:
+    cluster, data = process_cluster, os.urandom(STRIPE_BYTES)
+    cluster.start_cluster(nodes=7)
+    cluster.create_attached_volume("disk", EXTENT_BYTES)
+    backup_path = back_up_catalog(cluster)
+    cluster.run_command("volume", "resize", "disk", "--size", len(data))
+    NbdClient(cluster, "disk").write_range(data)
+    cluster.wait_until_healthy()
+    # An added group loses two voters, and the first group as few members as possible.
+    first_group, *added_groups = list_groups(cluster, "disk")
+    lost_nodes = min(({*group["nodes"]} - {name} for group in added_groups
+                      for name in group["nodes"]),
+                     key=lambda pair: len(pair & {*first_group["nodes"], first_group["spare"]}))
+    cluster.kill_processes("etcd-0", "manager-0", *lost_nodes)
+    restore_catalog(cluster, backup_path)
+    cluster.wait_until_joined()
+    wait_until_down(cluster, *lost_nodes)
+
+    image_path = cluster.directory / "salvaged.raw"
+    result = cluster.run_command("volume", "salvage", "disk", "--output", image_path, "--json",
+                                 check=False)
+    expect_true(not json.loads(result.stdout).get("is_exact") or image_path.read_bytes() == data,
+                "an image with is_exact=true lacks acknowledged writes")
+
+
+@fails_usually
+def test_read_succeeds_if_each_block_has_two_intact_copies(process_cluster: ProcessCluster) -> None:
+    cluster, read_bytes = process_cluster, 16 * BLOCK_BYTES
+    prefixes = [os.urandom(16) for _ in range(3)]
+    data = b"".join(prefixes[block % 3].ljust(BLOCK_BYTES)
+                    for block in range(EXTENT_BYTES // BLOCK_BYTES))
+    cluster.start_cluster(nodes=3, has_fault_device=True)
+    client = create_disk(cluster, len(data), data)
+    wait_until_stored(cluster, len(data))
+    for (name, device), prefix in zip(cluster.devices.items(), prefixes):
+        device.set_delay(0.008)
+        assert corrupt_data(cluster, name, prefix) > 0
+
+    buffers = [bytearray(read_bytes) for _ in range(len(data) // read_bytes)]
+    with expect_replies():
+        for cookie in [client.handle.aio_pread(buffer, index * read_bytes)
+                       for index, buffer in enumerate(buffers)]:
+            client.wait_for_reply(cookie)
+    assert b"".join(buffers) == data
+
+
+@fails_usually
+def test_idle_volume_without_a_complete_copy_is_unavailable(
+        process_cluster: ProcessCluster) -> None:
+    cluster, extent_count = process_cluster, 16
+    cluster.start_cluster(nodes=6, capacity_bytes=128 * MIB, network_fault="rate=10Mbit")
+    client = create_disk(cluster, extent_count * STRIPE_BYTES)
+    fill_first_group(client, extent_count)
+    cluster.wait_until_healthy()
+    *replaced_voters, last_voter = get_first_group(cluster)["nodes"]
+    for name in (*replaced_voters, last_voter):
+        cluster.signal_process(name, signal.SIGUSR1)  # A fill from it takes 50 s.
+    for name in replaced_voters:
+        cluster.kill_processes(name)
+        poll_until(lambda: name not in get_first_group(cluster)["nodes"])
+        poll_until(lambda: cluster.get_status()["rebuild_bytes_per_second"] > 0)
+        wait_until_down(cluster, name)
+    cluster.kill_processes(last_voter)
+    wait_until_down(cluster, last_voter)
+
+    is_unavailable = poll_until(lambda: cluster.get_status()["health"] == "unavailable", 10)
+    expect_true(is_unavailable or try_read(client, BLOCK_BYTES, (extent_count - 1) * STRIPE_BYTES),
+                "health is not unavailable, although a read gets no reply")
+
+
+@fails_usually
+def test_completed_revert_is_not_aborted_after_a_rollback(process_cluster: ProcessCluster) -> None:
+    cluster, size_bytes = process_cluster, 32 * MIB
+    cluster.binaries["manager-0"] = OLD_BINARY
+    cluster.start_cluster(nodes=3, capacity_bytes=192 * MIB, pacing_mode="fixed",
+                          pacing_rate=20_000_000)
+    restart_daemon(cluster, "manager-0")
+    client = create_disk(cluster, size_bytes, os.urandom(size_bytes))
+    cluster.run_command("snapshot", "create", "disk@first")
+    client.write_range(os.urandom(size_bytes))
+    client.close_connection()
+    cluster.run_command("volume", "detach", "disk", "--force")
+    cluster.run_command("snapshot", "revert", "disk@first", "--no-wait")
+    cluster.run_command("snapshot", "revert", "--abort", "disk@first", check=False)
+    restart_daemon(cluster, "manager-0", OLD_BINARY)
+    cluster.run_command("snapshot", "revert", "disk@first")
+    restart_daemon(cluster, "manager-0")
+
+    expect_true(not cluster.query_json("volume", "show", "disk")["is_revert_aborted"],
+                "is_revert_aborted=true after a completed revert")
+
+
+@fails_usually
+def test_moving_group_with_two_current_copies_is_degraded(process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=3, capacity_bytes=128 * MIB,
+                          manager_settings={"rebalance_delay": "2s"})
+    client = create_disk(cluster, 2 * STRIPE_BYTES, os.urandom(2 * STRIPE_BYTES))
+    cluster.wait_until_healthy()
+    target = cluster.add_node(128 * MIB, has_relay=True, network_profile="rate=20Mbit")
+
+    def list_moving_groups() -> list[int]:
+        return [index for index, group in enumerate(list_groups(cluster, "disk"))
+                if target in group["nodes"]]
+    poll_until(list_moving_groups, 60)
+    poll_until(lambda: cluster.get_status()["nodes"][-1]["statistics"]["used_bytes"] > MIB)
+    group_indexes = list_moving_groups()
+    cluster.relays[target].start_partition()
+    for index in group_indexes:
+        for block in range(200):
+            client.write_range(NEW_BLOCK, index * EXTENT_BYTES + block * BLOCK_BYTES)
+
+    expect_true(not group_indexes
+                or poll_until(lambda: cluster.get_status()["degraded_group_count"] > 0, 8),
+                "degraded_group_count=0, although the latest writes have two copies")
+
+
+@fails_usually
+def test_ok_to_stop_relies_on_no_unreachable_copy(process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=2)
+    blocked_node = cluster.add_node(has_relay=True)
+    cluster.wait_until_joined()
+    client = create_disk(cluster, STRIPE_BYTES, os.urandom(STRIPE_BYTES))
+    wait_until_stored(cluster, STRIPE_BYTES)
+    cluster.relays[blocked_node].start_partition()
+
+    if poll_until(lambda: cluster.run_command("node", "ok-to-stop", "node-0",
+                                              check=False).returncode != 0, 10):
+        return
+    cluster.kill_processes("node-0")
+    with expect_replies():
+        for offset in range(0, STRIPE_BYTES, EXTENT_BYTES):
+            client.write_range(NEW_BLOCK, offset, STALL_SECONDS)
+
+
+@fails_always
+def test_write_of_an_open_old_connection_does_not_follow_its_resend(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=3)
+    old_client = create_disk(cluster, EXTENT_BYTES)
+    descriptor = old_client.handle.aio_get_fd()
+    os.set_blocking(descriptor, True)
+    request = struct.pack(">IHHQQI", 0x25609513, 0, 1, 1, 0, BLOCK_BYTES) + OLD_BLOCK
+    os.write(descriptor, request[:-1])  # The last byte is delayed.
+    new_client = NbdClient(cluster, "disk")
+    new_client.write_range(OLD_BLOCK)
+    new_client.write_range(NEW_BLOCK)
+    with contextlib.suppress(ConnectionError):
+        os.write(descriptor, request[-1:])
+        os.read(descriptor, 1)
+
+    expect_true(new_client.read_range(BLOCK_BYTES) == NEW_BLOCK, "the old write has landed last")
+
+
+@fails_always
+def test_repeated_snapshot_command_includes_earlier_writes(process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=3)
+    client = create_disk(cluster, EXTENT_BYTES, OLD_BLOCK)
+    cluster.run_command("snapshot", "create", "disk@first")
+    client.write_range(NEW_BLOCK)
+    result = cluster.run_command("snapshot", "create", "disk@first", "--if-not-exists", check=False)
+
+    expect_true(result.returncode != 0
+                or NbdClient(cluster, "disk@first").read_range(BLOCK_BYTES) == NEW_BLOCK,
+                "the command succeeds, and the snapshot lacks a write that preceded it")
