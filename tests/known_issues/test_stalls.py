@@ -119,7 +119,9 @@ def test_three_dead_disks_on_live_hosts_are_rebuilt(process_cluster: ProcessClus
     victims = min((nodes for nodes in itertools.combinations(set.union(*voter_sets), 3)
                    if len({hosts[name] for name in nodes}) == 3),
                   key=lambda nodes: max(len(voters & set(nodes)) for voters in voter_sets))
+    cluster.signal_process("manager-0", signal.SIGSTOP)  # It notices all three at once.
     cluster.kill_processes(*victims)
+    cluster.signal_process("manager-0", signal.SIGCONT)
     wait_until_down(cluster, *victims)
 
     expect_true(poll_until(lambda: cluster.get_status()["degraded_group_count"] == 0),

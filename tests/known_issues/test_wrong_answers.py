@@ -5,6 +5,7 @@ import json
 import os
 import signal
 import struct
+import time
 
 from known_issues.expectations import (
     STALL_SECONDS, expect_replies, expect_true, fails_always, fails_usually, poll_until)
@@ -80,8 +81,8 @@ def test_idle_volume_without_a_complete_copy_is_unavailable(
     for name in replaced_voters:
         cluster.kill_processes(name)
         poll_until(lambda: name not in get_first_group(cluster)["nodes"])
-        poll_until(lambda: cluster.get_status()["rebuild_bytes_per_second"] > 0)
         wait_until_down(cluster, name)
+        time.sleep(3)  # The new membership commits, which `volume show` does not reveal.
     cluster.kill_processes(last_voter)
     wait_until_down(cluster, last_voter)
 
