@@ -154,6 +154,7 @@ class ProvisioningService final : public v1::Provisioning::Service {
     proto::AdminRequest request;
     request.mutable_attach_volumes()->add_names(input->name());
     request.mutable_attach_volumes()->set_gateway(input->gateway());
+    request.mutable_attach_volumes()->set_forget_clients(input->forget_clients());
     return run_request(*context, *input, std::move(request), *response);
   }
 

@@ -14,6 +14,7 @@ struct HandoverArguments {
   std::string gateway;
   bool is_aborted = false;
   bool is_forced = false;
+  bool forgets_clients = false;
   bool is_finished = false;
   bool is_removed = false;
 };
@@ -36,6 +37,7 @@ Result<> run_migrate(const CommandContext& context, const HandoverArguments& arg
   body.mutable_names()->Add(arguments.names.begin(), arguments.names.end());
   body.set_gateway(arguments.gateway);
   body.set_force(arguments.is_forced);
+  body.set_forget_clients(arguments.forgets_clients);
   if (arguments.gateway.empty()) {
     body.set_action(arguments.is_aborted ? Migration::ABORT : Migration::FINISH);
   }
@@ -67,11 +69,12 @@ void add_handover_commands(CLI::App& volume_group, CLI::App& gateway_group,
   migrate.add_option("NAME", arguments->names)->required()->check(name_validator);
   fence.add_option("NAME", arguments->name)->required()->check(name_validator);
   CLI::App& action = *migrate.add_option_group("Action")->require_option(1);
-  action
-      .add_option("--to", arguments->gateway,
-                  "The destination, which takes over at its first write")
-      ->type_name("GATEWAY")
-      ->check(name_validator);
+  CLI::Option* destination_option =
+      action
+          .add_option("--to", arguments->gateway,
+                      "The destination, which takes over at its first write")
+          ->type_name("GATEWAY")
+          ->check(name_validator);
   CLI::Option* abort_flag = action.add_flag("--abort", arguments->is_aborted,
                                             "Fence the destination, unless it has written");
   action.add_flag("--finish", arguments->is_finished,
@@ -80,6 +83,10 @@ void add_handover_commands(CLI::App& volume_group, CLI::App& gateway_group,
       .add_flag("--force", arguments->is_forced,
                 "Also fence a destination that does not answer, and may have written")
       ->needs(abort_flag);
+  migrate
+      .add_flag("--forget-clients", arguments->forgets_clients,
+                "Confirm that the clients of earlier attachments on the destination have ended")
+      ->needs(destination_option);
   fence.footer("");
   fence.add_flag("--remove", arguments->is_removed, "Also remove the stopped gateway's record");
 }

@@ -19,6 +19,7 @@ struct VolumeArguments {
   std::string consistency_group;
   std::string gateway;
   bool is_forced = false;
+  bool forgets_clients = false;
   bool if_not_exists = false;
   bool if_exists = false;
   std::optional<uint64_t> iops;
@@ -58,6 +59,7 @@ Result<> run_attach(const CommandContext& context, const VolumeArguments& argume
   proto::AttachVolumes& body = *request.mutable_attach_volumes();
   body.mutable_names()->Add(arguments.names.begin(), arguments.names.end());
   body.set_gateway(arguments.gateway);
+  body.set_forget_clients(arguments.forgets_clients);
   return change_volumes(context, std::move(request), arguments.names, "attached");
 }
 
@@ -223,6 +225,8 @@ void add_volume_commands(CLI::App& group, CommandContext& context) {
   attach.add_option("--gateway", arguments->gateway, "The gateway's name")
       ->required()
       ->check(name_validator);
+  attach.add_flag("--forget-clients", arguments->forgets_clients,
+                  "Confirm that the clients of earlier attachments on this gateway have ended");
   limit.add_option("--iops", arguments->iops, "Requests per second, such as 5k, or 0 for no limit")
       ->transform(make_count_transformer())
       ->type_name("COUNT");

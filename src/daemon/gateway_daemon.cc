@@ -2,8 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include <csignal>
+
 #include "nbd/server.h"
 #include "nbd/start_tls_network.h"
+#include "posix/files.h"
 #include "uring/atomic_state_file.h"
 
 namespace steadydisk {
@@ -66,6 +69,15 @@ Result<> GatewayDaemon::run_daemon() {
   if (nbd_socket.empty()) {
     nbd_socket = data_directory / "nbd.sock";
   }
+  Result<std::string> boot_id = read_file("/proc/sys/kernel/random/boot_id");
+  if (!boot_id) {
+    return tl::unexpected(boot_id.error());
+  }
+  gateway.boot_id = std::move(*boot_id);
+  gateway.socket_path = std::filesystem::absolute(nbd_socket);
+  gateway.is_process_running = [](uint32_t process_id) {
+    return kill(static_cast<pid_t>(process_id), 0) == 0 || errno != ESRCH;
+  };
   const Runtime runtime = (*process)->get_runtime();
   AtomicStateFile state_file((*process)->get_loop(), data_directory / "gateway.state");
   const auto service =

@@ -153,6 +153,25 @@ TEST_F(AttachmentTest, ReleasesOnlyAVolumeWithoutClients) {
   }
 }
 
+TEST_F(AttachmentTest, AnswersAReleaseRequestOnlyAfterTheRevisionThatItHasOvertaken) {
+  proto::VolumeAssignment& assignment = add_volume(2);
+  assignment.set_is_standby(true);
+  publish_assignments();
+  volume = open_volume("v2");
+  proto::FromManager message;
+  proto::ReleaseRequest& request = *message.mutable_release_request();
+  request.set_volume_id(2);
+  request.set_grant(1);
+  request.set_revision(assignments.revision() + 1);
+  send_from_manager(message);
+  world.run_for(50ms);
+  assignment.set_is_standby(false);
+  assignment.set_is_release_pending(true);
+  publish_assignments();
+  EXPECT_EQ(release_reply.volume_id(), 2);
+  EXPECT_FALSE(release_reply.is_released());
+}
+
 TEST_F(AttachmentTest, SharesTheSnapshotClockInAConsistencyGroup) {
   add_volume(2).set_consistency_group_id(1);
   publish_assignments();

@@ -12,6 +12,7 @@
 #include "discovery/discovery_link.h"
 #include "discovery/identity_announcer.h"
 #include "discovery/identity_check.h"
+#include "gateway/client_recovery.h"
 #include "gateway/export/export_table.h"
 #include "gateway/export/gateway_state.pb.h"
 
@@ -30,17 +31,16 @@ constexpr Duration kSavePausePerVolume = 50us;
 // A restart survives outdated placements, so moving groups rewrite the file at only 1 MB/s.
 constexpr Duration kPlacementSaveDelayPerByte = 1us;
 
-// A corrupt file counts as a lost one: the manager and the groups know everything in it.
+// A corrupt or unreadable file counts as a lost one: the manager and the groups know everything in
+// it. That includes an unknown version of the container, which its checksum does not cover.
 Result<proto::GatewayState> load_state(StateFile& state_file, const std::string& name,
                                        VersionState& versions) {
   const Result<std::string> contents = state_file.load();
   proto::GatewayState state;
-  if (!contents && contents.error().code != ErrorCode::kCorruption) {
-    return tl::unexpected(contents.error());
-  }
   if (!contents || !state.ParseFromString(*contents)) {
     count_rare_path<"gateway.corrupt_state_file">();
-    spdlog::warn("the state file is corrupt; no volume is exported until a manager answers");
+    spdlog::warn("{}; no volume is exported until a manager answers",
+                 contents ? "the state file is corrupt" : contents.error().message);
     return proto::GatewayState();
   }
   if (!contents->empty() &&
@@ -82,6 +82,7 @@ class ManagedGateway final : public Gateway {
       proto::AssignmentUpdate update;
       *update.mutable_volumes() = state->volumes();
       exports_->apply_update(update);
+      client_recovery_.load_state(*state, exports_->get_clients());
       StateFile::Parts saved_parts;
       exports_->set_saved_grants(exports_->append_assignments(saved_parts));
     }
@@ -117,14 +118,20 @@ class ManagedGateway final : public Gateway {
     context_ = std::make_unique<GatewayContext>(runtime_, cluster_id, metrics_);
     context_->on_change = [this] { schedule_advance(); };
     context_->pool.on_keepalive_reply = [this](NodeId id) { link_monitor_.record_reply(id); };
-    exports_ = std::make_unique<ExportTable>(*context_);
+    context_->checks_snapshot_names = true;
+    exports_ = std::make_unique<ExportTable>(*context_, [this] {
+      client_recovery_.record_change();
+      are_clients_due_ = true;
+      mark_state_changed();
+    });
     version_subscription_ = runtime_.versions.subscribe_to_rise([this] { mark_state_changed(); });
     mark_state_changed();
   }
 
   void send_registration() {
     is_registered_ = false;
-    are_statistics_due_ = true;
+    are_statistics_due_ = are_clients_due_ = true;
+    release_requests_.clear();
     metrics_.get_late_writes().mark_all_unreported();
     received_revision_ = saving_revision_ = applied_revision_ = 0;
     proto::ToManager message;
@@ -133,6 +140,9 @@ class ManagedGateway final : public Gateway {
     registration.set_name(options_.name);
     registration.set_session_id(session_id_);
     registration.set_location(options_.location);
+    registration.set_boot_id(options_.boot_id);
+    registration.set_socket_path(options_.socket_path);
+    registration.set_is_starting(!announcer_);
     registration.set_accepts_group_changes(manager_link_->get_version() >= 2);
     const proto::GatewayInventory inventory = collect_inventory();
     for (const proto::VolumeAssignment& assignment : inventory.volumes()) {
@@ -152,7 +162,7 @@ class ManagedGateway final : public Gateway {
     if (message.has_registration_failure()) {
       handle_refusal(message.registration_failure());
     } else if (message.has_gateway_registered()) {
-      handle_registration(message.gateway_registered().cluster_id());
+      handle_registration(message.gateway_registered());
     } else if (message.has_inventory_request()) {
       proto::ToManager reply;
       *reply.mutable_gateway_inventory() = collect_inventory();
@@ -167,7 +177,8 @@ class ManagedGateway final : public Gateway {
     } else if (message.has_assignment_update()) {
       apply_update(message.assignment_update());
     } else if (message.has_release_request()) {
-      answer_release_request(message.release_request());
+      release_requests_[message.release_request().volume_id()] = message.release_request();
+      schedule_advance();
     }
   }
 
@@ -177,6 +188,11 @@ class ManagedGateway final : public Gateway {
       return;
     }
     received_revision_ = update.revision();
+    for (const proto::VolumeAssignment& assignment : update.volumes()) {
+      if (!assignment.is_release_pending()) {
+        release_requests_.erase(assignment.volume_id());
+      }
+    }
     if (has_header_changed) {
       mark_state_changed();
     } else if (!placement_save_timer_.is_pending()) {
@@ -196,7 +212,8 @@ class ManagedGateway final : public Gateway {
     }
   }
 
-  void handle_registration(ClusterId cluster_id) {
+  void handle_registration(const proto::GatewayRegistered& registered) {
+    const ClusterId cluster_id = registered.cluster_id();
     if (!exports_) {
       join_cluster(cluster_id);
     } else if (cluster_id != cluster_id_) {
@@ -205,6 +222,7 @@ class ManagedGateway final : public Gateway {
                                       cluster_id, cluster_id_)});
       return;
     }
+    client_recovery_.load_manager_copy(registered.clients(), exports_->get_clients());
     is_registered_ = true;
     schedule_advance();
   }
@@ -305,14 +323,26 @@ class ManagedGateway final : public Gateway {
     group_search_->query_next_nodes(list_node_addresses(), std::move(group_ids));
   }
 
-  void answer_release_request(const proto::ReleaseRequest& request) {
+  // Returns false if the answer must wait. Only the assignment that the manager had sent or queued
+  // tells a standby from a writer, and a duplicate process knows nothing of the clients.
+  bool answer_release_request(const proto::ReleaseRequest& request) {
+    if (!announcer_ || received_revision_ < std::max<uint64_t>(request.revision(), 1)) {
+      return false;
+    }
+    exports_->get_clients().forget_exited_processes(options_.is_process_running);
+    const std::optional<bool> is_released =
+        exports_->try_release(request.volume_id(), request.grant());
+    if (!is_released) {
+      return false;
+    }
     proto::ToManager message;
     proto::ReleaseReply& reply = *message.mutable_release_reply();
     reply.set_volume_id(request.volume_id());
     reply.set_grant(request.grant());
     reply.set_request_id(request.request_id());
-    reply.set_is_released(exports_->try_release(request.volume_id(), request.grant()));
+    reply.set_is_released(*is_released);
     manager_link_->send(message);
+    return true;
   }
 
   void mark_state_changed() {
@@ -331,6 +361,8 @@ class ManagedGateway final : public Gateway {
     if (announcer_ && exports_->advance_attachments(restart_count_)) {
       is_state_changed_ = true;
     }
+    std::erase_if(release_requests_,
+                  [this](const auto& entry) { return answer_release_request(entry.second); });
     if (is_state_changed_ && !is_saving_ && !save_timer_.is_pending()) {
       save_state();
     } else if (!is_state_changed_ && !is_saving_) {
@@ -355,6 +387,7 @@ class ManagedGateway final : public Gateway {
       node.set_node_id(node_id);
       node.set_address(address);
     }
+    *state.mutable_clients() = client_recovery_.make_copy(exports_->get_clients());
     StateFile::Parts contents = {std::make_shared<const std::string>(state.SerializeAsString())};
     ExportTable::Grants grants = exports_->append_assignments(contents);
     state_size_bytes_ = 0;
@@ -403,6 +436,11 @@ class ManagedGateway final : public Gateway {
              fmt::format("another process with the name '{}' has taken over this gateway's volumes",
                          options_.name)});
       }
+      exports_->get_clients().forget_exited_processes(options_.is_process_running);
+      // A quorum usually answers first, and the manager's answer costs a catalog transaction.
+      if (!context_->name_checks.empty()) {
+        requested_name_check_id_ = context_->last_name_check_id;
+      }
       faults_ = exports_->detect_faults();
       *faults_.mutable_links() = link_monitor_.make_report();
       if (announcer_ && !has_manager()) {
@@ -422,6 +460,12 @@ class ManagedGateway final : public Gateway {
     proto::GatewayHeartbeat& heartbeat = *message.mutable_gateway_heartbeat() = faults_;
     heartbeat.set_applied_revision(applied_revision_);
     exports_->describe_attachments(heartbeat);
+    heartbeat.set_name_check_id(requested_name_check_id_);
+    heartbeat.set_is_starting(!announcer_);
+    // A duplicate process must not replace the manager's copy.
+    if (announcer_ && std::exchange(are_clients_due_, false)) {
+      *heartbeat.mutable_clients() = client_recovery_.make_copy(exports_->get_clients());
+    }
     if (save_error_) {
       heartbeat.add_alarms("cannot save the state file: " + save_error_->message);
     }
@@ -447,6 +491,7 @@ class ManagedGateway final : public Gateway {
   Callback<const Error&> on_fatal_error_;
   uint64_t session_id_ = runtime_.random.draw_bits() | 1;
   GatewayMetrics metrics_{runtime_.loop};
+  ClientRecovery client_recovery_{options_};
 
   ClusterId cluster_id_ = 0;
   std::map<NodeId, std::string> node_addresses_;
@@ -476,7 +521,11 @@ class ManagedGateway final : public Gateway {
   uint64_t received_revision_ = 0;
   uint64_t saving_revision_ = 0;
   uint64_t applied_revision_ = 0;
-  bool are_statistics_due_ = true;  // The manager keeps the last that it has received.
+  std::map<uint64_t, proto::ReleaseRequest> release_requests_;  // Unanswered, by volume_id.
+  uint64_t requested_name_check_id_ = 0;
+  // The manager keeps the last that it has received.
+  bool are_statistics_due_ = true;
+  bool are_clients_due_ = true;
   Timer heartbeat_timer_{runtime_.loop};
   Lifetime lifetime_;
 };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -15,6 +16,10 @@ struct GatewayOptions {
   std::string name;
   std::vector<std::string> manager_addresses;
   std::string location = "an unknown host";  // Names this process if it is refused as a duplicate.
+  // A client's process id is valid only within one boot of the machine.
+  std::string boot_id;
+  std::string socket_path;
+  std::function<bool(uint32_t process_id)> is_process_running = [](uint32_t) { return true; };
 };
 
 // Serves the volumes and snapshots that the manager has attached to this gateway.
@@ -25,7 +30,7 @@ class Gateway : public VolumeDirectory {
 
 // The exports in `state_file` can be opened at once, and work without a manager. `on_fatal_error`
 // runs at most once, never inside this call, and may destroy the gateway: the state file is
-// unreadable or foreign, a running gateway has the same name, or the manager has refused it.
+// foreign or too new, a running gateway has the same name, or the manager has refused it.
 std::unique_ptr<Gateway> start_gateway(Runtime runtime, StateFile& state_file,
                                        GatewayOptions options,
                                        Callback<const Error&> on_fatal_error);

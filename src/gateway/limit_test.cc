@@ -33,6 +33,15 @@ TEST_F(LimitTest, IdleTimeSavesOnlyATenthOfASecondOfRequests) {
   EXPECT_NEAR(completed_count, 210, 2);
 }
 
+TEST_F(LimitTest, BackgroundReadsOfTheVolumeCountToo) {
+  set_limits(100, 0);
+  world.run_for(10s);
+  volume->set_background();
+  start_reads(1000, kBlockSize);
+  world.run_for(2s);
+  EXPECT_NEAR(completed_count, 210, 2);
+}
+
 TEST_F(LimitTest, BandwidthCountsDataButNotZeroes) {
   set_limits(0, 1 << 20);
   ASSERT_TRUE(write_zeroes(0, 2 * kExtentSize));

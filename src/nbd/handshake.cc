@@ -86,15 +86,16 @@ Result<Handshake::Progress> Handshake::reject_oversized_option(Option option, ui
 
 // This option has no error reply.
 Result<Handshake::Progress> Handshake::handle_export_name(std::string_view name) {
-  auto volume = open_permitted_volume(name);
-  if (!volume) {
-    return tl::unexpected(std::move(volume.error()));
+  Result<> selected = open_permitted_volume(name).and_then(
+      [&](std::unique_ptr<Volume> volume) { return select_export(name, std::move(volume)); });
+  if (!selected) {
+    return tl::unexpected(std::move(selected.error()));
   }
-  connection_.send(Packet((*volume)->get_size(), get_export_flags(**volume)).get_bytes());
+  connection_.send(
+      Packet(export_.volume->get_size(), get_export_flags(*export_.volume)).get_bytes());
   if (!omits_padding_) {
     connection_.send(kExportNamePadding);
   }
-  select_export(name, std::move(*volume));
   return Progress::kComplete;
 }
 
@@ -123,19 +124,21 @@ Handshake::Progress Handshake::handle_info(Option option, PacketReader reader) {
   if (!volume) {
     return Progress::kNegotiating;
   }
-  send_reply(option, OptionReply::kInfo,
-             Packet(InfoType::kExport, volume->get_size(), get_export_flags(*volume)));
+  const Packet description(InfoType::kExport, volume->get_size(), get_export_flags(*volume));
+  if (option == Option::kGo) {
+    if (const Result<> selected = select_export(name, std::move(volume)); !selected) {
+      send_error(option, OptionReply::kUnknownExport, selected.error().message);
+      return Progress::kNegotiating;
+    }
+  }
+  send_reply(option, OptionReply::kInfo, description);
   send_reply(option, OptionReply::kInfo,
              Packet(InfoType::kBlockSize, kSectorSize, kPreferredBlockSize, kMaxRequestBytes));
   if (is_name_requested) {
     send_reply(option, OptionReply::kInfo, Packet(InfoType::kName, name));
   }
   send_reply(option, OptionReply::kAck);
-  if (option == Option::kInfo) {
-    return Progress::kNegotiating;
-  }
-  select_export(name, std::move(volume));
-  return Progress::kComplete;
+  return option == Option::kGo ? Progress::kComplete : Progress::kNegotiating;
 }
 
 void Handshake::handle_meta_context(Option option, PacketReader reader) {
@@ -192,12 +195,14 @@ std::unique_ptr<Volume> Handshake::open_export(Option option, std::string_view n
   return std::move(*volume);
 }
 
-void Handshake::select_export(std::string_view name, std::unique_ptr<Volume> volume) {
-  export_.name = name;
-  export_.volume = std::move(volume);
+Result<> Handshake::select_export(std::string_view name, std::unique_ptr<Volume> volume) {
+  Export selected{std::string(name), std::move(volume), export_.has_structured_replies};
   if (context_export_name_ == name) {
-    select_contexts(export_, std::move(selected_contexts_));
+    select_contexts(selected, selected_contexts_);
   }
+  return selected.volume->register_client(connection_.get_peer_process_id()).map([&] {
+    export_ = std::move(selected);
+  });
 }
 
 uint16_t Handshake::get_export_flags(const Volume& volume) const {

@@ -44,7 +44,7 @@ class Handshake {
   Result<std::unique_ptr<Volume>> open_permitted_volume(std::string_view name);
   // Sends the error reply and returns null if the export cannot be opened.
   std::unique_ptr<Volume> open_export(Option option, std::string_view name);
-  void select_export(std::string_view name, std::unique_ptr<Volume> volume);
+  Result<> select_export(std::string_view name, std::unique_ptr<Volume> volume);
   uint16_t get_export_flags(const Volume& volume) const;
   void send_reply(Option option, OptionReply type, const Packet& payload = Packet());
   void send_error(Option option, OptionReply type, std::string_view message);

@@ -13,6 +13,8 @@
 namespace steadydisk::nbd {
 namespace {
 
+constexpr Duration kLingerTimeout = 1s;
+
 // The memory that a valid request holds, apart from a constant.
 size_t get_charged_bytes(const Request& request, const Export& target) {
   switch (request.command) {
@@ -33,7 +35,8 @@ Session::Session(const Context& context, std::unique_ptr<Connection> connection,
       connection_(std::move(connection)),
       handlers_(std::move(handlers)),
       account_(context.budget),
-      handshake_timer_(context.loop) {
+      handshake_timer_(context.loop),
+      linger_timer_(context.loop) {
   account_.on_available = [this] { resume_input(); };
   connection_->start({.on_data = [this](std::span<const std::byte> bytes) { handle_data(bytes); },
                       .on_close = [this](const Error&) { handle_close(); },
@@ -45,6 +48,14 @@ Session::Session(const Context& context, std::unique_ptr<Connection> connection,
   });
   is_remote() ? expect_input(State::kOptionHeader, header_.data(), kOptionHeaderSize)
               : expect_input(State::kClientFlags, header_.data(), kClientFlagsSize);
+}
+
+// A TCP connection also ends without a disconnect command when the network fails, and its client
+// then reconnects.
+Session::~Session() {
+  if (export_.volume && (state_ == State::kDisconnecting || (!is_remote() && is_abandoned()))) {
+    export_.volume->record_client_end();
+  }
 }
 
 bool Session::is_stalled() const {
@@ -101,11 +112,22 @@ void Session::resume_input() {
 void Session::finish_event() {
   const bool is_disconnected = state_ == State::kDisconnecting && executing_count_ == 0 &&
                                (is_closed_ || connection_->get_queued_bytes() == 0);
-  if (state_ == State::kFailed || is_disconnected) {
+  if (is_disconnected && is_remote() && !is_closed_) {
+    start_lingering();
+  } else if (state_ == State::kFailed || is_disconnected) {
     std::exchange(handlers_.on_finished, nullptr)();
   } else if (is_paused_ != is_blocked_) {
     is_paused_ = is_blocked_;
     connection_->set_receiving_paused(is_paused_);
+  }
+}
+
+// Closing a TCP socket with unread input, such as the client's close_notify, resets the connection
+// and discards the replies that the operating system has yet to send.
+void Session::start_lingering() {
+  if (!linger_timer_.is_pending()) {
+    linger_timer_.start(kLingerTimeout, [this] { handle_close(); });
+    connection_->set_receiving_paused(false);
   }
 }
 

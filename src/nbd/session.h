@@ -40,6 +40,9 @@ class Session {
   };
 
   Session(const Context& context, std::unique_ptr<Connection> connection, Handlers handlers);
+  Session(const Session&) = delete;
+  Session& operator=(const Session&) = delete;
+  ~Session();
 
   // Its volume is null during the handshake.
   const Export& get_export() const { return export_; }
@@ -69,6 +72,7 @@ class Session {
   void resume_input();
   void finish_event();
 
+  void start_lingering();
   // Returns the bytes that must wait.
   std::span<const std::byte> consume_input(std::span<const std::byte> bytes);
   // A null `destination` discards the bytes.
@@ -93,6 +97,7 @@ class Session {
   MemoryBudget::Account account_;
   std::unique_ptr<Handshake> handshake_;
   Timer handshake_timer_;
+  Timer linger_timer_;
   Export export_;
 
   State state_ = State::kClientFlags;

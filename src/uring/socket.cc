@@ -306,6 +306,12 @@ bool Socket::is_closed_by_peer() const {
   return state_ == State::kClosed || (state_ == State::kConnected && poll(&entry, 1, 0) > 0);
 }
 
+uint32_t Socket::get_peer_process_id() const {
+  ucred peer{};
+  socklen_t size = sizeof(peer);
+  return getsockopt(descriptor_.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 ? peer.pid : 0;
+}
+
 void Socket::close_silently() {
   const State previous_state = std::exchange(state_, State::kClosed);
   if (previous_state == State::kClosed || !descriptor_.is_valid()) {

@@ -32,6 +32,13 @@ class Volume {
   virtual uint64_t get_size() const = 0;
   virtual bool is_read_only() const = 0;
 
+  // Call once, after hold_base(), for a client that would open the name again if it lost this
+  // handle. `process_id` is zero if unknown. Fails if it may be the client of an earlier attachment
+  // or snapshot with the same name, and the handle must then be destroyed.
+  virtual Result<> register_client(uint32_t /*process_id*/) { return {}; }
+  // The client has ended the connection itself, so it will not reconnect.
+  virtual void record_client_end() {}
+
   // Tells when the client may have sent the next request, for the metrics of its latency.
   virtual void set_next_arrival_time(Instant /*time*/) {}
   // The result is the concatenation of the buffers.

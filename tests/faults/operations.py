@@ -104,7 +104,7 @@ class OperationInjector(FaultInjector):
         with self.inject_concurrent_fault(), self.recorder.replace_attachment():
             self.recorder.retry_command("gateway", "fence", self.recorder.gateway)
             self.recorder.gateway = self.get_other_gateway()
-            self.recorder.attach_volumes()
+            self.recorder.attach_volumes("--forget-clients")
 
     def renew_attachment(self) -> None:
         """Leaving a consistency group would void P6, so a third volume joins and leaves."""
@@ -141,7 +141,7 @@ class OperationInjector(FaultInjector):
         try:
             with self.inject_concurrent_fault():
                 self.retry_until(lambda: self.get_volume(name)["standby_gateway"],
-                                 "volume", "migrate", name, "--to", gateway)
+                                 "volume", "migrate", name, "--to", gateway, "--forget-clients")
             self.recorder.wait_for_writes()
             time.sleep(0.5)
         finally:
@@ -191,7 +191,7 @@ class OperationInjector(FaultInjector):
         expected = bytes(recorder.block_size)
         for value in range(1, ABORT_RACE_COUNT + 1):
             self.retry_until(lambda: self.get_volume(name)["standby_gateway"],
-                             "volume", "migrate", name, "--to", destination)
+                             "volume", "migrate", name, "--to", destination, "--forget-clients")
             connection = self.connect_export(destination, name)
             data = encode_block(0, 0, value, recorder.block_size)
             with pause_processes(self.cluster, self.random.choice(self.nodes)):

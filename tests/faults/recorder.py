@@ -166,8 +166,8 @@ class Recorder:
                 time.sleep(generator.uniform(0, 2 * self.workload.mean_think_seconds))
             del connection
 
-    def attach_volumes(self) -> None:
-        self.retry_command("volume", "attach", *self.volumes, "--gateway", self.gateway)
+    def attach_volumes(self, *options: str) -> None:
+        self.retry_command("volume", "attach", *self.volumes, "--gateway", self.gateway, *options)
 
     def start_clients(self) -> None:
         for volume in [*range(VOLUME_COUNT)] * self.workload.clients_per_volume:
@@ -189,7 +189,8 @@ class Recorder:
         with self.replace_attachment():
             self.retry_command("volume", "detach", *self.volumes, "--force")
             self.gateway = gateway
-            self.attach_volumes()
+            # All clients share this process, and none uses a new connection for an old attachment.
+            self.attach_volumes("--forget-clients")
 
     def read_export(self, export: str, volume: int, block_count: int = BLOCK_COUNT) -> list[int]:
         """Decodes `export` as blocks of `volume`, and reconnects after a disconnection."""

@@ -158,7 +158,7 @@ def test_voter_restarts_without_a_manager_and_another_voter(
 
 
 @fails_usually
-def test_gateway_restarts_without_a_manager_after_a_group_peer_was_detached(
+def test_gateway_restarts_without_a_manager_after_a_group_peer_was_deleted(
         process_cluster: ProcessCluster) -> None:
     cluster = process_cluster
     cluster.start_cluster(nodes=3)
@@ -167,6 +167,8 @@ def test_gateway_restarts_without_a_manager_after_a_group_peer_was_detached(
     cluster.run_command("volume", "attach", "data", "log", "--gateway", "gateway-0")
     cluster.kill_processes("gateway-0")
     cluster.run_command("volume", "detach", "log", "--force")
+    cluster.run_command("volume", "delete", "log")
+    time.sleep(2)  # The nodes delete its copies.
     cluster.kill_processes("manager-0")
     cluster.start_process("gateway-0")
     client = NbdClient(cluster, "data")

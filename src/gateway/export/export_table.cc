@@ -33,6 +33,13 @@ void ExportTable::Entry::visit_sessions(absl::FunctionRef<void(VolumeSession&)> 
 }
 
 bool ExportTable::apply_update(const proto::AssignmentUpdate& update) {
+  // It runs twice, because the update can both end an export and renew that of a snapshot.
+  const auto forget_clients = [&] {
+    for (const std::string& name : update.forgotten_client_names()) {
+      clients_.forget_ended_clients(name);
+    }
+  };
+  forget_clients();
   for (const proto::GroupChange& change : update.group_changes()) {
     set_group(get_entry(change.volume_id()), change.is_origin(), change.index(), change.placement(),
               change.access_ticket());
@@ -51,7 +58,7 @@ bool ExportTable::apply_update(const proto::AssignmentUpdate& update) {
   for (const uint64_t volume_id : removed_ids) {
     if (auto node = entries_.extract(volume_id)) {
       node.mapped().assignment->header.Clear();
-      update_sessions(node.mapped());
+      update_sessions(volume_id, node.mapped());
       has_header_changed = true;
     }
     starting_volume_ids_.erase(volume_id);
@@ -59,6 +66,14 @@ bool ExportTable::apply_update(const proto::AssignmentUpdate& update) {
   }
   for (const proto::VolumeAssignment& received : update.volumes()) {
     has_header_changed |= assign_volume(received);
+  }
+  if (update.is_full()) {
+    clients_.end_unassigned_exports([this](uint64_t id) { return entries_.contains(id); });
+  }
+  forget_clients();
+  while (!context_.name_checks.empty() &&
+         context_.name_checks.begin()->first <= update.name_check_id()) {
+    context_.name_checks.extract(context_.name_checks.begin()).mapped()();
   }
   return has_header_changed;
 }
@@ -96,7 +111,7 @@ bool ExportTable::assign_volume(const proto::VolumeAssignment& received) {
     return false;
   }
   entry.refused_grant.reset();
-  update_sessions(entry);
+  update_sessions(received.volume_id(), entry);
   entry.is_released &= received.is_release_pending() && entry.session != nullptr;
   if (received.grant() != 0) {
     starting_volume_ids_.insert(received.volume_id());
@@ -140,13 +155,17 @@ void ExportTable::start_session(Entry& entry) {
 }
 
 // Ends the sessions that the assignment no longer covers, and updates the others.
-void ExportTable::update_sessions(Entry& entry) {
+void ExportTable::update_sessions(uint64_t volume_id, Entry& entry) {
   const proto::VolumeAssignment& header = entry.get_header();
+  clients_.update_exports(volume_id, header);
+  if (const auto displaced = displaced_grants_.find(volume_id);
+      displaced != displaced_grants_.end() && displaced->second != header.grant()) {
+    displaced_grants_.erase(displaced);
+  }
   if (entry.session && entry.session->get_attachment().can_continue(header)) {
     entry.session->update_assignment();
   } else if (entry.session) {
-    std::exchange(entry.session, nullptr)
-        ->end_session({ErrorCode::kFenced, "the volume was detached from this gateway"});
+    drop_session(volume_id, entry);
   }
   std::erase_if(entry.snapshot_sessions, [&](const auto& element) {
     const std::shared_ptr<VolumeSession> session = element.second.lock();
@@ -160,6 +179,16 @@ void ExportTable::update_sessions(Entry& entry) {
     }
     return true;
   });
+}
+
+// The session's clients must not continue in a later one, also after a reconnection.
+void ExportTable::drop_session(uint64_t volume_id, Entry& entry) {
+  const std::shared_ptr<VolumeSession> session = std::exchange(entry.session, nullptr);
+  session->end_session({ErrorCode::kFenced, "the volume was detached from this gateway"});
+  clients_.end_session_clients(volume_id, session->get_attachment().get_assigned_grant().number);
+  if (entry.get_header().grant() != 0) {
+    displaced_grants_[volume_id] = entry.get_header().grant();
+  }
 }
 
 void ExportTable::join_snapshot_clock(Entry& entry) {
@@ -181,7 +210,8 @@ ExportTable::Grants ExportTable::append_assignments(StateFile::Parts& state) con
       entry.assignment->append_encoded(state);
     }
     if (entry.session) {
-      grants.emplace_hint(grants.end(), volume_id, entry.get_header().grant());
+      grants.numbers.emplace_hint(grants.numbers.end(), volume_id, entry.get_header().grant());
+      grants.volume_ids.emplace(entry.get_header().name(), volume_id);
     }
   }
   return grants;
@@ -224,7 +254,7 @@ bool ExportTable::advance_attachments(uint64_t min_restart_count) {
     if (!attachment.can_continue(entry.get_header())) {
       // Another writer has intervened, so the old clients must not continue under the new grant.
       count_rare_path<"gateway.renewal_refused">();
-      entry.session.reset();
+      drop_session(volume_id, entry);
       start_session(entry);
     } else if (attachment.is_standby() &&
                (!entry.get_header().is_standby() || entry.session->needs_promotion())) {
@@ -232,27 +262,40 @@ bool ExportTable::advance_attachments(uint64_t min_restart_count) {
     }
   }
   // A volume's epochs are unknown until it has fenced its groups, so it blocks its consistency
-  // group also if its fence was refused. The update that removes it brings the highest epoch.
+  // group.
   absl::flat_hash_set<uint64_t> blocked_clock_ids;
+  std::multimap<uint64_t, VolumeSession*> ended_sessions;  // By snapshot_clock_id.
   for (const uint64_t volume_id : starting_volume_ids_) {
     Entry& entry = entries_.at(volume_id);
     use_grant_if_ready(entry, min_restart_count);
     const Attachment& attachment = entry.session->get_attachment();
-    if (!holds_assigned_grant(attachment) && attachment.get_state() != State::kFenced) {
+    if (attachment.has_ended()) {
+      ended_sessions.emplace(entry.snapshot_clock_id, entry.session.get());
+    } else if (!holds_assigned_grant(attachment) && attachment.get_state() != State::kFenced) {
       blocked_clock_ids.insert(entry.snapshot_clock_id);
     }
   }
+  // A volume whose fence was refused may have left the consistency group, so its epochs must not
+  // raise the clock. If they are above it, the update that removes the volume brings the right one.
+  const auto has_ended_peer_ahead = [&](const Entry& entry) {
+    const auto [begin, end] = ended_sessions.equal_range(entry.snapshot_clock_id);
+    return std::any_of(begin, end, [&](const auto& peer) {
+      const std::optional<SnapshotEpoch> epoch = peer.second->poll_highest_epoch();
+      return !epoch || *epoch > *entry.session->snapshot_clock;
+    });
+  };
   std::erase_if(starting_volume_ids_, [&](uint64_t volume_id) {
     Entry& entry = entries_.at(volume_id);
     const Attachment& attachment = entry.session->get_attachment();
     if (attachment.get_state() == State::kFenced) {
-      if (blocked_clock_ids.contains(entry.snapshot_clock_id)) {
+      if (blocked_clock_ids.contains(entry.snapshot_clock_id) || has_ended_peer_ahead(entry)) {
         return false;
       }
       entry.session->start_serving();
       use_grant_if_ready(entry, min_restart_count);
     }
-    return holds_assigned_grant(attachment);
+    // The release of a peer can delay a promotion.
+    return holds_assigned_grant(attachment) && !entry.session->needs_promotion();
   });
   return has_promoted;
 }
@@ -262,11 +305,14 @@ void ExportTable::use_grant_if_ready(Entry& entry, uint64_t min_restart_count) {
   const Attachment& attachment = session.get_attachment();
   const Attachment::Grant grant =
       attachment.is_renewal_due() ? attachment.get_assigned_grant() : attachment.get_grant();
-  // After a restart, the groups would refuse an older grant in the state file, and fail its
-  // clients.
-  const auto saved = saved_grants_.find(entry.get_header().volume_id());
+  // After a restart, the clients would reconnect to an older grant in the state file, or to another
+  // volume with this name, and fail.
+  const proto::VolumeAssignment& header = entry.get_header();
+  const auto saved = saved_grants_.numbers.find(header.volume_id());
+  const auto namesake = saved_grants_.volume_ids.find(header.name());
   if (!session.get_groups().is_complete() ||
-      (saved != saved_grants_.end() && saved->second < grant.number)) {
+      (saved != saved_grants_.numbers.end() && saved->second < grant.number) ||
+      (namesake != saved_grants_.volume_ids.end() && namesake->second != header.volume_id())) {
     return;
   }
   if (attachment.get_state() == State::kPreparingStandby) {
@@ -276,7 +322,7 @@ void ExportTable::use_grant_if_ready(Entry& entry, uint64_t min_restart_count) {
   }
 }
 
-bool ExportTable::try_release(uint64_t volume_id, uint64_t grant) {
+std::optional<bool> ExportTable::try_release(uint64_t volume_id, uint64_t grant) {
   const auto element = entries_.find(volume_id);
   if (element == entries_.end() || !element->second.session) {
     return true;
@@ -287,21 +333,40 @@ bool ExportTable::try_release(uint64_t volume_id, uint64_t grant) {
   if (header.grant() != grant && (header.first_grant() == 0 || header.first_grant() > grant)) {
     return true;
   }
-  if (header.is_standby()) {
-    entry.is_released = entry.session->has_ended() || entry.session->get_attachment().is_standby();
+  const Attachment& attachment = entry.session->get_attachment();
+  if (!header.is_standby()) {
+    entry.is_released = !has_dependent_client(entry);
+  } else if (!attachment.is_standby()) {
+    entry.is_released = !attachment.has_claimed_grant();
+  } else if (const std::optional<bool> is_promoted = entry.session->poll_earlier_promotion()) {
+    entry.is_released = !*is_promoted;
   } else {
-    entry.is_released = (entry.session->has_ended() || entry.session.use_count() == 1) &&
-                        !entry.has_dependent_snapshot_client();
+    return std::nullopt;
   }
   return entry.is_released;
 }
 
-bool ExportTable::Entry::has_dependent_snapshot_client() const {
-  return std::ranges::any_of(get_header().snapshots(), [&](const proto::SnapshotExport& snapshot) {
-    const auto element = snapshot_sessions.find(snapshot.epoch());
-    return !snapshot.is_attached() && element != snapshot_sessions.end() &&
-           !element->second.expired();
+bool ExportTable::has_dependent_client(const Entry& entry) const {
+  const proto::VolumeAssignment& header = entry.get_header();
+  const GatewayContext::OpenSnapshots uses = list_open_snapshots();
+  bool has_volume_client = entry.session.use_count() > 1;
+  clients_.visit_disconnected_processes([&](const proto::ExportClient& client) {
+    has_volume_client |= client.volume_id() == header.volume_id() && client.snapshot_epoch() == 0;
   });
+  return (has_volume_client && !entry.session->has_ended()) ||
+         std::ranges::any_of(header.snapshots(), [&](const proto::SnapshotExport& snapshot) {
+           return !snapshot.is_attached() && uses.contains({header.volume_id(), snapshot.epoch()});
+         });
+}
+
+GatewayContext::OpenSnapshots ExportTable::list_open_snapshots() const {
+  GatewayContext::OpenSnapshots snapshots = context_.open_snapshots;
+  clients_.visit_disconnected_processes([&](const proto::ExportClient& client) {
+    if (client.snapshot_epoch() != 0) {
+      snapshots.emplace(client.volume_id(), client.snapshot_epoch());
+    }
+  });
+  return snapshots;
 }
 
 std::vector<std::string> ExportTable::list_names() const {
@@ -325,7 +390,7 @@ Result<std::unique_ptr<Volume>> ExportTable::open_volume(const std::string& name
     }
     if (!parts.snapshot) {
       if (entry.is_openable()) {
-        return VolumeSession::open_handle(entry.session);
+        return VolumeSession::open_handle(entry.session, clients_);
       }
       continue;
     }
@@ -338,7 +403,7 @@ Result<std::unique_ptr<Volume>> ExportTable::open_volume(const std::string& name
         session = std::make_shared<VolumeSession>(context_, entry.assignment, &*snapshot, [] {});
         entry.snapshot_sessions[snapshot->epoch()] = session;
       }
-      return VolumeSession::open_handle(std::move(session));
+      return VolumeSession::open_handle(std::move(session), clients_);
     }
   }
   return make_error(ErrorCode::kNotFound, "{} is not attached to this gateway", name);
@@ -355,7 +420,12 @@ void ExportTable::describe_attachments(proto::GatewayHeartbeat& heartbeat) const
     promotion.set_volume_id(volume_id);
     promotion.set_grant(entries_.at(volume_id).get_header().grant());
   }
-  const GatewayContext::OpenSnapshots& snapshots = context_.open_snapshots;
+  for (const auto& [volume_id, grant] : displaced_grants_) {
+    proto::VolumeGrant& displaced = *heartbeat.add_displaced_grants();
+    displaced.set_volume_id(volume_id);
+    displaced.set_grant(grant);
+  }
+  const GatewayContext::OpenSnapshots snapshots = list_open_snapshots();
   for (auto open = snapshots.begin(); open != snapshots.end();
        open = snapshots.upper_bound(*open)) {
     proto::OpenSnapshot& snapshot = *heartbeat.add_open_snapshots();

@@ -14,10 +14,17 @@ namespace steadydisk {
 // The volumes and snapshots that are assigned to a gateway, and their sessions.
 class ExportTable {
  public:
-  using Grants = std::map<uint64_t, uint64_t>;  // By volume_id.
+  struct Grants {
+    std::map<uint64_t, uint64_t> numbers;        // By volume_id.
+    std::map<std::string, uint64_t> volume_ids;  // By name.
+  };
 
   // `context.on_change` must lead to a call of advance_attachments().
-  explicit ExportTable(GatewayContext& context) : context_(context) {}
+  explicit ExportTable(
+      GatewayContext& context, Callback<> on_client_change = [] {})
+      : context_(context), clients_(std::move(on_client_change)) {}
+
+  ClientLedger& get_clients() { return clients_; }
 
   // Returns false if only groups have changed.
   bool apply_update(const proto::AssignmentUpdate& update);
@@ -33,12 +40,13 @@ class ExportTable {
   // Returns true if a standby was promoted, which the state file must record.
   bool advance_attachments(uint64_t min_restart_count);
   // Refuses new clients of the grant, unless it has one. For a standby, it refuses the promotion,
-  // unless that has begun. An assignment without is_release_pending undoes both.
-  bool try_release(uint64_t volume_id, uint64_t grant);
+  // unless that has begun. An assignment without is_release_pending undoes both. If it returns
+  // nothing, repeat the call after `context.on_change`.
+  std::optional<bool> try_release(uint64_t volume_id, uint64_t grant);
 
   std::vector<std::string> list_names() const;
   Result<std::unique_ptr<Volume>> open_volume(const std::string& name);
-  // Adds `fencing_volume_ids`, `promotions` and `open_snapshots`.
+  // Adds `fencing_volume_ids`, `promotions`, `displaced_grants` and `open_snapshots`.
   void describe_attachments(proto::GatewayHeartbeat& heartbeat) const;
   // Returns `volume_faults`, `alarms` and `has_stalled_volume`. It visits every volume.
   proto::GatewayHeartbeat detect_faults();
@@ -55,8 +63,6 @@ class ExportTable {
     const proto::VolumeAssignment& get_header() const { return assignment->header; }
     bool has_header() const { return assignment->encoded_header != nullptr; }
     bool is_openable() const { return session && !session->has_ended() && !is_released; }
-    // True if a client reads a snapshot that is exported only because the volume is attached.
-    bool has_dependent_snapshot_client() const;
     void visit_sessions(absl::FunctionRef<void(VolumeSession&)> visit) const;
 
     std::shared_ptr<Assignment> assignment;
@@ -74,7 +80,12 @@ class ExportTable {
   bool assign_volume(const proto::VolumeAssignment& received);
   bool encode_header(Entry& entry);
   void start_session(Entry& entry);
-  static void update_sessions(Entry& entry);
+  void update_sessions(uint64_t volume_id, Entry& entry);
+  void drop_session(uint64_t volume_id, Entry& entry);
+  // True if a client uses the volume, or a snapshot that is exported only because that is attached.
+  bool has_dependent_client(const Entry& entry) const;
+  // Includes those of the clients that will reconnect.
+  GatewayContext::OpenSnapshots list_open_snapshots() const;
   void join_snapshot_clock(Entry& entry);
   // Promotes the standbys of a consistency group together, because they must share one writer.
   // Returns false if the manager has released one of them.
@@ -82,12 +93,15 @@ class ExportTable {
   void use_grant_if_ready(Entry& entry, uint64_t min_restart_count);
 
   GatewayContext& context_;
+  ClientLedger clients_;
   std::map<uint64_t, Entry> entries_;  // By volume_id.
   // Includes every volume whose attachment has a transition to make, so that the work of an update
   // does not depend on the number of volumes. Each has a session.
   std::set<uint64_t> starting_volume_ids_;
   std::set<uint64_t> promoted_volume_ids_;
   Grants saved_grants_;
+  // By volume_id: the assigned grant, if the clients of the attachment's earlier grant have failed.
+  std::map<uint64_t, uint64_t> displaced_grants_;
 };
 
 }  // namespace steadydisk

@@ -55,7 +55,7 @@ void RequestQueue::submit(VolumeRequest&& volume_request) {
     if (request->is_write()) {
       request_promotion();
     }
-  } else if (request->is_background) {
+  } else if (request->is_background && snapshot_epoch_ != 0) {
     admit_request(request, context_.pool.get_time());
     return;
   }
@@ -268,11 +268,17 @@ void RequestQueue::start_piece(std::list<Request>::iterator request, Interval by
         [this, piece](Result<> result) { handle_write(piece, std::move(result)); });
     return;
   }
+  // Unlike the snapshot's contents, its exclusive versions depend on the volume's later writes.
+  const bool is_exclusive_query = request->kind == ReadRequest::Kind::kExclusiveVersions;
+  const bool has_watermark = piece->group->get_stream().get_watermark().index != 0;
   piece->operation.emplace<GroupRead>(
       *piece->group, request->kind, range.blocks, snapshot_epoch_,
       [this, piece](Result<ReadReply> reply) { handle_read(piece, std::move(reply)); },
-      GroupRead::Options{request->is_background,
-                         group_index < request->base_group_count ? request->base_epoch : 0});
+      GroupRead::Options{
+          .is_background = request->is_background,
+          .base_epoch = group_index < request->base_group_count ? request->base_epoch : 0,
+          .needs_applied_watermark = request->needs_barrier || is_exclusive_query,
+          .starts_with_barrier = request->needs_barrier || (is_exclusive_query && !has_watermark)});
 }
 
 void RequestQueue::record_latency(const Piece& piece, BaseLatency& base_latency, Duration latency) {

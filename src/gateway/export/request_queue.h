@@ -53,6 +53,7 @@ class RequestQueue {
   // queue. `on_promotion_needed` reports a write, or that a group already has `grant`.
   void begin_standby(uint64_t grant, Callback<> on_promotion_needed);
   void end_standby();
+  void request_promotion();
   bool needs_promotion() const { return standby_ && !standby_->on_promotion_needed; }
 
   // These two show whether the volume is available. The first omits background reads.
@@ -115,7 +116,6 @@ class RequestQueue {
 
   void admit_requests();
   void start_barrier_round();
-  void request_promotion();
   void admit_request(std::list<Request>::iterator request, Instant now);
   FlowIndex select_flow(const Request& request);
   static Selection select_request(Flow& flow);

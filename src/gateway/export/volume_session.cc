@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "base/rare_path.h"
 #include "control/volume_availability.h"
+#include "gateway/export/name_checker.h"
 #include "group/layout.h"
 
 namespace steadydisk {
@@ -20,8 +21,8 @@ constexpr uint64_t kMaxAllocationQueryBytes = 32 * kExtentSize;
 
 class VolumeSession::Handle final : public Volume {
  public:
-  explicit Handle(std::shared_ptr<VolumeSession> session)
-      : session_(std::move(session)), size_(session_->size_) {
+  Handle(std::shared_ptr<VolumeSession> session, ClientLedger& clients)
+      : session_(std::move(session)), clients_(clients), size_(session_->size_) {
     if (session_->is_snapshot()) {
       hold_snapshot("", session_->snapshot_epoch_);
     }
@@ -32,7 +33,33 @@ class VolumeSession::Handle final : public Volume {
       session_->context_.open_snapshots.erase(snapshot);
       session_->context_.on_change();
     }
+    for (const ClientLedger::RecordPointer& record : client_records_) {
+      clients_.remove_connection(record, has_client_ended_);
+    }
   }
+
+  Result<> register_client(uint32_t process_id) override {
+    const proto::VolumeAssignment& header = session_->assignment_->header;
+    std::vector<proto::ExportClient> uses(1);
+    uses[0].set_export_name(header.name());
+    if (session_->is_snapshot()) {
+      uses.clear();
+    } else {
+      uses[0].set_grant(session_->attachment_->get_grant().number);
+    }
+    for (const auto& [base_name, snapshot] : held_snapshots_) {
+      uses.emplace_back().set_export_name(base_name.empty() ? session_->name_
+                                                            : header.name() + "@" + base_name);
+      uses.back().set_snapshot_epoch(snapshot->second);
+    }
+    for (proto::ExportClient& use : uses) {
+      use.set_volume_id(header.volume_id());
+      use.set_process_id(process_id);
+    }
+    return clients_.add_connection(uses).map(
+        [this](auto records) { client_records_ = std::move(records); });
+  }
+  void record_client_end() override { has_client_ended_ = true; }
 
   uint64_t get_size() const override { return size_; }
   bool is_read_only() const override { return session_->is_snapshot(); }
@@ -133,10 +160,22 @@ class VolumeSession::Handle final : public Volume {
     request.offset = offset;
     request.end_offset = request.answered_end_offset = offset + size;
     request.times = {std::exchange(next_arrival_time_, {}).value_or(now), now};
-    session_->requests_.submit(std::move(request));
+    if (request.is_write() && !client_records_.empty()) {
+      client_records_.front()->is_disconnected = false;
+    }
+    if (session_->context_.checks_snapshot_names && !request.error &&
+        (session_->is_snapshot() || request.base_epoch != 0)) {
+      name_checker_.submit_request(std::move(request));
+    } else {
+      session_->requests_.submit(std::move(request));
+    }
   }
 
   std::shared_ptr<VolumeSession> session_;
+  ClientLedger& clients_;
+  std::vector<ClientLedger::RecordPointer> client_records_;  // The export's is the first.
+  bool has_client_ended_ = false;
+  NameChecker name_checker_{session_->context_, *session_->assignment_, session_->requests_};
   uint64_t size_;  // NBD cannot announce a resize.
   bool is_background_ = false;
   std::optional<Instant> next_arrival_time_;
@@ -167,8 +206,9 @@ VolumeSession::VolumeSession(GatewayContext& context, std::shared_ptr<const Assi
   update_assignment();
 }
 
-std::unique_ptr<Volume> VolumeSession::open_handle(std::shared_ptr<VolumeSession> session) {
-  return std::make_unique<Handle>(std::move(session));
+std::unique_ptr<Volume> VolumeSession::open_handle(std::shared_ptr<VolumeSession> session,
+                                                   ClientLedger& clients) {
+  return std::make_unique<Handle>(std::move(session), clients);
 }
 
 void VolumeSession::update_assignment() {
@@ -185,6 +225,19 @@ void VolumeSession::promote_standby() {
   attachment_->promote_standby();
   pause_time_ = std::min(pause_time_, context_.pool.get_time());
   requests_.end_standby();
+}
+
+std::optional<bool> VolumeSession::poll_earlier_promotion() {
+  if (!std::exchange(is_promotion_queried_, true)) {
+    groups_.get_clients().front()->commit_barrier([this](AttachmentEpoch found) {
+      has_earlier_promotion_ = found.grant == attachment_->get_grant().number;
+      if (*has_earlier_promotion_ && attachment_->is_standby()) {
+        requests_.request_promotion();
+      }
+      on_change_();
+    });
+  }
+  return has_earlier_promotion_;
 }
 
 void VolumeSession::start_fence(uint64_t min_restart_count) {
@@ -262,6 +315,24 @@ void VolumeSession::end_session(const Error& error) {
   cancel_group_operations();
   requests_.fail_requests(failure);
   on_change_();
+}
+
+std::optional<SnapshotEpoch> VolumeSession::poll_highest_epoch() {
+  if (groups_.is_complete() && !std::exchange(are_epochs_queried_, true)) {
+    query_epochs(0, 0);
+  }
+  return highest_epoch_;
+}
+
+void VolumeSession::query_epochs(size_t group_index, SnapshotEpoch highest_epoch) {
+  if (group_index == groups_.get_clients().size()) {
+    highest_epoch_ = highest_epoch;
+    on_change_();
+    return;
+  }
+  groups_.get_clients()[group_index]->query_snapshot_epoch([=, this](SnapshotEpoch epoch) {
+    query_epochs(group_index + 1, std::max(highest_epoch, epoch));
+  });
 }
 
 void VolumeSession::cancel_group_operations() {

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "gateway/export/attachment.h"
+#include "gateway/export/client_ledger.h"
 #include "gateway/export/fence_round.h"
 #include "gateway/export/request_queue.h"
 
@@ -25,7 +26,9 @@ class VolumeSession final : public GroupClient::Owner {
   VolumeSession(GatewayContext& context, std::shared_ptr<const Assignment> assignment,
                 const proto::SnapshotExport* snapshot, Callback<> on_change);
 
-  static std::unique_ptr<Volume> open_handle(std::shared_ptr<VolumeSession> session);
+  // `clients` must outlive the handle.
+  static std::unique_ptr<Volume> open_handle(std::shared_ptr<VolumeSession> session,
+                                             ClientLedger& clients);
 
   GroupSet& get_groups() { return groups_; }
   // Call when the header of the assignment has changed.
@@ -36,12 +39,20 @@ class VolumeSession final : public GroupClient::Owner {
   // True if a client of the standby has written, or a group already has the standby's grant.
   bool needs_promotion() const { return requests_.needs_promotion(); }
   void promote_standby();
+  // For a standby: whether an earlier process of this gateway has used its grant. The first call
+  // asks the first group, which every acknowledged write has fenced. `on_change` reports the
+  // answer.
+  std::optional<bool> poll_earlier_promotion();
   void start_fence(uint64_t min_restart_count);
   void start_serving();  // As the writer or as a standby.
 
   // Fails all present and future requests.
   void end_session(const Error& error);
   bool has_ended() const { return requests_.get_failure().has_value(); }
+
+  // For a session that has ended: the highest snapshot epoch of its groups. The first call asks
+  // them, and `on_change` reports the answer.
+  std::optional<SnapshotEpoch> poll_highest_epoch();
 
   using Wait = RequestQueue::Wait;
   std::optional<Wait> find_oldest_wait() const;
@@ -56,6 +67,7 @@ class VolumeSession final : public GroupClient::Owner {
   void start_queue();
   void start_fence_round(uint64_t min_restart_count);
   void cancel_group_operations();
+  void query_epochs(size_t group_index, SnapshotEpoch highest_epoch);
   void handle_fence_commit() override;
   void handle_newer_attachment(AttachmentEpoch attachment) override;
 
@@ -69,6 +81,10 @@ class VolumeSession final : public GroupClient::Owner {
   uint64_t session_id_ = context_.pool.get_runtime().random.draw_bits() | 1;
   Callback<> on_change_;
   std::optional<Attachment> attachment_;  // Empty for a snapshot.
+  bool is_promotion_queried_ = false;
+  std::optional<bool> has_earlier_promotion_;
+  bool are_epochs_queried_ = false;
+  std::optional<SnapshotEpoch> highest_epoch_;
   // Since when requests wait for the attachment. Instant::max() while they are served.
   Instant pause_time_ = context_.pool.get_time();
   std::optional<size_t> rolled_back_group_index_;  // Of the last that lacked committed writes.

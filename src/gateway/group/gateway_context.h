@@ -2,6 +2,7 @@
 
 #include <array>
 #include <bit>
+#include <map>
 #include <set>
 
 #include "client/node_pool.h"
@@ -36,6 +37,11 @@ struct GatewayContext {
   Buffer zeroes = Buffer::allocate_zeroed(size_t{kMaxTransferBlocks} * kBlockSize);
   OpenSnapshots open_snapshots;  // Clients use them, so the manager refuses to delete them.
   Callback<> on_change;  // Of an attachment or of `open_snapshots`. It must only schedule work.
+  // False if each assignment comes from the manager for the one command that uses it.
+  bool checks_snapshot_names = false;
+  // By id. Each runs once the leading manager has sent the assignments as of after its insertion.
+  std::map<uint64_t, Callback<>> name_checks;
+  uint64_t last_name_check_id = 0;
   // Another process with this gateway's identity has fenced one of its attachments.
   bool is_replaced = false;
   StepQueue steps{pool.get_runtime().loop};  // Last, because its steps own group clients.

@@ -53,6 +53,12 @@ void GroupClient::commit_barrier(Callback<AttachmentEpoch> on_done) {
   });
 }
 
+void GroupClient::query_snapshot_epoch(Callback<SnapshotEpoch> on_done) {
+  stream_.submit(Barrier{}, [on_done = std::move(on_done)](const auto& reply, const auto&) mutable {
+    on_done(reply.snapshot_epoch);
+  });
+}
+
 void GroupClient::commit_mutation(Mutation mutation, CommitStream::Completion on_done) {
   mutation.sequence = ++last_sequence_;
   mutation.snapshot_epoch = *owner_.snapshot_clock;

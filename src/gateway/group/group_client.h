@@ -52,6 +52,8 @@ class GroupClient final : private CommitStream::Observer {
   bool check_superseded(AttachmentEpoch attachment);
   // Raises the watermark to the group's commit position, and reports the group's attachment.
   void commit_barrier(Callback<AttachmentEpoch> on_done);
+  // Commits a barrier, and reports the group's snapshot epoch.
+  void query_snapshot_epoch(Callback<SnapshotEpoch> on_done);
   // Assigns the sequence number and the snapshot epoch. `on_done` must raise the snapshot clock.
   void commit_mutation(Mutation mutation, CommitStream::Completion on_done);
   // Makes sure that the group has a primary, and learns its committed membership.

@@ -63,7 +63,14 @@ GroupRead::GroupRead(GroupClient& group, Kind kind, BlockRange blocks, SnapshotE
       start_time_(pool_.get_time()),
       timer_(pool_.get_runtime().loop),
       sources_{Source(*this), Source(*this), Source(*this)} {
-  start_round();
+  if (!options_.starts_with_barrier) {
+    start_round();
+    return;
+  }
+  group_.commit_barrier(barrier_lifetime_.emplace().bind([this](AttachmentEpoch) {
+    watermark_ = group_.get_stream().get_watermark();
+    start_round();
+  }));
 }
 
 HedgeDelay& GroupRead::get_hedge_delay() const {
@@ -219,6 +226,8 @@ void GroupRead::handle_read_reply(Source& source, bool is_confirm, ReadReply&& r
   } else if (!is_reply_valid(reply)) {
     count_rare_path<"gateway.invalid_read_reply">();
     source.is_corrupt = true;
+  } else if (options_.needs_applied_watermark && reply.position.index < watermark_.index) {
+    group_.avoid_member(source.member.id, kLaggingMemberAvoidance);
   } else if (!reply.uncopied_blocks.empty() && !group_.get_origin()) {
     count_rare_path<"gateway.member_missed_end_of_copy">();
     group_.avoid_member(source.member.id, kUnusableMemberAvoidance);
@@ -346,7 +355,8 @@ void GroupRead::read_origin() {
                                                           : abandon_origin_read();
   };
   origin_read_ = std::make_unique<GroupRead>(origin_->client, kind_, blocks_,
-                                             origin_->snapshot_epoch, finish_read, options_);
+                                             origin_->snapshot_epoch, finish_read,
+                                             Options{options_.is_background, options_.base_epoch});
 }
 
 // The clone's copy may have ended, and the origin been deleted, since the member answered.

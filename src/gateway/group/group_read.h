@@ -15,6 +15,9 @@ class GroupRead {
   struct Options {
     bool is_background;        // It may wait in a node's scheduler, so it is hedged much later.
     SnapshotEpoch base_epoch;  // For ReadRequest::Kind::kChanges.
+    // Only a member that has applied the group's watermark may answer, also for a snapshot.
+    bool needs_applied_watermark;
+    bool starts_with_barrier;  // Which raises the watermark to the group's commit position.
   };
 
   // `snapshot_epoch` is zero for the volume itself. A successful kData reply has verified data for
@@ -86,6 +89,7 @@ class GroupRead {
   std::unique_ptr<GroupRead> origin_read_;
   bool is_hedged_ = false;
   bool needs_barrier_ = false;
+  std::optional<Lifetime> barrier_lifetime_;
 };
 
 }  // namespace steadydisk

@@ -78,6 +78,10 @@ void AssignmentStream::start_revision(bool is_full) {
   auto changed_groups = std::exchange(gateway_.changed_groups, {});
   revision_.emplace().set_revision(++gateway_.sent_revision);
   revision_->set_is_full(is_full);
+  revision_->set_name_check_id(sent_name_check_id_ = name_check_id_);
+  for (const auto& [name, revision] : gateway_.forgotten_client_names) {
+    revision_->add_forgotten_client_names(name);
+  }
   for (const VolumeId id : is_full ? gateway_.volume_ids : dirty_ids) {
     if (gateway_.volume_ids.contains(id)) {
       add_volume(context_.state.get_volume(id), changed_groups[id]);

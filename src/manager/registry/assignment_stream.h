@@ -25,7 +25,13 @@ class AssignmentStream {
   AssignmentStream(const LeaderContext& context, GatewayState& gateway, bool accepts_group_changes);
 
   GatewayState& get_gateway() const { return gateway_; }
-  bool has_update() const { return revision_ || !gateway_.dirty_volume_ids.empty(); }
+  bool has_update() const {
+    return revision_ || !gateway_.dirty_volume_ids.empty() || sent_name_check_id_ < name_check_id_;
+  }
+  // Has the next revision answer GatewayHeartbeat::name_check_id. Returns false if `id` is not new.
+  bool request_name_check(uint64_t id) {
+    return id > std::exchange(name_check_id_, std::max(name_check_id_, id));
+  }
   void fill_next_update(proto::AssignmentUpdate& update);
 
  private:
@@ -49,6 +55,8 @@ class AssignmentStream {
   const LeaderContext& context_;
   GatewayState& gateway_;
   bool accepts_group_changes_;
+  uint64_t name_check_id_ = 0;
+  uint64_t sent_name_check_id_ = 0;
   std::map<VolumeId, std::array<SentGroups, 2>> sent_groups_;  // By is_origin.
   // The last message of the current revision. Its volumes are as they were when it began.
   std::optional<proto::AssignmentUpdate> revision_;

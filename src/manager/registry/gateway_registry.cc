@@ -14,6 +14,22 @@ namespace {
 
 constexpr Duration kUpdateDelay = 2ms;
 
+// A client knows a socket, and so also reaches a gateway that has another name than its
+// predecessor.
+const proto::ExportClients& find_previous_clients(const ClusterState& state,
+                                                  const GatewayState& gateway,
+                                                  const proto::RegisterGateway& request) {
+  const proto::ExportClients* newest = &gateway.clients;
+  for (const auto& [name, other] : state.get_gateways()) {
+    if (!request.boot_id().empty() && other.clients.boot_id() == request.boot_id() &&
+        other.clients.socket_path() == request.socket_path() && !other.is_up() &&
+        other.clients.sequence() > newest->sequence()) {
+      newest = &other.clients;
+    }
+  }
+  return *newest;
+}
+
 }  // namespace
 
 GatewayRegistry::GatewayRegistry(const LeaderContext& context, NodeRegistry& nodes)
@@ -49,28 +65,37 @@ Result<Admission> GatewayRegistry::register_gateway(ConnectionId id,
   }
   GatewayState& gateway =
       known != nullptr && !known->is_removed ? *known : state.add_gateway(request.name());
+  // The process that has passed its identity check is the original, whichever registers first.
   Result<Admission> admission =
-      arbitrate_identity(gateway.presence, gateway.name, request.session_id(), arrival_time,
-                         context_.get_time(), context_.options.gateway_timeout, request.location());
+      gateway.heartbeat.is_starting() && !request.is_starting()
+          ? Admission::kAdmitted
+          : arbitrate_identity(gateway.presence, gateway.name, request.session_id(), arrival_time,
+                               context_.get_time(), context_.options.gateway_timeout,
+                               request.location());
   if (admission != Admission::kAdmitted) {
     return admission;
   }
   context_.server.close_connection(gateway.presence.connection_id);
   handle_close(gateway.presence.connection_id);
-  sessions_.try_emplace(id, context_, gateway, request.accepts_group_changes());
   if (gateway.presence.session_id != request.session_id()) {
+    // The previous process may have applied them, and then have had newer clients.
+    gateway.forgotten_client_names.clear();
     const bool was_short_run =
         gateway.presence.session_id != 0 &&
         gateway.presence.last_message_time - gateway.start_time < kMinStableRunTime;
     gateway.short_run_count = was_short_run ? gateway.short_run_count + 1 : 0;
     gateway.start_time = context_.get_time();
   }
+  sessions_.try_emplace(id, context_, gateway, request.accepts_group_changes());
   gateway.presence = {id, request.session_id(), context_.get_time()};
   gateway.is_down = false;
   gateway.heartbeat.Clear();
+  gateway.heartbeat.set_is_starting(request.is_starting());
 
   proto::FromManager message;
   message.mutable_gateway_registered()->set_cluster_id(state.get_cluster_id());
+  *message.mutable_gateway_registered()->mutable_clients() =
+      find_previous_clients(state, gateway, request);
   context_.send_when_durable(id, std::move(message));
   nodes_.send_directory(id);
   send_update(id);
@@ -90,6 +115,13 @@ void GatewayRegistry::handle_heartbeat(ConnectionId id, const proto::GatewayHear
     if (!heartbeat.has_statistics()) {
       *gateway->heartbeat.mutable_statistics() = std::move(statistics);
     }
+    if (heartbeat.has_clients()) {
+      gateway->clients.Swap(gateway->heartbeat.mutable_clients());
+      gateway->heartbeat.clear_clients();
+      sessions_.at(id).has_reported_clients = true;
+    }
+    absl::erase_if(gateway->forgotten_client_names,
+                   [&](const auto& entry) { return entry.second <= heartbeat.applied_revision(); });
     if (gateway->is_removed) {
       context_.state.add_gateway(gateway->name);
     }
@@ -97,6 +129,13 @@ void GatewayRegistry::handle_heartbeat(ConnectionId id, const proto::GatewayHear
       add_late_write(context_.state, gateway->name, write);
     }
     record_attachment_progress(*gateway);
+    if (Session& session = sessions_.at(id);
+        session.assignments.request_name_check(heartbeat.name_check_id())) {
+      context_.state.get_writer().confirm_leadership();
+      if (!session.is_update_scheduled) {
+        send_update(id);
+      }
+    }
   }
 }
 
@@ -121,6 +160,12 @@ void GatewayRegistry::record_attachment_progress(GatewayState& gateway) {
         std::ranges::count(heartbeat.fencing_volume_ids(), id) > 0) {
       return false;
     }
+    const uint64_t abort_grant = volume->record.abort_grant();
+    for (const proto::VolumeGrant& displaced : heartbeat.displaced_grants()) {
+      if (displaced.volume_id() == id && displaced.grant() == abort_grant) {
+        volume->record.set_late_abort_grant(abort_grant);
+      }
+    }
     finish_renewal(state, *volume);
     return true;
   });
@@ -136,6 +181,10 @@ void GatewayRegistry::handle_release_reply(ConnectionId id, const proto::Release
 void GatewayRegistry::handle_close(ConnectionId id) {
   if (GatewayState* gateway = find_gateway(id)) {
     gateway->presence.connection_id = 0;
+    // While it is connected, the gateway tells each new leader.
+    if (sessions_.at(id).has_reported_clients && !gateway->is_removed) {
+      context_.state.save_gateway(*gateway);
+    }
     sessions_.erase(id);
   }
 }

@@ -30,6 +30,7 @@ class GatewayRegistry {
 
     AssignmentStream assignments;
     bool is_update_scheduled = false;
+    bool has_reported_clients = false;
     Timer timer;
     Lifetime lifetime;
   };

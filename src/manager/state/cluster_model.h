@@ -129,6 +129,9 @@ struct GatewayState {
   uint64_t last_release_request_id = 0;
   // The update that announced each renewal which is still pending.
   absl::btree_map<VolumeId, uint64_t> renewal_revisions;
+  proto::ExportClients clients;  // The last that it has reported.
+  // AssignmentUpdate::forgotten_client_names, each until the gateway has applied this revision.
+  absl::btree_map<std::string, uint64_t> forgotten_client_names;
   bool is_removed = false;  // It has no record, and is listed again once it registers.
 
   bool is_up() const { return presence.connection_id != 0 && !is_down; }

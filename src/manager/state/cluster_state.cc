@@ -74,11 +74,21 @@ GatewayState* ClusterState::find_gateway(const std::string& name) {
 }
 
 GatewayState& ClusterState::add_gateway(const std::string& name) {
-  writer_.put_record(make_gateway_record(name));
   GatewayState& gateway = gateways_[name];
   gateway.name = name;
   gateway.is_removed = false;
+  save_gateway(gateway);
   return gateway;
+}
+
+void ClusterState::save_gateway(const GatewayState& gateway) {
+  // A gateway must not be able to exceed the size of a transaction. Its state file has them too.
+  constexpr size_t kMaxClientBytes = 256 << 10;
+  proto::GatewayRecord record = make_gateway_record(gateway.name);
+  if (gateway.clients.sequence() != 0 && gateway.clients.ByteSizeLong() <= kMaxClientBytes) {
+    *record.mutable_clients() = gateway.clients;
+  }
+  writer_.put_record(record);
 }
 
 void ClusterState::remove_gateway(GatewayState& gateway) {

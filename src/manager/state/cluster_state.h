@@ -63,6 +63,7 @@ class ClusterState {
   const std::map<std::string, GatewayState>& get_gateways() const { return gateways_; }
   GatewayState* find_gateway(const std::string& name);
   GatewayState& add_gateway(const std::string& name);
+  void save_gateway(const GatewayState& gateway);
   // Erases the record of a gateway that has no volume. The object stays valid.
   void remove_gateway(GatewayState& gateway);
   // Schedules an update for the gateways that export the volume, or did before.

@@ -59,6 +59,7 @@ Result<> ClusterState::load_processes(CatalogContents& contents) {
   }
   for (const proto::GatewayRecord& record : contents.gateways) {
     gateways_[record.name()].name = record.name();
+    gateways_[record.name()].clients = record.clients();
   }
   std::ranges::sort(contents.deletions, {}, &proto::DeletionRecord::sequence);
   deletions_.assign(contents.deletions.begin(), contents.deletions.end());

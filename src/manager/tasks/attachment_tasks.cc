@@ -4,6 +4,7 @@
 #include "manager/state/attachment_state.h"
 #include "manager/state/names.h"
 #include "manager/state/volume_guards.h"
+#include "manager/tasks/former_clients.h"
 #include "manager/tasks/growth_checks.h"
 #include "manager/tasks/listing.h"
 #include "manager/tasks/release_query.h"
@@ -88,8 +89,12 @@ Result<> check_attachable(ClusterState& state, VolumeState& volume, const std::s
 
 class AttachTask final : public AdminTask {
  public:
-  AttachTask(const AdminContext& context, Export target, GatewayState& gateway)
-      : AdminTask(context, target.name), export_(std::move(target)), gateway_(gateway) {}
+  AttachTask(const AdminContext& context, Export target, GatewayState& gateway,
+             bool forgets_clients)
+      : AdminTask(context, target.name),
+        export_(std::move(target)),
+        gateway_(gateway),
+        forgets_clients_(forgets_clients) {}
 
   Outcome advance_task(bool is_expired) override {
     VolumeState* volume = export_.find_volume(state_);
@@ -114,6 +119,9 @@ class AttachTask final : public AdminTask {
       } else if (Outcome granted = grant_volume(*volume, is_expired); !granted || !*granted) {
         return granted;
       }
+      if (forgets_clients_) {
+        forget_former_clients(state_, gateway_, *volume, export_.name);
+      }
       revision_ = gateway_.get_pending_revision();
     }
     return wait_for_gateway(*volume, is_expired);
@@ -133,6 +141,9 @@ class AttachTask final : public AdminTask {
       return attachable;
     }
     if (volume.record.gateway().empty()) {
+      if (Result<> ended = check_former_clients(gateway_, volume); !ended && !forgets_clients_) {
+        return ended;
+      }
       if (Outcome confirmed = wait_for_confirmation(volume, is_expired);
           !confirmed || !*confirmed) {
         return confirmed;
@@ -170,6 +181,7 @@ class AttachTask final : public AdminTask {
 
   Export export_;
   GatewayState& gateway_;
+  bool forgets_clients_;
   uint64_t revision_ = 0;
   uint64_t grant_ = 0;
 };
@@ -298,7 +310,8 @@ Result<AdminTasks> plan_attachment(const AdminContext& context,
         return tl::unexpected(attachable.error());
       }
     }
-    tasks.push_back(std::make_unique<AttachTask>(context, std::move(target), *gateway));
+    tasks.push_back(std::make_unique<AttachTask>(context, std::move(target), *gateway,
+                                                 request.forget_clients()));
   }
   return tasks;
 }

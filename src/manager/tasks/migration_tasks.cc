@@ -1,8 +1,10 @@
 #include "manager/tasks/migration_tasks.h"
 
+#include <map>
 #include <set>
 
 #include "manager/state/attachment_state.h"
+#include "manager/tasks/former_clients.h"
 #include "manager/tasks/growth_checks.h"
 #include "manager/tasks/listing.h"
 #include "manager/tasks/release_query.h"
@@ -18,6 +20,16 @@ Result<> check_migration(ClusterState& state, VolumeState& volume, const Request
     return make_error(ErrorCode::kFailedPrecondition, "volume '{}' is not attached", record.name());
   }
   if (request.action() != Request::START) {
+    // After a success the caller ends the guest on one side, so the migration must have ended as
+    // the request asks.
+    const bool has_ended_as_requested = request.action() == Request::ABORT
+                                            ? record.abort_grant() == record.grant()
+                                            : !record.is_handover_absent();
+    if (!is_migrating(volume) && !has_ended_as_requested) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "volume '{}' is not migrating; it is attached to gateway '{}'",
+                        record.name(), record.gateway());
+    }
     return {};
   }
   if (is_migrating(volume) && record.standby_gateway() != request.gateway()) {
@@ -38,16 +50,92 @@ Result<> check_migration(ClusterState& state, VolumeState& volume, const Request
   return {};
 }
 
+// Shared by the tasks of one abort, which may name the disks of one guest. It aborts none of the
+// migrations unless every destination has agreed.
+class StandbyReleases {
+ public:
+  StandbyReleases(const AdminContext& context, const Request& request) : context_(context) {
+    request_.set_action(request.action());
+    request_.set_force(request.force());
+  }
+
+  void add_volume(VolumeId id) { queries_.try_emplace(id); }
+
+  // The first failure is final. After a success, only the release of `volume` is checked again.
+  AdminTask::Outcome poll_releases(const VolumeState& volume, bool is_expired) {
+    if (result_) {
+      return *result_ ? poll_release(volume.record.id(), is_expired) : result_;
+    }
+    bool is_waiting = false;
+    for (const auto& [id, query] : queries_) {
+      const AdminTask::Outcome outcome = poll_release(id, is_expired);
+      if (outcome && !*outcome) {
+        queries_.clear();
+        return result_ = outcome;
+      }
+      is_waiting |= !outcome;
+    }
+    return is_waiting ? std::nullopt : result_ = Result<>{};
+  }
+  void end_release(VolumeId id) { queries_.erase(id); }
+
+ private:
+  // A standby that has written runs the guest, and so may one that does not answer.
+  AdminTask::Outcome poll_release(VolumeId id, bool is_expired) {
+    VolumeState* volume = context_.state.find_volume(id);
+    if (volume == nullptr) {
+      return Result<>{};
+    }
+    if (!is_migrating(*volume)) {
+      return check_migration(context_.state, *volume, request_);
+    }
+    GatewayState& standby = *context_.state.find_gateway(volume->record.standby_gateway());
+    if (standby.is_down || is_expired) {
+      if (request_.force()) {
+        return Result<>{};
+      }
+      return make_error(ErrorCode::kUnavailable,
+                        "gateway '{}' does not answer or reaches no quorum, so a client may have "
+                        "written to volume '{}' through it; use --force to fence it",
+                        standby.name, volume->record.name());
+    }
+    std::optional<ReleaseQuery>& query = queries_.at(id);
+    if (!query || &query->get_gateway() != &standby) {
+      query.emplace(context_, standby, id);
+    }
+    const std::optional<bool> is_released = query->poll_gateway(get_standby_grant(*volume));
+    if (!is_released) {
+      return std::nullopt;
+    }
+    if (!*is_released) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the migration of volume '{}' has completed: a client has written through "
+                        "gateway '{}'",
+                        volume->record.name(), standby.name);
+    }
+    return Result<>{};
+  }
+
+  const AdminContext& context_;
+  Request request_;
+  std::map<VolumeId, std::optional<ReleaseQuery>> queries_;
+  AdminTask::Outcome result_;
+};
+
 // Its subject is one volume of each consistency group.
 class MigrationTask final : public AdminTask {
  public:
-  MigrationTask(const AdminContext& context, const VolumeState& volume, const Request& request)
+  MigrationTask(const AdminContext& context, const VolumeState& volume, const Request& request,
+                std::shared_ptr<StandbyReleases> releases)
       : AdminTask(context, volume.record.name()),
         volume_id_(volume.record.id()),
-        first_grant_(volume.record.first_grant()) {
+        first_grant_(volume.record.first_grant()),
+        releases_(std::move(releases)) {
+    releases_->add_volume(volume_id_);
     request_.set_action(request.action());
     request_.set_gateway(request.gateway());
     request_.set_force(request.force());
+    request_.set_forget_clients(request.forget_clients());
   }
 
   Outcome advance_task(bool is_expired) override {
@@ -74,6 +162,9 @@ class MigrationTask final : public AdminTask {
     if (Outcome fenced = wait_for_fences(*volume, is_expired); !fenced || !*fenced) {
       return fenced;
     }
+    if (Result<> in_time = check_abort_in_time(*volume); !in_time) {
+      return in_time;
+    }
     return finish_after(gateway_wait_, is_expired);
   }
 
@@ -93,31 +184,25 @@ class MigrationTask final : public AdminTask {
       return allowed ? start_after_fences(volume, is_expired) : allowed;
     }
     if (!is_migrating(volume)) {
-      // After a success the caller resumes the guest on the source, so that needs a real abort.
-      if (request_.action() == Request::ABORT &&
-          volume.record.abort_grant() != volume.record.grant()) {
-        return make_error(ErrorCode::kFailedPrecondition,
-                          "volume '{}' is not migrating; it is attached to gateway '{}'",
-                          get_subject(), volume.record.gateway());
-      }
       return Result<>{};
     }
     const std::string source_name = volume.record.gateway();
     const std::string standby_name = volume.record.standby_gateway();
     if (request_.action() == Request::FINISH) {
       finish_migration(state_, volume);
-    } else if (Outcome released = release_standby(volume, is_expired); !released || !*released) {
+    } else if (Outcome released = releases_->poll_releases(volume, is_expired);
+               !released || !*released) {
       return released;
     } else {
       abort_migration(state_, volume, /*is_requested=*/true);
     }
-    release_query_.reset();
+    releases_->end_release(volume_id_);
     gateway_wait_.add_gateways(context_, {source_name, standby_name});
     return Result<>{};
   }
 
   Outcome start_after_fences(VolumeState& volume, bool is_expired) {
-    const GatewayState& standby = *state_.find_gateway(request_.gateway());
+    GatewayState& standby = *state_.find_gateway(request_.gateway());
     if (!standby.is_up()) {
       if (!standby.is_down && !is_expired) {
         return std::nullopt;
@@ -125,7 +210,15 @@ class MigrationTask final : public AdminTask {
       return make_error(ErrorCode::kUnavailable, "cannot migrate '{}': gateway '{}' is down",
                         get_subject(), standby.name);
     }
+    std::vector<VolumeState*> peers = state_.list_epoch_peers(volume);
+    std::erase_if(peers, [](const VolumeState* peer) { return peer->record.gateway().empty(); });
     if (!is_migrating(volume)) {
+      for (const VolumeState* peer : peers) {
+        if (Result<> ended = check_former_clients(standby, *peer);
+            !ended && !request_.forget_clients()) {
+          return ended;
+        }
+      }
       if (Outcome fenced = wait_for_fences(volume, is_expired); !fenced || !*fenced) {
         return fenced;
       }
@@ -135,36 +228,28 @@ class MigrationTask final : public AdminTask {
       }
       start_migration(state_, volume, standby.name);
     }
+    if (request_.forget_clients()) {
+      for (VolumeState* peer : peers) {
+        forget_former_clients(state_, standby, *peer, peer->record.name());
+      }
+    }
     standby_revision_ = standby.get_pending_revision();
     return Result<>{};
   }
 
-  // A standby that has written runs the guest, and so may one that does not answer.
-  Outcome release_standby(const VolumeState& volume, bool is_expired) {
-    GatewayState& standby = *state_.find_gateway(volume.record.standby_gateway());
-    if (standby.is_down || is_expired) {
-      if (request_.force()) {
-        return Result<>{};
+  // A standby that restarts forgets its release, and can use its grant before the source's fence.
+  Result<> check_abort_in_time(VolumeState& volume) const {
+    for (const VolumeState* peer : state_.list_epoch_peers(volume)) {
+      if (request_.action() == Request::ABORT && !request_.force() &&
+          peer->record.late_abort_grant() == peer->record.grant() && peer->record.grant() != 0) {
+        return make_error(ErrorCode::kFailedPrecondition,
+                          "the destination had taken volume '{}' over before it was fenced, and "
+                          "may have written; the volume is back on gateway '{}', but its guest "
+                          "must be restarted",
+                          peer->record.name(), peer->record.gateway());
       }
-      return make_error(ErrorCode::kUnavailable,
-                        "gateway '{}' does not answer, so a client may have written to volume '{}' "
-                        "through it; use --force to fence it",
-                        standby.name, get_subject());
     }
-    if (!release_query_ || &release_query_->get_gateway() != &standby) {
-      release_query_.emplace(context_, standby, volume_id_);
-    }
-    const std::optional<bool> is_released = release_query_->poll_gateway(get_standby_grant(volume));
-    if (!is_released) {
-      return std::nullopt;
-    }
-    if (!*is_released) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "the migration of volume '{}' has completed: a client has written through "
-                        "gateway '{}'",
-                        get_subject(), standby.name);
-    }
-    return Result<>{};
+    return {};
   }
 
   Outcome wait_for_standby(VolumeState& volume, bool is_expired) const {
@@ -195,10 +280,10 @@ class MigrationTask final : public AdminTask {
 
   VolumeId volume_id_;
   uint64_t first_grant_;  // Of the attachment that the request concerns.
+  std::shared_ptr<StandbyReleases> releases_;
   Request request_;
   bool is_changed_ = false;
   uint64_t standby_revision_ = 0;
-  std::optional<ReleaseQuery> release_query_;
   GatewayWait gateway_wait_;
 };
 
@@ -284,13 +369,14 @@ Result<AdminTasks> plan_migration(const AdminContext& context, const Request& re
     }
   }
   AdminTasks tasks;
+  const auto releases = std::make_shared<StandbyReleases>(context, request);
   std::set<const VolumeState*> first_peers;
   for (VolumeState* volume : *volumes) {
     if (Result<> allowed = check_migration(state, *volume, request); !allowed) {
       return tl::unexpected(allowed.error());
     }
     if (first_peers.insert(state.list_epoch_peers(*volume).front()).second) {
-      tasks.push_back(std::make_unique<MigrationTask>(context, *volume, request));
+      tasks.push_back(std::make_unique<MigrationTask>(context, *volume, request, releases));
     }
   }
   return tasks;

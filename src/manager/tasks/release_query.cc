@@ -26,6 +26,7 @@ std::optional<bool> ReleaseQuery::poll_gateway(uint64_t grant) {
     request.set_volume_id(volume_id_);
     request.set_grant(grant);
     request.set_request_id(request_id_);
+    request.set_revision(gateway_.get_pending_revision());
     context_.send_when_durable(gateway_.presence.connection_id, std::move(message));
   }
   // The answer to a concurrent query's later request is as good.

@@ -93,7 +93,8 @@ void VolumeSetDriver::end_migration() {
                                                                    : Migration::FINISH);
   request.mutable_migrate_volumes()->set_force(random_.draw_chance(0.5));
   send_request(request, is_volume_request_pending_, [this](const auto& reply) {
-    is_abort_possible_ &= !has_error(reply, ErrorCode::kFailedPrecondition);
+    // The migration has ended, and only the request for that outcome succeeds.
+    is_abort_possible_ ^= has_error(reply, ErrorCode::kFailedPrecondition);
     if (!reply) {
       return;
     }

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "gateway/export/client_ledger.h"
+#include "gateway/export/gateway_state.pb.h"
+#include "gateway/gateway.h"
+
+namespace steadydisk {
+
+// Carries the ClientLedger across restarts. The state file and the manager each have a copy,
+// because the file can be lost or unwritable, and the manager absent. The newer copy counts.
+class ClientRecovery {
+ public:
+  explicit ClientRecovery(const GatewayOptions& options) : options_(options) {}
+
+  void load_state(const proto::GatewayState& state, ClientLedger& ledger);
+  // Call with each registration's copy, before the assignments that follow it.
+  void load_manager_copy(const proto::ExportClients& copy, ClientLedger& ledger);
+
+  void record_change() { ++sequence_; }
+  proto::ExportClients make_copy(const ClientLedger& ledger) const;
+
+ private:
+  void load_copy(proto::ExportClients copy, ClientLedger& ledger);
+
+  const GatewayOptions& options_;
+  uint64_t sequence_ = 0;
+  uint64_t file_sequence_ = 0;  // At the start of this process.
+  bool accepts_manager_copy_ = true;
+};
+
+}  // namespace steadydisk

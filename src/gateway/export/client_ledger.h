@@ -1,0 +1,67 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <map>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/callback.h"
+#include "base/result.h"
+#include "control/control.pb.h"
+
+namespace steadydisk {
+
+// The clients that have opened an export, and have not been seen to end. A client that loses its
+// connection opens the same name again, at any later time, and repeats its requests. The ledger
+// refuses it if the name has come to mean another attachment or snapshot since.
+class ClientLedger {
+ public:
+  struct Record {
+    proto::ExportClient client;
+    size_t connection_count = 0;
+    // A connection was lost, and none is known to have replaced it.
+    bool is_disconnected = false;
+    bool is_from_predecessor = false;  // No connection to this process has used the record.
+  };
+  using RecordPointer = std::shared_ptr<Record>;
+
+  // `on_change` reports a change of list_clients(). It must only schedule work.
+  explicit ClientLedger(Callback<> on_change) : on_change_(std::move(on_change)) {}
+
+  // `uses` has the export, and then the bases of its dirty bitmaps. Fails, and changes nothing, if
+  // the client may have used one of their names for an export that has ended.
+  Result<std::vector<RecordPointer>> add_connection(std::span<const proto::ExportClient> uses);
+  // `has_client_ended` means that the client has closed the connection, and will not reconnect.
+  void remove_connection(const RecordPointer& record, bool has_client_ended);
+
+  // Replaces the clients of earlier processes of this gateway. They count as disconnected.
+  void load_clients(const proto::ExportClients& saved);
+  void list_clients(proto::ExportClients& output) const;
+  // Call with each new header of a volume. It is empty if the volume is not assigned.
+  void update_exports(uint64_t volume_id, const proto::VolumeAssignment& header);
+  void end_unassigned_exports(absl::FunctionRef<bool(uint64_t volume_id)> is_assigned);
+  // Call when the session with `grant` has ended, even if the attachment continues.
+  void end_session_clients(uint64_t volume_id, uint64_t grant);
+
+  // Forgets the clients of the ended exports with `name`, and of a volume's snapshots.
+  void forget_ended_clients(const std::string& name);
+  void forget_exited_processes(absl::FunctionRef<bool(uint32_t process_id)> is_running);
+  // Visits the running processes that will reconnect to an export which has not ended.
+  void visit_disconnected_processes(
+      absl::FunctionRef<void(const proto::ExportClient&)> visit) const;
+
+ private:
+  Result<> check_client(const proto::ExportClient& client) const;
+  RecordPointer add_client(const proto::ExportClient& client);
+  void erase_records(absl::FunctionRef<bool(const Record&)> is_selected);
+  RecordPointer find_record(const proto::ExportClient& client) const;
+  void set_export_ended(Record& record, bool has_ended);
+
+  Callback<> on_change_;
+  std::multimap<uint64_t, RecordPointer> records_;  // By volume_id.
+};
+
+}  // namespace steadydisk

@@ -1,0 +1,23 @@
+#include "manager/tasks/former_clients.h"
+
+namespace steadydisk {
+
+Result<> check_former_clients(const GatewayState& gateway, const VolumeState& volume) {
+  for (const proto::ExportClient& client : gateway.clients.clients()) {
+    if (client.process_id() == 0 && client.export_name() == volume.record.name()) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "a client of an earlier attachment of '{}' may still reconnect to gateway "
+                        "'{}', and overwrite newer data; end it, and use --forget-clients",
+                        volume.record.name(), gateway.name);
+    }
+  }
+  return {};
+}
+
+void forget_former_clients(ClusterState& state, GatewayState& gateway, VolumeState& volume,
+                           const std::string& name) {
+  state.publish_volume(volume);
+  gateway.forgotten_client_names[name] = gateway.get_pending_revision();
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "manager/state/cluster_state.h"
+
+// The clients of a gateway's ended attachments. The gateway itself refuses them when they
+// reconnect.
+namespace steadydisk {
+
+// Precedes a new attachment of `volume`. Fails if the gateway cannot tell such a client from a new
+// one, and so would refuse both.
+Result<> check_former_clients(const GatewayState& gateway, const VolumeState& volume);
+// Has the gateway forget those of `name`, which is the name of `volume` or of one of its snapshots,
+// with its pending revision. The gateway must export one of them.
+void forget_former_clients(ClusterState& state, GatewayState& gateway, VolumeState& volume,
+                           const std::string& name);
+
+}  // namespace steadydisk

@@ -1,0 +1,212 @@
+#include <gmock/gmock.h>
+
+#include "gateway/export/gateway_state.pb.h"
+#include "sim/scenarios/cluster_fixture.h"
+
+namespace steadydisk::sim {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr uint32_t kOldProcessId = 100;
+constexpr uint32_t kNewProcessId = 200;
+constexpr uint32_t kUnidentified = 0;
+constexpr const char* kAttachRequest = "attach_volumes { names: 'v' gateway: 'gateway0' }";
+constexpr const char* kForgetRequest =
+    "attach_volumes { names: 'v' gateway: 'gateway0' forget_clients: true }";
+constexpr const char* kDetachRequest = "detach_volumes { names: 'v' }";
+constexpr const char* kFenceRequest = "fence_gateway { name: 'gateway0' }";
+constexpr const char* kCreateSnapshotRequest = "create_snapshots { snapshot: 's' }";
+
+// Clients that lose their connection to gateway0, and open the same name again.
+class FormerClientTest : public ClusterFixture {
+ protected:
+  FormerClientTest() : ClusterFixture(3) {}
+
+  // Null if the gateway refuses the client.
+  std::unique_ptr<Volume> connect_client(uint32_t process_id, const std::string& name = "v",
+                                         const std::string& base_name = "") {
+    std::unique_ptr<Volume> handle = open_export(name);
+    if (!base_name.empty()) {
+      handle->hold_base(base_name);
+    }
+    return handle->register_client(process_id) ? std::move(handle) : nullptr;
+  }
+  // Opens the export and closes it in order.
+  bool can_connect(uint32_t process_id, const std::string& name = "v") {
+    const std::unique_ptr<Volume> handle = connect_client(process_id, name);
+    if (handle) {
+      handle->record_client_end();
+    }
+    return handle != nullptr;
+  }
+  void kill_gateway() {
+    world.run_for(1s);
+    volume.reset();
+    get_gateway(0).crash(CrashKind::kKill);
+    world.run_for(10ms);
+  }
+  void kill_gateway_with_client(uint32_t process_id) {
+    volume = connect_client(process_id);
+    kill_gateway();
+  }
+  void start_gateway() {
+    get_gateway(0).start();
+    world.run_for(2s);
+  }
+  void restart_manager() {
+    cluster.get_managers().front()->crash(CrashKind::kKill);
+    cluster.get_managers().front()->start();
+  }
+  std::string get_failure(const std::string& request) {
+    const Result<proto::AdminReply> reply = execute_request(request);
+    return reply ? "" : reply.error().message;
+  }
+  void migrate_volume(const std::string& gateway_name) {
+    ASSERT_EQ(get_failure("migrate_volumes { names: 'v' gateway: '" + gateway_name + "' }"), "");
+    ASSERT_EQ(get_failure("migrate_volumes { names: 'v' action: FINISH }"), "");
+  }
+  void expect_only_old_process_refused() {
+    ASSERT_EQ(get_failure(kAttachRequest), "");
+    EXPECT_FALSE(can_connect(kOldProcessId));
+    EXPECT_TRUE(can_connect(kNewProcessId));
+  }
+
+  SimulatedStateFile& state_file = get_gateway(0).get_state_file();
+};
+
+TEST_F(FormerClientTest, ClientContinuesThroughRestartsAndRenewals) {
+  for (const uint32_t process_id : {kOldProcessId, kUnidentified}) {
+    kill_gateway_with_client(process_id);
+    start_gateway();
+    ASSERT_TRUE(execute_request(fmt::format("resize_volume {{ name: 'v' size_bytes: {} }}",
+                                            (process_id == kUnidentified ? 3 : 2) * kExtentSize)));
+    volume = connect_client(process_id);
+    ASSERT_TRUE(volume && write_chunk(0, 2));
+    migrate_volume("gateway1");
+    volume->record_client_end();
+    volume.reset();
+    world.run_for(10ms);
+    migrate_volume("gateway0");
+    EXPECT_TRUE(can_connect(process_id));
+  }
+}
+
+TEST_F(FormerClientTest, ProcessOfAFencedAttachmentIsRefusedUntilItIsForgotten) {
+  kill_gateway_with_client(kOldProcessId);
+  ASSERT_TRUE(execute_request(kFenceRequest));
+  start_gateway();
+  expect_only_old_process_refused();
+  kill_gateway_with_client(kNewProcessId);
+  start_gateway();
+  expect_only_old_process_refused();
+  ASSERT_TRUE(execute_request(kForgetRequest));
+  EXPECT_TRUE(can_connect(kOldProcessId));
+}
+
+TEST_F(FormerClientTest, ConnectedProcessOfAnEndedAttachmentIsRefusedAfterARestart) {
+  volume = connect_client(kOldProcessId);
+  migrate_volume("gateway1");
+  migrate_volume("gateway0");
+  kill_gateway();
+  start_gateway();
+  expect_only_old_process_refused();
+}
+
+TEST_F(FormerClientTest, ManagerKnowsTheClientsAfterTheLossOfTheStateFile) {
+  kill_gateway_with_client(kOldProcessId);
+  migrate_volume("gateway1");
+  restart_manager();
+  state_file.set_contents("");
+  start_gateway();
+  migrate_volume("gateway0");
+  expect_only_old_process_refused();
+}
+
+TEST_F(FormerClientTest, ManagerKnowsTheClientsThatAFullFileSystemLacks) {
+  state_file.get_options().save_error_probability = 1;
+  kill_gateway_with_client(kOldProcessId);
+  ASSERT_TRUE(execute_request(kFenceRequest));
+  state_file.get_options().save_error_probability = 0;
+  start_gateway();
+  expect_only_old_process_refused();
+}
+
+TEST_F(FormerClientTest, StateFileKnowsTheClientsOfARemovedGatewayAndADeletedVolume) {
+  kill_gateway_with_client(kOldProcessId);
+  ASSERT_TRUE(execute_request("fence_gateway { name: 'gateway0' remove: true }"));
+  ASSERT_TRUE(execute_request("delete_volumes { names: 'v' }"));
+  ASSERT_TRUE(execute_request("create_volumes { names: 'v' size_bytes: 4194304 }"));
+  restart_manager();
+  start_gateway();
+  expect_only_old_process_refused();
+}
+
+TEST_F(FormerClientTest, UnforcedDetachWaitsForADisconnectedProcess) {
+  kill_gateway_with_client(kOldProcessId);
+  start_gateway();
+  EXPECT_TRUE(can_connect(kNewProcessId));
+  EXPECT_THAT(get_failure(kDetachRequest), HasSubstr("is in use"));
+  EXPECT_TRUE(can_connect(kOldProcessId));
+  EXPECT_EQ(get_failure(kDetachRequest), "");
+}
+
+TEST_F(FormerClientTest, UnidentifiedClientNeedsAConfirmation) {
+  kill_gateway_with_client(kUnidentified);
+  start_gateway();
+  EXPECT_TRUE(can_connect(kUnidentified));  // It does not write, so it may be another client.
+  migrate_volume("gateway1");
+  EXPECT_THAT(get_failure("migrate_volumes { names: 'v' gateway: 'gateway0' }"),
+              HasSubstr("--forget-clients"));
+  ASSERT_TRUE(execute_request(kDetachRequest));
+  EXPECT_THAT(get_failure(kAttachRequest), HasSubstr("--forget-clients"));
+  ASSERT_TRUE(execute_request(kForgetRequest));
+  EXPECT_TRUE(can_connect(kUnidentified));
+}
+
+TEST_F(FormerClientTest, AttachmentOfAnEarlierReleaseIsPresumedToHaveAClient) {
+  kill_gateway();
+  proto::GatewayState state;
+  ASSERT_TRUE(state.ParseFromString(state_file.get_contents()));
+  state.clear_clients();
+  state_file.set_contents(state.SerializeAsString());
+  migrate_volume("gateway1");
+  start_gateway();
+  EXPECT_THAT(get_failure("migrate_volumes { names: 'v' gateway: 'gateway0' }"),
+              HasSubstr("--forget-clients"));
+  ASSERT_TRUE(
+      execute_request("migrate_volumes { names: 'v' gateway: 'gateway0' forget_clients: true }"));
+  EXPECT_TRUE(can_connect(kNewProcessId));
+}
+
+TEST_F(FormerClientTest, ReaderNeverContinuesWithAnotherSnapshotOrBase) {
+  ASSERT_TRUE(execute_request(kCreateSnapshotRequest));
+  std::unique_ptr<Volume> reader = connect_client(kOldProcessId, "v@s");
+  volume = connect_client(kNewProcessId, "v", "s");
+  reader.reset();
+  kill_gateway();
+  start_gateway();
+  EXPECT_THAT(get_failure("delete_snapshots { snapshot: 's' }"), HasSubstr("is being read"));
+  ASSERT_TRUE(execute_request("delete_snapshots { snapshot: 's' force: true }"));
+  ASSERT_TRUE(execute_request(kCreateSnapshotRequest));
+  EXPECT_FALSE(can_connect(kOldProcessId, "v@s"));
+  EXPECT_FALSE(connect_client(kNewProcessId, "v", "s"));
+  EXPECT_TRUE(can_connect(kUnidentified, "v@s"));
+  ASSERT_TRUE(execute_request(kForgetRequest));
+  EXPECT_TRUE(can_connect(kOldProcessId, "v@s"));
+}
+
+TEST_F(FormerClientTest, SourceGuestDoesNotContinueAfterAForcedAbortOfAWritingDestination) {
+  ASSERT_TRUE(execute_request("migrate_volumes { names: 'v' gateway: 'gateway1' }"));
+  kill_gateway_with_client(kOldProcessId);
+  world.get_network().set_partitioned("gateway1", "manager0", true);
+  volume = open_export("v", 1);
+  ASSERT_TRUE(write_chunk(0, 2));
+  volume.reset();
+  (void)execute_request("migrate_volumes { names: 'v' action: ABORT force: true }");
+  start_gateway();
+  expect_only_old_process_refused();
+}
+
+}  // namespace
+}  // namespace steadydisk::sim
