@@ -183,11 +183,17 @@ void Stream::set_receive_destination(const Buffer& destination) {
 
 void Stream::set_receiving_paused(bool is_paused) {
   is_paused_ = is_paused;
-  if (state_ == State::kOpen) {
-    transport_->set_receiving_paused(is_paused);
-    if (!is_paused && !backlog_.empty()) {
-      timer_.start(0ns, [this] { shared_from_this()->decrypt_backlog(); });
-    }
+  if (state_ != State::kOpen) {
+    return;
+  }
+  // The end of the transport's stream closes it, so it must not overtake the backlog.
+  transport_->set_receiving_paused(is_paused || !backlog_.empty());
+  if (!is_paused && !backlog_.empty()) {
+    timer_.start(0ns, [this] {
+      const std::shared_ptr<Stream> self = shared_from_this();
+      decrypt_backlog();
+      set_receiving_paused(is_paused_);
+    });
   }
 }
 
