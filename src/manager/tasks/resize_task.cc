@@ -50,9 +50,8 @@ class ResizeTask final : public AdminTask {
                            describe_stalled_volume(state_, *volume));
       });
     }
-    // A gateway that is down learns the size when it returns.
-    if (record.is_renewal_pending() && !record.gateway().empty() &&
-        !state_.find_gateway(record.gateway())->is_down) {
+    // Also for a gateway that is down, which would restart with the size in its state file.
+    if (record.is_renewal_pending() && !record.gateway().empty()) {
       return wait_or_fail(is_expired, [&] { return describe_pending_fence(state_, *volume); });
     }
     return Result<>{};
