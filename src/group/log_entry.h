@@ -110,6 +110,7 @@ struct ImportMark {
   SnapshotEpoch base_epoch = 0;  // Zero for a full stream.
 
   STEADYDISK_FIELDS(version, base_epoch)
+  bool operator==(const ImportMark&) const = default;
 
   static bool is_unfinished(uint64_t version) { return version % 2 == 1; }
 };
@@ -125,6 +126,7 @@ struct SnapshotUpdate {
   ImportMark import_mark;
 
   STEADYDISK_FIELDS(epoch, live_epochs, volume_size_bytes, import_mark)
+  bool operator==(const SnapshotUpdate&) const = default;
 };
 
 // A Membership takes effect when it is appended, and the other operations when they are applied.

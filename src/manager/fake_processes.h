@@ -29,6 +29,7 @@ struct FakeGroups {
 struct FakeStore {
   uint64_t id = 0;
   uint64_t capacity_bytes = uint64_t{1} << 40;
+  std::string host;  // The node's name if empty.
   std::string rack;
   bool has_foreground_load = false;
   std::map<MemberId, proto::ReplicaReport> replicas;
@@ -51,7 +52,7 @@ class FakeNode {
                             [this](auto connection) { accept_connection(std::move(connection)); })
                     .value();
     registration_.set_name(name);
-    registration_.set_host(name);
+    registration_.set_host(store.host.empty() ? name : store.host);
     registration_.set_address(listener_->get_address());
     registration_.set_store_id(store.id);
     registration_.set_rack(store.rack);

@@ -50,6 +50,7 @@ proto::NodeStatistics collect_statistics(const NodeContext& context) {
   statistics.set_reclaim_backlog_bytes(store.reclaim_backlog_bytes);
   statistics.set_metadata_bytes(store.metadata_bytes);
   statistics.set_metadata_limit_bytes(store.metadata_limit_bytes);
+  statistics.set_history_bytes(store.history_bytes);
   statistics.set_memory_bytes(store.memory_bytes);
   statistics.set_memory_limit_bytes(store.memory_limit_bytes);
   statistics.set_memory_budget_bytes(store.memory_budget_bytes);

@@ -34,6 +34,8 @@ struct StoreStatistics {
   uint64_t device_written_bytes = 0;
   uint64_t checkpoint_count = 0;
   uint64_t damaged_metadata_block_count = 0;  // Found by scrub_metadata().
+  uint64_t metadata_capacity_bytes = 0;
+  uint64_t history_bytes = 0;  // The part of metadata_bytes that get_max_history_bytes() bounds.
 };
 
 // All replicas on one device. Call it on the device's event loop. Destroying it is a crash.

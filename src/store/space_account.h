@@ -1,5 +1,6 @@
 #pragma once
 
+#include "group/replica_cost.h"
 #include "group/space_level.h"
 #include "store/persistence/superblock.h"
 
@@ -7,8 +8,7 @@ namespace steadydisk {
 
 // The use of the metadata area or of the maps' memory. Both have the same thresholds.
 struct ResourceUsage {
-  // In percent of `capacity_bytes`.
-  enum class Threshold : uint8_t { kFull = 75, kCritical = 82, kExhausted = 88, kCapacity = 100 };
+  using Threshold = ResourceThreshold;
 
   uint64_t used_bytes = 0;
   uint64_t capacity_bytes = 0;

@@ -1,10 +1,12 @@
 #include "manager/placement/membership_planner.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "base/check.h"
 #include "base/rare_path.h"
+#include "group/replica_cost.h"
 #include "manager/placement/spare_placement.h"
 #include "manager/state/unrepaired_groups.h"
 
@@ -91,6 +93,10 @@ void MembershipPlanner::replace_spare(proto::GroupRecord& group, NodeId node_id)
 
 proto::GroupRecord MembershipPlanner::plan_spare_change(proto::GroupRecord group, NodeId node_id) {
   replace_spare(group, node_id);
+  return plan_next_generation(std::move(group));
+}
+
+proto::GroupRecord MembershipPlanner::plan_next_generation(proto::GroupRecord group) {
   group.set_generation(group.generation() + 1);
   group.set_spare_change_count(group.spare_change_count() + 1);
   return group;
@@ -197,7 +203,35 @@ std::optional<proto::GroupRecord> MembershipPlanner::plan_repair(const GroupEntr
       }
     }
   }
-  return plan_move_resumption(entry, health);
+  return count_colocated_voters(state_, group) > 0 ? plan_host_separation(entry, health)
+                                                   : plan_move_resumption(entry, health);
+}
+
+// The voter is retired like the original of a move, so the group keeps its copy until the successor
+// is complete.
+std::optional<proto::GroupRecord> MembershipPlanner::plan_host_separation(
+    const GroupEntry& entry, const GroupHealth& health) {
+  const proto::GroupRecord& group = entry.record;
+  std::array<int, kReplicaCount> indexes{};
+  std::iota(indexes.begin(), indexes.end(), 0);
+  std::ranges::stable_sort(indexes, {}, [&](int index) {
+    return std::pair(health.voters[index].condition, index == health.primary_index);
+  });
+  for (const int index : indexes) {
+    if (!shares_host_with_voter(state_, group, index,
+                                state_.get_node(group.voters(index).node_id())) ||
+        !are_other_voters_voting(health, index)) {
+      continue;
+    }
+    PlacementRequest request = make_placement_request(group, health, index);
+    request.is_second_copy = true;  // A new write may have copies on only one host.
+    if (const NodeId node_id = placement_.choose_node(request);
+        node_id != 0 && !state_.get_node(node_id).is_late) {
+      count_rare_path<"manager.colocated_voter_moved">();
+      return plan_move(group, index, node_id);
+    }
+  }
+  return std::nullopt;
 }
 
 // Like a new move, it needs a complete group, and does not remove the primary.
@@ -249,21 +283,17 @@ proto::GroupRecord MembershipPlanner::plan_eviction(const proto::GroupRecord& gr
 
 bool MembershipPlanner::can_reinstate(const GroupEntry& entry, int voter_index,
                                       const proto::MemberRecord& retired) const {
-  const proto::GroupRecord& group = entry.record;
   const NodeState& node = state_.get_node(retired.node_id());
-  for (int index = 0; index < group.voters_size(); ++index) {
-    if (index != voter_index &&
-        state_.get_node(group.voters(index).node_id()).record.host() == node.record.host()) {
-      return false;
-    }
-  }
-  return assess_member(state_, entry, retired).is_voting() && !node.is_late;
+  return !shares_host_with_voter(state_, entry.record, voter_index, node) &&
+         assess_member(state_, entry, retired).is_voting() && !node.is_late;
 }
 
 PlacementRequest MembershipPlanner::make_placement_request(const proto::GroupRecord& group,
                                                            const GroupHealth& health,
                                                            int voter_index) const {
   PlacementRequest request{.copy_bytes = health.used_bytes,
+                           .metadata_bytes = kReplicaMetadataBytes +
+                                             get_max_history_bytes(health.snapshot_count),
                            .is_second_copy = count_other_complete_copies(health, voter_index) < 2};
   for (int index = 0; index < group.voters_size(); ++index) {
     if (index != voter_index) {

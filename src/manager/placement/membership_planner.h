@@ -35,6 +35,8 @@ class MembershipPlanner {
                                                    int voter_index);
   // Returns the next generation, which has a new spare on `node_id`, or none if that is zero.
   proto::GroupRecord plan_spare_change(proto::GroupRecord group, NodeId node_id);
+  // Returns the next generation, which has the same members.
+  static proto::GroupRecord plan_next_generation(proto::GroupRecord group);
   // Completes a change of voters: it replaces a spare that now shares a host with one of them.
   void separate_spare(proto::GroupRecord& group);
   // Returns zero if the group can have no spare now.
@@ -50,6 +52,8 @@ class MembershipPlanner {
  private:
   proto::MemberRecord make_new_member(NodeId node_id);
   void replace_spare(proto::GroupRecord& group, NodeId node_id);
+  std::optional<proto::GroupRecord> plan_host_separation(const GroupEntry& entry,
+                                                         const GroupHealth& health);
   std::optional<proto::GroupRecord> plan_move_resumption(const GroupEntry& entry,
                                                          const GroupHealth& health) const;
   // True if the retired member can vote, and shares a host with no voter but `voter_index`.

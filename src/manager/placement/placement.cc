@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "group/replica_cost.h"
+#include "manager/state/node_space.h"
 
 namespace steadydisk {
 namespace {
@@ -37,19 +38,18 @@ double get_projected_fraction(const NodeState& node) {
 // memory to `max_fraction` of the limit. A node of version 1 reports neither limit.
 int64_t count_free_copies(const NodeState& node, double max_fraction) {
   const int64_t member_count = int64_t{node.voter_count} + node.spare_count;
-  const int64_t uncreated_count = std::max<int64_t>(0, member_count - std::ssize(node.replicas));
   int64_t count = kMaxCopiesPerNode - member_count;
   const auto apply_limit = [&](uint64_t used_bytes, uint64_t limit_bytes, uint64_t replica_bytes) {
     if (limit_bytes != 0) {
       const auto max_bytes = static_cast<uint64_t>(max_fraction * static_cast<double>(limit_bytes));
       const uint64_t free_bytes = max_bytes - std::min(max_bytes, used_bytes);
-      count = std::min(count, static_cast<int64_t>(free_bytes / replica_bytes) - uncreated_count);
+      count = std::min(count, static_cast<int64_t>(free_bytes / replica_bytes));
     }
   };
   const proto::NodeStatistics& statistics = node.statistics;
-  apply_limit(statistics.metadata_bytes(), statistics.metadata_limit_bytes(),
-              kReplicaMetadataBytes);
-  apply_limit(statistics.memory_bytes(), statistics.memory_limit_bytes(), kReplicaMemoryBytes);
+  apply_limit(get_reserved_metadata_bytes(node), statistics.metadata_limit_bytes(),
+              kReplicaMetadataBytes + get_max_history_bytes(0));
+  apply_limit(statistics.memory_bytes() + count_uncreated_members(node) * kReplicaMemoryBytes, statistics.memory_limit_bytes(), kReplicaMemoryBytes);
   return std::max<int64_t>(count, 0);
 }
 
@@ -62,14 +62,22 @@ bool has_capacity_for_copy(const NodeState& node, const PlacementRequest& reques
   const proto::NodeStatistics& statistics = node.statistics;
   const uint64_t final_bytes = statistics.used_bytes() + node.incoming_bytes + request.copy_bytes;
   const uint64_t margin_bytes = get_rebuild_margin_bytes(node);
-  if (request.copy_bytes == 0) {
-    return !statistics.is_full();
+  const bool is_new_group = request.metadata_bytes == 0 && request.copy_bytes == 0;
+  if (is_new_group) {
+    return !statistics.is_full();  // check_capacity() has admitted its metadata.
+  }
+  const ResourceThreshold threshold =
+      request.is_second_copy ? ResourceThreshold::kCritical : ResourceThreshold::kFull;
+  if (get_reserved_metadata_bytes(node) + request.metadata_bytes >
+      get_metadata_limit_bytes(node, threshold)) {
+    return false;
   }
   if (request.is_second_copy) {
-    return final_bytes <= statistics.write_limit_bytes() + margin_bytes;
+    return request.copy_bytes == 0 ? !statistics.is_full()
+                                   : final_bytes <= statistics.write_limit_bytes() + margin_bytes;
   }
   return !statistics.is_full() && count_free_copies(node, kMaxAccountFractionForRebuild) > 0 &&
-         final_bytes + margin_bytes <= statistics.write_limit_bytes();
+         (request.copy_bytes == 0 || final_bytes + margin_bytes <= statistics.write_limit_bytes());
 }
 
 }  // namespace

@@ -12,6 +12,7 @@ struct PlacementRequest {
   std::vector<NodeId> peer_node_ids;  // Of the other voters, whose hosts are excluded.
   std::vector<NodeId> excluded_node_ids;
   uint64_t copy_bytes = 0;      // That a rebuild will copy to the new member.
+  uint64_t metadata_bytes = 0;  // That the member of an existing group needs besides its versions.
   bool is_second_copy = false;  // The group has only one complete copy.
 };
 

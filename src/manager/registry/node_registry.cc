@@ -152,6 +152,8 @@ Result<> NodeRegistry::validate_host_change(const NodeState& node, const std::st
     for (const GroupId group_id : *group_ids) {
       const proto::GroupRecord& group = context_.state.find_group(group_id)->record;
       std::vector<Member> members = make_members(group.voters());
+      // A retired member votes until its replacement has committed.
+      std::ranges::transform(group.retired(), std::back_inserter(members), make_member);
       visit_spares(group, [&](const auto& spare) { members.push_back(make_member(spare)); });
       for (const Member member : members) {
         const NodeState& peer = context_.state.get_node(member.node_id);

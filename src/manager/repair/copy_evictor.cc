@@ -16,12 +16,12 @@ namespace {
 constexpr Duration kSpaceWaitLease = 1s;
 // An eviction that takes longer, as in a group without a quorum, no longer makes writes wait.
 constexpr Duration kEvictionTimeout = 10s;
+constexpr Duration kConfirmationPollInterval = 5ms;
 constexpr size_t kMaxGroupsPerTick = 8192;
 
 // A removed or replaced node counts only until all its copies have been rebuilt.
 bool is_capacity_missing(const NodeState& node) {
-  return node.is_down() && !node.is_in_maintenance() &&
-         (!node.record.is_replaced() || node.voter_count > 0);
+  return node.is_down() && (!node.record.is_replaced() || node.voter_count > 0);
 }
 
 // Eviction starts halfway between the end of a rebuild and the write limit, and frees the whole
@@ -35,6 +35,25 @@ uint64_t get_excess_bytes(const NodeState& node) {
   return node.statistics.is_full() ? 1 : 0;  // For metadata or memory, one copy at a time.
 }
 
+void log_eviction(const NodeState& node, std::string_view copy_kind, GroupId group_id,
+                  uint64_t used_bytes) {
+  count_rare_path<"manager.copy_evicted">();
+  spdlog::warn("node '{}' is nearly full and gives up a {} copy (group_id={} used_bytes={})",
+               node.record.name(), copy_kind, group_id, used_bytes);
+}
+
+// The group will depend on both other voters, so neither may be about to stop.
+bool can_remove_voter(const ClusterState& state, const proto::GroupRecord& group,
+                      const GroupHealth& health, int voter_index) {
+  for (int index = 0; index < group.voters_size(); ++index) {
+    const NodeState& node = state.get_node(group.voters(index).node_id());
+    if (index != voter_index && (node.is_late || node.is_in_maintenance())) {
+      return false;
+    }
+  }
+  return is_voter_redundant(health, voter_index);
+}
+
 }  // namespace
 
 const NodeState* find_substituted_node(const ClusterState& state, const proto::GroupRecord& group,
@@ -46,9 +65,11 @@ const NodeState* find_substituted_node(const ClusterState& state, const proto::G
     return nullptr;
   }
   const NodeState& node = state.get_node(voter.failed_node_id());
+  const int voter_index = find_voter_index(group, state.get_node(voter.node_id()));
   const bool is_substituted = (node.is_down() ? is_capacity_missing(node) : node.is_late) &&
                               node.record.start_count() == voter.failed_start_count() &&
-                              find_voter_index(group, node) < 0;
+                              find_voter_index(group, node) < 0 &&
+                              !shares_host_with_voter(state, group, voter_index, node);
   return is_substituted ? &node : nullptr;
 }
 
@@ -60,7 +81,8 @@ CopyEvictor::CopyEvictor(const LeaderContext& context, NodeRegistry& nodes,
       planner_(planner),
       reconciler_(reconciler),
       detector_(detector),
-      timer_(context.runtime.loop) {
+      timer_(context.runtime.loop),
+      confirmation_timer_(context.runtime.loop) {
   timer_.start(kHeartbeatInterval, [this] { run_tick(); });
 }
 
@@ -94,6 +116,44 @@ void CopyEvictor::run_tick() {
     next_renewal_time_ = now + kSpaceWaitLease / 2;
     nodes_.announce_space_wait(kSpaceWaitLease);
   }
+}
+
+void CopyEvictor::advance_evictions() {
+  std::vector<Eviction> remaining_evictions;
+  for (Eviction& eviction : evictions_) {
+    if (eviction.awaited_generation == 0 || advance_eviction(eviction)) {
+      remaining_evictions.push_back(eviction);
+    }
+  }
+  evictions_ = std::move(remaining_evictions);
+  if (std::ranges::any_of(evictions_, &Eviction::awaited_generation)) {
+    confirmation_timer_.start(kConfirmationPollInterval, [this] { advance_evictions(); });
+  }
+}
+
+bool CopyEvictor::advance_eviction(Eviction& eviction) {
+  GroupEntry* group = context_.state.find_group(eviction.group_id);
+  if (group == nullptr || get_voter_generation(group->record) >= eviction.awaited_generation) {
+    return false;
+  }
+  const NodeState& node = context_.state.get_node(eviction.member.node_id);
+  const int voter_index = find_voter_index(group->record, node);
+  const GroupHealth health = assess_group(context_.state, *group);
+  if (!is_substitute(group->record, group->record.voters(voter_index)) ||
+      !can_remove_voter(context_.state, group->record, health, voter_index)) {
+    count_rare_path<"manager.eviction_abandoned">();
+    return false;
+  }
+  const uint64_t awaited_version = Membership::get_final_version(eviction.awaited_generation);
+  if (std::ranges::all_of(health.voters, [&](const MemberHealth& voter) {
+        return &voter == &health.voters[voter_index] ||
+               voter.report->membership_version >= awaited_version;
+      })) {
+    eviction.awaited_generation = 0;
+    log_eviction(node, "rebuilt third", eviction.group_id, eviction.size_bytes);
+    reconciler_.change_voters(*group, planner_.plan_eviction(group->record, voter_index));
+  }
+  return true;
 }
 
 bool CopyEvictor::free_space(const NodeState& node) {
@@ -144,12 +204,16 @@ bool CopyEvictor::evict_copies(const NodeState& node, uint64_t required_bytes) {
     has_removable_copy = true;
     const GroupHealth health = assess_group(context_.state, group);
     const MemberReport* report = health.voters[index].report;
-    if (report == nullptr || health.used_bytes == 0 || !is_voter_redundant(health, index)) {
+    const bool is_awaited = std::ranges::any_of(evictions_, [&](const Eviction& eviction) {
+      return eviction.group_id == id && eviction.awaited_generation != 0;
+    });
+    if (report == nullptr || health.used_bytes == 0 || !is_voter_redundant(health, index) ||
+        is_awaited) {
       continue;
     }
     const bool is_move =
         is_move_target && !report->is_complete && is_moving(context_.state, group, health);
-    if (may_evict || is_move) {
+    if (is_move || (may_evict && can_remove_voter(context_.state, group.record, health, index))) {
       const PlacementRequest request = planner_.make_placement_request(group.record, health, index);
       const bool has_target =
           std::ranges::any_of(context_.state.get_nodes(), [&](const NodeState& other) {
@@ -174,16 +238,18 @@ bool CopyEvictor::evict_copies(const NodeState& node, uint64_t required_bytes) {
     if (required_bytes == 0) {
       break;
     }
-    count_rare_path<"manager.copy_evicted">();
-    spdlog::warn("node '{}' is nearly full and gives up a {} copy (group_id={} used_bytes={})",
-                 node.record.name(), is_move ? "moving" : "rebuilt third", group->record.id(),
-                 report.used_bytes);
     required_bytes -= std::min(required_bytes, report.used_bytes);
-    evictions_.push_back(
-        {report.member, report.used_bytes, context_.get_time() + kEvictionTimeout});
-    reconciler_.change_voters(
-        *group, is_move ? MembershipPlanner::plan_move_cancellation(group->record, voter_index)
-                        : planner_.plan_eviction(group->record, voter_index));
+    const GroupId group_id = group->record.id();
+    evictions_.push_back({report.member, report.used_bytes, context_.get_time() + kEvictionTimeout,
+                          group_id, is_move ? 0 : group->record.generation() + 1});
+    if (is_move) {
+      log_eviction(node, "moving", group_id, report.used_bytes);
+      reconciler_.change_voters(
+          *group, MembershipPlanner::plan_move_cancellation(group->record, voter_index));
+    } else {
+      reconciler_.change_voters(*group, MembershipPlanner::plan_next_generation(group->record));
+      confirmation_timer_.start(kConfirmationPollInterval, [this] { advance_evictions(); });
+    }
   }
   return awaits_late_node;
 }

@@ -16,6 +16,9 @@ const NodeState* find_substituted_node(const ClusterState& state, const proto::G
 // third copies that it holds in place of a node which is still down. Their groups then wait for
 // space with two copies, as if the rebuild had never reached them. It also cancels the unfinished
 // moves of a drain or a rebalance to that node.
+//
+// Once a group has begun an eviction, it needs both other voters, and nothing can undo that without
+// them. So they must first apply an empty generation, which a host that has just died cannot.
 class CopyEvictor {
  public:
   CopyEvictor(const LeaderContext& context, NodeRegistry& nodes, MembershipPlanner& planner,
@@ -26,9 +29,15 @@ class CopyEvictor {
     Member member;
     uint64_t size_bytes = 0;
     Instant deadline;
+    GroupId group_id = 0;
+    // That both other voters must apply before `member` is retired. Zero from then on.
+    uint64_t awaited_generation = 0;
   };
 
   void run_tick();
+  void advance_evictions();
+  // Returns false if the copy can no longer be evicted.
+  bool advance_eviction(Eviction& eviction);
   // Returns false if `node` needs space and none is being freed.
   bool free_space(const NodeState& node);
   // Returns true if another copy becomes evictable unless a late node answers within its timeout.
@@ -47,6 +56,7 @@ class CopyEvictor {
   size_t first_node_index_ = 0;            // Of the next tick.
   Instant next_renewal_time_;
   Timer timer_;
+  Timer confirmation_timer_;
 };
 
 }  // namespace steadydisk

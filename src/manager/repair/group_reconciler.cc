@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
 #include "base/rare_path.h"
+#include "manager/placement/spare_placement.h"
 #include "manager/state/attachment_state.h"
 #include "manager/state/group_stall.h"
 #include "manager/state/inherited_snapshots.h"
@@ -188,7 +190,7 @@ void GroupReconciler::reconcile_group(GroupEntry& group) {
     delete_retired_members(group);
     // Status examines only unsettled groups.
     if (health.has_primary() && !has_unrepaired_versions(health) && group.dropped_members.empty() &&
-        is_spare_settled) {
+        is_spare_settled && count_colocated_voters(state_, group.record) == 0) {
       state_.mark_group_settled(group);
     }
   } else {
@@ -228,6 +230,9 @@ MemberId GroupReconciler::track_impairment(GroupEntry& group, const GroupHealth&
 }
 
 void GroupReconciler::change_voters(GroupEntry& group, proto::GroupRecord record) {
+  STEADYDISK_CHECK(
+      count_colocated_voters(state_, record) <= count_colocated_voters(state_, group.record),
+      "group_id={} generation={} puts two voters on one host", record.id(), record.generation());
   ++action_count_;
   planner_.separate_spare(record);
   state_.update_group(group, std::move(record));
@@ -244,7 +249,10 @@ bool GroupReconciler::reconcile_spare(GroupEntry& group, const GroupHealth& heal
   const proto::GroupRecord& record = group.record;
   const MemberCondition condition =
       record.has_spare() ? assess_spare(state_, group) : MemberCondition::kComplete;
-  if (condition == MemberCondition::kLost && health.has_voting_quorum()) {
+  const bool is_colocated =
+      record.has_spare() &&
+      shares_voter_host(state_.get_nodes(), record, state_.get_node(record.spare().node_id()));
+  if ((condition == MemberCondition::kLost || is_colocated) && health.has_voting_quorum()) {
     count_rare_path<"manager.lost_spare_replaced">();
     change_spare(group, planner_.find_spare_node(record));
     return false;

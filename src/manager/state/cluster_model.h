@@ -85,6 +85,7 @@ struct NodeState {
   uint32_t spare_count = 0;
   uint32_t voter_count = 0;
   uint32_t preferred_primary_count = 0;
+  uint64_t max_history_bytes = 0;  // Of its voters and retired members. See replica_cost.h.
   uint64_t expected_bytes = 0;  // If every voter's extents were written.
   uint64_t incoming_bytes = 0;  // That rebuilds have yet to copy here.
 
@@ -194,6 +195,7 @@ struct GroupEntry {
   proto::GroupRecord record;
   VolumeState* volume = nullptr;
   uint32_t index = 0;               // In the volume.
+  uint32_t snapshot_count = 0;      // Of the volume's snapshots that include this group.
   std::array<bool, 2> is_queued{};  // By Urgency.
   bool is_settled = false;
   SpareReport spare_report = SpareReport::kNone;  // Of record.spare().

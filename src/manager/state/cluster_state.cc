@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "group/layout.h"
+#include "group/replica_cost.h"
 #include "manager/state/assignment_size.h"
 
 namespace steadydisk {
@@ -253,6 +254,7 @@ void ClusterState::put_snapshot(VolumeState& volume, const proto::SnapshotRecord
   writer_.put_record(snapshot);
   volume.live_epochs.insert({snapshot.epoch(), snapshot.epoch() + 1});
   snapshot_count_ += volume.snapshots.insert_or_assign(snapshot.name(), snapshot).second ? 1 : 0;
+  account_snapshots(volume);
   tenants_.account_volume(volume);
   publish_volume(volume);
 }
@@ -268,8 +270,36 @@ void ClusterState::erase_snapshot(VolumeState& volume, const std::string& name) 
   request_snapshot_update(volume);
   writer_.erase_record(snapshot->second);
   volume.snapshots.erase(snapshot);
+  account_snapshots(volume);
   tenants_.account_volume(volume);
   publish_volume(volume);
+}
+
+void ClusterState::account_snapshots(VolumeState& volume) {
+  // The groups that a resize has added have no cut for the earlier snapshots.
+  std::vector<uint32_t> counts_by_group_count(volume.groups.size() + 1);
+  for (const auto& [name, snapshot] : volume.snapshots) {
+    ++counts_by_group_count[std::min<size_t>(steadydisk::get_group_count(snapshot.size_bytes()),
+                                             volume.groups.size())];
+  }
+  uint32_t snapshot_count = 0;
+  for (GroupEntry& group : std::views::reverse(volume.groups)) {
+    snapshot_count += counts_by_group_count[group.index + 1];
+    if (group.snapshot_count != snapshot_count) {
+      account_history(group, -1);
+      group.snapshot_count = snapshot_count;
+      account_history(group, 1);
+    }
+  }
+}
+
+void ClusterState::account_history(const GroupEntry& group, int64_t sign) {
+  const int64_t size_bytes = sign * static_cast<int64_t>(get_max_history_bytes(group.snapshot_count));
+  for (const auto* members : {&group.record.voters(), &group.record.retired()}) {
+    for (const proto::MemberRecord& member : *members) {
+      get_node(member.node_id()).max_history_bytes += size_bytes;
+    }
+  }
 }
 
 void ClusterState::request_snapshot_update(VolumeState& volume) {
@@ -369,6 +399,7 @@ uint64_t ClusterState::get_expected_bytes(const GroupEntry& group) {
 
 void ClusterState::index_group(GroupEntry& group) {
   groups_[group.record.id()] = &group;
+  account_history(group, 1);
   for (const proto::MemberRecord& voter : group.record.voters()) {
     NodeState& node = get_node(voter.node_id());
     node.group_ids.insert(group.record.id());
@@ -391,6 +422,7 @@ void ClusterState::index_group(GroupEntry& group) {
 
 void ClusterState::unindex_group(GroupEntry& group) {
   set_incoming_bytes(group, {});
+  account_history(group, -1);
   for (const proto::MemberRecord& voter : group.record.voters()) {
     NodeState& node = get_node(voter.node_id());
     node.group_ids.erase(group.record.id());

@@ -136,6 +136,10 @@ class ClusterState {
   void place_new_groups(VolumeState& volume, absl::FunctionRef<proto::GroupRecord()> place_group);
   void index_group(GroupEntry& group);
   void unindex_group(GroupEntry& group);
+  // Updates each GroupEntry::snapshot_count, and what the nodes reserve for it.
+  void account_snapshots(VolumeState& volume);
+  // `sign` is 1 to add the group's share of NodeState::max_history_bytes, and -1 to remove it.
+  void account_history(const GroupEntry& group, int64_t sign);
   void save_stripe(const VolumeState& volume, uint32_t stripe_index);
 
   CatalogWriter& writer_;

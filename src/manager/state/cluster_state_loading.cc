@@ -128,6 +128,7 @@ Result<> ClusterState::finish_loading_volume(VolumeState& volume) {
       volume.inherited_snapshot_names[snapshot.epoch()] = name;
     }
   }
+  account_snapshots(volume);
   tenants_.account_volume(volume);
   publish_volume(volume);
   return {};

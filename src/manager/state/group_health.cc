@@ -53,7 +53,7 @@ MemberHealth assess_member(const ClusterState& state, const GroupEntry& group,
 }
 
 GroupHealth assess_group(const ClusterState& state, const GroupEntry& group) {
-  GroupHealth health;
+  GroupHealth health{.snapshot_count = group.snapshot_count};
   Term newest_term = 0;
   for (int index = 0; index < group.record.voters_size(); ++index) {
     health.voters[index] = assess_member(state, group, group.record.voters(index));
@@ -122,6 +122,26 @@ std::vector<MemberId> list_lost_spare_ids(const ClusterState& state, const Group
   return ids;
 }
 
+bool shares_host_with_voter(const ClusterState& state, const proto::GroupRecord& group,
+                            int ignored_index, const NodeState& node) {
+  for (int index = 0; index < group.voters_size(); ++index) {
+    if (index != ignored_index &&
+        state.get_node(group.voters(index).node_id()).record.host() == node.record.host()) {
+      return true;
+    }
+  }
+  return false;
+}
+
+int count_colocated_voters(const ClusterState& state, const proto::GroupRecord& group) {
+  int count = 0;
+  for (int index = 0; index < group.voters_size(); ++index) {
+    const NodeState& node = state.get_node(group.voters(index).node_id());
+    count += shares_host_with_voter(state, group, index, node) ? 1 : 0;
+  }
+  return count;
+}
+
 std::vector<const proto::MemberRecord*> list_predecessors(const proto::GroupRecord& group,
                                                           int voter_index) {
   std::vector<const proto::MemberRecord*> predecessors;
@@ -145,10 +165,17 @@ bool is_moving(const ClusterState& state, const GroupEntry& group, const GroupHe
   if (successor == group.record.voters().end()) {
     return false;
   }
-  const MemberHealth& target = health.voters[successor - group.record.voters().begin()];
+  const auto target_index = static_cast<int>(successor - group.record.voters().begin());
+  const MemberHealth& target = health.voters[target_index];
+  // The original stores new writes only until the change of voters has committed.
+  const bool is_original_current = target.condition >= MemberCondition::kUncreated &&
+                                   !health.has_applied_generation(get_voter_generation(group.record));
   const bool is_target_served =
-      target.has_all_data() || (target.condition >= MemberCondition::kUncreated &&
-                                assess_member(state, group, original).has_all_data());
+      target.has_all_data() ||
+      ((target.is_voting() || is_original_current) &&
+       assess_member(state, group, original).has_all_data() &&
+       !shares_host_with_voter(state, group.record, target_index,
+                               state.get_node(original.node_id())));
   return is_target_served && std::ranges::all_of(health.voters, [&](const MemberHealth& voter) {
            return &voter == &target || voter.has_all_data();
          });

@@ -35,6 +35,7 @@ struct GroupHealth {
   uint64_t used_bytes = 0;  // Of the largest copy, reachable or not.
   uint64_t retained_bytes = 0;      // Of the same copy.
   uint64_t membership_version = 0;  // The highest that a reachable voter has applied.
+  uint32_t snapshot_count = 0;
 
   int count_voters(MemberCondition condition) const;
   bool has_primary() const { return primary_index >= 0; }
@@ -67,6 +68,13 @@ bool is_spare_ready(const ClusterState& state, const GroupEntry& group, const Gr
 bool has_unusable_spare(const ClusterState& state, const GroupEntry& group);
 // The spares, also retired ones, whose entries are gone for good.
 std::vector<MemberId> list_lost_spare_ids(const ClusterState& state, const GroupEntry& group);
+
+// True if a voter other than the one at `ignored_index` is on the host of `node`.
+bool shares_host_with_voter(const ClusterState& state, const proto::GroupRecord& group,
+                            int ignored_index, const NodeState& node);
+// The number of voters that share a host with another. A quorum of those is on one host, so no
+// change of voters may raise it. Release 0.2.0 can have left such groups.
+int count_colocated_voters(const ClusterState& state, const proto::GroupRecord& group);
 
 // The retired members that had the voter's position in turn until they fell silent, oldest first.
 std::vector<const proto::MemberRecord*> list_predecessors(const proto::GroupRecord& group,

@@ -37,11 +37,12 @@ bool may_vote(const ClusterState& state, const GroupEntry& group,
 }  // namespace
 
 bool has_connected_quorum(const ClusterState& state, const GroupEntry& group,
-                          const GatewayState* gateway) {
+                          const GatewayState* gateway, absl::FunctionRef<bool(int)> is_included) {
   absl::InlinedVector<const NodeState*, kReplicaCount> usable_nodes;
-  for (const proto::MemberRecord& voter : group.record.voters()) {
+  for (int index = 0; index < group.record.voters_size(); ++index) {
+    const proto::MemberRecord& voter = group.record.voters(index);
     const NodeState& node = state.get_node(voter.node_id());
-    if (!may_vote(state, group, voter) ||
+    if (!is_included(index) || !may_vote(state, group, voter) ||
         (gateway != nullptr && !is_reachable(gateway->presence, node))) {
       continue;
     }

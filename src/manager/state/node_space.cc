@@ -13,6 +13,11 @@ double get_fraction(uint64_t used_bytes, uint64_t limit_bytes) {
 
 }  // namespace
 
+uint64_t count_uncreated_members(const NodeState& node) {
+  const uint64_t member_count = uint64_t{node.voter_count} + node.spare_count;
+  return member_count - std::min<uint64_t>(member_count, node.replicas.size());
+}
+
 ResourceFraction find_scarcest_resource(const NodeState& node) {
   const proto::NodeStatistics& statistics = node.statistics;
   const ResourceFraction data{"data", node.get_used_fraction()};
@@ -24,6 +29,21 @@ ResourceFraction find_scarcest_resource(const NodeState& node) {
        {"metadata", get_fraction(statistics.metadata_bytes(), statistics.metadata_limit_bytes())},
        {"memory", get_fraction(statistics.memory_bytes(), statistics.memory_limit_bytes())}},
       {}, &ResourceFraction::used_fraction);
+}
+
+uint64_t get_reserved_metadata_bytes(const NodeState& node) {
+  const proto::NodeStatistics& statistics = node.statistics;
+  return statistics.metadata_bytes() + count_uncreated_members(node) * kReplicaMetadataBytes +
+         node.max_history_bytes - std::min(node.max_history_bytes, statistics.history_bytes());
+}
+
+uint64_t get_metadata_limit_bytes(const NodeState& node, ResourceThreshold threshold) {
+  const uint64_t reported_bytes = node.statistics.metadata_limit_bytes();
+  const uint64_t percent_bytes =
+      reported_bytes != 0
+          ? reported_bytes / static_cast<uint64_t>(ResourceThreshold::kFull)
+          : get_metadata_capacity_bytes(node.record.capacity_bytes() / kBlockSize) / 100;
+  return percent_bytes * static_cast<uint64_t>(threshold);
 }
 
 std::string describe_fullness(const NodeState& node) {

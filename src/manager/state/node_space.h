@@ -3,6 +3,7 @@
 #include <string>
 #include <string_view>
 
+#include "group/replica_cost.h"
 #include "manager/state/cluster_model.h"
 
 namespace steadydisk {
@@ -13,8 +14,15 @@ struct ResourceFraction {
   double used_fraction = 0;
 };
 
+// The voters and spares that the catalog has placed on `node`, and that it has not reported.
+uint64_t count_uncreated_members(const NodeState& node);
 // The resource that is nearest to making `node` refuse writes.
 ResourceFraction find_scarcest_resource(const NodeState& node);
+// The metadata that `node` can reach through entries that it may not refuse. Every admission uses
+// this, because a store whose metadata is far above its capacity fails.
+uint64_t get_reserved_metadata_bytes(const NodeState& node);
+// For a node that has not reported its limit, this is a lower bound.
+uint64_t get_metadata_limit_bytes(const NodeState& node, ResourceThreshold threshold);
 // Such as "node 'a' is 97% full (metadata)".
 std::string describe_fullness(const NodeState& node);
 

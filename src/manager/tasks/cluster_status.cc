@@ -63,12 +63,19 @@ class StatusService::StatusBuilder {
         add_unrepaired_group(group, health);
       }
       // Without a primary, nothing shows whether a member has missed entries.
-      if (!group.volume->record.is_ready() ||
-          (health.is_complete() &&
-           (health.has_primary() || is_changing_primary(state_, group, context_.get_time())))) {
+      const bool is_complete =
+          health.is_complete() &&
+          (health.has_primary() || is_changing_primary(state_, group, context_.get_time()));
+      const bool is_colocated = count_colocated_voters(state_, group.record) > 0;
+      if (!group.volume->record.is_ready() || (is_complete && !is_colocated)) {
         continue;
       }
-      if (is_moving(state_, group, health)) {
+      colocated_count_ += is_colocated ? 1 : 0;
+      if (is_complete) {
+        add_degraded_group(health, group.volume->record.name());
+        continue;
+      }
+      if (!is_colocated && is_moving(state_, group, health)) {
         status_.set_moving_group_count(status_.moving_group_count() + 1);
         continue;
       }
@@ -105,6 +112,10 @@ class StatusService::StatusBuilder {
     if (status_.single_copy_group_count() > 0) {
       add_cause("{} groups have at most one complete copy, in volumes {}",
                 status_.single_copy_group_count(), format_name_set(single_copy_volume_names_));
+    }
+    if (colocated_count_ > 0) {
+      add_cause("{} groups have two copies on one host, and wait for another host with space",
+                colocated_count_);
     }
     if (unreplaced_count_ > 0) {
       add_cause("{} groups have lost a copy, and wait for its node or for another host with space",
@@ -303,6 +314,7 @@ class StatusService::StatusBuilder {
   GroupId last_group_id_ = 0;
   uint64_t rebuilding_count_ = 0;
   uint64_t unreplaced_count_ = 0;
+  uint64_t colocated_count_ = 0;
   bool is_degraded_ = false;         // For a reason other than a degraded group.
   bool has_stalled_volume_ = false;  // A gateway of version 1 reports no VolumeFault.
   uint64_t largest_incoming_bytes_ = 0;

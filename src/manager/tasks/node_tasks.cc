@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "manager/state/group_links.h"
 #include "manager/state/names.h"
 
 namespace steadydisk {
@@ -14,7 +15,7 @@ constexpr std::chrono::seconds kMaxMaintenanceDuration = 24h;
 // Leaves the remaining nodes some space for the rebuild of a failed one.
 constexpr double kMaxFractionAfterDrain = 0.9;
 
-// A removed node is found only if `includes_removed` and no later node has its name.
+// A removed node is found only if `includes_removed` and no present node has its name.
 Result<Nodes> find_nodes(ClusterState& state,
                          const google::protobuf::RepeatedPtrField<std::string>& names,
                          bool includes_removed = false) {
@@ -25,8 +26,8 @@ Result<Nodes> find_nodes(ClusterState& state,
   for (const std::string& name : names) {
     NodeState* found = nullptr;
     for (NodeState& node : state.get_nodes()) {
-      const bool is_listed =
-          !node.record.is_replaced() || (includes_removed && node.record.is_removed());
+      const bool is_listed = !node.record.is_replaced() ||
+                             (includes_removed && node.record.is_removed() && found == nullptr);
       if (is_listed && node.record.name() == name) {
         found = &node;
       }
@@ -97,7 +98,7 @@ Result<> check_forced_removal(const ClusterState& state, const NodeState& node) 
     // committed one, to which a replacement does not belong.
     const auto is_current = [&](const MemberHealth& voter) {
       const MemberReport* report = voter.report;
-      return report != nullptr &&
+      return report != nullptr && report->is_verified &&
              (has_applied_voters(group.record, *report) ||
               (report->is_committed_voter &&
                (report->membership_version + 1) / 2 == (health.membership_version + 1) / 2));
@@ -222,16 +223,18 @@ class ChangeNodeTask final : public AdminTask {
 };
 
 // Without a primary, nothing shows whether a member has missed entries.
-bool survives_stop(const ClusterState& state, const GroupEntry& group, const Nodes& nodes) {
+bool survives_stop(ClusterState& state, const GroupEntry& group, const Nodes& nodes) {
   const GroupHealth health = assess_group(state, group);
-  int remaining_count = 0;
-  for (int index = 0; index < group.record.voters_size(); ++index) {
+  const auto is_remaining = [&](int index) {
     const NodeState& node = state.get_node(group.record.voters(index).node_id());
-    remaining_count +=
-        static_cast<int>(health.voters[index].condition == MemberCondition::kComplete &&
-                         !node.is_late && std::ranges::count(nodes, &node) == 0);
-  }
-  return health.has_primary() && remaining_count >= 2;
+    return health.voters[index].condition == MemberCondition::kComplete && !node.is_late &&
+           std::ranges::count(nodes, &node) == 0;
+  };
+  const GatewayState* gateway = state.find_gateway(group.volume->record.gateway());
+  return health.has_primary() && count_colocated_voters(state, group.record) == 0 &&
+         has_connected_quorum(state, group,
+                              gateway != nullptr && gateway->is_up() ? gateway : nullptr,
+                              is_remaining);
 }
 
 }  // namespace

@@ -5,19 +5,17 @@
 #include "base/rare_path.h"
 #include "manager/state/attachment_state.h"
 #include "manager/state/names.h"
-#include "manager/state/node_space.h"
 #include "manager/state/volume_guards.h"
 #include "manager/tasks/backup_requests.h"
 #include "manager/tasks/growth_checks.h"
 #include "manager/tasks/listing.h"
 #include "manager/tasks/snapshot_cuts.h"
 #include "manager/tasks/snapshot_protection.h"
+#include "manager/tasks/snapshot_space.h"
 
 namespace steadydisk {
 namespace {
 
-// Below the level at which writes are refused, so that snapshots are refused first.
-constexpr double kMaxUsedFraction = 0.9;
 // A gateway reports within this time that its client has closed a snapshot.
 constexpr Duration kReaderGracePeriod = 1s;
 
@@ -85,20 +83,6 @@ Result<SnapshotTargets> select_targets(ClusterState& state,
     return state.get_volume(target.volume_id).record.gateway();
   });
   return validate_name("snapshot", request.snapshot()).map([&] { return std::move(targets); });
-}
-
-Result<> check_space(const ClusterState& state, const VolumeState& volume) {
-  for (const GroupEntry& group : volume.groups) {
-    for (const proto::MemberRecord& voter : group.record.voters()) {
-      const NodeState& node = state.get_node(voter.node_id());
-      if (node.is_up() && (node.statistics.is_full() ||
-                           find_scarcest_resource(node).used_fraction >= kMaxUsedFraction)) {
-        return make_error(ErrorCode::kNoSpace, "no space for a snapshot of volume '{}': {}",
-                          volume.record.name(), describe_fullness(node));
-      }
-    }
-  }
-  return {};
 }
 
 // Snapshots volumes of one consistency group with one epoch. They become pending together and ready
@@ -211,11 +195,12 @@ class CreateSnapshotsTask final : public AdminTask {
           !allowed && target.find_by_name(state_) == nullptr) {
         return allowed;
       }
-      if (Result<> allowed = check_writer(target).and_then(
-              [&] { return check_space(state_, get_volume(target)); });
-          !allowed) {
+      if (Result<> allowed = check_writer(target); !allowed) {
         return allowed;
       }
+    }
+    if (Result<> allowed = check_snapshot_space(state_, list_snapshot_volumes()); !allowed) {
+      return allowed;
     }
     // A pending snapshot of the same name is replaced. All targets have one tenant.
     const uint64_t added_count = std::ranges::count_if(targets_, [&](const SnapshotTarget& target) {
@@ -405,7 +390,7 @@ class DeleteSnapshotTask final : public AdminTask {
     if (const proto::SnapshotRecord* snapshot = target_.find_by_id(state_)) {
       VolumeState& volume = *state_.find_volume(target_.volume_id);
       if (Result<> deletable =
-              check_snapshot_deletable(context_, volume, *snapshot, /*ignores_readers=*/true);
+              check_snapshot_deletable(context_, volume, *snapshot, /*ignores_readers=*/true).and_then([&] { return check_deletion_space(state_, volume, *snapshot); });
           !deletable) {
         return deletable;
       }

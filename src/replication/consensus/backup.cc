@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/rare_path.h"
+#include "group/replica_cost.h"
 #include "replication/spare/hedged_position.h"
 
 namespace steadydisk {
@@ -19,6 +20,15 @@ bool may_add_gap(const ReplicaMetadata& metadata) {
   constexpr size_t kMaxGapCount = 1024;
   return metadata.gaps.get_intervals().size() < kMaxGapCount ||
          metadata.fill.cursor.block >= kBlocksPerGroup;
+}
+
+// Unlike an entry, an installed state can be refused without blocking the group's log.
+bool has_metadata_space(const BlockStore& store, const GroupState& current_state,
+                        const GroupState& next_state) {
+  const StoreStatistics statistics = store.get_statistics();
+  return next_state.snapshots.size() <= current_state.snapshots.size() ||
+         statistics.metadata_bytes + get_history_bytes(next_state) <=
+             statistics.metadata_capacity_bytes + get_history_bytes(current_state);
 }
 
 // An exhausted store refuses fills, so a trim that it skipped would never free its space.
@@ -112,7 +122,8 @@ void Backup::handle_install(ChannelId channel, InstallRequest&& request) {
   if (log.contains_position(position)) {
     log.commit_through(position.index);
   } else if (position.index > log.get_commit_index() && !context_.node.is_store_backlogged() &&
-             may_add_gap(context_.get_metadata())) {
+             may_add_gap(context_.get_metadata()) &&
+             has_metadata_space(context_.node.store, context_.stored.get_applied_state(), request.state)) {
     count_rare_path<"replication.state_installed">();
     log.install_state(std::move(request.state));
   } else {

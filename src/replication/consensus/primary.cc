@@ -23,6 +23,17 @@ size_t get_data_size(const LogEntry& entry) {
   return mutation != nullptr ? mutation->data.size() : 0;
 }
 
+// An update lists every live epoch, so its retries would fill the metadata area of a primary that
+// has no quorum.
+bool is_update_pending(const ReplicaLog& log, const SnapshotUpdate& update) {
+  for (LogIndex index = log.get_last_index(); index > log.get_commit_index(); --index) {
+    if (const auto* pending = std::get_if<SnapshotUpdate>(&log.get_entry(index).operation)) {
+      return *pending == update;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 Primary::Primary(MemberContext& context, Term term, Duration election_duration)
@@ -199,7 +210,11 @@ std::optional<Reason> Primary::admit_control_operation(Operation&& operation) {
   }
   // Appending a repeated fence would restart the sequence numbers.
   const auto* fence = std::get_if<Fence>(&operation);
-  if (fence == nullptr || fence->attachment > context_.log.get_head().fence.attachment) {
+  const auto* update = std::get_if<SnapshotUpdate>(&operation);
+  const bool is_repeated =
+      (fence != nullptr && fence->attachment <= context_.log.get_head().fence.attachment) ||
+      (update != nullptr && is_update_pending(context_.log, *update));
+  if (!is_repeated) {
     append_operation(std::move(operation));
   }
   return std::nullopt;

@@ -26,6 +26,7 @@ constexpr auto kDefinitions = std::to_array<FeatureDefinition>({
     {Feature::kDelayedRequests, "delayed_requests", 0.03},
     {Feature::kClonedDaemons, "cloned_daemons", 0.03},
     {Feature::kStallingDisks, "stalling_disks", 0.5},
+    {Feature::kSharedHosts, "shared_hosts", 0.15},
 });
 
 }  // namespace

@@ -22,6 +22,7 @@ enum class Feature : uint8_t {
   kDelayedRequests,    // Administrative requests arrive after their timeout.
   kClonedDaemons,      // Copies of running daemons start on another host.
   kStallingDisks,      // Several disks stall together, often and just before other faults.
+  kSharedHosts,        // The first two nodes have one host label.
   kTailRot,            // In a site power loss, a second node's latest writes are corrupted.
 };
 

@@ -68,6 +68,12 @@ StoredReplica* NodeHost::find_replica(GroupId group_id) {
   return replica == replicas.end() ? nullptr : *replica;
 }
 
+std::string NodeHost::get_host_label() {
+  return get_environment().scenario.has_feature(Feature::kSharedHosts) && get_name() == "node1"
+             ? "node0"
+             : get_name();
+}
+
 void NodeHost::create_daemon() {
   const Environment& environment = get_environment();
   get_process().set_identity({PeerRole::kNode, get_name()});
@@ -76,7 +82,7 @@ void NodeHost::create_daemon() {
   node_ =
       std::make_unique<Node>(get_runtime(), *device_, *scheduler_,
                              NodeOptions{.name = get_name(),
-                                         .host = get_name(),
+                                         .host = get_host_label(),
                                          .listen_address = get_name() + ":7100",
                                          .manager_addresses = environment.manager_addresses,
                                          .ticket_keys = {kTicketKey},

@@ -1,6 +1,8 @@
 #include "sim/cluster/redundancy_checker.h"
 
 #include <algorithm>
+#include <map>
+#include <set>
 #include <span>
 
 namespace steadydisk::sim {
@@ -53,6 +55,31 @@ Violation check_group(std::span<StoredReplica* const> replicas, size_t unknown_n
     if (index <= commit_index && copy_count + unknown_node_count < kMinCopyCount) {
       return fmt::format("redundancy: index={} of group {} has copy_count={} unknown_node_count={}",
                          index, replicas.front()->get_group_id(), copy_count, unknown_node_count);
+    }
+  }
+  return std::nullopt;
+}
+
+// No membership has two voters, or a voter and its spare, on one host.
+Violation check_hosts(const Cluster& cluster) {
+  std::map<std::string, std::vector<StoredReplica*>> replicas_by_host;
+  for (const auto& node : cluster.get_nodes()) {
+    if (node->get_store() != nullptr) {
+      std::ranges::copy(node->get_store()->list_replicas(),
+                        std::back_inserter(replicas_by_host[node->get_host_label()]));
+    }
+  }
+  for (const auto& [host, replicas] : replicas_by_host) {
+    std::set<MemberId> local_ids;
+    std::ranges::transform(replicas, std::inserter(local_ids, local_ids.end()),
+                           &StoredReplica::get_member_id);
+    const auto is_local = [&](const Member& member) { return local_ids.contains(member.id); };
+    for (const StoredReplica* replica : replicas) {
+      const Membership& membership = replica->get_applied_state().head.membership;
+      if (std::ranges::count_if(membership.voters, is_local) + int{is_local(membership.spare)} > 1) {
+        return fmt::format("generation={} of group {} has two members on host {}",
+                           membership.generation, replica->get_group_id(), host);
+      }
     }
   }
   return std::nullopt;
@@ -112,6 +139,9 @@ RedundancyChecker::RedundancyChecker(Cluster& cluster, ViolationLog& violations)
 void RedundancyChecker::schedule_check() {
   cluster_.get_world().schedule_event(kCheckInterval, lifetime_.bind([this] {
     violations_.report(check_redundancy(cluster_));
+    if (cluster_.get_scenario().has_feature(Feature::kSharedHosts)) {
+      violations_.report(check_hosts(cluster_));
+    }
     schedule_check();
   }));
 }

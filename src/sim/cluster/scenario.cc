@@ -115,6 +115,13 @@ void apply_features(Random& random, Scenario& scenario) {
     scenario.features.erase(Feature::kHostLoss);
     scenario.features.erase(Feature::kSitePowerLoss);
   }
+  // The number of hosts stays the same. Each store of a full cluster needs an equal share.
+  if (scenario.has_feature(Feature::kSharedHosts) && scenario.fills_stores &&
+      scenario.node_count < 5) {
+    scenario.features.erase(Feature::kSharedHosts);
+  } else if (scenario.has_feature(Feature::kSharedHosts)) {
+    ++scenario.node_count;
+  }
   if (!scenario.has_feature(Feature::kSitePowerLoss)) {
     scenario.features.erase(Feature::kTailRot);
   } else if (random.draw_chance(0.7)) {

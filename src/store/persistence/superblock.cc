@@ -9,9 +9,8 @@ constexpr uint64_t kMagic = 0x4b53494459445453;  // "STDYDISK"
 constexpr size_t kHashedBytes = 512 - sizeof(uint64_t);
 constexpr uint64_t kMinJournalBlocks = 64;
 constexpr uint64_t kMaxJournalBlocks = 32768;
-// A small device gives a larger share to the checkpoint log, up to this size.
-constexpr uint64_t kSmallLogBlocks = 4096;
-// Likewise for the reserve, which must hold several of the largest writes from each peer.
+// A small device gives a larger share to the reserve, up to this size. It must hold several of the
+// largest writes from each peer.
 constexpr uint64_t kSmallReserveSlots = 1024;
 constexpr uint64_t kFullFreePercent = 5;
 // The fewest slots between the write limit and the reserve, which let a rebuild finish.
@@ -23,7 +22,7 @@ Geometry::Geometry(uint64_t block_count)
     : journal{kSuperblockCopyCount * kBlocksPerSuperblockCopy,
               std::clamp(block_count / 128, kMinJournalBlocks, kMaxJournalBlocks)},
       checkpoint_log{journal.first_block + journal.block_count,
-                     std::max(block_count / 48, std::min(block_count / 8, kSmallLogBlocks))},
+                     get_checkpoint_log_block_count(block_count)},
       first_slot(checkpoint_log.first_block + checkpoint_log.block_count),
       slot_count(block_count - first_slot) {}
 

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "base/result.h"
+#include "group/replica_cost.h"
 #include "store/persistence/store_device.h"
 #include "store/versions/store_state.h"
 
@@ -32,8 +33,7 @@ struct Geometry {
   // `block_count` is from kMinBlockCount to kMaxBlockCount.
   explicit Geometry(uint64_t block_count);
 
-  // The largest state of which the checkpoint log can hold two passes, with their changes.
-  uint64_t get_max_image_bytes() const { return checkpoint_log.block_count * kBlockSize / 3; }
+  uint64_t get_max_image_bytes() const { return get_metadata_capacity_bytes(first_slot + slot_count); }
   uint64_t get_reserve_slot_count() const;
   // The used slots at which a store is full.
   uint64_t get_write_limit_slot_count() const;

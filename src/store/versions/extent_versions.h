@@ -23,6 +23,7 @@ struct VersionUsage {
   uint64_t image_bytes = 0;
   uint64_t sparse_image_bytes = 0;
   uint64_t memory_bytes = 0;
+  uint64_t history_bytes = 0;  // The part of each image that get_max_history_bytes() bounds.
 
   void replace_part(const VersionUsage& old_part, const VersionUsage& new_part) {
     slot_count += new_part.slot_count - old_part.slot_count;
@@ -30,6 +31,7 @@ struct VersionUsage {
     image_bytes += new_part.image_bytes - old_part.image_bytes;
     sparse_image_bytes += new_part.sparse_image_bytes - old_part.sparse_image_bytes;
     memory_bytes += new_part.memory_bytes - old_part.memory_bytes;
+    history_bytes += new_part.history_bytes - old_part.history_bytes;
   }
   // For a record that has the same size in memory and in each format.
   static VersionUsage make_for_record(size_t size_bytes, size_t slot_count = 0) {

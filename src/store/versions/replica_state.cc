@@ -73,8 +73,7 @@ VersionUsage ReplicaState::get_usage() const {
   VersionUsage usage = versions_.get_usage();
   usage.replace_part({}, tail_usage_);
   size_t record_bytes = kReplicaImageBytes + get_image_bytes(applied_state_.head.membership) +
-                        applied_state_.snapshots.size() * sizeof(SnapshotCut) +
-                        applied_state_.term_starts.size() * sizeof(LogPosition) +
+                        get_history_bytes(applied_state_) +
                         get_image_bytes(metadata_.gaps) + get_image_bytes(metadata_.fill.indexes) +
                         get_image_bytes(metadata_.unrepaired_blocks);
   for (const DoubtfulWrite& write : applied_state_.head.doubtful_writes) {
@@ -84,7 +83,8 @@ VersionUsage ReplicaState::get_usage() const {
       {}, {.image_bytes = record_bytes,
            .sparse_image_bytes = record_bytes + kThinRecordHeaderBytes,
            .memory_bytes =
-               record_bytes + (metadata_.is_spare ? kSpareMemoryBytes : kReplicaMemoryBytes)});
+               record_bytes + (metadata_.is_spare ? kSpareMemoryBytes : kReplicaMemoryBytes),
+ .history_bytes = get_history_bytes(applied_state_)});
   return usage;
 }
 

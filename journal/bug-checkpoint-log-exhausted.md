@@ -1,0 +1,41 @@
+# Snapshot deletions and rebuilds exhausted the checkpoint log
+
+## Who found it
+
+An independent tester (a model) of the block store, and one of device faults.
+
+## How it showed
+
+One request took 480 snapshots of a thin volume, and another deleted every second one. All stores failed with
+"the checkpoint log is exhausted", and failed again at each start. The rebuild of groups with 2,000 snapshots
+did the same to small nodes. Rolling restarts alone made a cluster with many empty groups refuse writes.
+
+## Cause
+
+Admission counted the metadata that was present, but control entries are never refused. Snapshots of one
+request share a cut of 32 bytes, and a deletion splits it. Each takeover adds 16 bytes. Placement assumed 448
+bytes for any copy, and nothing for an empty or a second one.
+
+A code review found a sibling: a primary without a quorum appended each retry of a snapshot update, up to 16,
+and each lists every live epoch.
+
+## Fix
+
+The manager reserves the upper bound for each copy, and every admission uses `get_reserved_metadata_bytes`.
+Nodes report how much of that they use, so that it is not counted twice. A catalog of 0.2.0 can be
+overcommitted already, so a deletion between two live epochs is refused while a node's reservation exceeds its
+capacity. A backup refuses an installed state that would exceed its capacity, which also covers a manager of
+0.2.0. A primary appends a retried update once.
+
+Rejected: refusing the entry on the node blocks the group's log. Leaving a cut unsplit keeps deleted epochs
+readable. Charging the reservation in the store's own account makes upgraded stores full at once.
+
+## Test
+
+`MetadataReservationTest` and `MetadataRebuildTest` in `src/sim/scenarios/metadata_reservation_test.cc`, and
+`SnapshotHistoryTest` in `src/replication`.
+
+## Cost
+
+An empty copy reserves 960 bytes instead of 448, and snapshots of one request reserve as much as separate
+ones. A 4 TB device has a limit of 21 GB, so this binds only on small devices. It adds one Protobuf field.

@@ -1,0 +1,75 @@
+#include "manager/tasks/snapshot_space.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include "manager/state/node_space.h"
+
+namespace steadydisk {
+namespace {
+
+// Below the level at which writes are refused, so that snapshots are refused first.
+constexpr uint64_t kMaxUsedPercent = 90;
+
+Result<> check_node_space(const NodeState& node, const VolumeState& volume, uint64_t cut_count) {
+  if (node.is_up() && (node.statistics.is_full() ||
+                       100 * find_scarcest_resource(node).used_fraction >= kMaxUsedPercent)) {
+    return make_error(ErrorCode::kNoSpace, "no space for a snapshot of volume '{}': {}",
+                      volume.record.name(), describe_fullness(node));
+  }
+  // A node that is down installs the snapshot when it returns.
+  const uint64_t final_bytes = get_reserved_metadata_bytes(node) + cut_count * sizeof(SnapshotCut);
+  const uint64_t max_bytes =
+      get_metadata_limit_bytes(node, ResourceThreshold::kFull) * kMaxUsedPercent / 100;
+  if (final_bytes > max_bytes && !node.record.is_replaced()) {
+    return make_error(ErrorCode::kNoSpace,
+                      "no space for a snapshot of volume '{}': node '{}' would reserve "
+                      "metadata_bytes={}, and its limit for snapshots is {}; delete some first",
+                      volume.record.name(), node.record.name(), final_bytes, max_bytes);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> check_snapshot_space(ClusterState& state, std::span<const VolumeId> volume_ids) {
+  absl::flat_hash_map<NodeId, uint64_t> cut_counts;
+  for (const VolumeId id : volume_ids) {
+    const VolumeState& volume = *state.find_volume(id);
+    for (const GroupEntry& group : volume.groups) {
+      for (const proto::MemberRecord& voter : group.record.voters()) {
+        if (Result<> allowed = check_node_space(state.get_node(voter.node_id()), volume,
+                                                ++cut_counts[voter.node_id()]);
+            !allowed) {
+          return allowed;
+        }
+      }
+    }
+  }
+  return {};
+}
+
+Result<> check_deletion_space(const ClusterState& state, const VolumeState& volume,
+                              const proto::SnapshotRecord& snapshot) {
+  if (!volume.live_epochs.contains(snapshot.epoch() - 1) ||
+      !volume.live_epochs.contains(snapshot.epoch() + 1)) {
+    return {};
+  }
+  for (const GroupEntry& group : volume.groups) {
+    for (const proto::MemberRecord& voter : group.record.voters()) {
+      const NodeState& node = state.get_node(voter.node_id());
+      const uint64_t reserved_bytes = get_reserved_metadata_bytes(node);
+      const uint64_t capacity_bytes = get_metadata_limit_bytes(node, ResourceThreshold::kCapacity);
+      if (reserved_bytes > capacity_bytes && !node.record.is_replaced()) {
+        return make_error(ErrorCode::kNoSpace,
+                          "the deletion of snapshot '{}@{}' can add metadata, and node '{}' has "
+                          "reserved metadata_bytes={} of capacity_bytes={}; delete the oldest or "
+                          "the newest snapshots first",
+                          volume.record.name(), snapshot.name(), node.record.name(), reserved_bytes,
+                          capacity_bytes);
+      }
+    }
+  }
+  return {};
+}
+
+}  // namespace steadydisk
