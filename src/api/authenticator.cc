@@ -8,10 +8,12 @@ namespace {
 constexpr Duration kReloadInterval = 1s;
 constexpr size_t kMaxIdentityCount = 4096;
 
-// gRPC 1.51 has no option for the lowest TLS version. OpenSSL calls this for each new SSL_CTX.
-void disable_tls_1_2(void* context, void* /*data*/, CRYPTO_EX_DATA* /*all_data*/, int /*index*/,
-                     long /*number*/, void* /*pointer*/) {
-  SSL_CTX_set_options(static_cast<SSL_CTX*>(context), SSL_OP_NO_TLSv1_2);
+// gRPC 1.51 has no option for the lowest TLS version, or against resumption, which would accept an
+// expired certificate. OpenSSL calls this for each new SSL_CTX.
+void restrict_tls_context(void* context, void* /*data*/, CRYPTO_EX_DATA* /*all_data*/,
+                          int /*index*/, long /*number*/, void* /*pointer*/) {
+  SSL_CTX_set_options(static_cast<SSL_CTX*>(context), SSL_OP_NO_TLSv1_2 | SSL_OP_NO_TICKET);
+  SSL_CTX_set_session_cache_mode(static_cast<SSL_CTX*>(context), SSL_SESS_CACHE_OFF);
 }
 
 }  // namespace
@@ -21,7 +23,7 @@ std::shared_ptr<grpc::ServerCredentials> Authenticator::make_server_credentials(
   if (!credential) {
     return grpc::InsecureServerCredentials();
   }
-  SSL_CTX_get_ex_new_index(0, nullptr, disable_tls_1_2, nullptr, nullptr);
+  SSL_CTX_get_ex_new_index(0, nullptr, restrict_tls_context, nullptr, nullptr);
   const std::filesystem::path& directory = credential->get_files().directory;
   grpc::experimental::TlsServerCredentialsOptions options(
       std::make_shared<grpc::experimental::FileWatcherCertificateProvider>(

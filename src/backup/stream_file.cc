@@ -1,9 +1,6 @@
 #include "backup/stream_file.h"
 
-#include <fcntl.h>
-#include <sys/file.h>
-
-#include "posix/descriptor.h"
+#include "posix/partial_file.h"
 
 namespace steadydisk::backup {
 namespace {
@@ -44,17 +41,15 @@ Result<StreamSummary> export_to_path(SnapshotReader& reader, const std::string& 
     }
     return continue_stream(reader, stdout, {});
   }
-  if (access(path.c_str(), F_OK) == 0) {
-    return make_error(ErrorCode::kAlreadyExists, "{} already exists", path);
+  const Result<PartialFile> partial_file = PartialFile::open_file(path);
+  if (!partial_file) {
+    return tl::unexpected(partial_file.error());
   }
-  const std::string partial_path = path + ".partial";
-  const FileDescriptor descriptor(open(partial_path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
-  const File file(descriptor.is_valid() ? fdopen(dup(descriptor.get()), "r+b") : nullptr);
+  const FileDescriptor& descriptor = partial_file->get_descriptor();
+  const std::string& partial_path = partial_file->get_partial_path();
+  const File file(fdopen(dup(descriptor.get()), "r+b"));
   if (!file) {
     return make_system_error(errno, "open", partial_path);
-  }
-  if (flock(descriptor.get(), LOCK_EX | LOCK_NB) != 0) {
-    return make_error(ErrorCode::kFailedPrecondition, "another export is writing {}", partial_path);
   }
   const StreamPosition start = find_resume_position(file.get(), reader.get_header());
   const auto start_offset = static_cast<off_t>(start.stream_bytes);
@@ -63,9 +58,7 @@ Result<StreamSummary> export_to_path(SnapshotReader& reader, const std::string& 
     return make_system_error(errno, "truncate", partial_path);
   }
   return continue_stream(reader, file.get(), start).and_then([&](const StreamSummary& summary) {
-    return rename_durably(descriptor, partial_path, path, RENAME_NOREPLACE).map([&] {
-      return summary;
-    });
+    return partial_file->publish_file().map([&] { return summary; });
   });
 }
 

@@ -73,6 +73,10 @@ Result<> rename_durably(const FileDescriptor& file, const std::string& temporary
   if (renameat2(AT_FDCWD, temporary_path.c_str(), AT_FDCWD, path.c_str(), rename_flags) != 0) {
     return make_system_error(errno, "create", path);
   }
+  return sync_parent_directory(path);
+}
+
+Result<> sync_parent_directory(const std::string& path) {
   const std::string directory_path = std::filesystem::path(path).parent_path() / ".";
   const FileDescriptor directory(open(directory_path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!directory.is_valid() || fsync(directory.get()) != 0) {

@@ -52,5 +52,7 @@ Result<> write_bytes(const FileDescriptor& file, const std::string& path,
 // Syncs `file`, renames it with the flags of renameat2(), and syncs the directory. Blocks.
 Result<> rename_durably(const FileDescriptor& file, const std::string& temporary_path,
                         const std::string& path, unsigned rename_flags);
+// Blocks.
+Result<> sync_parent_directory(const std::string& path);
 
 }  // namespace steadydisk

@@ -1,11 +1,11 @@
 #include "posix/files.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <array>
-
-#include "posix/descriptor.h"
+#include <cstdlib>
 
 namespace steadydisk {
 
@@ -29,19 +29,32 @@ Result<std::string> read_file(const std::filesystem::path& path, size_t max_byte
 }
 
 Result<> replace_file(const std::filesystem::path& path, std::string_view contents, mode_t mode) {
-  const std::string temporary_path = path.string() + ".new";
-  unlink(temporary_path.c_str());
-  const FileDescriptor file(
-      open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
+  // The name is unique, so that concurrent callers never rename each other's unfinished files.
+  std::string temporary_path = path.string() + ".new-XXXXXX";
+  const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
   struct stat directory {};
+  Result<> result;
   // A daemon must still be able to read a credential that root has renewed.
-  if (!file.is_valid() || stat((path.parent_path() / ".").c_str(), &directory) != 0 ||
+  if (!file.is_valid() || fchmod(file.get(), mode) != 0 ||
+      stat((path.parent_path() / ".").c_str(), &directory) != 0 ||
       (geteuid() == 0 && fchown(file.get(), directory.st_uid, directory.st_gid) != 0)) {
-    return make_system_error(errno, "create", temporary_path);
+    result = make_system_error(errno, "create", path.string());
   }
-  return write_bytes(file, temporary_path, std::as_bytes(std::span(contents))).and_then([&] {
-    return rename_durably(file, temporary_path, path, 0);
-  });
+  result =
+      result.and_then([&] { return write_bytes(file, path, std::as_bytes(std::span(contents))); })
+          .and_then([&] { return rename_durably(file, temporary_path, path, 0); });
+  if (!result && file.is_valid()) {
+    unlink(temporary_path.c_str());
+  }
+  return result;
+}
+
+Result<FileDescriptor> lock_directory(const std::filesystem::path& path) {
+  FileDescriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!directory.is_valid() || TEMP_FAILURE_RETRY(flock(directory.get(), LOCK_EX)) != 0) {
+    return make_system_error(errno, "lock", path.string());
+  }
+  return directory;
 }
 
 Result<> create_private_directory(const std::filesystem::path& path) {

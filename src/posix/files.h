@@ -6,7 +6,7 @@
 #include <string>
 #include <string_view>
 
-#include "base/result.h"
+#include "posix/descriptor.h"
 
 // Whole files. Every function blocks.
 namespace steadydisk {
@@ -20,6 +20,9 @@ Result<std::string> read_file(const std::filesystem::path& path, size_t max_byte
 // Replaces the file atomically and durably. It gets its directory's owner.
 Result<> replace_file(const std::filesystem::path& path, std::string_view contents,
                       mode_t mode = kPrivateFileMode);
+
+// Waits for other holders. The lock lasts as long as the descriptor.
+Result<FileDescriptor> lock_directory(const std::filesystem::path& path);
 
 // Gives the last component mode 0700 if it creates it.
 Result<> create_private_directory(const std::filesystem::path& path);

@@ -1,13 +1,10 @@
 #include "salvage/volume_salvage.h"
 
-#include <fcntl.h>
-
 #include <cerrno>
-#include <cstdio>
 #include <map>
 
 #include "group/layout.h"
-#include "posix/descriptor.h"
+#include "posix/partial_file.h"
 #include "salvage/group_salvager.h"
 
 namespace steadydisk {
@@ -112,29 +109,27 @@ class VolumeSalvager {
 Result<SalvageReport> salvage_volume(UringEventLoop& loop, Runtime runtime,
                                      const proto::VolumeLocation& location, const std::string& path,
                                      Callback<uint64_t> on_progress) {
-  if (access(path.c_str(), F_OK) == 0) {
-    return make_system_error(EEXIST, "create", path);
+  const Result<PartialFile> file = PartialFile::open_file(path);
+  if (!file) {
+    return tl::unexpected(file.error());
   }
-  const std::string partial_path = path + ".partial";
-  const FileDescriptor file(
-      open(partial_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-  if (!file.is_valid()) {
-    return make_system_error(errno, "create", partial_path);
-  }
-  VolumeSalvager salvager(loop, runtime, location, file, partial_path);
+  const FileDescriptor& descriptor = file->get_descriptor();
+  VolumeSalvager salvager(loop, runtime, location, descriptor, file->get_partial_path());
   Result<> result;
-  if (ftruncate(file.get(), static_cast<off_t>(location.size_bytes())) != 0) {
-    result = make_system_error(errno, "resize", partial_path);
+  // Holes are not written, so nothing of an interrupted run may remain.
+  if (ftruncate(descriptor.get(), 0) != 0 ||
+      ftruncate(descriptor.get(), static_cast<off_t>(location.size_bytes())) != 0) {
+    result = make_system_error(errno, "resize", file->get_partial_path());
   }
   for (int index = 0; result && index < location.groups_size(); ++index) {
     result = salvager.salvage_group(index, on_progress);
   }
-  result =
-      result.and_then([&] { return rename_durably(file, partial_path, path, RENAME_NOREPLACE); });
   if (!result) {
-    unlink(partial_path.c_str());
+    file->remove_partial_path();
   }
-  return result.map([&] { return salvager.take_report(); });
+  return result.and_then([&] { return file->publish_file(); }).map([&] {
+    return salvager.take_report();
+  });
 }
 
 }  // namespace steadydisk

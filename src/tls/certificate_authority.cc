@@ -22,6 +22,13 @@ Result<> copy_file(const fs::path& source_directory, const char* name, const fs:
   });
 }
 
+// Under the lock, an older list cannot replace the one that a concurrent revocation has copied.
+Result<> copy_revocation_file(const fs::path& authority_directory, const fs::path& directory) {
+  return lock_directory(authority_directory).and_then([&](const FileDescriptor&) {
+    return copy_file(authority_directory, kRevocationFile, directory);
+  });
+}
+
 Result<> write_root(const fs::path& directory, const std::string& name) {
   const KeyPair root = create_root(name);
   return create_private_directory(directory)
@@ -75,7 +82,7 @@ Result<> write_role_files(const fs::path& authority_directory, const CredentialR
                           const fs::path& directory) {
   Result<> result;
   if (request.role != PeerRole::kEtcd && request.role != PeerRole::kNbdClient) {
-    result = copy_file(authority_directory, kRevocationFile, directory);
+    result = copy_revocation_file(authority_directory, directory);
   }
   if (result && (request.role == PeerRole::kManager || request.role == PeerRole::kNode)) {
     result = copy_file(authority_directory, kTicketKeyFile, directory);
@@ -210,7 +217,9 @@ Result<> revoke_certificates(const fs::path& authority_directory, PeerRole role,
                       "etcd does not read the revocation file: replace its authority instead");
   }
   const fs::path path = authority_directory / kRevocationFile;
-  const auto certificates = list_issued_certificates(authority_directory);
+  const Result<FileDescriptor> lock = lock_directory(authority_directory);
+  const auto certificates = lock.and_then(
+      [&](const FileDescriptor&) { return list_issued_certificates(authority_directory); });
   Result<std::string> contents =
       certificates.and_then([&](const auto&) { return read_file(path); });
   if (!contents) {
@@ -236,9 +245,8 @@ Result<> revoke_certificates(const fs::path& authority_directory, PeerRole role,
 }
 
 Result<> copy_revocations(const fs::path& authority_directory, const fs::path& directory) {
-  return inspect_credential(directory).and_then([&](const CertificateInfo&) {
-    return copy_file(authority_directory, kRevocationFile, directory);
-  });
+  return inspect_credential(directory).and_then(
+      [&](const CertificateInfo&) { return copy_revocation_file(authority_directory, directory); });
 }
 
 }  // namespace steadydisk::tls

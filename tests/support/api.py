@@ -31,12 +31,13 @@ def generate_modules() -> tuple[Any, Any]:
 
 
 class ApiClient:
-    def __init__(self, address: tuple[str, int], credential: Path) -> None:
+    def __init__(self, address: tuple[str, int], credential: Path,
+                 *channel_options: tuple[str, object]) -> None:
         self.messages, service = generate_modules()
         credentials = grpc.ssl_channel_credentials(
             *((credential / name).read_bytes() for name in ("ca-cert.pem", "key.pem", "cert.pem")))
         self.channel = grpc.secure_channel(
-            "%s:%d" % address, credentials, [("grpc.enable_http_proxy", 0)])
+            "%s:%d" % address, credentials, [("grpc.enable_http_proxy", 0), *channel_options])
         self.stub = service.ProvisioningStub(self.channel)
         self.retry_count = 0
 
