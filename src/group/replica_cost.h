@@ -16,8 +16,7 @@ inline constexpr uint64_t kSpareMemoryBytes = uint64_t{3} << 10;
 // A replica's history is its snapshot cuts and term starts. Entries that no member may refuse can
 // grow it to this bound: a takeover adds a term, and a deletion splits a cut that snapshots share.
 constexpr uint64_t get_max_history_bytes(uint64_t snapshot_count) {
-  return GroupState::kMaxTermStarts * sizeof(LogPosition) +
-         snapshot_count * sizeof(SnapshotCut);
+  return GroupState::kMaxTermStarts * sizeof(LogPosition) + snapshot_count * sizeof(SnapshotCut);
 }
 
 inline uint64_t get_history_bytes(const GroupState& state) {

@@ -35,6 +35,7 @@ struct FakeStore {
   std::map<MemberId, proto::ReplicaReport> replicas;
   std::map<MemberId, proto::ReplicaReport> spares;
   std::set<MemberId> announced_lost_ids;
+  int fill_deferral_count = 0;
 };
 
 class FakeNode {
@@ -98,6 +99,7 @@ class FakeNode {
         store_.replicas[deletion.member_id()].set_is_deleted(true);
       }
     }
+    store_.fill_deferral_count += message.node_commands().fill_deferrals_size();
     for (const proto::MemberLoss& loss : message.node_commands().losses()) {
       store_.announced_lost_ids.insert(loss.lost_member_id());
     }

@@ -138,6 +138,24 @@ TEST_F(MembershipSafetyTest, RemovalFindsThePresentNodeOfAName) {
   EXPECT_EQ(get_status().nodes_size(), 3);
 }
 
+TEST_F(MembershipSafetyTest, RevertEndsTheDeferralOfAFill) {
+  create_group(4);
+  const proto::GroupInfo group = get_group();
+  ASSERT_EQ(get_failure("create_snapshots { snapshot: 's' }"), "");
+  ASSERT_EQ(change_node(group.nodes(1), "START_MAINTENANCE maintenance_seconds: 600"), "");
+  groups_.is_rebuild_paused = true;
+  kill_node(get_node_index(group.nodes(1)));
+  world_.run_for(3s);
+  int& deferral_count = hosts_[get_node_index(group.spare())].store.fill_deferral_count;
+  ASSERT_GT(deferral_count, 0);
+
+  ASSERT_EQ(get_failure("revert_volumes { names { volume: 'v' snapshot: 's' } }"), "");
+  world_.run_for(1s);
+  deferral_count = 0;
+  world_.run_for(3s);
+  EXPECT_EQ(deferral_count, 0);
+}
+
 // One voter has failed and has been rebuilt, so its successor is evictable.
 class EvictionTest : public MembershipSafetyTest {
  protected:

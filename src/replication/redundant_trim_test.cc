@@ -135,6 +135,45 @@ TEST_F(WideTrimTest, MetadataStopsGrowingUnderARetentionOfSnapshots) {
   EXPECT_LT(get_metadata_bytes(2), early_peak_bytes * 5 / 4);
 }
 
+// Every extent has one tombstone, which a snapshot would retain as 18 segments.
+class PartialTombstoneTest : public WideTrimTest {
+ protected:
+  void SetUp() override {
+    WideTrimTest::SetUp();
+    for (uint32_t number = 0; number < kExtentCount; ++number) {
+      ASSERT_TRUE(write_block(1, number * kBlocksPerExtent + 1, 1));
+    }
+    ASSERT_TRUE(commit_operation(1, SnapshotUpdate{1, {{1, 2}}}));
+    for (uint32_t number = 0; number < kExtentCount; ++number) {
+      ASSERT_TRUE(commit_operation(
+          1, make_next_trim({number * kBlocksPerExtent + 1, kBlocksPerExtent - 2})));
+    }
+    ASSERT_TRUE(commit_operation(1, SnapshotUpdate{.epoch = 1}));
+    world.run_for(5s);
+  }
+
+  void expect_small_growth(Mutation trim) {
+    const uint64_t metadata_bytes = get_metadata_bytes(2);
+    ASSERT_TRUE(commit_operation(1, std::move(trim)));
+    world.run_for(1s);
+    EXPECT_LT(get_metadata_bytes(2), metadata_bytes + 4096);
+  }
+
+  static constexpr uint32_t kExtentCount = 256;
+};
+
+TEST_F(PartialTombstoneTest, TrimAfterASnapshotAddsLittleMetadata) {
+  ASSERT_TRUE(commit_operation(1, SnapshotUpdate{2, {{2, 3}}}));
+  world.run_for(1s);
+  expect_small_growth(make_next_trim({0, kBlocksPerExtent}));
+}
+
+TEST_F(PartialTombstoneTest, TrimThatTakesASnapshotAddsLittleMetadata) {
+  Mutation trim = make_next_trim({0, kBlocksPerExtent});
+  trim.snapshot_epoch = 2;
+  expect_small_growth(std::move(trim));
+}
+
 TEST_F(WideTrimTest, MemberThatMissedTheMergedTrimDropsItsData) {
   ASSERT_TRUE(write_block(1, 5 * kBlocksPerExtent, 1));
   world.run_for(100ms);

@@ -291,10 +291,10 @@ bool MembershipPlanner::can_reinstate(const GroupEntry& entry, int voter_index,
 PlacementRequest MembershipPlanner::make_placement_request(const proto::GroupRecord& group,
                                                            const GroupHealth& health,
                                                            int voter_index) const {
-  PlacementRequest request{.copy_bytes = health.used_bytes,
-                           .metadata_bytes = kReplicaMetadataBytes +
-                                             get_max_history_bytes(health.snapshot_count),
-                           .is_second_copy = count_other_complete_copies(health, voter_index) < 2};
+  PlacementRequest request{
+      .copy_bytes = health.used_bytes,
+      .metadata_bytes = kReplicaMetadataBytes + get_max_history_bytes(health.snapshot_count),
+      .is_second_copy = count_other_complete_copies(health, voter_index) < 2};
   for (int index = 0; index < group.voters_size(); ++index) {
     if (index != voter_index) {
       request.peer_node_ids.push_back(group.voters(index).node_id());

@@ -49,7 +49,8 @@ int64_t count_free_copies(const NodeState& node, double max_fraction) {
   const proto::NodeStatistics& statistics = node.statistics;
   apply_limit(get_reserved_metadata_bytes(node), statistics.metadata_limit_bytes(),
               kReplicaMetadataBytes + get_max_history_bytes(0));
-  apply_limit(statistics.memory_bytes() + count_uncreated_members(node) * kReplicaMemoryBytes, statistics.memory_limit_bytes(), kReplicaMemoryBytes);
+  apply_limit(statistics.memory_bytes() + count_uncreated_members(node) * kReplicaMemoryBytes,
+              statistics.memory_limit_bytes(), kReplicaMemoryBytes);
   return std::max<int64_t>(count, 0);
 }
 

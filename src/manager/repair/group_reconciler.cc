@@ -303,10 +303,10 @@ void GroupReconciler::create_members(GroupEntry& group, const GroupHealth& healt
 }
 
 // A replacement copies no old data while the member that it replaces is likely to return, and two
-// other voters are complete.
+// other voters are complete. A revert needs a complete primary, which may be the replacement.
 void GroupReconciler::defer_backfills(const GroupEntry& group, const GroupHealth& health) {
   const proto::GroupRecord& record = group.record;
-  if (record.retired().empty() ||
+  if (record.retired().empty() || group.volume->record.has_revert() ||
       std::ranges::count_if(health.voters, &MemberHealth::has_all_data) != kReplicaCount - 1) {
     return;
   }

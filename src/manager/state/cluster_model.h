@@ -86,8 +86,8 @@ struct NodeState {
   uint32_t voter_count = 0;
   uint32_t preferred_primary_count = 0;
   uint64_t max_history_bytes = 0;  // Of its voters and retired members. See replica_cost.h.
-  uint64_t expected_bytes = 0;  // If every voter's extents were written.
-  uint64_t incoming_bytes = 0;  // That rebuilds have yet to copy here.
+  uint64_t expected_bytes = 0;     // If every voter's extents were written.
+  uint64_t incoming_bytes = 0;     // That rebuilds have yet to copy here.
 
   bool is_up() const { return liveness == Liveness::kUp; }
   bool is_down() const { return liveness == Liveness::kDown || liveness == Liveness::kFailed; }

@@ -294,7 +294,8 @@ void ClusterState::account_snapshots(VolumeState& volume) {
 }
 
 void ClusterState::account_history(const GroupEntry& group, int64_t sign) {
-  const int64_t size_bytes = sign * static_cast<int64_t>(get_max_history_bytes(group.snapshot_count));
+  const int64_t size_bytes =
+      sign * static_cast<int64_t>(get_max_history_bytes(group.snapshot_count));
   for (const auto* members : {&group.record.voters(), &group.record.retired()}) {
     for (const proto::MemberRecord& member : *members) {
       get_node(member.node_id()).max_history_bytes += size_bytes;

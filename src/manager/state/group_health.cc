@@ -168,14 +168,14 @@ bool is_moving(const ClusterState& state, const GroupEntry& group, const GroupHe
   const auto target_index = static_cast<int>(successor - group.record.voters().begin());
   const MemberHealth& target = health.voters[target_index];
   // The original stores new writes only until the change of voters has committed.
-  const bool is_original_current = target.condition >= MemberCondition::kUncreated &&
-                                   !health.has_applied_generation(get_voter_generation(group.record));
+  const bool is_original_current =
+      target.condition >= MemberCondition::kUncreated &&
+      !health.has_applied_generation(get_voter_generation(group.record));
   const bool is_target_served =
-      target.has_all_data() ||
-      ((target.is_voting() || is_original_current) &&
-       assess_member(state, group, original).has_all_data() &&
-       !shares_host_with_voter(state, group.record, target_index,
-                               state.get_node(original.node_id())));
+      target.has_all_data() || ((target.is_voting() || is_original_current) &&
+                                assess_member(state, group, original).has_all_data() &&
+                                !shares_host_with_voter(state, group.record, target_index,
+                                                        state.get_node(original.node_id())));
   return is_target_served && std::ranges::all_of(health.voters, [&](const MemberHealth& voter) {
            return &voter == &target || voter.has_all_data();
          });

@@ -4,8 +4,8 @@
 
 #include "manager/state/cluster_state.h"
 
-// Nodes may not refuse a snapshot or its deletion, so the manager admits both. Each check fails with
-// kNoSpace.
+// Nodes may not refuse a snapshot or its deletion, so the manager admits both. Each check fails
+// with kNoSpace.
 namespace steadydisk {
 
 // For one more snapshot of each of these volumes.

@@ -390,7 +390,8 @@ class DeleteSnapshotTask final : public AdminTask {
     if (const proto::SnapshotRecord* snapshot = target_.find_by_id(state_)) {
       VolumeState& volume = *state_.find_volume(target_.volume_id);
       if (Result<> deletable =
-              check_snapshot_deletable(context_, volume, *snapshot, /*ignores_readers=*/true).and_then([&] { return check_deletion_space(state_, volume, *snapshot); });
+              check_snapshot_deletable(context_, volume, *snapshot, /*ignores_readers=*/true)
+                  .and_then([&] { return check_deletion_space(state_, volume, *snapshot); });
           !deletable) {
         return deletable;
       }

@@ -123,7 +123,8 @@ void Backup::handle_install(ChannelId channel, InstallRequest&& request) {
     log.commit_through(position.index);
   } else if (position.index > log.get_commit_index() && !context_.node.is_store_backlogged() &&
              may_add_gap(context_.get_metadata()) &&
-             has_metadata_space(context_.node.store, context_.stored.get_applied_state(), request.state)) {
+             has_metadata_space(context_.node.store, context_.stored.get_applied_state(),
+                                request.state)) {
     count_rare_path<"replication.state_installed">();
     log.install_state(std::move(request.state));
   } else {

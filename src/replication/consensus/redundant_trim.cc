@@ -57,7 +57,12 @@ std::optional<Mutation> make_wide_trim(const MemberContext& context, Mutation tr
   const bool holds_all_versions = context.get_metadata().gaps.empty() &&
                                   get_base_end(context) == kBlocksPerGroup &&
                                   context.log.get_head().base_state != BaseState::kCopying;
-  if (!holds_all_versions || context.node.runtime.versions.get_cluster_version() < 2) {
+  // The store judges a trim's cost by the snapshots that it has applied.
+  const bool follows_unapplied_snapshot =
+      std::max(trim.snapshot_epoch, context.log.get_head().snapshot_epoch) >
+      context.log.get_applied_state().head.snapshot_epoch;
+  if (!holds_all_versions || follows_unapplied_snapshot ||
+      context.node.runtime.versions.get_cluster_version() < 2) {
     return std::nullopt;
   }
   if (const Interval numbers = find_unwritten_extents(context, trim.blocks.first);

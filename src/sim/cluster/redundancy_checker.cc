@@ -76,7 +76,8 @@ Violation check_hosts(const Cluster& cluster) {
     const auto is_local = [&](const Member& member) { return local_ids.contains(member.id); };
     for (const StoredReplica* replica : replicas) {
       const Membership& membership = replica->get_applied_state().head.membership;
-      if (std::ranges::count_if(membership.voters, is_local) + int{is_local(membership.spare)} > 1) {
+      if (std::ranges::count_if(membership.voters, is_local) + int{is_local(membership.spare)} >
+          1) {
         return fmt::format("generation={} of group {} has two members on host {}",
                            membership.generation, replica->get_group_id(), host);
       }

@@ -33,7 +33,9 @@ struct Geometry {
   // `block_count` is from kMinBlockCount to kMaxBlockCount.
   explicit Geometry(uint64_t block_count);
 
-  uint64_t get_max_image_bytes() const { return get_metadata_capacity_bytes(first_slot + slot_count); }
+  uint64_t get_max_image_bytes() const {
+    return get_metadata_capacity_bytes(first_slot + slot_count);
+  }
   uint64_t get_reserve_slot_count() const;
   // The used slots at which a store is full.
   uint64_t get_write_limit_slot_count() const;

@@ -73,18 +73,17 @@ VersionUsage ReplicaState::get_usage() const {
   VersionUsage usage = versions_.get_usage();
   usage.replace_part({}, tail_usage_);
   size_t record_bytes = kReplicaImageBytes + get_image_bytes(applied_state_.head.membership) +
-                        get_history_bytes(applied_state_) +
-                        get_image_bytes(metadata_.gaps) + get_image_bytes(metadata_.fill.indexes) +
+                        get_history_bytes(applied_state_) + get_image_bytes(metadata_.gaps) +
+                        get_image_bytes(metadata_.fill.indexes) +
                         get_image_bytes(metadata_.unrepaired_blocks);
   for (const DoubtfulWrite& write : applied_state_.head.doubtful_writes) {
     record_bytes += get_image_bytes(write.doubt);
   }
-  usage.replace_part(
-      {}, {.image_bytes = record_bytes,
-           .sparse_image_bytes = record_bytes + kThinRecordHeaderBytes,
-           .memory_bytes =
-               record_bytes + (metadata_.is_spare ? kSpareMemoryBytes : kReplicaMemoryBytes),
- .history_bytes = get_history_bytes(applied_state_)});
+  usage.replace_part({}, {.image_bytes = record_bytes,
+                          .sparse_image_bytes = record_bytes + kThinRecordHeaderBytes,
+                          .memory_bytes = record_bytes + (metadata_.is_spare ? kSpareMemoryBytes
+                                                                             : kReplicaMemoryBytes),
+                          .history_bytes = get_history_bytes(applied_state_)});
   return usage;
 }
 

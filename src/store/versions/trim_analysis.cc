@@ -12,6 +12,9 @@ constexpr size_t kMaxWholeTrimCount = 4;
 // Snapshots keep runs apart that one wide trim has covered. The next one visits them all again, and
 // each tombstone that it merges may cost this many visits.
 constexpr size_t kMaxRunsPerTombstone = 8;
+// A snapshot retains each partial tombstone that a trim replaces as up to 18 segments. This keeps a
+// wide trim's growth near that of the ordinary one for which it was admitted.
+constexpr size_t kMaxRetainingRunCount = 4;
 
 Runs find_overlapping_runs(const ExtentTable& extents, Interval numbers) {
   const Runs runs = Runs(extents.get_runs()).subspan(extents.find_run_index(numbers.begin));
@@ -23,6 +26,12 @@ bool may_add_whole_trim(const ExtentVersions& extent, const GroupState& state) {
   const std::span<const LogIndex> trims = extent.get_whole_trims();
   return trims.size() < kMaxWholeTrimCount ||
          !state.is_version_retained(trims.back(), kMaxLogIndex + 1);
+}
+
+bool retains_partial_trim(const ExtentVersions& extent, const GroupState& state) {
+  const std::span<const LogIndex> whole_trims = extent.get_whole_trims();
+  return (whole_trims.empty() || extent.get_highest_index() > whole_trims.back()) &&
+         extent.is_trim_retaining(0, kBlocksPerExtent, state);
 }
 
 // The consecutive runs around the extent of `blocks` that have no data once those are trimmed.
@@ -41,9 +50,12 @@ Runs find_runs_without_data(const ExtentTable& extents, BlockRange blocks, Inter
     }
     ++end_index;
   }
+  size_t retaining_count = 0;
   const auto is_included = [&](const ExtentRun& run) {
     return run.end > extent_numbers.begin && run.first < extent_numbers.end &&
-           !run.versions.has_data() && may_add_whole_trim(run.versions, state);
+           !run.versions.has_data() && may_add_whole_trim(run.versions, state) &&
+           (!retains_partial_trim(run.versions, state) ||
+            ++retaining_count <= kMaxRetainingRunCount);
   };
   while (first_index > 0 && is_included(*runs[first_index - 1])) {
     --first_index;
