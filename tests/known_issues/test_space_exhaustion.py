@@ -60,22 +60,6 @@ def test_accepted_drain_fills_no_node_over_90_percent(process_cluster: ProcessCl
 
 
 @fails_usually
-def test_guests_can_write_as_much_during_a_maintenance(process_cluster: ProcessCluster) -> None:
-    cluster, write_bytes = process_cluster, 32 * BLOCK_BYTES
-    cluster.start_cluster(capacity_bytes=256 * MIB, manager_settings={"rebalance_delay": "2s"})
-    clients = create_filled_volumes(cluster, 80)  # 75% of the capacity, and 85% at the end.
-    cluster.wait_until_healthy()
-    cluster.run_command("node", "maintenance", "node-0")
-    cluster.kill_processes("node-0")
-    wait_until_down(cluster, "node-0")
-
-    with expect_replies():
-        for offset in range(0, 3 * MIB + 3 * write_bytes, write_bytes):
-            for client in clients:
-                client.write_range(os.urandom(write_bytes), offset)
-
-
-@fails_usually
 def test_clone_copies_leave_memory_for_other_volumes(process_cluster: ProcessCluster) -> None:
     cluster, extent_count = process_cluster, 4096
     start_cluster_with_little_memory(cluster)

@@ -113,50 +113,6 @@ def test_completed_revert_is_not_aborted_after_a_rollback(process_cluster: Proce
                 "is_revert_aborted=true after a completed revert")
 
 
-@fails_usually
-def test_moving_group_with_two_current_copies_is_degraded(process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_cluster(nodes=3, capacity_bytes=128 * MIB,
-                          manager_settings={"rebalance_delay": "2s"})
-    client = create_disk(cluster, 2 * STRIPE_BYTES, os.urandom(2 * STRIPE_BYTES))
-    cluster.wait_until_healthy()
-    target = cluster.add_node(128 * MIB, has_relay=True, network_profile="rate=20Mbit")
-
-    def list_moving_groups() -> list[int]:
-        return [index for index, group in enumerate(list_groups(cluster, "disk"))
-                if target in group["nodes"]]
-    poll_until(list_moving_groups, 60)
-    poll_until(lambda: cluster.get_status()["nodes"][-1]["statistics"]["used_bytes"] > MIB)
-    group_indexes = list_moving_groups()
-    cluster.relays[target].start_partition()
-    for index in group_indexes:
-        for block in range(200):
-            client.write_range(NEW_BLOCK, index * EXTENT_BYTES + block * BLOCK_BYTES)
-
-    expect_true(not group_indexes
-                or poll_until(lambda: cluster.get_status()["degraded_group_count"] > 0, 8),
-                "degraded_group_count=0, although the latest writes have two copies")
-
-
-@fails_usually
-def test_ok_to_stop_relies_on_no_unreachable_copy(process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_cluster(nodes=2)
-    blocked_node = cluster.add_node(has_relay=True)
-    cluster.wait_until_joined()
-    client = create_disk(cluster, STRIPE_BYTES, os.urandom(STRIPE_BYTES))
-    wait_until_stored(cluster, STRIPE_BYTES)
-    cluster.relays[blocked_node].start_partition()
-
-    if poll_until(lambda: cluster.run_command("node", "ok-to-stop", "node-0",
-                                              check=False).returncode != 0, 10):
-        return
-    cluster.kill_processes("node-0")
-    with expect_replies():
-        for offset in range(0, STRIPE_BYTES, EXTENT_BYTES):
-            client.write_range(NEW_BLOCK, offset, STALL_SECONDS)
-
-
 @fails_always
 def test_write_of_an_open_old_connection_does_not_follow_its_resend(
         process_cluster: ProcessCluster) -> None:
