@@ -8,7 +8,7 @@ import struct
 import time
 
 from known_issues.expectations import (
-    STALL_SECONDS, expect_replies, expect_true, fails_always, fails_usually, poll_until)
+    expect_replies, expect_true, fails_always, fails_usually, poll_until)
 from known_issues.steps import (
     BLOCK_BYTES, EXTENT_BYTES, NEW_BLOCK, OLD_BLOCK, STRIPE_BYTES, corrupt_data, create_disk,
     fill_first_group, get_first_group, restart_daemon, try_read, wait_until_down,
