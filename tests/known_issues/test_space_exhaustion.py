@@ -10,7 +10,7 @@ from known_issues.expectations import (
     STALL_SECONDS, expect_replies, expect_true, fails_usually, poll_until)
 from known_issues.steps import (
     BLOCK_BYTES, EXTENT_BYTES, NEW_BLOCK, create_disk, create_filled_volumes, list_statistics,
-    wait_until_down, wait_until_stored)
+    wait_until_stored)
 from support.cluster import MIB, run_steadydisk, wait_until
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
