@@ -1,9 +1,11 @@
-"""A rolling upgrade from the binary of the previous release, as docs/upgrades.md describes it."""
+"""A rolling upgrade from the binaries of earlier releases, as docs/upgrades.md describes it."""
 
 import hashlib
 import json
 import os
 import shutil
+import subprocess
+import time
 
 import pytest
 
@@ -12,7 +14,8 @@ from faults.continuous import make_recorder
 from faults.history import DISCONNECTED, OK, Request, load_history
 from faults.injector import FaultInjector
 from faults.test_lifecycle import is_ok_to_stop, stop_process
-from support.cluster import BINARY, MIB, OLD_BINARY, assert_failure, run_program, wait_until
+from support.cluster import (
+    BINARY, MIB, OLD_BINARY, RELEASE_0_2_0_BINARY, assert_failure, run_program, wait_until)
 from support.spares import assert_write_is_secured, list_groups, wait_for_spares
 
 OLD_SOFTWARE = {"release": "0.1.0", "supported_version": 1}
@@ -49,6 +52,34 @@ def get_software(cluster, name):
     return next((daemon["software"] for daemon in daemons if daemon["name"] == name), None)
 
 
+class RollingRestarter:
+    def __init__(self, cluster, recorder):
+        self.cluster = cluster
+        self.recorder = recorder
+        self.stopped_pids = set()
+
+    def roll_daemon(self, name, binary):
+        cluster, recorder = self.cluster, self.recorder
+        recorder.record_note(f"restarting {name} with {binary}")
+        if name.startswith("node"):
+            cluster.run_command("node", "maintenance", name)
+            wait_until(lambda: is_ok_to_stop(cluster, name), f"{name} may stop")
+        self.stopped_pids.add(cluster.get_pids()[name])
+        replace_binary(cluster, name, binary)
+        recorder.wait_for_writes()
+        recorder.wait_until_healthy()
+        if name.startswith("node"):
+            cluster.run_command("node", "resume", name)
+        recorder.raise_task_errors()
+
+    def assert_no_failed_request(self, history_path):
+        """A client of a stopped gateway loses its connection, and sends the request again."""
+        assert [event for event in load_history(history_path)
+                if isinstance(event, Request) and event.outcome != OK
+                and not (event.outcome == DISCONNECTED
+                         and event.gateway_pid in self.stopped_pids)] == []
+
+
 @pytest.mark.parametrize("roles", [("manager", "node", "gateway"), ("gateway", "node", "manager")],
                          ids="-".join)
 def test_rolling_upgrade_and_rollback_fail_no_request(start_old_cluster, roles):
@@ -57,26 +88,8 @@ def test_rolling_upgrade_and_rollback_fail_no_request(start_old_cluster, roles):
     recorder = make_recorder(cluster, history_path, seed=1)
     # The recorder uses the old command line, and the test itself the new one.
     recorder.command = [OLD_BINARY, "--config", cluster.config_path]
-    stopped_pids = set()
-
-    def roll_daemon(name, binary):
-        recorder.record_note(f"restarting {name} with {binary}")
-        if name.startswith("node"):
-            cluster.run_command("node", "maintenance", name)
-            wait_until(lambda: is_ok_to_stop(cluster, name), f"{name} may stop")
-        stopped_pids.add(cluster.get_pids()[name])
-        replace_binary(cluster, name, binary)
-        recorder.wait_for_writes()
-        recorder.wait_until_healthy()
-        if name.startswith("node"):
-            cluster.run_command("node", "resume", name)
-        recorder.raise_task_errors()
-
-    def assert_no_failed_request():
-        """A client of a stopped gateway loses its connection, and sends the request again."""
-        assert [event for event in load_history(history_path)
-                if isinstance(event, Request) and event.outcome != OK
-                and not (event.outcome == DISCONNECTED and event.gateway_pid in stopped_pids)] == []
+    restarter = RollingRestarter(cluster, recorder)
+    roll_daemon = restarter.roll_daemon
 
     with recorder.record_load():
         for name in list_daemons(cluster, *roles):
@@ -106,10 +119,66 @@ def test_rolling_upgrade_and_rollback_fail_no_request(start_old_cluster, roles):
         wait_until(lambda: any(node["name"] == "node-1" and node["id"] > 4
                                for node in cluster.get_status()["nodes"]), "node-1 has a new id")
         recorder.wait_until_healthy()
-        stopped_pids.add(cluster.get_pids()["gateway-0"])
+        restarter.stopped_pids.add(cluster.get_pids()["gateway-0"])
         injector.kill_all_processes()
     assert report_violations(history_path)
-    assert_no_failed_request()
+    restarter.assert_no_failed_request(history_path)
+
+
+def start_unfinished_import(cluster, stream, volume):
+    """Leaves `volume` importing, as the death of a command of release 0.2.0 does."""
+    command = [RELEASE_0_2_0_BINARY, "--config", cluster.config_path, "snapshot", "import", "-"]
+    with subprocess.Popen([*command, volume], stdin=subprocess.PIPE, bufsize=0) as process:
+        process.stdin.write(stream[:len(stream) * 3 // 4])
+        process.kill()
+    assert cluster.query_json("volume", "show", volume)["state"] == "importing"
+
+
+@pytest.mark.parametrize("roles", [("manager", "node", "gateway"), ("gateway", "node", "manager")],
+                         ids="-".join)
+def test_cluster_of_0_2_0_upgrades_and_rolls_back_whole(make_cluster, tmp_path, roles):
+    cluster, old_binary = make_cluster(), RELEASE_0_2_0_BINARY
+
+    def query_old_json(*arguments):
+        return json.loads(
+            run_program(old_binary, "--config", cluster.config_path, *arguments, "--json").stdout)
+
+    def list_settings():
+        return query_old_json("tenant", "list"), query_old_json("snapshot", "schedule", "list")
+
+    run_program(old_binary, "cluster", "up", cluster.directory, "--tls", "--nodes", 4,
+                "--managers", 2, "--capacity", "384MiB")
+    image, stream_path = os.urandom(16 * MIB), tmp_path / "monday.sdb"
+    query_old_json("tenant", "set", "red", "--max-volumes", 5)
+    query_old_json("volume", "create", "red/disk", "--size", len(image))
+    query_old_json("volume", "attach", "red/disk", "--gateway", "gateway-0")
+    cluster.write_export("red/disk", image)
+    query_old_json("snapshot", "create", "red/disk@monday")
+    query_old_json("snapshot", "export", "red/disk@monday", stream_path)
+    half_day_later = time.strftime("%H:%M", time.gmtime(time.time() + 12 * 3600))
+    query_old_json("snapshot", "schedule", "set", "nightly", "--volume", "red/disk",
+                   "--every", "1d", "--at", half_day_later, "--keep", 7)
+    start_unfinished_import(cluster, stream_path.read_bytes(), "imported")
+    wait_for_spares(cluster, "red/disk")
+    settings = list_settings()
+
+    history_path = cluster.directory / "history.jsonl"
+    recorder = make_recorder(cluster, history_path, seed=1)
+    recorder.command = [old_binary, "--config", cluster.config_path]
+    restarter = RollingRestarter(cluster, recorder)
+    with recorder.record_load():
+        for binary in (BINARY, old_binary, BINARY):
+            for name in list_daemons(cluster, *roles):
+                restarter.roll_daemon(name, binary)
+            assert list_settings() == settings
+    assert report_violations(history_path)
+    restarter.assert_no_failed_request(history_path)
+
+    cluster.run_command("snapshot", "import", stream_path, "imported")
+    cluster.run_command("volume", "attach", "imported", "--gateway", "gateway-0")
+    for export in ("red/disk", "red/disk@monday", "imported"):
+        cluster.assert_contents(export, image)
+    wait_for_spares(cluster, "red/disk")
 
 
 def test_groups_of_the_old_release_gain_a_spare_after_the_rise(start_old_cluster):
