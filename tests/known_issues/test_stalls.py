@@ -183,16 +183,21 @@ def test_new_snapshot_is_readable_from_one_restarted_copy(process_cluster: Proce
     cluster.start_cluster(nodes=3, gateways=2)
     create_disk(cluster, len(data), data)
     wait_until_stored(cluster, len(data))
-    cluster.run_command("snapshot", "create", "disk@first")
-    cluster.kill_processes("node-0", "node-1", "node-2")
-    cluster.start_process("node-2")
-    wait_until_down(cluster, "node-0", "node-1")
-    cluster.wait_until_joined()
-    cluster.run_command("volume", "attach", "disk@first", "--gateway", "gateway-1")
-    client = NbdClient(cluster, "disk@first", "gateway-1")
-
-    with expect_replies():
-        assert client.read_range(len(data), 0, STALL_SECONDS) == data
+    for index in range(4):  # The kill must precede the journal record that applies the snapshot.
+        snapshot = f"disk@snapshot-{index}"
+        cluster.run_command("snapshot", "create", snapshot)
+        cluster.kill_processes("node-2", "node-1", "node-0")
+        cluster.start_process("node-2")
+        wait_until_down(cluster, "node-0", "node-1")
+        cluster.wait_until_joined()
+        cluster.run_command("volume", "attach", snapshot, "--gateway", "gateway-1")
+        client = NbdClient(cluster, snapshot, "gateway-1")
+        with expect_replies():
+            assert client.read_range(len(data), 0, STALL_SECONDS) == data
+        cluster.start_process("node-0")
+        cluster.start_process("node-1")
+        cluster.wait_until_joined()
+        cluster.wait_until_healthy()
 
 
 @fails_usually
