@@ -61,7 +61,8 @@ class NamespaceCluster:
         self.start_process(host, name, BINARY, role, "--name", name,
                            "--tls-directory", self.issue_credential(role, name, host), *arguments)
 
-    def start_cluster(self, history_path: Path) -> Recorder:
+    def start_cluster(self, history_path: Path, capacity: str = "384MiB",
+                      node_arguments: Sequence[object] = ()) -> Recorder:
         """Returns a recorder for the cluster, once every node and gateway has joined."""
         self.create_network()
         run_program(BINARY, "tls", "init", self.directory / "ca")
@@ -76,8 +77,9 @@ class NamespaceCluster:
                               "--nbd-socket", sockets[name])
         for name in self.nodes:
             self.start_daemon(name, "node", name, "--managers", manager,
-                              "--data-directory", self.directory / name, "--capacity", "384MiB",
-                              "--host", name, "--listen", f"{self.addresses[name]}:7101")
+                              "--data-directory", self.directory / name, "--capacity", capacity,
+                              "--host", name, "--listen", f"{self.addresses[name]}:7101",
+                              *node_arguments)
         config_path = self.directory / "client.toml"
         credential = self.issue_credential("admin", "admin", CONTROL)
         config_path.write_text(f'managers = ["{manager}"]\ntls_directory = "{credential}"\n')
