@@ -1,22 +1,19 @@
 """Administrative operations that stall, or that disturb a client."""
 
-import contextlib
 import json
 import os
 import signal
 import subprocess
 import time
 
-import nbd
-
 from known_issues.expectations import (
     STALL_SECONDS, expect_replies, expect_true, fails_usually, poll_until)
 from known_issues.steps import (
-    BLOCK_BYTES, EXTENT_BYTES, NEW_BLOCK, STRIPE_BYTES, create_disk, wait_until_down)
-from support.cluster import BINARY, MIB, OLD_BINARY, TIMEOUT_SECONDS, wait_until
+    BLOCK_BYTES, EXTENT_BYTES, NEW_BLOCK, STRIPE_BYTES, create_disk, list_statistics,
+    wait_until_down, wait_until_stored)
+from support.cluster import BINARY, MIB, OLD_BINARY, wait_until
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
-from support.relay import Relay
 from support.spares import list_groups
 
 
@@ -97,68 +94,33 @@ def test_salvage_of_a_copying_clone_reads_its_origin(process_cluster: ProcessClu
 
 
 @fails_usually
-def test_failed_migration_abort_stalls_no_write(process_cluster: ProcessCluster) -> None:
+def test_duplicate_does_not_replace_a_paused_gateway(process_cluster: ProcessCluster) -> None:
     cluster = process_cluster
     cluster.start_cluster(nodes=3)
-    relay = Relay(cluster.stack, cluster.manager_addresses[0])
-    destination = cluster.add_gateway(managers=relay.address)
-    cluster.wait_until_joined()
-    cluster.run_command("volume", "create", "data", "log", "--size", EXTENT_BYTES,
-                        "--consistency-group", "database")
-    cluster.run_command("volume", "attach", "data", "log", "--gateway", "gateway-0")
-    cluster.run_command("volume", "migrate", "log", "--to", destination)
-    client = NbdClient(cluster, "data", destination)
-    relay.pause_forwarding()
-    with subprocess.Popen([BINARY, "--config", cluster.config_path, "volume", "migrate", "log",
-                           "--abort"]):
-        time.sleep(0.5)  # The destination releases `log`, and its reply is delayed.
-        cookie = client.start_write(NEW_BLOCK, 0)
-    relay.resume_forwarding()
-
-    with contextlib.suppress(nbd.Error):
-        expect_true(client.poll_reply(cookie, STALL_SECONDS), "the write gets no reply")
-
-
-@fails_usually
-def test_unforced_detach_after_a_migration_respects_a_client(
-        process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_cluster(nodes=3, gateways=2, capacity_bytes=512 * MIB)
-    large_names = [f"large-{index}" for index in range(4)]
-    cluster.run_command("volume", "create", *large_names, "--size", "4TiB")
-
-    def start_command(*arguments: str) -> subprocess.Popen[bytes]:
-        process = subprocess.Popen([BINARY, "--config", cluster.config_path, "volume", *arguments])
-        time.sleep(0.008)
-        return process
-    for attempt in range(10):
-        name = f"disk-{attempt}"
-        cluster.create_attached_volume(name, EXTENT_BYTES)
-        cluster.run_command("volume", "migrate", name, "--to", "gateway-1")
-        client = NbdClient(cluster, name, "gateway-1")
-        processes = [start_command("attach", *large_names, "--gateway", "gateway-1"),
-                     start_command("migrate", name, "--finish"),
-                     *(start_command("detach", name) for _ in range(6))]
-        returncodes = [process.wait(TIMEOUT_SECONDS) for process in processes]
-        expect_true(0 not in returncodes[2:], "the volume is detached under its client")
-        client.close_connection()
-        cluster.run_command("volume", "detach", *large_names, check=False)
-
-
-@fails_usually
-def test_unforced_detach_keeps_the_base_of_a_selected_bitmap(
-        process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_cluster(nodes=3)
-    cluster.create_attached_volume("disk", EXTENT_BYTES)
-    for name in ("disk@first", "disk@second"):
-        cluster.run_command("snapshot", "create", name)
-    cluster.run_command("volume", "attach", "disk@second", "--gateway", "gateway-0")
-    handle = nbd.NBD()
-    handle.add_meta_context("qemu:dirty-bitmap:first")
-    handle.connect_uri(cluster.get_nbd_uri("disk@second"))
-    handle.block_status(MIB, 0, lambda *_: 0)
-    cluster.run_command("volume", "detach", "disk", check=False)
+    client = create_disk(cluster, EXTENT_BYTES, NEW_BLOCK)
+    cluster.signal_process("gateway-0", signal.SIGSTOP)
+    wait_until(lambda: cluster.get_status()["gateways"][0]["state"] == "down", "it is down")
+    duplicate = cluster.add_gateway(name="gateway-0")
+    if poll_until(lambda: cluster.get_status()["gateways"][0]["state"] == "up"):
+        NbdClient(cluster, "disk", duplicate).read_range(BLOCK_BYTES)
+    cluster.signal_process("gateway-0", signal.SIGCONT)
 
     with expect_replies():
-        handle.block_status(MIB, 0, lambda *_: 0)
+        client.write_range(NEW_BLOCK, 0, STALL_SECONDS)
+
+
+@fails_usually
+def test_ok_to_stop_relies_on_no_unreadable_device(process_cluster: ProcessCluster) -> None:
+    cluster, data = process_cluster, os.urandom(MIB)
+    cluster.start_cluster(nodes=3, has_fault_device=True, scrub_interval="2s")
+    create_disk(cluster, EXTENT_BYTES, data)
+    wait_until_stored(cluster, len(data))
+    device = cluster.devices["node-0"]
+    device.add_rule("error", "read", device.all_blocks)
+    poll_until(lambda: list_statistics(cluster, "corrupt_block_count")[0]
+               > 2 * len(data) // BLOCK_BYTES, 2 * STALL_SECONDS)
+
+    # Refusals for other reasons, such as a repair in progress, are brief.
+    expect_true(not poll_until(lambda: cluster.run_command(
+        "node", "ok-to-stop", "node-1", check=False).returncode == 0, 5),
+        "ok-to-stop succeeds, although only one other copy is readable")
