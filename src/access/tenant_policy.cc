@@ -40,7 +40,7 @@ bool is_tenant_request(const std::string& tenant, const proto::AdminRequest& req
     case proto::AdminRequest::kMigrateVolumes:
       return are_owned(request.migrate_volumes());
     case proto::AdminRequest::kDeleteVolumes:
-      return are_owned(request.delete_volumes());
+      return are_owned(request.delete_volumes()) && !request.delete_volumes().force();
     case proto::AdminRequest::kResizeVolume:
       return is_owned(request.resize_volume().name());
     case proto::AdminRequest::kSetConsistencyGroup:

@@ -131,6 +131,10 @@ Result<> run_import(const CommandContext& context, const BackupArguments& argume
 }
 
 Result<> run_abort_import(const CommandContext& context, const BackupArguments& arguments) {
+  // It takes several requests, so no id could keep its repetition from aborting a later import.
+  if (!context.request_id.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "abort-import does not support --request-id");
+  }
   return run_in_cluster(context, [&](const Environment& environment) {
     const auto end_import =
         arguments.is_undo_skipped ? backup::abandon_import : backup::abort_import;

@@ -87,7 +87,7 @@ class ClusterState {
   // These change the record and the indexes. The caller saves the volume.
   void set_consistency_group(VolumeState& volume, const std::string& name);
   void clear_origin(VolumeState& volume);
-  // Returns the members that were dropped with it. The volume must have no snapshots.
+  // Returns the members that were dropped with it. The caller erases any snapshot's record.
   std::vector<Member> erase_volume(VolumeState& volume);
 
   size_t get_snapshot_count() const { return snapshot_count_; }

@@ -74,7 +74,9 @@ AdminService::AdminService(const AdminContext& context, const FailureDetector& d
                    };
                    start_operation({.on_reply = std::move(on_reply)}, request);
                  }),
-      timer_(context.runtime.loop) {}
+      timer_(context.runtime.loop) {
+  context_.ledger = &ledger_;
+}
 
 void AdminService::handle_request(ConnectionId id, proto::AdminRequest request) {
   if (request.has_get_status()) {
@@ -145,7 +147,7 @@ void AdminService::start_operation(Operation operation, const proto::AdminReques
       operation.first_error = found.error();
     }
   } else if (Result<AdminTasks> tasks =
-                 recent_deletions_.order_request(request, context_.get_time())
+                 recent_deletions_.order_request(context_.state, request, context_.get_time())
                      .and_then([&] { return check_request_order(context_.state, request); })
                      .and_then([&] { return plan_request(request, operation.reply); })) {
     stamp_subjects(context_.state, request);
@@ -185,7 +187,7 @@ Result<AdminTasks> AdminService::plan_request(const proto::AdminRequest& request
     case proto::AdminRequest::kDetachVolumes:
       return plan_detachment(context_, request.detach_volumes());
     case proto::AdminRequest::kCreateSnapshots:
-      return plan_snapshot_creation(context_, request.create_snapshots(), request.request_id());
+      return plan_snapshot_creation(context_, request);
     case proto::AdminRequest::kDeleteSnapshots:
       return plan_snapshot_deletion(context_, request.delete_snapshots(), request.request_id());
     case proto::AdminRequest::kRevertVolumes:
@@ -224,7 +226,7 @@ Result<AdminTasks> AdminService::plan_request(const proto::AdminRequest& request
       return list_late_writes(context_.state, request.list_late_writes().volume(), reply)
           .map(make_no_tasks);
     case proto::AdminRequest::kChangeTenant:
-      return tenants_.change_tenant(request.change_tenant()).map(make_no_tasks);
+      return tenants_.change_tenant(request).map(make_no_tasks);
     case proto::AdminRequest::kListTenants:
       context_.state.get_tenants().list_tenants(request.list_tenants().name(),
                                                 *reply.mutable_tenants());

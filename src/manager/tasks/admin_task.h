@@ -12,9 +12,12 @@
 
 namespace steadydisk {
 
+class RequestLedger;
+
 struct AdminContext : LeaderContext {
   NodeRegistry& nodes;
   MembershipPlanner& planner;
+  RequestLedger* ledger = nullptr;  // AdminService sets it.
 };
 
 // Waits, for a bounded time, until the gateways that are up have applied a change.

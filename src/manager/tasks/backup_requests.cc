@@ -218,7 +218,10 @@ class ImportTask final : public AdminTask {
         }
       }
       if (action == proto::ChangeImport::BEGIN) {
-        if (Result<> allowed = check_new_snapshot(context_, *volume); !allowed) {
+        if (Result<> allowed = check_new_snapshot(context_, *volume).and_then([&] {
+              return state_.get_tenants().check_quota(get_subject(), {.snapshot_count = 1});
+            });
+            !allowed) {
           return allowed;
         }
       }
@@ -237,7 +240,7 @@ class ImportTask final : public AdminTask {
     Outcome marked = wait_for_mark(*volume, is_expired);
     if (marked && *marked && action == proto::ChangeImport::CANCEL) {
       // A volume that had snapshots before the import began stays.
-      if (!request_.deletes_volume() || !delete_volume(context_, *volume)) {
+      if (!request_.deletes_volume() || !delete_volume(context_, *volume, /*is_forced=*/false)) {
         volume->record.clear_import_state();
         state_.save_volume(*volume);
       }

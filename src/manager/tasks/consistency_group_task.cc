@@ -100,11 +100,13 @@ void join_group(ClusterState& state, const Volumes& volumes, const std::string& 
   for (const VolumeState* member : members) {
     epoch = std::max(epoch, member->record.snapshot_epoch());
   }
+  const uint64_t join_id = state.allocate_id();
   state.get_writer().reserve_changes(2 * members.size());
   for (VolumeState* member : members) {
     member->record.set_snapshot_epoch(epoch);
     if (member->record.consistency_group().empty()) {
       state.set_consistency_group(*member, group);
+      member->record.set_join_id(join_id);
       change_snapshot_clock(state, *member, consistency_group_id, proto::VolumeRecord::JOINING);
     }
     // The groups would otherwise retain the epochs that they skip.

@@ -291,6 +291,11 @@ class FenceGatewayTask final : public AdminTask {
  public:
   FenceGatewayTask(const AdminContext& context, GatewayState& gateway, bool is_removal)
       : AdminTask(context, gateway.name), gateway_(gateway), is_removal_(is_removal) {}
+  // Only waits for the fences of a gateway that has been removed.
+  FenceGatewayTask(const AdminContext& context, const std::string& name)
+      : AdminTask(context, name), gateway_(removed_gateway_), is_removal_(false) {
+    removed_gateway_.name = name;
+  }
 
   Outcome advance_task(bool is_expired) override {
     if (!std::exchange(is_started_, true)) {
@@ -349,6 +354,7 @@ class FenceGatewayTask final : public AdminTask {
     }
   }
 
+  GatewayState removed_gateway_;
   GatewayState& gateway_;
   bool is_removal_;
   bool is_started_ = false;
@@ -384,16 +390,18 @@ Result<AdminTasks> plan_migration(const AdminContext& context, const Request& re
 
 Result<AdminTasks> plan_gateway_fence(const AdminContext& context,
                                       const proto::FenceGateway& request) {
-  return find_registered_gateway(context.state, request.name())
-      .and_then([&](GatewayState* gateway) -> Result<AdminTasks> {
-        if (request.remove() && gateway->is_up()) {
-          return make_error(ErrorCode::kFailedPrecondition,
-                            "gateway '{}' is running; stop it before removing it", gateway->name);
-        }
-        AdminTasks tasks;
-        tasks.push_back(std::make_unique<FenceGatewayTask>(context, *gateway, request.remove()));
-        return tasks;
-      });
+  const Result<GatewayState*> gateway = find_registered_gateway(context.state, request.name());
+  if (!gateway && !request.if_exists()) {
+    return tl::unexpected(gateway.error());
+  }
+  if (gateway && request.remove() && (*gateway)->is_up()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "gateway '{}' is running; stop it before removing it", request.name());
+  }
+  AdminTasks tasks;
+  tasks.push_back(gateway ? std::make_unique<FenceGatewayTask>(context, **gateway, request.remove())
+                          : std::make_unique<FenceGatewayTask>(context, request.name()));
+  return tasks;
 }
 
 }  // namespace steadydisk

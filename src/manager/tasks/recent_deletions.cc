@@ -3,26 +3,38 @@
 #include "manager/tasks/request_order.h"
 
 namespace steadydisk {
+namespace {
 
-Result<> RecentDeletions::order_request(const proto::AdminRequest& request, Instant now) {
-  while (!deletions_.empty() && now - deletions_.front().time > kMaxRequestDelay) {
+// Also covers a client that repeats its request after AdminTimeouts::leader_timeout.
+constexpr Duration kRetention = 4 * kMaxRequestDelay;
+
+}  // namespace
+
+Result<> RecentDeletions::order_request(ClusterState& state, const proto::AdminRequest& request,
+                                        Instant now) {
+  while (!deletions_.empty() && now - deletions_.front().time > kRetention) {
     deletions_.pop_front();
   }
-  std::set<Name> deleted_names =
-      collect_names(request.delete_volumes().names(), request.delete_snapshots(),
-                    request.change_schedules().delete_name());
+  const proto::ChangeTenant& tenant = request.change_tenant();
+  std::set<Name> deleted_names = collect_names(
+      state, request.delete_volumes().names(), request.delete_snapshots(),
+      request.change_schedules().delete_name(), tenant.is_deletion() ? tenant.name() : "");
+  if (request.change_import().deletes_volume()) {
+    deleted_names.insert({"volume", request.change_import().volume()});
+  }
   if (!deleted_names.empty()) {
-    deletions_.push_back({now, std::move(deleted_names)});
+    deletions_.push_back({now, state.allocate_id(), std::move(deleted_names)});
   }
   if (!request.has_issue_clock()) {
     return {};
   }
-  const Instant issue_time(Duration(request.issue_clock().leader_time_ns()));
   for (const Name& name :
-       collect_names(request.create_volumes().names(), request.create_snapshots(),
-                     request.change_schedules().set_schedule().name())) {
+       collect_names(state, request.create_volumes().names(), request.create_snapshots(),
+                     request.change_schedules().set_schedule().name(),
+                     tenant.is_deletion() ? "" : tenant.name())) {
     for (auto deletion = deletions_.rbegin();
-         deletion != deletions_.rend() && deletion->time > issue_time; ++deletion) {
+         deletion != deletions_.rend() && deletion->id >= request.issue_clock().next_id();
+         ++deletion) {
       if (has_overlap(deletion->names, name)) {
         return refuse_outdated_request(name.kind, name.name, "deleted");
       }
@@ -32,8 +44,9 @@ Result<> RecentDeletions::order_request(const proto::AdminRequest& request, Inst
 }
 
 std::set<RecentDeletions::Name> RecentDeletions::collect_names(
-    const google::protobuf::RepeatedPtrField<std::string>& volumes,
-    const proto::SnapshotSelection& snapshots, const std::string& schedule) {
+    ClusterState& state, const google::protobuf::RepeatedPtrField<std::string>& volumes,
+    const proto::SnapshotSelection& snapshots, const std::string& schedule,
+    const std::string& tenant) {
   std::set<Name> names;
   for (const std::string& volume : volumes) {
     names.insert({"volume", volume});
@@ -41,11 +54,18 @@ std::set<RecentDeletions::Name> RecentDeletions::collect_names(
   for (const proto::SnapshotName& name : snapshots.names()) {
     names.insert({"snapshot", name.snapshot(), name.volume()});
   }
-  if (!snapshots.snapshot().empty()) {
+  for (const VolumeState* volume : state.list_consistency_group(snapshots.consistency_group())) {
+    names.insert({"snapshot", snapshots.snapshot(), volume->record.name()});
+  }
+  if (!snapshots.snapshot().empty() && snapshots.names().empty() &&
+      snapshots.consistency_group().empty()) {
     names.insert({"snapshot", snapshots.snapshot()});
   }
   if (!schedule.empty()) {
     names.insert({"schedule", schedule});
+  }
+  if (!tenant.empty()) {
+    names.insert({"tenant", tenant});
   }
   return names;
 }

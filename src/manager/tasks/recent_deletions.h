@@ -4,9 +4,7 @@
 #include <set>
 #include <string>
 
-#include "base/result.h"
-#include "base/time.h"
-#include "control/admin.pb.h"
+#include "manager/state/cluster_state.h"
 
 namespace steadydisk {
 
@@ -15,7 +13,7 @@ namespace steadydisk {
 class RecentDeletions {
  public:
   // Records a deletion, whether or not it will find anything. Fails for an overtaken creation.
-  Result<> order_request(const proto::AdminRequest& request, Instant now);
+  Result<> order_request(ClusterState& state, const proto::AdminRequest& request, Instant now);
 
  private:
   struct Name {
@@ -27,12 +25,14 @@ class RecentDeletions {
   };
   struct Deletion {
     Instant time;
+    uint64_t id = 0;  // From the catalog's allocator, which all leaders share.
     std::set<Name> names;
   };
 
   static std::set<Name> collect_names(
-      const google::protobuf::RepeatedPtrField<std::string>& volumes,
-      const proto::SnapshotSelection& snapshots, const std::string& schedule);
+      ClusterState& state, const google::protobuf::RepeatedPtrField<std::string>& volumes,
+      const proto::SnapshotSelection& snapshots, const std::string& schedule,
+      const std::string& tenant);
   static bool has_overlap(const std::set<Name>& names, const Name& name);
 
   std::deque<Deletion> deletions_;  // Oldest first.

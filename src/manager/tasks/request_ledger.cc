@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include "base/checksum.h"
+#include "base/utf8.h"
 #include "manager/registry/cluster_version.h"
 
 namespace steadydisk {
@@ -29,7 +30,25 @@ void tolerate_finished_deletion(proto::AdminRequest& request) {
     request.mutable_delete_snapshots()->set_if_exists(true);
   } else if (request.has_change_tenant()) {
     request.mutable_change_tenant()->set_if_exists(true);
+  } else if (request.has_fence_gateway()) {
+    request.mutable_fence_gateway()->set_if_exists(true);
   }
+}
+
+size_t get_large_reply_bytes(const proto::AdminReply& reply) {
+  const size_t size_bytes = reply.ByteSizeLong();
+  return !reply.has_failure() && size_bytes > RequestLedger::kMaxSmallReplyBytes ? size_bytes : 0;
+}
+
+// A client reads nothing else of a reply that has a failure.
+proto::AdminReply make_failure_reply(const proto::Failure& failure) {
+  proto::AdminReply reply;
+  *reply.mutable_failure() = failure;
+  if (failure.message().size() > RequestLedger::kMaxSmallReplyBytes) {
+    reply.mutable_failure()->set_message(
+        truncate_utf8(failure.message(), RequestLedger::kMaxSmallReplyBytes - 3) + "...");
+  }
+  return reply;
 }
 
 }  // namespace
@@ -37,7 +56,11 @@ void tolerate_finished_deletion(proto::AdminRequest& request) {
 void RequestLedger::load_records(std::vector<proto::RequestRecord> records) {
   std::ranges::sort(records, {}, &proto::RequestRecord::sequence);
   for (proto::RequestRecord& record : records) {
-    insert_record(std::move(record));
+    Entry& entry = insert_record(std::move(record));
+    // Releases before 0.2.1 recorded the whole message.
+    if (entry.record.reply().failure().message().size() > kMaxSmallReplyBytes) {
+      record_reply(entry, entry.record.reply());
+    }
   }
 }
 
@@ -84,7 +107,14 @@ Result<> RequestLedger::handle_request(ConnectionId id, const PeerIdentity& call
   }
 
   entry->waiters.push_back(waiter);
-  if (entry->waiters.size() == 1) {
+  if (entry->waiters.size() == 1 && entry->record.is_creation_undone()) {
+    finish_request(
+        *entry,
+        make_failure_reply(make_failure(
+            {ErrorCode::kFailedPrecondition,
+             fmt::format("another request has deleted what the request with id '{}' had created",
+                         key)})));
+  } else if (entry->waiters.size() == 1) {
     request.set_request_id(entry->record.request_id());
     if (entry->record.has_issue_clock()) {
       *request.mutable_issue_clock() = entry->record.issue_clock();
@@ -95,23 +125,46 @@ Result<> RequestLedger::handle_request(ConnectionId id, const PeerIdentity& call
   return {};
 }
 
+void RequestLedger::record_undone_creation(uint64_t create_request_id) {
+  const auto found = unanswered_entries_.find(create_request_id);
+  if (found != unanswered_entries_.end() && !found->second->record.is_creation_undone()) {
+    found->second->record.set_is_creation_undone(true);
+    context_.state.get_writer().put_record(found->second->record);
+  }
+}
+
 RequestLedger::Entry& RequestLedger::insert_record(proto::RequestRecord record) {
   Entry& entry = entries_[make_key(record)];
   entries_by_sequence_[record.sequence()] = &entry;
   entries_by_caller_[record.caller()].push_back(&entry);
+  large_reply_bytes_[record.caller()] += get_large_reply_bytes(record.reply());
+  if (!record.has_reply()) {
+    unanswered_entries_[record.request_id()] = &entry;
+  }
   entry.record = std::move(record);
   return entry;
 }
 
 void RequestLedger::finish_request(Entry& entry, const proto::AdminReply& reply) {
-  if (static_cast<ErrorCode>(reply.failure().code()) != ErrorCode::kUnavailable &&
-      reply.ByteSizeLong() <= kMaxRecordedReplyBytes) {
-    *entry.record.mutable_reply() = reply;
-    context_.state.get_writer().put_record(entry.record);
+  if (static_cast<ErrorCode>(reply.failure().code()) != ErrorCode::kUnavailable) {
+    record_reply(entry, reply);
   }
   for (const Waiter waiter : std::exchange(entry.waiters, {})) {
     send_reply(waiter, reply);
   }
+}
+
+void RequestLedger::record_reply(Entry& entry, const proto::AdminReply& reply) {
+  const size_t size_bytes = get_large_reply_bytes(reply);
+  size_t& total_bytes = large_reply_bytes_[entry.record.caller()];
+  if (size_bytes > kMaxRecordedReplyBytes ||
+      (size_bytes > 0 && total_bytes + size_bytes > kMaxLargeReplyBytesPerCaller)) {
+    return;
+  }
+  total_bytes += size_bytes;
+  *entry.record.mutable_reply() = reply.has_failure() ? make_failure_reply(reply.failure()) : reply;
+  unanswered_entries_.erase(entry.record.request_id());
+  context_.state.get_writer().put_record(entry.record);
 }
 
 void RequestLedger::send_reply(Waiter waiter, const proto::AdminReply& reply) const {
@@ -139,6 +192,8 @@ void RequestLedger::erase_oldest_record(const std::string& caller) {
   if (entry.waiters.empty()) {
     context_.state.get_writer().erase_record(entry.record);
     entries.pop_front();
+    large_reply_bytes_[caller] -= get_large_reply_bytes(entry.record.reply());
+    unanswered_entries_.erase(entry.record.request_id());
     entries_by_sequence_.erase(entry.record.sequence());
     entries_.erase(make_key(entry.record));
   }

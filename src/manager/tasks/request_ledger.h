@@ -15,9 +15,14 @@ namespace steadydisk {
 // work.
 class RequestLedger {
  public:
-  static constexpr Duration kRetention = 24h;
+  // The promised 24 hours, by the wall clocks of managers that may each be an hour off.
+  static constexpr Duration kRetention = 26h;
   // For each caller, so that one caller's requests never displace another's.
   static constexpr size_t kMaxRecordsPerCaller = 20'000;
+  // These bound the space that a caller takes in etcd. A failure's message is cut to the first. A
+  // larger success is recorded only within the second, or else repeating the request runs it again.
+  static constexpr size_t kMaxSmallReplyBytes = 512;
+  static constexpr size_t kMaxLargeReplyBytesPerCaller = 8 << 20;
 
   // Runs a request, and calls back with its reply.
   using Runner = absl::FunctionRef<void(const proto::AdminRequest&, Callback<proto::AdminReply>)>;
@@ -29,6 +34,9 @@ class RequestLedger {
   // Unless it fails, the ledger replies on connection `id`.
   Result<> handle_request(ConnectionId id, const PeerIdentity& caller, proto::AdminRequest request,
                           Runner run_request);
+  // Call before deleting an object for a user. If the request that created it has no recorded
+  // answer, its repetitions fail from now on, instead of creating the object again.
+  void record_undone_creation(uint64_t create_request_id);
 
  private:
   struct Waiter {
@@ -42,6 +50,7 @@ class RequestLedger {
 
   Entry& insert_record(proto::RequestRecord record);
   void finish_request(Entry& entry, const proto::AdminReply& reply);
+  void record_reply(Entry& entry, const proto::AdminReply& reply);
   void send_reply(Waiter waiter, const proto::AdminReply& reply) const;
   void erase_old_records(const std::string& caller);
   // Does nothing while that request runs.
@@ -51,6 +60,8 @@ class RequestLedger {
   std::map<std::string, Entry> entries_;  // By catalog key.
   absl::btree_map<uint64_t, Entry*> entries_by_sequence_;
   std::map<std::string, std::deque<Entry*>> entries_by_caller_;  // Ascending by sequence.
+  std::map<std::string, size_t> large_reply_bytes_;              // By caller.
+  absl::btree_map<uint64_t, Entry*> unanswered_entries_;         // By RequestRecord.request_id.
 };
 
 }  // namespace steadydisk

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "base/checksum.h"
 #include "base/export_name.h"
 #include "base/rare_path.h"
 
@@ -20,6 +21,7 @@ struct Subject {
   // Saves the record. A volume has none, because a request can name thousands, and its tasks save
   // them at the catalog's pace.
   std::function<void(CatalogWriter&)> save_record;
+  bool has_joined = false;  // A consistency group has gained a volume since the request was issued.
 };
 
 // Names that do not exist are omitted. Planning the request reports them.
@@ -64,7 +66,13 @@ class SubjectCollector {
     }
     if (const GatewayState* gateway = state_.find_gateway(request.fence_gateway().name())) {
       for (const VolumeId id : gateway->volume_ids) {
-        add_volume(state_.find_volume(id), kAttachment);
+        VolumeState* volume = state_.find_volume(id);
+        add_volume(volume, kAttachment);
+        for (const auto& [name, snapshot] : volume->snapshots) {
+          if (std::ranges::count(snapshot.gateways(), gateway->name) > 0) {
+            add_snapshot(volume, name, &proto::SnapshotRecord::mutable_attachment_stamp);
+          }
+        }
       }
     }
     for (const std::string& name : request.limit_volumes().names()) {
@@ -76,6 +84,10 @@ class SubjectCollector {
                request.change_import().grant() == 0 ? kAttachment : nullptr);
     for (const proto::SnapshotName& name : request.create_snapshots().names()) {
       add_volume(state_.find_volume(name.volume()), nullptr);
+    }
+    for (VolumeState* volume :
+         state_.list_consistency_group(request.create_snapshots().consistency_group())) {
+      add_volume(volume, nullptr);
     }
   }
 
@@ -104,6 +116,11 @@ class SubjectCollector {
     }
     if (!selection.consistency_group().empty()) {
       for (VolumeState* volume : state_.list_consistency_group(selection.consistency_group())) {
+        if (volume->record.join_id() >= clock_.next_id()) {
+          subjects_.push_back({.kind = "consistency group",
+                               .name = selection.consistency_group(),
+                               .has_joined = true});
+        }
         visit(volume, selection.snapshot());
       }
     } else if (!selection.snapshot().empty()) {
@@ -145,11 +162,46 @@ class SubjectCollector {
   std::vector<Subject> subjects_;
 };
 
-// Concurrent requests that ask for the same state both succeed. Attaching ends no attachment.
-bool is_idempotent(ClusterState& state, const Request& request, const Subject& subject) {
+// The task of such a request ends no attachment that begins later.
+bool is_redundant_detach(ClusterState& state, const Request& request, const Subject& subject) {
   const VolumeState* volume = state.find_volume(subject.name);
-  const bool is_detached_volume = volume != nullptr && volume->record.gateway().empty();
-  return is_detached_volume ? request.has_detach_volumes() : request.has_attach_volumes();
+  return request.has_detach_volumes() && volume != nullptr && volume->record.gateway().empty();
+}
+
+// Identifies the state that the request asks for. Zero if equal requests conflict too.
+uint64_t hash_target(const Request& request) {
+  std::string target;
+  if (request.has_attach_volumes()) {
+    target = request.attach_volumes().gateway();
+  } else if (request.has_change_tenant()) {
+    target = request.change_tenant().SerializeAsString();
+  } else if (!request.has_detach_volumes()) {
+    return 0;
+  }
+  target = fmt::format("{} {}", static_cast<int>(request.body_case()), target);
+  return compute_hash(std::as_bytes(std::span(target))) | 1;
+}
+
+bool has_same_target(const Request& request, const proto::RequestStamp& stamp) {
+  return stamp.target_hash() != 0 && stamp.target_hash() == hash_target(request);
+}
+
+bool is_stamp_later(const Request& request, const proto::RequestStamp& stamp) {
+  return request.has_issue_clock() && stamp.id() >= request.issue_clock().next_id() &&
+         stamp.request_id() != request.request_id();
+}
+
+// Another request's later stamp stays, or a repetition of this one would pass for the latest.
+void update_stamp(const Request& request, uint64_t id, proto::RequestStamp& stamp) {
+  if (is_stamp_later(request, stamp)) {
+    return;
+  }
+  if (!has_same_target(request, stamp)) {
+    stamp.set_target_hash(hash_target(request));
+    stamp.set_conflicting_id(stamp.target_hash() != 0 ? stamp.id() : 0);
+  }
+  stamp.set_id(id);
+  stamp.set_request_id(request.request_id());
 }
 
 }  // namespace
@@ -210,15 +262,20 @@ Result<> check_subject_id(ClusterState& state, const Request& request) {
 }
 
 Result<> check_request_order(ClusterState& state, const Request& request) {
-  // A deletion that has been accepted before skips the newer objects by itself.
-  if (!request.has_issue_clock() || state.find_deletion(request.request_id()) != nullptr) {
+  if (!request.has_issue_clock()) {
     return {};
   }
+  // A deletion that has been accepted before skips the newer objects by itself.
+  const bool skips_newer_subjects = state.find_deletion(request.request_id()) != nullptr;
   for (const Subject& subject : SubjectCollector(state, request).take_subjects()) {
-    if (subject.is_newer) {
+    if (subject.has_joined) {
+      return refuse_outdated_request(subject.kind, subject.name, "changed");
+    }
+    if (subject.is_newer && !skips_newer_subjects) {
       return refuse_outdated_request(subject.kind, subject.name, "created");
     }
-    if (subject.stamp != nullptr && !is_idempotent(state, request, subject)) {
+    if (!subject.is_newer && subject.stamp != nullptr &&
+        !is_redundant_detach(state, request, subject)) {
       if (Result<> result = check_stamp(request, *subject.stamp, subject.kind, subject.name);
           !result) {
         return result;
@@ -229,10 +286,15 @@ Result<> check_request_order(ClusterState& state, const Request& request) {
 }
 
 void stamp_subjects(ClusterState& state, const Request& request) {
-  std::optional<proto::RequestStamp> stamp;
+  // A deleted volume has no stamp, and until then one would only refuse an equal request.
+  if (request.has_delete_volumes()) {
+    return;
+  }
+  uint64_t id = 0;
   for (const Subject& subject : SubjectCollector(state, request).take_subjects()) {
     if (subject.stamp != nullptr) {
-      *subject.stamp = stamp ? *stamp : stamp.emplace(make_stamp(state, request));
+      id = id != 0 ? id : state.allocate_id();
+      update_stamp(request, id, *subject.stamp);
       if (subject.save_record) {
         subject.save_record(state.get_writer());
       }
@@ -242,18 +304,18 @@ void stamp_subjects(ClusterState& state, const Request& request) {
 
 Result<> check_stamp(const Request& request, const proto::RequestStamp& stamp,
                      std::string_view kind, std::string_view name) {
-  if (request.has_issue_clock() && stamp.id() >= request.issue_clock().next_id() &&
-      stamp.request_id() != request.request_id()) {
+  const bool have_later_requests_agreed =
+      has_same_target(request, stamp) && stamp.conflicting_id() < request.issue_clock().next_id();
+  if (is_stamp_later(request, stamp) && !have_later_requests_agreed) {
     return refuse_outdated_request(kind, name, "changed");
   }
   return {};
 }
 
-proto::RequestStamp make_stamp(ClusterState& state, const Request& request) {
-  proto::RequestStamp stamp;
-  stamp.set_id(state.allocate_id());
-  stamp.set_request_id(request.request_id());
-  return stamp;
+proto::RequestStamp make_stamp(ClusterState& state, const Request& request,
+                               proto::RequestStamp previous) {
+  update_stamp(request, state.allocate_id(), previous);
+  return previous;
 }
 
 }  // namespace steadydisk

@@ -20,6 +20,7 @@ Result<> check_api_call_is_bound(const proto::AdminRequest& request);
 // Fails if the request's name now belongs to another object than `subject_id`.
 Result<> check_subject_id(ClusterState& state, const proto::AdminRequest& request);
 // Fails if another request has created or changed one of the subjects since `issue_clock`.
+// Requests for the same attachment, or the same tenant's quotas, do not conflict.
 Result<> check_request_order(ClusterState& state, const proto::AdminRequest& request);
 // Call once the request is accepted. A volume's stamp becomes durable with its next change.
 void stamp_subjects(ClusterState& state, const proto::AdminRequest& request);
@@ -30,6 +31,7 @@ Result<> check_stamp(const proto::AdminRequest& request, const proto::RequestSta
 // `event` is the past participle of what the other request has done.
 Result<> refuse_outdated_request(std::string_view kind, std::string_view name,
                                  std::string_view event);
-proto::RequestStamp make_stamp(ClusterState& state, const proto::AdminRequest& request);
+proto::RequestStamp make_stamp(ClusterState& state, const proto::AdminRequest& request,
+                               proto::RequestStamp previous = {});
 
 }  // namespace steadydisk

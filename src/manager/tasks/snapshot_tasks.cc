@@ -9,6 +9,7 @@
 #include "manager/tasks/backup_requests.h"
 #include "manager/tasks/growth_checks.h"
 #include "manager/tasks/listing.h"
+#include "manager/tasks/request_ledger.h"
 #include "manager/tasks/snapshot_cuts.h"
 #include "manager/tasks/snapshot_protection.h"
 #include "manager/tasks/snapshot_space.h"
@@ -395,6 +396,7 @@ class DeleteSnapshotTask final : public AdminTask {
           !deletable) {
         return deletable;
       }
+      context_.ledger->record_undone_creation(snapshot->create_request_id());
       state_.erase_snapshot(volume, target_.name);
       gateway_wait_.add_gateways(context_, volume.gateway_names);
     }
@@ -486,17 +488,23 @@ Result<> check_single_cut(ClusterState& state, const SnapshotTargets& group,
 }  // namespace
 
 Result<AdminTasks> plan_snapshot_creation(const AdminContext& context,
-                                          const proto::SnapshotSelection& request,
-                                          uint64_t request_id) {
+                                          const proto::AdminRequest& admin_request) {
   ClusterState& state = context.state;
+  const proto::SnapshotSelection& request = admin_request.create_snapshots();
+  const uint64_t request_id = admin_request.request_id();
+  const bool is_for_all = request.names().empty() && request.consistency_group().empty();
   Result<std::vector<SnapshotTargets>> groups =
       select_targets(state, request).and_then([&](SnapshotTargets targets) {
+        // "All" means those that existed when the request was issued.
+        std::erase_if(targets, [&](const SnapshotTarget& target) {
+          return is_for_all && admin_request.has_issue_clock() &&
+                 target.volume_id >= admin_request.issue_clock().next_id();
+        });
         return group_by_name(state, std::move(targets));
       });
   if (!groups) {
     return tl::unexpected(groups.error());
   }
-  const bool is_for_all = request.names().empty() && request.consistency_group().empty();
   AdminTasks tasks;
   std::vector<SnapshotTargets> new_groups;
   for (SnapshotTargets& group : *groups) {

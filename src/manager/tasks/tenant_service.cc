@@ -2,6 +2,7 @@
 
 #include "manager/registry/cluster_version.h"
 #include "manager/state/names.h"
+#include "manager/tasks/request_order.h"
 
 namespace steadydisk {
 namespace {
@@ -15,16 +16,23 @@ constexpr Duration kRefreshInterval = 100ms;
 void TenantService::load_tenants(const std::vector<proto::TenantRecord>& records) {
   for (const proto::TenantRecord& record : records) {
     context_.state.get_tenants().set_quota(record.name(), record.quota());
+    stamps_[record.name()] = record.stamp();
   }
   refresh_next_volumes();
 }
 
-Result<> TenantService::change_tenant(const proto::ChangeTenant& request) {
+Result<> TenantService::change_tenant(const proto::AdminRequest& admin_request) {
+  const proto::ChangeTenant& request = admin_request.change_tenant();
   if (Result<> allowed = validate_name("tenant", request.name()).and_then([&] {
         return require_cluster_version(context_, 2, "a tenant");
       });
       !allowed) {
     return allowed;
+  }
+  const auto known = stamps_.find(request.name());
+  const proto::RequestStamp stamp = known != stamps_.end() ? known->second : proto::RequestStamp();
+  if (Result<> ordered = check_stamp(admin_request, stamp, "tenant", request.name()); !ordered) {
+    return ordered;
   }
   if (request.is_deletion()) {
     return delete_tenant(request);
@@ -36,6 +44,7 @@ Result<> TenantService::change_tenant(const proto::ChangeTenant& request) {
     *record.mutable_quota() = *quota;
   }
   record.mutable_quota()->MergeFrom(request.quota());
+  *record.mutable_stamp() = make_stamp(context_.state, admin_request, stamp);
   context_.state.get_writer().put_record(record);
   load_tenants({record});
   return {};
@@ -54,6 +63,7 @@ Result<> TenantService::delete_tenant(const proto::ChangeTenant& request) {
   record.set_name(request.name());
   context_.state.get_writer().erase_record(record);
   tenants.set_quota(request.name(), std::nullopt);
+  stamps_.erase(request.name());
   return {};
 }
 

@@ -11,13 +11,14 @@ class TenantService {
       : context_(context), refresh_timer_(context.runtime.loop) {}
 
   void load_tenants(const std::vector<proto::TenantRecord>& records);
-  Result<> change_tenant(const proto::ChangeTenant& request);
+  Result<> change_tenant(const proto::AdminRequest& admin_request);
 
  private:
   Result<> delete_tenant(const proto::ChangeTenant& request);
   void refresh_next_volumes();
 
   const LeaderContext& context_;
+  std::map<std::string, proto::RequestStamp> stamps_;  // By tenant.
   std::string last_refreshed_name_;
   Timer refresh_timer_;
 };

@@ -5,6 +5,7 @@
 #include "manager/state/volume_copy.h"
 #include "manager/tasks/growth_checks.h"
 #include "manager/tasks/listing.h"
+#include "manager/tasks/request_ledger.h"
 
 namespace steadydisk {
 namespace {
@@ -15,26 +16,6 @@ void erase_volume(const AdminContext& context, VolumeState& volume) {
   for (const Member member : context.state.erase_volume(volume)) {
     context.nodes.delete_replica(member);
   }
-}
-
-// A volume that this request has already created is no conflict.
-Result<> check_name_is_free(const VolumeState* volume, const proto::CreateVolumes& request,
-                            uint64_t request_id) {
-  if (volume == nullptr || (request_id != 0 && volume->record.create_request_id() == request_id)) {
-    return {};
-  }
-  const proto::VolumeRecord& record = volume->record;
-  if (!request.if_not_exists()) {
-    return make_error(ErrorCode::kAlreadyExists, "volume '{}' already exists", record.name());
-  }
-  const bool has_origin_size = request.has_origin() && request.size_bytes() == 0;
-  if ((!has_origin_size && request.size_bytes() != record.size_bytes()) ||
-      request.consistency_group() != record.consistency_group()) {
-    return make_error(ErrorCode::kAlreadyExists,
-                      "volume '{}' already exists, with size_bytes={} and consistency_group='{}'",
-                      record.name(), record.size_bytes(), record.consistency_group());
-  }
-  return {};
 }
 
 // The record of a new volume, without its name. A clone is at least as large as its origin.
@@ -62,11 +43,57 @@ Result<proto::VolumeRecord> make_volume_record(ClusterState& state,
   return validate_volume_size(record.size_bytes()).map([&] { return std::move(record); });
 }
 
-Result<> check_deletable(const VolumeState& volume) {
+// A volume that this request has already created is no conflict.
+Result<> check_name_is_free(ClusterState& state, const VolumeState* volume,
+                            const proto::CreateVolumes& request, uint64_t request_id) {
+  if (volume == nullptr || (request_id != 0 && volume->record.create_request_id() == request_id)) {
+    return {};
+  }
+  const proto::VolumeRecord& record = volume->record;
+  if (!request.if_not_exists()) {
+    return make_error(ErrorCode::kAlreadyExists, "volume '{}' already exists", record.name());
+  }
+  const Result<uint64_t> size_bytes =
+      request.has_origin() && request.size_bytes() == 0
+          ? make_volume_record(state, request).map(&proto::VolumeRecord::size_bytes)
+          : request.size_bytes();
+  if (!size_bytes) {
+    return tl::unexpected(size_bytes.error());
+  }
+  if (*size_bytes != record.size_bytes() ||
+      request.consistency_group() != record.consistency_group()) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "volume '{}' already exists, with size_bytes={} and consistency_group='{}'",
+                      record.name(), record.size_bytes(), record.consistency_group());
+  }
+  return {};
+}
+
+// Ending a revert or an import needs a quorum. After its loss, the snapshot that either refers to
+// can be deleted only with the volume.
+bool has_only_referenced_snapshot(const VolumeState& volume) {
+  if (volume.snapshots.size() != 1 || !volume.clone_ids.empty()) {
+    return false;
+  }
+  const auto& [name, snapshot] = *volume.snapshots.begin();
+  return !snapshot.is_protected() && snapshot.gateways().empty() &&
+         (name == volume.record.revert().name() ||
+          name == volume.record.import_state().base_snapshot());
+}
+
+Result<> check_deletable(const VolumeState& volume, bool is_forced) {
   if (!volume.record.gateway().empty()) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "volume '{}' is attached to gateway '{}'; detach it first",
                       volume.record.name(), volume.record.gateway());
+  }
+  if (has_only_referenced_snapshot(volume)) {
+    return is_forced
+               ? Result<>()
+               : make_error(ErrorCode::kFailedPrecondition,
+                            "volume '{}' has the snapshot '{}', which an unfinished revert or "
+                            "import needs; end that, or use --force to delete both",
+                            volume.record.name(), volume.snapshots.begin()->first);
   }
   std::vector<std::string> snapshot_names;
   snapshot_names.reserve(volume.snapshots.size());
@@ -150,7 +177,7 @@ class CreateVolumeTask final : public AdminTask {
   Result<> add_volume() {
     if (const VolumeState* existing = state_.find_volume(record_.name())) {
       record_.set_id(existing->record.id());
-      return check_name_is_free(existing, *request_, record_.create_request_id());
+      return check_name_is_free(state_, existing, *request_, record_.create_request_id());
     }
     Result<> allowed =
         check_consistency_group_size(state_, record_.consistency_group(), 1).and_then([&] {
@@ -182,19 +209,22 @@ class CreateVolumeTask final : public AdminTask {
 
 class DeleteVolumeTask final : public AdminTask {
  public:
-  DeleteVolumeTask(const AdminContext& context, const VolumeState& volume)
-      : AdminTask(context, volume.record.name()), volume_id_(volume.record.id()) {}
+  DeleteVolumeTask(const AdminContext& context, const VolumeState& volume, bool is_forced)
+      : AdminTask(context, volume.record.name()),
+        volume_id_(volume.record.id()),
+        is_forced_(is_forced) {}
 
   Outcome advance_task(bool /*is_expired*/) override {
     VolumeState* volume = state_.find_volume(volume_id_);
     if (volume == nullptr) {
       return Result<>{};
     }
-    return delete_volume(context_, *volume);
+    return delete_volume(context_, *volume, is_forced_);
   }
 
  private:
   VolumeId volume_id_;
+  bool is_forced_;
 };
 
 Result<> validate_creation(ClusterState& state, const proto::CreateVolumes& request,
@@ -205,7 +235,7 @@ Result<> validate_creation(ClusterState& state, const proto::CreateVolumes& requ
     Result<> valid =
         validate_owned_name("volume", name)
             .and_then([&] { return validate_group_tenant(name, request.consistency_group()); })
-            .and_then([&] { return check_name_is_free(existing, request, request_id); });
+            .and_then([&] { return check_name_is_free(state, existing, request, request_id); });
     if (!valid) {
       return valid;
     }
@@ -241,8 +271,16 @@ Result<> check_consistency_group_size(ClusterState& state, const std::string& na
   return {};
 }
 
-Result<> delete_volume(const AdminContext& context, VolumeState& volume) {
-  return check_deletable(volume).map([&] { erase_volume(context, volume); });
+Result<> delete_volume(const AdminContext& context, VolumeState& volume, bool is_forced) {
+  return check_deletable(volume, is_forced).map([&] {
+    context.ledger->record_undone_creation(volume.record.create_request_id());
+    // The volume's record refers to the snapshot, so one transaction erases both.
+    context.state.get_writer().reserve_changes(1 + volume.snapshots.size());
+    for (const auto& [name, snapshot] : volume.snapshots) {
+      context.state.get_writer().erase_record(snapshot);
+    }
+    erase_volume(context, volume);
+  });
 }
 
 Result<AdminTasks> plan_volume_creation(const AdminContext& context,
@@ -289,10 +327,10 @@ Result<AdminTasks> plan_volume_deletion(const AdminContext& context,
     if (volume == nullptr) {
       return make_error(ErrorCode::kNotFound, "volume '{}' does not exist", name);
     }
-    if (Result<> deletable = check_deletable(*volume); !deletable) {
+    if (Result<> deletable = check_deletable(*volume, request.force()); !deletable) {
       return tl::unexpected(deletable.error());
     }
-    tasks.push_back(std::make_unique<DeleteVolumeTask>(context, *volume));
+    tasks.push_back(std::make_unique<DeleteVolumeTask>(context, *volume, request.force()));
   }
   if (first_attempt == nullptr) {
     context.state.add_deletion(request_id);

@@ -15,7 +15,7 @@ Result<AdminTasks> plan_volume_creation(const AdminContext& context,
 Result<AdminTasks> plan_volume_deletion(const AdminContext& context,
                                         const proto::DeleteVolumes& request, uint64_t request_id);
 
-// Fails if the volume is attached or has snapshots.
-Result<> delete_volume(const AdminContext& context, VolumeState& volume);
+// Fails if the volume is attached or has snapshots. `is_forced` is DeleteVolumes.force.
+Result<> delete_volume(const AdminContext& context, VolumeState& volume, bool is_forced);
 
 }  // namespace steadydisk
