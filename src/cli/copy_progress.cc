@@ -1,5 +1,7 @@
 #include "cli/copy_progress.h"
 
+#include <absl/functional/function_ref.h>
+
 #include <thread>
 
 #include "base/time.h"
@@ -11,16 +13,24 @@ namespace {
 constexpr Duration kMinPollInterval = 5ms;
 constexpr Duration kMaxPollInterval = 250ms;
 
-}  // namespace
-
-std::string format_copy_progress(const proto::CopyProgress& progress) {
-  return fmt::format("{} from {}, {}% done{}{}", progress.operation(), progress.snapshot(),
-                     100 * progress.done_bytes() / progress.total_bytes(),
-                     progress.stall_cause().empty() ? "" : ", waiting because ",
-                     progress.stall_cause());
+Result<> check_revert_target(const proto::VolumeInfo& volume, const proto::SnapshotInfo& snapshot) {
+  const std::string name = snapshot.volume() + "@" + snapshot.name();
+  // Managers before release 0.2.1 report no ids. A snapshot is newer than its own volume.
+  const bool has_other_id =
+      snapshot.id() != 0 &&
+      (volume.id() > snapshot.id() ||
+       (volume.revert_snapshot_id() != 0 && volume.revert_snapshot_id() != snapshot.id()));
+  if (has_other_id || (volume.has_copy() && volume.copy().snapshot() != name)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "another request has replaced the revert of volume '{}' to '{}'",
+                      volume.name(), name);
+  }
+  return {};
 }
 
-Result<> wait_for_copies(const CommandContext& context, const std::vector<std::string>& names) {
+// `check_volume` receives each state of a volume, and its index in `names`.
+Result<> follow_copies(const CommandContext& context, const std::vector<std::string>& names,
+                       absl::FunctionRef<Result<>(const proto::VolumeInfo&, size_t)> check_volume) {
   ProgressLine show_progress;
   Duration interval = kMinPollInterval;
   for (size_t index = 0; index < names.size();) {
@@ -31,6 +41,9 @@ Result<> wait_for_copies(const CommandContext& context, const std::vector<std::s
     if (!reply) {
       return make_error(reply.error().code, "cannot follow the progress of volume '{}': {}",
                         names[index], reply.error().message);
+    }
+    if (Result<> checked = check_volume(reply->volumes(0), index); !checked) {
+      return checked;
     }
     if (reply->volumes(0).is_revert_aborted()) {
       return make_error(ErrorCode::kFailedPrecondition,
@@ -52,6 +65,29 @@ Result<> wait_for_copies(const CommandContext& context, const std::vector<std::s
     interval = std::min(interval * 5 / 4, kMaxPollInterval);
   }
   return {};
+}
+
+}  // namespace
+
+std::string format_copy_progress(const proto::CopyProgress& progress) {
+  return fmt::format("{} from {}, {}% done{}{}", progress.operation(), progress.snapshot(),
+                     100 * progress.done_bytes() / progress.total_bytes(),
+                     progress.stall_cause().empty() ? "" : ", waiting because ",
+                     progress.stall_cause());
+}
+
+Result<> wait_for_copies(const CommandContext& context, const std::vector<std::string>& names) {
+  return follow_copies(context, names, [](const proto::VolumeInfo&, size_t) { return Result<>(); });
+}
+
+Result<> wait_for_reverts(
+    const CommandContext& context,
+    const google::protobuf::RepeatedPtrField<proto::SnapshotInfo>& snapshots) {
+  std::vector<std::string> names;
+  std::ranges::transform(snapshots, std::back_inserter(names), &proto::SnapshotInfo::volume);
+  return follow_copies(context, names, [&](const proto::VolumeInfo& volume, size_t index) {
+    return check_revert_target(volume, snapshots[static_cast<int>(index)]);
+  });
 }
 
 }  // namespace steadydisk

@@ -18,9 +18,11 @@ struct SalvageArguments {
 };
 
 void print_report_as_json(const SalvageReport& report) {
-  Json json = {{"is_exact", report.is_exact()},
-               {"inexact_groups", Json::array()},
-               {"damaged_ranges", Json::array()}};
+  Json json = {
+      {"is_exact", report.is_exact()},
+      {"inexact_cause", report.inexact_cause.empty() ? Json() : Json(report.inexact_cause)},
+      {"inexact_groups", Json::array()},
+      {"damaged_ranges", Json::array()}};
   for (const SalvageReport::InexactGroup& group : report.inexact_groups) {
     json["inexact_groups"].push_back(
         {{"group_id", group.group_id},
@@ -51,6 +53,9 @@ std::string describe_cause(const SalvageReport::InexactGroup& group) {
 void print_report(const SalvageReport& report) {
   if (report.is_exact()) {
     fmt::print("The image has every acknowledged write.\n");
+  }
+  if (!report.inexact_cause.empty()) {
+    fmt::print("The image is not exact: {}.\n", report.inexact_cause);
   }
   for (const SalvageReport::InexactGroup& group : report.inexact_groups) {
     fmt::print("Group {} ({}, every eighth 4 MiB from offset {}): {}, so {}.\n", group.group_id,

@@ -151,8 +151,9 @@ Result<> run_revert(const CommandContext& context, const SnapshotArguments& argu
       .and_then([&](const proto::AdminReply& reply) {
         std::ranges::transform(reply.snapshots(), std::back_inserter(names),
                                &proto::SnapshotInfo::volume);
-        return arguments.is_wait_skipped || arguments.is_abort ? Result<>{}
-                                                               : wait_for_copies(context, names);
+        return arguments.is_wait_skipped || arguments.is_abort
+                   ? Result<>{}
+                   : wait_for_reverts(context, reply.snapshots());
       })
       .map([&] {
         const char* result = arguments.is_wait_skipped ? "reverting" : "reverted";

@@ -76,6 +76,7 @@ Result<> run_delete(const CommandContext& context, const VolumeArguments& argume
   request.mutable_delete_volumes()->mutable_names()->Add(arguments.names.begin(),
                                                          arguments.names.end());
   request.mutable_delete_volumes()->set_if_exists(arguments.if_exists);
+  request.mutable_delete_volumes()->set_force(arguments.is_forced);
   return change_volumes(context, std::move(request), arguments.names, "deleted");
 }
 
@@ -234,6 +235,8 @@ void add_volume_commands(CLI::App& group, CommandContext& context) {
                   "Bytes read and written per second, such as 200MiB, or 0 for no limit");
   create.add_flag("--if-not-exists", arguments->if_not_exists,
                   "Accept an existing volume with this size and consistency group");
+  remove.add_flag("--force", arguments->is_forced,
+                  "Also delete the snapshot that an unfinished revert or import needs");
   remove.add_flag("--if-exists", arguments->if_exists, "Accept a volume that does not exist");
   detach.add_flag("--force", arguments->is_forced, "Fence a gateway that is busy or silent");
 }

@@ -36,6 +36,7 @@ struct FakeStore {
   std::map<MemberId, proto::ReplicaReport> spares;
   std::set<MemberId> announced_lost_ids;
   int fill_deferral_count = 0;
+  bool is_full = false;
 };
 
 class FakeNode {
@@ -170,6 +171,7 @@ class FakeNode {
       used_bytes += report.is_deleted() ? 0 : report.used_bytes();
     }
     message.mutable_node_heartbeat()->mutable_statistics()->set_used_bytes(used_bytes);
+    message.mutable_node_heartbeat()->mutable_statistics()->set_is_full(store_.is_full);
     message.mutable_node_heartbeat()->mutable_statistics()->set_write_limit_bytes(
         store_.capacity_bytes / 100 * 95);
     message.mutable_node_heartbeat()->mutable_statistics()->set_background_rate_bytes_per_second(

@@ -18,7 +18,8 @@ class VolumeSalvager {
         file_(file),
         path_(std::move(path)),
         pool_(runtime, location.cluster_id()),
-        reader_(loop, pool_) {}
+        reader_(loop, pool_),
+        report_{.inexact_cause = location.inexact_cause()} {}
 
   Result<> salvage_group(uint32_t group_index, Callback<uint64_t>& on_progress) {
     const proto::VolumeLocation::Group& group = location_.groups(static_cast<int>(group_index));

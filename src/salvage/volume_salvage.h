@@ -24,8 +24,11 @@ struct SalvageReport {
 
   std::vector<InexactGroup> inexact_groups;
   IntervalSet damaged_bytes;  // These have an old version, or zeros.
+  std::string inexact_cause;  // Of the whole volume. See VolumeLocation.
 
-  bool is_exact() const { return inexact_groups.empty() && damaged_bytes.empty(); }
+  bool is_exact() const {
+    return inexact_groups.empty() && damaged_bytes.empty() && inexact_cause.empty();
+  }
 };
 
 // Copies a volume into the new, sparse file `path` from whichever members answer. It needs no

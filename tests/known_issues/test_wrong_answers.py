@@ -1,7 +1,6 @@
 """Commands and requests that report something untrue."""
 
 import contextlib
-import json
 import os
 import signal
 import struct
@@ -11,39 +10,11 @@ from known_issues.expectations import (
     expect_replies, expect_true, fails_always, fails_usually, poll_until)
 from known_issues.steps import (
     BLOCK_BYTES, EXTENT_BYTES, NEW_BLOCK, OLD_BLOCK, STRIPE_BYTES, corrupt_data, create_disk,
-    fill_first_group, get_first_group, restart_daemon, try_read, wait_until_down,
+    fill_first_group, get_first_group, try_read, wait_until_down,
     wait_until_stored)
-from support.catalog_backup import back_up_catalog, restore_catalog
-from support.cluster import MIB, OLD_BINARY
+from support.cluster import MIB
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
-from support.spares import list_groups
-
-
-@fails_usually
-def test_salvage_calls_no_truncated_image_exact(process_cluster: ProcessCluster) -> None:
-    cluster, data = process_cluster, os.urandom(STRIPE_BYTES)
-    cluster.start_cluster(nodes=7)
-    cluster.create_attached_volume("disk", EXTENT_BYTES)
-    backup_path = back_up_catalog(cluster)
-    cluster.run_command("volume", "resize", "disk", "--size", len(data))
-    NbdClient(cluster, "disk").write_range(data)
-    cluster.wait_until_healthy()
-    # An added group loses two voters, and the first group as few members as possible.
-    first_group, *added_groups = list_groups(cluster, "disk")
-    lost_nodes = min(({*group["nodes"]} - {name} for group in added_groups
-                      for name in group["nodes"]),
-                     key=lambda pair: len(pair & {*first_group["nodes"], first_group["spare"]}))
-    cluster.kill_processes("etcd-0", "manager-0", *lost_nodes)
-    restore_catalog(cluster, backup_path)
-    cluster.wait_until_joined()
-    wait_until_down(cluster, *lost_nodes)
-
-    image_path = cluster.directory / "salvaged.raw"
-    result = cluster.run_command("volume", "salvage", "disk", "--output", image_path, "--json",
-                                 check=False)
-    expect_true(not json.loads(result.stdout).get("is_exact") or image_path.read_bytes() == data,
-                "an image with is_exact=true lacks acknowledged writes")
 
 
 @fails_usually
@@ -89,28 +60,6 @@ def test_idle_volume_without_a_complete_copy_is_unavailable(
     is_unavailable = poll_until(lambda: cluster.get_status()["health"] == "unavailable", 10)
     expect_true(is_unavailable or try_read(client, BLOCK_BYTES, (extent_count - 1) * STRIPE_BYTES),
                 "health is not unavailable, although a read gets no reply")
-
-
-@fails_usually
-def test_completed_revert_is_not_aborted_after_a_rollback(process_cluster: ProcessCluster) -> None:
-    cluster, size_bytes = process_cluster, 32 * MIB
-    cluster.binaries["manager-0"] = OLD_BINARY
-    cluster.start_cluster(nodes=3, capacity_bytes=192 * MIB, pacing_mode="fixed",
-                          pacing_rate=20_000_000)
-    restart_daemon(cluster, "manager-0")
-    client = create_disk(cluster, size_bytes, os.urandom(size_bytes))
-    cluster.run_command("snapshot", "create", "disk@first")
-    client.write_range(os.urandom(size_bytes))
-    client.close_connection()
-    cluster.run_command("volume", "detach", "disk", "--force")
-    cluster.run_command("snapshot", "revert", "disk@first", "--no-wait")
-    cluster.run_command("snapshot", "revert", "--abort", "disk@first", check=False)
-    restart_daemon(cluster, "manager-0", OLD_BINARY)
-    cluster.run_command("snapshot", "revert", "disk@first")
-    restart_daemon(cluster, "manager-0")
-
-    expect_true(not cluster.query_json("volume", "show", "disk")["is_revert_aborted"],
-                "is_revert_aborted=true after a completed revert")
 
 
 @fails_always

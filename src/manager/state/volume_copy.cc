@@ -134,4 +134,17 @@ proto::CopyProgress make_copy_progress(const ClusterState& state, const VolumeSt
   return progress;
 }
 
+// Release 0.1.0 does not know the flag, so its reverts leave it set.
+bool is_revert_aborted(const proto::VolumeRecord& volume) {
+  const proto::RequestStamp& stamp = volume.attachment_stamp();
+  return volume.is_revert_aborted() && !volume.has_revert() &&
+         (!stamp.has_latest_revert() ||
+          stamp.latest_revert().request_id() == volume.revert_request_id());
+}
+
+uint64_t get_revert_snapshot_id(const proto::VolumeRecord& volume) {
+  const proto::LatestRevert& revert = volume.attachment_stamp().latest_revert();
+  return revert.request_id() == volume.revert_request_id() ? revert.snapshot_id() : 0;
+}
+
 }  // namespace steadydisk

@@ -28,4 +28,9 @@ BlockNumber get_revert_cursor(const VolumeState& volume, const GroupHealth& heal
 // Requires a volume with an origin or a revert.
 proto::CopyProgress make_copy_progress(const ClusterState& state, const VolumeState& volume);
 
+// These two allow for a revert by a manager of an earlier release, after a rollback.
+bool is_revert_aborted(const proto::VolumeRecord& volume);
+// Of the latest revert. Zero if unknown.
+uint64_t get_revert_snapshot_id(const proto::VolumeRecord& volume);
+
 }  // namespace steadydisk

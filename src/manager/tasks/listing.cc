@@ -78,6 +78,21 @@ const char* get_state_name(const proto::VolumeRecord& volume) {
   return volume.gateway().empty() ? "detached" : "attached";
 }
 
+// Empty if the groups hold the volume's whole contents.
+const char* describe_inexact_contents(const proto::VolumeRecord& volume) {
+  if (volume.has_revert()) {
+    return "an unfinished revert has mixed the volume's contents with those of its snapshot";
+  }
+  if (volume.import_state().is_started()) {
+    return "an unfinished import has mixed the volume's contents with those of its stream";
+  }
+  if (volume.has_incomplete_merge()) {
+    return "too few copies have answered since a catalog restore, so the volume may be larger, or "
+           "be in a revert or an import";
+  }
+  return "";
+}
+
 // Describing a volume assesses all its groups, which for a whole fleet takes a second.
 constexpr size_t kGroupsPerListingTask = 128;
 
@@ -166,7 +181,8 @@ proto::VolumeInfo make_volume_info(const ClusterState& state, const VolumeState&
   info.set_consistency_group(volume.record.consistency_group());
   *info.mutable_limits() = volume.record.limits();
   info.set_snapshot_count(volume.snapshots.size());
-  info.set_is_revert_aborted(volume.record.is_revert_aborted());
+  info.set_is_revert_aborted(is_revert_aborted(volume.record));
+  info.set_revert_snapshot_id(get_revert_snapshot_id(volume.record));
   info.set_standby_gateway(volume.record.standby_gateway());
   if (volume.record.has_origin() || volume.record.has_revert()) {
     *info.mutable_copy() = make_copy_progress(state, volume);
@@ -235,6 +251,7 @@ Result<> locate_volume(ClusterState& state, const proto::LocateVolume& request,
     proto::VolumeLocation& location = *reply.mutable_location();
     location.set_cluster_id(state.get_cluster_id());
     location.set_size_bytes(volume->record.size_bytes());
+    location.set_inexact_cause(describe_inexact_contents(volume->record));
     // The groups of an unfinished resize lie beyond size_bytes, and hold nothing.
     for (size_t index = 0; index < volume->get_ready_group_count(); ++index) {
       const GroupEntry& group = volume->groups[index];

@@ -6,6 +6,7 @@
 #include "manager/state/attachment_state.h"
 #include "manager/state/names.h"
 #include "manager/state/node_space.h"
+#include "manager/state/volume_copy.h"
 #include "manager/state/volume_guards.h"
 #include "manager/tasks/listing.h"
 #include "manager/tasks/snapshot_cuts.h"
@@ -13,7 +14,21 @@
 namespace steadydisk {
 namespace {
 
-Result<> check_revertible(const VolumeState& volume) {
+// A revert appends ordinary writes, so it would stall at once and keep the volume unusable.
+Result<> check_revert_space(const ClusterState& state, const VolumeState& volume) {
+  for (const GroupEntry& group : volume.groups) {
+    for (const proto::MemberRecord& voter : group.record.voters()) {
+      const NodeState& node = state.get_node(voter.node_id());
+      if (node.is_up() && node.statistics.is_full()) {
+        return make_error(ErrorCode::kNoSpace, "no space to revert volume '{}': {}",
+                          volume.record.name(), describe_fullness(node));
+      }
+    }
+  }
+  return {};
+}
+
+Result<> check_revertible(const ClusterState& state, const VolumeState& volume) {
   const proto::VolumeRecord& record = volume.record;
   if (!record.gateway().empty()) {
     return make_error(ErrorCode::kFailedPrecondition,
@@ -29,21 +44,15 @@ Result<> check_revertible(const VolumeState& volume) {
                       record.name());
   }
   // A revert may replace an unfinished one.
-  return record.has_revert() ? Result<>{} : check_volume_is_idle(volume);
+  return (record.has_revert() ? Result<>{} : check_volume_is_idle(volume)).and_then([&] {
+    return check_revert_space(state, volume);
+  });
 }
 
-// A revert appends ordinary writes, so it would stall at once and keep the volume unusable.
-Result<> check_revert_space(const ClusterState& state, const VolumeState& volume) {
-  for (const GroupEntry& group : volume.groups) {
-    for (const proto::MemberRecord& voter : group.record.voters()) {
-      const NodeState& node = state.get_node(voter.node_id());
-      if (node.is_up() && node.statistics.is_full()) {
-        return make_error(ErrorCode::kNoSpace, "no space to revert volume '{}': {}",
-                          volume.record.name(), describe_fullness(node));
-      }
-    }
-  }
-  return {};
+void record_latest_revert(const ClusterState& state, proto::VolumeRecord& volume) {
+  proto::LatestRevert& revert = *volume.mutable_attachment_stamp()->mutable_latest_revert();
+  revert.set_request_id(volume.revert_request_id());
+  revert.set_snapshot_id(get_referenced_snapshot(state, volume.revert()).id());
 }
 
 // Reverts volumes of one consistency group. They start in one transaction.
@@ -62,9 +71,7 @@ class RevertTask final : public AdminTask {
           volume->snapshots.at(snapshot.name()).id() != snapshot.id()) {
         return fail_as_deleted();
       }
-      if (Result<> revertible = check_revertible(*volume).and_then(
-              [&] { return check_revert_space(state_, *volume); });
-          !revertible) {
+      if (Result<> revertible = check_revertible(state_, *volume); !revertible) {
         return revertible;
       }
       if (Outcome confirmed = wait_for_confirmation(*volume, is_expired);
@@ -97,6 +104,7 @@ class RevertTask final : public AdminTask {
     record.mutable_revert()->set_name(snapshot.name());
     record.set_revert_request_id(request_id_);
     record.clear_is_revert_aborted();
+    record_latest_revert(state_, record);
     record.set_grant(record.grant() + 1);
     request_fence(state_, volume);
   }
@@ -104,6 +112,11 @@ class RevertTask final : public AdminTask {
   std::vector<proto::SnapshotRecord> snapshots_;
   uint64_t request_id_;
 };
+
+tl::unexpected<Error> refuse_abort(const std::string& volume_name) {
+  return make_error(ErrorCode::kFailedPrecondition, "volume '{}' has no unfinished revert",
+                    volume_name);
+}
 
 // Any later fence ends a revert in its group, and a fence needs no space.
 class AbortRevertTask final : public AdminTask {
@@ -125,14 +138,14 @@ class AbortRevertTask final : public AdminTask {
         return confirmed;
       }
       count_rare_path<"manager.revert_aborted">();
+      record_latest_revert(state_, record);
       record.clear_revert();
       record.set_is_revert_aborted(true);
       record.set_grant(record.grant() + 1);
       request_fence(state_, *volume);
     }
-    if (!record.is_revert_aborted()) {
-      return make_error(ErrorCode::kFailedPrecondition, "volume '{}' has no unfinished revert",
-                        record.name());
+    if (!is_revert_aborted(record)) {
+      return refuse_abort(record.name());
     }
     if (record.is_fence_pending()) {
       return wait_or_fail(is_expired, [&] {
@@ -192,7 +205,7 @@ Result<AdminTasks> plan_revert(const AdminContext& context, const proto::Snapsho
     if (request_id != 0 && volume.record.revert_request_id() == request_id) {
       continue;
     }
-    if (Result<> revertible = check_revertible(volume); !revertible) {
+    if (Result<> revertible = check_revertible(state, volume); !revertible) {
       return tl::unexpected(revertible.error());
     }
     cuts[state.list_epoch_peers(volume).front()->record.id()].push_back(**snapshot);
@@ -235,8 +248,14 @@ Result<AdminTasks> plan_revert_abort(const AdminContext& context,
                         "volume '{0}' is being reverted to '{0}@{1}', not to '{0}@{2}'",
                         name.volume(), volume.record.revert().name(), name.snapshot());
     }
-    *reply.add_snapshots() = make_snapshot_info(volume, **snapshot);
-    tasks.push_back(std::make_unique<AbortRevertTask>(context, volume));
+    // The volumes of one revert finish separately.
+    if (volume.record.has_revert() || is_revert_aborted(volume.record)) {
+      *reply.add_snapshots() = make_snapshot_info(volume, **snapshot);
+      tasks.push_back(std::make_unique<AbortRevertTask>(context, volume));
+    }
+  }
+  if (tasks.empty()) {
+    return refuse_abort(names->front().volume());
   }
   return tasks;
 }
