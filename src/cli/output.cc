@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "admin/status_code.h"
 #include "base/check.h"
@@ -16,6 +17,18 @@ using google::protobuf::Message;
 
 // Standard output holds one JSON document.
 bool has_printed_json = false;
+
+// These only order requests. An id can also exceed the integers that JSON parsers keep exact.
+bool is_internal_field(const FieldDescriptor& field) {
+  static const std::set<std::string> names = {
+      "steadydisk.proto.Schedule.run_first_id",
+      "steadydisk.proto.Schedule.stamp",
+      "steadydisk.proto.Schedule.unfinished_run_unix_seconds",
+      "steadydisk.proto.SnapshotInfo.id",
+      "steadydisk.proto.VolumeInfo.id",
+      "steadydisk.proto.VolumeInfo.revert_snapshot_id"};
+  return names.contains(field.full_name());
+}
 
 Json convert_singular_field(const Message& message, const FieldDescriptor* field) {
   const google::protobuf::Reflection& reflection = *message.GetReflection();
@@ -69,6 +82,9 @@ Json convert_to_json(const Message& message) {
   Json object = Json::object();
   for (int index = 0; index < descriptor.field_count(); ++index) {
     const FieldDescriptor* field = descriptor.field(index);
+    if (is_internal_field(*field)) {
+      continue;
+    }
     object[field->name()] = field->is_repeated() ? convert_repeated_field(message, field)
                                                  : convert_singular_field(message, field);
   }

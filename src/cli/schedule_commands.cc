@@ -29,11 +29,7 @@ std::string format_scope(const proto::Schedule& schedule) {
 
 void print_schedules(const CommandContext& context, const proto::AdminReply& reply) {
   if (context.is_json) {
-    Json schedules = convert_to_json(reply.schedules());
-    for (Json& schedule : schedules) {
-      schedule.erase("stamp");
-    }
-    print_json(schedules);
+    print_json(convert_to_json(reply.schedules()));
     return;
   }
   std::vector<TableRow> rows = {
