@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "catalog/catalog_keys.h"
+#include "catalog/id_ranges.h"
 #include "catalog/record_text.h"
 
 namespace steadydisk {
@@ -28,6 +29,9 @@ void CatalogLoader::decode_next_records() {
     }
   }
   if (next_ == records_.end()) {
+    if (contents_.cluster) {
+      abandon_unrecorded_ids(*contents_.cluster);
+    }
     if (checker_.needs_merge()) {
       contents_.cluster->set_is_restoring(true);
     }

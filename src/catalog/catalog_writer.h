@@ -54,6 +54,9 @@ class CatalogWriter {
   // that no other manager had changed the catalog before this call.
   void confirm_leadership() { reserve_changes(0); }
 
+  // Random for each leadership. Zero before start_committing().
+  uint64_t get_session_id() const { return leadership_.record.session_id(); }
+
   // The number of transactions that are not yet durable.
   size_t get_backlog() const { return transactions_.size(); }
 

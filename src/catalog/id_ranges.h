@@ -1,16 +1,31 @@
 #pragma once
 
-#include <algorithm>
-
 #include "catalog/catalog.pb.h"
 
+// A leader cannot know whether its catalog was restored from a backup, so it must tell the ids that
+// it has issued from those of a lost, newer catalog. See journal/bug-reissued-ids.md.
 namespace steadydisk {
 
 // True if this catalog, and not a newer one that a restore has lost, issued `id`.
-inline bool was_id_issued(const proto::ClusterRecord& cluster, uint64_t id) {
-  return id < cluster.next_id() && std::ranges::none_of(cluster.unknown_ids(), [&](auto& range) {
-           return range.begin() <= id && id < range.end();
-         });
-}
+bool was_id_issued(const proto::ClusterRecord& cluster, uint64_t id);
+
+// For a volume or group that has no record. True if this catalog has deleted it, given that it
+// contains `contained_id`, which is a member's id or its own.
+bool was_object_deleted(const proto::ClusterRecord& cluster, uint64_t object_id,
+                        uint64_t contained_id);
+
+// Makes was_object_deleted() true whatever the object contains, until many more have followed.
+void record_deleted_id(proto::ClusterRecord& cluster, uint64_t object_id);
+
+// Marks the ids that a lost catalog may have issued as unknown, and continues at a random id above
+// them and above `highest_foreign_id`. It must precede the first allocation of each leadership.
+void skip_unknown_ids(proto::ClusterRecord& cluster, uint64_t highest_foreign_id,
+                      uint64_t random_bits);
+
+// Marks the ids as unknown whose records a later transaction may have written.
+void abandon_unrecorded_ids(proto::ClusterRecord& cluster);
+
+// The sum over a set of ids is its digest.
+uint64_t hash_id(uint64_t id);
 
 }  // namespace steadydisk

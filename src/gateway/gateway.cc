@@ -144,18 +144,19 @@ class ManagedGateway final : public Gateway {
     registration.set_socket_path(options_.socket_path);
     registration.set_is_starting(!announcer_);
     registration.set_accepts_group_changes(manager_link_->get_version() >= 2);
-    const proto::GatewayInventory inventory = collect_inventory();
+    const proto::GatewayInventory inventory = collect_inventory(/*with_groups=*/false);
     for (const proto::VolumeAssignment& assignment : inventory.volumes()) {
       proto::RegisterGateway::AssignmentVersion& version = *registration.add_assignments();
       version.set_volume_id(assignment.volume_id());
       version.set_grant(assignment.grant());
       version.set_snapshot_epoch(assignment.snapshot_epoch());
+      version.set_limit_stamp_id(assignment.limit_stamp_id());
     }
     manager_link_->send(message);
   }
 
-  proto::GatewayInventory collect_inventory() const {
-    return exports_ ? exports_->collect_inventory() : proto::GatewayInventory();
+  proto::GatewayInventory collect_inventory(bool with_groups) const {
+    return exports_ ? exports_->collect_inventory(with_groups) : proto::GatewayInventory();
   }
 
   void handle_message(const proto::FromManager& message) {
@@ -165,7 +166,7 @@ class ManagedGateway final : public Gateway {
       handle_registration(message.gateway_registered());
     } else if (message.has_inventory_request()) {
       proto::ToManager reply;
-      *reply.mutable_gateway_inventory() = collect_inventory();
+      *reply.mutable_gateway_inventory() = collect_inventory(/*with_groups=*/true);
       manager_link_->send(reply);
     } else if (!is_registered_) {
       return;

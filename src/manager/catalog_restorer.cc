@@ -50,6 +50,9 @@ void CatalogRestorer::handle_message(ConnectionId id, const proto::ToManager& me
   if (message.register_node().cluster_id() == cluster_id ||
       message.register_gateway().cluster_id() == cluster_id) {
     registrations_[id] = message;
+    if (message.has_register_node()) {
+      inventory_.registrations[message.register_node().store_id()] = message.register_node();
+    }
     reply.mutable_inventory_request();
     server_.send_message(id, reply);
   } else if (message.admin_request().has_get_status()) {
@@ -90,7 +93,8 @@ void CatalogRestorer::record_inventory(const proto::ToManager& registration,
 void CatalogRestorer::write_catalog() {
   count_rare_path<"manager.catalog_restored">();
   const CatalogContents merged = merge_inventory(
-      catalog_, inventory_, std::chrono::system_clock::to_time_t(loop_.get_wall_time()));
+      catalog_, inventory_, std::chrono::system_clock::to_time_t(loop_.get_wall_time()),
+      writer_.get_session_id());
   spdlog::warn(
       "merged the catalog with the inventories of {} of {} nodes and {} of {} gateways "
       "(volume_count={}, was {}; snapshot_count={}, was {})",
@@ -99,12 +103,36 @@ void CatalogRestorer::write_catalog() {
       merged.snapshots.size(), catalog_.snapshots.size());
   write_changes(writer_, catalog_.nodes, merged.nodes);
   write_changes(writer_, catalog_.gateways, merged.gateways);
+  write_changes(writer_, catalog_.tenants, merged.tenants);
+  write_cleared_references(merged);
   write_changes(writer_, catalog_.stripes, merged.stripes);
   write_changes(writer_, catalog_.snapshots, merged.snapshots);
   write_changes(writer_, catalog_.volumes, merged.volumes);
   write_changes(writer_, catalog_.schedules, merged.schedules);
   writer_.put_record(*merged.cluster);
   writer_.run_when_durable(std::exchange(on_done_, nullptr));
+}
+
+// A reference has only a name, which the merge may give to a newer snapshot. If the merge were then
+// interrupted, its repetition would bind the reference to that one.
+void CatalogRestorer::write_cleared_references(const CatalogContents& merged) {
+  std::map<uint64_t, const proto::VolumeRecord*> merged_volumes;
+  for (const proto::VolumeRecord& volume : merged.volumes) {
+    merged_volumes[volume.id()] = &volume;
+  }
+  for (proto::VolumeRecord volume : catalog_.volumes) {
+    const proto::VolumeRecord* result = merged_volumes[volume.id()];
+    const size_t size_bytes = volume.ByteSizeLong();
+    if (result != nullptr && !result->has_origin()) {
+      volume.clear_origin();
+    }
+    if (result != nullptr && !result->has_revert()) {
+      volume.clear_revert();
+    }
+    if (volume.ByteSizeLong() != size_bytes) {
+      writer_.put_record(volume);
+    }
+  }
 }
 
 }  // namespace steadydisk

@@ -24,6 +24,7 @@ class CatalogRestorer final : public ControlServer::Observer {
  private:
   void record_inventory(const proto::ToManager& registration, const proto::ToManager& message);
   void write_catalog();
+  void write_cleared_references(const CatalogContents& merged);
 
   EventLoop& loop_;
   ControlServer& server_;

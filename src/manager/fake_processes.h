@@ -34,6 +34,7 @@ struct FakeStore {
   bool has_foreground_load = false;
   std::map<MemberId, proto::ReplicaReport> replicas;
   std::map<MemberId, proto::ReplicaReport> spares;
+  std::map<MemberId, proto::ReplicaLabel> labels;
   std::set<MemberId> announced_lost_ids;
   int fill_deferral_count = 0;
   bool is_full = false;
@@ -82,7 +83,7 @@ class FakeNode {
     }
     if (message.has_inventory_request()) {
       proto::ToManager reply;
-      reply.mutable_node_inventory();
+      *reply.mutable_node_inventory() = collect_inventory();
       link_.send(reply);
     }
     for (const proto::CreateReplica& creation : message.node_commands().creations()) {
@@ -106,6 +107,21 @@ class FakeNode {
     }
   }
 
+  proto::NodeInventory collect_inventory() {
+    proto::NodeInventory inventory;
+    for (const auto& [id, report] : store_.replicas) {
+      proto::ReplicaInventory& replica = *inventory.add_replicas();
+      replica.set_group_id(report.group_id());
+      replica.set_member_id(id);
+      *replica.mutable_label() = store_.labels[id];
+      for (const Member voter : groups_.states[report.group_id()].head.membership.voters) {
+        replica.add_voters()->set_id(voter.id);
+        replica.mutable_voters()->rbegin()->set_node_id(voter.node_id);
+      }
+    }
+    return inventory;
+  }
+
   void create_replica(const proto::CreateReplica& creation) {
     if (creation.is_spare() && groups_.is_spare_creation_ignored) {
       return;
@@ -117,6 +133,7 @@ class FakeNode {
         (creation.is_spare() ? store_.spares : store_.replicas)[creation.member_id()];
     report.set_group_id(creation.group_id());
     report.set_member_id(creation.member_id());
+    store_.labels[creation.member_id()] = creation.label();
     report.set_is_spare(creation.is_spare());
     report.set_is_complete(creation.is_spare() || !creation.initial_voters().empty());
     if (creation.is_spare()) {

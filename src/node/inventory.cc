@@ -80,7 +80,7 @@ void add_catalog_versions(const StoredReplica& stored, proto::ReplicaReport& rep
 
 proto::NodeInventory collect_inventory(BlockStore& store, const NodeIdentity& identity) {
   proto::NodeInventory inventory;
-  NodeId highest_node_id = identity.peers.empty() ? 0 : identity.peers.back().node_id;
+  NodeId highest_node_id = identity.get_highest_peer_id();
   for (const StoredReplica* stored : store.list_replicas()) {
     proto::ReplicaInventory& replica = *inventory.add_replicas();
     describe_replica(*stored, replica);

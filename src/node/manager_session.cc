@@ -142,6 +142,7 @@ void ManagerSession::send_registration() {
   registration_.set_node_id(parts_.identity.node_id);
   registration_.set_start_count(parts_.identity.start_count);
   registration_.set_cluster_version(parts_.identity.cluster_version);
+  registration_.set_highest_node_id(parts_.identity.get_highest_peer_id());
   proto::ToManager message;
   *message.mutable_register_node() = registration_;
   link_.send(message);

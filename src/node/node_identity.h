@@ -30,6 +30,7 @@ struct NodeIdentity {
   static Result<NodeIdentity> load_from(const BlockStore& store);
   void save_to(BlockStore& store) const;
 
+  NodeId get_highest_peer_id() const { return peers.empty() ? 0 : peers.back().node_id; }
   // Returns true if the address is new or different.
   bool set_peer_address(NodeId peer_id, const std::string& address);
 };

@@ -6,28 +6,26 @@
 #include <algorithm>
 #include <set>
 
+#include "base/tenant_name.h"
 #include "catalog/id_ranges.h"
 #include "catalog/record_checker.h"
 #include "group/layout.h"
+#include "restore/process_merge.h"
 #include "restore/unique_name.h"
 #include "restore/volume_merge.h"
 
 namespace steadydisk {
 namespace {
 
-// Exceeds the ids that a node which did not answer may hold.
-constexpr uint64_t kIdMargin = uint64_t{1} << 32;
-
 class CatalogMerge {
  public:
   CatalogMerge(CatalogContents catalog, const ClusterInventory& inventory)
       : catalog_(std::move(catalog)), inventory_(inventory) {}
 
-  CatalogContents merge_catalog(int64_t unix_seconds) {
+  CatalogContents merge_catalog(int64_t unix_seconds, uint64_t random_bits) {
     unpack_volumes();
     collect_evidence();
-    merge_nodes();
-    merge_gateways();
+    merge_processes(catalog_, inventory_);
     for (auto entry = volumes_.begin(); entry != volumes_.end();) {
       const VolumeEvidence& evidence = evidence_[entry->first];
       const bool is_kept = !was_deleted(entry->second, evidence) &&
@@ -36,9 +34,11 @@ class CatalogMerge {
     }
     merge_origins();
     name_volumes();
-    skip_unknown_ids();
+    add_missing_tenants();
+    skip_unknown_ids(*catalog_.cluster, highest_id_, random_bits);
     merge_consistency_groups();
     pack_volumes();
+    record_unknown_objects(catalog_, inventory_);
     // The keep count may have been raised since, or a snapshot protected.
     for (proto::Schedule& schedule : catalog_.schedules) {
       schedule.set_is_retention_paused(true);
@@ -75,124 +75,92 @@ class CatalogMerge {
         entry->second.snapshots[snapshot.epoch()] = std::move(snapshot);
       }
     }
+    for (const auto& [id, records] : volumes_) {
+      if (const auto epoch = find_epoch(records.volume.origin())) {
+        origin_epochs_[id] = *epoch;
+      }
+    }
   }
 
   void collect_evidence() {
     for (const auto& [store_id, node] : inventory_.nodes) {
       for (const proto::ReplicaInventory& replica : node.inventory.replicas()) {
-        highest_id_ = std::max(highest_id_, replica.member_id());
-        highest_id_ = std::max(highest_id_, replica.spare().id());
-        if (!replica.voters().empty() && !replica.is_spare()) {
-          add_replica(replica);
+        highest_id_ = std::max({highest_id_, replica.member_id(), replica.spare().id()});
+        for (const proto::Member& voter : replica.voters()) {
+          highest_id_ = std::max(highest_id_, voter.id());
+        }
+        if (!replica.voters().empty() && !replica.is_spare() && !is_deleted_replica(replica)) {
+          add_evidence(replica.label().volume_id()).replicas.push_back(&replica);
         }
       }
     }
     for (const auto& [name, gateway] : inventory_.gateways) {
       for (const proto::VolumeAssignment& assignment : gateway.volumes()) {
-        highest_id_ = std::max(highest_id_, assignment.volume_id());
-        evidence_[assignment.volume_id()].assignments[name] = &assignment;
-        evidence_[assignment.volume_id()].sizes.push_back(assignment.size_bytes());
+        const uint64_t id = assignment.volume_id();
+        highest_id_ = std::max({highest_id_, id, assignment.limit_stamp_id()});
+        if (volumes_.contains(id) || !was_object_deleted(*catalog_.cluster, id, id)) {
+          add_evidence(id).assignments[name] = &assignment;
+        }
       }
+    }
+    for (auto& [id, evidence] : evidence_) {
+      select_groups(volumes_.at(id), evidence);
     }
   }
 
-  void add_replica(const proto::ReplicaInventory& replica) {
-    const proto::ReplicaLabel& label = replica.label();
-    if (!volumes_.contains(label.volume_id())) {
-      if (was_id_issued(*catalog_.cluster, label.volume_id())) {
-        return;  // It was deleted before the backup.
-      }
-      volumes_[label.volume_id()].volume.set_id(label.volume_id());
-      volumes_[label.volume_id()].volume.set_consistency_group_id(label.volume_id());
-    }
-    std::set<uint64_t> snapshot_sizes(replica.live_sizes().begin(), replica.live_sizes().end());
-    snapshot_sizes.erase(0);
-    VolumeEvidence& evidence = evidence_[label.volume_id()];
-    evidence.sizes.push_back(label.volume_size_bytes());
-    evidence.sizes.push_back(std::max(label.volume_size_bytes(), replica.volume_size_bytes()));
-    evidence.sizes.insert(evidence.sizes.end(), snapshot_sizes.begin(), snapshot_sizes.end());
-    VolumeEvidence::Group& group = evidence.groups[label.group_index()];
-    // A group that was placed again, before it was ready, has a higher id.
-    if (group.newest == nullptr || replica.group_id() > group.newest->group_id()) {
-      group = {&replica};
-    }
-    if (replica.group_id() == group.newest->group_id()) {
-      group.member_ids.insert(replica.member_id());
-      const auto get_position = [](const proto::ReplicaInventory& each) {
-        return std::pair(each.last_term(), each.last_index());
-      };
-      group.newest = get_position(replica) > get_position(*group.newest) ? &replica : group.newest;
-    }
+  // By its member id, because an older release may have issued the volume's id a second time.
+  bool is_deleted_replica(const proto::ReplicaInventory& replica) const {
+    const auto entry = volumes_.find(replica.label().volume_id());
+    const size_t index = replica.label().group_index();
+    const bool is_recorded = entry != volumes_.end() && index < entry->second.groups.size() &&
+                             entry->second.groups[index].id() == replica.group_id();
+    return !is_recorded &&
+           was_object_deleted(*catalog_.cluster, replica.group_id(), replica.member_id());
   }
 
-  // Node ids are dense, so a node that did not answer gets a placeholder.
-  void merge_nodes() {
-    std::vector<proto::NodeRecord>& nodes = catalog_.nodes;
-    std::ranges::sort(nodes, {}, &proto::NodeRecord::id);
-    const auto extend_to = [&](uint32_t node_id) {
-      while (nodes.size() < node_id) {
-        proto::NodeRecord& placeholder = nodes.emplace_back();
-        placeholder.set_id(nodes.size());
-        placeholder.set_name(fmt::format("unknown-{}", nodes.size()));
-        placeholder.set_host(placeholder.name());
-        placeholder.set_capacity_bytes(1);
-      }
-    };
-    for (const auto& [store_id, node] : inventory_.nodes) {
-      const proto::RegisterNode& request = node.registration;
-      extend_to(std::max(request.node_id(), node.inventory.highest_node_id()));
-      if (request.node_id() == 0) {
-        continue;
-      }
-      proto::NodeRecord& record = nodes[request.node_id() - 1];
-      if (record.store_id() == 0) {
-        record.set_store_id(store_id);
-        record.set_name(request.name());
-        record.set_host(request.host());
-        record.set_address(request.address());
-      }
+  VolumeEvidence& add_evidence(uint64_t volume_id) {
+    if (const auto [entry, is_new] = volumes_.try_emplace(volume_id); is_new) {
+      entry->second.volume.set_id(volume_id);
+      entry->second.volume.set_consistency_group_id(volume_id);
     }
-    catalog_.cluster->clear_silent_node_ids();
-    for (const proto::NodeRecord& node : nodes) {
-      if (inventory_.nodes.contains(node.store_id())) {
-        answering_node_ids_.insert(node.id());
-      } else if (!node.is_replaced()) {
-        catalog_.cluster->add_silent_node_ids(node.id());
-      }
-    }
+    return evidence_[volume_id];
   }
 
-  void merge_gateways() {
-    for (const auto& [name, gateway] : inventory_.gateways) {
-      if (std::ranges::count(catalog_.gateways, name, &proto::GatewayRecord::name) == 0) {
-        catalog_.gateways.emplace_back().set_name(name);
-      }
-    }
-  }
-
-  // Only if nothing of it remains. Its groups may have moved to any silent node.
+  // Only if no copy remains. Its groups may have moved to any silent node. A gateway that was down
+  // may still list the volume.
   bool was_deleted(const VolumeRecords& records, const VolumeEvidence& evidence) const {
-    return evidence.groups.empty() && evidence.assignments.empty() &&
+    const auto has_answered = [&](const proto::MemberRecord& voter) {
+      return voter.node_id() - 1 < catalog_.nodes.size() &&
+             inventory_.nodes.contains(catalog_.nodes[voter.node_id() - 1].store_id());
+    };
+    return evidence.replicas.empty() &&
+           (evidence.assignments.empty() || records.volume.name().empty()) &&
            catalog_.cluster->silent_node_ids().empty() &&
            std::ranges::all_of(records.groups, [&](const proto::GroupRecord& group) {
-             return std::ranges::all_of(group.voters(), [&](const proto::MemberRecord& voter) {
-               return answering_node_ids_.contains(voter.node_id());
-             });
+             return std::ranges::all_of(group.voters(), has_answered);
            });
   }
 
-  std::optional<proto::SnapshotReference> find_origin(
-      const proto::ReplicaInventory& replica) const {
-    const proto::ReplicaLabel& label = replica.label();
-    const auto origin = volumes_.find(label.origin_volume_id());
-    if (origin == volumes_.end() ||
-        !origin->second.snapshots.contains(label.origin_snapshot_epoch())) {
-      return std::nullopt;
+  std::optional<uint64_t> find_epoch(const proto::SnapshotReference& reference) const {
+    if (const auto entry = volumes_.find(reference.volume_id()); entry != volumes_.end()) {
+      for (const auto& [epoch, snapshot] : entry->second.snapshots) {
+        if (snapshot.name() == reference.name()) {
+          return epoch;
+        }
+      }
     }
-    proto::SnapshotReference reference;
-    reference.set_volume_id(origin->first);
-    reference.set_name(origin->second.snapshots.at(label.origin_snapshot_epoch()).name());
-    return reference;
+    return std::nullopt;
+  }
+
+  // Returns false, and clears the origin, if that snapshot no longer exists.
+  bool bind_origin(proto::VolumeRecord& volume, uint64_t origin_id, uint64_t epoch) const {
+    volume.clear_origin();
+    const auto origin = volumes_.find(origin_id);
+    if (origin != volumes_.end() && origin->second.snapshots.contains(epoch)) {
+      volume.mutable_origin()->set_volume_id(origin_id);
+      volume.mutable_origin()->set_name(origin->second.snapshots.at(epoch).name());
+    }
+    return volume.has_origin();
   }
 
   // A clone that is still copying pins its origin. Without that a new one cannot be served, and is
@@ -200,31 +168,47 @@ class CatalogMerge {
   void merge_origins() {
     for (auto entry = volumes_.begin(); entry != volumes_.end();) {
       proto::VolumeRecord& volume = entry->second.volume;
-      const auto& groups = evidence_[entry->first].groups;
-      const auto copying = std::ranges::find_if(
-          groups, [](const auto& group) { return group.second.newest->is_copying(); });
-      const auto origin =
-          copying != groups.end() ? find_origin(*copying->second.newest) : std::nullopt;
-      if (origin) {
-        *volume.mutable_origin() = *origin;
-      } else if (volume.has_origin() && !has_snapshot(volume.origin())) {
-        volume.clear_origin();
+      const VolumeEvidence& evidence = evidence_[entry->first];
+      const bool may_be_copying =
+          std::ranges::any_of(
+              evidence.groups,
+              [](const auto& group) { return group.second.newest->is_copying(); }) ||
+          (volume.has_incomplete_merge() &&
+           std::ranges::any_of(evidence.assignments, [](const auto& assignment) {
+             return assignment.second->origin_snapshot_epoch() != 0;
+           }));
+      const auto labeled = std::ranges::find_if(evidence.replicas, [](const auto* replica) {
+        return replica->label().origin_volume_id() != 0;
+      });
+      if (volume.has_origin()) {
+        // Only a ready clone ends its copy, so its groups must not be created again.
+        if (!bind_origin(volume, volume.origin().volume_id(), origin_epochs_[volume.id()]) &&
+            !volume.is_ready()) {
+          presume_groups_ready(entry->second);
+          volume.mutable_incomplete_merge()->set_snapshot_epoch(volume.snapshot_epoch());
+        }
+      } else if (may_be_copying && labeled != evidence.replicas.end()) {
+        const proto::ReplicaLabel& label = (*labeled)->label();
+        bind_origin(volume, label.origin_volume_id(), label.origin_snapshot_epoch());
       }
-      if (volume.has_revert() && !has_snapshot(volume.revert())) {
-        volume.clear_revert();
-      }
-      const bool is_dropped =
-          copying != groups.end() && !volume.has_origin() && volume.name().empty();
+      const bool is_dropped = may_be_copying && !volume.has_origin() && volume.name().empty();
       entry = is_dropped ? volumes_.erase(entry) : std::next(entry);
     }
   }
 
-  bool has_snapshot(const proto::SnapshotReference& reference) const {
-    const auto entry = volumes_.find(reference.volume_id());
-    return entry != volumes_.end() &&
-           std::ranges::any_of(entry->second.snapshots, [&](const auto& snapshot) {
-             return snapshot.second.name() == reference.name();
-           });
+  // Its quota is lost.
+  void add_missing_tenants() {
+    std::set<std::string, std::less<>> names;
+    for (const proto::TenantRecord& tenant : catalog_.tenants) {
+      names.insert(tenant.name());
+    }
+    for (const auto& [id, records] : volumes_) {
+      if (const std::string name(get_tenant(records.volume.name()));
+          !name.empty() && names.insert(name).second) {
+        spdlog::warn("tenant '{}' is restored without a quota", name);
+        catalog_.tenants.emplace_back().set_name(name);
+      }
+    }
   }
 
   // The name under which a gateway exports a volume is newer than the catalog's.
@@ -304,14 +288,6 @@ class CatalogMerge {
     return catalog_.cluster->next_id() - 1;
   }
 
-  void skip_unknown_ids() {
-    proto::ClusterRecord& cluster = *catalog_.cluster;
-    proto::ClusterRecord::IdRange& range = *cluster.add_unknown_ids();
-    range.set_begin(cluster.next_id());
-    range.set_end(std::max(cluster.next_id(), highest_id_) + kIdMargin);
-    cluster.set_next_id(range.end());
-  }
-
   void pack_volumes() {
     proto::ClusterRecord& cluster = *catalog_.cluster;
     for (auto& [id, records] : volumes_) {
@@ -339,15 +315,15 @@ class CatalogMerge {
   std::map<uint64_t, VolumeRecords> volumes_;
   std::map<uint64_t, VolumeEvidence> evidence_;
   std::map<uint64_t, std::string> group_names_;  // In the backup, by consistency_group_id.
-  std::set<uint32_t> answering_node_ids_;
+  std::map<uint64_t, uint64_t> origin_epochs_;   // In the backup, by the id of the clone.
   uint64_t highest_id_ = 0;
 };
 
 }  // namespace
 
 CatalogContents merge_inventory(CatalogContents catalog, const ClusterInventory& inventory,
-                                int64_t unix_seconds) {
-  return CatalogMerge(std::move(catalog), inventory).merge_catalog(unix_seconds);
+                                int64_t unix_seconds, uint64_t random_bits) {
+  return CatalogMerge(std::move(catalog), inventory).merge_catalog(unix_seconds, random_bits);
 }
 
 }  // namespace steadydisk

@@ -10,6 +10,6 @@ namespace steadydisk {
 // so that its member is never deleted. It can be repeated after part of its result was written, if
 // each volume record follows its stripes and snapshots, and the cluster record is the last.
 CatalogContents merge_inventory(CatalogContents catalog, const ClusterInventory& inventory,
-                                int64_t unix_seconds);
+                                int64_t unix_seconds, uint64_t random_bits);
 
 }  // namespace steadydisk

@@ -37,7 +37,7 @@ class CatalogMergeTest : public testing::Test {
     inventory_.nodes[node_id].inventory = parse_message<proto::NodeInventory>(inventory);
   }
   std::vector<proto::VolumeRecord> merge_volumes() const {
-    return merge_inventory(catalog_, inventory_, 0).volumes;
+    return merge_inventory(catalog_, inventory_, 0, 0).volumes;
   }
   // Adds a volume to the backup, and returns what the gateway reports of it if `is_attached`.
   proto::VolumeAssignment* add_volume(uint64_t id, const std::string& fields, bool is_attached) {

@@ -16,6 +16,8 @@ struct ClusterInventory {
 
   std::map<uint64_t, Node> nodes;                           // By store id.
   std::map<std::string, proto::GatewayInventory> gateways;  // By name.
+  // By store id. A node whose store has failed registers, but sends no inventory.
+  std::map<uint64_t, proto::RegisterNode> registrations;
 };
 
 }  // namespace steadydisk

@@ -1,6 +1,7 @@
 #include "restore/volume_merge.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "group/layout.h"
@@ -13,15 +14,38 @@ namespace {
 // Exceeds the grants that a gateway which did not answer may hold.
 constexpr uint64_t kGrantMargin = 1000;
 
-// The largest size whose groups all exist. One member alone may be the remains of a deleted group.
+// True if the creation or resize that the catalog has as unfinished has made its groups ready.
+bool have_pending_groups_served(const VolumeRecords& records, const VolumeEvidence& evidence) {
+  const proto::VolumeRecord& volume = records.volume;
+  const uint64_t planned_size = std::max(volume.size_bytes(), volume.target_size_bytes());
+  if (records.get_ready_group_count() == records.groups.size()) {
+    return false;
+  }
+  return evidence.get_exported_size() >= planned_size ||
+         std::ranges::any_of(evidence.groups, [&](const auto& entry) {
+           const proto::ReplicaInventory& replica = *entry.second.newest;
+           return replica.volume_size_bytes() >= planned_size ||
+                  (entry.first >= records.get_ready_group_count() &&
+                   (replica.generation() > 1 || replica.volume_size_bytes() != 0)) ||
+                  (!volume.is_ready() &&
+                   (replica.grant() != 0 || replica.snapshot_epoch() > volume.snapshot_epoch()));
+         });
+}
+
+// The largest size whose groups all exist. One member alone may be the remains of a deleted group,
+// unless a gateway exports it.
 uint64_t find_size(const VolumeRecords& records, const VolumeEvidence& evidence) {
-  const uint64_t known_size = records.volume.is_ready() ? records.volume.size_bytes() : 0;
-  uint32_t group_count = get_group_count(known_size);
-  while (evidence.groups.contains(group_count) &&
-         evidence.groups.at(group_count).member_ids.size() >= 2) {
+  const auto has_group = [&](uint32_t index) {
+    const size_t min_count = index < get_group_count(evidence.get_exported_size()) ? 1 : 2;
+    return evidence.find_placement(index) != nullptr ||
+           (evidence.groups.contains(index) &&
+            evidence.groups.at(index).member_ids.size() >= min_count);
+  };
+  uint32_t group_count = records.get_ready_group_count();
+  while (has_group(group_count)) {
     ++group_count;
   }
-  uint64_t size_bytes = known_size;
+  uint64_t size_bytes = records.volume.is_ready() ? records.volume.size_bytes() : 0;
   for (const uint64_t candidate : evidence.sizes) {
     size_bytes =
         get_group_count(candidate) <= group_count ? std::max(size_bytes, candidate) : size_bytes;
@@ -48,7 +72,12 @@ bool has_quorum(const proto::GroupRecord& group, const VolumeEvidence::Group& ev
 
 void merge_group(proto::GroupRecord& group, const VolumeEvidence::Group& evidence) {
   const proto::ReplicaInventory& replica = *evidence.newest;
-  if (group.id() == replica.group_id() && group.generation() >= replica.generation()) {
+  // Two catalogs may each have given the reported generation its voters.
+  const bool has_reported_voters = std::ranges::all_of(replica.voters(), [&](const auto& voter) {
+    return std::ranges::count(group.voters(), voter.id(), &proto::MemberRecord::id) > 0;
+  });
+  if (group.id() == replica.group_id() &&
+      group.generation() >= replica.generation() + (has_reported_voters ? 0 : 1)) {
     return;
   }
   group.Clear();
@@ -62,6 +91,15 @@ void merge_group(proto::GroupRecord& group, const VolumeEvidence::Group& evidenc
   // The reported membership may be joint or uncommitted, so the manager commits it again. Without
   // a quorum, the silent members may have that next generation.
   group.set_generation(replica.generation() + (has_quorum(group, evidence) ? 1 : 0));
+}
+
+// For a group of which no member has answered.
+void adopt_placement(proto::GroupRecord& group, const proto::GroupPlacement& placement) {
+  if (group.id() != placement.group_id()) {
+    group.Clear();
+    group.set_id(placement.group_id());
+    copy_members(placement.members(), *group.mutable_voters());
+  }
 }
 
 // A group that has not reached `epoch` will still take that snapshot, consistently.
@@ -98,8 +136,17 @@ proto::SnapshotRecord& add_snapshot(VolumeRecords& records, const VolumeEvidence
 // Every snapshot up to `recorded_epoch` has a record, or has been deleted.
 void merge_snapshots(VolumeRecords& records, const VolumeEvidence& evidence,
                      uint64_t recorded_epoch, int64_t unix_seconds) {
+  // A snapshot outlives the operations that refer to it, and its name may return with a later one.
   std::erase_if(records.snapshots, [&](const auto& entry) {
-    return is_deleted(evidence, entry.first, entry.second.size_bytes());
+    const auto& [epoch, snapshot] = entry;
+    const bool is_erased = is_deleted(evidence, epoch, snapshot.size_bytes());
+    if (is_erased && records.volume.revert().name() == snapshot.name()) {
+      records.volume.clear_revert();
+    }
+    if (is_erased && records.volume.import_state().base_snapshot() == snapshot.name()) {
+      records.volume.clear_import_state();
+    }
+    return is_erased;
   });
   uint64_t highest_epoch = records.volume.snapshot_epoch();
   std::map<uint64_t, uint64_t> live_sizes;  // By epoch. Zero if no group has recorded one.
@@ -125,6 +172,10 @@ void merge_snapshots(VolumeRecords& records, const VolumeEvidence& evidence,
     } else if (epoch > recorded_epoch && size != sizes.end() &&
                *size <= records.volume.size_bytes()) {
       proto::SnapshotRecord& snapshot = add_snapshot(records, evidence, epoch, *size);
+      if (snapshot.size_bytes() > records.volume.size_bytes()) {
+        records.snapshots.erase(epoch);  // Until a later merge finds the remaining groups.
+        continue;
+      }
       snapshot.set_is_ready(true);
       snapshot.set_created_unix_seconds(unix_seconds);
       records.volume.set_is_snapshot_update_pending(true);
@@ -176,6 +227,13 @@ void merge_import(VolumeRecords& records, const VolumeEvidence& evidence) {
   }
 }
 
+// Only a resize, which follows the end of a revert, commits the revert's grant without it.
+bool has_revert_ended(const VolumeEvidence& evidence, uint64_t grant) {
+  return std::ranges::any_of(evidence.groups, [&](const auto& entry) {
+    return entry.second.newest->grant() == grant && entry.second.newest->revert_epoch() == 0;
+  });
+}
+
 // The snapshot of a revert that began with `grant`, and that some group has not finished.
 const proto::SnapshotRecord* find_unfinished_revert(const VolumeRecords& records,
                                                     const VolumeEvidence& evidence,
@@ -188,7 +246,19 @@ const proto::SnapshotRecord* find_unfinished_revert(const VolumeRecords& records
     is_unfinished |= replica.grant() < grant || replica.is_reverting();
   }
   const auto snapshot = records.snapshots.find(revert_epoch);
-  return is_unfinished && snapshot != records.snapshots.end() ? &snapshot->second : nullptr;
+  return is_unfinished && snapshot != records.snapshots.end() && !has_revert_ended(evidence, grant)
+             ? &snapshot->second
+             : nullptr;
+}
+
+void merge_limits(proto::VolumeRecord& volume, const VolumeEvidence& evidence) {
+  for (const auto& [gateway, assignment] : evidence.assignments) {
+    if (assignment->limit_stamp_id() > volume.limit_stamp().id()) {
+      *volume.mutable_limits() = assignment->limits();
+      volume.clear_limit_stamp();
+      volume.mutable_limit_stamp()->set_id(assignment->limit_stamp_id());
+    }
+  }
 }
 
 void merge_attachment(VolumeRecords& records, const VolumeEvidence& evidence, bool was_incomplete) {
@@ -208,6 +278,9 @@ void merge_attachment(VolumeRecords& records, const VolumeEvidence& evidence, bo
         (role == nullptr || grant > role->second->grant())) {
       role = &entry;
     }
+  }
+  if (has_revert_ended(evidence, volume.grant())) {
+    volume.clear_revert();
   }
   // An incomplete merge may have detached the volume without raising its grant.
   const bool lacks_margin = was_incomplete && volume.gateway().empty() && highest_grant != 0 &&
@@ -249,6 +322,9 @@ void merge_attachment(VolumeRecords& records, const VolumeEvidence& evidence, bo
 
 bool merge_volume(VolumeRecords& records, const VolumeEvidence& evidence, int64_t unix_seconds) {
   proto::VolumeRecord& volume = records.volume;
+  if (have_pending_groups_served(records, evidence)) {
+    presume_groups_ready(records);
+  }
   const uint64_t size_bytes = find_size(records, evidence);
   if (size_bytes == 0) {
     return !volume.name().empty();
@@ -263,7 +339,12 @@ bool merge_volume(VolumeRecords& records, const VolumeEvidence& evidence, int64_
     records.groups.resize(get_group_count(size_bytes));
   }
   size_t quorum_count = 0;
-  bool lacks_groups = false;
+  bool lacks_groups = evidence.get_exported_size() > size_bytes;
+  for (uint32_t index = 0; index < get_group_count(size_bytes); ++index) {
+    if (const proto::GroupPlacement* placement = evidence.find_placement(index)) {
+      adopt_placement(records.groups[index], *placement);
+    }
+  }
   for (const auto& [index, group] : evidence.groups) {
     lacks_groups |= group.newest->volume_size_bytes() > size_bytes;
     if (index < get_group_count(size_bytes)) {
@@ -279,7 +360,19 @@ bool merge_volume(VolumeRecords& records, const VolumeEvidence& evidence, int64_
   merge_snapshots(records, evidence, recorded_epoch, unix_seconds);
   merge_import(records, evidence);
   merge_attachment(records, evidence, was_incomplete);
+  merge_limits(volume, evidence);
   return true;
+}
+
+void presume_groups_ready(VolumeRecords& records) {
+  for (proto::GroupRecord& group :
+       std::views::drop(records.groups, records.get_ready_group_count())) {
+    group.clear_generation();
+  }
+  proto::VolumeRecord& volume = records.volume;
+  volume.set_is_ready(true);
+  volume.set_size_bytes(std::max(volume.size_bytes(), volume.target_size_bytes()));
+  volume.clear_target_size_bytes();
 }
 
 }  // namespace steadydisk

@@ -14,6 +14,7 @@
 #include "sim/history/linearizability_checker.h"
 #include "sim/history/snapshot_checker.h"
 #include "sim/history/standby_checker.h"
+#include "sim/restore_simulation.h"
 #include "sim/workload/clone_injector.h"
 #include "sim/workload/fault_injector.h"
 #include "sim/workload/upgrade_driver.h"
@@ -324,6 +325,9 @@ class Simulation {
 
 SimulationResult run_simulation(uint64_t seed, spdlog::level::level_enum log_level,
                                 const FeatureSet& required_features) {
+  if (required_features.contains(Feature::kCatalogRestores)) {
+    return run_restore_simulation(seed, log_level);
+  }
   return Simulation(seed, log_level, required_features).run_scenario();
 }
 

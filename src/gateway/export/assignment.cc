@@ -64,6 +64,20 @@ void PlacementList::append_encoded(size_t group_count, StateFile::Parts& parts) 
   }
 }
 
+void PlacementList::copy_placements(
+    size_t group_count,
+    google::protobuf::RepeatedPtrField<proto::GroupPlacement>& placements) const {
+  for (size_t index = 0; index < group_count; ++index) {
+    proto::GroupPlacement& placement = *placements.Add();
+    placement.set_group_id(groups_.at(index).id);
+    for (const Member member : groups_[index].members) {
+      proto::Member& entry = *placement.add_members();
+      entry.set_id(member.id);
+      entry.set_node_id(member.node_id);
+    }
+  }
+}
+
 bool Assignment::set_header(const proto::VolumeAssignment& received) {
   const size_t group_count = groups.get_groups().size();
   if (received.size_bytes() == 0 || group_count == 0 ||

@@ -35,6 +35,9 @@ class PlacementList {
                  const std::string& access_ticket);
   // Appends serialized VolumeAssignments whose merger has the first `group_count` groups.
   void append_encoded(size_t group_count, StateFile::Parts& parts) const;
+  // Appends the first `group_count` groups.
+  void copy_placements(size_t group_count,
+                       google::protobuf::RepeatedPtrField<proto::GroupPlacement>& placements) const;
 
  private:
   std::shared_ptr<const std::string> encode_page(size_t page_index, size_t group_count) const;

@@ -7,6 +7,7 @@
 #include "base/export_name.h"
 #include "base/rare_path.h"
 #include "control/volume_availability.h"
+#include "group/layout.h"
 
 namespace steadydisk {
 namespace {
@@ -217,11 +218,15 @@ ExportTable::Grants ExportTable::append_assignments(StateFile::Parts& state) con
   return grants;
 }
 
-proto::GatewayInventory ExportTable::collect_inventory() const {
+proto::GatewayInventory ExportTable::collect_inventory(bool with_groups) const {
   proto::GatewayInventory inventory;
   for (const auto& [volume_id, entry] : entries_) {
     if (entry.has_header()) {
-      *inventory.add_volumes() = entry.get_header();
+      proto::VolumeAssignment& volume = *inventory.add_volumes() = entry.get_header();
+      if (with_groups) {
+        entry.assignment->groups.copy_placements(get_group_count(volume.size_bytes()),
+                                                 *volume.mutable_groups());
+      }
     }
   }
   return inventory;

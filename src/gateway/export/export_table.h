@@ -33,7 +33,7 @@ class ExportTable {
   // Call with the grants that the state file holds.
   void set_saved_grants(Grants grants) { saved_grants_ = std::move(grants); }
   // It omits the groups.
-  proto::GatewayInventory collect_inventory() const;
+  proto::GatewayInventory collect_inventory(bool with_groups) const;
   size_t get_volume_count() const { return entries_.size(); }
 
   // Makes every transition of an attachment that is due. No fence is sent without this call.

@@ -65,7 +65,7 @@ bool is_voter_redundant(const GroupHealth& health, int voter_index) {
 Result<proto::GroupRecord> MembershipPlanner::plan_new_group() {
   return placement_.choose_group_nodes().map([&](const std::vector<NodeId>& node_ids) {
     proto::GroupRecord group;
-    group.set_id(state_.allocate_id());
+    group.set_id(state_.allocate_group_id());
     group.set_generation(1);
     for (const NodeId node_id : node_ids) {
       *group.add_voters() = make_new_member(node_id);

@@ -24,6 +24,7 @@ void fill_volume_properties(const proto::VolumeRecord& record,
   assignment.set_consistency_group_id(record.consistency_group_id());
   assignment.set_snapshot_epoch(record.snapshot_epoch());
   *assignment.mutable_limits() = record.limits();
+  assignment.set_limit_stamp_id(record.limit_stamp().id());
 }
 
 // Omits the groups.

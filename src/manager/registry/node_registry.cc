@@ -19,18 +19,19 @@ constexpr int kMaxRecentStarts = 4;
 // Nodes that join together then cost each process a few updates, not one for each node.
 constexpr Duration kMinDirectoryInterval = 200ms;
 
-// A session keeps its count even if a delayed registration of its predecessor has intervened.
+// A session keeps its count even if a delayed registration of its predecessor has intervened. A
+// restored catalog may have a lower count than the session has got since.
 uint64_t issue_start_count(proto::NodeRecord& record, const proto::RegisterNode& request) {
   auto& starts = *record.mutable_recent_starts();
   const auto known =
       std::ranges::find(starts, request.session_id(), &proto::NodeRecord::Start::session_id);
-  if (known != starts.end()) {
+  if (known != starts.end() && known->count() >= request.start_count()) {
     return known->count();
   }
   const uint64_t count =
       std::max(request.start_count(), starts.empty() ? 0 : starts.rbegin()->count()) + 1;
-  if (starts.size() == kMaxRecentStarts) {
-    starts.erase(starts.begin());
+  if (known != starts.end() || starts.size() == kMaxRecentStarts) {
+    starts.erase(known != starts.end() ? known : starts.begin());
   }
   proto::NodeRecord::Start& start = *starts.Add();
   start.set_session_id(request.session_id());
@@ -206,7 +207,14 @@ Result<Admission> NodeRegistry::register_node(ConnectionId id, const proto::Regi
                         "node '{}' cannot join: the cluster has had {} stores, and the limit is {}",
                         request.name(), context_.state.get_nodes().size(), limit);
     }
-    node = &context_.state.add_node();
+    node = id_allocator_.allocate_node(request, [&](NodeState& former) {
+      disconnect_node(former);
+      context_.state.clear_reports(former);
+    });
+    if (node == nullptr) {
+      return Admission::kUndecided;
+    }
+    predecessor = predecessor == node ? nullptr : predecessor;
   } else if (Result<> valid = validate_host_change(*node, request.host()); !valid) {
     return tl::unexpected(valid.error());
   }
@@ -383,7 +391,11 @@ void NodeRegistry::record_report(NodeState& node, const proto::ReplicaReport& re
   node.requested_member_ids.erase(member.id);
 
   GroupEntry* group = state.find_group(report.group_id());
-  if (group == nullptr && !state.was_id_issued(member.id)) {
+  if (report.group_id() == 0) {
+    return;  // The store has failed, and knows only the ids of its members.
+  }
+  if (group == nullptr &&
+      !was_object_deleted(state.get_cluster_record(), report.group_id(), member.id)) {
     count_rare_path<"manager.unknown_member">();
     node.unknown_member_ids.insert(member.id);
     return;
@@ -416,6 +428,7 @@ void NodeRegistry::record_deletion(NodeState& node, MemberId member_id) {
     return;
   }
   node.primary_count -= int{replica.mapped().is_primary};
+  node.unknown_member_ids.erase(member_id);
   const Member member{member_id, node.record.id()};
   if (GroupEntry* group = context_.state.find_group(replica.mapped().group_id);
       group != nullptr && group->has_member(member)) {

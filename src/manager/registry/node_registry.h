@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "manager/registry/node_batcher.h"
+#include "manager/registry/node_id_allocator.h"
 #include "manager/registry/registration.h"
 #include "manager/server/leader_context.h"
 
@@ -61,6 +62,7 @@ class NodeRegistry {
   absl::flat_hash_map<ConnectionId, proto::FromManager> commands_;
   absl::btree_set<ConnectionId> due_connection_ids_;
   NodeBatcher batcher_;
+  NodeIdAllocator id_allocator_{context_.state};
   Timer flush_timer_;
   proto::FromManager directory_update_;          // The changes since the last broadcast.
   std::optional<ControlFrame> directory_frame_;  // Of every node.

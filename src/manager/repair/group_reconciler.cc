@@ -9,6 +9,7 @@
 #include "manager/state/attachment_state.h"
 #include "manager/state/group_stall.h"
 #include "manager/state/inherited_snapshots.h"
+#include "manager/state/rollback_evidence.h"
 #include "manager/state/unrepaired_groups.h"
 #include "manager/state/volume_copy.h"
 
@@ -118,12 +119,15 @@ void GroupReconciler::run_sweep() {
   schedule_step();
 }
 
-// Until it is ready a group holds no data, so one that has lost a member is placed anew.
+// An unused group that has lost a member is placed anew.
 // Hence first members are created only while the record still lists the first voters.
 void GroupReconciler::reconcile_new_group(GroupEntry& group) {
   const GroupHealth health = assess_group(state_, group);
   if (std::ranges::any_of(health.voters, &MemberHealth::is_gone) ||
       (group.record.has_spare() && assess_spare(state_, group) <= MemberCondition::kDown)) {
+    if (!is_group_unused(state_, group)) {
+      return;
+    }
     if (Result<proto::GroupRecord> record = planner_.plan_new_group()) {
       count_rare_path<"manager.new_group_placed_again">();
       std::vector<Member> members = make_members(group.record.voters());

@@ -133,7 +133,8 @@ struct GatewayState {
   proto::ExportClients clients;  // The last that it has reported.
   // AssignmentUpdate::forgotten_client_names, each until the gateway has applied this revision.
   absl::btree_map<std::string, uint64_t> forgotten_client_names;
-  bool is_removed = false;  // It has no record, and is listed again once it registers.
+  bool is_removed = false;             // It has no record, and is listed again once it registers.
+  uint64_t unknown_volume_digest = 0;  // See GatewayRecord.
 
   bool is_up() const { return presence.connection_id != 0 && !is_down; }
   // The revision that will include every change so far, also after a reconnection.
@@ -198,6 +199,7 @@ struct GroupEntry {
   uint32_t snapshot_count = 0;      // Of the volume's snapshots that include this group.
   std::array<bool, 2> is_queued{};  // By Urgency.
   bool is_settled = false;
+  bool is_inherited = false;                      // A former leader has placed it.
   SpareReport spare_report = SpareReport::kNone;  // Of record.spare().
   // Of the members in `record`. In a large cluster, each separate object costs a cache miss.
   absl::InlinedVector<MemberReport, kReplicaCount> reports;

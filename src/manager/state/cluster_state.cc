@@ -49,9 +49,56 @@ ClusterState::ClusterState(CatalogWriter& writer, Handlers handlers)
     : writer_(writer), handlers_(std::move(handlers)) {}
 
 uint64_t ClusterState::allocate_id() {
+  if (!std::exchange(has_skipped_ids_, true)) {
+    skip_unknown_ids(cluster_, /*highest_foreign_id=*/0, writer_.get_session_id());
+  }
   cluster_.set_next_id(cluster_.next_id() + 1);
   writer_.put_record(cluster_);
   return cluster_.next_id() - 1;
+}
+
+// A backup can fall between the transactions of the ids and of the records. Without the mark, the
+// groups would count as deleted.
+GroupId ClusterState::allocate_group_id() {
+  const GroupId id = allocate_id();
+  if (cluster_.first_unrecorded_id() == 0) {
+    cluster_.set_first_unrecorded_id(id);
+  }
+  return id;
+}
+
+void ClusterState::finish_group_allocation() {
+  if (cluster_.first_unrecorded_id() != 0) {
+    cluster_.clear_first_unrecorded_id();
+    writer_.put_record(cluster_);
+  }
+}
+
+// A copy that is reported after the deletion would otherwise pass for one of a newer catalog.
+void ClusterState::record_foreign_ids(const VolumeState& volume) {
+  std::vector<uint64_t> ids;
+  if (!was_id_issued(volume.record.id())) {
+    ids.push_back(volume.record.id());
+  }
+  for (const GroupEntry& group : volume.groups) {
+    const auto is_issued = [&](const proto::MemberRecord& member) {
+      return was_id_issued(member.id());
+    };
+    bool are_all_issued = was_id_issued(group.record.id()) &&
+                          std::ranges::all_of(group.record.voters(), is_issued) &&
+                          std::ranges::all_of(group.record.retired(), is_issued);
+    visit_spares(group.record, [&](const auto& spare) { are_all_issued &= is_issued(spare); });
+    if (!are_all_issued) {
+      ids.push_back(group.record.id());
+    }
+  }
+  for (const uint64_t id : ids) {
+    record_deleted_id(cluster_, id);
+  }
+  if (!ids.empty()) {
+    writer_.reserve_changes(2);  // With the volume's record.
+    writer_.put_record(cluster_);
+  }
 }
 
 void ClusterState::request_restore() {
@@ -86,6 +133,7 @@ void ClusterState::save_gateway(const GatewayState& gateway) {
   // A gateway must not be able to exceed the size of a transaction. Its state file has them too.
   constexpr size_t kMaxClientBytes = 256 << 10;
   proto::GatewayRecord record = make_gateway_record(gateway.name);
+  record.set_unknown_volume_digest(gateway.unknown_volume_digest);
   if (gateway.clients.sequence() != 0 && gateway.clients.ByteSizeLong() <= kMaxClientBytes) {
     *record.mutable_clients() = gateway.clients;
   }
@@ -205,6 +253,7 @@ void ClusterState::place_new_groups(VolumeState& volume,
     save_stripe(volume, index);
   }
   save_volume(volume);
+  finish_group_allocation();
 }
 
 void ClusterState::set_consistency_group(VolumeState& volume, const std::string& name) {
@@ -231,6 +280,7 @@ void ClusterState::clear_origin(VolumeState& volume) {
 std::vector<Member> ClusterState::erase_volume(VolumeState& volume) {
   snapshot_count_ -= volume.snapshots.size();
   tenants_.remove_volume(volume);
+  record_foreign_ids(volume);
   writer_.erase_record(volume.record);
   for (uint32_t index = 0; index < get_stripe_count(volume); ++index) {
     writer_.erase_record(make_empty_stripe(volume, index));
@@ -368,6 +418,7 @@ void ClusterState::update_group(GroupEntry& group, proto::GroupRecord record) {
   index_group(group);
   mark_group_dirty(group, group.is_ready() ? kUrgent : kRoutine);
   save_stripe(*group.volume, group.index / kGroupsPerStripe);
+  finish_group_allocation();
   if (are_voters_changed) {
     const auto publish_group = [&](VolumeState& volume, IntervalSet ChangedGroups::*indexes) {
       publish_volume(volume);

@@ -39,7 +39,10 @@ class ClusterState {
   CatalogWriter& get_writer() { return writer_; }
   ClusterId get_cluster_id() const { return cluster_.cluster_id(); }
   const proto::ClusterRecord& get_cluster_record() const { return cluster_; }
+  // The result is above every id of this catalog, and differs from those of a lost, newer one.
   uint64_t allocate_id();
+  // For a record that goes to add_volume(), grow_volume() or update_group() in this step.
+  GroupId allocate_group_id();
   uint64_t get_next_id() const { return cluster_.next_id(); }
   bool was_id_issued(uint64_t id) const { return steadydisk::was_id_issued(cluster_, id); }
   // Makes the next leader merge the catalog with what the nodes and gateways hold.
@@ -134,6 +137,8 @@ class ClusterState {
   Result<> load_stripe(proto::StripeRecord stripe);
   Result<> finish_loading_volume(VolumeState& volume);
   void place_new_groups(VolumeState& volume, absl::FunctionRef<proto::GroupRecord()> place_group);
+  void finish_group_allocation();
+  void record_foreign_ids(const VolumeState& volume);
   void index_group(GroupEntry& group);
   void unindex_group(GroupEntry& group);
   // Updates each GroupEntry::snapshot_count, and what the nodes reserve for it.
@@ -145,6 +150,7 @@ class ClusterState {
   CatalogWriter& writer_;
   Handlers handlers_;
   proto::ClusterRecord cluster_;
+  bool has_skipped_ids_ = false;
   std::deque<NodeState> nodes_;
   TenantTable tenants_;
   std::map<std::string, GatewayState> gateways_;

@@ -1,5 +1,7 @@
 // Builds a ClusterState from the catalog's records, in bounded steps.
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -60,6 +62,7 @@ Result<> ClusterState::load_processes(CatalogContents& contents) {
   for (const proto::GatewayRecord& record : contents.gateways) {
     gateways_[record.name()].name = record.name();
     gateways_[record.name()].clients = record.clients();
+    gateways_[record.name()].unknown_volume_digest = record.unknown_volume_digest();
   }
   std::ranges::sort(contents.deletions, {}, &proto::DeletionRecord::sequence);
   deletions_.assign(contents.deletions.begin(), contents.deletions.end());
@@ -70,6 +73,12 @@ Result<> ClusterState::load_snapshot(proto::SnapshotRecord snapshot) {
   VolumeState* volume = find_volume(snapshot.volume_id());
   if (volume == nullptr) {
     return make_load_error(snapshot);
+  }
+  // An older release's incomplete merge has taken the size from a gateway, but lacks the groups.
+  // The next merge records the snapshot again.
+  if (snapshot.size_bytes() > volume->record.size_bytes()) {
+    writer_.erase_record(snapshot);
+    return {};
   }
   volume->live_epochs.insert({snapshot.epoch(), snapshot.epoch() + 1});
   snapshot_count_ += volume->snapshots.contains(snapshot.name()) ? 0 : 1;
@@ -103,6 +112,7 @@ Result<> ClusterState::load_stripe(proto::StripeRecord stripe) {
     }
     GroupEntry& group = volume->groups[group_index++];
     group.record = std::move(record);
+    group.is_inherited = true;
     index_group(group);
   }
   return {};
@@ -112,13 +122,21 @@ Result<> ClusterState::finish_loading_volume(VolumeState& volume) {
   if (std::ranges::any_of(volume.groups, [](auto& group) { return group.record.id() == 0; })) {
     return make_load_error(volume.record);
   }
-  for (const proto::SnapshotReference& reference :
-       {volume.record.origin(), volume.record.revert()}) {
+  const auto is_usable = [&](const proto::SnapshotReference& reference) {
     const VolumeState* source = find_volume(reference.volume_id());
-    if (reference.volume_id() != 0 &&
-        (source == nullptr || !source->snapshots.contains(reference.name()))) {
-      return make_load_error(volume.record);
-    }
+    return source != nullptr && source->snapshots.contains(reference.name()) &&
+           source->snapshots.at(reference.name()).size_bytes() <= volume.record.size_bytes();
+  };
+  if (volume.record.has_revert() && !is_usable(volume.record.revert())) {
+    return make_load_error(volume.record);
+  }
+  // An older release's merge has bound a finished clone to a newer snapshot of the same name.
+  if (volume.record.has_origin() && !is_usable(volume.record.origin())) {
+    spdlog::warn("volume '{}' cannot be a clone of snapshot '{}' of volume_id={}, and is unbound",
+                 volume.record.name(), volume.record.origin().name(),
+                 volume.record.origin().volume_id());
+    volume.record.clear_origin();
+    save_volume(volume);
   }
   if (volume.record.has_origin()) {
     find_volume(volume.record.origin().volume_id())->clone_ids.insert(volume.record.id());

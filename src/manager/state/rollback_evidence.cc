@@ -1,6 +1,5 @@
 #include "manager/state/rollback_evidence.h"
 
-#include <functional>
 #include <utility>
 
 #include "group/layout.h"
@@ -13,9 +12,10 @@ uint64_t get_highest_grant(const VolumeState& volume) {
   return is_migrating(volume) ? get_standby_grant(volume) : volume.record.grant();
 }
 
+// A store that has lost its node id to another is no evidence, since no merge resolves that.
 bool is_unknown_node(const ClusterState& state, const proto::RegisterNode& request) {
   return request.cluster_id() == state.get_cluster_id() && request.node_id() != 0 &&
-         (request.node_id() > state.get_nodes().size() ||
+         (std::max(request.node_id(), request.highest_node_id()) > state.get_nodes().size() ||
           state.get_node(request.node_id()).record.store_id() == 0);
 }
 
@@ -33,38 +33,74 @@ bool lacks_snapshot(const GroupEntry& group, const proto::ReplicaReport& report)
   return std::cmp_less(report.live_snapshot_count(), expected_count);
 }
 
-bool is_newer_replica(const ClusterState& state, const proto::ReplicaReport& report) {
+// Two catalogs have each given one generation its voters.
+bool is_unlisted_voter(const GroupEntry& group, const proto::ReplicaReport& report) {
+  return report.is_committed_voter() &&
+         (report.membership_version() + 1) / 2 == group.record.generation() &&
+         std::ranges::count(group.record.voters(), report.member_id(), &proto::MemberRecord::id) ==
+             0;
+}
+
+// A merge must remove each of these conditions, or it would be repeated without end.
+bool is_newer_replica(const ClusterState& state, const proto::ReplicaReport& report,
+                      bool is_full_report) {
   const GroupEntry* group = state.find_group(report.group_id());
   if (group == nullptr) {
     return false;
   }
   const proto::VolumeRecord& volume = group->volume->record;
-  return report.membership_version() > Membership::get_final_version(group->record.generation()) ||
-         report.snapshot_epoch() > volume.snapshot_epoch() ||
-         report.grant() > get_highest_grant(*group->volume) || lacks_snapshot(*group, report) ||
-         report.import_version() > volume.import_version() ||
-         // The merge cannot always adopt a size that needs more groups, and their ids reveal it.
-         (report.volume_size_bytes() > volume.size_bytes() &&
-          get_group_count(report.volume_size_bytes()) == get_group_count(volume.size_bytes()));
+  if (report.membership_version() > Membership::get_final_version(group->record.generation()) ||
+      report.grant() > get_highest_grant(*group->volume) || is_unlisted_voter(*group, report)) {
+    return true;
+  }
+  return is_full_report &&
+         (report.snapshot_epoch() > volume.snapshot_epoch() || lacks_snapshot(*group, report) ||
+          report.import_version() > volume.import_version() ||
+          // Only a ready group gets a snapshot update.
+          (!group->is_ready() && report.volume_size_bytes() != 0) ||
+          // The merge cannot always adopt a size that needs more groups, and their ids reveal it.
+          (report.volume_size_bytes() > volume.size_bytes() &&
+           get_group_count(report.volume_size_bytes()) == get_group_count(volume.size_bytes())));
 }
 
-bool is_newer_assignment(ClusterState& state,
+bool is_newer_assignment(const ClusterState& state, const VolumeState& volume,
                          const proto::RegisterGateway::AssignmentVersion& version) {
-  const VolumeState* volume = state.find_volume(version.volume_id());
-  return version.volume_id() >= state.get_next_id() ||
-         (volume != nullptr && (version.grant() > get_highest_grant(*volume) ||
-                                version.snapshot_epoch() > volume->record.snapshot_epoch()));
+  return !volume.record.is_ready() || version.grant() > get_highest_grant(volume) ||
+         version.snapshot_epoch() > volume.record.snapshot_epoch() ||
+         (version.limit_stamp_id() > volume.record.limit_stamp().id() &&
+          !state.was_id_issued(version.limit_stamp_id()));
+}
+
+std::optional<std::string> find_gateway_evidence(ClusterState& state,
+                                                 const proto::RegisterGateway& request) {
+  uint64_t digest = 0;
+  for (const auto& version : request.assignments()) {
+    const VolumeId id = version.volume_id();
+    if (const VolumeState* volume = state.find_volume(id)) {
+      if (is_newer_assignment(state, *volume, version)) {
+        return fmt::format("volume_id={} has changed since", id);
+      }
+    } else if (!was_object_deleted(state.get_cluster_record(), id, id)) {
+      digest += hash_id(id);
+    }
+  }
+  const GatewayState* gateway = state.find_gateway(request.name());
+  if (digest != 0 && (gateway == nullptr || gateway->unknown_volume_digest != digest)) {
+    return fmt::format("gateway '{}' exports unknown volumes", request.name());
+  }
+  return std::nullopt;
+}
+
+bool has_reported_quorum(const GroupEntry& group) {
+  return std::ranges::count_if(group.record.voters(), [&](const proto::MemberRecord& voter) {
+           const MemberReport* report = group.find_report(voter);
+           return report != nullptr && report->membership_version != 0;
+         }) >= 2;
 }
 
 bool has_reported_quorum(const VolumeState& volume) {
-  const auto has_reported = [](const GroupEntry& group, const proto::MemberRecord& voter) {
-    const MemberReport* report = group.find_report(voter);
-    return report != nullptr && report->membership_version != 0;
-  };
   return std::ranges::all_of(volume.groups, [&](const GroupEntry& group) {
-    return !group.is_ready() || group.is_settled ||
-           std::ranges::count_if(group.record.voters(),
-                                 std::bind_front(has_reported, std::cref(group))) >= 2;
+    return !group.is_ready() || group.is_settled || has_reported_quorum(group);
   });
 }
 
@@ -74,16 +110,29 @@ bool is_record_confirmed(const VolumeState& volume) {
   return !volume.record.has_incomplete_merge() && has_reported_quorum(volume);
 }
 
+bool is_group_unused(const ClusterState& state, const GroupEntry& group) {
+  if (group.is_ready() || !group.is_inherited) {
+    return !group.is_ready();
+  }
+  // Wherever the group has moved, two nodes hold each write.
+  const auto silent_count = std::ranges::count_if(state.get_nodes(), [](const NodeState& node) {
+    return !node.is_up() && !node.record.is_replaced();
+  });
+  return (has_reported_quorum(group) || silent_count < 2) &&
+         std::ranges::all_of(group.reports,
+                             [](const MemberReport& report) { return report.used_bytes == 0; });
+}
+
 std::optional<std::string> find_mergeable_volume(const ClusterState& state, NodeId node_id,
                                                  const proto::NodeHeartbeat& heartbeat) {
-  const proto::ClusterRecord& cluster = state.get_cluster_record();
-  if (cluster.unknown_ids().empty()) {
-    return std::nullopt;
-  }
-  if (std::ranges::binary_search(cluster.silent_node_ids(), node_id) &&
-      !state.get_node(node_id).unknown_member_ids.empty()) {
-    return fmt::format("node '{}' missed the last merge, and holds unknown replicas",
-                       state.get_node(node_id).record.name());
+  if (const NodeState& node = state.get_node(node_id); heartbeat.is_full_report()) {
+    uint64_t digest = 0;
+    for (const MemberId member_id : node.unknown_member_ids) {
+      digest += hash_id(member_id);
+    }
+    if (digest != 0 && digest != node.record.unknown_member_digest()) {
+      return fmt::format("node '{}' holds unknown replicas", node.record.name());
+    }
   }
   for (const proto::ReplicaReport& report : heartbeat.replicas()) {
     const GroupEntry* group = state.find_group(report.group_id());
@@ -99,20 +148,17 @@ std::optional<std::string> find_mergeable_volume(const ClusterState& state, Node
 std::optional<std::string> find_rollback_evidence(ClusterState& state,
                                                   const proto::ToManager& message) {
   if (is_unknown_node(state, message.register_node())) {
-    return fmt::format("node '{}' has joined since", message.register_node().name());
+    return fmt::format("node '{}' or one of its peers has joined since",
+                       message.register_node().name());
   }
-  for (const proto::ReplicaReport& report : message.node_heartbeat().replicas()) {
-    if (report.member_id() >= state.get_next_id() ||
-        (message.node_heartbeat().is_full_report() && is_newer_replica(state, report))) {
+  const proto::NodeHeartbeat& heartbeat = message.node_heartbeat();
+  for (const proto::ReplicaReport& report : heartbeat.replicas()) {
+    if (is_newer_replica(state, report, heartbeat.is_full_report())) {
       return fmt::format("group_id={} has changed since", report.group_id());
     }
   }
   if (message.register_gateway().cluster_id() == state.get_cluster_id()) {
-    for (const auto& version : message.register_gateway().assignments()) {
-      if (is_newer_assignment(state, version)) {
-        return fmt::format("volume_id={} has changed since", version.volume_id());
-      }
-    }
+    return find_gateway_evidence(state, message.register_gateway());
   }
   return std::nullopt;
 }

@@ -16,6 +16,7 @@
 #include "manager/tasks/node_tasks.h"
 #include "manager/tasks/request_order.h"
 #include "manager/tasks/resize_task.h"
+#include "manager/tasks/retention_tasks.h"
 #include "manager/tasks/revert_tasks.h"
 #include "manager/tasks/snapshot_protection.h"
 #include "manager/tasks/snapshot_tasks.h"
@@ -213,11 +214,15 @@ Result<AdminTasks> AdminService::plan_request(const proto::AdminRequest& request
     case proto::AdminRequest::kAccessSnapshots:
       return access_snapshots(context_, request.access_snapshots(), reply).map(make_no_tasks);
     case proto::AdminRequest::kProtectSnapshots:
-      return protect_snapshots(context_, request.protect_snapshots()).map(make_no_tasks);
+      return protect_snapshots(context_, request.protect_snapshots()).map([&] {
+        return plan_retention_evidence(context_, request.protect_snapshots());
+      });
     case proto::AdminRequest::kChangeImport:
       return plan_import_change(context_, request.change_import());
     case proto::AdminRequest::kChangeSchedules:
-      return scheduler_.change_schedules(request, reply).map(make_no_tasks);
+      return scheduler_.change_schedules(request, reply).map([&] {
+        return plan_retention_evidence(context_, request.change_schedules());
+      });
     case proto::AdminRequest::kListVolumes:
       return plan_volume_listing(context_, request.list_volumes(), reply);
     case proto::AdminRequest::kListSnapshots:

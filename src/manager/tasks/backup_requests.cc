@@ -263,7 +263,8 @@ class ImportTask final : public AdminTask {
 
  private:
   Outcome wait_for_mark(const VolumeState& volume, bool is_expired) const {
-    if (volume.record.import_version() != import_version_) {
+    if (ImportMark::is_unfinished(volume.record.import_version()) !=
+        ImportMark::is_unfinished(import_version_)) {
       return make_error(ErrorCode::kFenced, "another request has changed the import of volume '{}'",
                         get_subject());
     }

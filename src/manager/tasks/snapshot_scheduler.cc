@@ -5,6 +5,7 @@
 
 #include "base/utf8.h"
 #include "manager/state/names.h"
+#include "manager/state/rollback_evidence.h"
 #include "manager/tasks/listing.h"
 #include "manager/tasks/request_order.h"
 #include "manager/tasks/snapshot_cuts.h"
@@ -321,7 +322,9 @@ proto::AdminRequest SnapshotScheduler::make_deletion(const proto::Schedule& sche
   const std::string new_name = make_snapshot_name(schedule.name(), due_time);
   std::vector<const proto::SnapshotRecord*> snapshots;
   for (const VolumeState* volume : list_scheduled_volumes(context_.state, schedule)) {
-    if (!is_from_latest_run(schedule, find_snapshot_if_ready(*volume, new_name))) {
+    // Its groups may yet reveal that a snapshot has been protected since a backup of the catalog.
+    if (!is_from_latest_run(schedule, find_snapshot_if_ready(*volume, new_name)) ||
+        !is_record_confirmed(*volume)) {
       continue;
     }
     snapshots.clear();

@@ -143,6 +143,11 @@ class CreateVolumeTask final : public AdminTask {
       const Result<> capacity = context_.planner.check_capacity(1);
       std::string cause =
           capacity ? describe_stalled_volume(state_, *volume) : capacity.error().message;
+      if (!std::ranges::all_of(volume->groups, [&](const GroupEntry& group) {
+            return is_group_unused(state_, group);
+          })) {
+        return fmt::format("volume '{}' is still being created: {}", record_.name(), cause);
+      }
       erase_volume(context_, *volume);
       return fmt::format("volume '{}' was not created: {}", record_.name(), cause);
     });

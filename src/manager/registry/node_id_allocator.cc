@@ -1,0 +1,82 @@
+#include "manager/registry/node_id_allocator.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/rare_path.h"
+
+namespace steadydisk {
+
+NodeState* NodeIdAllocator::allocate_node(const proto::RegisterNode& request,
+                                          absl::FunctionRef<void(NodeState&)> disconnect) {
+  if (request.cluster_id() == 0 || request.node_id() == 0) {
+    return confirm_node_count(request.name()) ? &state_.add_node() : nullptr;
+  }
+  NodeState& node = state_.get_node(request.node_id());
+  if (!vacate_node(node, request.name())) {
+    return nullptr;
+  }
+  count_rare_path<"manager.node_id_reclaimed">();
+  disconnect(node);
+  proto::NodeRecord& moved = state_.add_node().record;
+  const NodeId new_id = moved.id();
+  moved = node.record;
+  moved.set_id(new_id);
+  moved.clear_is_draining();
+  moved.set_is_replaced(moved.is_replaced() || moved.name() == request.name());
+  // A node adopts an id with a new start count. The claimant's counts continue above the former
+  // holder's, so it creates none of that store's members.
+  moved.clear_recent_starts();
+  state_.get_nodes().back().liveness = NodeState::Liveness::kDown;
+  proto::NodeRecord record;
+  record.set_id(request.node_id());
+  *record.mutable_recent_starts() = node.record.recent_starts();
+  node.record = std::move(record);
+  state_.get_writer().reserve_changes(3);  // With the claimant's record and its predecessor's.
+  state_.get_writer().put_record(moved);
+  return &node;
+}
+
+// Each registration names the node's highest peer id, and a higher one than the catalog's starts a
+// merge. A store that is being replaced will never register.
+bool NodeIdAllocator::confirm_node_count(const std::string& name) {
+  if (is_node_count_confirmed_) {
+    return true;
+  }
+  const bool is_first_attempt = waiting_names_.insert(name).second;
+  size_t node_count = 0;
+  size_t silent_count = 0;
+  bool is_report_due = false;
+  for (const NodeState& node : state_.get_nodes()) {
+    if (!node.record.is_replaced()) {
+      ++node_count;
+      const bool is_awaited = !waiting_names_.contains(node.record.name());
+      silent_count += is_awaited && node.presence.session_id == 0 ? 1 : 0;
+      is_report_due |= is_awaited && node.liveness == NodeState::Liveness::kUnknown;
+    }
+  }
+  is_node_count_confirmed_ = !is_report_due && 2 * silent_count <= node_count;
+  if (!is_node_count_confirmed_ && is_first_attempt) {
+    spdlog::info("node '{}' joins once half of the {} nodes have registered with this manager",
+                 name, node_count);
+  }
+  return is_node_count_confirmed_;
+}
+
+// Returns true once the store of `node` has no member that its peers address by the node's id.
+bool NodeIdAllocator::vacate_node(NodeState& node, const std::string& claimant_name) {
+  if (node.record.is_replaced() || node.record.name() == claimant_name ||
+      (node.is_up() && node.replicas.empty() && node.requested_member_ids.empty())) {
+    return true;
+  }
+  if (!node.record.is_draining()) {
+    spdlog::warn(
+        "node '{}' had node_id={} before a catalog restore, and joins once node '{}' has "
+        "been drained",
+        claimant_name, node.record.id(), node.record.name());
+    node.record.set_is_draining(true);
+    state_.get_writer().put_record(node.record);
+  }
+  return false;
+}
+
+}  // namespace steadydisk

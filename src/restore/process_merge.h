@@ -1,0 +1,16 @@
+#pragma once
+
+#include "catalog/catalog_loader.h"
+#include "restore/inventory.h"
+
+namespace steadydisk {
+
+// Adds the nodes and gateways that have joined since the backup, and lists the silent nodes. The
+// nodes are then ordered by id.
+void merge_processes(CatalogContents& catalog, const ClusterInventory& inventory);
+
+// Records what each node and gateway holds beyond the merged `catalog`, so that its next report of
+// the same starts no further merge.
+void record_unknown_objects(CatalogContents& catalog, const ClusterInventory& inventory);
+
+}  // namespace steadydisk

@@ -1,0 +1,467 @@
+// Restored catalogs that act before a node or gateway has revealed that they are old.
+#include <gmock/gmock.h>
+
+#include "catalog/catalog_keys.h"
+#include "sim/scenarios/restore_fixture.h"
+
+namespace steadydisk::sim {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::StartsWith;
+
+constexpr uint64_t kEightGroupSize = 32 << 20;
+
+class RestoreEvidenceTest : public RestoreFixture {
+ protected:
+  template <typename... Arguments>
+  bool run_request(fmt::format_string<Arguments...> text, Arguments&&... arguments) {
+    return execute_request(fmt::format(text, std::forward<Arguments>(arguments)...)).has_value();
+  }
+  proto::VolumeInfo get_volume(const std::string& name) {
+    return execute_request("list_volumes { name: '" + name + "' }").value().volumes(0);
+  }
+  bool attach_volume(const std::string& name) {
+    return run_request("attach_volumes {{ names: '{}' gateway: 'gateway0' }}", name);
+  }
+  // The fixture's writes and checks then concern this volume.
+  void create_filled_volume(const std::string& name, uint64_t size_bytes, uint64_t seed) {
+    ASSERT_TRUE(run_request("create_volumes {{ names: '{}' size_bytes: {} }}", name, size_bytes));
+    ASSERT_TRUE(attach_volume(name));
+    volume = open_export(name);
+    ASSERT_TRUE(write_all_chunks(seed));
+  }
+  void detach_volume(const std::string& name) {
+    volume.reset();
+    ASSERT_TRUE(run_request("detach_volumes {{ names: '{}' }}", name));
+  }
+  bool write_block(uint64_t offset) {
+    std::optional<Result<>> result;
+    volume->write(offset, make_chunk(0, offset), [&](const Result<>& done) { result = done; });
+    return world.run_until([&] { return result.has_value(); }, 60s) && *result;
+  }
+  bool verify_block(uint64_t offset) {
+    std::optional<bool> is_equal;
+    volume->read(offset, kBlockSize, [&](const Result<std::vector<Buffer>>& buffers) {
+      is_equal = buffers && std::ranges::equal(buffers->front().get_bytes(),
+                                               make_chunk(0, offset).get_bytes().first(kBlockSize));
+    });
+    return world.run_until([&] { return is_equal.has_value(); }, 60s) && *is_equal;
+  }
+
+  std::vector<NodeHost*> list_nodes() {
+    std::vector<NodeHost*> nodes;
+    std::ranges::transform(cluster.get_nodes(), std::back_inserter(nodes),
+                           &std::unique_ptr<NodeHost>::get);
+    return nodes;
+  }
+  // The first `count` voters of a group.
+  std::vector<NodeHost*> list_group_nodes(const proto::GroupInfo& group, int count) {
+    std::vector<NodeHost*> nodes = list_nodes();
+    std::erase_if(nodes, [&](const NodeHost* node) {
+      return std::count(group.nodes().begin(), group.nodes().begin() + count, node->get_name()) ==
+             0;
+    });
+    return nodes;
+  }
+  void crash_nodes(const std::vector<NodeHost*>& nodes) {
+    for (NodeHost* node : nodes) {
+      node->crash(CrashKind::kKill);
+    }
+  }
+  void start_nodes(const std::vector<NodeHost*>& nodes) {
+    std::ranges::for_each(nodes, &Host::start);
+    wait_for_merge();
+    ASSERT_EQ(wait_until_healthy(), std::nullopt);
+  }
+  void replace_disk(NodeHost& node) {
+    node.crash(CrashKind::kKill);
+    node.get_disk().restore_image({});
+    node.start();
+  }
+  uint32_t get_node_id(const NodeHost& node) {
+    const proto::ClusterStatus status = get_status();
+    const auto info = std::ranges::find(status.nodes(), node.get_name(), &proto::NodeInfo::name);
+    return info == status.nodes().end() ? 0 : info->id();
+  }
+  void expect_stable_leader() {
+    for (int count = 0; count < 30; ++count) {
+      ASSERT_TRUE(execute_request("get_status {}")) << "count=" << count;
+      world.run_for(500ms);
+    }
+  }
+
+  template <typename Record>
+  std::vector<Record> list_records(std::string_view kind) {
+    std::vector<Record> records;
+    for (const auto& [key, item] : cluster.get_etcd().get_items()) {
+      if (key.starts_with(fmt::format("{}{}/", kRecordKeyBegin, kind))) {
+        EXPECT_TRUE(records.emplace_back().ParseFromString(item.value));
+      }
+    }
+    return records;
+  }
+  // Rewrites the backup, or the catalog of a stopped manager.
+  template <typename Record>
+  void put_record(const Record& record) {
+    SimulatedEtcd::Items items = cluster.get_etcd().get_items();
+    items.at(make_key(record)).value = record.SerializeAsString();
+    cluster.get_etcd().set_items(std::move(items));
+  }
+  void take_backup_once(const std::function<bool(const proto::VolumeRecord&)>& is_reached) {
+    if (std::ranges::any_of(list_records<proto::VolumeRecord>("volume"), is_reached)) {
+      return take_backup();
+    }
+    world.schedule_event(100us, [=, this] { take_backup_once(is_reached); });
+  }
+
+  // Returns the name of the schedule's only snapshot.
+  std::string run_schedule_once() {
+    EXPECT_TRUE(set_schedule(1));
+    while (list_snapshot_names().empty()) {
+      world.run_for(1s);
+    }
+    world.run_for(1s);
+    return list_snapshot_names().at(0);
+  }
+  bool set_schedule(int keep_count) {
+    return run_request(
+        "change_schedules {{ set_schedule {{ name: 's' interval_seconds: 20 keep_count: {} }} }}",
+        keep_count);
+  }
+};
+
+TEST_F(RestoreEvidenceTest, CommandsBeforeTheNodesReturnLoseNoVolume) {
+  take_backup();
+  ASSERT_NO_FATAL_FAILURE(create_filled_volume("new", 4 << 20, 2));
+  detach_volume("new");
+  crash_nodes(list_nodes());
+  start_restore();
+  for (int count = 0; count < 50; ++count) {
+    ASSERT_TRUE(execute_request("limit_volumes { names: 'v' iops: 0 }"));
+  }
+  ASSERT_NO_FATAL_FAILURE(start_nodes(list_nodes()));
+  const std::vector<std::string> names = list_volume_names();
+  ASSERT_THAT(names, ElementsAre(StartsWith("recovered-"), "v"));
+  ASSERT_TRUE(attach_volume(names[0]));
+  EXPECT_TRUE(verify_export(names[0], 2));
+}
+
+TEST_F(RestoreEvidenceTest, IdsOfVolumesDeletedSinceTheBackupAreNotIssuedAgain) {
+  take_backup();
+  ASSERT_TRUE(execute_request("create_volumes { names: 'deleted' size_bytes: 4096 }"));
+  ASSERT_TRUE(execute_request("delete_volumes { names: 'deleted' }"));
+  world.run_for(1s);
+  restore_backup();
+  EXPECT_TRUE(execute_request("create_volumes { names: 'new' size_bytes: 4096 }"));
+}
+
+// Release 0.2.0 has issued the volume's id again, and then left the volume out of its merge.
+TEST_F(RestoreEvidenceTest, AdoptsAVolumeThatAnEarlierMergeHasOmitted) {
+  take_backup();
+  ASSERT_NO_FATAL_FAILURE(create_filled_volume("new", 4 << 20, 2));
+  detach_volume("new");
+  const uint64_t volume_id = list_records<proto::ClusterRecord>("cluster").at(0).next_id() - 8;
+  start_restore();
+  proto::ClusterRecord record = list_records<proto::ClusterRecord>("cluster").at(0);
+  ASSERT_EQ(record.next_id(), volume_id);
+  record.add_unknown_ids()->set_begin(volume_id + 2);
+  record.set_next_id(volume_id + (uint64_t{1} << 32));
+  record.mutable_unknown_ids()->rbegin()->set_end(record.next_id());
+  put_record(record);
+  wait_for_merge();
+  const std::string name = fmt::format("recovered-{}", volume_id);
+  ASSERT_TRUE(attach_volume(name));
+  EXPECT_TRUE(verify_export(name, 2));
+}
+
+TEST_F(RestoreEvidenceTest, DeletedRecoveredVolumeReturnsTheSpaceOfADownNode) {
+  take_backup();
+  ASSERT_NO_FATAL_FAILURE(create_filled_volume("new", 4 << 20, 2));
+  restore_backup();
+  detach_volume("new");
+  const std::vector<NodeHost*> nodes = list_group_nodes(get_volume("new").groups(0), 2);
+  crash_nodes(nodes);
+  ASSERT_TRUE(execute_request("delete_volumes { names: 'new' }"));
+  ASSERT_NO_FATAL_FAILURE(start_nodes(nodes));
+  EXPECT_THAT(list_volume_names(), ElementsAre("v"));
+}
+
+TEST_F(RestoreEvidenceTest, CopyThatNoMergeCanAdoptCausesOneMerge) {
+  take_backup();
+  ASSERT_TRUE(execute_request("create_volumes { names: 'deleted' size_bytes: 4096 }"));
+  NodeHost* node = list_group_nodes(get_volume("deleted").groups(0), 1).at(0);
+  node->crash(CrashKind::kKill);
+  ASSERT_TRUE(execute_request("delete_volumes { names: 'deleted' }"));
+  start_restore();
+  node->start();
+  wait_for_merge();
+  expect_stable_leader();
+}
+
+class RestorePendingGroupsTest : public RestoreEvidenceTest,
+                                 public testing::WithParamInterface<std::tuple<int, bool>> {
+ protected:
+  // Writes to each group, restores the backup while voters of the last one are down, and reads.
+  void verify_restore(const std::string& name) {
+    const auto [down_count, is_attached] = GetParam();
+    volume = open_export(name);
+    for (uint64_t offset = kExtentSize; offset < kEightGroupSize; offset += kExtentSize) {
+      ASSERT_TRUE(write_block(offset));
+    }
+    if (!is_attached) {
+      detach_volume(name);
+    }
+    const std::vector<NodeHost*> nodes = list_group_nodes(get_volume(name).groups(7), down_count);
+    crash_nodes(nodes);
+    start_restore();
+    wait_for_merge();
+    expect_stable_leader();
+    ASSERT_NO_FATAL_FAILURE(start_nodes(nodes));
+    if (!is_attached) {
+      const std::string listed_name = list_volume_names().at(0);
+      ASSERT_TRUE(attach_volume(listed_name));
+      volume = open_export(listed_name);
+    }
+    ASSERT_EQ(volume->get_size(), kEightGroupSize);
+    for (uint64_t offset = kExtentSize; offset < kEightGroupSize; offset += kExtentSize) {
+      ASSERT_TRUE(verify_block(offset)) << "offset=" << offset;
+    }
+  }
+  void create_and_verify_volume() {
+    ASSERT_NO_FATAL_FAILURE(create_filled_volume("new", kEightGroupSize, 2));
+    verify_restore("new");
+  }
+  void resize_and_verify_volume() {
+    ASSERT_TRUE(run_request("resize_volume {{ name: 'v' size_bytes: {} }}", kEightGroupSize));
+    verify_restore("v");
+  }
+};
+
+TEST_P(RestorePendingGroupsTest, BackupDuringResize) {
+  take_backup_once([](const auto& record) { return record.target_size_bytes() != 0; });
+  resize_and_verify_volume();
+}
+
+TEST_P(RestorePendingGroupsTest, BackupBeforeResize) {
+  take_backup();
+  resize_and_verify_volume();
+}
+
+TEST_P(RestorePendingGroupsTest, BackupDuringCreation) {
+  take_backup_once([](const auto& record) { return !record.is_ready(); });
+  create_and_verify_volume();
+}
+
+TEST_P(RestorePendingGroupsTest, BackupBeforeCreation) {
+  take_backup();
+  create_and_verify_volume();
+}
+
+INSTANTIATE_TEST_SUITE_P(DownCountAndAttachment, RestorePendingGroupsTest,
+                         testing::Combine(testing::Values(2, 3), testing::Bool()));
+
+TEST_F(RestoreEvidenceTest, RepeatedCreationThatTimesOutDeletesNoFinishedVolume) {
+  take_backup_once([](const auto& record) { return !record.is_ready(); });
+  ASSERT_NO_FATAL_FAILURE(create_filled_volume("new", 4 << 20, 2));
+  detach_volume("new");
+  crash_nodes(list_nodes());
+  start_restore();
+  EXPECT_FALSE(
+      execute_request("create_volumes { names: 'new' size_bytes: 4194304 if_not_exists: true }"));
+  ASSERT_NO_FATAL_FAILURE(start_nodes(list_nodes()));
+  ASSERT_TRUE(attach_volume("new"));
+  EXPECT_TRUE(verify_export("new", 2));
+}
+
+TEST_F(RestoreEvidenceTest, EmptyNodeDoesNotTakeTheIdOfANodeThatJoinedSinceTheBackup) {
+  const std::vector<NodeHost*> nodes = list_nodes();
+  take_backup();
+  replace_disk(*nodes[0]);
+  ASSERT_EQ(wait_until_healthy(), std::nullopt);
+  const uint32_t node_id = get_node_id(*nodes[0]);
+  crash_nodes(nodes);
+  replace_disk(*nodes[1]);
+  start_restore();
+  world.run_for(10s);
+  ASSERT_NO_FATAL_FAILURE(start_nodes({nodes[2], nodes[3], nodes[4], nodes[0]}));
+  EXPECT_EQ(get_node_id(*nodes[0]), node_id);
+  EXPECT_TRUE(verify_volume());
+}
+
+// As after a restore in which no running node knew of the store that had the id first.
+TEST_F(RestoreEvidenceTest, StoreReclaimsItsNodeId) {
+  const std::vector<NodeHost*> nodes = list_nodes();
+  take_backup();
+  for (NodeHost* node : {nodes[1], nodes[2], nodes[3], nodes[4]}) {
+    node->crash(CrashKind::kKill);
+  }
+  replace_disk(*nodes[0]);
+  world.run_for(2s);
+  const uint32_t node_id = get_node_id(*nodes[0]);
+  nodes[0]->crash(CrashKind::kKill);
+  start_restore();
+  std::ranges::for_each(std::span(nodes).subspan(1), &Host::start);
+  world.run_for(20s);
+  replace_disk(*nodes[1]);
+  world.run_for(10s);
+  ASSERT_EQ(get_node_id(*nodes[1]), node_id);
+  ASSERT_NO_FATAL_FAILURE(create_filled_volume("new", kEightGroupSize, 2));
+  nodes[0]->start();
+  world.run_for(120s);
+  ASSERT_NO_FATAL_FAILURE(start_nodes({}));
+  EXPECT_EQ(get_node_id(*nodes[0]), node_id);
+  EXPECT_GT(get_node_id(*nodes[1]), node_id);
+  EXPECT_TRUE(verify_volume());
+}
+
+TEST_F(RestoreEvidenceTest, ScheduleKeepsASnapshotThatWasOnlyProtectedSinceTheBackup) {
+  const std::string name = run_schedule_once();
+  take_backup();
+  ASSERT_TRUE(run_request("protect_snapshots {{ names: 'v@{}' is_protected: true }}", name));
+  restore_backup();
+  world.run_for(45s);
+  EXPECT_THAT(list_snapshot_names(), Contains(name));
+}
+
+TEST_F(RestoreEvidenceTest, ScheduleKeepsSnapshotsIfOnlyItsKeepCountHasRisenSinceTheBackup) {
+  const std::string name = run_schedule_once();
+  take_backup();
+  ASSERT_TRUE(set_schedule(7));
+  restore_backup();
+  world.run_for(45s);
+  EXPECT_THAT(list_snapshot_names(), Contains(name));
+}
+
+TEST_F(RestoreEvidenceTest, ScheduleThatWasDeletedSinceTheBackupDeletesNothing) {
+  const std::string name = run_schedule_once();
+  take_backup();
+  ASSERT_TRUE(execute_request("change_schedules { delete_name: 's' }"));
+  restore_backup();
+  world.run_for(45s);
+  EXPECT_THAT(list_snapshot_names(), Contains(name));
+}
+
+class RestoreOriginTest : public RestoreEvidenceTest {
+ protected:
+  // The backup has "clone" copying "v@s". That name then belongs to a larger snapshot.
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(RestoreEvidenceTest::SetUp());
+    ASSERT_TRUE(create_snapshot("s"));
+    ASSERT_TRUE(
+        execute_request("create_volumes { names: 'clone' origin { volume: 'v' snapshot: 's' } }"));
+    ASSERT_TRUE(get_volume("clone").has_copy());
+    take_backup();
+    world.run_for(10s);
+    ASSERT_TRUE(execute_request("delete_snapshots { snapshot: 's' }"));
+    ASSERT_TRUE(run_request("resize_volume {{ name: 'v' size_bytes: {} }}", kEightGroupSize));
+    ASSERT_TRUE(execute_request("create_snapshots { names { volume: 'v' snapshot: 's' } }"));
+  }
+  void verify_clone() {
+    EXPECT_FALSE(get_volume("clone").has_copy());
+    ASSERT_TRUE(attach_volume("clone"));
+    EXPECT_TRUE(verify_export("clone", 1));
+  }
+};
+
+TEST_F(RestoreOriginTest, CloneIsNotBoundToANewerSnapshotOfTheSameName) {
+  restore_backup();
+  verify_clone();
+}
+
+TEST_F(RestoreOriginTest, CatalogWithSuchABindingLoads) {
+  cluster.get_managers().front()->crash(CrashKind::kKill);
+  const auto records = list_records<proto::VolumeRecord>("volume");
+  proto::VolumeRecord clone = *std::ranges::find(records, "clone", &proto::VolumeRecord::name);
+  clone.mutable_origin()->set_volume_id(
+      std::ranges::find(records, "v", &proto::VolumeRecord::name)->id());
+  clone.mutable_origin()->set_name("s");
+  put_record(clone);
+  cluster.get_managers().front()->start();
+  verify_clone();
+}
+
+TEST_F(RestoreEvidenceTest, FailedDeviceDoesNotRepeatTheMerge) {
+  NodeHost& node = *list_voters().back();
+  take_backup();
+  replace_disk(node);
+  ASSERT_NO_FATAL_FAILURE(create_filled_volume("new", kEightGroupSize, 2));
+  ASSERT_EQ(wait_until_healthy(), std::nullopt);
+  node.set_damaged(true);
+  node.get_disk().get_options().write_error_probability = 1;
+  for (uint64_t offset = 0; offset < kEightGroupSize; offset += kExtentSize) {
+    ASSERT_TRUE(write_block(offset));
+  }
+  world.run_for(10s);
+  start_restore();
+  wait_for_merge();
+  expect_stable_leader();
+}
+
+TEST_F(RestoreEvidenceTest, RestoresOutOfOrderLowerNoStartCount) {
+  SimulatedEtcd& etcd = cluster.get_etcd();
+  const auto restore_items = [&](const SimulatedEtcd::Items& items) {
+    cluster.get_managers().front()->crash(CrashKind::kKill);
+    etcd.set_items(items);
+    cluster.get_managers().front()->start();
+    world.run_for(15s);
+  };
+  const SimulatedEtcd::Items first_backup = etcd.get_items();
+  for (NodeHost* node : list_nodes()) {
+    node->crash(CrashKind::kKill);
+    ASSERT_NO_FATAL_FAILURE(start_nodes({node}));
+  }
+  const SimulatedEtcd::Items second_backup = etcd.get_items();
+  restore_items(first_backup);
+  const SimulatedEtcd::Items third_backup = etcd.get_items();
+  restore_items(second_backup);
+  restore_items(third_backup);
+  EXPECT_EQ(wait_until_healthy(), std::nullopt);
+  EXPECT_TRUE(verify_volume());
+}
+
+TEST_F(RestoreEvidenceTest, RevertThatPrecededAResizeHasEnded) {
+  ASSERT_TRUE(create_snapshot("s"));
+  ASSERT_TRUE(write_all_chunks(2));
+  detach_volume("v");
+  take_backup_once([](const auto& record) { return record.has_revert(); });
+  ASSERT_TRUE(execute_request("revert_volumes { names { volume: 'v' snapshot: 's' } }"));
+  world.run_for(10s);
+  ASSERT_TRUE(run_request("resize_volume {{ name: 'v' size_bytes: {} }}", kEightGroupSize));
+  restore_backup();
+  world.run_for(10s);
+  ASSERT_TRUE(attach_volume("v"));
+  EXPECT_TRUE(verify_export("v", 1));
+}
+
+TEST_F(RestoreEvidenceTest, TwoRestoresOfOneBackupRepeatNoSnapshotIdentity) {
+  take_backup();
+  std::set<std::string> identities;
+  for (const char* name : {"a", "b"}) {
+    ASSERT_TRUE(create_snapshot(name));
+    restore_backup();
+    identities.insert(execute_request("list_snapshots {}").value().snapshots(0).identity());
+    ASSERT_TRUE(run_request("delete_snapshots {{ snapshot: '{}' }}", name));
+  }
+  EXPECT_EQ(identities.size(), 2);
+}
+
+TEST_F(RestoreEvidenceTest, AttachedVolumeKeepsItsNewLimit) {
+  ASSERT_TRUE(execute_request("limit_volumes { names: 'v' iops: 100 }"));
+  take_backup();
+  ASSERT_TRUE(execute_request("limit_volumes { names: 'v' iops: 0 }"));
+  restore_backup();
+  EXPECT_EQ(get_volume("v").limits().iops(), 0);
+}
+
+TEST_F(RestoreEvidenceTest, RecoveredVolumeGetsItsTenant) {
+  take_backup();
+  ASSERT_TRUE(execute_request("change_tenant { name: 'shop' }"));
+  ASSERT_NO_FATAL_FAILURE(create_filled_volume("shop/db", 4 << 20, 2));
+  restore_backup();
+  EXPECT_TRUE(execute_request("create_snapshots { names { volume: 'shop/db' snapshot: 's' } }"));
+}
+
+}  // namespace
+}  // namespace steadydisk::sim
