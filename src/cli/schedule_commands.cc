@@ -1,3 +1,4 @@
+#include <absl/strings/str_split.h>
 #include <absl/time/time.h>
 
 #include <memory>
@@ -53,6 +54,16 @@ Result<> send_change(const CommandContext& context, const proto::ChangeSchedules
   });
 }
 
+// Durations ignore case, but in systemd's timers "M" is a month.
+std::string check_interval_unit(const std::string& interval) {
+  const std::vector<std::string> units =
+      absl::StrSplit(interval, absl::ByAnyChar("0123456789. \t"));
+  return std::ranges::count(units, "M") > 0
+             ? fmt::format("ambiguous interval \"{}\": write minutes as m, and a month as 30d",
+                           interval)
+             : "";
+}
+
 Result<> run_set(const CommandContext& context, const ScheduleArguments& arguments) {
   if (arguments.interval % 1s != 0s) {
     return make_error(ErrorCode::kInvalidArgument, "--every {}s is not a whole number of seconds",
@@ -105,11 +116,13 @@ void add_schedule_commands(CLI::App& snapshot_group, CommandContext& context) {
       ->check(name_validator);
   scope.require_option(1);
   add_duration_option(set, "--every", arguments->interval, "The interval, such as 15m or 1d")
-      ->required();
+      ->required()
+      ->check(check_interval_unit);
   set.add_option("--at", arguments->time_of_day, "The time of one of the runs, in UTC")
       ->type_name("HH:MM")
       ->capture_default_str();
   set.add_option("--keep", arguments->keep_count, "How many of its snapshots each volume keeps")
+      ->transform(make_count_transformer())
       ->required();
 
   CLI::App& remove = context.bind_command_group(group, arguments)(

@@ -13,19 +13,6 @@ from support.tls import TlsCluster
 
 
 @fails_usually
-def test_schedule_options_are_not_misread(process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_cluster(nodes=3)
-    for name, interval, keep_count in (("daily", "1d", "030"), ("monthly", "1M", "30")):
-        cluster.run_command("snapshot", "schedule", "set", name, "--all", "--every", interval,
-                            "--keep", keep_count, check=False)
-
-    for schedule in cluster.query_json("snapshot", "schedule", "list"):
-        expect_true(schedule["keep_count"] == 30 and schedule["interval_seconds"] >= 86400,
-                    f"{schedule=}")
-
-
-@fails_usually
 def test_command_with_a_full_output_fails_without_a_crash(process_cluster: ProcessCluster) -> None:
     process_cluster.start_cluster(nodes=3)
     with open("/dev/full", "w") as output:
