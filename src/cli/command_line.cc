@@ -7,6 +7,7 @@
 
 #include <cstdio>
 #include <cstring>
+#include <system_error>
 
 #include "base/version.h"
 #include "cli/command.h"
@@ -37,11 +38,23 @@ std::string describe_usage_error(const CLI::App& app, const CLI::ParseError& err
   return fmt::format("{}\nRun `{} --help` for the usage.", cause, command_name);
 }
 
+// fmt::print() throws if its stream cannot be written.
+Result<> catch_output_error(const std::function<Result<>()>& action) {
+  try {
+    return action();
+  } catch (const std::system_error& error) {
+    return make_error(ErrorCode::kIoError, "{}", error.what());
+  }
+}
+
 // Returns the exit status.
 int report_error(const Error& error, bool is_json) {
-  fmt::print(stderr, "error: {}\n", error.message);
+  std::fputs(fmt::format("error: {}\n", error.message).c_str(), stderr);
   if (is_json) {
-    print_json_error(error);
+    std::ignore = catch_output_error([&] {
+      print_json_error(error);
+      return Result<>{};
+    });
   }
   return error.code == ErrorCode::kInvalidArgument ? kUsageStatus : kFailureStatus;
 }
@@ -109,7 +122,7 @@ int run_command_line(int argc, char** argv,
     return report_error({ErrorCode::kInvalidArgument, describe_usage_error(app, error)},
                         app.count("--json") > 0);
   }
-  Result<> result = context.selected_action();
+  Result<> result = catch_output_error(context.selected_action);
   if (result && std::fflush(stdout) != 0) {
     result = make_error(ErrorCode::kIoError, "cannot write the output: {}", std::strerror(errno));
   }

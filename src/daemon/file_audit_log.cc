@@ -12,7 +12,6 @@ namespace steadydisk {
 namespace {
 
 constexpr size_t kMaxQueuedRecordCount = 16384;
-constexpr size_t kMaxRecordedRequestBytes = 1 << 20;
 
 std::string format_record(std::chrono::system_clock::time_point time, const AuditRecord& record) {
   constexpr std::array kEventNames = {"requested", "succeeded", "failed", "denied"};
@@ -30,9 +29,7 @@ std::string format_record(std::chrono::system_clock::time_point time, const Audi
   if (record.request.request_id() != 0) {
     line["request_id"] = fmt::format("{:016x}", record.request.request_id());
   }
-  if (const size_t size = record.request.ByteSizeLong(); size > kMaxRecordedRequestBytes) {
-    line["request_bytes"] = size;
-  } else if (record.event == AuditRecord::Event::kRequested) {
+  if (record.event == AuditRecord::Event::kRequested) {
     google::protobuf::util::JsonPrintOptions options;
     options.preserve_proto_field_names = true;
     std::string text;

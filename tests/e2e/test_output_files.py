@@ -1,12 +1,14 @@
-"""Exports and salvages publish only complete, durable files, on any file system."""
+"""Commands publish only complete, durable output, and fail cleanly if they cannot."""
 
 import contextlib
 import os
 import random
+import subprocess
 
 import pytest
 
-from support.cluster import MIB, assert_failure, run_program, run_steadydisk
+from support.cluster import (
+    BINARY, MIB, TIMEOUT_SECONDS, assert_failure, run_program, run_steadydisk)
 
 VOLUME_BYTES = 48 * MIB
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="mounts need root")
@@ -67,3 +69,12 @@ def test_export_after_a_failed_sync_is_durable(shared_cluster, contents, tmp_pat
             shared_cluster.run_command(*export_arguments)
         with mount_directory(tmp_path / "backups", *mount_command) as backups:
             run_steadydisk("snapshot", "verify", backups / "stream")
+
+
+@pytest.mark.parametrize("stream, arguments", [
+    ("stdout", ["status", "--json"]), ("stderr", ["volume", "show", "missing"])])
+def test_full_output_stream_is_a_failure(shared_cluster, stream, arguments):
+    with open("/dev/full", "w") as full_file:
+        result = subprocess.run([BINARY, "--config", shared_cluster.config_path, *arguments],
+                                timeout=TIMEOUT_SECONDS, **{stream: full_file})
+    assert result.returncode == 1

@@ -127,6 +127,16 @@ def test_read_only_role_reads_and_every_change_is_audited(shared):
     assert records[0]["parameters"] == {"names": ["audited"], "size_bytes": str(MIB)}
 
 
+def test_large_request_is_audited_with_its_names(secure):
+    secure.cluster.run_command("volume", "create", "audited", "--size", MIB)
+    padding = [f"{index:0>120}" for index in range(9500)]
+    secure.cluster.run_command("volume", "delete", "--if-exists", "audited", *padding)
+    assert [record["parameters"]["names"][0]
+            for record in read_audit_records(secure.read_log("manager-0"))
+            if record["event"] == "requested" and record["action"] == "delete_volumes"
+            ] == ["audited"]
+
+
 def test_daemon_credential_cannot_administer(shared):
     for name in ("gateway-0", "node-0"):
         config = shared.write_client_config(shared.tls_directory / name)

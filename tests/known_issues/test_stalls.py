@@ -1,6 +1,5 @@
 """Volumes that do not serve, or are not rebuilt, although enough copies are intact."""
 
-import itertools
 import os
 import random
 import signal
@@ -15,7 +14,7 @@ from known_issues.steps import (
 from support.cluster import MIB, wait_until
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
-from support.spares import list_groups, wait_for_spares
+from support.spares import wait_for_spares
 
 
 @fails_usually
@@ -103,29 +102,6 @@ def test_stuck_checkpoint_write_stalls_no_group(process_cluster: ProcessCluster)
                     client.wait_for_reply(cookie, STALL_SECONDS)
         device.clear_rules()
         cluster.wait_until_healthy()
-
-
-@fails_usually
-def test_three_dead_disks_on_live_hosts_are_rebuilt(process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_cluster(nodes=0)
-    hosts = {cluster.add_node(host=f"host-{index // 2}"): index // 2 for index in range(12)}
-    cluster.wait_until_joined()
-    names = [f"disk-{index}" for index in range(4)]
-    cluster.run_command("volume", "create", *names, "--size", EXTENT_BYTES)
-    cluster.wait_until_healthy()
-    voter_sets = [set(list_groups(cluster, name)[0]["nodes"]) for name in names]
-    # Three voters on three hosts, which share as few groups as possible.
-    victims = min((nodes for nodes in itertools.combinations(set.union(*voter_sets), 3)
-                   if len({hosts[name] for name in nodes}) == 3),
-                  key=lambda nodes: max(len(voters & set(nodes)) for voters in voter_sets))
-    cluster.signal_process("manager-0", signal.SIGSTOP)  # It notices all three at once.
-    cluster.kill_processes(*victims)
-    cluster.signal_process("manager-0", signal.SIGCONT)
-    wait_until_down(cluster, *victims)
-
-    expect_true(poll_until(lambda: cluster.get_status()["degraded_group_count"] == 0),
-                "the copies are not rebuilt")
 
 
 @fails_usually

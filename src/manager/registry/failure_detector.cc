@@ -39,6 +39,38 @@ Duration find_median(std::vector<Duration>& values) {
   return *median;
 }
 
+// Late nodes count, because the nodes of one failure time out over a whole heartbeat interval.
+// Nodes without voters do not: their failure has already been repaired.
+bool is_silent(const NodeState& node) {
+  const bool is_unregistered = node.presence.session_id == 0;  // By this leader.
+  return (node.is_late || node.is_down() || is_unregistered) && node.voter_count > 0 &&
+         !node.record.is_replaced();
+}
+
+// True if over a third of the nodes are silent, or over a third of the hosts, and at least three,
+// wholly.
+bool is_silence_widespread(const ClusterState& state) {
+  absl::flat_hash_set<std::string_view> hosts;
+  absl::flat_hash_set<std::string_view> live_hosts;
+  size_t node_count = 0;
+  size_t silent_node_count = 0;
+  for (const NodeState& node : state.get_nodes()) {
+    if (node.record.is_replaced() || (node.voter_count == 0 && !node.is_up())) {
+      continue;
+    }
+    ++node_count;
+    hosts.insert(node.record.host());
+    if (is_silent(node)) {
+      ++silent_node_count;
+    } else {
+      live_hosts.insert(node.record.host());
+    }
+  }
+  const size_t silent_host_count = hosts.size() - live_hosts.size();
+  return 3 * silent_node_count > node_count ||
+         (silent_host_count > 2 && 3 * silent_host_count > hosts.size());
+}
+
 }  // namespace
 
 void set_liveness(const LeaderContext& context, NodeState& node, NodeState::Liveness liveness) {
@@ -201,39 +233,33 @@ void FailureDetector::detect_silence() {
   }
 }
 
-// Late nodes count, because the nodes of one failure time out over a whole heartbeat interval.
-// Nodes without voters do not: their failure has already been repaired.
 void FailureDetector::detect_mass_failure() {
+  const ClusterState& state = context_.state;
   absl::flat_hash_set<std::string_view> silent_hosts;
-  for (const NodeState& node : context_.state.get_nodes()) {
-    const bool is_unregistered = node.presence.session_id == 0;  // By this leader.
-    if ((node.is_late || node.is_down() || is_unregistered) && node.voter_count > 0 &&
-        !node.record.is_replaced()) {
+  for (const NodeState& node : state.get_nodes()) {
+    if (is_silent(node)) {
       silent_hosts.insert(node.record.host());
     }
   }
-  if (silent_hosts.size() < std::exchange(silent_host_count_, silent_hosts.size())) {
+  if (std::erase_if(awaited_node_ids_, [&](NodeId id) { return !is_silent(state.get_node(id)); }) >
+      0) {
     last_return_time_ = context_.get_time();
   }
-  if (is_mass_failure_ && silent_hosts.size() > (track_outage() ? 0 : 2) &&
+  const bool is_widespread = silent_hosts.size() > 2 && is_silence_widespread(state);
+  if (is_mass_failure_ && silent_hosts.size() > (track_outage() ? 0 : 2) && !is_widespread &&
       context_.get_time() - last_return_time_ < kMassFailureHoldTime) {
     return;
   }
-  if (silent_hosts.size() <= 2) {
-    is_mass_failure_ = false;
-    return;
-  }
-  absl::flat_hash_set<std::string_view> hosts;
-  for (const NodeState& node : context_.state.get_nodes()) {
-    if (!node.record.is_replaced() && (node.voter_count > 0 || node.is_up())) {
-      hosts.insert(node.record.host());
+  if (!std::exchange(is_mass_failure_, is_widespread) && is_widespread) {
+    initial_start_counts_.clear();
+    for (const NodeState& node : state.get_nodes()) {
+      initial_start_counts_.emplace_back(node.record.start_count());
     }
   }
-  const bool is_mass_failure = 3 * silent_hosts.size() > hosts.size();
-  if (!std::exchange(is_mass_failure_, is_mass_failure) && is_mass_failure) {
-    initial_start_counts_.clear();
-    for (const NodeState& node : context_.state.get_nodes()) {
-      initial_start_counts_.emplace_back(node.record.start_count());
+  awaited_node_ids_.clear();
+  for (const NodeState& node : state.get_nodes()) {
+    if (is_widespread && is_silent(node)) {
+      awaited_node_ids_.insert(node.record.id());
     }
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "manager/registry/replacement_queue.h"
@@ -64,7 +65,8 @@ class FailureDetector {
   Instant last_sample_time_;
   uint64_t sample_count_ = 0;
   Duration overload_allowance_{};
-  size_t silent_host_count_ = 0;
+  // The nodes that were silent at the peak of the mass failure, and have not returned since.
+  std::set<NodeId> awaited_node_ids_;
   Instant last_return_time_;
   bool is_mass_failure_ = false;
   // Of each node when the mass failure began. None once it has restarted or timed out.
