@@ -10,7 +10,7 @@ from known_issues.expectations import (
 from known_issues.steps import (
     BLOCK_BYTES, EXTENT_BYTES, NEW_BLOCK, OLD_BLOCK, STRIPE_BYTES, corrupt_data, create_disk,
     create_disk_with_spare, find_busiest_primary, find_primary, get_first_group, list_statistics,
-    pause_during_write, wait_until_down, wait_until_stored)
+    wait_until_down, wait_until_stored)
 from support.cluster import MIB, wait_until
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
@@ -33,8 +33,9 @@ def test_two_restarted_voters_do_not_wait_for_each_other(process_cluster: Proces
     cluster.run_command("node", "resume", spare, check=False)
     wait_until_down(cluster, absent_voter, spare)
     client.write_range(NEW_BLOCK, BLOCK_BYTES)
-    pause_during_write(cluster, client, backup)
-    time.sleep(1)
+    time.sleep(5)  # The manager stops moving the primary away from the failed nodes.
+    if find_primary(cluster)[0] == backup:
+        primary, backup = backup, primary
     # The joint configuration that replaces that voter reaches the backup, but cannot commit.
     cluster.signal_process(backup, signal.SIGUSR1)
     cluster.start_process(spare)
