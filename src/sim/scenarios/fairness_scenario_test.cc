@@ -177,13 +177,8 @@ TEST_P(FairnessTest, ContendedRateDoesNotFallWithTheRoundTrip) {
   start_bulk_requests();
   for (const Duration round_trip : {500us, 2000us, 6000us}) {
     set_round_trip(round_trip);
-    // Single measurements range from 0.7 to 1.0 by chance, so the bound is on their mean.
-    constexpr int kMeasurementCount = 5;
-    double utilization_sum = 0;
-    for (int index = 0; index < kMeasurementCount; ++index) {
-      utilization_sum += measure_traffic(kBusyIops, index == 0 ? 3s : 0s).link_utilization;
-    }
-    EXPECT_GT(utilization_sum / kMeasurementCount, 0.9) << "round_trip_us=" << round_trip / 1us;
+    EXPECT_GT(measure_traffic(kBusyIops, 3s).link_utilization, 0.9)
+        << "round_trip_us=" << round_trip / 1us;
   }
 }
 
