@@ -12,7 +12,8 @@ memory of recent deletions compared one leader's monotonic time with another's, 
 
 **Fix.** A deletion marks the unanswered record of the request that created its object, before it erases that. The repetition
 then fails. A task's own cleanup sets no mark, so a creation that timed out can be repeated. Recent deletions are ordered by
-ids from the catalog's allocator. A repeated removal waits for the fences that name the gateway. `abort-import` refuses a
+ids from the catalog's allocator. A schedule's replacement or deletion marks the request that set it, and a repeated deletion of it succeeds.
+A repeated removal waits for the fences that name the gateway. `abort-import` refuses a
 request id: it takes several requests with a new grant each time, so no stored answer describes it.
 
 **Test.** `RequestOrderTest`, and `tests/e2e/test_unfinished_operations.py` for the refusal.

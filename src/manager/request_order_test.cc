@@ -234,6 +234,22 @@ TEST_F(RequestOrderTest, UnansweredCreationIsNotRepeatedAfterADeletion) {
   EXPECT_EQ(get_status().volume_count(), 0);
 }
 
+TEST_F(RequestOrderTest, UnansweredScheduleChangeHasOneEffect) {
+  const std::string creation =
+      "change_schedules { set_schedule { name: 'a' interval_seconds: 1 keep_count: 1 } }";
+  const std::string deletion = "retry_key: 'b' change_schedules { delete_name: 'a' }";
+  require_success(creation);
+  world_.run_for(3s);
+  groups_.is_commit_paused = true;  // Each change takes effect, and then waits for the groups.
+  ASSERT_EQ(get_error_code("retry_key: 'a' " + creation), ErrorCode::kUnavailable);
+  ASSERT_EQ(get_error_code(deletion), ErrorCode::kUnavailable);
+  groups_.is_commit_paused = false;
+  restart_manager();
+  require_success(deletion);
+  EXPECT_EQ(get_error_code("retry_key: 'a' " + creation), ErrorCode::kFailedPrecondition);
+  EXPECT_EQ(run_request("change_schedules {}").schedules_size(), 0);
+}
+
 TEST_F(RequestOrderTest, RepeatedGatewayRemovalWaitsForItsFences) {
   require_success(kAttach);
   gateway_process_.set_paused(true);

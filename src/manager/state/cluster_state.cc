@@ -96,7 +96,6 @@ void ClusterState::record_foreign_ids(const VolumeState& volume) {
     record_deleted_id(cluster_, id);
   }
   if (!ids.empty()) {
-    writer_.reserve_changes(2);  // With the volume's record.
     writer_.put_record(cluster_);
   }
 }
@@ -280,8 +279,13 @@ void ClusterState::clear_origin(VolumeState& volume) {
 std::vector<Member> ClusterState::erase_volume(VolumeState& volume) {
   snapshot_count_ -= volume.snapshots.size();
   tenants_.remove_volume(volume);
+  // The cluster's record, the volume's, and those of the snapshots, which refer to each other.
+  writer_.reserve_changes(2 + volume.snapshots.size());
   record_foreign_ids(volume);
   writer_.erase_record(volume.record);
+  for (const auto& [name, snapshot] : volume.snapshots) {
+    writer_.erase_record(snapshot);
+  }
   for (uint32_t index = 0; index < get_stripe_count(volume); ++index) {
     writer_.erase_record(make_empty_stripe(volume, index));
   }

@@ -90,7 +90,7 @@ class ClusterState {
   // These change the record and the indexes. The caller saves the volume.
   void set_consistency_group(VolumeState& volume, const std::string& name);
   void clear_origin(VolumeState& volume);
-  // Returns the members that were dropped with it. The caller erases any snapshot's record.
+  // Returns the members that were dropped with it. The volume may have one snapshot.
   std::vector<Member> erase_volume(VolumeState& volume);
 
   size_t get_snapshot_count() const { return snapshot_count_; }

@@ -112,8 +112,9 @@ Result<> RequestLedger::handle_request(ConnectionId id, const PeerIdentity& call
         *entry,
         make_failure_reply(make_failure(
             {ErrorCode::kFailedPrecondition,
-             fmt::format("another request has deleted what the request with id '{}' had created",
-                         key)})));
+             fmt::format(
+                 "another request has deleted or replaced what the request with id '{}' created",
+                 key)})));
   } else if (entry->waiters.size() == 1) {
     request.set_request_id(entry->record.request_id());
     if (entry->record.has_issue_clock()) {

@@ -7,6 +7,7 @@
 #include "manager/state/names.h"
 #include "manager/state/rollback_evidence.h"
 #include "manager/tasks/listing.h"
+#include "manager/tasks/request_ledger.h"
 #include "manager/tasks/request_order.h"
 #include "manager/tasks/snapshot_cuts.h"
 #include "manager/tasks/snapshot_protection.h"
@@ -106,7 +107,7 @@ void add_name(const VolumeState& volume, const std::string& snapshot,
 
 }  // namespace
 
-SnapshotScheduler::SnapshotScheduler(const LeaderContext& context, Executor executor)
+SnapshotScheduler::SnapshotScheduler(const AdminContext& context, Executor executor)
     : context_(context), executor_(std::move(executor)), timer_(context.runtime.loop) {}
 
 void SnapshotScheduler::load_schedules(const std::vector<proto::Schedule>& schedules) {
@@ -120,12 +121,12 @@ void SnapshotScheduler::load_schedules(const std::vector<proto::Schedule>& sched
 Result<> SnapshotScheduler::change_schedules(const proto::AdminRequest& admin_request,
                                              proto::AdminReply& reply) {
   const proto::ChangeSchedules& request = admin_request.change_schedules();
-  if (const auto known = entries_.find(request.has_set_schedule() ? request.set_schedule().name()
-                                                                  : request.delete_name());
-      known != entries_.end()) {
-    if (Result<> ordered =
-            check_stamp(admin_request, known->second.record.stamp(), "schedule", known->first);
-        !ordered) {
+  const auto known = entries_.find(request.has_set_schedule() ? request.set_schedule().name()
+                                                              : request.delete_name());
+  const proto::RequestStamp stamp =
+      known != entries_.end() ? known->second.record.stamp() : proto::RequestStamp();
+  if (known != entries_.end()) {
+    if (Result<> ordered = check_stamp(admin_request, stamp, "schedule", known->first); !ordered) {
       return ordered;
     }
   }
@@ -135,14 +136,18 @@ Result<> SnapshotScheduler::change_schedules(const proto::AdminRequest& admin_re
     if (Result<> result = set_schedule(schedule); !result) {
       return result;
     }
-  } else if (!request.delete_name().empty()) {
-    const auto node = entries_.extract(request.delete_name());
-    if (!node) {
-      return make_error(ErrorCode::kNotFound, "schedule '{}' does not exist",
-                        request.delete_name());
-    }
-    context_.state.get_writer().erase_record(node.mapped().record);
-    context_.state.get_failed_schedules().erase(node.key());
+  } else if (known != entries_.end()) {
+    context_.state.add_deletion(admin_request.request_id());
+    context_.state.get_writer().erase_record(known->second.record);
+    context_.state.get_failed_schedules().erase(known->first);
+    entries_.erase(known);
+  } else if (!request.delete_name().empty() &&
+             context_.state.find_deletion(admin_request.request_id()) == nullptr) {
+    return make_error(ErrorCode::kNotFound, "schedule '{}' does not exist", request.delete_name());
+  }
+  // The stamp would refuse a repetition of the previous request only until the schedule is deleted.
+  if (stamp.request_id() != admin_request.request_id()) {
+    context_.ledger->record_undone_creation(stamp.request_id());
   }
   for (const auto& [name, entry] : entries_) {
     proto::Schedule& schedule = *reply.add_schedules() = entry.record;

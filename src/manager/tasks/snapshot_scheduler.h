@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "manager/server/leader_context.h"
+#include "manager/tasks/admin_task.h"
 
 namespace steadydisk {
 
@@ -17,7 +17,7 @@ class SnapshotScheduler {
   // Runs an administrative request. The callback may run inside the call.
   using Executor = Callback<const proto::AdminRequest&, Callback<Result<>>>;
 
-  SnapshotScheduler(const LeaderContext& context, Executor executor);
+  SnapshotScheduler(const AdminContext& context, Executor executor);
 
   void load_schedules(const std::vector<proto::Schedule>& schedules);
   Result<> change_schedules(const proto::AdminRequest& admin_request, proto::AdminReply& reply);
@@ -41,7 +41,7 @@ class SnapshotScheduler {
                                     proto::SnapshotSelection& selection) const;
   proto::AdminRequest make_deletion(const proto::Schedule& schedule, int64_t due_time) const;
 
-  const LeaderContext& context_;
+  const AdminContext& context_;
   Executor executor_;
   std::map<std::string, Entry> entries_;
   Timer timer_;

@@ -279,11 +279,6 @@ Result<> check_consistency_group_size(ClusterState& state, const std::string& na
 Result<> delete_volume(const AdminContext& context, VolumeState& volume, bool is_forced) {
   return check_deletable(volume, is_forced).map([&] {
     context.ledger->record_undone_creation(volume.record.create_request_id());
-    // The volume's record refers to the snapshot, so one transaction erases both.
-    context.state.get_writer().reserve_changes(1 + volume.snapshots.size());
-    for (const auto& [name, snapshot] : volume.snapshots) {
-      context.state.get_writer().erase_record(snapshot);
-    }
     erase_volume(context, volume);
   });
 }
