@@ -65,12 +65,12 @@ TEST_P(UnfinishedOperationTest, ForcedDeletionNeedsNoQuorumAndSparesOtherSnapsho
   EXPECT_THAT(get_failure(deletion), HasSubstr("has snapshots"));
   require_success("create_snapshots { snapshot: 'other' }");
   start_revert_or_import();
-  kill_node(0);
-  kill_node(1);
-  restart_manager();
   EXPECT_THAT(get_failure(deletion), HasSubstr("has snapshots"));
   require_success("delete_snapshots { snapshot: 'other' }");
   require_success("protect_snapshots { names: 'v0@s' is_protected: true }");
+  kill_node(0);
+  kill_node(1);
+  restart_manager();
   EXPECT_THAT(get_failure(deletion), HasSubstr("has snapshots"));
   require_success("protect_snapshots { names: 'v0@s' }");
   EXPECT_THAT(get_failure("delete_volumes { names: 'v0' }"), HasSubstr("--force"));
