@@ -102,7 +102,7 @@ a volume that had been written since. An incomplete merge keeps the grant for th
 found that the margin was then never added, so a silent gateway stayed unfenced. The repeated merge now
 adds it.
 
-Not fixed: a consistency group's revert that reached no group of one volume is lost for that volume.
+For a consistency group's revert that reaches no group of one volume, see [bug-group-revert-after-restore.md](bug-group-revert-after-restore.md).
 
 ## Limits and names after a merge
 

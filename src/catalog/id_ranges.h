@@ -28,4 +28,9 @@ void abandon_unrecorded_ids(proto::ClusterRecord& cluster);
 // The sum over a set of ids is its digest.
 uint64_t hash_id(uint64_t id);
 
+// For VolumeRecord.superseded_log_hashes, from a member's state after its last entry.
+inline uint64_t hash_member_log(uint64_t member_id, uint64_t grant, uint64_t live_snapshot_count) {
+  return hash_id(hash_id(hash_id(member_id) + grant) + live_snapshot_count);
+}
+
 }  // namespace steadydisk

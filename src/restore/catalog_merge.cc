@@ -35,7 +35,7 @@ class CatalogMerge {
     merge_origins();
     name_volumes();
     add_missing_tenants();
-    skip_unknown_ids(*catalog_.cluster, highest_id_, random_bits);
+    skip_unknown_ids(*catalog_.cluster, find_highest_id(), random_bits);
     merge_consistency_groups();
     pack_volumes();
     record_unknown_objects(catalog_, inventory_);
@@ -66,6 +66,7 @@ class CatalogMerge {
       for (const proto::GroupRecord& group : stripe.groups()) {
         if (entry != volumes_.end() && index < entry->second.groups.size()) {
           entry->second.groups[index++] = group;
+          volume_ids_by_group_[group.id()] = stripe.volume_id();
         }
       }
     }
@@ -86,9 +87,6 @@ class CatalogMerge {
     for (const auto& [store_id, node] : inventory_.nodes) {
       for (const proto::ReplicaInventory& replica : node.inventory.replicas()) {
         highest_id_ = std::max({highest_id_, replica.member_id(), replica.spare().id()});
-        for (const proto::Member& voter : replica.voters()) {
-          highest_id_ = std::max(highest_id_, voter.id());
-        }
         if (!replica.voters().empty() && !replica.is_spare() && !is_deleted_replica(replica)) {
           add_evidence(replica.label().volume_id()).replicas.push_back(&replica);
         }
@@ -108,14 +106,12 @@ class CatalogMerge {
     }
   }
 
-  // By its member id, because an older release may have issued the volume's id a second time.
+  // An older release may have issued the volume's or the group's id a second time.
   bool is_deleted_replica(const proto::ReplicaInventory& replica) const {
-    const auto entry = volumes_.find(replica.label().volume_id());
-    const size_t index = replica.label().group_index();
-    const bool is_recorded = entry != volumes_.end() && index < entry->second.groups.size() &&
-                             entry->second.groups[index].id() == replica.group_id();
-    return !is_recorded &&
-           was_object_deleted(*catalog_.cluster, replica.group_id(), replica.member_id());
+    const auto recorded = volume_ids_by_group_.find(replica.group_id());
+    return recorded != volume_ids_by_group_.end()
+               ? recorded->second != replica.label().volume_id()
+               : was_object_deleted(*catalog_.cluster, replica.group_id(), replica.member_id());
   }
 
   VolumeEvidence& add_evidence(uint64_t volume_id) {
@@ -283,6 +279,21 @@ class CatalogMerge {
     }
   }
 
+  // A record may come from a gateway, or from an interrupted merge, while its nodes are silent.
+  uint64_t find_highest_id() const {
+    uint64_t highest_id = highest_id_;
+    for (const auto& [id, records] : volumes_) {
+      highest_id = std::max({highest_id, id, records.volume.limit_stamp().id()});
+      for (const proto::GroupRecord& group : records.groups) {
+        highest_id = std::max({highest_id, group.id(), group.spare().id()});
+        for (const proto::MemberRecord& voter : group.voters()) {
+          highest_id = std::max(highest_id, voter.id());
+        }
+      }
+    }
+    return highest_id;
+  }
+
   uint64_t allocate_id() {
     catalog_.cluster->set_next_id(catalog_.cluster->next_id() + 1);
     return catalog_.cluster->next_id() - 1;
@@ -314,8 +325,9 @@ class CatalogMerge {
   const ClusterInventory& inventory_;
   std::map<uint64_t, VolumeRecords> volumes_;
   std::map<uint64_t, VolumeEvidence> evidence_;
-  std::map<uint64_t, std::string> group_names_;  // In the backup, by consistency_group_id.
-  std::map<uint64_t, uint64_t> origin_epochs_;   // In the backup, by the id of the clone.
+  std::map<uint64_t, std::string> group_names_;       // In the backup, by consistency_group_id.
+  std::map<uint64_t, uint64_t> origin_epochs_;        // In the backup, by the id of the clone.
+  std::map<uint64_t, uint64_t> volume_ids_by_group_;  // In the backup.
   uint64_t highest_id_ = 0;
 };
 

@@ -52,6 +52,9 @@ class CatalogMergeTest : public testing::Test {
     assignment.set_consistency_group_id(catalog_.volumes.back().consistency_group_id());
     return &assignment;
   }
+  uint64_t merge_next_id() const {
+    return merge_inventory(catalog_, inventory_, 0, 0).cluster->next_id();
+  }
   std::map<std::string, std::string> merge_group_names() const {
     std::map<std::string, std::string> names;
     for (const proto::VolumeRecord& volume : merge_volumes()) {
@@ -99,6 +102,14 @@ TEST_F(CatalogMergeTest, VolumeThatHasLeftItsConsistencyGroupIsInNone) {
       ->set_consistency_group_id(101);
   EXPECT_EQ(merge_group_names().at("stayed"), "g");
   EXPECT_EQ(merge_group_names().at("left"), "");
+}
+
+TEST_F(CatalogMergeTest, NextIdExceedsTheIdsThatOnlyAGatewayReports) {
+  add_volume(30, "name: 'exported'", true)
+      ->MergeFrom(parse_message<proto::VolumeAssignment>(
+          "size_bytes: 4096 groups { group_id: 9000000000000 "
+          "members { id: 9000000000001 node_id: 1 } }"));
+  EXPECT_GT(merge_next_id(), 9000000000001);
 }
 
 TEST_F(CatalogMergeTest, RecoveredNameDisplacesNoOtherName) {

@@ -4,6 +4,7 @@
 #include <ranges>
 #include <set>
 
+#include "catalog/id_ranges.h"
 #include "group/layout.h"
 #include "group/log_entry.h"
 #include "restore/unique_name.h"
@@ -21,11 +22,11 @@ bool have_pending_groups_served(const VolumeRecords& records, const VolumeEviden
   if (records.get_ready_group_count() == records.groups.size()) {
     return false;
   }
-  return evidence.get_exported_size() >= planned_size ||
-         std::ranges::any_of(evidence.groups, [&](const auto& entry) {
-           const proto::ReplicaInventory& replica = *entry.second.newest;
+  return evidence.get_exported_size() >= (volume.is_ready() ? planned_size : 1) ||
+         std::ranges::any_of(evidence.replicas, [&](const auto* member) {
+           const proto::ReplicaInventory& replica = *member;
            return replica.volume_size_bytes() >= planned_size ||
-                  (entry.first >= records.get_ready_group_count() &&
+                  (replica.label().group_index() >= records.get_ready_group_count() &&
                    (replica.generation() > 1 || replica.volume_size_bytes() != 0)) ||
                   (!volume.is_ready() &&
                    (replica.grant() != 0 || replica.snapshot_epoch() > volume.snapshot_epoch()));
@@ -95,7 +96,7 @@ void merge_group(proto::GroupRecord& group, const VolumeEvidence::Group& evidenc
 
 // For a group of which no member has answered.
 void adopt_placement(proto::GroupRecord& group, const proto::GroupPlacement& placement) {
-  if (group.id() != placement.group_id()) {
+  if (group.generation() == 0 && group.id() != placement.group_id()) {
     group.Clear();
     group.set_id(placement.group_id());
     copy_members(placement.members(), *group.mutable_voters());
@@ -152,7 +153,6 @@ void merge_snapshots(VolumeRecords& records, const VolumeEvidence& evidence,
   std::map<uint64_t, uint64_t> live_sizes;  // By epoch. Zero if no group has recorded one.
   for (const auto& [index, group] : evidence.groups) {
     const proto::ReplicaInventory& replica = *group.newest;
-    highest_epoch = std::max(highest_epoch, replica.snapshot_epoch());
     for (int position = 0; position < replica.live_sizes_size(); ++position) {
       uint64_t& size_bytes = live_sizes[replica.live_epochs(position)];
       size_bytes = size_bytes != 0 ? size_bytes : replica.live_sizes(position);
@@ -180,6 +180,10 @@ void merge_snapshots(VolumeRecords& records, const VolumeEvidence& evidence,
       snapshot.set_created_unix_seconds(unix_seconds);
       records.volume.set_is_snapshot_update_pending(true);
     }
+  }
+  // An entry of an older log may still commit.
+  for (const proto::ReplicaInventory* replica : evidence.replicas) {
+    highest_epoch = std::max(highest_epoch, replica->snapshot_epoch());
   }
   for (const auto& [gateway, assignment] : evidence.assignments) {
     highest_epoch = std::max(highest_epoch, assignment->snapshot_epoch());
@@ -209,14 +213,14 @@ void end_operations(proto::VolumeRecord& volume) {
 // volume equals the stream's snapshot or its base.
 void merge_import(VolumeRecords& records, const VolumeEvidence& evidence) {
   proto::VolumeRecord& volume = records.volume;
-  for (const auto& [index, group] : evidence.groups) {
-    if (group.newest->import_version() > volume.import_version()) {
-      volume.set_import_version(group.newest->import_version());
+  for (const proto::ReplicaInventory* replica : evidence.replicas) {
+    if (replica->import_version() > volume.import_version()) {
+      volume.set_import_version(replica->import_version());
       volume.set_is_snapshot_update_pending(true);
       // The catalog's import may have been for another stream.
       proto::ImportState& import_state = *volume.mutable_import_state() = {};
       import_state.set_is_started(true);
-      if (const auto base = records.snapshots.find(group.newest->import_base_epoch());
+      if (const auto base = records.snapshots.find(replica->import_base_epoch());
           base != records.snapshots.end()) {
         import_state.set_base_snapshot(base->second.name());
       }
@@ -249,6 +253,21 @@ const proto::SnapshotRecord* find_unfinished_revert(const VolumeRecords& records
   return is_unfinished && snapshot != records.snapshots.end() && !has_revert_ended(evidence, grant)
              ? &snapshot->second
              : nullptr;
+}
+
+// Such a member keeps its entries until a primary reaches it, which may need a leading manager.
+void record_superseded_logs(proto::VolumeRecord& volume, const VolumeEvidence& evidence) {
+  volume.clear_superseded_log_hashes();
+  for (const proto::ReplicaInventory* replica : evidence.replicas) {
+    const proto::ReplicaInventory& newest =
+        *evidence.groups.at(replica->label().group_index()).newest;
+    if (replica->last_term() < newest.last_term() &&
+        (replica->grant() > newest.grant() ||
+         !std::ranges::equal(replica->live_epochs(), newest.live_epochs()))) {
+      volume.add_superseded_log_hashes(
+          hash_member_log(replica->member_id(), replica->grant(), replica->live_epochs_size()));
+    }
+  }
 }
 
 void merge_limits(proto::VolumeRecord& volume, const VolumeEvidence& evidence) {
@@ -361,6 +380,7 @@ bool merge_volume(VolumeRecords& records, const VolumeEvidence& evidence, int64_
   merge_import(records, evidence);
   merge_attachment(records, evidence, was_incomplete);
   merge_limits(volume, evidence);
+  record_superseded_logs(volume, evidence);
   return true;
 }
 

@@ -49,12 +49,18 @@ bool is_newer_replica(const ClusterState& state, const proto::ReplicaReport& rep
     return false;
   }
   const proto::VolumeRecord& volume = group->volume->record;
+  const bool is_superseded =
+      is_full_report && std::ranges::count(volume.superseded_log_hashes(),
+                                           hash_member_log(report.member_id(), report.grant(),
+                                                           report.live_snapshot_count())) > 0;
   if (report.membership_version() > Membership::get_final_version(group->record.generation()) ||
-      report.grant() > get_highest_grant(*group->volume) || is_unlisted_voter(*group, report)) {
+      (report.grant() > get_highest_grant(*group->volume) && !is_superseded) ||
+      is_unlisted_voter(*group, report)) {
     return true;
   }
   return is_full_report &&
-         (report.snapshot_epoch() > volume.snapshot_epoch() || lacks_snapshot(*group, report) ||
+         (report.snapshot_epoch() > volume.snapshot_epoch() ||
+          (lacks_snapshot(*group, report) && !is_superseded) ||
           report.import_version() > volume.import_version() ||
           // Only a ready group gets a snapshot update.
           (!group->is_ready() && report.volume_size_bytes() != 0) ||
@@ -91,6 +97,12 @@ std::optional<std::string> find_gateway_evidence(ClusterState& state,
   return std::nullopt;
 }
 
+size_t count_silent_nodes(const ClusterState& state) {
+  return std::ranges::count_if(state.get_nodes(), [](const NodeState& node) {
+    return !node.is_up() && !node.record.is_replaced();
+  });
+}
+
 bool has_reported_quorum(const GroupEntry& group) {
   return std::ranges::count_if(group.record.voters(), [&](const proto::MemberRecord& voter) {
            const MemberReport* report = group.find_report(voter);
@@ -110,15 +122,19 @@ bool is_record_confirmed(const VolumeState& volume) {
   return !volume.record.has_incomplete_merge() && has_reported_quorum(volume);
 }
 
+bool is_quorum_lost(const ClusterState& state, const VolumeState& volume) {
+  const size_t silent_count = count_silent_nodes(state);
+  return std::ranges::any_of(volume.groups, [&](const GroupEntry& group) {
+    return group.is_ready() && group.reports.size() + silent_count < 2;
+  });
+}
+
 bool is_group_unused(const ClusterState& state, const GroupEntry& group) {
   if (group.is_ready() || !group.is_inherited) {
     return !group.is_ready();
   }
   // Wherever the group has moved, two nodes hold each write.
-  const auto silent_count = std::ranges::count_if(state.get_nodes(), [](const NodeState& node) {
-    return !node.is_up() && !node.record.is_replaced();
-  });
-  return (has_reported_quorum(group) || silent_count < 2) &&
+  return (has_reported_quorum(group) || count_silent_nodes(state) < 2) &&
          std::ranges::all_of(group.reports,
                              [](const MemberReport& report) { return report.used_bytes == 0; });
 }

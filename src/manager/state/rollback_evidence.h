@@ -21,6 +21,10 @@ std::optional<std::string> find_mergeable_volume(const ClusterState& state, Node
 // committed entry is on one of them, so no epoch or grant above the record's has been committed.
 bool is_record_confirmed(const VolumeState& volume);
 
+// True if some group has fewer than two members, even if each silent node has one. The record then
+// cannot be confirmed, as for a volume that was deleted after the catalog's backup.
+bool is_quorum_lost(const ClusterState& state, const VolumeState& volume);
+
 // True if `group` is not ready, and cannot have become ready under a newer catalog that a restore
 // has lost. Only then may the manager discard it unasked.
 bool is_group_unused(const ClusterState& state, const GroupEntry& group);

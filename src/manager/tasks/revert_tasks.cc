@@ -55,7 +55,9 @@ void record_latest_revert(const ClusterState& state, proto::VolumeRecord& volume
   revert.set_snapshot_id(get_referenced_snapshot(state, volume.revert()).id());
 }
 
-// Reverts volumes of one consistency group. They start in one transaction.
+// Reverts volumes of one consistency group. They start in one transaction. A restored catalog
+// learns of each volume's revert only from its groups, so several start only once all their groups
+// have just committed an entry, and succeed once a group of each has the revert.
 class RevertTask final : public AdminTask {
  public:
   RevertTask(const AdminContext& context, std::string subject,
@@ -65,6 +67,29 @@ class RevertTask final : public AdminTask {
         request_id_(request_id) {}
 
   Outcome advance_task(bool is_expired) override {
+    if (grants_.empty()) {
+      if (Outcome started = start_reverts(is_expired);
+          !started || !*started || snapshots_.size() == 1) {
+        return started;
+      }
+    }
+    for (size_t index = 0; index < snapshots_.size(); ++index) {
+      const VolumeState* volume = state_.find_volume(snapshots_[index].volume_id());
+      if (volume != nullptr && volume->record.is_fence_pending() &&
+          std::ranges::none_of(volume->groups, [&](const GroupEntry& group) {
+            return group.commits[GroupEntry::kFence].committed >= grants_[index];
+          })) {
+        return wait_or_fail(is_expired, [&] {
+          return fmt::format("the revert continues, but has not reached volume '{}': {}",
+                             volume->record.name(), describe_stalled_volume(state_, *volume));
+        });
+      }
+    }
+    return Result<>{};
+  }
+
+ private:
+  Outcome start_reverts(bool is_expired) {
     for (const proto::SnapshotRecord& snapshot : snapshots_) {
       const VolumeState* volume = state_.find_volume(snapshot.volume_id());
       if (volume == nullptr || !volume->snapshots.contains(snapshot.name()) ||
@@ -87,14 +112,40 @@ class RevertTask final : public AdminTask {
         }
       }
     }
+    if (Outcome reached = wait_for_groups(is_expired); !reached || !*reached) {
+      return reached;
+    }
     state_.get_writer().reserve_changes(snapshots_.size());
     for (const proto::SnapshotRecord& snapshot : snapshots_) {
-      start_revert(*state_.find_volume(snapshot.volume_id()), snapshot);
+      VolumeState& volume = *state_.find_volume(snapshot.volume_id());
+      start_revert(volume, snapshot);
+      grants_.push_back(volume.record.grant());
     }
     return Result<>{};
   }
 
- private:
+  // Reports can be older than a node's failure. A snapshot update that changes nothing cannot.
+  Outcome wait_for_groups(bool is_expired) {
+    if (snapshots_.size() == 1) {
+      return Result<>{};
+    }
+    while (revisions_.size() < snapshots_.size()) {
+      VolumeState& volume = *state_.find_volume(snapshots_[revisions_.size()].volume_id());
+      state_.request_snapshot_update(volume);
+      revisions_.push_back(volume.snapshot_revision);
+    }
+    for (size_t index = 0; index < snapshots_.size(); ++index) {
+      const VolumeState& volume = state_.get_volume(snapshots_[index].volume_id());
+      if (!volume.have_groups_committed(GroupEntry::kSnapshots, revisions_[index])) {
+        return wait_or_fail(is_expired, [&] {
+          return fmt::format("no volume was reverted, because volume '{}' is unavailable: {}",
+                             volume.record.name(), describe_stalled_volume(state_, volume));
+        });
+      }
+    }
+    return Result<>{};
+  }
+
   void start_revert(VolumeState& volume, const proto::SnapshotRecord& snapshot) {
     proto::VolumeRecord& record = volume.record;
     if (record.has_revert() && record.revert().name() == snapshot.name()) {
@@ -111,6 +162,8 @@ class RevertTask final : public AdminTask {
 
   std::vector<proto::SnapshotRecord> snapshots_;
   uint64_t request_id_;
+  std::vector<uint64_t> revisions_;  // By index in `snapshots_`, as is `grants_`.
+  std::vector<uint64_t> grants_;     // Empty until the reverts have started.
 };
 
 tl::unexpected<Error> refuse_abort(const std::string& volume_name) {
@@ -133,8 +186,9 @@ class AbortRevertTask final : public AdminTask {
     }
     proto::VolumeRecord& record = volume->record;
     if (record.has_revert() && record.revert_request_id() == revert_request_id_) {
+      // Without a quorum nothing commits, but the abort lets the volume be deleted.
       if (Outcome confirmed = wait_for_confirmation(*volume, is_expired);
-          !confirmed || !*confirmed) {
+          (!confirmed || !*confirmed) && !is_quorum_lost(state_, *volume)) {
         return confirmed;
       }
       count_rare_path<"manager.revert_aborted">();

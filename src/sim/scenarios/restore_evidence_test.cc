@@ -435,6 +435,88 @@ TEST_F(RestoreEvidenceTest, RevertThatPrecededAResizeHasEnded) {
   EXPECT_TRUE(verify_export("v", 1));
 }
 
+TEST_F(RestoreEvidenceTest, VolumeThatWasRevertedAndDeletedSinceTheBackupCanBeDeletedAgain) {
+  ASSERT_TRUE(create_snapshot("s"));
+  detach_volume("v");
+  NodeHost& node = *list_voters().back();
+  take_backup_once([](const auto& record) { return record.has_revert(); });
+  ASSERT_TRUE(execute_request("revert_volumes { names { volume: 'v' snapshot: 's' } }"));
+  world.run_for(10s);
+  const auto delete_volume = [&] {
+    return execute_request("delete_snapshots { snapshot: 's' }") &&
+           execute_request("delete_volumes { names: 'v' }");
+  };
+  ASSERT_TRUE(delete_volume());
+  world.run_for(1s);
+  node.crash(CrashKind::kKill);
+  start_restore();
+  wait_for_merge();
+  EXPECT_FALSE(execute_request("abort_reverts { names { volume: 'v' snapshot: 's' } }"));
+  std::ignore = delete_volume();  // The snapshot's deletion times out, but takes effect.
+  EXPECT_TRUE(execute_request("delete_volumes { names: 'v' if_exists: true }"));
+}
+
+TEST_F(RestoreEvidenceTest, ConsistencyGroupIsRevertedAsAWholeOrNotAtAll) {
+  // Two voters of "b" are not needed by "a".
+  std::vector<NodeHost*> nodes;
+  while (nodes.size() < 2) {
+    ASSERT_TRUE(execute_request("delete_volumes { names: ['a', 'b'] if_exists: true }"));
+    ASSERT_TRUE(execute_request(
+        "create_volumes { names: ['a', 'b'] size_bytes: 4194304 consistency_group: 'g' }"));
+    nodes = list_group_nodes(get_volume("b").groups(0), 3);
+    const std::vector<NodeHost*> other_nodes = list_group_nodes(get_volume("a").groups(0), 2);
+    std::erase_if(nodes, [&](NodeHost* node) { return std::ranges::count(other_nodes, node) > 0; });
+  }
+  ASSERT_TRUE(execute_request("create_snapshots { consistency_group: 'g' snapshot: 's' }"));
+  for (const char* name : {"a", "b"}) {
+    ASSERT_TRUE(attach_volume(name));
+    volume = open_export(name);
+    ASSERT_TRUE(write_all_chunks(2));
+    detach_volume(name);
+  }
+  world.run_for(1s);
+  take_backup();
+  for (NodeHost* node : nodes) {
+    node->get_process().set_paused(true);
+  }
+  EXPECT_FALSE(execute_request("revert_volumes { consistency_group: 'g' snapshot: 's' }"));
+  world.run_for(2s);
+  crash_nodes(nodes);
+  start_restore();
+  ASSERT_NO_FATAL_FAILURE(start_nodes(nodes));
+  for (const char* name : {"a", "b"}) {
+    ASSERT_TRUE(attach_volume(name));
+    EXPECT_TRUE(verify_export(name, 2));
+  }
+}
+
+TEST_F(RestoreEvidenceTest, UncommittedDeletionInAnOlderLogDoesNotRepeatTheMerge) {
+  ASSERT_TRUE(create_snapshot("s"));
+  ASSERT_EQ(wait_until_healthy(), std::nullopt);
+  take_backup();
+  // Only the primary appends the deletion, and the others then elect a new one.
+  const std::vector<NodeHost*> voters = list_voters();
+  std::vector<NodeHost*> others = list_nodes();
+  std::erase(others, voters[0]);
+  for (NodeHost* node : others) {
+    world.get_network().set_partitioned(voters[0]->get_name(), node->get_name(), true);
+  }
+  cluster.set_message_observer([&](Host& receiver, MessageType type) {
+    if (&receiver == voters[0] && type == get_message_type<CommitRequest>()) {
+      world.schedule_event(1ms, [&] { cluster.get_managers().front()->crash(CrashKind::kKill); });
+    }
+  });
+  proto::AdminRequest request;
+  request.mutable_delete_snapshots()->set_snapshot("s");
+  cluster.send_admin_request(request, [](const auto&) {});
+  world.run_for(100s);  // The client gives up.
+  cluster.set_message_observer(nullptr);
+  ASSERT_TRUE(write_chunk(0, 2));
+  start_restore();
+  wait_for_merge();
+  expect_stable_leader();
+}
+
 TEST_F(RestoreEvidenceTest, TwoRestoresOfOneBackupRepeatNoSnapshotIdentity) {
   take_backup();
   std::set<std::string> identities;
