@@ -4,7 +4,7 @@
  * complete or not, may be the primary.
  *
  * Parameters: MAX_INDEX (at most 4), BLOCK_COUNT (1 or 2), MAX_SKIP_COUNT.
- * Feature: REPLACED_MEMBER=0..2.
+ * Features: REPLACED_MEMBER=0..2, and WITH_TERM_DROPS, in which each entry has a term of its own.
  */
 
 #include "quorum.pml"
@@ -19,6 +19,9 @@
 #define DELETE_AWAITS_COMPLETE_VOTERS 8
 #define DELETE_AWAITS_FINAL_APPLY 9
 #define SKIP_AWAITS_COMMIT 10
+#define TERM_DROP_NEEDS_OWN_COPY 11
+#define TERM_DROP_NEEDS_PEER_COPY 12
+#define TERM_DROP_AWAITS_PEER_APPLY 13
 
 #define NO_BLOCK BLOCK_COUNT
 /* The mask of the indexes above `low`, up to and including `high`. */
@@ -32,6 +35,7 @@ byte last_index, commit_index, joint_index, final_index;
 byte durable_index[MEMBER_COUNT];
 byte applied_index[MEMBER_COUNT];
 byte gap_mask[MEMBER_COUNT];
+byte dropped_mask[MEMBER_COUNT]; /* The indexes whose terms the member's history lacks. */
 byte block_version[MEMBER_COUNT * BLOCK_COUNT]; /* The index of the write that the member holds. */
 #define BLOCK_VERSION(member, block) block_version[(member) * BLOCK_COUNT + (block)]
 
@@ -110,19 +114,53 @@ inline apply_entry() {
 #define MAY_BE_SECURED(index) \
   (durable_index[0] >= (index) || durable_index[1] >= (index) || durable_index[2] >= (index))
 
+/* The member applies its tail through the last entry whose term the state's history has. */
+inline skip_to_index(index, state_dropped_mask) {
+  skip_count++;
+  do
+  :: !IS_REMOVED(SKIP_APPLIES_DURABLE_ENTRIES) &&
+     (INDEX_RANGE(applied_index[_pid], durable_index[_pid]) & ~state_dropped_mask) != 0 ->
+     apply_next_entry()
+  :: else -> break
+  od;
+  gap_mask[_pid] = gap_mask[_pid] | INDEX_RANGE(applied_index[_pid], index);
+  dropped_mask[_pid] = state_dropped_mask;
+  applied_index[_pid] = index;
+  durable_index[_pid] = index
+}
+
+#define MAY_SKIP_TO(index) \
+  (EXISTS(_pid) && skip_count < MAX_SKIP_COUNT && (index) > durable_index[_pid])
+
 inline install_state(index) {
   d_step {
-    EXISTS(_pid) && skip_count < MAX_SKIP_COUNT && index > durable_index[_pid] &&
-    MAY_BE_SECURED(index) && RULE(SKIP_AWAITS_COMMIT, index <= commit_index) ->
-    skip_count++;
-    do
-    :: !IS_REMOVED(SKIP_APPLIES_DURABLE_ENTRIES) && applied_index[_pid] < durable_index[_pid] ->
-       apply_next_entry()
-    :: else -> break
-    od;
-    gap_mask[_pid] = gap_mask[_pid] | INDEX_RANGE(applied_index[_pid], index);
-    applied_index[_pid] = index;
-    durable_index[_pid] = index
+    MAY_SKIP_TO(index) && MAY_BE_SECURED(index) && RULE(SKIP_AWAITS_COMMIT, index <= commit_index) ->
+    skip_to_index(index, 0)
+  }
+}
+
+inline install_state_from(source) {
+  d_step {
+    MAY_SKIP_TO(applied_index[source]) -> skip_to_index(applied_index[source], dropped_mask[source])
+  }
+}
+
+/* A member never loses an index that it holds, so a report may be arbitrarily late. */
+#define HOLDS_INDEX(member, index) \
+  ((index) <= durable_index[member] && !HAS_BIT(gap_mask[member], index))
+#define REPORTS_INDEX(member, index) \
+  ((member) % MEMBER_COUNT != _pid && \
+   HOLDS_INDEX((member) % MEMBER_COUNT, index) && \
+   RULE(TERM_DROP_AWAITS_PEER_APPLY, (index) <= applied_index[(member) % MEMBER_COUNT]))
+
+/* The last term stays. The code also keeps other terms, which is only an optimization here. */
+inline drop_term(index) {
+  d_step {
+    index < applied_index[_pid] && !HAS_BIT(dropped_mask[_pid], index) &&
+    RULE(TERM_DROP_NEEDS_OWN_COPY, !HAS_BIT(gap_mask[_pid], index)) &&
+    RULE(TERM_DROP_NEEDS_PEER_COPY, REPORTS_INDEX(0, index) || REPORTS_INDEX(1, index) ||
+                                    REPORTS_INDEX(2, index) || REPORTS_INDEX(3, index)) ->
+    dropped_mask[_pid] = dropped_mask[_pid] | BIT(index)
   }
 }
 
@@ -199,6 +237,7 @@ inline delete_retired_copy() {
     durable_index[_pid] = 0;
     applied_index[_pid] = 0;
     gap_mask[_pid] = 0;
+    dropped_mask[_pid] = 0;
     for (block : 0 .. BLOCK_COUNT - 1) { BLOCK_VERSION(_pid, block) = 0 }
     reset_fill(_pid)
   }
@@ -218,6 +257,18 @@ inline check_copies() {
   }
   two_copies = HAS_TWO_BITS(member_mask);
   assert(two_copies)
+}
+
+/* So is every committed index, or one lost disk would leave a gap that no fill can close. */
+inline check_indexes() {
+  for (ordinal : 1 .. commit_index) {
+    member_mask = 0;
+    for (peer : 0 .. MEMBER_COUNT - 1) {
+      member_mask = member_mask | (HOLDS_INDEX(peer, ordinal) -> BIT(peer) : 0)
+    }
+    two_copies = HAS_TWO_BITS(member_mask);
+    assert(two_copies)
+  }
 }
 
 /* A member that serves `block` for `watermark` returns write latest_index or a newer one. */
@@ -248,6 +299,7 @@ inline check_state() {
     }
     check_copies()
   }
+  check_indexes();
   skip
 }
 
@@ -257,7 +309,12 @@ end:
   :: store_entry()
   :: apply_entry()
   :: close_gaps()
+#ifdef WITH_TERM_DROPS
+  FOR_EACH_MEMBER(install_state_from)
+  FOR_EACH_INDEX(drop_term)
+#else
   FOR_EACH_INDEX(install_state)
+#endif
   FOR_EACH_MEMBER(start_fill)
   FOR_EACH_MEMBER(continue_fill)
 #ifdef REPLACED_MEMBER

@@ -56,7 +56,7 @@ void update_doubtful_writes(std::vector<DoubtfulWrite>& writes, const Mutation& 
 
 std::optional<Term> find_term(std::span<const LogPosition> term_starts, LogIndex index) {
   const auto next_start = std::ranges::upper_bound(term_starts, index, {}, &LogPosition::index);
-  if (next_start == term_starts.begin()) {
+  if (next_start == term_starts.begin() || (next_start - 1)->term == 0) {
     return std::nullopt;
   }
   return (next_start - 1)->term;
@@ -129,9 +129,6 @@ void GroupState::apply_entry(const LogEntry& entry) {
   const bool must_stay_valid =
       entry.get_mutation() == nullptr && is_valid() && is_valid_operation(entry.operation);
   if (entry.position.term != head.position.term) {
-    if (term_starts.size() >= kMaxTermStarts) {
-      term_starts.erase(term_starts.begin());
-    }
     term_starts.push_back(entry.position);
   }
   const SnapshotEpoch previous_epoch = head.snapshot_epoch;
@@ -144,6 +141,20 @@ void GroupState::apply_entry(const LogEntry& entry) {
   }
   STEADYDISK_CHECK(!must_stay_valid || is_valid(), "index={} operation_type={}",
                    entry.position.index, entry.operation.index());
+}
+
+void GroupState::drop_term(LogIndex start_index) {
+  auto start = std::ranges::find(term_starts, start_index, &LogPosition::index);
+  if (term_starts.end() - start < 2) {
+    return;
+  }
+  start->term = 0;
+  if ((start + 1)->term == 0) {
+    start = term_starts.erase(start + 1) - 1;
+  }
+  if (start == term_starts.begin() || (start - 1)->term == 0) {
+    term_starts.erase(start);
+  }
 }
 
 std::optional<LogIndex> GroupState::find_snapshot(SnapshotEpoch epoch) const {
@@ -169,14 +180,13 @@ std::optional<Term> GroupState::find_term(LogIndex index) const {
 }
 
 std::vector<LogPosition> GroupState::list_known_terms() const {
-  std::vector<LogPosition> starts;
+  std::vector<LogPosition> starts = term_starts;
   for (const DoubtfulWrite& write : head.doubtful_writes) {
     if (!find_term(write.position.index)) {
-      starts.push_back(write.position);
-      starts.push_back({0, write.position.index + 1});
+      starts.insert(std::ranges::upper_bound(starts, write.position.index, {}, &LogPosition::index),
+                    {write.position, {0, write.position.index + 1}});
     }
   }
-  starts.insert(starts.end(), term_starts.begin(), term_starts.end());
   return starts;
 }
 

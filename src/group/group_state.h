@@ -75,18 +75,21 @@ struct SnapshotCut {
   bool operator==(const SnapshotCut&) const = default;
 };
 
-// The term of the entry at `index`, in a log that reaches it and whose latest terms begin at
-// `term_starts`. None if the entry is older than those.
+// The term of the entry at `index`, in a log that reaches it and whose terms begin at
+// `term_starts`. None if the entry is older than those, or follows a start with term 0.
 std::optional<Term> find_term(std::span<const LogPosition> term_starts, LogIndex index);
 
 // Everything that a prefix of a group's log determines, except the block versions. The default
 // value is the state of a replacement member that has received nothing.
 struct GroupState {
+  // The latest terms, which are never dropped. A HistoryTrimmer drops the others.
   static constexpr size_t kMaxTermStarts = 32;
 
   GroupHead head;
-  std::vector<SnapshotCut> snapshots;    // Ascending by epoch, and so by index.
-  std::vector<LogPosition> term_starts;  // The first entry of each of the latest terms.
+  std::vector<SnapshotCut> snapshots;  // Ascending by epoch, and so by index.
+  // The first entry of each retained term, which differs among members. Term 0 stands for a run of
+  // dropped terms.
+  std::vector<LogPosition> term_starts;
 
   STEADYDISK_FIELDS(head, snapshots, term_starts)
 
@@ -96,15 +99,16 @@ struct GroupState {
 
   // `entry` must directly follow `head.position`. A snapshot that it takes excludes its mutation.
   void apply_entry(const LogEntry& entry);
+  // Forgets the term that begins at `start_index`, if there is one and it is not the last.
+  void drop_term(LogIndex start_index);
 
   // The index of the live snapshot `epoch`.
   std::optional<LogIndex> find_snapshot(SnapshotEpoch epoch) const;
   // True if a live snapshot holds a version written at `index` and replaced at `successor_index`.
   bool is_version_retained(LogIndex index, LogIndex successor_index) const;
-  // The term of the entry at `index`, unless it is above `head.position` or before `term_starts`.
+  // The term of the entry at `index`, unless it is above `head.position` or was dropped.
   std::optional<Term> find_term(LogIndex index) const;
-  // `term_starts`, preceded by the positions of older doubtful writes. Term 0 stands for the
-  // unknown terms between those.
+  // `term_starts`, and the positions of the doubtful writes whose terms were dropped.
   std::vector<LogPosition> list_known_terms() const;
   bool is_valid() const;
 };

@@ -75,10 +75,21 @@ TEST_F(GroupStateTest, FenceRestartsSequenceNumbers) {
   EXPECT_EQ(state.head.fence.attachment.grant, 2);
 }
 
-TEST_F(GroupStateTest, KeepsOnlyLatestTerms) {
-  for (Term term = 2; term <= GroupState::kMaxTermStarts + 1; ++term) {
+TEST_F(GroupStateTest, KeepsTermsUntilTheyAreDropped) {
+  constexpr Term kLastTerm = GroupState::kMaxTermStarts + 1;
+  for (Term term = 2; term <= kLastTerm; ++term) {
     apply_operation(Barrier{}, term);
   }
+  EXPECT_EQ(state.find_term(1), 1);
+  for (const LogIndex index : {Term{1}, Term{4}, Term{6}, Term{5}, kLastTerm, kLastTerm + 1}) {
+    state.drop_term(index);
+  }
+  EXPECT_EQ(state.term_starts.size(), kLastTerm - 3);
+  EXPECT_EQ(state.find_term(3), 3);
+  EXPECT_EQ(state.find_term(4), std::nullopt);
+  EXPECT_EQ(state.find_term(6), std::nullopt);
+  EXPECT_EQ(state.find_term(7), 7);
+  EXPECT_EQ(state.find_term(kLastTerm), kLastTerm);
   EXPECT_EQ(state.find_term(1), std::nullopt);
   EXPECT_EQ(state.find_term(2), 2);
   EXPECT_EQ(state.find_term(state.head.position.index + 1), std::nullopt);

@@ -126,6 +126,13 @@ TEST_F(DoubtTest, CommittedWriteOutlastsTheTermHistory) {
     ASSERT_TRUE(elect_primary(3 - count % 2));
     world.run_for(100ms);
   }
+  // As on full stores, which retain no terms for a silent member.
+  for (const NodeId id : {2, 3}) {
+    StoredReplica& stored = get_member(id).get_stored();
+    while (stored.get_applied_state().term_starts.size() > GroupState::kMaxTermStarts) {
+      stored.drop_term(stored.get_applied_state().term_starts.front().index);
+    }
+  }
   expect_seed_once_member_1_returns(2);
 }
 

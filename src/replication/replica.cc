@@ -246,6 +246,9 @@ void Replica::handle_message(ChannelId channel, const ProbeRequest& request) {
                    .device_delay_us = context_.node.get_device_delay_us(),
                    .hedged_position = restart_check_ ? restart_check_->find_hedged_position()
                                                      : get_hedged_position(context_)};
+  if (request.purpose == Purpose::kFill && request.minimum_term != 0) {
+    history_trimmer_.report_held_indexes(reply);
+  }
   // Such a spare must keep its entries, but still needs the last position to offer them.
   if (contains_member(context_.list_awaited_spares(), request.header.sender.id)) {
     reply.commit_position = {};
@@ -275,6 +278,9 @@ void Replica::handle_message(ChannelId /*channel*/, const ProbeReply& reply) {
   }
   if (reply.purpose == Purpose::kFill && repair_retrier_) {
     repair_retrier_->handle_probe_reply(reply);
+  }
+  if (reply.purpose == Purpose::kFill) {
+    history_trimmer_.handle_probe_reply(reply);
   }
 }
 
@@ -423,6 +429,7 @@ void Replica::update_roles() {
   update_gap_filler();
   update_reverter();
   update_repair_retrier();
+  history_trimmer_.schedule_probes();
   update_status();
   check_invariants();
 }

@@ -7,6 +7,7 @@
 #include "replication/consensus/candidate.h"
 #include "replication/consensus/primary.h"
 #include "replication/consensus/restart_check.h"
+#include "replication/member/history_trimmer.h"
 #include "replication/member/member_context.h"
 #include "replication/read_server.h"
 #include "replication/transfer/base_copier.h"
@@ -119,6 +120,7 @@ class Replica {
   BlockRepairer repairer_;
   ReadServer read_server_;
   VersionSource version_source_;
+  HistoryTrimmer history_trimmer_{context_};
   std::unique_ptr<Primary> primary_;
   std::unique_ptr<Candidate> candidate_;
   std::unique_ptr<RestartCheck> restart_check_;

@@ -120,6 +120,10 @@ void DeviceReplica::install_state(GroupState state, ReplicaMetadata metadata) {
                       Journal::Commit::kAtOnce);
 }
 
+void DeviceReplica::drop_term(LogIndex start_index) {
+  core_.state.drop_term(get_member_id(), start_index);
+}
+
 bool DeviceReplica::can_trim_free_space(BlockRange blocks) const {
   return steadydisk::can_trim_free_space(state_.get_versions(), blocks);
 }

@@ -31,6 +31,7 @@ class DeviceReplica final : public StoredReplica {
   void truncate_log(LogIndex first_index) override;
   LogEntry apply_next_entry() override;
   void install_state(GroupState state, ReplicaMetadata metadata) override;
+  void drop_term(LogIndex start_index) override;
 
   bool can_trim_free_space(BlockRange blocks) const override;
   bool is_trim_retaining(BlockRange blocks) const override;

@@ -69,6 +69,8 @@ class StoredReplica {
   // Atomically drops the whole tail and replaces the applied state and the metadata. Block
   // versions stay, except those that no snapshot of `state` retains.
   virtual void install_state(GroupState state, ReplicaMetadata metadata) = 0;
+  // Calls GroupState::drop_term() on the applied state. A restart may undo it.
+  virtual void drop_term(LogIndex start_index) = 0;
 
   // The next three methods judge a trim of `blocks` by the applied versions.
 

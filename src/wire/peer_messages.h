@@ -76,7 +76,9 @@ struct ProbeRequest {
   // primary learns which of its entries are committed.
   LogIndex applied_index = 0;
   std::vector<LogPosition> term_starts;
-  // kRestart only: the receiver promises at least this term before it answers.
+  // Unless it is zero, the receiver promises at least this term, and syncs, before it answers. To
+  // kFill it then reports its durably applied position as `commit_position`, and includes the
+  // indexes of pending repairs in `gaps`.
   Term minimum_term = 0;
 
   STEADYDISK_FIELDS(header, purpose, nonce, applied_index, term_starts, minimum_term)

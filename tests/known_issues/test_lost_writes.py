@@ -3,63 +3,15 @@
 import os
 import shutil
 import signal
-import time
 
-from known_issues.expectations import (
-    STALL_SECONDS, expect_replies, expect_true, fails_usually, poll_until)
+from known_issues.expectations import STALL_SECONDS, expect_true, fails_usually, poll_until
 from known_issues.steps import (
-    BLOCK_BYTES, EXTENT_BYTES, NEW_BLOCK, OLD_BLOCK, STRIPE_BYTES, corrupt_data, create_disk,
-    fill_first_group, find_primary, pause_during_write, restart_daemon, try_read,
-    wait_until_stored)
-from support.cluster import MIB, OLD_BINARY
+    BLOCK_BYTES, EXTENT_BYTES, NEW_BLOCK, OLD_BLOCK, corrupt_data, create_disk, find_primary,
+    restart_daemon, try_read, wait_until_stored)
+from support.cluster import OLD_BINARY
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
 from support.relay import Relay
-
-
-@fails_usually
-def test_copy_that_missed_many_takeovers_supplies_its_last_write(
-        process_cluster: ProcessCluster) -> None:
-    cluster, extent_count = process_cluster, 24
-    last_offset = (extent_count - 1) * STRIPE_BYTES + EXTENT_BYTES - BLOCK_BYTES
-    cluster.start_cluster(nodes=3, capacity_bytes=192 * MIB)
-    client = create_disk(cluster, extent_count * STRIPE_BYTES, OLD_BLOCK)
-    lagging_node = find_primary(cluster)[1][0]
-    cluster.kill_processes(lagging_node)
-    fill_first_group(client, extent_count)
-    poll_until(lambda: find_primary(cluster)[0] != lagging_node)
-    time.sleep(1.5)  # The manager learns of any takeover during the writes.
-    primary, backups = find_primary(cluster)
-    holder = next(name for name in backups if name != lagging_node)
-    client.write_range(NEW_BLOCK, last_offset)
-    cluster.kill_processes(holder)  # Before the commit notice.
-
-    cluster.settings[lagging_node]["network_profile"] = "rate=10Mbit"  # The fill takes 80 s.
-    cluster.start_process(lagging_node)
-    client.write_range(OLD_BLOCK)
-
-    def count_takeovers() -> int:
-        return sum(node["statistics"]["takeover_count"] for node in cluster.get_status()["nodes"]
-                   if node["name"] != holder)
-    initial_count = count_takeovers()
-
-    def cause_takeovers() -> bool:
-        for name in (primary, lagging_node) * 2:
-            pause_during_write(cluster, client, name)
-        return count_takeovers() >= initial_count + 50
-    poll_until(cause_takeovers, 70)
-    cluster.kill_processes(primary)
-    cluster.erase_disk(primary)
-    cluster.start_process(holder)
-    cluster.start_process(primary)
-    cluster.wait_until_joined()
-    client.poll_reply(client.start_write(OLD_BLOCK, 0), STALL_SECONDS)
-    del cluster.settings[lagging_node]["network_profile"]
-    restart_daemon(cluster, lagging_node)
-
-    with expect_replies():
-        expect_true(client.read_range(BLOCK_BYTES, last_offset, 2 * STALL_SECONDS) == NEW_BLOCK,
-                    "the last write is lost")
 
 
 @fails_usually

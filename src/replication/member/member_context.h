@@ -39,8 +39,10 @@ struct MemberContext {
   // The spares that may hold the only intact copy of a doubtful write that is not yet resolved
   // here. They must not learn that its position has committed, or they would drop it.
   std::vector<Member> list_awaited_spares() const;
-  // Returns false if `member` is unreachable.
-  bool send_fill_probe(const Member& member, uint64_t nonce) const;
+  // Returns false if `member` is unreachable. `minimum_term` is as in ProbeRequest.
+  bool send_fill_probe(const Member& member, uint64_t nonce, Term minimum_term = 0) const;
+  // Makes the next sync of the store cover the applied entries, which are recorded lazily.
+  void flush_applied_entries() { stored.set_metadata(get_metadata()); }
 
   Rejection make_rejection(uint64_t request_id, Rejection::Reason reason) const;
   void reject_request(ChannelId channel, uint64_t request_id, Rejection::Reason reason) const;

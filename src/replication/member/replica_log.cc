@@ -150,7 +150,8 @@ void ReplicaLog::learn_history(std::span<const LogPosition> term_starts, LogInde
 void ReplicaLog::install_state(GroupState state) {
   STEADYDISK_CHECK(state.head.position.index > commit_index_, "state_index={} commit_index={}",
                    state.head.position.index, commit_index_);
-  // An acknowledged entry may be one of only two copies, so it is applied, not skipped.
+  // An acknowledged entry may be one of only two copies, so it is applied, not skipped. If its term
+  // was dropped, two other members have applied its index: see HistoryTrimmer.
   learn_history(state.list_known_terms(), state.head.position.index);
 
   ReplicaMetadata metadata = stored_.get_metadata();

@@ -41,7 +41,7 @@ class ReplicaLog {
   const LogEntry& get_entry(LogIndex index) const;
   // `index` is at or above the base index.
   LogPosition get_position(LogIndex index) const;
-  // An applied entry that is older than the term history counts as contained.
+  // An applied entry whose term was dropped counts as contained.
   bool contains_position(LogPosition position) const;
   // True if a log that is committed through `position` cannot agree with this committed log.
   bool contradicts_commit(LogPosition position) const;

@@ -41,6 +41,7 @@ UnrepairedBlocks::Pin UnrepairedBlocks::add_versions(std::span<const BlockVersio
   for (const BlockVersion& version : versions) {
     insert_bounded(blocks, get_interval(version));
     insert_bounded(added_blocks_, get_interval(version));
+    highest_index_ = std::max(highest_index_, version.index);
   }
   save_blocks(std::move(blocks));
   if (!pin_) {
@@ -78,6 +79,13 @@ RepairStatus UnrepairedBlocks::get_status() const {
   return status;
 }
 
+LogIndex UnrepairedBlocks::get_highest_pending_index() const {
+  if (!get_status().is_pending) {
+    return 0;
+  }
+  return has_unknown_versions_ ? stored_.get_applied_state().head.position.index : highest_index_;
+}
+
 void UnrepairedBlocks::start_pass() {
   ++pass_number_;
   found_blocks_ = {};
@@ -89,6 +97,7 @@ void UnrepairedBlocks::start_pass() {
 
 void UnrepairedBlocks::record_unrepaired_version(const BlockVersion& version, bool is_lost_now,
                                                  bool is_doubtful) {
+  highest_index_ = std::max(highest_index_, version.index);
   if (is_lost(version) || (is_lost_now && lost_versions_.size() < kMaxLostVersionCount)) {
     count_rare_path<"replication.version_lost">();
     lost_versions_[{version.blocks.first, version.index}] = pass_number_;
@@ -106,6 +115,7 @@ void UnrepairedBlocks::record_unrepaired_version(const BlockVersion& version, bo
 }
 
 void UnrepairedBlocks::finish_pass(std::vector<MemberId> awaited_member_ids) {
+  has_unknown_versions_ = false;
   std::erase_if(lost_versions_, [&](const auto& entry) { return entry.second != pass_number_; });
   status_ = pass_status_;
   if (status_.is_pending) {

@@ -42,6 +42,8 @@ class UnrepairedBlocks {
   // True if a read that met these corrupt versions may succeed once a silent member returns.
   bool may_await_repair(std::span<const BlockVersion> corrupt_versions) const;
   RepairStatus get_status() const;
+  // An upper bound on the indexes of the pending versions. Zero if there are none.
+  LogIndex get_highest_pending_index() const;
 
   // A pass visits the corrupt versions of get_blocks() in ascending order.
   void start_pass();
@@ -58,7 +60,9 @@ class UnrepairedBlocks {
   IntervalSet found_blocks_;  // By the current pass.
   Pin pin_;
   uint64_t pass_number_ = 0;
-  std::map<VersionCursor, uint64_t> lost_versions_;  // With the last pass that found each.
+  LogIndex highest_index_ = 0;  // Of the versions that were added or found since the start.
+  bool has_unknown_versions_ = !get_blocks().empty();  // From a restart until a pass has finished.
+  std::map<VersionCursor, uint64_t> lost_versions_;    // With the last pass that found each.
   RepairStatus pass_status_;
   RepairStatus status_{.is_pending = true};  // Of the last finished pass.
 };

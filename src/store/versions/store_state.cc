@@ -64,6 +64,13 @@ bool StoreState::replay_changes(std::span<const std::byte> bytes, ReleaseObserve
   return true;
 }
 
+void StoreState::drop_term(MemberId member_id, LogIndex start_index) {
+  ReplicaState& replica = replicas_.at(member_id);
+  const VersionUsage old_usage = replica.get_usage();
+  replica.drop_term(start_index);
+  usage_.replace_part(old_usage, replica.get_usage());
+}
+
 void StoreState::merge_shard(StoreState shard) {
   node_metadata_ += shard.node_metadata_;
   replicas_.merge(shard.replicas_);

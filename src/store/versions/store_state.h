@@ -26,7 +26,9 @@ struct DeletedVersions {
   BlockNumber next_block = 0;  // The versions below it have been freed.
 };
 
-// The in-memory state of a store, which is a function of its sequence of changes.
+// The in-memory state of a store, which is a function of its sequence of changes. The exception is
+// drop_term(), which only the replica's next image records: a replay may give a longer term
+// history.
 class StoreState {
  public:
   // Appends the slots that lose their owner to `released_slots`. A change of an unknown replica
@@ -37,6 +39,8 @@ class StoreState {
   // slot they release. False if the sequence is malformed.
   [[nodiscard]] bool replay_changes(
       std::span<const std::byte> bytes, ReleaseObserver on_release = [](Slot, Checksum) {});
+  // See GroupState::drop_term().
+  void drop_term(MemberId member_id, LogIndex start_index);
   // Adds the replicas of `shard`, which this state lacks, and its node metadata if it has any.
   void merge_shard(StoreState shard);
   // Encodes the piece at `cursor` and advances it. An inactive cursor starts a pass, and the cursor

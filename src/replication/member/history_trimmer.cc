@@ -1,0 +1,129 @@
+#include "replication/member/history_trimmer.h"
+
+#include <algorithm>
+
+#include "base/backoff.h"
+#include "base/rare_path.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr Duration kMinProbeInterval = 200ms;
+constexpr Duration kMaxProbeInterval = 30s;
+// The nonces of other fill probes are odd. A late reply is still true, so one value is enough.
+constexpr uint64_t kNonce = 2;
+// Every log has reached this term, so it only makes the receiver sync.
+constexpr Term kMinimumTerm = 1;
+// A silent member's log ends in the history as it was when the member stopped, or just after it.
+// With that part, the member keeps its tail as a third copy, and a divergence is still detected.
+constexpr size_t kMaxUnmatchedTermCount = GroupState::kMaxTermStarts + 16;
+
+IntervalSet list_held_indexes(LogIndex applied_index, const IntervalSet& gaps) {
+  IntervalSet indexes{{kBaseIndex, applied_index + 1}};
+  indexes.erase_all(gaps);
+  return indexes;
+}
+
+// A pending version may be a placeholder, whose only intact copy is in a silent member's tail.
+IntervalSet list_lacking_indexes(const MemberContext& context) {
+  IntervalSet indexes = context.get_metadata().gaps;
+  indexes.insert({kBaseIndex, context.unrepaired.get_highest_pending_index() + 1});
+  return indexes;
+}
+
+}  // namespace
+
+bool HistoryTrimmer::has_excess_terms() const {
+  return context_.log.get_applied_state().term_starts.size() > GroupState::kMaxTermStarts;
+}
+
+void HistoryTrimmer::schedule_probes() {
+  if (!has_excess_terms()) {
+    return;
+  }
+  // The history grows with each term, so a new one ends the backoff.
+  if (retry_count_ > 0 && context_.log.get_applied_state().head.position.term != probed_term_) {
+    retry_count_ = 0;
+    timer_.cancel();
+  }
+  if (!timer_.is_pending()) {
+    timer_.start(compute_backoff(kMinProbeInterval, retry_count_, kMaxProbeInterval),
+                 [this] { send_probes(); });
+  }
+}
+
+void HistoryTrimmer::send_probes() {
+  if (!has_excess_terms()) {
+    return;
+  }
+  probed_term_ = context_.log.get_applied_state().head.position.term;
+  ++retry_count_;
+  schedule_probes();
+  context_.flush_applied_entries();
+  context_.node.store.sync(
+      lifetime_.bind([this, indexes = list_held_indexes(context_.log.get_applied_index(),
+                                                        list_lacking_indexes(context_))] {
+        own_indexes_ = indexes;
+        peer_indexes_ = {};
+        for (const Member& member : context_.list_version_sources()) {
+          context_.send_fill_probe(member, kNonce, kMinimumTerm);
+        }
+      }));
+}
+
+void HistoryTrimmer::report_held_indexes(ProbeReply& reply) {
+  context_.flush_applied_entries();
+  reply.commit_position = context_.log.get_applied_state().head.position;
+  reply.gaps = list_lacking_indexes(context_);
+}
+
+void HistoryTrimmer::handle_probe_reply(const ProbeReply& reply) {
+  const std::vector<Member> peers = context_.list_version_sources();
+  if (reply.nonce != kNonce || !contains_member(peers, reply.header.sender.id) ||
+      !reply.gaps.is_valid() || context_.log.contradicts_commit(reply.commit_position)) {
+    return;
+  }
+  std::erase_if(matched_indexes_,
+                [&](const auto& entry) { return !contains_member(peers, entry.first); });
+  matched_indexes_[reply.header.sender.id] = reply.commit_position.index;
+  const IntervalSet indexes = list_held_indexes(reply.commit_position.index, reply.gaps);
+  for (const Interval interval : indexes.get_intervals()) {
+    peer_indexes_.insert(interval);
+  }
+  drop_terms();
+}
+
+LogIndex HistoryTrimmer::get_matched_index() const {
+  LogIndex index = context_.log.get_applied_index();
+  for (const Member& member : context_.list_version_sources()) {
+    const auto entry = matched_indexes_.find(member.id);
+    index = std::min(index, entry != matched_indexes_.end() ? entry->second : 0);
+  }
+  return index;
+}
+
+void HistoryTrimmer::drop_terms() {
+  const IntervalSet replicated_indexes = own_indexes_.get_intersection(peer_indexes_);
+  const LogIndex matched_index = get_matched_index();
+  // No acknowledged entry depends on these terms, so they do not use the metadata's reserve.
+  const bool keeps_unmatched_terms =
+      context_.node.store.get_space_level() == SpaceLevel::kAvailable;
+  size_t unmatched_count = 0;
+  const std::vector<LogPosition> starts = context_.log.get_applied_state().term_starts;
+  for (size_t offset = 0; offset + GroupState::kMaxTermStarts < starts.size(); ++offset) {
+    const Interval indexes{starts[offset].index, starts[offset + 1].index};
+    if (starts[offset].term == 0) {
+      continue;
+    }
+    if (keeps_unmatched_terms && indexes.end > matched_index &&
+        ++unmatched_count <= kMaxUnmatchedTermCount) {
+      continue;
+    }
+    if (replicated_indexes.contains_all({indexes})) {
+      count_rare_path<"replication.term_dropped">();
+      context_.stored.drop_term(indexes.begin);
+    }
+  }
+}
+
+}  // namespace steadydisk

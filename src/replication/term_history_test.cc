@@ -1,0 +1,178 @@
+#include "replication/group_fixture.h"
+
+namespace steadydisk {
+namespace {
+
+// Over twice as many as the terms that a member retains unconditionally or for a silent member.
+constexpr size_t kTakeoverCount = 200;
+
+class TermHistoryTest : public GroupFixture {
+ protected:
+  size_t count_term_starts(NodeId id) {
+    return get_member(id).get_stored().get_applied_state().term_starts.size();
+  }
+
+  // Ends with primary 1.
+  void alternate_primary_with(NodeId id) {
+    for (size_t count = 0; count < kTakeoverCount; ++count) {
+      ASSERT_TRUE(elect_primary(count % 2 == 0 ? id : 1)) << "count=" << count;
+      world.run_for(50ms);
+    }
+    world.run_for(1s);
+  }
+
+  // Members 1 and 2 commit seed 1 to block 0, and 2 stops before it learns of the commit. Member
+  // `lagging_id` skips the write, and all fills are blocked.
+  void stop_member_2_with_last_write(NodeId lagging_id) {
+    drop_messages<FetchRequest>();
+    isolated_ids.insert(lagging_id);
+    ASSERT_TRUE(write_block(1, 0, 1));
+    get_member(2).lose_power();
+    isolated_ids.erase(lagging_id);
+    world.run_for(2s);
+    ASSERT_TRUE(get_gaps(lagging_id).contains(watermark.index));
+  }
+
+  // Replaces member 3 by 4. The terms that are retained for the silent member 3 are then in the
+  // past.
+  void begin_earlier_outage() {
+    get_member(3).lose_power();
+    ASSERT_TRUE(commit_operation(1, make_membership_replacing_member_3()));
+    ASSERT_TRUE(wait_until_complete(4));
+    alternate_primary_with(4);
+  }
+
+  void expect_write_without_member_1(std::initializer_list<NodeId> survivor_ids) {
+    get_member(1).lose_power();
+    deliver_all_messages();
+    world.run_for(1s);
+    ASSERT_TRUE(std::ranges::any_of(survivor_ids, [&](NodeId id) { return elect_primary(id); }));
+    for (const NodeId id : survivor_ids) {
+      ASSERT_TRUE(wait_until_complete(id)) << "id=" << id;
+      EXPECT_TRUE(has_data(id, 0, 1)) << "id=" << id;
+    }
+  }
+};
+
+TEST_F(TermHistoryTest, ReturningHolderSuppliesItsLastWrite) {
+  stop_member_2_with_last_write(3);
+  alternate_primary_with(3);
+  isolated_ids = {1};
+  get_member(2).restart();
+  expect_write_without_member_1({3, 2});
+}
+
+TEST_F(TermHistoryTest, InstallKeepsLastWriteWhileIncompleteMemberIsSilent) {
+  stop_member_2_with_last_write(3);
+  alternate_primary_with(3);
+  isolated_ids = {3};
+  get_member(1).lose_power();
+  get_member(1).restart();
+  get_member(2).restart();
+  world.run_for(1s);
+  ASSERT_TRUE(elect_primary(1));
+  expect_write_without_member_1({2, 3});
+}
+
+TEST_F(TermHistoryTest, LateReplacementFillsFromRetiredHolder) {
+  stop_member_2_with_last_write(3);
+  alternate_primary_with(3);
+  ASSERT_TRUE(commit_operation(
+      1, Membership{.generation = 2, .voters = {{1, 1}, {3, 3}, {4, 4}}, .retired = {{2, 2}}}));
+  alternate_primary_with(4);
+  isolated_ids = {1};
+  get_member(2).restart();
+  expect_write_without_member_1({3, 4});
+}
+
+TEST_F(TermHistoryTest, ReturningHolderRepairsACorruptCopyAndItsPlaceholder) {
+  begin_earlier_outage();
+  stop_member_2_with_last_write(4);
+  corrupt_write(1, 1);
+  deliver_all_messages();
+  ASSERT_TRUE(wait_until_complete(4));
+  alternate_primary_with(4);
+  EXPECT_LT(count_term_starts(4), 4 * GroupState::kMaxTermStarts);
+  get_member(2).restart();
+  world.run_for(20s);
+  for (const NodeId id : {1, 2, 4}) {
+    EXPECT_TRUE(has_data(id, 0, 1)) << "id=" << id;
+  }
+}
+
+TEST_F(TermHistoryTest, LastWriteOutlastsAnEarlierOutage) {
+  begin_earlier_outage();
+  stop_member_2_with_last_write(4);
+  alternate_primary_with(4);
+  EXPECT_LT(count_term_starts(1), 3 * GroupState::kMaxTermStarts);
+  EXPECT_LT(count_term_starts(4), 4 * GroupState::kMaxTermStarts);
+  isolated_ids = {1};
+  get_member(2).restart();
+  expect_write_without_member_1({4, 2});
+}
+
+TEST_F(TermHistoryTest, ReturningHolderDiscardsItsUncommittedWrite) {
+  ASSERT_TRUE(write_block(1, 0, 1));
+  world.run_for(100ms);
+  isolated_ids = {1};
+  send_operation(1, make_next_write({0, 1}, 2));
+  world.run_for(100ms);
+  for (size_t count = 0; count < kTakeoverCount; ++count) {
+    ASSERT_TRUE(elect_primary(2 + count % 2));
+    world.run_for(50ms);
+  }
+  deliver_all_messages();
+  world.run_for(2s);
+  ASSERT_TRUE(wait_until_complete(1));
+  EXPECT_TRUE(has_data(1, 0, 1));
+}
+
+TEST_F(TermHistoryTest, DivergedMemberNeitherRejoinsNorSuppliesAFill) {
+  // Member 2 alone applies an entry, as if the other holder had lost it.
+  isolated_ids = {2};
+  const LogPosition position{watermark.term, watermark.index + 1};
+  Mutation write = make_write({0, 1}, 2);
+  write.sequence = 1;
+  get_member(2).deliver_message(1, AppendRequest{.header = {TestMember::kGroupId, 2, {1, 1}},
+                                                 .term = position.term,
+                                                 .previous = watermark,
+                                                 .commit_index = position.index,
+                                                 .entry = LogEntry{position, write}});
+  world.run_for(100ms);
+  alternate_primary_with(3);
+  deliver_all_messages();
+  world.run_for(2s);
+  EXPECT_EQ(get_member(2).get_stored().get_applied_state().head.position, position);
+  EXPECT_FALSE(has_data(2, 0, 2));
+
+  drop_messages<FetchRequest>();
+  ASSERT_TRUE(commit_operation(
+      1, Membership{.generation = 2, .voters = {{1, 1}, {3, 3}, {4, 4}}, .retired = {{2, 2}}}));
+  is_dropped = [](NodeId source, NodeId destination, const Message&) {
+    return source != 2 && destination == 4;
+  };
+  world.run_for(10s);
+  EXPECT_TRUE(get_gaps(4).contains(position.index));
+}
+
+TEST_F(TermHistoryTest, HistoryShrinksOnceAllMembersAreCompleteAndAfterARestart) {
+  stop_member_2_with_last_write(3);
+  alternate_primary_with(3);
+  get_member(2).restart();
+  deliver_all_messages();
+  world.run_for(70s);
+  const uint64_t message_count = peer_message_count;
+  world.run_for(70s);
+  EXPECT_EQ(peer_message_count, message_count);
+  for (const NodeId id : {1, 2, 3}) {
+    EXPECT_EQ(count_term_starts(id), GroupState::kMaxTermStarts) << "id=" << id;
+    EXPECT_TRUE(get_member(id).get_store().check_consistency());
+    get_member(id).lose_power();
+    get_member(id).restart();
+    world.run_for(2s);
+    EXPECT_EQ(count_term_starts(id), GroupState::kMaxTermStarts) << "id=" << id;
+  }
+}
+
+}  // namespace
+}  // namespace steadydisk
