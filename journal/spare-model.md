@@ -150,10 +150,13 @@ Commit `282b737` added a rule R7: a commit of a later term than the voter's prom
 passed, and so did the model, also in a full search of 12 million states with three terms. 80,000 seeds lost no write.
 **The rule still lost an acknowledged write, and was reverted.** The [independent check](spare-check.md) found the case by
 reading. A candidate with a hung device wins on the other two votes, and secures a write before its own promise is
-durable. After its restart, R7 takes its own term for a later one. Why the model has no such trace is not known.
+durable. After its restart, R7 takes its own term for a later one.
 
-**The stall is therefore open.** A primary that ignores hedge replies until its promise is durable passes the unit
-tests with R7. The model and the simulator must first be made to find the loss.
+The model had no such trace because it made a candidate's promise durable at once. A winner without its own vote now
+keeps its earlier promise on disk. With that, `spare_second_term` finds exactly this loss after 0.9 million states
+(`LATER_COMMIT_GIVES_NO_FLOOR`), and none under R0 to R6. Without it, the same search with R7 finds nothing.
+
+[Another rule](bug-deleted-spare-stall.md) ended the stall.
 
 Two other seeds fail with and without R7, and are not diagnosed. In 7320591, `status` does not name a clone that has
 not served for ten polls. In 7344902, the difference between two snapshots lists a block that was not written.

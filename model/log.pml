@@ -72,6 +72,8 @@
 #define UNDO_AWAITS_SPARE 57
 #define RELEASED_ENTRY_IS_NOT_LACKING 58
 #define FINAL_AWAITS_SECURED_ENTRIES 59
+#define LATER_COMMIT_GIVES_NO_FLOOR 70
+#define JOINT_WAIVER_NEEDS_BETTER_LOG 71
 
 #define HIGHER(left, right) ((left) > (right) -> (left) : (right))
 
@@ -277,6 +279,9 @@ inline store_entries(term, index) {
        promise_term(_pid, term)
     :: else
     fi;
+#ifdef WITH_SPARE
+    durable_term[_pid] = 0;
+#endif
 #ifdef WITH_DAMAGED_TAIL
     store_damaged_entry(term, POSITION_IN_TERM(term, index));
 #endif
@@ -357,6 +362,9 @@ inline become_primary() {
     for (ordinal : 0 .. INDEX(head)) {
       entry_term[POSITION(promised_term[_pid], ordinal)] = entry_term[POSITION(TERM(head), ordinal)]
     }
+#ifdef WITH_SPARE
+    leave_promise_unsynced();
+#endif
     clear_votes(_pid);
     term_primary[promised_term[_pid]] = _pid;
     HEAD = POSITION(promised_term[_pid], INDEX(head));
@@ -554,12 +562,16 @@ end:
   :: restart_voter()
   :: ask_spare()
   FOR_EACH_MEMBER(ask_primary)
+#if REMOVED_RULE == LATER_COMMIT_GIVES_NO_FLOOR
+  :: ask_commit_position()
+#endif
   FOR_EACH_MEMBER(ask_hedged_position)
   FOR_EACH_POSITION(answer_received)
   FOR_EACH_POSITION(answer_durable)
   FOR_EACH_INDEX_WITH(adopt_entry, 0)
 #ifdef WITH_MEMBERSHIP_CHANGE
   FOR_EACH_MEMBER(waive_hedge_floor)
+  FOR_EACH_MEMBER(waive_for_joint_membership)
   FOR_EACH_INDEX_WITH(adopt_entry, 1)
 #endif
 #ifdef WITH_OLD_DISK
@@ -605,6 +617,9 @@ init {
     }
     term_primary[1] = 0;
     commit_position[0] = head;
+#ifdef WITH_DEPOSED_JOINT
+    start_after_deposed_joint();
+#endif
     committed_position = head;
     acknowledged_position = head
   }

@@ -6,7 +6,7 @@
  * A membership change replaces spare 0 by spare 1. WITH_SPARE_CHANGE allows one that keeps the
  * voters. WITHOUT_FIRST_SPARE starts the group without a spare, as an upgrade does. WITH_OLD_SPARE
  * lets a spare return with an old or empty disk. MAX_RESTART_COUNT limits the restarts that forget
- * entries.
+ * entries. WITH_DEPOSED_JOINT starts a change of the spare in a state that a search reaches too late.
  */
 
 #ifdef HEDGED_TERM
@@ -45,7 +45,7 @@ byte joint_term_mask; /* The terms whose primary has itself appended the joint c
 /* A voter's volatile state. */
 byte readable_row_mask; /* The restarted voters that collect the answers of R6. */
 byte first_round_term; /* The highest term in the first round of the voter with an old disk. */
-byte durable_term[MEMBER_COUNT]; /* Nonzero if the promise is unsynced, which H2 excludes. */
+byte durable_term[MEMBER_COUNT]; /* Nonzero if the promise is unsynced. H2 covers only backups. */
 
 #ifndef MAX_RESTART_COUNT
 #define MAX_RESTART_COUNT 255 /* No limit. */
@@ -66,6 +66,14 @@ inline end_hedging(member) {
   received_position[member] = 0;
   durable_term[member] = 0;
   for (peer : 0 .. MEMBER_COUNT - 1) { discard_hedge_answers(member, peer) }
+}
+
+/* A candidate that wins without its own vote leads before its promise is durable. */
+inline leave_promise_unsynced() {
+  durable_term[_pid] =
+    (IS_HEDGED_TERM(promised_term[_pid]) &&
+     HAS_QUORUM(vote_mask[_pid] & ~BIT(_pid), VERSION(durable_position[_pid])) ->
+     promised_term[_pid] - 1 : 0)
 }
 
 #define IS_MEMBERSHIP_DURABLE(member, position) \
@@ -354,6 +362,64 @@ inline waive_hedge_floor(voter) {
       RULE(WAIVER_NEEDS_FINAL_MEMBERSHIP, VERSION(LAST_POSITION(voter)) == FINAL))) ->
     printf("member=%d needs no hedge floor\n", _pid);
     head = 0;
+    set_hedge_floor()
+  }
+}
+
+/*
+ * R1 for an answer with a joint configuration that has another previous spare. If a final one of a
+ * second change precedes it, that is the case above. This is the other case: it precedes the
+ * member's own change. Any such entry but the member's own may have a higher generation.
+ */
+#define IS_OTHER_JOINT_AT(last, index) \
+  ((index) <= INDEX(last) && VERSION(POSITION_IN_TERM(TERM(last), index)) == JOINT && \
+   VERSION(POSITION_IN_TERM(TERM(last), (index) - 1)) == INITIAL && \
+   !CONTAINS(durable_position[_pid], POSITION_IN_TERM(TERM(last), index)))
+inline waive_for_joint_membership(voter) {
+  d_step {
+    HAS_NO_ANSWER && IS_INTACT(_pid) && CHECKED_SPARE == 1 &&
+    VERSION(LAST_POSITION(voter)) == JOINT &&
+    (IS_OTHER_JOINT_AT(LAST_POSITION(voter), 1) || IS_OTHER_JOINT_AT(LAST_POSITION(voter), 2) ||
+     IS_OTHER_JOINT_AT(LAST_POSITION(voter), 3) || IS_OTHER_JOINT_AT(LAST_POSITION(voter), 4)) &&
+    RULE(JOINT_WAIVER_NEEDS_BETTER_LOG, LAST_POSITION(voter) > durable_position[_pid]) ->
+    printf("member=%d takes the joint configuration of voter=%d as later\n", _pid, voter);
+    head = 0;
+    set_hedge_floor()
+  }
+}
+
+/* Member 0 alone has its joint configuration. Member 1 has then committed a whole change. */
+inline start_after_deposed_joint() {
+  head = POSITION(1, 1);
+  entry_term[head] = 1;
+  entry_state[head] = JOINT;
+  term_end[1] = head;
+  durable_position[0] = head;
+  term_primary[1] = NO_MEMBER;
+  commit_position[0] = 0;
+  entry_term[POSITION(2, 0)] = 1;
+  for (ordinal : 1 .. 3) {
+    head = POSITION(2, ordinal);
+    entry_term[head] = 2;
+    entry_state[head] = ordinal - 1
+  }
+  for (peer : 1 .. 2) {
+    promised_term[peer] = 2;
+    durable_position[peer] = head;
+    MATCH_INDEX(1, peer) = 3
+  }
+  term_end[2] = head;
+  term_primary[2] = 1;
+  commit_position[1] = head
+}
+
+/* No rule. A commit of a term above the stored promise may be from the member's own term. */
+inline ask_commit_position() {
+  d_step {
+    HAS_NO_ANSWER && IS_INTACT(_pid) && TERM(committed_position) > promised_term[_pid] &&
+    IS_REMOVED(LATER_COMMIT_GIVES_NO_FLOOR) ->
+    printf("member=%d takes the commit position of a later term\n", _pid);
+    head = committed_position;
     set_hedge_floor()
   }
 }

@@ -345,6 +345,9 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
     "hedge_floor_ends_at_joint_membership": [
         Edit(HEDGE_FLOOR, "!answer.membership.is_joint()", "true"),
     ],
+    "hedge_floor_ends_at_worse_log": [
+        Edit(HEDGE_FLOOR, "answer.last_position > stored_position_", "stored_position_.index > 0"),
+    ],
     "old_disk_reports_hedged_position": [
         Edit(RESTART_CHECK, "if (is_store_intact())", "if (true)"),
     ],
@@ -414,6 +417,8 @@ UNIT_TESTS: dict[str, UnitTest] = {
         "replication_test", "SpareTest.VotersKeepTheWriteWhenTheSpareIsMissingAfterAPowerLoss"),
     "hedge_floor_ends_at_joint_membership": UnitTest(
         "sim_scenarios_test", "SpareScenarioTest.VoterWithAnOldDiskRecordsTheSecuredWriteAgain"),
+    "hedge_floor_ends_at_worse_log": UnitTest(
+        "replication_test", "SpareTest.JointConfigurationOfADeposedPrimaryGivesNoHedgeFloor"),
     "hedge_floor_awaits_incoming_voter": UnitTest(
         "replication_test", "SpareTest.JointConfigurationRestartsWithoutItsSpareAndIncomingVoter"),
     "old_disk_reports_hedged_position": UnitTest(

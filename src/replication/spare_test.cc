@@ -356,6 +356,41 @@ TEST_F(SpareTest, JointConfigurationRestartsWithoutItsSpareAndIncomingVoter) {
   EXPECT_TRUE(elect_any_primary({1, 2}));
 }
 
+TEST_F(SpareTest, VoterThatMissedItsSparesDeletionRestartsInALaterJointConfiguration) {
+  get_member(3).lose_power();
+  ASSERT_TRUE(commit_operation(1, Membership{.generation = 2, .voters = {{1, 1}, {2, 2}, {3, 3}}}));
+  get_member(5).lose_power();
+  ASSERT_TRUE(write_block(1, 0, 2));
+  drop_messages<AppendReply>();
+  Membership membership = make_membership_replacing_member_3();
+  membership.generation = 3;
+  ASSERT_FALSE(commit_operation(1, membership));
+  get_member(1).lose_power();
+  deliver_all_messages();
+  restart_members({3});
+  world.run_for(1s);
+  ASSERT_TRUE(elect_primary(2));
+  expect_seed_on_members(2, {2, 4});
+}
+
+TEST_F(SpareTest, JointConfigurationOfADeposedPrimaryGivesNoHedgeFloor) {
+  const std::vector<Member> voters{{1, 1}, {2, 2}, {3, 3}};
+  ASSERT_TRUE(commit_operation(1, Membership{.generation = 2, .voters = voters}));
+  isolated_ids = {1};
+  ASSERT_FALSE(commit_operation(1, Membership{.generation = 4, .voters = voters}));
+  ASSERT_TRUE(elect_primary(2));
+  ASSERT_TRUE(commit_operation(2, Membership{.generation = 3, .voters = voters, .spare = {5, 5}}));
+  world.run_for(100ms);
+  set_hanging({3});
+  ASSERT_TRUE(write_block(2, 0, 2));
+  ASSERT_GT(secured_position, watermark);
+  discard_pending_writes(3);
+  isolated_ids = {2, 5};
+  restart_members({3});
+  world.run_for(2s);
+  EXPECT_FALSE(get_status(3).can_vote);
+}
+
 TEST_F(SpareTest, WriteBehindAnUncommittedJointConfigurationIsSecuredAndRecovered) {
   isolated_ids = {3, 4};
   set_hanging({2});

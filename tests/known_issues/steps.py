@@ -97,18 +97,6 @@ def restart_daemon(cluster: ProcessCluster, name: str, binary: str = BINARY) -> 
     cluster.wait_until_joined()
 
 
-def pause_during_write(cluster: ProcessCluster, client: NbdClient, name: str) -> None:
-    """Causes a takeover if `name` is the primary of the first group. Overwrites block 0."""
-    cluster.signal_process(name, signal.SIGSTOP)
-    cookie = client.start_write(OLD_BLOCK, 0)
-    is_answered = client.poll_reply(cookie, 0.15)
-    cluster.signal_process(name, signal.SIGCONT)
-    if not is_answered:
-        client.wait_for_reply(cookie)
-    for _ in range(8):  # Prompt commits restore the gateway's commit timeout.
-        client.write_range(OLD_BLOCK)
-
-
 def try_read(client: NbdClient, size: int, offset: int = 0,
              timeout_seconds: float = STALL_SECONDS) -> Optional[bytes]:
     """Returns None if the read fails or stalls."""

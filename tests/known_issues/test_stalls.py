@@ -9,46 +9,11 @@ from known_issues.expectations import (
     STALL_SECONDS, expect_replies, expect_true, fails_always, fails_usually, poll_until)
 from known_issues.steps import (
     BLOCK_BYTES, EXTENT_BYTES, NEW_BLOCK, OLD_BLOCK, STRIPE_BYTES, corrupt_data, create_disk,
-    create_disk_with_spare, find_busiest_primary, find_primary, get_first_group, list_statistics,
-    wait_until_down, wait_until_stored)
+    create_disk_with_spare, find_busiest_primary, find_primary, list_statistics, wait_until_down,
+    wait_until_stored)
 from support.cluster import MIB, wait_until
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
-from support.spares import wait_for_spares
-
-
-@fails_usually
-def test_two_restarted_voters_do_not_wait_for_each_other(process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_cluster(device_profile="nvme", manager_settings={"node_timeout": "4s"})
-    client = create_disk(cluster, EXTENT_BYTES, OLD_BLOCK)
-    spare = wait_for_spares(cluster, "disk")[0]["spare"]
-    primary, (backup, absent_voter) = find_primary(cluster)
-    # The spare is deleted while a voter is absent.
-    cluster.signal_process(absent_voter, signal.SIGSTOP)
-    cluster.run_command("node", "drain", spare, "--no-wait", check=False)
-    poll_until(lambda: get_first_group(cluster)["spare"] is None)
-    time.sleep(0.5)
-    cluster.kill_processes(absent_voter, spare)
-    cluster.run_command("node", "resume", spare, check=False)
-    wait_until_down(cluster, absent_voter, spare)
-    client.write_range(NEW_BLOCK, BLOCK_BYTES)
-    time.sleep(5)  # The manager stops moving the primary away from the failed nodes.
-    if find_primary(cluster)[0] == backup:
-        primary, backup = backup, primary
-    # The joint configuration that replaces that voter reaches the backup, but cannot commit.
-    cluster.signal_process(backup, signal.SIGUSR1)
-    cluster.start_process(spare)
-    poll_until(lambda: spare in get_first_group(cluster)["nodes"])
-    time.sleep(0.4)
-    cluster.kill_processes(primary)
-    cluster.signal_process(backup, signal.SIGUSR2)
-    cluster.start_process(absent_voter)
-    cluster.erase_disk(primary)
-    cluster.start_process(primary)
-
-    with expect_replies():
-        assert client.read_range(BLOCK_BYTES, BLOCK_BYTES, 2 * STALL_SECONDS) == NEW_BLOCK
 
 
 @fails_usually

@@ -31,7 +31,11 @@ CONFIGURATIONS = {
     "clone": "clone.pml MAX_GENERATION=4",
     "spare": "log.pml WITH_SPARE MAX_TERM=2 MAX_INDEX=2",
     "spare_three_terms": f"{SPARE} MAX_TERM=3 MAX_INDEX=1",
+    "spare_second_term": f"{SPARE} MAX_TERM=3 MAX_INDEX=2 HEDGED_TERM=2 MAX_RESTART_COUNT=1",
     "spare_change": f"{SPARE} MAX_TERM=2 MAX_INDEX=2 WITH_SPARE_CHANGE",
+    "spare_deposed_joint": (
+        f"{SPARE} MAX_TERM=3 MAX_INDEX=4 WITH_SPARE_CHANGE WITH_DEPOSED_JOINT HEDGED_TERM=2"
+    ),
     "spare_upgrade": f"{SPARE} MAX_TERM=2 MAX_INDEX=3 WITH_SPARE_CHANGE WITHOUT_FIRST_SPARE",
     "spare_old_disk": f"{SPARE} MAX_TERM=2 MAX_INDEX=1 WITH_OLD_DISK",
     "old_spare": f"{SPARE} MAX_TERM=2 MAX_INDEX=1 WITH_OLD_SPARE",
@@ -101,6 +105,8 @@ RULE_CONFIGURATIONS = {
     "READ_NAMES_SECURED_POSITION": "spare",
     "RESTART_NEEDS_HEDGE_FLOOR": "spare",
     "RESTART_SEALS_SPARE": "spare",
+    "LATER_COMMIT_GIVES_NO_FLOOR": "spare_second_term",
+    "JOINT_WAIVER_NEEDS_BETTER_LOG": "spare_deposed_joint",
     "HEDGE_FLOOR_AWAITS_ALL_VOTERS": "spare",
     "PROBE_DISCARDS_RECEIPTS": "spare",
     "RECEIPT_NEEDS_DURABLE_PROMISE": "spare_three_terms",

@@ -25,7 +25,10 @@ HedgeFloor::HedgeFloor(MemberContext& context)
     : context_(context),
       nonce_(context.node.runtime.random.draw_bits()),
       membership_(find_stored_membership(context.stored)),
-      confirmed_term_(context.get_promised_term()) {}
+      confirmed_term_(context.get_promised_term()),
+      stored_position_(context.stored.get_log_tail().empty()
+                           ? context.log.get_last_position()
+                           : context.stored.get_log_tail().back().position) {}
 
 bool HedgeFloor::may_spare_hold_next_entry() const {
   const LogPosition last_position = context_.log.get_last_position();
@@ -57,10 +60,18 @@ void HedgeFloor::update_floor(const Evidence& evidence) {
   use_all_answers(evidence);
 }
 
+// An answer shows only its newest membership. If that is joint, a final one with its active spare
+// precedes it. A better log has the committed joint configuration that introduced this voter's
+// spare, so there a final one with another spare is a later one. In a worse log it may be older.
+bool HedgeFloor::has_later_final_membership(const ProbeReply& answer) const {
+  return answer.membership.get_version() > membership_.get_version() &&
+         (!answer.membership.is_joint() || (answer.membership.get_active_spare() != get_spare() &&
+                                            answer.last_position > stored_position_));
+}
+
 void HedgeFloor::use_single_answer(const ProbeReply& answer) {
   // Its joint configuration has committed, and with it every entry secured under `membership_`.
-  if (!answer.membership.is_joint() &&
-      answer.membership.get_version() > membership_.get_version()) {
+  if (has_later_final_membership(answer)) {
     lower_floor({});
   }
   // This primary has every secured entry, and the probe has made it discard the confirmations.

@@ -40,6 +40,7 @@ class HedgeFloor {
 
  private:
   void lower_floor(LogPosition position) { floor_ = std::min(floor_.value_or(position), position); }
+  bool has_later_final_membership(const ProbeReply& answer) const;
   void use_single_answer(const ProbeReply& answer);
   void use_all_answers(const Evidence& evidence);
 
@@ -49,6 +50,8 @@ class HedgeFloor {
   Membership membership_;
   // The highest term in which it can have done so.
   Term confirmed_term_;
+  // The end of the stored log at the restart, with the suspended entries.
+  const LogPosition stored_position_;
   bool is_term_known_ = false;
   std::optional<SealReply> seal_;
   std::optional<LogPosition> floor_;
