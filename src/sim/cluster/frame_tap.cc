@@ -110,6 +110,13 @@ class FrameTap::TappedConnection final : public Connection {
     std::swap(duplicates_[tap_.random_.draw_below(duplicates_.size())], duplicates_.back());
     Bytes frame = std::move(duplicates_.back());
     duplicates_.pop_back();
+    // To the node, this is a resend.
+    FrameHeader header;
+    std::memcpy(&header, frame.data(), sizeof(header));
+    if (const auto type = static_cast<MessageType>(frame[kPrefixSize - 1]);
+        type == get_message_type<CommitRequest>() && header.payload_size > 0 && tap_.on_write_) {
+      tap_.on_write_(type, std::span(frame).last(header.payload_size));
+    }
     return frame;
   }
 
