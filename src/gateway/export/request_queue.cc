@@ -18,6 +18,7 @@ constexpr size_t kBackgroundLimit = DispatchWindow::kMaxLimit / 2;
 constexpr int64_t kOvertakingRatio = 3;
 // Bounds the time to select a request. It is the queue depth of one NBD connection.
 constexpr ptrdiff_t kMaxSearchedRequests = 256;
+constexpr Duration kRepairCheckInterval = 250ms;
 
 // One primary commits less than a gateway can send, so the groups of a volume take turns. Reads of
 // a guest are limited by the gateway, and taking turns would only make their replies a burst.
@@ -175,6 +176,9 @@ void RequestQueue::admit_request(std::list<Request>::iterator request, Instant n
 
 void RequestQueue::start_serving() {
   is_serving_ = true;
+  for (GroupWrite* write : list_writes()) {
+    write->set_held(false);
+  }
   for (Flow& flow : flows_) {
     dispatch_pieces(flow);
   }
@@ -188,8 +192,60 @@ void RequestQueue::pause_serving(Callback<> on_idle) {
 }
 
 void RequestQueue::report_if_idle() {
-  if (on_idle_ && std::ranges::all_of(flows_, &DispatchWindow::is_empty, &Flow::window)) {
+  if (!on_idle_ || !std::ranges::all_of(flows_, &DispatchWindow::is_empty, &Flow::window)) {
+    return;
+  }
+  const std::vector<GroupWrite*> writes = list_writes();
+  if (std::ranges::none_of(writes, &GroupWrite::is_sequenced)) {
+    for (GroupWrite* write : writes) {
+      write->set_held(true);
+    }
     context_.pool.get_runtime().loop.defer(std::exchange(on_idle_, nullptr));
+  }
+}
+
+std::vector<GroupWrite*> RequestQueue::list_writes() {
+  std::vector<GroupWrite*> writes;
+  for (Request& request : requests_) {
+    for (Piece& piece : request.pieces) {
+      if (auto* write = std::get_if<GroupWrite>(&piece.operation)) {
+        writes.push_back(write);
+      }
+    }
+  }
+  return writes;
+}
+
+// A block without a reachable, intact copy can stay so for hours. The pieces that wait for it must
+// delay neither other blocks, nor a fence, nor the overwrite that repairs it.
+void RequestQueue::check_waiting_pieces() {
+  std::vector<GroupWrite*> waiting_writes = list_writes();
+  std::erase_if(waiting_writes,
+                [](const GroupWrite* write) { return !write->is_waiting_for_repair(); });
+  bool has_waiting_piece = false;
+  for (Request& request : requests_) {
+    for (Piece& piece : request.pieces) {
+      const auto* write = std::get_if<GroupWrite>(&piece.operation);
+      if (write == nullptr
+              ? std::get<GroupRead>(piece.operation).is_waiting_for_repair()
+              : !waiting_writes.empty() && !write->is_sequenced() &&
+                    std::ranges::any_of(piece.group->writes, &GroupWrite::is_waiting_for_repair)) {
+        request.flow->window.remove_piece(std::exchange(piece.cost, 0));
+        has_waiting_piece = true;
+      }
+    }
+  }
+  for (GroupWrite* write : waiting_writes) {
+    write->yield_blocks();
+  }
+  if (!requests_.empty()) {
+    repair_check_timer_.start(kRepairCheckInterval, [this] { check_waiting_pieces(); });
+  }
+  if (has_waiting_piece) {
+    for (Flow& flow : flows_) {
+      dispatch_pieces(flow);
+    }
+    report_if_idle();
   }
 }
 
@@ -259,6 +315,9 @@ void RequestQueue::start_piece(std::list<Request>::iterator request, Interval by
   piece->cost = cost;
   piece->index = request->piece_count++;
   request->flow->window.add_piece(cost, piece->start_time);
+  if (!repair_check_timer_.is_pending()) {
+    repair_check_timer_.start(kRepairCheckInterval, [this] { check_waiting_pieces(); });
+  }
   const ByteRange range = request->get_piece_range(bytes);
   if (request->is_write()) {
     piece->operation.emplace<GroupWrite>(
@@ -282,6 +341,9 @@ void RequestQueue::start_piece(std::list<Request>::iterator request, Interval by
 }
 
 void RequestQueue::record_latency(const Piece& piece, BaseLatency& base_latency, Duration latency) {
+  if (piece.cost == 0) {
+    return;
+  }
   const Instant now = context_.pool.get_time();
   const Request& request = *piece.request;
   // Logs yield only to each other.
@@ -402,6 +464,7 @@ void RequestQueue::fail_requests(const Error& error) {
     complete_request(request);
   }
   standby_.reset();
+  on_idle_ = nullptr;
   unadmitted_requests_.clear();
   for (Flow& flow : flows_) {
     flow.waiting.clear();

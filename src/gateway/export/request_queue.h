@@ -38,7 +38,8 @@ class RequestQueue {
   // Requests wait until this call.
   void start_serving();
   bool is_serving() const { return is_serving_; }
-  // Starts no more pieces until start_serving(). `on_idle` is deferred once none is in flight.
+  // Starts no more pieces until start_serving(). `on_idle` is deferred once none is in flight,
+  // except for reads and unsequenced writes that wait for a repair.
   void pause_serving(Callback<> on_idle);
   // Zero is unlimited. The limits also apply to the requests that are waiting.
   void set_limits(uint64_t iops, uint64_t bytes_per_second);
@@ -67,7 +68,7 @@ class RequestQueue {
     Instant start_time;
     GroupClient* group = nullptr;
     Interval bytes;
-    size_t cost = 0;
+    size_t cost = 0;  // Zero once it has left the window to wait for a repair.
     size_t index = 0;
     std::variant<std::monostate, GroupRead, GroupWrite> operation;
   };
@@ -128,6 +129,8 @@ class RequestQueue {
   void stop_splitting(std::list<Request>::iterator request);
   void complete_request(Request& request);
   void report_if_idle();
+  void check_waiting_pieces();
+  std::vector<GroupWrite*> list_writes();
 
   GatewayContext& context_;
   const std::vector<std::unique_ptr<GroupClient>>& groups_;
@@ -141,6 +144,7 @@ class RequestQueue {
   RateLimiter iops_limiter_;
   RateLimiter bandwidth_limiter_;
   Timer throttle_timer_;
+  Timer repair_check_timer_{context_.pool.get_runtime().loop};
   std::unique_ptr<Standby> standby_;
   std::deque<std::list<Request>::iterator> unadmitted_requests_;
   std::array<Flow, kFlowCount> flows_;

@@ -42,6 +42,9 @@ uint64_t VolumeRequest::find_piece_end(uint64_t piece_offset) const {
     const bool is_last = piece_offset / kExtentSize == offset / kExtentSize + kGroupsPerStripe - 1;
     return is_change_query() && is_last ? end_offset : end;
   }
+  if (end_offset - offset <= kMaxPieceBytes) {
+    return end;
+  }
   const bool is_partial_block = piece_offset != block_offset || end - piece_offset < kBlockSize;
   return is_partial_block ? std::min(end, block_offset + kBlockSize) : round_down(end, kBlockSize);
 }

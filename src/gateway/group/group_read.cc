@@ -1,6 +1,7 @@
 #include "gateway/group/group_read.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "base/backoff.h"
 #include "base/rare_path.h"
@@ -18,8 +19,9 @@ constexpr Duration kInitialRetryDelay = 200us;
 constexpr Duration kMaxRetryDelay = 50ms;
 // Longer than a commit or a membership change takes while the group has a primary.
 constexpr Duration kBarrierDelay = 5ms;
-// Members repair each other, so different damaged blocks on all three are temporary.
+// A retired member can still repair a block that is corrupt on all three voters.
 constexpr Duration kRepairTimeout = 3s;
+constexpr Duration kMinRepairWait = 200ms;
 constexpr Duration kLaggingMemberAvoidance = 5ms;
 constexpr Duration kUnusableMemberAvoidance = 200ms;
 constexpr Duration kInitialOriginTimeout = 250ms;
@@ -71,6 +73,11 @@ GroupRead::GroupRead(GroupClient& group, Kind kind, BlockRange blocks, SnapshotE
     watermark_ = group_.get_stream().get_watermark();
     start_round();
   }));
+}
+
+bool GroupRead::is_waiting_for_repair() const {
+  return (has_met_missing_copy_ && pool_.get_time() - start_time_ >= kMinRepairWait) ||
+         (origin_read_ && origin_read_->is_waiting_for_repair());
 }
 
 HedgeDelay& GroupRead::get_hedge_delay() const {
@@ -206,8 +213,10 @@ void GroupRead::hedge_requests() {
 }
 
 void GroupRead::retry_round() {
-  if (corruption_start_time_ && pool_.get_time() - *corruption_start_time_ >= kRepairTimeout &&
-      round_count_ > 8) {
+  if (corruption_start_time_ && kind_ == Kind::kData && blocks_.count > 1) {
+    read_blocks_separately();
+  } else if (corruption_start_time_ &&
+             pool_.get_time() - *corruption_start_time_ >= kRepairTimeout && round_count_ > 8) {
     count_rare_path<"gateway.all_copies_corrupt">();
     on_done_(make_error(ErrorCode::kCorruption,
                         "every copy of first_block={} block_count={} in group_id={} is corrupt",
@@ -264,10 +273,10 @@ void GroupRead::handle_rejection(Source& source, const Rejection& rejection) {
   }
   switch (rejection.reason) {
     case Reason::kCorrupt:
-      source.has_confirmed = source.is_corrupt = true;
+      source.has_confirmed = source.is_corrupt = has_met_missing_copy_ = true;
       break;
     case Reason::kIncomplete:
-      source.has_confirmed = true;
+      source.has_confirmed = has_met_missing_copy_ = true;
       group_.avoid_member(source.member.id, kUnusableMemberAvoidance);
       break;
     case Reason::kBehind:
@@ -330,6 +339,33 @@ void GroupRead::advance_round() {
     return;
   }
   on_done_(std::move(*data_reply_));
+}
+
+// A member refuses the whole range for one corrupt block, and each may have another.
+void GroupRead::read_blocks_separately() {
+  for (Source& source : sources_) {
+    source.exchange.close();
+  }
+  data_reply_ =
+      ReadReply{.kind = kind_, .data = Buffer::allocate(size_t{blocks_.count} * kBlockSize)};
+  for (uint32_t index = 0; index < blocks_.count; ++index) {
+    block_reads_.push_back(std::make_unique<GroupRead>(
+        group_, kind_, BlockRange{blocks_.first + index, 1}, snapshot_epoch_,
+        [this, index](Result<ReadReply> reply) { handle_block_reply(index, std::move(reply)); },
+        Options{options_.is_background}));
+  }
+}
+
+void GroupRead::handle_block_reply(uint32_t index, Result<ReadReply> reply) {
+  if (!reply) {
+    on_done_(std::move(reply));
+    return;
+  }
+  std::ranges::copy(reply->data.get_bytes(), data_reply_->data.data() + size_t{index} * kBlockSize);
+  block_reads_[index].reset();
+  if (std::ranges::all_of(block_reads_, std::logical_not())) {
+    on_done_(std::move(*data_reply_));
+  }
 }
 
 void GroupRead::read_origin() {

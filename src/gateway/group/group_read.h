@@ -2,6 +2,7 @@
 
 #include <array>
 #include <optional>
+#include <vector>
 
 #include "gateway/group/group_client.h"
 
@@ -26,6 +27,9 @@ class GroupRead {
   GroupRead(GroupClient& group, ReadRequest::Kind kind, BlockRange blocks,
             SnapshotEpoch snapshot_epoch, Callback<Result<ReadReply>> on_done,
             Options options = {});
+
+  // True if the read has lasted, because no reachable member has an intact copy of some block.
+  bool is_waiting_for_repair() const;
 
  private:
   enum class Progress : uint8_t { kUnsent, kPending, kEnded };
@@ -61,6 +65,8 @@ class GroupRead {
   bool is_reply_valid(const ReadReply& reply) const;
   bool is_data_source_stalled(const Source& alternative) const;
   void advance_round();
+  void read_blocks_separately();
+  void handle_block_reply(uint32_t index, Result<ReadReply> reply);
   void read_origin();
   void abandon_origin_read();
 
@@ -87,6 +93,8 @@ class GroupRead {
   MemberId data_member_id_ = 0;
   std::shared_ptr<OriginGroup> origin_;
   std::unique_ptr<GroupRead> origin_read_;
+  std::vector<std::unique_ptr<GroupRead>> block_reads_;  // Null once finished.
+  bool has_met_missing_copy_ = false;
   bool is_hedged_ = false;
   bool needs_barrier_ = false;
   std::optional<Lifetime> barrier_lifetime_;

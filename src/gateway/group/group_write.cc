@@ -36,11 +36,42 @@ GroupWrite::GroupWrite(GroupClient& group, ByteRange range, Buffer data, Callbac
   start_if_unblocked();
 }
 
-GroupWrite::~GroupWrite() {
+GroupWrite::~GroupWrite() { release_blocks(); }
+
+void GroupWrite::release_blocks() {
   for (auto later = group_.writes.erase(std::ranges::find(group_.writes, this));
        later != group_.writes.end(); ++later) {
     (*later)->blocker_count_ -= (*later)->range_.blocks.overlaps(range_.blocks) ? 1 : 0;
   }
+}
+
+bool GroupWrite::is_waiting_for_repair() const {
+  return state_ == State::kFetching &&
+         std::ranges::any_of(partial_blocks_, [](const PartialBlock& block) {
+           return block.read && block.read->is_waiting_for_repair();
+         });
+}
+
+void GroupWrite::yield_blocks() {
+  const int64_t overlap_count = std::ranges::count_if(group_.writes, [&](const GroupWrite* write) {
+    return write != this && write->range_.blocks.overlaps(range_.blocks);
+  });
+  if (overlap_count == 0) {
+    return;
+  }
+  release_blocks();
+  group_.writes.push_back(this);
+  state_ = State::kBlocked;
+  blocker_count_ = overlap_count;
+  for (PartialBlock& block : partial_blocks_) {
+    block = {.index = block.index};
+  }
+  resume_writes(group_);
+}
+
+void GroupWrite::set_held(bool is_held) {
+  is_held_ = is_held;
+  commit_if_fetched();
 }
 
 void GroupWrite::resume_writes(GroupClient& group) {
@@ -83,21 +114,20 @@ void GroupWrite::fetch_partial_block(PartialBlock& partial_block) {
 }
 
 void GroupWrite::commit_if_fetched() {
-  if (state_ != State::kFetching ||
+  if (state_ != State::kFetching || is_held_ ||
       std::ranges::any_of(partial_blocks_,
                           [](const PartialBlock& block) { return block.old_data.empty(); })) {
     return;
   }
   GatewayContext& context = group_.get_context();
   if (!range_.is_aligned()) {
-    const bool is_zeroing = data_.empty();
-    if (!is_zeroing) {
+    if (!is_zeroing_) {
       collect_followers();
     }
     data_ = merge_blocks();
     // Zeroing part of a hole must not allocate it.
-    if (is_zeroing &&
-        std::memcmp(data_.data(), context.get_zeroes(kBlockSize).data(), kBlockSize) == 0) {
+    if (is_zeroing_ &&
+        std::memcmp(data_.data(), context.get_zeroes(data_.size()).data(), data_.size()) == 0) {
       data_ = {};
     }
   }
@@ -186,6 +216,9 @@ void GroupWrite::handle_commit(const CommitReply& reply, const Result<>& result)
       }
     }
   }
+  if (result && try_trim_zeroed_blocks()) {
+    return;
+  }
   for (GroupWrite* follower : followers_) {
     const Instant admission_time = follower->trace_.admission_time;
     follower->trace_ = trace_;
@@ -198,6 +231,22 @@ void GroupWrite::handle_commit(const CommitReply& reply, const Result<>& result)
   for (GroupWrite* follower : followers) {
     follower->on_done_(result);
   }
+}
+
+// Unaligned zeroing is one write, and so atomic. This trim frees its whole blocks, and changes no
+// contents, so its result does not matter.
+bool GroupWrite::try_trim_zeroed_blocks() {
+  const BlockNumber first = (range_.get_first_byte() + kBlockSize - 1) / kBlockSize;
+  const BlockNumber end = range_.get_end_byte() / kBlockSize;
+  if (!is_zeroing_ || data_.empty() || first >= end) {
+    return false;
+  }
+  group_.commit_mutation({.kind = Mutation::Kind::kTrim, .blocks = {first, end - first}},
+                         [this](const CommitReply& reply, const Result<>& /*result*/) {
+                           group_.raise_snapshot_clock(reply.snapshot_epoch);
+                           on_done_({});
+                         });
+  return true;
 }
 
 }  // namespace steadydisk

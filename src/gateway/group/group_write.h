@@ -21,7 +21,7 @@ struct ByteRange {
 // commits. Waiting writes that continue it within a block share its log entry and its result.
 class GroupWrite {
  public:
-  // Empty `data` zeroes the range, which must then be aligned or inside one block. `on_done` never
+  // Empty `data` zeroes the range, which must then be aligned or fit one message. `on_done` never
   // runs inside the constructor, and must destroy the write.
   GroupWrite(GroupClient& group, ByteRange range, Buffer data, Callback<Result<>> on_done);
   ~GroupWrite();
@@ -32,6 +32,14 @@ class GroupWrite {
   bool is_sequenced() const { return state_ == State::kSequenced; }
   const WriteTrace& get_trace() const { return trace_; }
 
+  // True if it needs the contents of a partial block of which no intact copy is reachable.
+  bool is_waiting_for_repair() const;
+  // Lets the later writes to its blocks go first, since one may replace that block. The write must
+  // not be sequenced.
+  void yield_blocks();
+  // While it is held, a write takes no sequence number.
+  void set_held(bool is_held);
+
  private:
   enum class State : uint8_t { kBlocked, kFetching, kSequenced };
   struct PartialBlock {
@@ -40,6 +48,7 @@ class GroupWrite {
     Buffer old_data;
   };
 
+  void release_blocks();
   void start_if_unblocked();
   // Does nothing if the block is fetched, or being fetched.
   void fetch_partial_block(PartialBlock& partial_block);
@@ -47,12 +56,15 @@ class GroupWrite {
   void collect_followers();
   Buffer merge_blocks() const;
   void handle_commit(const CommitReply& reply, const Result<>& result);
+  bool try_trim_zeroed_blocks();
 
   GroupClient& group_;
   ByteRange range_;
   Buffer data_;
   Callback<Result<>> on_done_;
   State state_ = State::kBlocked;
+  bool is_zeroing_ = data_.empty();
+  bool is_held_ = false;
   int64_t blocker_count_ = 0;  // Earlier writes that overlap `range_.blocks`.
   WriteTrace trace_;
   BlockRange entry_blocks_;             // `range_.blocks`, extended over the followers.
