@@ -24,6 +24,18 @@ Designs that were considered and not built:
 - A handshake that waits for the state file. It would close a window of milliseconds that also needs the manager to be
   absent, and make each open depend on the local disk.
 
+The first version checked a process with `kill(pid, 0)`, and so took a killed, unreaped QEMU for a user of its volume.
+
+A second tester (a model) then found six more faults, which are fixed too:
+
+- A process's second open erased the record of its connection to an ended attachment.
+- The loss of one TCP connection went unrecorded while another was open.
+- A source that restarted with the grant of a forced abort did not notice the destination's writes. A record now follows
+  its gateway's renewals, and an opening ends the clients whose grant is below one that it finds in a group.
+- A manager of 0.2.0 cannot have a presumed client forgotten, so a gateway ignores those under one, and the option fails.
+- The manager enforced its copy after the gateway's rollback, and refused every attach.
+- After a rollback and another upgrade, the gateway discarded the manager's copy. It now merges it.
+
 **Test.** `FormerClientTest` and `tests/e2e/test_reconnecting_clients.py`.
 
 **Cost.** A save of the state file for each client's first open and last close. A process that legitimately opens a

@@ -12,6 +12,9 @@ independent.
 **Fix.** The volume's record says whether its attachment's last migration ended in a handover. The tasks of one abort
 share their release queries, and none proceeds until every destination has agreed.
 
+The first version was a flag, which a manager of 0.2.0 kept through a handover, so that `--finish` failed after a
+completed migration. Another tester found that. The field is now the grant for which it holds.
+
 **Test.** `StaleGatewayTest.FinishSucceedsOnlyAfterAHandover` and `RefusedAbortEndsNoneOfItsMigrations`.
 
 **Cost.** None. An attachment that an older manager began has no such record until its next migration ends.

@@ -93,6 +93,11 @@ void AdminClient::send_or_refuse(const PendingRequest& pending, const proto::Cat
              (request.has_delete_volumes() || request.has_delete_snapshots())) {
     refuse_request(ErrorCode::kUnsupportedVersion,
                    "a deletion by id needs a leading manager of release 0.2.1 or later");
+  } else if ((clock == nullptr || !clock->checks_subject_id()) &&
+             (request.attach_volumes().forget_clients() ||
+              request.migrate_volumes().forget_clients())) {
+    refuse_request(ErrorCode::kUnsupportedVersion,
+                   "--forget-clients needs a leading manager of release 0.2.1 or later");
   } else {
     link_.send(pending.message);
   }

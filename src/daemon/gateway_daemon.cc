@@ -1,11 +1,12 @@
 #include "daemon/gateway_daemon.h"
 
+#include <poll.h>
 #include <spdlog/spdlog.h>
-
-#include <csignal>
+#include <sys/syscall.h>
 
 #include "nbd/server.h"
 #include "nbd/start_tls_network.h"
+#include "posix/descriptor.h"
 #include "posix/files.h"
 #include "uring/atomic_state_file.h"
 
@@ -29,6 +30,16 @@ Result<> check_tcp_listener(const std::string& address, const DaemonSecurity& se
                       address);
   }
   return {};
+}
+
+// Unlike kill(), a pidfd tells a zombie from a running process. In doubt, the process is running.
+bool is_process_running(uint32_t process_id) {
+  const FileDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, process_id, 0)));
+  if (!process.is_valid()) {
+    return errno != ESRCH;
+  }
+  pollfd entry{.fd = process.get(), .events = POLLIN};
+  return poll(&entry, 1, 0) <= 0;
 }
 
 // A loop notices that it was paused only by an overdue timer. Without this one, the requests that
@@ -75,9 +86,7 @@ Result<> GatewayDaemon::run_daemon() {
   }
   gateway.boot_id = std::move(*boot_id);
   gateway.socket_path = std::filesystem::absolute(nbd_socket);
-  gateway.is_process_running = [](uint32_t process_id) {
-    return kill(static_cast<pid_t>(process_id), 0) == 0 || errno != ESRCH;
-  };
+  gateway.is_process_running = is_process_running;
   const Runtime runtime = (*process)->get_runtime();
   AtomicStateFile state_file((*process)->get_loop(), data_directory / "gateway.state");
   const auto service =

@@ -20,19 +20,37 @@ proto::ExportClients presume_clients(const proto::GatewayState& state) {
   return presumed;
 }
 
+void erase_clients(proto::ExportClients& copy,
+                   absl::FunctionRef<bool(const proto::ExportClient&)> is_selected) {
+  auto& clients = *copy.mutable_clients();
+  clients.erase(std::remove_if(clients.begin(), clients.end(), is_selected), clients.end());
+}
+
 }  // namespace
 
 void ClientRecovery::load_state(const proto::GatewayState& state, ClientLedger& ledger) {
   file_sequence_ = state.clients().sequence();
-  // After a rollback, the manager's copy lacks the clients of the earlier release.
-  accepts_manager_copy_ = state.has_clients();
-  load_copy(state.has_clients() ? state.clients() : presume_clients(state), ledger);
+  if (!state.has_clients()) {
+    presumed_ = presume_clients(state);
+  }
+  load_copy(presumed_ ? *presumed_ : state.clients(), ledger);
 }
 
-void ClientRecovery::load_manager_copy(const proto::ExportClients& copy, ClientLedger& ledger) {
-  if (std::exchange(accepts_manager_copy_, false) && copy.sequence() > file_sequence_) {
-    load_copy(copy, ledger);
+void ClientRecovery::load_manager_copy(proto::ExportClients copy, ClientLedger& ledger) {
+  if (!std::exchange(accepts_manager_copy_, false) || copy.sequence() <= file_sequence_) {
+    return;
   }
+  if (presumed_) {
+    // The copy is from before a rollback. Of an attached volume, only its former processes count.
+    erase_clients(copy, [this](const proto::ExportClient& client) {
+      return (client.process_id() == 0 || !client.has_export_ended()) &&
+             std::ranges::count(presumed_->clients(), client.export_name(),
+                                &proto::ExportClient::export_name) > 0;
+    });
+  } else {
+    ledger.forget_loaded_clients();
+  }
+  load_copy(std::move(copy), ledger);
 }
 
 proto::ExportClients ClientRecovery::make_copy(const ClientLedger& ledger) const {
@@ -47,10 +65,7 @@ proto::ExportClients ClientRecovery::make_copy(const ClientLedger& ledger) const
 void ClientRecovery::load_copy(proto::ExportClients copy, ClientLedger& ledger) {
   sequence_ = std::max(sequence_, copy.sequence());
   if (copy.boot_id() != options_.boot_id) {
-    auto& clients = *copy.mutable_clients();
-    clients.erase(std::remove_if(clients.begin(), clients.end(),
-                                 [](const auto& client) { return client.process_id() != 0; }),
-                  clients.end());
+    erase_clients(copy, [](const proto::ExportClient& client) { return client.process_id() != 0; });
   }
   ledger.load_clients(copy);
   ledger.forget_exited_processes(options_.is_process_running);

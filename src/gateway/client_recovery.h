@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "gateway/export/client_ledger.h"
 #include "gateway/export/gateway_state.pb.h"
 #include "gateway/gateway.h"
@@ -14,7 +16,7 @@ class ClientRecovery {
 
   void load_state(const proto::GatewayState& state, ClientLedger& ledger);
   // Call with each registration's copy, before the assignments that follow it.
-  void load_manager_copy(const proto::ExportClients& copy, ClientLedger& ledger);
+  void load_manager_copy(proto::ExportClients copy, ClientLedger& ledger);
 
   void record_change() { ++sequence_; }
   proto::ExportClients make_copy(const ClientLedger& ledger) const;
@@ -24,7 +26,8 @@ class ClientRecovery {
 
   const GatewayOptions& options_;
   uint64_t sequence_ = 0;
-  uint64_t file_sequence_ = 0;  // At the start of this process.
+  uint64_t file_sequence_ = 0;                    // At the start of this process.
+  std::optional<proto::ExportClients> presumed_;  // If an earlier release has written the file.
   bool accepts_manager_copy_ = true;
 };
 

@@ -223,6 +223,7 @@ class ManagedGateway final : public Gateway {
                                       cluster_id, cluster_id_)});
       return;
     }
+    exports_->get_clients().set_presumed_clients_ignored(!registered.has_clients());
     client_recovery_.load_manager_copy(registered.clients(), exports_->get_clients());
     is_registered_ = true;
     schedule_advance();

@@ -1,6 +1,7 @@
 """A client that outlives its attachment never reaches a later one of the same name."""
 
 import contextlib
+import os
 import subprocess
 from collections.abc import Callable, Iterator
 
@@ -23,12 +24,12 @@ def start_gateway(cluster: Cluster) -> None:
 
 
 @contextlib.contextmanager
-def run_idle_qemu(cluster: Cluster) -> Iterator[None]:
+def run_idle_qemu(cluster: Cluster) -> Iterator[subprocess.Popen[bytes]]:
     with subprocess.Popen(["qemu-io", "--format", "raw", cluster.get_nbd_uri("disk")],
                           stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
         try:
             assert process.stdout is not None and process.stdout.read(9) == b"qemu-io> "
-            yield
+            yield process
         finally:
             process.kill()
 
@@ -50,11 +51,13 @@ def test_process_of_a_fenced_attachment_is_refused(cluster: Cluster) -> None:
 
 def test_disconnected_process_uses_its_volume_until_it_exits(cluster: Cluster) -> None:
     cluster.create_attached_volume("disk", MIB)
-    with run_idle_qemu(cluster):
+    with run_idle_qemu(cluster) as process:
         kill_gateway_with_clients(cluster)
         start_gateway(cluster)
         assert_failure(cluster.run_command("volume", "detach", "disk", check=False), "in use")
-    cluster.run_command("volume", "detach", "disk")
+        process.kill()
+        os.waitid(os.P_PID, process.pid, os.WEXITED | os.WNOWAIT)  # It remains a zombie.
+        cluster.run_command("volume", "detach", "disk")
     cluster.run_command("volume", "attach", "disk", "--gateway", "gateway-0")
 
 

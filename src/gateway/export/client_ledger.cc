@@ -32,6 +32,10 @@ bool is_export_assigned(const proto::ExportClient& client, const proto::VolumeAs
   return !client.has_export_ended() && (header.grant() == client.grant() || is_renewal);
 }
 
+bool is_current_before(const proto::ExportClient& client, uint64_t grant) {
+  return client.snapshot_epoch() == 0 && !client.has_export_ended() && client.grant() < grant;
+}
+
 }  // namespace
 
 Result<std::vector<ClientLedger::RecordPointer>> ClientLedger::add_connection(
@@ -50,6 +54,9 @@ Result<std::vector<ClientLedger::RecordPointer>> ClientLedger::add_connection(
 
 Result<> ClientLedger::check_client(const proto::ExportClient& client) const {
   for (const auto& [volume_id, record] : records_) {
+    if (record->client.is_presumed() && ignores_presumed_clients_) {
+      continue;
+    }
     // A process does not reconnect while its connection is open. Over TCP, a close can be lost.
     if (may_be_same_client(record->client, client) && !is_same_export(record->client, client) &&
         (record->connection_count == 0 || record->client.process_id() == 0)) {
@@ -70,8 +77,7 @@ Result<> ClientLedger::check_client(const proto::ExportClient& client) const {
 
 ClientLedger::RecordPointer ClientLedger::add_client(const proto::ExportClient& client) {
   erase_records([&](const Record& record) {
-    return may_be_same_client(record.client, client) &&
-           (record.client.is_presumed() || !is_same_export(record.client, client));
+    return record.client.is_presumed() && may_be_same_client(record.client, client);
   });
   RecordPointer record = find_record(client);
   if (!record) {
@@ -86,10 +92,10 @@ ClientLedger::RecordPointer ClientLedger::add_client(const proto::ExportClient& 
 }
 
 void ClientLedger::remove_connection(const RecordPointer& record, bool has_client_ended) {
+  record->is_disconnected |= !has_client_ended;
   if (--record->connection_count > 0) {
     return;
   }
-  record->is_disconnected |= !has_client_ended;
   if (record->is_disconnected) {
     on_change_();
   } else {
@@ -97,8 +103,11 @@ void ClientLedger::remove_connection(const RecordPointer& record, bool has_clien
   }
 }
 
-void ClientLedger::load_clients(const proto::ExportClients& saved) {
+void ClientLedger::forget_loaded_clients() {
   erase_records([](const Record& record) { return record.is_from_predecessor; });
+}
+
+void ClientLedger::load_clients(const proto::ExportClients& saved) {
   for (const proto::ExportClient& client : saved.clients()) {
     if (!find_record(client)) {
       records_.emplace(
@@ -137,6 +146,22 @@ void ClientLedger::end_session_clients(uint64_t volume_id, uint64_t grant) {
       set_export_ended(record, true);
     }
   }
+}
+
+void ClientLedger::renew_clients(uint64_t volume_id, uint64_t grant) {
+  for (auto [element, end] = records_.equal_range(volume_id); element != end; ++element) {
+    if (proto::ExportClient& client = element->second->client; is_current_before(client, grant)) {
+      client.set_grant(grant);
+      on_change_();
+    }
+  }
+}
+
+bool ClientLedger::has_client_before(uint64_t volume_id, uint64_t grant) const {
+  const auto [begin, end] = records_.equal_range(volume_id);
+  return std::any_of(begin, end, [&](const auto& element) {
+    return is_current_before(element.second->client, grant);
+  });
 }
 
 void ClientLedger::forget_ended_clients(const std::string& name) {

@@ -37,8 +37,9 @@ class ClientLedger {
   // `has_client_ended` means that the client has closed the connection, and will not reconnect.
   void remove_connection(const RecordPointer& record, bool has_client_ended);
 
-  // Replaces the clients of earlier processes of this gateway. They count as disconnected.
+  // Adds the clients of earlier processes of this gateway. They count as disconnected.
   void load_clients(const proto::ExportClients& saved);
+  void forget_loaded_clients();  // Except those that have reconnected.
   void list_clients(proto::ExportClients& output) const;
   // Call with each new header of a volume. It is empty if the volume is not assigned.
   void update_exports(uint64_t volume_id, const proto::VolumeAssignment& header);
@@ -46,6 +47,13 @@ class ClientLedger {
   // Call when the session with `grant` has ended, even if the attachment continues.
   void end_session_clients(uint64_t volume_id, uint64_t grant);
 
+  // Call when the volume's fence with `grant` has committed, and its clients continue.
+  void renew_clients(uint64_t volume_id, uint64_t grant);
+  // True if a client that still counts as one of the volume's was last served below `grant`.
+  bool has_client_before(uint64_t volume_id, uint64_t grant) const;
+
+  // A manager of an earlier release cannot have them forgotten, so they would refuse every client.
+  void set_presumed_clients_ignored(bool is_ignored) { ignores_presumed_clients_ = is_ignored; }
   // Forgets the clients of the ended exports with `name`, and of a volume's snapshots.
   void forget_ended_clients(const std::string& name);
   void forget_exited_processes(absl::FunctionRef<bool(uint32_t process_id)> is_running);
@@ -61,6 +69,7 @@ class ClientLedger {
   void set_export_ended(Record& record, bool has_ended);
 
   Callback<> on_change_;
+  bool ignores_presumed_clients_ = false;
   std::multimap<uint64_t, RecordPointer> records_;  // By volume_id.
 };
 

@@ -256,7 +256,10 @@ bool ExportTable::advance_attachments(uint64_t min_restart_count) {
   for (const uint64_t volume_id : starting_volume_ids_) {
     Entry& entry = entries_.at(volume_id);
     const Attachment& attachment = entry.session->get_attachment();
-    if (!attachment.can_continue(entry.get_header())) {
+    // After a restart, only the groups show a writer between a client's grant and the present one.
+    if (!attachment.can_continue(entry.get_header()) ||
+        (attachment.get_state() == State::kFenced &&
+         clients_.has_client_before(volume_id, entry.session->get_earlier_grant()))) {
       // Another writer has intervened, so the old clients must not continue under the new grant.
       count_rare_path<"gateway.renewal_refused">();
       drop_session(volume_id, entry);
@@ -308,6 +311,9 @@ bool ExportTable::advance_attachments(uint64_t min_restart_count) {
 void ExportTable::use_grant_if_ready(Entry& entry, uint64_t min_restart_count) {
   VolumeSession& session = *entry.session;
   const Attachment& attachment = session.get_attachment();
+  if (attachment.get_state() == State::kServing) {
+    clients_.renew_clients(entry.get_header().volume_id(), attachment.get_grant().number);
+  }
   const Attachment::Grant grant =
       attachment.is_renewal_due() ? attachment.get_assigned_grant() : attachment.get_grant();
   // After a restart, the clients would reconnect to an older grant in the state file, or to another

@@ -38,6 +38,9 @@ void FenceRound::read_attachment(size_t index, Term previous_term) {
       owner_.handle_newer_attachment(found);
       return;
     }
+    if (found.grant < planned.grant) {
+      earlier_grant_ = std::max(earlier_grant_, found.grant);
+    }
     CommitStream& stream = clients_[index]->get_stream();
     const Term term = stream.get_watermark().term;
     // `found` may follow the barrier in the log, and be lost. A successor could then use a restart

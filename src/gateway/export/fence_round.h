@@ -27,6 +27,8 @@ class FenceRound {
   // Returns true once the fence has committed in every group.
   bool record_commit();
   uint64_t get_restart_count() const { return options_.fence.attachment.restart_count; }
+  // The highest grant below the fence's own that a group had.
+  uint64_t get_earlier_grant() const { return earlier_grant_; }
   // The lowest index of a group that has not answered.
   size_t get_awaited_index() const;
 
@@ -42,6 +44,7 @@ class FenceRound {
   size_t next_read_index_ = options_.owned_group_count;
   size_t next_fence_index_ = 0;
   size_t committed_count_ = 0;
+  uint64_t earlier_grant_ = 0;
 };
 
 }  // namespace steadydisk

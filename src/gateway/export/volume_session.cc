@@ -261,6 +261,7 @@ void VolumeSession::start_fence_round(uint64_t min_restart_count) {
 }
 
 void VolumeSession::handle_fence_commit() {
+  earlier_grant_ = std::max(earlier_grant_, fence_round_->get_earlier_grant());
   if (!fence_round_->record_commit()) {
     return;
   }

@@ -117,8 +117,11 @@ void GatewayRegistry::handle_heartbeat(ConnectionId id, const proto::GatewayHear
     }
     if (heartbeat.has_clients()) {
       gateway->clients.Swap(gateway->heartbeat.mutable_clients());
-      gateway->heartbeat.clear_clients();
       sessions_.at(id).has_reported_clients = true;
+    }
+    // The empty field tells that this process records clients, unlike one that was rolled back.
+    if (sessions_.at(id).has_reported_clients) {
+      gateway->heartbeat.mutable_clients()->Clear();
     }
     absl::erase_if(gateway->forgotten_client_names,
                    [&](const auto& entry) { return entry.second <= heartbeat.applied_revision(); });

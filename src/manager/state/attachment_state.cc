@@ -62,7 +62,7 @@ void start_attachment(ClusterState& state, VolumeState& volume, const std::strin
   record.set_gateway(gateway_name);
   record.set_grant(record.grant() + 1);
   record.set_first_grant(record.grant());
-  record.set_is_handover_absent(true);
+  record.set_grant_without_handover(record.grant());
   state.save_volume(volume);
   state.publish_volume(volume);
 }
@@ -86,8 +86,11 @@ void revoke_attachment(ClusterState& state, VolumeState& volume) {
 }
 
 void start_renewal(ClusterState& state, VolumeState& volume) {
+  const bool lacks_handover =
+      is_migrating(volume) || volume.record.grant_without_handover() == volume.record.grant();
   volume.record.set_grant(
       (is_migrating(volume) ? get_standby_grant(volume) : volume.record.grant()) + 1);
+  volume.record.set_grant_without_handover(lacks_handover ? volume.record.grant() : 0);
   volume.record.clear_standby_gateway();
   volume.record.set_is_renewal_pending(true);
   state.save_volume(volume);
@@ -126,7 +129,6 @@ void abort_migration(ClusterState& state, VolumeState& volume, bool is_requested
     if (is_requested) {
       peer->record.set_abort_grant(get_standby_grant(*peer) + 1);
     }
-    peer->record.set_is_handover_absent(true);
     peer->record.add_former_gateways(peer->record.standby_gateway());
     start_renewal(state, *peer);
   }
@@ -136,7 +138,6 @@ void finish_migration(ClusterState& state, VolumeState& volume) {
   STEADYDISK_CHECK(is_migrating(volume), "volume={}", volume.record.name());
   count_rare_path<"manager.migration_finished">();
   for (VolumeState* peer : reserve_attached_peers(state, volume)) {
-    peer->record.set_is_handover_absent(false);
     peer->record.set_grant(get_standby_grant(*peer));
     peer->record.add_former_gateways(peer->record.gateway());
     peer->record.set_gateway(peer->record.standby_gateway());

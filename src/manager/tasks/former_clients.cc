@@ -3,6 +3,10 @@
 namespace steadydisk {
 
 Result<> check_former_clients(const GatewayState& gateway, const VolumeState& volume) {
+  // A gateway that has been rolled back refuses no client, and could not forget one.
+  if (!gateway.heartbeat.has_clients() && !gateway.heartbeat.is_starting()) {
+    return {};
+  }
   for (const proto::ExportClient& client : gateway.clients.clients()) {
     if (client.process_id() == 0 && client.export_name() == volume.record.name()) {
       return make_error(ErrorCode::kFailedPrecondition,

@@ -1,6 +1,5 @@
 #include "manager/tasks/migration_tasks.h"
 
-#include <map>
 #include <set>
 
 #include "manager/state/attachment_state.h"
@@ -8,6 +7,7 @@
 #include "manager/tasks/growth_checks.h"
 #include "manager/tasks/listing.h"
 #include "manager/tasks/release_query.h"
+#include "manager/tasks/unanimous_check.h"
 
 namespace steadydisk {
 namespace {
@@ -24,7 +24,7 @@ Result<> check_migration(ClusterState& state, VolumeState& volume, const Request
     // the request asks.
     const bool has_ended_as_requested = request.action() == Request::ABORT
                                             ? record.abort_grant() == record.grant()
-                                            : !record.is_handover_absent();
+                                            : record.grant_without_handover() != record.grant();
     if (!is_migrating(volume) && !has_ended_as_requested) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "volume '{}' is not migrating; it is attached to gateway '{}'",
@@ -50,39 +50,20 @@ Result<> check_migration(ClusterState& state, VolumeState& volume, const Request
   return {};
 }
 
-// Shared by the tasks of one abort, which may name the disks of one guest. It aborts none of the
-// migrations unless every destination has agreed.
-class StandbyReleases {
+// Whether the destination of one migration agrees to its abort.
+class AbortCheck {
  public:
-  StandbyReleases(const AdminContext& context, const Request& request) : context_(context) {
+  AbortCheck(const AdminContext& context, VolumeId volume_id, const Request& request)
+      : context_(context), volume_id_(volume_id) {
     request_.set_action(request.action());
     request_.set_force(request.force());
   }
 
-  void add_volume(VolumeId id) { queries_.try_emplace(id); }
+  void end_query() { query_.reset(); }
 
-  // The first failure is final. After a success, only the release of `volume` is checked again.
-  AdminTask::Outcome poll_releases(const VolumeState& volume, bool is_expired) {
-    if (result_) {
-      return *result_ ? poll_release(volume.record.id(), is_expired) : result_;
-    }
-    bool is_waiting = false;
-    for (const auto& [id, query] : queries_) {
-      const AdminTask::Outcome outcome = poll_release(id, is_expired);
-      if (outcome && !*outcome) {
-        queries_.clear();
-        return result_ = outcome;
-      }
-      is_waiting |= !outcome;
-    }
-    return is_waiting ? std::nullopt : result_ = Result<>{};
-  }
-  void end_release(VolumeId id) { queries_.erase(id); }
-
- private:
   // A standby that has written runs the guest, and so may one that does not answer.
-  AdminTask::Outcome poll_release(VolumeId id, bool is_expired) {
-    VolumeState* volume = context_.state.find_volume(id);
+  AdminTask::Outcome poll_check(bool is_expired) {
+    VolumeState* volume = context_.state.find_volume(volume_id_);
     if (volume == nullptr) {
       return Result<>{};
     }
@@ -99,11 +80,10 @@ class StandbyReleases {
                         "written to volume '{}' through it; use --force to fence it",
                         standby.name, volume->record.name());
     }
-    std::optional<ReleaseQuery>& query = queries_.at(id);
-    if (!query || &query->get_gateway() != &standby) {
-      query.emplace(context_, standby, id);
+    if (!query_ || &query_->get_gateway() != &standby) {
+      query_.emplace(context_, standby, volume_id_);
     }
-    const std::optional<bool> is_released = query->poll_gateway(get_standby_grant(*volume));
+    const std::optional<bool> is_released = query_->poll_gateway(get_standby_grant(*volume));
     if (!is_released) {
       return std::nullopt;
     }
@@ -116,22 +96,23 @@ class StandbyReleases {
     return Result<>{};
   }
 
+ private:
   const AdminContext& context_;
+  VolumeId volume_id_;
   Request request_;
-  std::map<VolumeId, std::optional<ReleaseQuery>> queries_;
-  AdminTask::Outcome result_;
+  std::optional<ReleaseQuery> query_;
 };
 
 // Its subject is one volume of each consistency group.
 class MigrationTask final : public AdminTask {
  public:
   MigrationTask(const AdminContext& context, const VolumeState& volume, const Request& request,
-                std::shared_ptr<StandbyReleases> releases)
+                std::shared_ptr<UnanimousCheck<AbortCheck>> abort_checks)
       : AdminTask(context, volume.record.name()),
         volume_id_(volume.record.id()),
         first_grant_(volume.record.first_grant()),
-        releases_(std::move(releases)) {
-    releases_->add_volume(volume_id_);
+        abort_checks_(std::move(abort_checks)),
+        abort_check_(abort_checks_->add_check(context, volume_id_, request)) {
     request_.set_action(request.action());
     request_.set_gateway(request.gateway());
     request_.set_force(request.force());
@@ -190,13 +171,13 @@ class MigrationTask final : public AdminTask {
     const std::string standby_name = volume.record.standby_gateway();
     if (request_.action() == Request::FINISH) {
       finish_migration(state_, volume);
-    } else if (Outcome released = releases_->poll_releases(volume, is_expired);
+    } else if (Outcome released = abort_checks_->poll_checks(abort_check_, is_expired);
                !released || !*released) {
       return released;
     } else {
       abort_migration(state_, volume, /*is_requested=*/true);
     }
-    releases_->end_release(volume_id_);
+    abort_check_.end_query();
     gateway_wait_.add_gateways(context_, {source_name, standby_name});
     return Result<>{};
   }
@@ -280,7 +261,8 @@ class MigrationTask final : public AdminTask {
 
   VolumeId volume_id_;
   uint64_t first_grant_;  // Of the attachment that the request concerns.
-  std::shared_ptr<StandbyReleases> releases_;
+  std::shared_ptr<UnanimousCheck<AbortCheck>> abort_checks_;
+  AbortCheck& abort_check_;
   Request request_;
   bool is_changed_ = false;
   uint64_t standby_revision_ = 0;
@@ -375,14 +357,14 @@ Result<AdminTasks> plan_migration(const AdminContext& context, const Request& re
     }
   }
   AdminTasks tasks;
-  const auto releases = std::make_shared<StandbyReleases>(context, request);
+  const auto abort_checks = std::make_shared<UnanimousCheck<AbortCheck>>();
   std::set<const VolumeState*> first_peers;
   for (VolumeState* volume : *volumes) {
     if (Result<> allowed = check_migration(state, *volume, request); !allowed) {
       return tl::unexpected(allowed.error());
     }
     if (first_peers.insert(state.list_epoch_peers(*volume).front()).second) {
-      tasks.push_back(std::make_unique<MigrationTask>(context, *volume, request, releases));
+      tasks.push_back(std::make_unique<MigrationTask>(context, *volume, request, abort_checks));
     }
   }
   return tasks;

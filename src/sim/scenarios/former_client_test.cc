@@ -179,6 +179,19 @@ TEST_F(FormerClientTest, AttachmentOfAnEarlierReleaseIsPresumedToHaveAClient) {
   EXPECT_TRUE(can_connect(kNewProcessId));
 }
 
+TEST_F(FormerClientTest, ManagerKnowsTheClientsThatARollbackHasDroppedFromTheStateFile) {
+  kill_gateway_with_client(kOldProcessId);
+  ASSERT_TRUE(execute_request(kFenceRequest));
+  start_gateway();
+  kill_gateway();
+  proto::GatewayState state;
+  ASSERT_TRUE(state.ParseFromString(state_file.get_contents()));
+  state.clear_clients();
+  state_file.set_contents(state.SerializeAsString());
+  start_gateway();
+  expect_only_old_process_refused();
+}
+
 TEST_F(FormerClientTest, ReaderNeverContinuesWithAnotherSnapshotOrBase) {
   ASSERT_TRUE(execute_request(kCreateSnapshotRequest));
   std::unique_ptr<Volume> reader = connect_client(kOldProcessId, "v@s");
@@ -194,6 +207,50 @@ TEST_F(FormerClientTest, ReaderNeverContinuesWithAnotherSnapshotOrBase) {
   EXPECT_TRUE(can_connect(kUnidentified, "v@s"));
   ASSERT_TRUE(execute_request(kForgetRequest));
   EXPECT_TRUE(can_connect(kOldProcessId, "v@s"));
+}
+
+TEST_F(FormerClientTest, SecondConnectionDoesNotRenewAProcessOfAnEndedAttachment) {
+  volume = connect_client(kOldProcessId);
+  migrate_volume("gateway1");
+  migrate_volume("gateway0");
+  EXPECT_TRUE(can_connect(kOldProcessId));
+  kill_gateway();
+  start_gateway();
+  expect_only_old_process_refused();
+}
+
+TEST_F(FormerClientTest, ReaderDoesNotHideTheLossOfAnUnidentifiedClient) {
+  volume = connect_client(kUnidentified);
+  std::unique_ptr<Volume> reader = connect_client(kUnidentified);
+  volume.reset();
+  reader->record_client_end();
+  reader.reset();
+  ASSERT_TRUE(execute_request(kDetachRequest));
+  EXPECT_THAT(get_failure(kAttachRequest), HasSubstr("--forget-clients"));
+}
+
+TEST_F(FormerClientTest, ClientContinuesIfASourceWithoutItsStateFindsOnlyItsOwnGrants) {
+  volume = connect_client(kOldProcessId);
+  ASSERT_TRUE(execute_request("resize_volume { name: 'v' size_bytes: 8388608 }"));
+  ASSERT_TRUE(execute_request("migrate_volumes { names: 'v' gateway: 'gateway1' }"));
+  kill_gateway();
+  (void)execute_request("migrate_volumes { names: 'v' action: ABORT }");
+  state_file.set_contents("");
+  start_gateway();
+  EXPECT_TRUE(can_connect(kOldProcessId));
+}
+
+TEST_F(FormerClientTest, SourceWithoutItsStateFindsTheDestinationsGrant) {
+  ASSERT_TRUE(execute_request("migrate_volumes { names: 'v' gateway: 'gateway1' }"));
+  kill_gateway_with_client(kOldProcessId);
+  world.get_network().set_partitioned("gateway1", "manager0", true);
+  volume = open_export("v", 1);
+  ASSERT_TRUE(write_chunk(0, 2));
+  volume.reset();
+  (void)execute_request("migrate_volumes { names: 'v' action: ABORT force: true }");
+  state_file.set_contents("");
+  start_gateway();
+  expect_only_old_process_refused();
 }
 
 TEST_F(FormerClientTest, SourceGuestDoesNotContinueAfterAForcedAbortOfAWritingDestination) {

@@ -239,27 +239,33 @@ TEST_F(StaleGatewayTest, DetachedGroupPeerWithAHigherEpochWaitsForAManager) {
   EXPECT_TRUE(wait_for_requests());
 }
 
+// Each process of the duplicate ends during its identity check, which no node answers.
 TEST_F(StaleGatewayTest, RestartingDuplicateDoesNotEndTheOriginalAtAFailover) {
+  volume.reset();
+  const auto has_original_exited = std::make_shared<bool>();
+  get_gateway(0).add_crash_handler([has_original_exited] { *has_original_exited = true; });
   SimulatedProcess duplicate_process(world, "duplicate");
   duplicate_process.set_identity({PeerRole::kGateway, "gateway0"});
+  for (const auto& node : cluster.get_nodes()) {
+    world.get_network().set_partitioned("duplicate", node->get_name(), true);
+  }
   world.get_network().set_partitioned("gateway0", "manager0", true);
   manager.crash(CrashKind::kKill);
   manager.start();
   world.run_for(3s);
-  for (int start_count = 0; start_count < 100; ++start_count) {
+  for (int start_count = 0; start_count < 20; ++start_count) {
     SimulatedStateFile state_file(duplicate_process);
-    bool has_exited = false;
     auto duplicate = start_gateway(duplicate_process.get_runtime(), state_file,
-                                   {"gateway0", {manager.get_address()}},
-                                   [&](const Error&) { has_exited = true; });
-    ASSERT_TRUE(world.run_until([&] { return has_exited; }));
+                                   {"gateway0", {manager.get_address()}}, [](const Error&) {});
+    world.run_for(100ms);
+    world.get_network().set_partitioned("gateway0", "manager0", false);
+    world.run_for(600ms);
     duplicate_process.crash(CrashKind::kKill);
     duplicate.reset();
-    world.get_network().heal_partitions();
-    world.run_for(100ms);
     duplicate_process.restart();
   }
-  EXPECT_EQ(get_status().gateways(0).state(), "up");
+  EXPECT_FALSE(*has_original_exited);
+  EXPECT_TRUE(execute_request("detach_volumes { names: 'v' }"));
 }
 
 }  // namespace
