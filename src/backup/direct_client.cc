@@ -6,6 +6,9 @@ namespace steadydisk::backup {
 namespace {
 
 constexpr Duration kRenewalInterval = 2s;
+constexpr Duration kMaxRenewalAge = 15s;
+constexpr Duration kRenewalTimeout = 5s;
+constexpr Duration kSlowCallerDuration = 20ms;
 // Each grant has one session, so there is no restart to count.
 constexpr uint64_t kRestartCount = 1;
 
@@ -75,6 +78,9 @@ void DirectClient::send_renewal() {
     notify_waiter();
     const Result<> result =
         reply.and_then([&](const proto::AdminReply& access) { return apply_access(access); });
+    if (result) {
+      renewal_time_ = environment_.runtime.loop.get_time();
+    }
     // The transfer itself does not need a manager.
     if (result || result.error().code == ErrorCode::kUnavailable) {
       renewal_timer_.start(kRenewalInterval, [this] { send_renewal(); });
@@ -95,9 +101,28 @@ Result<std::unique_ptr<Volume>> DirectClient::open_export(const std::string& nam
 }
 
 void DirectClient::wait_until(absl::FunctionRef<bool()> predicate) const {
+  await_overdue_renewal();
   while (!predicate()) {
     environment_.run_loop();
   }
+  wait_end_time_ = environment_.runtime.loop.get_time();
+}
+
+// A caller that blocks on its output or input lets the loop run too briefly for a renewal. Any
+// other must not wait for a manager.
+void DirectClient::await_overdue_renewal() const {
+  EventLoop& loop = environment_.runtime.loop;
+  const Instant now = loop.get_time();
+  if ((!is_renewal_in_flight_ && !renewal_timer_.is_pending()) ||
+      now - renewal_time_ < kMaxRenewalAge || now - wait_end_time_ < kSlowCallerDuration) {
+    return;
+  }
+  Timer timeout(loop);
+  timeout.start(kRenewalTimeout, [this] { notify_waiter(); });
+  while (renewal_time_ < now && !renewal_error_ && timeout.is_pending()) {
+    environment_.run_loop();
+  }
+  renewal_time_ = loop.get_time();
 }
 
 }  // namespace steadydisk::backup

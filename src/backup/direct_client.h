@@ -69,6 +69,7 @@ class DirectClient {
  private:
   Result<> apply_access(const proto::AdminReply& reply);
   void send_renewal();
+  void await_overdue_renewal() const;
 
   const Environment& environment_;
   AdminClient admin_;
@@ -81,6 +82,9 @@ class DirectClient {
   Timer advance_timer_;
   uint64_t volume_id_ = 0;
   bool is_renewal_in_flight_ = false;
+  // When a renewal last succeeded, or was awaited.
+  mutable Instant renewal_time_ = environment_.runtime.loop.get_time();
+  mutable Instant wait_end_time_ = renewal_time_;
 };
 
 }  // namespace steadydisk::backup

@@ -124,16 +124,3 @@ def test_ok_to_stop_relies_on_no_unreadable_device(process_cluster: ProcessClust
     expect_true(not poll_until(lambda: cluster.run_command(
         "node", "ok-to-stop", "node-1", check=False).returncode == 0, 5),
         "ok-to-stop succeeds, although only one other copy is readable")
-
-
-@fails_usually
-def test_refused_detach_of_two_volumes_detaches_neither(process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_cluster(nodes=3)
-    cluster.create_attached_volume("data", EXTENT_BYTES)
-    client = create_disk(cluster, EXTENT_BYTES, name="log")
-    assert cluster.run_command("volume", "detach", "data", "log", check=False).returncode != 0
-    client.write_range(NEW_BLOCK)
-
-    expect_true(cluster.query_json("volume", "show", "data")["state"] == "attached",
-                "the refused command has detached one volume")

@@ -2,14 +2,12 @@
 
 import os
 import signal
-import time
 
 from known_issues.expectations import expect_true, fails_usually, poll_until
 from known_issues.steps import (
-    BLOCK_BYTES, EXTENT_BYTES, NEW_BLOCK, OLD_BLOCK, STRIPE_BYTES, corrupt_data, create_disk,
+    BLOCK_BYTES, EXTENT_BYTES, NEW_BLOCK, STRIPE_BYTES, corrupt_data, create_disk,
     create_disk_with_spare, find_primary, list_statistics, restart_daemon, wait_until_stored)
 from support.cluster import MIB, OLD_BINARY, wait_until
-from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster, make_clock_environment
 from support.spares import write_while_devices_hang
 
@@ -35,21 +33,6 @@ def test_scrub_pass_repairs_a_large_corrupt_region(process_cluster: ProcessClust
 
 
 @fails_usually
-def test_open_snapshot_of_a_paused_gateway_is_not_deleted(process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_cluster(nodes=3)
-    create_disk(cluster, EXTENT_BYTES, OLD_BLOCK)
-    cluster.run_command("snapshot", "create", "disk@first")
-    reader = NbdClient(cluster, "disk@first")
-    assert reader.read_range(BLOCK_BYTES) == OLD_BLOCK
-    cluster.signal_process("gateway-0", signal.SIGSTOP)
-    wait_until(lambda: cluster.get_status()["gateways"][0]["state"] == "down", "it is down")
-
-    result = cluster.run_command("snapshot", "delete", "disk@first", check=False)
-    expect_true(result.returncode != 0, "the snapshot is deleted without --force")
-
-
-@fails_usually
 def test_upgrade_finalize_is_refused_just_after_a_standby_stops(
         process_cluster: ProcessCluster) -> None:
     cluster = process_cluster
@@ -70,23 +53,6 @@ def test_upgrade_finalize_is_refused_just_after_a_standby_stops(
 
     expect_true(cluster.get_status()["upgrade"]["cluster_version"] == 1,
                 "the version has risen while a manager is absent")
-
-
-@fails_usually
-def test_unaligned_write_zeroes_is_atomic(process_cluster: ProcessCluster) -> None:
-    cluster, attempt_count, size_bytes = process_cluster, 40, 2 * BLOCK_BYTES
-    cluster.start_cluster(nodes=3, device_profile="nvme")
-    client = create_disk(cluster, EXTENT_BYTES, b"o" * MIB)
-    offsets = [attempt * 4 * BLOCK_BYTES + 512 for attempt in range(attempt_count)]
-    for attempt, offset in enumerate(offsets):
-        writer = NbdClient(cluster, "disk")
-        writer.handle.aio_zero(size_bytes, offset)
-        time.sleep(attempt * 50e-6)
-        writer.close_connection()
-    time.sleep(1)  # The abandoned requests end.
-
-    for offset in offsets:
-        expect_true(len(set(client.read_range(size_bytes, offset))) == 1, f"{offset=} is torn")
 
 
 @fails_usually

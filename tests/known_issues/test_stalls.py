@@ -8,7 +8,7 @@ import time
 from known_issues.expectations import (
     STALL_SECONDS, expect_replies, expect_true, fails_always, fails_usually, poll_until)
 from known_issues.steps import (
-    BLOCK_BYTES, EXTENT_BYTES, NEW_BLOCK, OLD_BLOCK, STRIPE_BYTES, corrupt_data, create_disk,
+    BLOCK_BYTES, EXTENT_BYTES, NEW_BLOCK, OLD_BLOCK, STRIPE_BYTES, create_disk,
     create_disk_with_spare, find_busiest_primary, find_primary, list_statistics, wait_until_down,
     wait_until_stored)
 from support.cluster import MIB, wait_until
@@ -33,23 +33,6 @@ def test_returning_node_catches_up_with_trims_and_writes(process_cluster: Proces
 
     expect_true(poll_until(lambda: cluster.get_status()["health"] == "ok", 2 * STALL_SECONDS),
                 "node-0 does not catch up")
-
-
-@fails_usually
-def test_request_that_waits_for_a_block_permits_its_overwrite(
-        process_cluster: ProcessCluster) -> None:
-    cluster, data = process_cluster, os.urandom(STRIPE_BYTES)
-    cluster.start_cluster(nodes=3)
-    client = create_disk(cluster, len(data), data)
-    wait_until_stored(cluster, len(data))
-    cluster.kill_processes("node-0")
-    for name in ("node-1", "node-2"):
-        assert corrupt_data(cluster, name, data[:64]) > 0
-    waiting_client = NbdClient(cluster, "disk")
-    waiting_client.poll_reply(waiting_client.start_write(bytes(512), 0), 2)
-
-    with expect_replies():
-        client.write_range(NEW_BLOCK, 0, STALL_SECONDS)
 
 
 @fails_usually

@@ -6,36 +6,13 @@ import signal
 import struct
 import time
 
-from known_issues.expectations import (
-    expect_replies, expect_true, fails_always, fails_usually, poll_until)
+from known_issues.expectations import expect_true, fails_always, fails_usually, poll_until
 from known_issues.steps import (
-    BLOCK_BYTES, EXTENT_BYTES, NEW_BLOCK, OLD_BLOCK, STRIPE_BYTES, corrupt_data, create_disk,
-    fill_first_group, get_first_group, try_read, wait_until_down,
-    wait_until_stored)
+    BLOCK_BYTES, EXTENT_BYTES, NEW_BLOCK, OLD_BLOCK, STRIPE_BYTES, create_disk, fill_first_group,
+    get_first_group, try_read, wait_until_down)
 from support.cluster import MIB
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
-
-
-@fails_usually
-def test_read_succeeds_if_each_block_has_two_intact_copies(process_cluster: ProcessCluster) -> None:
-    cluster, read_bytes = process_cluster, 16 * BLOCK_BYTES
-    prefixes = [os.urandom(16) for _ in range(3)]
-    data = b"".join(prefixes[block % 3].ljust(BLOCK_BYTES)
-                    for block in range(EXTENT_BYTES // BLOCK_BYTES))
-    cluster.start_cluster(nodes=3, has_fault_device=True)
-    client = create_disk(cluster, len(data), data)
-    wait_until_stored(cluster, len(data))
-    for (name, device), prefix in zip(cluster.devices.items(), prefixes):
-        device.set_delay(0.008)
-        assert corrupt_data(cluster, name, prefix) > 0
-
-    buffers = [bytearray(read_bytes) for _ in range(len(data) // read_bytes)]
-    with expect_replies():
-        for cookie in [client.handle.aio_pread(buffer, index * read_bytes)
-                       for index, buffer in enumerate(buffers)]:
-            client.wait_for_reply(cookie)
-    assert b"".join(buffers) == data
 
 
 @fails_usually

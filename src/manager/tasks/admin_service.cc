@@ -212,7 +212,9 @@ Result<AdminTasks> AdminService::plan_request(const proto::AdminRequest& request
     case proto::AdminRequest::kLocateVolume:
       return locate_volume(context_.state, request.locate_volume(), reply).map(make_no_tasks);
     case proto::AdminRequest::kAccessSnapshots:
-      return access_snapshots(context_, request.access_snapshots(), reply).map(make_no_tasks);
+      return access_snapshots(context_, request.access_snapshots(), reply)
+          .map([&] { holds_.record_renewal(request.access_snapshots()); })
+          .map(make_no_tasks);
     case proto::AdminRequest::kProtectSnapshots:
       return protect_snapshots(context_, request.protect_snapshots()).map([&] {
         return plan_retention_evidence(context_, request.protect_snapshots());

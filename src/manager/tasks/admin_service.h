@@ -5,6 +5,7 @@
 
 #include "manager/tasks/admin_task.h"
 #include "manager/tasks/cluster_status.h"
+#include "manager/tasks/hold_expirer.h"
 #include "manager/tasks/recent_deletions.h"
 #include "manager/tasks/request_ledger.h"
 #include "manager/tasks/snapshot_scheduler.h"
@@ -27,6 +28,7 @@ class AdminService {
     tenants_.load_tenants(contents.tenants);
     ledger_.load_records(std::move(contents.requests));
     scheduler_.load_schedules(contents.schedules);
+    holds_.load_holds();
   }
 
  private:
@@ -69,6 +71,7 @@ class AdminService {
   StatusService status_;
   SnapshotScheduler scheduler_;
   RecentDeletions recent_deletions_;
+  HoldExpirer holds_{context_};
   TenantService tenants_{context_};
   RequestLedger ledger_{context_};
   std::list<Operation> operations_;

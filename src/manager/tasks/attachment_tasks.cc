@@ -1,5 +1,7 @@
 #include "manager/tasks/attachment_tasks.h"
 
+#include <set>
+
 #include "base/export_name.h"
 #include "manager/state/attachment_state.h"
 #include "manager/state/names.h"
@@ -9,6 +11,7 @@
 #include "manager/tasks/listing.h"
 #include "manager/tasks/release_query.h"
 #include "manager/tasks/snapshot_protection.h"
+#include "manager/tasks/unanimous_check.h"
 
 namespace steadydisk {
 namespace {
@@ -18,7 +21,8 @@ struct Export {
   std::string name;
   VolumeId volume_id = 0;
   std::string snapshot_name;
-  uint64_t snapshot_id = 0;  // Zero for the volume itself.
+  uint64_t snapshot_id = 0;      // Zero for the volume itself.
+  bool is_volume_named = false;  // The same request also names the volume itself.
 
   // Null if the volume or the snapshot has been deleted.
   VolumeState* find_volume(ClusterState& state) const {
@@ -50,12 +54,14 @@ Result<std::vector<Export>> resolve_exports(ClusterState& state,
   if (Result<> valid = validate_name_list(names); !valid) {
     return tl::unexpected(valid.error());
   }
+  const std::set<std::string_view> name_set(names.begin(), names.end());
   std::vector<Export> exports;
   for (const std::string& name : names) {
     Result<Export> resolved = resolve_export(state, name);
     if (!resolved) {
       return tl::unexpected(resolved.error());
     }
+    resolved->is_volume_named = name_set.contains(split_export_name(name).volume);
     exports.push_back(std::move(*resolved));
   }
   return exports;
@@ -186,52 +192,29 @@ class AttachTask final : public AdminTask {
   uint64_t grant_ = 0;
 };
 
-class DetachTask final : public AdminTask {
+// Whether an unforced detach of one export would take it from no client.
+class DetachCheck {
  public:
-  DetachTask(const AdminContext& context, Export target, bool is_forced)
-      : AdminTask(context, target.name),
-        export_(std::move(target)),
-        is_forced_(is_forced),
-        first_grant_(state_.find_volume(export_.volume_id)->record.first_grant()) {}
+  DetachCheck(const AdminContext& context, Export target)
+      : context_(context), state_(context.state), export_(std::move(target)) {}
 
-  Outcome advance_task(bool is_expired) override {
+  AdminTask::Outcome poll_check(bool is_expired) {
     VolumeState* volume = export_.find_volume(state_);
-    if (volume == nullptr) {
-      return Result<>{};
+    if (volume != nullptr && export_.snapshot_id != 0) {
+      return check_snapshot_is_unused(*volume);
     }
-    if (export_.snapshot_id != 0) {
-      if (Result<> unused = check_snapshot_is_unused(*volume); !unused) {
-        return unused;
-      }
-      detach_snapshot(*volume);
-    } else if (!volume->record.gateway().empty() && volume->record.first_grant() == first_grant_) {
-      if (!is_forced_) {
-        if (Outcome released = release_volume(*volume, is_expired); !released || !*released) {
-          return released;
-        }
-      }
-      const std::vector<std::string> gateway_names = volume->gateway_names;
-      revoke_attachment(state_, *volume);
-      gateway_wait_.add_gateways(context_, gateway_names);
-    }
-    if (export_.snapshot_id == 0 && volume->record.is_fence_pending()) {
-      return wait_or_fail(is_expired, [&] {
-        return fmt::format("volume '{}' is detached, but its former gateway is not yet fenced: {}",
-                           export_.name, describe_stalled_volume(state_, *volume));
-      });
-    }
-    return finish_after(gateway_wait_, is_expired);
+    return volume == nullptr || volume->record.gateway().empty()
+               ? Result<>{}
+               : release_volume(*volume, is_expired);
   }
+  void end_query() { release_query_.reset(); }
 
  private:
   Result<> check_snapshot_is_unused(const VolumeState& volume) const {
-    if (is_forced_ || is_snapshot_detached_) {
-      return {};
-    }
     const proto::SnapshotRecord& snapshot = volume.snapshots.at(export_.snapshot_name);
     for (const std::string& name : snapshot.gateways()) {
       // The volume's own gateway continues to export it.
-      if (name != volume.record.gateway() &&
+      if ((name != volume.record.gateway() || export_.is_volume_named) &&
           has_snapshot_client(*state_.find_gateway(name), snapshot)) {
         return make_error(ErrorCode::kFailedPrecondition,
                           "snapshot '{}' is in use on gateway '{}'; disconnect its client, or use "
@@ -242,17 +225,7 @@ class DetachTask final : public AdminTask {
     return {};
   }
 
-  void detach_snapshot(VolumeState& volume) {
-    proto::SnapshotRecord snapshot = volume.snapshots.at(export_.snapshot_name);
-    const std::vector<std::string> names(snapshot.gateways().begin(), snapshot.gateways().end());
-    if (!std::exchange(is_snapshot_detached_, true) && !names.empty()) {
-      snapshot.clear_gateways();
-      state_.put_snapshot(volume, snapshot);
-      gateway_wait_.add_gateways(context_, names);
-    }
-  }
-
-  Outcome release_volume(VolumeState& volume, bool is_expired) {
+  AdminTask::Outcome release_volume(VolumeState& volume, bool is_expired) {
     if (Result<> settled = check_not_migrating(volume); !settled) {
       return settled;
     }
@@ -280,11 +253,72 @@ class DetachTask final : public AdminTask {
     return Result<>{};
   }
 
+  const AdminContext& context_;
+  ClusterState& state_;
+  Export export_;
+  std::optional<ReleaseQuery> release_query_;
+};
+
+class DetachTask final : public AdminTask {
+ public:
+  DetachTask(const AdminContext& context, Export target, bool is_forced,
+             std::shared_ptr<UnanimousCheck<DetachCheck>> checks)
+      : AdminTask(context, target.name),
+        export_(std::move(target)),
+        is_forced_(is_forced),
+        first_grant_(state_.find_volume(export_.volume_id)->record.first_grant()),
+        checks_(std::move(checks)),
+        check_(checks_->add_check(context, export_)) {}
+
+  Outcome advance_task(bool is_expired) override {
+    VolumeState* volume = export_.find_volume(state_);
+    if (volume == nullptr) {
+      return Result<>{};
+    }
+    if (export_.snapshot_id != 0) {
+      if (!is_forced_ && !is_snapshot_detached_) {
+        if (Outcome unused = checks_->poll_checks(check_, is_expired); !unused || !*unused) {
+          return unused;
+        }
+      }
+      detach_snapshot(*volume);
+    } else if (!volume->record.gateway().empty() && volume->record.first_grant() == first_grant_) {
+      if (!is_forced_) {
+        if (Outcome released = checks_->poll_checks(check_, is_expired); !released || !*released) {
+          return released;
+        }
+      }
+      const std::vector<std::string> gateway_names = volume->gateway_names;
+      revoke_attachment(state_, *volume);
+      check_.end_query();
+      gateway_wait_.add_gateways(context_, gateway_names);
+    }
+    if (export_.snapshot_id == 0 && volume->record.is_fence_pending()) {
+      return wait_or_fail(is_expired, [&] {
+        return fmt::format("volume '{}' is detached, but its former gateway is not yet fenced: {}",
+                           export_.name, describe_stalled_volume(state_, *volume));
+      });
+    }
+    return finish_after(gateway_wait_, is_expired);
+  }
+
+ private:
+  void detach_snapshot(VolumeState& volume) {
+    proto::SnapshotRecord snapshot = volume.snapshots.at(export_.snapshot_name);
+    const std::vector<std::string> names(snapshot.gateways().begin(), snapshot.gateways().end());
+    if (!std::exchange(is_snapshot_detached_, true) && !names.empty()) {
+      snapshot.clear_gateways();
+      state_.put_snapshot(volume, snapshot);
+      gateway_wait_.add_gateways(context_, names);
+    }
+  }
+
   Export export_;
   bool is_forced_;
   uint64_t first_grant_;  // Of the attachment to end. A later one is not this request's concern.
+  std::shared_ptr<UnanimousCheck<DetachCheck>> checks_;
+  DetachCheck& check_;
   bool is_snapshot_detached_ = false;
-  std::optional<ReleaseQuery> release_query_;
   GatewayWait gateway_wait_;
 };
 
@@ -320,10 +354,11 @@ Result<AdminTasks> plan_detachment(const AdminContext& context,
                                    const proto::DetachVolumes& request) {
   return resolve_exports(context.state, {request.names().begin(), request.names().end()})
       .map([&](std::vector<Export> exports) {
+        const auto checks = std::make_shared<UnanimousCheck<DetachCheck>>();
         AdminTasks tasks;
         for (Export& target : exports) {
           tasks.push_back(
-              std::make_unique<DetachTask>(context, std::move(target), request.force()));
+              std::make_unique<DetachTask>(context, std::move(target), request.force(), checks));
         }
         return tasks;
       });

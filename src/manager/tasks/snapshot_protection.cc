@@ -9,20 +9,19 @@ namespace {
 
 using Hold = proto::SnapshotRecord::Hold;
 
-// Outlasts a manager failover. A renewal writes the catalog only after half of it.
-constexpr int64_t kHoldSeconds = 60;
-
 // Empty if there is none.
 std::string describe_reader(const LeaderContext& context, const VolumeState& volume,
                             const proto::SnapshotRecord& snapshot) {
-  const int64_t now = context.get_unix_seconds();
-  if (std::ranges::any_of(snapshot.holds(),
-                          [&](const Hold& hold) { return hold.expiry_unix_seconds() > now; })) {
+  if (!snapshot.holds().empty()) {
     return "an export or a diff";
   }
   for (const std::string& name : volume.gateway_names) {
-    if (has_snapshot_client(*context.state.find_gateway(name), snapshot)) {
+    const GatewayState& gateway = *context.state.find_gateway(name);
+    if (has_snapshot_client(gateway, snapshot)) {
       return fmt::format("an NBD client of gateway '{}'", name);
+    }
+    if (!gateway.is_down && gateway.heartbeat.applied_revision() == 0) {
+      return fmt::format("any client of gateway '{}', which has yet to report", name);
     }
   }
   return "";
@@ -31,10 +30,15 @@ std::string describe_reader(const LeaderContext& context, const VolumeState& vol
 }  // namespace
 
 bool has_snapshot_client(const GatewayState& gateway, const proto::SnapshotRecord& snapshot) {
-  return gateway.is_up() &&
-         std::ranges::any_of(gateway.heartbeat.open_snapshots(), [&](const auto& open) {
-           return open.volume_id() == snapshot.volume_id() && open.epoch() == snapshot.epoch();
-         });
+  const auto is_open = [&](const proto::OpenSnapshot& open) {
+    return open.volume_id() == snapshot.volume_id() && open.epoch() == snapshot.epoch();
+  };
+  const auto is_client = [&](const proto::ExportClient& client) {
+    return client.volume_id() == snapshot.volume_id() &&
+           client.snapshot_epoch() == snapshot.epoch();
+  };
+  return std::ranges::any_of(gateway.heartbeat.open_snapshots(), is_open) ||
+         (!gateway.is_up() && std::ranges::any_of(gateway.clients.clients(), is_client));
 }
 
 Result<> check_snapshot_deletable(const LeaderContext& context, const VolumeState& volume,
@@ -69,16 +73,14 @@ void update_snapshot_hold(const LeaderContext& context, VolumeState& volume,
   proto::SnapshotRecord& snapshot = volume.snapshots.at(snapshot_name);
   const int64_t now = context.get_unix_seconds();
   auto& holds = *snapshot.mutable_holds();
+  // Managers before release 0.2.1 end a hold at its expiry_unix_seconds.
   if (is_held && std::ranges::any_of(holds, [&](const Hold& hold) {
         return hold.holder_id() == holder_id && hold.expiry_unix_seconds() > now + kHoldSeconds / 2;
       })) {
     return;
   }
   holds.erase(std::remove_if(holds.begin(), holds.end(),
-                             [&](const Hold& hold) {
-                               return hold.holder_id() == holder_id ||
-                                      hold.expiry_unix_seconds() <= now;
-                             }),
+                             [&](const Hold& hold) { return hold.holder_id() == holder_id; }),
               holds.end());
   if (is_held) {
     Hold& hold = *holds.Add();

@@ -4,7 +4,10 @@
 
 namespace steadydisk {
 
-// By the gateway's last heartbeat.
+// How long a hold lasts without a renewal.
+inline constexpr int64_t kHoldSeconds = 60;
+
+// By the gateway's last report, which stays valid while it is silent.
 bool has_snapshot_client(const GatewayState& gateway, const proto::SnapshotRecord& snapshot);
 
 // Fails with the reason if the snapshot is protected, attached, the base of an import or, unless

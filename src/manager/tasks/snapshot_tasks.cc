@@ -379,10 +379,11 @@ class ReaderCheck {
 class DeleteSnapshotTask final : public AdminTask {
  public:
   DeleteSnapshotTask(const AdminContext& context, SnapshotTarget target,
-                     std::shared_ptr<ReaderCheck> readers)
+                     std::shared_ptr<ReaderCheck> readers, bool is_forced)
       : AdminTask(context, target.format_name()),
         target_(std::move(target)),
-        readers_(std::move(readers)) {}
+        readers_(std::move(readers)),
+        is_forced_(is_forced) {}
 
   Outcome advance_task(bool is_expired) override {
     if (Outcome unread = readers_->poll_readers(is_expired); !unread || !*unread) {
@@ -390,8 +391,9 @@ class DeleteSnapshotTask final : public AdminTask {
     }
     if (const proto::SnapshotRecord* snapshot = target_.find_by_id(state_)) {
       VolumeState& volume = *state_.find_volume(target_.volume_id);
+      // A reader can begin while a paced deletion works on the other snapshots.
       if (Result<> deletable =
-              check_snapshot_deletable(context_, volume, *snapshot, /*ignores_readers=*/true)
+              check_snapshot_deletable(context_, volume, *snapshot, /*ignores_readers=*/is_forced_)
                   .and_then([&] { return check_deletion_space(state_, volume, *snapshot); });
           !deletable) {
         return deletable;
@@ -414,6 +416,7 @@ class DeleteSnapshotTask final : public AdminTask {
  private:
   SnapshotTarget target_;
   std::shared_ptr<ReaderCheck> readers_;
+  bool is_forced_;
   GatewayWait gateway_wait_;
 };
 
@@ -568,7 +571,8 @@ Result<AdminTasks> plan_snapshot_deletion(const AdminContext& context,
     }
     target.snapshot_id = snapshot->id();
     readers->add_target(target);
-    tasks.push_back(std::make_unique<DeleteSnapshotTask>(context, std::move(target), readers));
+    tasks.push_back(
+        std::make_unique<DeleteSnapshotTask>(context, std::move(target), readers, request.force()));
   }
   // A repeated request that has already deleted one of its names has passed the check.
   if (request.force() ||
