@@ -36,6 +36,10 @@ A second tester (a model) then found six more faults, which are fixed too:
 - The manager enforced its copy after the gateway's rollback, and refused every attach.
 - After a rollback and another upgrade, the gateway discarded the manager's copy. It now merges it.
 
+The same tester filled the ledger with TCP readers of deleted snapshots, and its limit then refused guests on the Unix
+socket too. It now refuses only clients without a process id. Their records still need the operator, because any
+expiry would let a paused reader continue with another snapshot.
+
 **Test.** `FormerClientTest` and `tests/e2e/test_reconnecting_clients.py`.
 
 **Cost.** A save of the state file for each client's first open and last close. A process that legitimately opens a

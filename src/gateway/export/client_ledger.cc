@@ -7,10 +7,6 @@
 namespace steadydisk {
 namespace {
 
-// Bounds the state file and the heartbeat. A record cannot be dropped safely, so at
-// the limit new clients are refused.
-constexpr size_t kMaxRecordCount = 32768;
-
 bool may_be_same_client(const proto::ExportClient& known, const proto::ExportClient& client) {
   return (known.process_id() == client.process_id() || known.is_presumed()) &&
          known.export_name() == client.export_name();
@@ -67,10 +63,12 @@ Result<> ClientLedger::check_client(const proto::ExportClient& client) const {
           client.process_id(), client.export_name());
     }
   }
-  if (records_.size() >= kMaxRecordCount && !find_record(client)) {
-    return make_error(ErrorCode::kUnavailable,
-                      "cannot open {}: the gateway has client_count={}, which is the limit",
-                      client.export_name(), records_.size());
+  if (client.process_id() == 0 && records_.size() >= kMaxRecordCount && !find_record(client)) {
+    return make_error(
+        ErrorCode::kUnavailable,
+        "cannot open {}: the gateway has client_count={}, which is the limit; "
+        "use --forget-clients for the volumes whose TCP clients have ended without DISC",
+        client.export_name(), records_.size());
   }
   return {};
 }

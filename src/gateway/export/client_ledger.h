@@ -27,6 +27,9 @@ class ClientLedger {
     bool is_from_predecessor = false;  // No connection to this process has used the record.
   };
   using RecordPointer = std::shared_ptr<Record>;
+  // A record without a process id never expires, and cannot be dropped safely. At this number of
+  // records, a client that would add one is refused.
+  static constexpr size_t kMaxRecordCount = 32768;
 
   // `on_change` reports a change of list_clients(). It must only schedule work.
   explicit ClientLedger(Callback<> on_change) : on_change_(std::move(on_change)) {}

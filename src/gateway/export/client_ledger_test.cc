@@ -1,0 +1,24 @@
+#include "gateway/export/client_ledger.h"
+
+#include <gtest/gtest.h>
+
+namespace steadydisk {
+namespace {
+
+TEST(ClientLedgerTest, LimitRefusesOnlyClientsWithoutAProcessId) {
+  proto::ExportClients saved;
+  for (size_t index = 0; index < ClientLedger::kMaxRecordCount; ++index) {
+    saved.add_clients()->set_volume_id(index + 1);
+  }
+  ClientLedger ledger([] {});
+  ledger.load_clients(saved);
+
+  proto::ExportClient client;
+  client.set_export_name("other");
+  EXPECT_FALSE(ledger.add_connection({&client, 1}));
+  client.set_process_id(100);
+  EXPECT_TRUE(ledger.add_connection({&client, 1}));
+}
+
+}  // namespace
+}  // namespace steadydisk
