@@ -30,10 +30,17 @@ capacity. A backup refuses an installed state that would exceed its capacity, wh
 Rejected: refusing the entry on the node blocks the group's log. Leaving a cut unsplit keeps deleted epochs
 readable. Charging the reservation in the store's own account makes upgraded stores full at once.
 
+An independent tester (a model) of this fix found two regressions, which are fixed. A node that 0.2.0 had
+overcommitted received no rebuilt copy, although its metadata was 7% used. And after a catalog restore, a node
+that had not registered had a limit of zero, which refused every snapshot of its volumes.
+
 ## Test
 
 `MetadataReservationTest` and `MetadataRebuildTest` in `src/sim/scenarios/metadata_reservation_test.cc`, and
 `SnapshotHistoryTest` in `src/replication`.
+
+The regressions have `PlacementTest.OvercommittedNodeReceivesOneRebuiltCopyAtATime` and
+`MembershipSafetyTest.NodeOfUnknownCapacityRefusesNoSnapshot`.
 
 ## Cost
 

@@ -49,21 +49,29 @@ class MembershipSafetyTest : public ManagerTest {
     groups_.used_bytes[groups_.states.begin()->first] = FakeStore().capacity_bytes / 1000 * 947;
   }
 
-  // Stores what release 0.2.0 could leave: a node that shares a host with another member.
-  void force_host_label(const std::string& name, const std::string& host) {
-    const int index = get_node_index(name);
+  // Leaves the manager and that node stopped.
+  void modify_node_record(const std::string& name,
+                          absl::FunctionRef<void(proto::NodeRecord&)> modify) {
     manager_.reset();
-    kill_node(index);
+    kill_node(get_node_index(name));
     SimulatedEtcd::Items items = etcd_.get_items();
     for (size_t id = 1; id <= hosts_.size(); ++id) {
       proto::NodeRecord record;
       record.set_id(id);
       std::string& value = items.at(make_key(record)).value;
       ASSERT_TRUE(record.ParseFromString(value));
-      record.set_host(record.name() == name ? host : record.host());
+      if (record.name() == name) {
+        modify(record);
+      }
       value = record.SerializeAsString();
     }
     etcd_.set_items(std::move(items));
+  }
+
+  // Stores what release 0.2.0 could leave: a node that shares a host with another member.
+  void force_host_label(const std::string& name, const std::string& host) {
+    modify_node_record(name, [&](proto::NodeRecord& record) { record.set_host(host); });
+    const int index = get_node_index(name);
     hosts_[index].store.host = host;
     start_node(index);
     restart_manager();
@@ -136,6 +144,15 @@ TEST_F(MembershipSafetyTest, RemovalFindsThePresentNodeOfAName) {
   ASSERT_EQ(get_status().nodes_size(), 4);
   ASSERT_EQ(change_node("node-3", "REMOVE"), "");
   EXPECT_EQ(get_status().nodes_size(), 3);
+}
+
+// A catalog restore gives that capacity to a node which it knows only from its peers.
+TEST_F(MembershipSafetyTest, NodeOfUnknownCapacityRefusesNoSnapshot) {
+  create_group(3);
+  modify_node_record("node-2", [](proto::NodeRecord& record) { record.set_capacity_bytes(1); });
+  restart_manager();
+  world_.run_for(15s);
+  EXPECT_EQ(get_failure("create_snapshots { snapshot: 's' }"), "");
 }
 
 TEST_F(MembershipSafetyTest, RevertEndsTheDeferralOfAFill) {

@@ -36,7 +36,7 @@ double get_projected_fraction(const NodeState& node) {
 
 // The number of empty replicas that would take the node to kMaxCopiesPerNode, or its metadata or
 // memory to `max_fraction` of the limit. A node of version 1 reports neither limit.
-int64_t count_free_copies(const NodeState& node, double max_fraction) {
+int64_t count_free_copies(const NodeState& node, uint64_t metadata_bytes, double max_fraction) {
   const int64_t member_count = int64_t{node.voter_count} + node.spare_count;
   int64_t count = kMaxCopiesPerNode - member_count;
   const auto apply_limit = [&](uint64_t used_bytes, uint64_t limit_bytes, uint64_t replica_bytes) {
@@ -47,7 +47,7 @@ int64_t count_free_copies(const NodeState& node, double max_fraction) {
     }
   };
   const proto::NodeStatistics& statistics = node.statistics;
-  apply_limit(get_reserved_metadata_bytes(node), statistics.metadata_limit_bytes(),
+  apply_limit(metadata_bytes, statistics.metadata_limit_bytes(),
               kReplicaMetadataBytes + get_max_history_bytes(0));
   apply_limit(statistics.memory_bytes() + count_uncreated_members(node) * kReplicaMemoryBytes,
               statistics.memory_limit_bytes(), kReplicaMemoryBytes);
@@ -57,6 +57,19 @@ int64_t count_free_copies(const NodeState& node, double max_fraction) {
 bool is_nearly_full(const NodeState& node, const PlacementRequest& request) {
   return node.statistics.is_full() ||
          node.get_used_fraction(node.incoming_bytes + request.copy_bytes) > kNearlyFullFraction;
+}
+
+// An earlier release can have left a reservation above the limit, which must not stop rebuilds.
+// Such a node is judged by its report, so it receives the next copy only once that is current.
+// check_deletion_space() keeps its snapshots from growing.
+uint64_t get_rebuild_metadata_bytes(const NodeState& node) {
+  const uint64_t reserved_bytes = get_reserved_metadata_bytes(node);
+  const bool is_overcommitted =
+      reserved_bytes > get_metadata_limit_bytes(node, ResourceThreshold::kCritical);
+  return is_overcommitted && node.statistics.metadata_limit_bytes() != 0 &&
+                 count_uncreated_members(node) == 0
+             ? node.statistics.metadata_bytes()
+             : reserved_bytes;
 }
 
 bool has_capacity_for_copy(const NodeState& node, const PlacementRequest& request) {
@@ -69,22 +82,23 @@ bool has_capacity_for_copy(const NodeState& node, const PlacementRequest& reques
   }
   const ResourceThreshold threshold =
       request.is_second_copy ? ResourceThreshold::kCritical : ResourceThreshold::kFull;
-  if (get_reserved_metadata_bytes(node) + request.metadata_bytes >
-      get_metadata_limit_bytes(node, threshold)) {
+  const uint64_t metadata_bytes = get_rebuild_metadata_bytes(node);
+  if (metadata_bytes + request.metadata_bytes > get_metadata_limit_bytes(node, threshold)) {
     return false;
   }
   if (request.is_second_copy) {
     return request.copy_bytes == 0 ? !statistics.is_full()
                                    : final_bytes <= statistics.write_limit_bytes() + margin_bytes;
   }
-  return !statistics.is_full() && count_free_copies(node, kMaxAccountFractionForRebuild) > 0 &&
+  return !statistics.is_full() &&
+         count_free_copies(node, metadata_bytes, kMaxAccountFractionForRebuild) > 0 &&
          (request.copy_bytes == 0 || final_bytes + margin_bytes <= statistics.write_limit_bytes());
 }
 
 }  // namespace
 
 int64_t count_free_copies(const NodeState& node) {
-  return count_free_copies(node, kNearlyFullFraction);
+  return count_free_copies(node, get_reserved_metadata_bytes(node), kNearlyFullFraction);
 }
 
 uint64_t get_rebuild_margin_bytes(const NodeState& node) {

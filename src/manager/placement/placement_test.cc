@@ -56,6 +56,21 @@ TEST_F(PlacementTest, BalancesMembersAndSpreadsPeers) {
   }
 }
 
+TEST_F(PlacementTest, OvercommittedNodeReceivesOneRebuiltCopyAtATime) {
+  add_nodes(1, 1);
+  NodeState& node = nodes_.front();
+  node.statistics.set_metadata_limit_bytes(1'000'000);
+  node.statistics.set_metadata_bytes(70'000);
+  node.max_history_bytes = 2'000'000;
+  const PlacementRequest request{.copy_bytes = 1, .metadata_bytes = 20'000};
+  EXPECT_TRUE(placement_.is_eligible(node, request));
+  node.voter_count = 1;  // It has not reported that copy.
+  EXPECT_FALSE(placement_.is_eligible(node, request));
+  node.voter_count = 0;
+  node.statistics.set_metadata_bytes(990'000);
+  EXPECT_FALSE(placement_.is_eligible(node, request));
+}
+
 TEST_F(PlacementTest, OnlyASecondCopyMayCrossTheWriteLimit) {
   add_nodes(1, 1);
   nodes_[0].statistics.set_used_bytes(kCapacity / 100 * 94);

@@ -10,6 +10,11 @@ namespace {
 // Below the level at which writes are refused, so that snapshots are refused first.
 constexpr uint64_t kMaxUsedPercent = 90;
 
+// After a catalog restore, the record of a node that has not registered has no capacity.
+bool has_known_store(const NodeState& node) {
+  return !node.record.is_replaced() && node.record.capacity_bytes() >= kBlockSize;
+}
+
 Result<> check_node_space(const NodeState& node, const VolumeState& volume, uint64_t cut_count) {
   if (node.is_up() && (node.statistics.is_full() ||
                        100 * find_scarcest_resource(node).used_fraction >= kMaxUsedPercent)) {
@@ -20,7 +25,7 @@ Result<> check_node_space(const NodeState& node, const VolumeState& volume, uint
   const uint64_t final_bytes = get_reserved_metadata_bytes(node) + cut_count * sizeof(SnapshotCut);
   const uint64_t max_bytes =
       get_metadata_limit_bytes(node, ResourceThreshold::kFull) * kMaxUsedPercent / 100;
-  if (final_bytes > max_bytes && !node.record.is_replaced()) {
+  if (final_bytes > max_bytes && has_known_store(node)) {
     return make_error(ErrorCode::kNoSpace,
                       "no space for a snapshot of volume '{}': node '{}' would reserve "
                       "metadata_bytes={}, and its limit for snapshots is {}; delete some first",
@@ -59,7 +64,7 @@ Result<> check_deletion_space(const ClusterState& state, const VolumeState& volu
       const NodeState& node = state.get_node(voter.node_id());
       const uint64_t reserved_bytes = get_reserved_metadata_bytes(node);
       const uint64_t capacity_bytes = get_metadata_limit_bytes(node, ResourceThreshold::kCapacity);
-      if (reserved_bytes > capacity_bytes && !node.record.is_replaced()) {
+      if (reserved_bytes > capacity_bytes && has_known_store(node)) {
         return make_error(ErrorCode::kNoSpace,
                           "the deletion of snapshot '{}@{}' can add metadata, and node '{}' has "
                           "reserved metadata_bytes={} of capacity_bytes={}; delete the oldest or "
