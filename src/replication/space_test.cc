@@ -66,6 +66,29 @@ TEST_F(SpaceTest, TrimsAreRefusedOnlyWhenABackupIsExhaustedAndASnapshotHoldsTheD
   EXPECT_TRUE(commit_operation(1, trim));
 }
 
+using SpaceCreditTest = GroupFixture;
+
+// The node's other groups share the credit, and may have member 4's node as their only backup.
+TEST_F(SpaceCreditTest, StalledJointConfigurationChargesOnlyVotersThatLackItsWrites) {
+  isolated_ids = {2, 3};
+  send_operation(1, make_membership_replacing_member_3());
+  world.run_for(1s);
+  for (int count = 0; count < 50; ++count) {
+    send_operation(1, make_next_write({0, kMaxTransferBlocks}, 1));
+    world.run_for(10ms);
+  }
+  auto& charges = get_member(1).get_context().uncommitted_bytes_by_peer;
+  EXPECT_EQ(charges[4], 0);
+  EXPECT_GT(charges[2], 0);
+  EXPECT_LT(get_member(4).get_stored().get_log_tail().size(), 25);
+
+  deliver_all_messages();
+  world.run_for(2s);
+  for (const NodeId id : {2, 3, 4}) {
+    EXPECT_EQ(charges[id], 0) << "id=" << id;
+  }
+}
+
 class ExhaustedBackupTest : public GroupFixture {
   uint64_t get_device_size(NodeId) const override { return 8 << 20; }
 };

@@ -282,6 +282,11 @@ void Primary::handle_reply(const AppendReply& reply) {
   AppendStream* stream = find_stream(reply.header.sender.id);
   if (reply.term == term_ && stream != nullptr) {
     stream->handle_reply(reply);
+    // A joint configuration can stall with a healthy backup, whose credit other groups need.
+    if (stream->get_match_index() == context_.log.get_last_index() &&
+        context_.log.get_head().membership.is_joint()) {
+      space_credit_.release_backup(stream->get_backup());
+    }
     last_node_id_ = reply.header.sender.node_id;
     last_device_us_ = reply.device_us;
     advance_commit_index();

@@ -17,11 +17,19 @@ SpaceCredit::SpaceCredit(NodeContext& node)
       limit_bytes_(std::min(node.store.get_statistics().reserve_bytes / kLimitsPerReserve,
                             kMaxLimitBytes)) {}
 
-void SpaceCredit::set_backups(std::vector<Member> backups) {
-  const size_t size = charged_bytes_;
-  set_charged_bytes(0);
-  backups_ = std::move(backups);
-  set_charged_bytes(size);
+void SpaceCredit::set_backups(const std::vector<Member>& backups) {
+  for (Charge& charge : charges_) {
+    if (!contains_member(backups, charge.backup.id)) {
+      set_charge(charge, 0);
+    }
+  }
+  std::erase_if(charges_,
+                [&](const Charge& charge) { return !contains_member(backups, charge.backup.id); });
+  for (const Member& backup : backups) {
+    if (std::ranges::count(charges_, backup, &Charge::backup) == 0) {
+      set_charge(charges_.emplace_back(Charge{backup}), charged_bytes_);
+    }
+  }
 }
 
 bool SpaceCredit::has_credit(NodeId node_id, size_t size) const {
@@ -29,11 +37,30 @@ bool SpaceCredit::has_credit(NodeId node_id, size_t size) const {
   return charge == node_.uncommitted_bytes_by_peer.end() || charge->second + size <= limit_bytes_;
 }
 
-void SpaceCredit::set_charged_bytes(size_t size) {
-  for (const Member& backup : backups_) {
-    node_.uncommitted_bytes_by_peer[backup.node_id] += size - charged_bytes_;
+void SpaceCredit::charge_bytes(size_t size) {
+  charged_bytes_ += size;
+  for (Charge& charge : charges_) {
+    set_charge(charge, charge.bytes + size);
   }
-  charged_bytes_ = size;
+}
+
+void SpaceCredit::release_bytes(size_t size) {
+  charged_bytes_ -= size;
+  for (Charge& charge : charges_) {
+    set_charge(charge, std::min(charge.bytes, charged_bytes_));
+  }
+}
+
+void SpaceCredit::release_backup(const Member& backup) {
+  const auto charge = std::ranges::find(charges_, backup, &Charge::backup);
+  if (charge != charges_.end()) {
+    set_charge(*charge, 0);
+  }
+}
+
+void SpaceCredit::set_charge(Charge& charge, size_t size) {
+  node_.uncommitted_bytes_by_peer[charge.backup.node_id] += size - charge.bytes;
+  charge.bytes = size;
 }
 
 }  // namespace steadydisk

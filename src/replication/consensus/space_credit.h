@@ -16,18 +16,26 @@ class SpaceCredit {
   SpaceCredit& operator=(const SpaceCredit&) = delete;
   ~SpaceCredit() { set_backups({}); }
 
-  // Moves the current charge to the nodes of `backups`.
-  void set_backups(std::vector<Member> backups);
+  // Releases the former backups, and charges all uncommitted data to the new ones.
+  void set_backups(const std::vector<Member>& backups);
   bool has_credit(NodeId node_id, size_t size) const;
-  void charge_bytes(size_t size) { set_charged_bytes(charged_bytes_ + size); }
-  void release_bytes(size_t size) { set_charged_bytes(charged_bytes_ - size); }
+  void charge_bytes(size_t size);
+  // Releases the oldest `size` bytes.
+  void release_bytes(size_t size);
+  // Call when `backup` has stored the whole log, so that no entry waits for it.
+  void release_backup(const Member& backup);
 
  private:
-  void set_charged_bytes(size_t size);
+  struct Charge {
+    Member backup;
+    size_t bytes = 0;  // The newest part of `charged_bytes_`.
+  };
+
+  void set_charge(Charge& charge, size_t size);
 
   NodeContext& node_;
   const size_t limit_bytes_;
-  std::vector<Member> backups_;
+  std::vector<Charge> charges_;
   size_t charged_bytes_ = 0;
 };
 
