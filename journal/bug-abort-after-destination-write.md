@@ -14,6 +14,9 @@ the source reports that its session was displaced, and the abort fails. A volume
 the list that `advance_attachments` visits. Saving the promotion before the first write was rejected, because a
 migration must work on a full file system.
 
+A second tester found that a source without its state file reported nothing. An opening now also reports that a group
+had the grant before its own, which after an abort is the destination's.
+
 **Test.** `StaleGatewayTest.AbortFailsIfTheDestinationHasForgottenItsWrite`,
 `AbortFailsIfTheDestinationWritesAfterForgettingItsRelease` and `FailedAbortLetsAGroupPeerTakeOver`.
 

@@ -299,6 +299,12 @@ bool ExportTable::advance_attachments(uint64_t min_restart_count) {
       if (blocked_clock_ids.contains(entry.snapshot_clock_id) || has_ended_peer_ahead(entry)) {
         return false;
       }
+      // If this is an abort's grant, the one before is the destination's. Only the manager knows.
+      if (const uint64_t grant = attachment.get_grant().number;
+          entry.session->get_earlier_grant() + 1 == grant &&
+          entry.get_header().first_grant() + 1 < grant) {
+        displaced_grants_[volume_id] = grant;
+      }
       entry.session->start_serving();
       use_grant_if_ready(entry, min_restart_count);
     }

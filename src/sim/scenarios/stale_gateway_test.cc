@@ -138,6 +138,26 @@ TEST_F(StaleGatewayTest, AbortFailsIfTheDestinationWritesAfterForgettingItsRelea
   EXPECT_FALSE(execute_request(kAbortRequest));
 }
 
+TEST_F(StaleGatewayTest, AbortFailsAfterALateWriteIfTheSourceHasLostItsState) {
+  ASSERT_TRUE(execute_request(kMigrateRequest));
+  const std::string standby_state = get_gateway(1).get_state_file().get_contents();
+  volume.reset();
+  get_gateway(0).crash(CrashKind::kKill);
+  send_request(kAbortRequest);
+  world.run_for(100ms);
+  world.get_network().set_partitioned("manager0", "gateway1", true);
+  get_gateway(1).get_state_file().set_contents(standby_state);
+  restart_gateway(1);
+  volume = open_export("v", 1);
+  ASSERT_TRUE(write_chunk(0, 2));
+
+  get_gateway(0).get_state_file().set_contents("");
+  get_gateway(0).start();
+  ASSERT_TRUE(wait_for_reply());
+  ASSERT_FALSE(reply.value());
+  EXPECT_THAT(reply.value().error().message, HasSubstr("must be restarted"));
+}
+
 TEST_F(StaleGatewayTest, FailedAbortLetsAGroupPeerTakeOver) {
   ASSERT_NO_FATAL_FAILURE(attach_group_peer());
   ASSERT_TRUE(execute_request(kMigrateRequest));
