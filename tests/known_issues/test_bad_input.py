@@ -1,40 +1,13 @@
-"""Unusual options, files and requests."""
+"""Credentials that are unusable, or in the middle of a replacement."""
 
 import contextlib
 import shutil
-import subprocess
 from pathlib import Path
 from typing import Callable
 
 from known_issues.expectations import expect_true, fails_usually, poll_until
-from support.cluster import BINARY, MIB, TIMEOUT_SECONDS, Cluster, run_steadydisk
-from support.process_cluster import ProcessCluster
+from support.cluster import Cluster, run_steadydisk
 from support.tls import TlsCluster
-
-
-@fails_usually
-def test_command_with_a_full_output_fails_without_a_crash(process_cluster: ProcessCluster) -> None:
-    process_cluster.start_cluster(nodes=3)
-    with open("/dev/full", "w") as output:
-        returncode = subprocess.call(
-            [BINARY, "--config", process_cluster.config_path, "status", "--json"], stdout=output,
-            cwd=process_cluster.directory, timeout=TIMEOUT_SECONDS)
-    expect_true(returncode == 1, f"{returncode=}")
-
-
-@fails_usually
-def test_audit_log_names_the_volume_that_a_large_request_deletes(
-        process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_cluster(nodes=3)
-    cluster.run_command("volume", "create", "victim", "--size", MIB)
-    initial_length = len(cluster.read_log("manager-0"))
-    cluster.run_command("volume", "delete", "victim", *(f"{index:0120}" for index in range(9500)),
-                        "--if-exists", check=False)
-
-    expect_true(cluster.query_json("volume", "list")
-                or "victim" in cluster.read_log("manager-0")[initial_length:],
-                "the audit log does not name the deleted volume")
 
 
 @fails_usually
