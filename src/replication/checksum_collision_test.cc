@@ -27,6 +27,12 @@ class ChecksumCollisionTest : public GroupFixture {
     write.checksums = compute_block_checksums(write.data);
     return write;
   }
+  // The next request has the watermark of one that was sent before the takeover.
+  void elect_member_2_unnoticed() {
+    ASSERT_TRUE(elect_primary(2));
+    world.run_for(1s);
+    watermark = {};
+  }
   std::string read_text(NodeId id) {
     const Buffer data = std::get<ReadReply>(read_block(id, 0).value()).data;
     return {reinterpret_cast<const char*>(data.data()), kFirstText.size()};
@@ -61,22 +67,35 @@ class ChecksumCollisionTest : public GroupFixture {
 TEST_F(ChecksumCollisionTest, DelayedDuplicateDoesNotReplaceANewerWrite) {
   ASSERT_TRUE(commit_operation(1, first_write));
   ASSERT_TRUE(commit_operation(1, colliding_write));
-  ASSERT_TRUE(elect_primary(2));
-  world.run_for(1s);
+  elect_member_2_unnoticed();
   ASSERT_TRUE(commit_operation(2, first_write));
   EXPECT_EQ(read_text(2), kCollidingText);
 }
 
 TEST_F(ChecksumCollisionTest, WriteDuringTheComparisonIsKeptAndAnsweredAfterTheResend) {
   ASSERT_TRUE(commit_operation(1, first_write));
-  ASSERT_TRUE(elect_primary(2));
-  world.run_for(1s);
+  ASSERT_TRUE(commit_operation(1, Mutation{.sequence = colliding_write.sequence++}));
+  elect_member_2_unnoticed();
   get_member(2).get_disk().get_options().extra_read_delay = 100ms;
   const uint64_t resend_id = send_operation(2, first_write);
   const uint64_t write_id = send_operation(2, colliding_write);
   EXPECT_FALSE(wait_for_reply(write_id, 50ms));
   ASSERT_TRUE(wait_for_commit(resend_id) && wait_for_commit(write_id));
   EXPECT_EQ(read_text(2), kCollidingText);
+}
+
+TEST_F(ChecksumCollisionTest, ResendThatNoWriteCanHaveReplacedRewritesACorruptBlock) {
+  last_sequence = 0;
+  const Mutation write = make_next_write({0, 1}, 2);
+  isolated_ids = {3};
+  ASSERT_TRUE(commit_operation(1, write));
+  world.run_for(1s);
+  corrupt_write(2, 2);
+  get_member(1).lose_power();
+  deliver_all_messages();
+  elect_member_2_unnoticed();
+  ASSERT_TRUE(commit_operation(2, write));
+  EXPECT_TRUE(has_data(2, 0, 2) && has_data(3, 0, 2));
 }
 
 TEST_F(ChecksumCollisionTest, UnreadableEntryIsRestoredOnlyFromItsOwnRequest) {

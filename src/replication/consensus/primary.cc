@@ -76,7 +76,8 @@ void Primary::handle_request(ChannelId channel, CommitRequest&& request) {
     refusal =
         request.header.watermark.term > term_ ? Reason::kNotPrimary : Reason::kWatermarkMissing;
   } else if (mutation != nullptr) {
-    refusal = admit_mutation(request.attachment, std::move(*mutation), resend);
+    refusal =
+        admit_mutation(request.attachment, request.header.watermark, std::move(*mutation), resend);
   } else {
     refusal = admit_control_operation(std::move(request.operation));
   }
@@ -109,7 +110,8 @@ void Primary::handle_request(ChannelId channel, CommitRequest&& request) {
   }
 }
 
-std::optional<Reason> Primary::admit_mutation(AttachmentEpoch attachment, Mutation&& mutation,
+std::optional<Reason> Primary::admit_mutation(AttachmentEpoch attachment, LogPosition watermark,
+                                              Mutation&& mutation,
                                               std::optional<Mutation>& resend) {
   const ReplicaLog& log = context_.log;
   if (attachment != log.get_head().fence.attachment) {
@@ -120,10 +122,15 @@ std::optional<Reason> Primary::admit_mutation(AttachmentEpoch attachment, Mutati
   }
   if (log.get_head().contains_mutation(mutation.sequence)) {
     count_rare_path<"replication.duplicate_mutation">();
-    if (may_need_rewrite(context_, mutation, first_index_)) {
-      resend = std::move(mutation);
+    if (!may_need_rewrite(context_, mutation, first_index_)) {
+      return std::nullopt;
     }
-    return std::nullopt;
+    // A gateway sends no later write to these blocks while it awaits this one. So no such write is
+    // applied if there is no later sequence number, or if the gateway has already seen this term.
+    if (mutation.sequence < log.get_head().last_sequence && watermark.term < term_) {
+      resend = std::move(mutation);
+      return std::nullopt;
+    }
   }
   if (mutation.sequence > log.get_head().last_sequence + 1) {
     return Reason::kOutOfOrder;

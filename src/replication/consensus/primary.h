@@ -46,8 +46,9 @@ class Primary {
   };
 
   // These return why the operation is refused. Otherwise it is in the log.
-  // A duplicate that may need a rewrite is moved to `resend`.
-  std::optional<Rejection::Reason> admit_mutation(AttachmentEpoch attachment, Mutation&& mutation,
+  // A duplicate whose data must be compared is moved to `resend`.
+  std::optional<Rejection::Reason> admit_mutation(AttachmentEpoch attachment, LogPosition watermark,
+                                                  Mutation&& mutation,
                                                   std::optional<Mutation>& resend);
   std::optional<Rejection::Reason> append_mutation(Mutation&& mutation);
   std::optional<Rejection::Reason> admit_control_operation(Operation&& operation);
