@@ -164,7 +164,8 @@ class Recovery {
           std::move(versions), IoClass::kBackground, [this, write](SlotData result) {
             if (result.is_corrupt.none()) {
               write.replica->set_tail_data(write.tail_offset, std::move(result.data));
-            } else if (!result.has_read_error) {
+            } else if (!result.has_read_error &&
+                       (superblock_.generation & kParallelWriteGenerationBit) != 0) {
               record_mismatches(write, result);
             }
             --tail_read_count_;
@@ -177,6 +178,7 @@ class Recovery {
     }
   }
 
+  // Only a record that was written in parallel with its data can precede that data.
   void record_mismatches(TailWrite write, const SlotData& result) {
     const SlotList& slots = write.replica->get_tail_slots()[write.tail_offset];
     for (size_t block = 0; block < slots.size(); ++block) {
@@ -222,7 +224,7 @@ class Recovery {
     core_->checkpointer->add_payload(payload, journal_end_);
     // Random, because a lost superblock write would make a counter repeat, and revive the records
     // of the forgotten generation.
-    core_->checkpointer->start_generation(random_.draw_bits() | 2);
+    core_->checkpointer->start_generation((random_.draw_bits() | 4) & ~kParallelWriteGenerationBit);
   }
 
   void claim_slots() {

@@ -2,8 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "base/rare_path.h"
 #include "sched/paced_scheduler.h"
+#include "simio/read_error_device.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -77,7 +80,13 @@ std::string NodeHost::get_host_label() {
 void NodeHost::create_daemon() {
   const Environment& environment = get_environment();
   get_process().set_identity({PeerRole::kNode, get_name()});
-  device_ = disk_.open_device(get_process());
+  // During the recovery, a quarter of the reads fail, but none twice.
+  device_ = std::make_unique<ReadErrorDevice>(
+      disk_.open_device(get_process()),
+      [this, failed_offsets = std::set<uint64_t>()](uint64_t offset) mutable {
+        return get_store() == nullptr && disk_.get_statistics().read_count % 4 == 0 &&
+               failed_offsets.insert(offset).second;
+      });
   scheduler_ = std::make_unique<PacedScheduler>(get_process());
   node_ =
       std::make_unique<Node>(get_runtime(), *device_, *scheduler_,

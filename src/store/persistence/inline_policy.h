@@ -13,7 +13,7 @@ class InlinePolicy {
  public:
   // Call once for each batch with data.
   bool decide_batch(Instant now, size_t payload_size, size_t block_count);
-  // The time from a batch's submission until it is durable.
+  // The time that the durable write of a batch's record took.
   void record_latency(Duration latency) { mean_latency_ += (latency - mean_latency_) / 8; }
 
  private:

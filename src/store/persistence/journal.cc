@@ -11,9 +11,10 @@ namespace {
 constexpr Duration kLazyCommitDelay = 200ms;
 // Bounds the time to seal a batch, which encodes a multiple of its size for the checkpointer.
 constexpr size_t kMaxBatchBytes = size_t{15} << 10;
-// A congested device gets about this many batches at a time. See journal/data-path.md.
-constexpr size_t kCongestedBatchCount = 4;
-constexpr Duration kUncongestedLatency = 500us;
+// A congested device gets about this many batches at a time. Both values count the two writes of a
+// batch in sequence, and so are twice those of journal/data-path.md.
+constexpr size_t kCongestedBatchCount = 8;
+constexpr Duration kUncongestedLatency = 1ms;
 
 std::vector<std::byte> concatenate_data(const std::vector<BlockWrite>& writes) {
   std::vector<std::byte> data;
@@ -203,14 +204,19 @@ void Journal::submit_batches() {
 
 void Journal::write_batch(Batch& batch) {
   batch.submit_time = loop_.get_time();
-  const IoClass io_class = batch.data_writes.empty() ? IoClass::kMetadata : IoClass::kForeground;
-  std::vector<BlockWrite> writes;
-  std::vector<std::byte> inline_data;
-  if (batch.is_inline) {
-    inline_data = concatenate_data(batch.data_writes);
-  } else {
-    writes = std::move(batch.data_writes);
+  if (batch.is_inline || batch.data_writes.empty()) {
+    write_record(batch);
+    return;
   }
+  // A deque keeps `batch` at its address until it is popped, after its last write.
+  device_.write_scattered_blocks(std::exchange(batch.data_writes, {}), IoClass::kForeground,
+                                 [this, &batch] { write_record(batch); });
+}
+
+void Journal::write_record(Batch& batch) {
+  const IoClass io_class = batch.slot_count == 0 ? IoClass::kMetadata : IoClass::kForeground;
+  const std::vector<std::byte> inline_data = concatenate_data(batch.data_writes);
+  std::vector<BlockWrite> writes;
   const Buffer record = encode_journal_record(identity_, batch.position, durable_position_,
                                               batch.payload, inline_data);
   for (uint64_t position = batch.position; position < batch.end_position;) {
@@ -222,16 +228,17 @@ void Journal::write_batch(Batch& batch) {
          {record.get_slice((position - batch.position) * kBlockSize, count * kBlockSize)}});
     position += count;
   }
-  // A deque keeps `batch` at its address until it is popped, after its last write.
   device_.write_scattered_blocks(std::move(writes), io_class,
-                                 [this, &batch] { finish_batch(batch); });
+                                 [this, &batch, start_time = loop_.get_time()] {
+                                   if (batch.slot_count > 0) {
+                                     inline_policy_.record_latency(loop_.get_time() - start_time);
+                                   }
+                                   finish_batch(batch);
+                                 });
 }
 
 void Journal::finish_batch(Batch& batch) {
   batch.is_written = true;
-  if (batch.slot_count > 0) {
-    inline_policy_.record_latency(loop_.get_time() - batch.submit_time);
-  }
   if (batch.is_inline) {
     write_back_data(batch);
   }

@@ -12,8 +12,9 @@
 namespace steadydisk {
 
 // Applies changes to the state and makes them durable in batches. A batch is one journal record,
-// written in parallel with its data. An inline batch instead copies its data into the record, and
-// writes the slots afterwards. Batches overlap on the device, and complete in order.
+// written once its data is durable, so a power loss leaves no record without its data. An inline
+// batch instead copies its data into the record, and writes the slots afterwards. Batches overlap
+// on the device, and complete in order.
 class Journal {
  public:
   enum class Commit : uint8_t {
@@ -64,6 +65,7 @@ class Journal {
   bool should_hold_open_batch() const;
   void submit_batches();
   void write_batch(Batch& batch);
+  void write_record(Batch& batch);
   void finish_batch(Batch& batch);
   void write_back_data(Batch& batch);
   bool is_waiting_for_space() const {

@@ -13,6 +13,10 @@
 // come last, once each. A position counts blocks.
 namespace steadydisk {
 
+// Set in each generation of releases 0.1.0 and 0.2.0, which wrote a record in parallel with its
+// data. Later releases clear it.
+inline constexpr uint64_t kParallelWriteGenerationBit = 2;
+
 struct JournalIdentity {
   uint64_t store_id = 0;
   uint64_t generation = 0;  // Zero in the sectors that formatting writes.

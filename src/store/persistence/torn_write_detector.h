@@ -14,7 +14,8 @@ namespace steadydisk {
 
 // Finds proof that an unreadable entry of a log tail was never durable, and so never acknowledged.
 // Batches complete in order, so one unwritten sector or slot is proof for its batch and all later
-// ones. A slot is unwritten if it holds its previous contents, which corruption does not restore.
+// ones. A slot is unwritten if it holds its previous contents, in a generation that has
+// kParallelWriteGenerationBit.
 class TornWriteDetector {
  public:
   // Reads the records of `reader`, and keeps those that no later record shows to be durable.

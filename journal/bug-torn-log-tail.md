@@ -1,0 +1,37 @@
+# A power loss and a missing host stalled a group and lost saved blocks
+
+Found by an independent tester (a model) of the block store.
+
+**Symptom.** A power loss tore two writes to the end of a database's log on one backup, and another host did not
+return. The whole group waited, and after `node remove --force` an acknowledged write gave `EIO`. One torn write that
+was never acknowledged, and an empty disk in another host, also made saved blocks unreadable. A flushed slot that a
+device had reverted was taken for a tear, and reads returned older data.
+
+**Cause.** A batch wrote its record in parallel with its data. Recovery had to guess whether unreadable data was torn
+or corrupt, and [could prove only most tears](torn-writes.md). The simulator accepted every loss and stall that
+followed from an unproven one.
+
+**Fix.** The record is written once its data is durable. With a shared flush, the order is the plain writes, the
+flush, and then the durable record. An inline batch needs no order: a sector of its record that was never written is
+proof of the tear. So an unreadable entry now means a device fault.
+
+The proof by a slot's previous contents is unsound, and no longer needed for new records. Dropping it for all
+records would turn the tears of a power loss just before an upgrade into doubts. Older releases set bit 1 of each
+journal generation, so new ones clear it, and recovery uses that proof only where it is set. No format changes.
+
+The simulator now allows a lost block or a stall only for a write that `tail_rot` has corrupted, and only at that
+write's offset in the volume.
+
+**Tests.** The three of `WriteOrderTest` fail without it. `TornWriteTest` now converts its store to the older
+release's generation.
+
+**Cost.** An ordinary batch takes two durable writes in sequence instead of in parallel, so the device's part of a
+write's latency doubles. Inline batches, which are small writes below 25 MB/s for each store on a device that needs
+100 µs, are unchanged. A batch with a shared flush has one more durable write.
+A write also passes a busy device's queue twice. Beside a bulk writer, the simulated latency of another gateway's small
+writes is 1% above its target, and yielding gains 0.3 ms instead of 0.4. Those targets of `FairnessTest`, and that of
+a congested device's wait, remain as expected failures. A congested device now gets eight batches instead of four, which
+are as many writes as before.
+
+**What remains.** A device that garbles a sector during a power loss can still leave an inline entry unreadable. A tear
+of an older release that has no proof is treated as corruption, so [on two voters](bug-unreadable-copies.md) it gives `EIO`.
