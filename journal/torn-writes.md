@@ -144,3 +144,5 @@ need it.
 - A restart with no manager and one voter down still waits. The other survivor cannot know that the two did
   not commit without it, and the restarted disk may be older than that commit. The gateway's watermark covers
   its own writes, but not the fence that would have ended its attachment.
+
+The first option was [chosen later](bug-torn-log-tail.md), and several of these rules [gave older data](bug-unreadable-copies.md).

@@ -220,11 +220,14 @@ TEST_F(DoubtTest, TwoTornSurvivorsAreRepairedFromTheSilentVoter) {
   expect_seed_once_member_1_returns(2);
 }
 
-TEST_F(DoubtTest, TwoTornSurvivorsUndoAWriteThatTheSilentVoterLacks) {
+// The survivors cannot tell this from a write that they have committed.
+TEST_F(DoubtTest, TwoTornSurvivorsLoseAWriteThatTheSilentVoterLacks) {
   tear_both_survivors(/*has_primary_stored=*/false);
   elect_survivor();
   expect_reads_refused(Reason::kIncomplete);
-  expect_seed_once_member_1_returns(1);
+  get_member(1).restart();
+  world.run_for(20s);
+  expect_reads_refused(Reason::kCorrupt);
 }
 
 TEST_F(DoubtTest, SalvageReturnsThePreviousDataAndListsItAsUncertain) {

@@ -249,6 +249,9 @@ void Replica::handle_message(ChannelId channel, const ProbeRequest& request) {
   if (request.purpose == Purpose::kFill && request.minimum_term != 0) {
     history_trimmer_.report_held_indexes(reply);
   }
+  if (request.purpose == Purpose::kRestart && restart_check_) {
+    reply.vote_floor = restart_check_->find_reported_floor();
+  }
   // Such a spare must keep its entries, but still needs the last position to offer them.
   if (contains_member(context_.list_awaited_spares(), request.header.sender.id)) {
     reply.commit_position = {};
@@ -462,7 +465,7 @@ void Replica::update_restart_check() {
     restart_check_.reset();
     tail_restorer_.reset();
   } else if (std::optional<RestartCheck::Blockage> blockage = restart_check_->find_blockage()) {
-    tail_restorer_->substitute_entries(std::move(blockage->doubt),
+    tail_restorer_->substitute_entries(get_vote_floor(), std::move(blockage->doubt),
                                        std::move(blockage->answering_voters),
                                        blockage->are_silent_members_lost);
   }

@@ -189,16 +189,15 @@ TEST_F(RestartTest, UnprobedCandidateCannotWinWithAVoteFromBeforeARollback) {
 }
 
 TEST_F(RestartTest, LostMemberThatReturnsWithADroppedEntryStaysUnusable) {
-  // Member 1 applies the write. Member 2 never learns of the commit, and its copy rots.
-  is_dropped = [](NodeId, NodeId destination, const Message& message) {
-    const auto* append = std::get_if<AppendRequest>(&message);
-    return destination == 3 || (append != nullptr && !append->entry);
-  };
+  // Member 1 applies the write. Member 2 is rolled back, which the manager's record misses.
+  const SimulatedDisk::Image old_image = get_member(2).get_disk().get_image();
+  isolated_ids = {3};
   ASSERT_TRUE(write_block(1, 0, 1));
   world.run_for(1s);
   get_member(1).lose_power();
   get_member(2).lose_power();
-  corrupt_write(2, 1);
+  get_member(2).get_disk().restore_image(old_image);
+  get_member(2).clear_recorded_mark();
   deliver_all_messages();
   get_member(2).restart();
   get_member(2).report_loss(1);
@@ -221,47 +220,6 @@ TEST_F(RestartTest, IntactStoreVotesWhileAVoterIsSilent) {
   get_member(2).lose_power();
   get_member(2).restart();
   world.run_for(1s);
-  ASSERT_TRUE(elect_primary(2));
-  EXPECT_TRUE(has_data(2, 0, 1));
-}
-
-TEST_F(RestartTest, FloorFallsWhenTheOnlyCopyOfATornEntryIsRolledBack) {
-  const SimulatedDisk::Image old_image = get_member(1).get_disk().get_image();
-  isolated_ids = {3};
-  ASSERT_TRUE(write_block(1, 0, 1));
-  drop_messages<AppendReply>();
-  ASSERT_FALSE(write_block(1, 0, 2));
-  get_member(2).lose_power();
-  corrupt_write(2, 2);
-  isolated_ids = {};
-  drop_messages<AppendRequest>();
-  get_member(2).restart();
-  world.run_for(1s);
-
-  get_member(1).lose_power();
-  get_member(1).get_disk().restore_image(old_image);
-  deliver_all_messages();
-  get_member(1).restart();
-  world.run_for(2s);
-  ASSERT_TRUE(elect_primary(2));
-  EXPECT_TRUE(has_data(2, 0, 1));
-}
-
-TEST_F(RestartTest, BestReadableLogWinsWhenEveryTailIsTorn) {
-  ASSERT_TRUE(write_block(1, 0, 1));
-  drop_messages<AppendReply>();
-  ASSERT_FALSE(write_block(1, 0, 2));
-  deliver_all_messages();
-  for (NodeId id = 1; id <= 3; ++id) {
-    get_member(id).lose_power();
-    corrupt_write(id, 2);
-  }
-  get_member(2).restart();
-  get_member(3).restart();
-  world.run_for(10s);
-  EXPECT_FALSE(elect_primary(2));  // Member 1 may hold the entry, and it may have committed.
-  get_member(1).restart();
-  world.run_for(2s);
   ASSERT_TRUE(elect_primary(2));
   EXPECT_TRUE(has_data(2, 0, 1));
 }

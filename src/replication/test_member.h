@@ -58,14 +58,24 @@ class TestMember final : public Transport {
   }
   // The manager's record is the highest mark at any power loss.
   void restart() {
+    restart_without_manager();
+    deliver_manager_record();
+  }
+  void restart_without_manager() {
     process_.restart();
     open_store();
     if (get_stored().get_metadata().is_spare) {
-      spare_.emplace(*context_, get_stored(), get_mark()).compare_with_record(recorded_mark_);
+      spare_.emplace(*context_, get_stored(), get_mark());
     } else {
-      replica_.emplace(*context_, get_stored(), get_mark()).compare_with_record(recorded_mark_);
+      replica_.emplace(*context_, get_stored(), get_mark());
     }
   }
+  void deliver_manager_record() {
+    spare_ ? spare_->compare_with_record(recorded_mark_)
+           : replica_->compare_with_record(recorded_mark_);
+  }
+  // The next restart finds no rollback, as if the last reports had not reached the manager.
+  void clear_recorded_mark() { recorded_mark_ = {}; }
   NodeContext& get_context() { return *context_; }
   void report_loss(MemberId member_id) { replica_->record_lost_member(member_id); }
 

@@ -181,8 +181,8 @@ class Simulation {
     return scenario_.has_feature(Feature::kTailRot) && has_gap_without_source(cluster_);
   }
 
-  // A torn write whose other copy may be on the lost host leaves its blocks in doubt. Requests for
-  // them wait for that host, which then returns with its disk, or makes them lost blocks.
+  // A corrupt write whose other copy may be on the lost host leaves its blocks in doubt. Requests
+  // for them wait for that host, which then returns with its disk, or makes them lost blocks.
   void check_liveness(DamageInjector& damage) {
     bool has_blocks_in_doubt = false;
     wait_until_passing("liveness", [&] {

@@ -159,6 +159,12 @@ struct FetchReply {
 
   STEADYDISK_FIELDS(header, nonce, applied_position, service_time_us, device_delay_us, batch,
                     is_missing, corrupt_versions, are_all_lost)
+
+  // For a repair that finds its version corrupt or missing: the source may have stored the original
+  // of that write. It is a combination of flags that has no other meaning, so older peers ignore
+  // it.
+  void set_former_holder() { (batch ? is_missing : are_all_lost) = true; }
+  bool is_former_holder() const { return is_missing && (batch || are_all_lost); }
 };
 
 // Sent to a peer on connecting and on every change.

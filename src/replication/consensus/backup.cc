@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/rare_path.h"
 #include "group/replica_cost.h"
+#include "replication/member/doubt_evidence.h"
 #include "replication/spare/hedged_position.h"
 
 namespace steadydisk {
@@ -99,7 +100,11 @@ bool Backup::store_entry(LogEntry entry) {
   ReplicaLog& log = context_.log;
   const LogIndex index = entry.position.index;
   if (!log.contains_position(entry.position)) {
-    return index > log.get_commit_index() && log.append_entry(std::move(entry));
+    return index > log.get_commit_index() &&
+           (!entry.is_doubtful() ||
+            add_write_evidence(context_, entry.position,
+                               *std::get<Mutation>(entry.operation).doubt)) &&
+           log.append_entry(std::move(entry));
   }
   const bool replaces_substitute =
       index > log.get_commit_index() && log.get_entry(index).is_doubtful() && !entry.is_doubtful();
@@ -124,7 +129,10 @@ void Backup::handle_install(ChannelId channel, InstallRequest&& request) {
   } else if (position.index > log.get_commit_index() && !context_.node.is_store_backlogged() &&
              may_add_gap(context_.get_metadata()) &&
              has_metadata_space(context_.node.store, context_.stored.get_applied_state(),
-                                request.state)) {
+                                request.state) &&
+             std::ranges::all_of(request.state.head.doubtful_writes, [&](DoubtfulWrite& write) {
+               return add_write_evidence(context_, write.position, write.doubt);
+             })) {
     count_rare_path<"replication.state_installed">();
     log.install_state(std::move(request.state));
   } else {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/rare_path.h"
+#include "replication/member/doubt_evidence.h"
 #include "replication/member/restart_record.h"
 #include "replication/spare/hedged_position.h"
 
@@ -22,12 +23,20 @@ constexpr Duration kMaxProbeInterval = 500ms;
 constexpr Duration kLossReportLifetime = 1s;
 constexpr size_t kMaxContactCount = 32;
 
+bool are_damaged_entries_removed(const MemberContext& context) {
+  const LogPosition position =
+      context.get_metadata().restart.value_or(RestartRecord{}).damaged_position;
+  return position != kUnknownPosition && position > context.log.get_last_position() &&
+         context.log.get_suspended_entries().empty();
+}
+
 }  // namespace
 
 RestartCheck::RestartCheck(MemberContext& context, StoreMark mark)
     : context_(context),
       nonce_(context.node.runtime.random.draw_bits()),
       start_time_(context.node.get_time()),
+      are_damaged_entries_removed_(are_damaged_entries_removed(context)),
       best_membership_(context.log.get_head().membership),
       best_position_(context.log.get_last_position()),
       probe_timer_(context.node.runtime.loop) {
@@ -71,8 +80,10 @@ void RestartCheck::handle_probe_reply(const ProbeReply& reply) {
   }
   loss_report_times_.erase(reply.header.sender.id);
   answers_[reply.header.sender.id] = reply;
-  if (reply.can_vote && !reply.is_rolled_back) {
-    last_answers_[reply.header.sender.id] = {context_.node.get_time(), reply.last_position};
+  if (reply.can_vote) {
+    last_answers_[reply.header.sender.id] = {context_.node.get_time(), reply.last_position,
+                                             reply.vote_floor,
+                                             reply.hedged_position.value_or(kUnknownPosition)};
   }
   has_primary_answered_probe_ |= reply.is_primary;
   update_vote_floor();
@@ -87,6 +98,16 @@ void RestartCheck::handle_seal_reply(const SealReply& reply) {
 
 bool RestartCheck::is_store_intact() const {
   return has_manager_record_ && !may_have_lost_records(get_record());
+}
+
+LogPosition RestartCheck::find_reported_floor() const {
+  // Release 0.1.0 removes torn entries and keeps their position. No member could ever reach it if
+  // two of them kept each other's floors there.
+  if (are_damaged_entries_removed_ && matches_recorded_mark()) {
+    return hedge_floor_.get_floor().value_or(LogPosition{});
+  }
+  return vote_floor_.value_or(get_record().is_rolled_back ? kUnknownPosition
+                                                          : get_record().damaged_position);
 }
 
 // The vote floor replaces a hedged position that the store may have lost.
@@ -153,27 +174,37 @@ bool RestartCheck::is_reported_lost(MemberId member_id) const {
          context_.node.get_time() - report->second < kLossReportLifetime;
 }
 
-// A torn tail is the ordinary result of a power loss, and no lost voter can supply it. Any other
-// damage together with a lost voter is two faults, and the member keeps waiting.
+// The lost voter may have committed an entry that this member cannot read.
 bool RestartCheck::is_ignored(MemberId member_id) const {
-  // The lost voter may have committed a suspended entry, which must become a doubtful write.
-  if (!context_.log.get_suspended_entries().empty() &&
-      context_.node.runtime.versions.get_cluster_version() >= 2) {
-    return false;
-  }
   return is_reported_lost(member_id) && matches_recorded_mark() &&
+         context_.log.get_suspended_entries().empty() &&
          get_record().damaged_position != kUnknownPosition;
 }
 
-// A voter can answer with an uncommitted entry that only it holds, and be lost afterwards.
-LogPosition RestartCheck::find_best_remaining_position() const {
-  LogPosition position = std::max(context_.log.get_last_position(), best_commit_position_);
+// Another voter has acknowledged each committed entry that this member may have lost. That copy may
+// be unreadable or rolled back too, but the voter's own floor then covers the entry.
+std::optional<LogPosition> RestartCheck::compute_floor_from_all_answers() const {
+  const std::vector<Member> voters = best_membership_.list_all_voters();
+  LogPosition answered_position = std::max(context_.log.get_last_position(), best_commit_position_);
+  bool has_all_floors = true;
   for (const auto& [member_id, answer] : answers_) {
-    if (!is_ignored(member_id)) {
-      position = std::max(position, answer.last_position);
+    // A voter can answer with an uncommitted entry that only it holds, and be lost afterwards.
+    if (is_ignored(member_id)) {
+      continue;
+    }
+    answered_position = std::max(answered_position, answer.last_position);
+    if (contains_member(voters, member_id)) {
+      answered_position = std::max(answered_position, answer.vote_floor);
+      has_all_floors &= answer.can_vote;
     }
   }
-  return position;
+  const LogPosition damaged_position = std::min(
+      get_record().damaged_position, has_all_floors ? answered_position : kUnknownPosition);
+  // A store without the manager's record may be rolled back, so it covers every reported floor.
+  const LogPosition floor = matches_recorded_mark()
+                                ? std::max(damaged_position, best_commit_position_)
+                                : std::max({damaged_position, best_position_, answered_position});
+  return floor == kUnknownPosition ? std::nullopt : std::optional(floor);
 }
 
 bool RestartCheck::have_all_voters_answered() const {
@@ -193,18 +224,16 @@ bool RestartCheck::have_all_voters_answered() const {
 }
 
 std::optional<LogPosition> RestartCheck::compute_vote_floor() const {
-  const RestartRecord& record = get_record();
-  // A committed position never blocks an election among intact logs, and still protects against a
-  // rollback that is newer than the manager's record.
-  const LogPosition commit_floor = std::max(best_commit_position_, record.damaged_position);
   if (have_all_voters_answered()) {
-    return matches_recorded_mark() ? std::min(commit_floor, find_best_remaining_position())
-                                   : best_position_;
+    return compute_floor_from_all_answers();
   }
+  const RestartRecord& record = get_record();
   if (matches_recorded_mark() && record.damaged_position != kUnknownPosition &&
       context_.node.get_time() - start_time_ >= kSilentVoterTimeout) {
     count_rare_path<"replication.silent_voter_waived">();
-    return commit_floor;
+    // A committed position never blocks an election among intact logs, and still protects against a
+    // rollback that is newer than the manager's record.
+    return std::max(best_commit_position_, record.damaged_position);
   }
   return std::nullopt;
 }
@@ -245,25 +274,34 @@ std::optional<RestartCheck::Blockage> RestartCheck::find_blockage() const {
       !best_membership_.has_quorum([&](const Member& voter) { return !is_silent(voter); })) {
     return std::nullopt;
   }
-  Blockage blockage;
+  Blockage blockage{.are_silent_members_lost = true};
   for (const Member& voter : best_membership_.list_all_voters()) {
     if (is_silent(voter)) {
       blockage.doubt.silent_voter_ids.push_back(voter.id);
+      blockage.are_silent_members_lost &= is_reported_lost(voter.id);
     } else if (voter != context_.self) {
-      if (last_answers_.at(voter.id).last_position >= *vote_floor_) {
+      const LastAnswer& answer = last_answers_.at(voter.id);
+      if (answer.last_position >= *vote_floor_) {
         return std::nullopt;
+      }
+      // Every restarted voter's floor covers the spare's entries, but a holder has also hedged
+      // them.
+      const LogPosition lost_position =
+          context_.log.get_suspended_entries().empty() ? answer.hedged_position : answer.vote_floor;
+      if (std::max(answer.last_position, lost_position) > context_.log.get_last_position()) {
+        blockage.doubt.silent_voter_ids.push_back(voter.id);
       }
       blockage.answering_voters.push_back(voter);
     }
   }
   if (hedge_floor_.may_spare_hold_next_entry()) {
     blockage.doubt.silent_spare = hedge_floor_.get_spare();
+    blockage.are_silent_members_lost &=
+        hedge_floor_.get_sealed_term() != 0 || is_reported_lost(hedge_floor_.get_spare().id);
   }
-  const MemberId spare_id = blockage.doubt.silent_spare.id;
-  blockage.are_silent_members_lost =
-      std::ranges::all_of(blockage.doubt.silent_voter_ids,
-                          [&](MemberId member_id) { return is_reported_lost(member_id); }) &&
-      (spare_id == 0 || hedge_floor_.get_sealed_term() != 0 || is_reported_lost(spare_id));
+  if (hedge_floor_.may_spare_have_lost_second_copy()) {
+    blockage.doubt.silent_voter_ids.push_back(kLostCopyMemberId);
+  }
   return blockage.doubt == Doubt{} ? std::nullopt : std::optional(blockage);
 }
 

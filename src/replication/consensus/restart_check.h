@@ -12,9 +12,9 @@ namespace steadydisk {
 class RestartCheck {
  public:
   struct Blockage {
-    Doubt doubt;  // Names the silent members.
+    Doubt doubt;  // Names the other members that may have stored an entry beyond the log.
     std::vector<Member> answering_voters;
-    bool are_silent_members_lost = false;
+    bool are_silent_members_lost = false;  // Also true if there are none.
   };
 
   // Records `mark`, the store's mark at this start, unless an earlier restart is still unverified.
@@ -31,10 +31,12 @@ class RestartCheck {
 
   // None until the member may vote and acknowledge. It can only fall afterwards.
   std::optional<LogPosition> get_vote_floor() const { return vote_floor_; }
+  // What another voter's restart check must cover. It also exists before the vote floor does.
+  LogPosition find_reported_floor() const;
   Term get_highest_term() const { return highest_term_; }
   // As in ProbeReply.
   std::optional<LogPosition> find_hedged_position() const;
-  // Set if a quorum answers, but only a voter that has long been silent can reach the vote floor.
+  // Set if a quorum answers, but none of its logs has reached the vote floor for a long time.
   std::optional<Blockage> find_blockage() const;
   // Ends the check in the store, once the durable log has reached the vote floor. Destroy it next.
   void clear_record();
@@ -43,6 +45,8 @@ class RestartCheck {
   struct LastAnswer {
     Instant time;
     LogPosition last_position;
+    LogPosition vote_floor;
+    LogPosition hedged_position;
   };
 
   const RestartRecord& get_record() const { return *context_.get_metadata().restart; }
@@ -52,8 +56,8 @@ class RestartCheck {
   void start_second_round();
   bool is_reported_lost(MemberId member_id) const;
   bool is_ignored(MemberId member_id) const;
-  LogPosition find_best_remaining_position() const;
   bool have_all_voters_answered() const;
+  std::optional<LogPosition> compute_floor_from_all_answers() const;
   std::optional<LogPosition> compute_vote_floor() const;
   void update_vote_floor();
   bool is_silent(const Member& voter) const;
@@ -61,6 +65,8 @@ class RestartCheck {
   MemberContext& context_;
   uint64_t nonce_;  // Of the current round of probes.
   const Instant start_time_;
+  // The log lacks the damaged position, and no entry is suspended.
+  const bool are_damaged_entries_removed_;
   bool has_manager_record_ = false;
   bool is_second_round_ = false;
   Term minimum_term_ = 0;  // What the second round makes the voters promise.

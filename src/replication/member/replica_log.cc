@@ -67,6 +67,13 @@ bool ReplicaLog::contradicts_commit(LogPosition position) const {
                                          : position.term < get_position(commit_index_).term;
 }
 
+bool ReplicaLog::may_have_committed_entry(LogIndex index) const {
+  const bool is_contradicted =
+      contradicted_position_ && contradicted_position_->index > commit_index_ &&
+      contradicted_position_->index <= index && contains_position(*contradicted_position_);
+  return index <= get_last_index() && !is_contradicted;
+}
+
 const Membership& ReplicaLog::get_committed_membership() const {
   if (is_membership_committed()) {
     return head_.membership;
@@ -139,10 +146,14 @@ void ReplicaLog::learn_commit(LogPosition position) {
 
 void ReplicaLog::learn_history(std::span<const LogPosition> term_starts, LogIndex last_index) {
   for (LogIndex index = std::min(durable_index_, last_index); index > commit_index_; --index) {
-    if (find_term(term_starts, index) == get_position(index).term) {
+    const Term term = find_term(term_starts, index).value_or(0);
+    if (term == get_position(index).term) {
       count_rare_path<"replication.commit_learned_from_history">();
       commit_through(index);
       return;
+    }
+    if (term != 0) {
+      contradicted_position_ = get_position(index);
     }
   }
 }

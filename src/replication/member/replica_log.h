@@ -45,6 +45,9 @@ class ReplicaLog {
   bool contains_position(LogPosition position) const;
   // True if a log that is committed through `position` cannot agree with this committed log.
   bool contradicts_commit(LogPosition position) const;
+  // False if the log ends below `index`, or if learn_history() has shown that the committed log has
+  // another entry there.
+  bool may_have_committed_entry(LogIndex index) const;
 
   bool is_membership_committed() const { return membership_index_ <= commit_index_; }
   // True if a restart would find the membership that named the active spare, and no entry that a
@@ -96,6 +99,7 @@ class ReplicaLog {
   LogIndex commit_index_;
   LogIndex durable_index_ = 0;
   LogIndex release_index_ = 0;
+  std::optional<LogPosition> contradicted_position_;  // The lowest that learn_history() last found.
   uint32_t device_us_ = 0;
   std::deque<LogEntry> cache_;
   Term base_term_ = 0;  // Valid while the cache is not empty.

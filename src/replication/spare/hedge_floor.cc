@@ -35,6 +35,12 @@ bool HedgeFloor::may_spare_hold_next_entry() const {
   return floor_ > last_position && (!seal_ || seal_->readable_position > last_position);
 }
 
+bool HedgeFloor::may_spare_have_lost_second_copy() const {
+  const LogPosition last_position = context_.log.get_last_position();
+  return floor_ > last_position && seal_ && !context_.log.get_suspended_entries().empty() &&
+         (seal_->integrity != SpareIntegrity::kIntact || seal_->last_position > last_position);
+}
+
 void HedgeFloor::update_floor(const Evidence& evidence) {
   if (!evidence.is_intact) {
     membership_ = evidence.best_membership;
@@ -112,10 +118,11 @@ void HedgeFloor::use_all_answers(const Evidence& evidence) {
   if (!evidence.is_intact && can_all_vote) {
     lower_floor(std::max(last_position, vote_floor));
   }
-  // One of the two durable copies has survived. Only the manager can show that neither has.
-  if (seal_ && (seal_->integrity == SpareIntegrity::kIntact ||
-                (!evidence.awaits_manager && !is_any_rolled_back))) {
-    lower_floor(std::max(last_position, seal_->readable_position));
+  // One of the two durable copies has survived, if only unreadably. Only the manager can show that
+  // neither has.
+  if (seal_ && seal_->integrity == SpareIntegrity::kUnverified && !evidence.awaits_manager &&
+      !is_any_rolled_back) {
+    lower_floor(std::max({last_position, hedged_position, seal_->last_position}));
   }
 }
 

@@ -31,6 +31,8 @@ class HedgeFloor {
   Term get_sealed_term() const { return seal_ ? seal_->term : 0; }
   // True if the entry that follows the log may be secured, with a readable copy on the spare.
   bool may_spare_hold_next_entry() const;
+  // True if a suspended entry may be secured, and the sealed spare cannot deny having stored it.
+  bool may_spare_have_lost_second_copy() const;
 
   // Unless `evidence.is_intact`, every other voter must have answered the second round.
   void update_floor(const Evidence& evidence);

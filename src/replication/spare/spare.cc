@@ -130,16 +130,22 @@ void Spare::handle_message(ChannelId channel, const FetchRequest& request) {
   const BlockNumber block = request.query.start.block;
   for (const LogEntry& entry : get_entries()) {
     const Mutation* write = entry.get_mutation();
-    if (write != nullptr && !write->data.empty() && write->blocks.overlaps({block, 1}) &&
-        request.query.indexes.contains(entry.position.index)) {
-      const size_t offset = block - write->blocks.first;
-      reply.is_missing = false;
-      reply.batch = {
-          .versions = {
-              {{block, 1}, entry.position.index, false, write->get_version_checksum(offset)}}};
-      reply.batch->data = write->data.get_slice(offset * kBlockSize, kBlockSize);
-      reply.batch->next = {.block = block + 1};
+    if (write == nullptr || write->kind != Mutation::Kind::kWrite ||
+        !write->blocks.overlaps({block, 1}) ||
+        !request.query.indexes.contains(entry.position.index)) {
+      continue;
     }
+    if (!entry.is_readable()) {
+      reply.set_former_holder();
+      continue;
+    }
+    const size_t offset = block - write->blocks.first;
+    reply.is_missing = false;
+    reply.batch = {
+        .versions = {
+            {{block, 1}, entry.position.index, false, write->get_version_checksum(offset)}}};
+    reply.batch->data = write->data.get_slice(offset * kBlockSize, kBlockSize);
+    reply.batch->next = {.block = block + 1};
   }
   node_.transport.send_reply(channel, reply);
 }

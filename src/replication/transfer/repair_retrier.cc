@@ -110,6 +110,7 @@ void RepairRetrier::start_next_version() {
     return;
   }
   source_index_ = 0;
+  former_holder_ids_.clear();
   may_have_intact_copy_ = corrupt_versions_.back().index > probed_index_;
   fetch_from_next_source();
 }
@@ -148,6 +149,8 @@ void RepairRetrier::record_fetch(const std::optional<VersionTransfer::Outcome>& 
   Source& source = sources_[source_index_++];
   if (!outcome) {
     source.state = Source::State::kSilent;
+  } else if (outcome->is_former_holder) {
+    former_holder_ids_.insert(source.member.id);
   }
   // A voter that lacks the index is catching up, and may already have fetched the version.
   const bool is_voter = contains_member(context_.list_other_voters(), source.member.id);
@@ -183,12 +186,14 @@ void RepairRetrier::judge_version(const BlockVersion& version) {
   start_next_version();
 }
 
-// A loss report is no answer: the lost voter may have committed the write.
+// A loss report is no answer: the lost voter may have committed the write. So may a voter whose
+// copy is unreadable too.
 bool RepairRetrier::have_silent_voters_answered(const Doubt& doubt) const {
   const auto has_answered = [&](MemberId member_id) {
     return member_id == context_.self.id ||
            std::ranges::any_of(sources_, [&](const Source& source) {
-             return source.member.id == member_id && source.state == Source::State::kAnswering;
+             return source.member.id == member_id && source.state == Source::State::kAnswering &&
+                    !former_holder_ids_.contains(member_id);
            });
   };
   return std::ranges::all_of(doubt.silent_voter_ids, has_answered) &&

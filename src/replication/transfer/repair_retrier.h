@@ -59,6 +59,7 @@ class RepairRetrier {
 
   // Of the current version.
   size_t source_index_ = 0;
+  std::set<MemberId> former_holder_ids_;  // As in FetchReply, for the current version.
   bool may_have_intact_copy_ = false;
   Lifetime lifetime_;
 };

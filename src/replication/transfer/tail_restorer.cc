@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/rare_path.h"
+#include "replication/member/doubt_evidence.h"
 #include "replication/member/log_reader.h"
 
 namespace steadydisk {
@@ -44,16 +45,19 @@ void TailRestorer::restore_from_request(AttachmentEpoch attachment, const Mutati
   }
 }
 
-void TailRestorer::substitute_entries(Doubt doubt, std::vector<Member> answering_voters,
+void TailRestorer::substitute_entries(LogPosition vote_floor, Doubt doubt,
+                                      std::vector<Member> answering_voters,
                                       bool are_silent_members_lost) {
   are_silent_members_lost_ = are_silent_members_lost;
   answering_voters_ = std::move(answering_voters);
+  vote_floor_ = vote_floor;
   doubt_ = std::move(doubt);
   substitute_next_entry();
 }
 
 void TailRestorer::substitute_next_entry() {
-  if (find_unreadable_entry() == nullptr || std::exchange(is_reading_, true)) {
+  if (find_unreadable_entry() == nullptr || context_.log.get_last_position() >= vote_floor_ ||
+      std::exchange(is_reading_, true)) {
     return;
   }
   const LogEntry& entry = *find_unreadable_entry();
@@ -172,6 +176,12 @@ LogEntry TailRestorer::make_substitute(LogEntry entry, std::optional<Buffer> pre
       doubt.silent_voter_ids.push_back(member_id);
     }
   }
+  // If the entry is the spare's, this member may have lost the second copy. The doubt does not name
+  // it otherwise, so it never denies the write: the spare drops its entry once this one commits.
+  if (!may_replace_entries() &&
+      find_write_evidence(context_, entry.position) != WriteEvidence::kNeverStored) {
+    doubt.silent_voter_ids.push_back(kLostCopyMemberId);
+  }
   if (doubt.silent_spare.id == 0) {
     doubt.silent_spare = doubt_.silent_spare;
   }
@@ -197,7 +207,7 @@ void TailRestorer::finish_entry(LogEntry entry) {
   if (entry.is_doubtful()) {
     count_rare_path<"replication.doubtful_write">();
     spdlog::warn(
-        "a write is torn or corrupt, and its blocks are in doubt until a silent voter answers "
+        "a write is unreadable, and its blocks are in doubt until the other members have answered "
         "(group_id={} index={} first_block={} block_count={})",
         context_.group_id, entry.position.index, entry.get_mutation()->blocks.first,
         entry.get_mutation()->blocks.count);

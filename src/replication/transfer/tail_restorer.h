@@ -21,10 +21,11 @@ class TailRestorer {
   void add_unreadable_entry(LogPosition previous, LogEntry entry) {
     spare_entry_ = {previous, std::move(entry)};
   }
-  // Replaces each unreadable entry with a doubtful write. It stops if the store is full, and a
-  // later call continues. It calls MemberContext::on_change, but never inside this call.
-  // Unless `are_silent_members_lost`, it also stops at an entry whose previous data is unknown.
-  void substitute_entries(Doubt doubt, std::vector<Member> answering_voters,
+  // Replaces each unreadable entry through `vote_floor` with a doubtful write. It stops if the
+  // store is full, and a later call continues. It calls MemberContext::on_change, but never inside
+  // this call. Unless `are_silent_members_lost`, it also stops at an entry whose previous data is
+  // unknown.
+  void substitute_entries(LogPosition vote_floor, Doubt doubt, std::vector<Member> answering_voters,
                           bool are_silent_members_lost);
   void handle_fetch_reply(FetchReply& reply) { transfer_.handle_reply(reply); }
 
@@ -49,7 +50,8 @@ class TailRestorer {
   void finish_entry(LogEntry entry);
 
   MemberContext& context_;
-  Doubt doubt_;  // Names the silent members.
+  LogPosition vote_floor_;
+  Doubt doubt_;  // Names the other members that may have stored the entries.
   std::vector<Member> answering_voters_;
   std::optional<SpareEntry> spare_entry_;
   VersionTransfer transfer_;

@@ -4,6 +4,7 @@
 #include <cstring>
 #include <limits>
 
+#include "replication/member/doubt_evidence.h"
 #include "replication/transfer/base_copier.h"
 
 namespace steadydisk {
@@ -16,6 +17,16 @@ constexpr size_t kMaxQueuedFetchCount = 1024;  // For the whole node.
 bool is_valid_query(const VersionQuery& query) {
   return !query.indexes.empty() && query.indexes.is_valid() && query.max_data_blocks > 0 &&
          query.start.block < query.end_block && query.end_block <= kBlocksPerGroup;
+}
+
+// `reply` has found the version with `index` corrupt or missing.
+void add_write_evidence(const MemberContext& context, LogIndex index, FetchReply& reply) {
+  const WriteEvidence evidence = find_committed_write_evidence(context, index);
+  if (evidence == WriteEvidence::kMaybeStored) {
+    reply.set_former_holder();
+  } else if (evidence == WriteEvidence::kUnverified) {
+    reply.is_missing = false;  // The source then counts as busy.
+  }
 }
 
 }  // namespace
@@ -51,6 +62,7 @@ void VersionSource::handle_fetch(ChannelId channel, FetchRequest&& request) {
         }
         if (!resolve_query(query, origin)) {
           reply.is_missing = true;
+          add_write_evidence(context_, query.start.index, reply);
           context_.node.transport.send_reply(channel, reply);
           return;
         }
@@ -119,6 +131,9 @@ void VersionSource::fill_reply(VersionData versions, const std::optional<OriginF
   for (const BlockVersion& version : versions.corrupt_versions) {
     reply.corrupt_versions.push_back(
         {version.blocks, origin ? kBaseIndex : version.index, false, version.checksum});
+  }
+  if (!reply.corrupt_versions.empty()) {
+    add_write_evidence(context_, reply.corrupt_versions.front().index, reply);
   }
 }
 

@@ -75,7 +75,9 @@ void VersionTransfer::handle_reply(FetchReply& reply) {
   context_.log.learn_commit(reply.applied_position);
   const bool is_corrupt = !reply.corrupt_versions.empty();
   if (step_.is_repair && (is_corrupt || reply.is_missing)) {
-    finish_step(Outcome{.is_corrupt = is_corrupt, .is_missing = reply.is_missing});
+    finish_step(Outcome{.is_corrupt = is_corrupt,
+                        .is_missing = !is_corrupt && reply.is_missing,
+                        .is_former_holder = reply.is_former_holder()});
     return;
   }
   if (!is_expected_reply(reply) ||

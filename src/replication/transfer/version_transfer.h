@@ -31,7 +31,8 @@ class VersionTransfer {
     size_t data_bytes = 0;
     // Only for a repair, which has then stored nothing.
     bool is_corrupt = false;
-    bool is_missing = false;  // The source does not hold the index.
+    bool is_missing = false;        // The source does not hold the index.
+    bool is_former_holder = false;  // As in FetchReply.
   };
 
   explicit VersionTransfer(MemberContext& context)

@@ -7,10 +7,8 @@
 
 namespace steadydisk::sim {
 
-// Decides which blocks may be lost. A write that is torn on one disk cannot be told from one that
-// was acknowledged and then corrupted, so its blocks are lost if another disk is destroyed before
-// it has answered. So are those that Feature::kTailRot has corrupted.
-// No other block may ever be lost.
+// Decides which blocks may be lost: those of a log entry that Feature::kTailRot has corrupted, once
+// a second copy or disk is destroyed too. A power loss alone never leaves an entry unreadable.
 class TearMonitor {
  public:
   // `cluster` must outlive the monitor.
@@ -22,16 +20,16 @@ class TearMonitor {
   bool may_have_lost_blocks() const { return has_data_loss_ && !torn_blocks_.empty(); }
   // Whether one of `volume_blocks` may be lost, in any volume, since clones inherit lost blocks.
   bool may_be_lost(Interval volume_blocks) const;
-  // Whether a torn write's previous data is unreadable too, so that its group may wait for a host.
+  // Whether a corrupt write's previous data is corrupt too, so that its group may wait for a host.
   bool has_unknown_previous_data() const { return has_unknown_previous_data_; }
 
  private:
   void record_torn_blocks();
-  void record_torn_write(GroupId group_id, const LogEntry& entry);
+  void record_torn_write(const StoredReplica& replica, const LogEntry& entry);
 
   Cluster& cluster_;
   std::map<GroupId, std::map<LogIndex, BlockRange>> torn_writes_;
-  // These are numbered within their groups.
+  // These are numbered within their volumes.
   IntervalSet torn_blocks_;
   IntervalSet twice_corrupt_blocks_;
   bool has_unknown_previous_data_ = false;

@@ -193,9 +193,14 @@ void DamageInjector::lose_host() {
       schedule_event(draw_log_uniform(random_, 1ms, 2s), [this, host] { start_host(*host); });
     }
   }
+  const bool corrupts_both_copies = random_.draw_chance(0.3);
   for (const WriteId id : exposed_writes) {
     if (cluster_.get_scenario().has_feature(Feature::kTailRot) && random_.draw_chance(0.8)) {
       corrupt_write(survivor, id);
+      if (corrupts_both_copies) {
+        tear_monitor_.record_data_loss();
+        corrupt_write(victim_, id);
+      }
     }
   }
 }
@@ -205,8 +210,10 @@ void DamageInjector::corrupt_write(NodeHost& node, WriteId id) {
   node.set_damaged(true);
   for (const auto& [index, block] : SimulatedDisk::Image(node.get_disk().get_image())) {
     if (const SectorLabel label = decode_label(block.get_bytes()); label.value == id) {
-      tear_monitor_.record_corrupt_block(label.sector % make_sector_address(1, 0) * kSectorSize /
-                                         kBlockSize);
+      if (&node != &victim_) {
+        tear_monitor_.record_corrupt_block(label.sector % make_sector_address(1, 0) * kSectorSize /
+                                           kBlockSize);
+      }
       node.get_disk().corrupt_block(index * Device::kDeviceBlockSize);
     }
   }

@@ -1,0 +1,235 @@
+/*
+ * One write whose copies become unreadable or are rolled back, on any number of the three voters:
+ * the vote floors that later answers lower, its substitutes, and the undo of those. log.pml covers
+ * terms and the order of probes. Here a member may copy its entry to another at any time.
+ *
+ * Parameter: MAX_FAULT_COUNT.
+ */
+
+#include "quorum.pml"
+
+#define FLOOR_COVERS_OTHER_FLOORS 1
+#define FLOOR_AWAITS_OTHER_FLOORS 2
+#define OLD_DISK_COVERS_OTHER_FLOORS 3
+#define DOUBT_NAMES_POSSIBLE_HOLDERS 4
+#define DAMAGE_PREVENTS_DENIAL 5
+#define OLD_DISK_PREVENTS_DENIAL 6
+#define INSTALL_KEEPS_OWN_EVIDENCE 7
+#define UNDO_NEEDS_DENIALS 8
+
+/* What a member's log has at the write's position. */
+#define NO_ENTRY 0
+#define ORIGINAL 1
+#define CORRUPT_VERSION 2 /* The original was applied, and is unreadable. */
+#define SUBSTITUTE 3
+
+/* A vote floor, relative to the write's position. */
+#define NO_FLOOR 0
+#define BELOW_WRITE 1
+#define COVERS_WRITE 2
+
+#define LOST_COPY_BIT BIT(MEMBER_COUNT)
+
+/* Durable state. */
+byte entry[MEMBER_COUNT];
+bool has_doubt[MEMBER_COUNT];
+byte named_mask[MEMBER_COUNT]; /* The members that its record of the doubt names. */
+byte suspended_mask;
+/* The restart records. A damaged journal is like an old disk. */
+byte damaged_mask;
+byte rolled_back_mask;
+
+/* Volatile state. */
+byte vote_floor[MEMBER_COUNT] = BELOW_WRITE;
+byte answer_mask[MEMBER_COUNT];
+byte covering_answer_mask[MEMBER_COUNT];
+byte denial_mask[MEMBER_COUNT];
+
+/* History variables. A write that two members have stored may have been acknowledged. */
+byte holder_mask;
+byte fault_count;
+
+hidden byte committed_entries_survive, no_stale_read;
+
+#define OTHER_VOTERS (OLD_VOTERS & ~BIT(_pid))
+#define IS_CHECKING(member) HAS_BIT(damaged_mask | rolled_back_mask, member)
+#define MAY_VOTE_WITHOUT_WRITE(member) \
+  (entry[member] == NO_ENTRY && vote_floor[member] == BELOW_WRITE)
+
+/* find_write_evidence(). */
+#define DENIES_WRITE(member) \
+  (entry[member] != NO_ENTRY -> HAS_BIT(named_mask[member], member) : \
+   RULE(DAMAGE_PREVENTS_DENIAL, !HAS_BIT(damaged_mask, member)) && \
+   RULE(OLD_DISK_PREVENTS_DENIAL, !HAS_BIT(rolled_back_mask, member)))
+
+inline reset_volatile_state(floor) {
+  vote_floor[_pid] = floor;
+  answer_mask[_pid] = 0;
+  covering_answer_mask[_pid] = 0;
+  denial_mask[_pid] = 0
+}
+
+inline end_restart_check() {
+  suspended_mask = suspended_mask & ~BIT(_pid);
+  damaged_mask = damaged_mask & ~BIT(_pid);
+  rolled_back_mask = rolled_back_mask & ~BIT(_pid);
+  reset_volatile_state(BELOW_WRITE)
+}
+
+inline remove_entry() {
+  fault_count++;
+  entry[_pid] = NO_ENTRY;
+  has_doubt[_pid] = false;
+  named_mask[_pid] = 0;
+  reset_volatile_state(NO_FLOOR)
+}
+
+inline corrupt_tail() {
+  d_step {
+    fault_count < MAX_FAULT_COUNT && entry[_pid] == ORIGINAL ->
+    printf("member=%d restarts with the write unreadable\n", _pid);
+    remove_entry();
+    suspended_mask = suspended_mask | BIT(_pid);
+    damaged_mask = damaged_mask | BIT(_pid)
+  }
+}
+
+inline corrupt_version() {
+  d_step {
+    fault_count < MAX_FAULT_COUNT && entry[_pid] == ORIGINAL ->
+    printf("member=%d cannot read its applied version\n", _pid);
+    fault_count++;
+    entry[_pid] = CORRUPT_VERSION
+  }
+}
+
+inline restore_old_disk() {
+  d_step {
+    fault_count < MAX_FAULT_COUNT ->
+    printf("member=%d restores an old disk\n", _pid);
+    end_restart_check();
+    remove_entry();
+    rolled_back_mask = rolled_back_mask | BIT(_pid)
+  }
+}
+
+inline restart_member() {
+  d_step { IS_CHECKING(_pid) -> reset_volatile_state(NO_FLOOR) }
+}
+
+inline waive_silent_voters() {
+  d_step {
+    vote_floor[_pid] == NO_FLOOR && !HAS_BIT(rolled_back_mask, _pid) ->
+    vote_floor[_pid] = COVERS_WRITE
+  }
+}
+
+#define USES_OTHER_FLOORS \
+  (HAS_BIT(rolled_back_mask, _pid) -> !IS_REMOVED(OLD_DISK_COVERS_OTHER_FLOORS) : \
+   !IS_REMOVED(FLOOR_COVERS_OTHER_FLOORS))
+
+/* The last answer sets the floor, which can only fall afterwards. */
+inline probe_voter(voter) {
+  d_step {
+    IS_CHECKING(_pid) && voter != _pid &&
+    RULE(FLOOR_AWAITS_OTHER_FLOORS, vote_floor[voter] != NO_FLOOR) ->
+    printf("member=%d probes voter=%d\n", _pid, voter);
+    answer_mask[_pid] = answer_mask[_pid] | BIT(voter);
+    if
+    :: entry[voter] != NO_ENTRY || (USES_OTHER_FLOORS && vote_floor[voter] == COVERS_WRITE) ->
+       covering_answer_mask[_pid] = covering_answer_mask[_pid] | BIT(voter)
+    :: else -> covering_answer_mask[_pid] = covering_answer_mask[_pid] & ~BIT(voter)
+    fi;
+    if
+    :: answer_mask[_pid] == OTHER_VOTERS && covering_answer_mask[_pid] == 0 ->
+       printf("member=%d drops the write\n", _pid);
+       end_restart_check()
+    :: answer_mask[_pid] == OTHER_VOTERS && covering_answer_mask[_pid] != 0 ->
+       vote_floor[_pid] = COVERS_WRITE
+    :: else
+    fi
+  }
+}
+
+/* Any voter may count as silent, but one must have answered. */
+inline substitute_entry() {
+  d_step {
+    HAS_BIT(suspended_mask, _pid) && vote_floor[_pid] == COVERS_WRITE && answer_mask[_pid] != 0 ->
+    entry[_pid] = SUBSTITUTE;
+    has_doubt[_pid] = true;
+    named_mask[_pid] =
+      (OTHER_VOTERS & ~answer_mask[_pid]) |
+      (IS_REMOVED(DOUBT_NAMES_POSSIBLE_HOLDERS) -> 0 : covering_answer_mask[_pid]);
+    printf("member=%d stores a substitute with named_mask=%d\n", _pid, named_mask[_pid]);
+    end_restart_check()
+  }
+}
+
+/* add_write_evidence(). */
+inline copy_doubt(source) {
+  if
+  :: HAS_BIT(named_mask[source], _pid) && !DENIES_WRITE(_pid) &&
+     (entry[_pid] == NO_ENTRY || !IS_REMOVED(INSTALL_KEEPS_OWN_EVIDENCE)) ->
+     named_mask[_pid] = (named_mask[source] & ~BIT(_pid)) | LOST_COPY_BIT
+  :: else -> named_mask[_pid] = named_mask[source]
+  fi;
+  has_doubt[_pid] = has_doubt[source];
+  denial_mask[_pid] = 0
+}
+
+/* An append, or an install with its fill. An install also replaces the record of a stored entry. */
+inline copy_entry(source) {
+  d_step {
+    source != _pid && entry[source] != NO_ENTRY && vote_floor[_pid] != NO_FLOOR ->
+    printf("member=%d copies the state of source=%d\n", _pid, source);
+    copy_doubt(source);
+    entry[_pid] = (entry[_pid] == NO_ENTRY -> entry[source] : entry[_pid]);
+    holder_mask = holder_mask | (entry[_pid] == ORIGINAL -> BIT(_pid) : 0);
+    end_restart_check()
+  }
+}
+
+/* The answer to a repair. An intact copy ends the doubt instead. */
+inline collect_denial(voter) {
+  d_step {
+    entry[_pid] == SUBSTITUTE && HAS_BIT(named_mask[_pid], voter) && entry[voter] != ORIGINAL &&
+    RULE(UNDO_NEEDS_DENIALS, DENIES_WRITE(voter)) ->
+    printf("member=%d learns that voter=%d never stored the write\n", _pid, voter);
+    denial_mask[_pid] = denial_mask[_pid] | BIT(voter)
+  }
+}
+
+inline check_write() {
+  d_step {
+    no_stale_read = !(HAS_TWO_BITS(holder_mask) && entry[_pid] == SUBSTITUTE && has_doubt[_pid] &&
+                      denial_mask[_pid] == named_mask[_pid]);
+    assert(no_stale_read);
+    committed_entries_survive =
+      !(HAS_TWO_BITS(holder_mask) && MAY_VOTE_WITHOUT_WRITE(_pid) &&
+        MAY_VOTE_WITHOUT_WRITE((_pid + 1) % MEMBER_COUNT));
+    assert(committed_entries_survive)
+  }
+}
+
+active [MEMBER_COUNT] proctype run_member() provided (holder_mask != 0) {
+end:
+  do
+  :: corrupt_tail()
+  :: corrupt_version()
+  :: restore_old_disk()
+  :: restart_member()
+  :: waive_silent_voters()
+  :: substitute_entry()
+  :: check_write()
+  FOR_EACH_MEMBER(probe_voter)
+  FOR_EACH_MEMBER(copy_entry)
+  FOR_EACH_MEMBER(collect_denial)
+  od
+}
+
+init {
+  d_step {
+    entry[0] = ORIGINAL;
+    holder_mask = BIT(0)
+  }
+}

@@ -1,0 +1,49 @@
+#include "replication/member/doubt_evidence.h"
+
+#include <algorithm>
+
+#include "base/rare_path.h"
+
+namespace steadydisk {
+namespace {
+
+WriteEvidence find_evidence(const MemberContext& context, LogIndex index, bool is_in_log) {
+  if (is_in_log) {
+    const Doubt* doubt = context.log.get_head().find_doubt(index);
+    return doubt != nullptr && std::ranges::count(doubt->silent_voter_ids, context.self.id) > 0
+               ? WriteEvidence::kNeverStored
+               : WriteEvidence::kMaybeStored;
+  }
+  // The record stays until the log has every entry that another voter may have stored too.
+  const std::optional<RestartRecord>& restart = context.get_metadata().restart;
+  if (restart && (restart->is_rolled_back || index <= restart->damaged_position.index)) {
+    return WriteEvidence::kMaybeStored;
+  }
+  return restart && restart->mark != StoreMark{} ? WriteEvidence::kUnverified
+                                                 : WriteEvidence::kNeverStored;
+}
+
+}  // namespace
+
+WriteEvidence find_write_evidence(const MemberContext& context, LogPosition position) {
+  return find_evidence(context, position.index, context.log.contains_position(position));
+}
+
+WriteEvidence find_committed_write_evidence(const MemberContext& context, LogIndex index) {
+  return find_evidence(context, index, context.log.may_have_committed_entry(index));
+}
+
+bool add_write_evidence(const MemberContext& context, LogPosition position, Doubt& doubt) {
+  const auto own_id = std::ranges::find(doubt.silent_voter_ids, context.self.id);
+  if (own_id == doubt.silent_voter_ids.end()) {
+    return true;
+  }
+  const WriteEvidence evidence = find_write_evidence(context, position);
+  if (evidence == WriteEvidence::kMaybeStored) {
+    count_rare_path<"replication.doubtful_write_has_second_holder">();
+    *own_id = kLostCopyMemberId;
+  }
+  return evidence != WriteEvidence::kUnverified;
+}
+
+}  // namespace steadydisk

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "replication/member/member_context.h"
+
+// A doubtful write is undone only if each member that its Doubt names never stored the original.
+// A member's own record of the doubt is its durable answer: the record names the member only if
+// that is certain.
+namespace steadydisk {
+
+// Stands in a Doubt for a member that may have lost its copy of the original. No member has this
+// id, so that doubt is never undone, by an older release either.
+inline constexpr MemberId kLostCopyMemberId = 0;
+
+enum class WriteEvidence : uint8_t {
+  kNeverStored,
+  kMaybeStored,
+  kUnverified,  // The manager's record has yet to show whether the store was rolled back.
+};
+
+// Whether the member has ever stored the original of the doubtful write at `position`.
+WriteEvidence find_write_evidence(const MemberContext& context, LogPosition position);
+// The same for a repair, which names only the index, and follows a probe with the term history.
+WriteEvidence find_committed_write_evidence(const MemberContext& context, LogIndex index);
+
+// Call before the member stores `doubt` for the write at `position`. Replaces the member's id in it
+// with kLostCopyMemberId, unless it never stored that write. False if it must not store it yet.
+[[nodiscard]] bool add_write_evidence(const MemberContext& context, LogPosition position,
+                                      Doubt& doubt);
+
+}  // namespace steadydisk
