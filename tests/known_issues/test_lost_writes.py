@@ -7,8 +7,7 @@ import signal
 from known_issues.expectations import STALL_SECONDS, expect_true, fails_usually, poll_until
 from known_issues.steps import (
     BLOCK_BYTES, EXTENT_BYTES, NEW_BLOCK, OLD_BLOCK, corrupt_data, create_disk, find_primary,
-    restart_daemon, try_read, wait_until_stored)
-from support.cluster import OLD_BINARY
+    get_store_path, try_read, wait_until_stored)
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
 from support.relay import Relay
@@ -47,12 +46,30 @@ def test_original_of_a_cloned_node_serves_no_old_data(process_cluster: ProcessCl
 
 
 @fails_usually
-def test_corrupt_log_tail_is_not_dropped_before_upgrade_finalize(
+def test_rollback_that_the_manager_has_missed_yields_no_old_data(
         process_cluster: ProcessCluster) -> None:
     cluster = process_cluster
-    cluster.binaries["manager-0"] = OLD_BINARY  # It creates the cluster at version 1.
     cluster.start_cluster(nodes=3)
-    restart_daemon(cluster, "manager-0")
+    client = create_disk(cluster, EXTENT_BYTES, OLD_BLOCK)
+    wait_until_stored(cluster, BLOCK_BYTES)
+    primary, (holder, lagging_node) = find_primary(cluster)
+    cluster.kill_processes("manager-0", lagging_node)
+    old_image = get_store_path(cluster, holder).read_bytes()
+    client.write_range(NEW_BLOCK)
+    cluster.kill_processes(primary, holder, "gateway-0")
+    get_store_path(cluster, holder).write_bytes(old_image)
+    for name in ("manager-0", holder, lagging_node, "gateway-0"):
+        cluster.start_process(name)
+
+    data = try_read(NbdClient(cluster, "disk"), BLOCK_BYTES)
+    expect_true(data in (None, NEW_BLOCK), "the read returns older data")
+
+
+@fails_usually
+def test_unapplied_write_with_an_intact_copy_of_each_block_survives(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=3)
     old_data, new_data = os.urandom(8 * BLOCK_BYTES), os.urandom(8 * BLOCK_BYTES)
     client = create_disk(cluster, EXTENT_BYTES, old_data)
     wait_until_stored(cluster, len(old_data))
@@ -60,10 +77,10 @@ def test_corrupt_log_tail_is_not_dropped_before_upgrade_finalize(
     cluster.kill_processes(lagging_node)
     client.write_range(new_data)
     cluster.kill_processes(primary, holder, "gateway-0")
-    assert corrupt_data(cluster, holder, new_data[:64]) > 0
-    cluster.erase_disk(primary)
+    assert corrupt_data(cluster, primary, new_data[:64]) > 0
+    assert corrupt_data(cluster, holder, new_data[BLOCK_BYTES:][:64]) > 0
     for name in (holder, lagging_node, primary, "gateway-0"):
         cluster.start_process(name)
 
     data = try_read(NbdClient(cluster, "disk"), len(new_data), timeout_seconds=2 * STALL_SECONDS)
-    expect_true(data in (None, new_data), "the read returns older data")
+    expect_true(data == new_data, "the write is lost")
