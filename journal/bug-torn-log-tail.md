@@ -33,5 +33,4 @@ writes is 1% above its target, and yielding gains 0.3 ms instead of 0.4. Those t
 a congested device's wait, remain as expected failures. A congested device now gets eight batches instead of four, which
 are as many writes as before.
 
-**What remains.** A device that garbles a sector during a power loss can still leave an inline entry unreadable. A tear
-of an older release that has no proof is treated as corruption, so [on two voters](bug-unreadable-copies.md) it gives `EIO`.
+**What remains.** A device that garbles a sector during a power loss can still leave an inline entry unreadable.

@@ -67,13 +67,16 @@ that older peers never send and ignore. No member has id 0, so they never undo s
 
 ### What the first version got wrong
 
-An independent reading (by a model) found three faults that the simulator and `tails.pml` had missed. Each has a test.
+An independent reading (by a model) found six faults that the simulator and `tails.pml` had missed. Each has a test.
 
 | Fault | Fix |
 | --- | --- |
 | A voter that substituted the spare's entry denied the write, the spare dropped it, and the other holder undid it. | That voter is not named in its own doubt. It names only voters that have hedged the entry, since every restarted voter's floor covers it. |
 | With the manager 5 s late, an old disk took its floor before the corrupt holder had one, which then trusted it. | A voter reports its damaged position at once. |
 | Release 0.1.0 removes a torn entry and keeps its position. Two such voters kept each other's floors up for ever. | A voter that starts without the entries of its damaged position does not report it. |
+| A power loss under 0.1.0 or 0.2.0 tore one write on two voters, which then started this release. The saved blocks gave `EIO`. | Nor does a voter whose unreadable entries are of such a release. A bit of the journal's generation keeps that across restarts. |
+| An old disk ended its restart check when the spare had dropped the entry, and then denied the write. | A store that is not vouched for ends it only above the floors of all other voters. |
+| With the manager 15 s late, one corrupt copy was substituted on the answers of unverified members, and lost. | The 15 s start with the manager's record. |
 
 It also compared only indexes. The simulator found within 1,000 seeds that the barrier of a failed takeover then
 counted as a copy, and made an unacknowledged write a lost block (`ConflictingEntryTest`).
@@ -102,4 +105,6 @@ faults (545,465 states). It has no terms, no spare and no membership change.
 - While a named spare is damaged, reads of the blocks wait instead of failing.
 - A corrupt holder whose suspended entries a primary has removed, and that restarts before it has them again, no longer
   keeps up the floor of a second corrupt holder.
-- Members of 0.2.0 keep their old rules.
+- If the spare's entry is unreadable, and two voters each substitute it while the other is silent, it is not undone.
+- Members of 0.2.0 keep their old rules, and so do the unreadable entries that such a release has written. But a hedged write that it
+  has torn without proof on both the voter and the spare now gives `EIO`.

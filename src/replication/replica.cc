@@ -459,8 +459,9 @@ void Replica::update_restart_check() {
   }
   // Recovery drops a torn entry without a trace, so the record stays until the floor is durable.
   ReplicaLog& log = context_.log;
-  if (log.get_durable_index() >= log.get_applied_index() &&
-      log.get_position(log.get_durable_index()) >= get_vote_floor()) {
+  const std::optional<LogPosition> end_position = restart_check_->find_end_position();
+  if (end_position && log.get_durable_index() >= log.get_applied_index() &&
+      log.get_position(log.get_durable_index()) >= *end_position) {
     restart_check_->clear_record();
     restart_check_.reset();
     tail_restorer_.reset();

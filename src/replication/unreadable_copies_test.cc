@@ -62,6 +62,17 @@ class UnreadableCopiesTest : public GroupFixture {
     }
     world.run_for(duration);
   }
+  void restart_members_before_the_manager(const std::vector<NodeId>& ids, Duration delay) {
+    for (const NodeId id : ids) {
+      get_member(id).restart_without_manager();
+      world.run_for(1s);
+    }
+    world.run_for(delay);
+    for (const NodeId id : ids) {
+      get_member(id).deliver_manager_record();
+    }
+    world.run_for(20s);
+  }
   // Returns 0 if none of `ids` is elected.
   NodeId elect_any_primary(std::initializer_list<NodeId> ids = {1, 2, 3}) {
     const auto* const id = std::ranges::find_if(ids, [&](NodeId other) {
@@ -121,6 +132,20 @@ TEST_F(UnreadableCopiesTest, WriteThatNoVoterCanReadIsLost) {
   }
   restart_members({1, 2, 3});
   expect_only_block_0_lost(elect_any_primary());
+}
+
+TEST_F(UnreadableCopiesTest, WriteThatAnOlderReleaseHasTornOnTwoVotersIsDropped) {
+  isolated_ids = {3};
+  drop_messages<AppendReply>();
+  ASSERT_FALSE(write_block(1, 0, 2));
+  lose_all_power();
+  for (NodeId id = 1; id <= 2; ++id) {
+    corrupt_write(id, 2);
+    convert_to_older_release(get_member(id).get_disk());
+  }
+  restart_members({1, 2, 3}, 1s);
+  ASSERT_TRUE(elect_primary(1));
+  EXPECT_TRUE(has_data(1, 0, 1));
 }
 
 TEST_F(UnreadableCopiesTest, TwoDamagedJournalsElectNoPrimary) {
@@ -218,15 +243,7 @@ TEST_P(SecondFaultTest, WriteIsNotDroppedBeforeTheManagersRecordArrives) {
 }
 
 TEST_P(SecondFaultTest, WriteIsNotDroppedWhileNoManagerRuns) {
-  for (const NodeId id : {1, 3, 2}) {
-    get_member(id).restart_without_manager();
-    world.run_for(1s);
-  }
-  world.run_for(10s);
-  for (NodeId id = 1; id <= 3; ++id) {
-    get_member(id).deliver_manager_record();
-  }
-  world.run_for(20s);
+  restart_members_before_the_manager({1, 3, 2}, 10s);
   expect_only_block_0_lost(elect_any_primary());
 }
 
@@ -293,6 +310,39 @@ TEST_F(SecuredCopiesFixture, SpareThatDropsItsUnreadableCopyDoesNotUndoTheWrite)
   world.run_for(40s);
   expect_only_block_0_lost(primary_id);
 }
+
+TEST_F(SecuredCopiesFixture, OldDiskDoesNotUndoTheWriteAfterTheSpareHasDroppedIt) {
+  damage_copy(1, Fault::kRollback);
+  corrupt_write(5, 2);
+  restart_members_before_the_manager({5, 1, 3, 2}, 6s);
+  is_dropped = [](NodeId source, NodeId destination, const Message&) {
+    return (source == 1 && destination == 3) || (source == 3 && destination == 1);
+  };
+  ASSERT_EQ(elect_any_primary({3}), 3);
+  deliver_all_messages();
+  world.run_for(40s);
+  expect_only_block_0_lost(3);
+}
+
+// The parameter is the only member that has stored the write.
+class SingleCopyTest : public UnreadableCopiesTest, public testing::WithParamInterface<NodeId> {
+ protected:
+  Member get_spare() const override { return {5, 5}; }
+};
+
+TEST_P(SingleCopyTest, CorruptWriteIsDroppedAlsoIfTheManagerStartsLate) {
+  for (const NodeId id : list_member_ids()) {
+    get_member(id).get_disk().set_hanging(id != GetParam());
+  }
+  ASSERT_FALSE(write_block(1, 0, 2));
+  lose_all_power();
+  corrupt_write(GetParam(), 2);
+  restart_members_before_the_manager({1, 2, 3, 5}, 30s);
+  ASSERT_NE(elect_any_primary(), 0);
+  EXPECT_TRUE(has_data(2, 0, 1));
+}
+
+INSTANTIATE_TEST_SUITE_P(Holders, SingleCopyTest, testing::Values(1, 5));
 
 // The parameters are the faults of member 1 and the spare, and the member that returns late, or 0.
 class SecuredCopiesTest : public SecuredCopiesFixture,

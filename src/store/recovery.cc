@@ -19,6 +19,7 @@ constexpr size_t kTailReadDepth = 32;
 constexpr size_t kRecordsPerStep = 256;
 // What recovery cannot read counts as damaged, so a transient error must not decide that.
 constexpr size_t kReadRetryCount = 2;
+constexpr uint64_t kTornGenerationBits = kParallelWriteGenerationBit | kTornEntriesGenerationBit;
 
 // The steps of open_block_store(), in the order of their definition. Nothing that recovery
 // concludes takes effect before its last superblock write, so a crash repeats it.
@@ -210,6 +211,7 @@ class Recovery {
       }
       if (!std::ranges::all_of(tail.begin(), torn, &LogEntry::is_readable)) {
         count_rare_path<"store.unreadable_tail">();
+        core_->may_have_torn_entries = (superblock_.generation & kTornGenerationBits) != 0;
       } else if (!is_journal_damaged_) {
         continue;
       }
@@ -224,7 +226,9 @@ class Recovery {
     core_->checkpointer->add_payload(payload, journal_end_);
     // Random, because a lost superblock write would make a counter repeat, and revive the records
     // of the forgotten generation.
-    core_->checkpointer->start_generation((random_.draw_bits() | 4) & ~kParallelWriteGenerationBit);
+    core_->checkpointer->start_generation(
+        ((random_.draw_bits() | 8) & ~kTornGenerationBits) |
+        (core_->may_have_torn_entries ? kTornEntriesGenerationBit : 0));
   }
 
   void claim_slots() {

@@ -32,7 +32,8 @@ struct StoreCore {
   StoreState state;
   std::optional<Geometry> geometry;
   MemoryBudget memory_budget;
-  uint64_t excess_memory_bytes = 0;  // See BlockStore::record_resident_bytes().
+  uint64_t excess_memory_bytes = 0;    // See BlockStore::record_resident_bytes().
+  bool may_have_torn_entries = false;  // As in BlockStore.
   std::optional<DataArea> data_area;
   std::optional<Checkpointer> checkpointer;
   std::optional<Journal> journal;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "store/persistence/journal_format.h"
 #include "store/store_test_harness.h"
 
 namespace steadydisk {
@@ -15,6 +16,32 @@ inline int corrupt_test_data(SimulatedDisk& disk, BlockNumber block, uint64_t se
     }
   }
   return slot_count;
+}
+
+// Rewrites the superblocks and the journal with kParallelWriteGenerationBit.
+inline void convert_to_older_release(SimulatedDisk& disk) {
+  SimulatedDisk::Image image = disk.get_image();
+  Superblock superblock = decode_superblock(image.at(0).get_bytes()).value();
+  const Geometry geometry(superblock.block_count);
+  const Buffer journal = Buffer::allocate(geometry.journal.block_count * kBlockSize);
+  for (uint64_t position = 0; position < geometry.journal.block_count; ++position) {
+    std::ranges::copy(image.at(geometry.journal.get_block(position)).get_bytes(),
+                      journal.data() + position * kBlockSize);
+  }
+  JournalReader reader(journal, {superblock.store_id, superblock.generation},
+                       superblock.journal_start);
+  superblock.generation |= kParallelWriteGenerationBit;
+  while (const std::optional<JournalRecord> record = reader.read_record()) {
+    const Buffer blocks = encode_journal_record({superblock.store_id, superblock.generation},
+                                                record->position, record->durable_position,
+                                                record->payload, record->inline_data.get_bytes());
+    for (size_t offset = 0; offset < blocks.size(); offset += kBlockSize) {
+      image[geometry.journal.get_block(record->position + offset / kBlockSize)] =
+          blocks.get_slice(offset, kBlockSize);
+    }
+  }
+  image[0] = image[kBlocksPerSuperblockCopy] = encode_superblock(superblock);
+  disk.restore_image(std::move(image));
 }
 
 }  // namespace steadydisk

@@ -1,6 +1,6 @@
 #include "io/fill_pattern.h"
-#include "store/persistence/journal_format.h"
 #include "store/store_fixture.h"
+#include "store/test_corruption.h"
 
 namespace steadydisk {
 namespace {
@@ -28,33 +28,9 @@ class TornWriteTest : public StoreFixture {
     commit_operation(make_write({0, kWriteBlocks}, 2));
     world.run_for(1s);
   }
-  // Rewrites the superblocks and the journal with kParallelWriteGenerationBit.
-  void convert_to_older_release() {
-    SimulatedDisk::Image image = disk.get_image();
-    Superblock superblock = decode_superblock(image.at(0).get_bytes()).value();
-    const Buffer journal = Buffer::allocate(geometry.journal.block_count * kBlockSize);
-    for (uint64_t position = 0; position < geometry.journal.block_count; ++position) {
-      std::ranges::copy(image.at(geometry.journal.get_block(position)).get_bytes(),
-                        journal.data() + position * kBlockSize);
-    }
-    JournalReader reader(journal, {superblock.store_id, superblock.generation},
-                         superblock.journal_start);
-    superblock.generation |= kParallelWriteGenerationBit;
-    while (const std::optional<JournalRecord> record = reader.read_record()) {
-      const Buffer blocks = encode_journal_record({superblock.store_id, superblock.generation},
-                                                  record->position, record->durable_position,
-                                                  record->payload, record->inline_data.get_bytes());
-      for (size_t offset = 0; offset < blocks.size(); offset += kBlockSize) {
-        image[geometry.journal.get_block(record->position + offset / kBlockSize)] =
-            blocks.get_slice(offset, kBlockSize);
-      }
-    }
-    image[0] = image[kBlocksPerSuperblockCopy] = encode_superblock(superblock);
-    disk.restore_image(std::move(image));
-  }
   void expect_recovery(size_t tail_size, bool is_damaged) {
     crash_store();
-    convert_to_older_release();
+    convert_to_older_release(disk);
     ASSERT_TRUE(open_store());
     EXPECT_EQ(get_replica().get_log_tail().size(), tail_size);
     EXPECT_EQ(get_damaged_position() != LogPosition{}, is_damaged);
@@ -76,6 +52,24 @@ TEST_F(TornWriteTest, ZerosInAnUnusedSlotAreDamage) {
   old_image[find_slot(0, 1)] = Buffer::allocate_zeroed(kBlockSize);
   undo_slot_write(1);
   expect_recovery(1, /*is_damaged=*/true);
+}
+
+TEST_F(TornWriteTest, UnprovenTearIsReportedUntilItsEntryIsRemoved) {
+  append_write(1);
+  sync_store();
+  overwrite_sector(find_slot(0, 1), 3);
+  expect_recovery(1, /*is_damaged=*/true);
+  ASSERT_TRUE(restart_store());
+  EXPECT_TRUE(store->may_have_torn_entries());
+
+  get_replica().truncate_log(1);
+  sync_store();
+  ASSERT_TRUE(restart_store());
+  append_write(2);
+  sync_store();
+  overwrite_sector(find_slot(0, 2), 3);
+  ASSERT_TRUE(restart_store());
+  EXPECT_FALSE(store->may_have_torn_entries());
 }
 
 TEST_F(TornWriteTest, ZerosAreDamageEvenIfTheSlotHeldZeros) {

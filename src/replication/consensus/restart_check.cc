@@ -15,7 +15,8 @@ constexpr Duration kSilentVoterTimeout = 200ms;
 // that several of their disks are old.
 constexpr Duration kManagerTimeout = 5s;
 // After a site power loss, hosts start some seconds apart. A voter that answers within this time
-// decides the fate of an unreadable entry without any doubtful block.
+// decides the fate of an unreadable entry without any doubtful block. It starts with the manager's
+// record, before which no member's answer is final.
 constexpr Duration kSubstitutionTimeout = 15s;
 constexpr Duration kMinProbeInterval = 20ms;
 constexpr Duration kMaxProbeInterval = 500ms;
@@ -23,11 +24,14 @@ constexpr Duration kMaxProbeInterval = 500ms;
 constexpr Duration kLossReportLifetime = 1s;
 constexpr size_t kMaxContactCount = 32;
 
-bool are_damaged_entries_removed(const MemberContext& context) {
+// Releases up to 0.2.0 cannot prove every tear. 0.1.0 also removes the entries, and keeps only
+// their damaged position.
+bool is_tail_torn_by_older_release(const MemberContext& context) {
   const LogPosition position =
       context.get_metadata().restart.value_or(RestartRecord{}).damaged_position;
   return position != kUnknownPosition && position > context.log.get_last_position() &&
-         context.log.get_suspended_entries().empty();
+         (context.log.get_suspended_entries().empty() ||
+          context.node.store.may_have_torn_entries());
 }
 
 }  // namespace
@@ -36,7 +40,7 @@ RestartCheck::RestartCheck(MemberContext& context, StoreMark mark)
     : context_(context),
       nonce_(context.node.runtime.random.draw_bits()),
       start_time_(context.node.get_time()),
-      are_damaged_entries_removed_(are_damaged_entries_removed(context)),
+      is_tail_torn_by_older_release_(is_tail_torn_by_older_release(context)),
       best_membership_(context.log.get_head().membership),
       best_position_(context.log.get_last_position()),
       probe_timer_(context.node.runtime.loop) {
@@ -49,6 +53,7 @@ RestartCheck::RestartCheck(MemberContext& context, StoreMark mark)
 
 void RestartCheck::compare_with_record(StoreMark recorded_mark) {
   has_manager_record_ = true;
+  manager_record_time_ = context_.node.get_time();
   context_.update_metadata(
       [&](ReplicaMetadata& metadata) { compare_restart_mark(*metadata.restart, recorded_mark); });
   update_vote_floor();
@@ -101,9 +106,9 @@ bool RestartCheck::is_store_intact() const {
 }
 
 LogPosition RestartCheck::find_reported_floor() const {
-  // Release 0.1.0 removes torn entries and keeps their position. No member could ever reach it if
-  // two of them kept each other's floors there.
-  if (are_damaged_entries_removed_ && matches_recorded_mark()) {
+  // A power loss alone leaves such a tail on two voters, which must not keep each other's floors
+  // up.
+  if (is_tail_torn_by_older_release_ && matches_recorded_mark()) {
     return hedge_floor_.get_floor().value_or(LogPosition{});
   }
   return vote_floor_.value_or(get_record().is_rolled_back ? kUnknownPosition
@@ -117,6 +122,15 @@ std::optional<LogPosition> RestartCheck::find_hedged_position() const {
     return position;
   }
   return vote_floor_ ? std::optional(std::max(position, *vote_floor_)) : std::nullopt;
+}
+
+// Only the restart record keeps a rolled-back store from denying a doubtful write. A secured write
+// can be missing from its own floor, once the spare has dropped it, but not from all the others.
+std::optional<LogPosition> RestartCheck::find_end_position() const {
+  if (matches_recorded_mark() || !vote_floor_) {
+    return vote_floor_;
+  }
+  return complete_commit_floor_ ? std::max(vote_floor_, complete_commit_floor_) : std::nullopt;
 }
 
 void RestartCheck::clear_record() {
@@ -181,12 +195,19 @@ bool RestartCheck::is_ignored(MemberId member_id) const {
          get_record().damaged_position != kUnknownPosition;
 }
 
+bool RestartCheck::can_all_voters_vote() const {
+  return std::ranges::all_of(best_membership_.list_all_voters(), [&](const Member& voter) {
+    const auto answer = answers_.find(voter.id);
+    return voter == context_.self || is_ignored(voter.id) ||
+           (answer != answers_.end() && answer->second.can_vote);
+  });
+}
+
 // Another voter has acknowledged each committed entry that this member may have lost. That copy may
 // be unreadable or rolled back too, but the voter's own floor then covers the entry.
 std::optional<LogPosition> RestartCheck::compute_floor_from_all_answers() const {
   const std::vector<Member> voters = best_membership_.list_all_voters();
   LogPosition answered_position = std::max(context_.log.get_last_position(), best_commit_position_);
-  bool has_all_floors = true;
   for (const auto& [member_id, answer] : answers_) {
     // A voter can answer with an uncommitted entry that only it holds, and be lost afterwards.
     if (is_ignored(member_id)) {
@@ -195,11 +216,10 @@ std::optional<LogPosition> RestartCheck::compute_floor_from_all_answers() const 
     answered_position = std::max(answered_position, answer.last_position);
     if (contains_member(voters, member_id)) {
       answered_position = std::max(answered_position, answer.vote_floor);
-      has_all_floors &= answer.can_vote;
     }
   }
   const LogPosition damaged_position = std::min(
-      get_record().damaged_position, has_all_floors ? answered_position : kUnknownPosition);
+      get_record().damaged_position, can_all_voters_vote() ? answered_position : kUnknownPosition);
   // A store without the manager's record may be rolled back, so it covers every reported floor.
   const LogPosition floor = matches_recorded_mark()
                                 ? std::max(damaged_position, best_commit_position_)
@@ -246,6 +266,9 @@ void RestartCheck::update_vote_floor() {
   }
   if (const std::optional<LogPosition> floor = compute_vote_floor()) {
     commit_floor_ = std::min(commit_floor_.value_or(*floor), *floor);
+    if (can_all_voters_vote()) {
+      complete_commit_floor_ = std::min(complete_commit_floor_.value_or(*floor), *floor);
+    }
   }
   if (is_store_intact() || have_all_voters_answered()) {
     hedge_floor_.update_floor(
@@ -270,7 +293,7 @@ bool RestartCheck::is_silent(const Member& voter) const {
 
 std::optional<RestartCheck::Blockage> RestartCheck::find_blockage() const {
   if (!vote_floor_ || !matches_recorded_mark() ||
-      context_.node.get_time() - start_time_ < kSubstitutionTimeout ||
+      context_.node.get_time() - manager_record_time_ < kSubstitutionTimeout ||
       !best_membership_.has_quorum([&](const Member& voter) { return !is_silent(voter); })) {
     return std::nullopt;
   }

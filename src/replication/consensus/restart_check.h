@@ -38,7 +38,9 @@ class RestartCheck {
   std::optional<LogPosition> find_hedged_position() const;
   // Set if a quorum answers, but none of its logs has reached the vote floor for a long time.
   std::optional<Blockage> find_blockage() const;
-  // Ends the check in the store, once the durable log has reached the vote floor. Destroy it next.
+  // None until the check can end, once the durable log has reached this position.
+  std::optional<LogPosition> find_end_position() const;
+  // Ends the check in the store. Destroy it next.
   void clear_record();
 
  private:
@@ -57,6 +59,7 @@ class RestartCheck {
   bool is_reported_lost(MemberId member_id) const;
   bool is_ignored(MemberId member_id) const;
   bool have_all_voters_answered() const;
+  bool can_all_voters_vote() const;
   std::optional<LogPosition> compute_floor_from_all_answers() const;
   std::optional<LogPosition> compute_vote_floor() const;
   void update_vote_floor();
@@ -65,9 +68,9 @@ class RestartCheck {
   MemberContext& context_;
   uint64_t nonce_;  // Of the current round of probes.
   const Instant start_time_;
-  // The log lacks the damaged position, and no entry is suspended.
-  const bool are_damaged_entries_removed_;
+  const bool is_tail_torn_by_older_release_;
   bool has_manager_record_ = false;
+  Instant manager_record_time_;
   bool is_second_round_ = false;
   Term minimum_term_ = 0;  // What the second round makes the voters promise.
   std::map<MemberId, Member> contacts_;
@@ -82,6 +85,8 @@ class RestartCheck {
   std::optional<LogPosition> commit_floor_;
   HedgeFloor hedge_floor_{context_};
   std::optional<LogPosition> vote_floor_;
+  // Like commit_floor_, but only from answers in which every voter had a floor.
+  std::optional<LogPosition> complete_commit_floor_;
   bool has_primary_answered_probe_ = false;  // Since the last probes were sent.
   Timer probe_timer_;
 };

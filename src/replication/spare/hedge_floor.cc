@@ -32,13 +32,14 @@ HedgeFloor::HedgeFloor(MemberContext& context)
 
 bool HedgeFloor::may_spare_hold_next_entry() const {
   const LogPosition last_position = context_.log.get_last_position();
-  return floor_ > last_position && (!seal_ || seal_->readable_position > last_position);
+  return floor_ > last_position && (!seal_ || seal_->integrity == SpareIntegrity::kUnverified ||
+                                    seal_->readable_position > last_position);
 }
 
 bool HedgeFloor::may_spare_have_lost_second_copy() const {
   const LogPosition last_position = context_.log.get_last_position();
   return floor_ > last_position && seal_ && !context_.log.get_suspended_entries().empty() &&
-         (seal_->integrity != SpareIntegrity::kIntact || seal_->last_position > last_position);
+         (seal_->integrity == SpareIntegrity::kDamaged || seal_->last_position > last_position);
 }
 
 void HedgeFloor::update_floor(const Evidence& evidence) {
