@@ -79,7 +79,8 @@ An independent reading (by a model) found six faults that the simulator and `tai
 | With the manager 15 s late, one corrupt copy was substituted on the answers of unverified members, and lost. | The 15 s start with the manager's record. |
 
 It also compared only indexes. The simulator found within 1,000 seeds that the barrier of a failed takeover then
-counted as a copy, and made an unacknowledged write a lost block (`ConflictingEntryTest`).
+counted as a copy, and made an unacknowledged write a lost block (`ConflictingEntryTest`). Another seed lost blocks
+when a silent member returned: its first, unverified answer ended the wait of a substitute without previous data.
 
 ## Tests
 

@@ -200,8 +200,15 @@ std::string describe_missing_quorum(const ClusterState& state, const GroupEntry&
       names.push_back(state.get_node(group.record.voters(index).node_id()).record.name());
     }
   }
-  return fmt::format("group {} has no quorum: its copies on {} are unavailable", group.record.id(),
-                     format_name_list(names));
+  // With every voter running, no start or restart of a node ends this.
+  const bool are_voters_unverified = std::ranges::all_of(
+      health.voters,
+      [](const MemberHealth& voter) { return voter.condition >= MemberCondition::kUnverified; });
+  return fmt::format("group {} has no quorum: its copies on {} {}", group.record.id(),
+                     format_name_list(names),
+                     are_voters_unverified ? "cannot vote, as after damaged journals or old disks; "
+                                             "if that lasts for minutes, run `volume salvage`"
+                                           : "are unavailable");
 }
 
 std::string describe_stalled_volume(const ClusterState& state, const VolumeState& volume) {

@@ -37,27 +37,6 @@ bool may_commit(const ClusterState& state, const GroupEntry& group) {
          std::ranges::any_of(group.record.voters(), is_unreported);
 }
 
-// With every voter up, two that cannot vote wait for each other, and no restart ends that.
-std::string describe_unverified_voters(const ClusterState& state, const GroupEntry& group) {
-  std::vector<std::string> names;
-  for (const proto::MemberRecord& voter : group.record.voters()) {
-    const NodeState& node = state.get_node(voter.node_id());
-    if (!node.is_up()) {
-      return "";
-    }
-    if (std::ranges::any_of(group.reports, [&](const MemberReport& report) {
-          return report.member.id == voter.id() && !report.is_verified;
-        })) {
-      names.push_back(node.record.name());
-    }
-  }
-  return names.size() < 2 ? ""
-                          : fmt::format(
-                                "; {} cannot vote, as after damaged journals or old disks; if that "
-                                "lasts, run `volume salvage`",
-                                format_name_list(names));
-}
-
 }  // namespace
 
 void track_group_stall(const ClusterState& state, GroupEntry& group, Instant now) {
@@ -73,18 +52,17 @@ std::optional<std::string> describe_group_stall(const ClusterState& state, const
   if (group.stall_start_time > now - kUnavailabilityDelay || may_commit(state, group)) {
     return std::nullopt;
   }
-  const std::string remedy = describe_unverified_voters(state, group);
   if (const MemberReport* primary = find_primary(state, group)) {
-    return fmt::format("no copy of group {} acknowledges its primary on {}{}", group.record.id(),
-                       state.get_node(primary->member.node_id).record.name(), remedy);
+    return fmt::format("no copy of group {} acknowledges its primary on {}", group.record.id(),
+                       state.get_node(primary->member.node_id).record.name());
   }
   std::vector<std::string> names;
   for (const proto::MemberRecord& voter : group.record.voters()) {
     const NodeState& node = state.get_node(voter.node_id());
     names.push_back(node.record.name() + (node.is_up() ? "" : " (down)"));
   }
-  return fmt::format("the copies of group {} on {} have elected no primary{}", group.record.id(),
-                     format_name_list(names), remedy);
+  return fmt::format("the copies of group {} on {} have elected no primary", group.record.id(),
+                     format_name_list(names));
 }
 
 }  // namespace steadydisk

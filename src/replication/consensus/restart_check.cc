@@ -86,9 +86,13 @@ void RestartCheck::handle_probe_reply(const ProbeReply& reply) {
   loss_report_times_.erase(reply.header.sender.id);
   answers_[reply.header.sender.id] = reply;
   if (reply.can_vote) {
-    last_answers_[reply.header.sender.id] = {context_.node.get_time(), reply.last_position,
-                                             reply.vote_floor,
-                                             reply.hedged_position.value_or(kUnknownPosition)};
+    const Instant now = context_.node.get_time();
+    const MemberId member_id = reply.header.sender.id;
+    const auto previous = last_answers_.find(member_id);
+    const bool was_silent = previous == last_answers_.end() || is_silent(reply.header.sender);
+    last_answers_[member_id] = {was_silent ? now : previous->second.start_time, now,
+                                reply.last_position, reply.vote_floor,
+                                reply.hedged_position.value_or(kUnknownPosition)};
   }
   has_primary_answered_probe_ |= reply.is_primary;
   update_vote_floor();
@@ -313,6 +317,9 @@ std::optional<RestartCheck::Blockage> RestartCheck::find_blockage() const {
           context_.log.get_suspended_entries().empty() ? answer.hedged_position : answer.vote_floor;
       if (std::max(answer.last_position, lost_position) > context_.log.get_last_position()) {
         blockage.doubt.silent_voter_ids.push_back(voter.id);
+        // Its floor can fall once it has the manager's record and the other answers.
+        blockage.are_silent_members_lost &=
+            context_.node.get_time() - answer.start_time >= kSubstitutionTimeout;
       }
       blockage.answering_voters.push_back(voter);
     }
@@ -320,7 +327,7 @@ std::optional<RestartCheck::Blockage> RestartCheck::find_blockage() const {
   if (hedge_floor_.may_spare_hold_next_entry()) {
     blockage.doubt.silent_spare = hedge_floor_.get_spare();
     blockage.are_silent_members_lost &=
-        hedge_floor_.get_sealed_term() != 0 || is_reported_lost(hedge_floor_.get_spare().id);
+        hedge_floor_.has_verified_seal() || is_reported_lost(hedge_floor_.get_spare().id);
   }
   if (hedge_floor_.may_spare_have_lost_second_copy()) {
     blockage.doubt.silent_voter_ids.push_back(kLostCopyMemberId);

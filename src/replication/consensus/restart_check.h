@@ -14,7 +14,8 @@ class RestartCheck {
   struct Blockage {
     Doubt doubt;  // Names the other members that may have stored an entry beyond the log.
     std::vector<Member> answering_voters;
-    bool are_silent_members_lost = false;  // Also true if there are none.
+    // Also true if there are none. A member that has only just returned still counts as silent.
+    bool are_silent_members_lost = false;
   };
 
   // Records `mark`, the store's mark at this start, unless an earlier restart is still unverified.
@@ -45,6 +46,7 @@ class RestartCheck {
 
  private:
   struct LastAnswer {
+    Instant start_time;  // Of the first answer since the voter was last silent.
     Instant time;
     LogPosition last_position;
     LogPosition vote_floor;

@@ -32,8 +32,8 @@ HedgeFloor::HedgeFloor(MemberContext& context)
 
 bool HedgeFloor::may_spare_hold_next_entry() const {
   const LogPosition last_position = context_.log.get_last_position();
-  return floor_ > last_position && (!seal_ || seal_->integrity == SpareIntegrity::kUnverified ||
-                                    seal_->readable_position > last_position);
+  return floor_ > last_position &&
+         (!has_verified_seal() || seal_->readable_position > last_position);
 }
 
 bool HedgeFloor::may_spare_have_lost_second_copy() const {

@@ -29,6 +29,9 @@ class HedgeFloor {
   const Member& get_spare() const { return membership_.get_active_spare(); }
   // Zero until the spare has answered.
   Term get_sealed_term() const { return seal_ ? seal_->term : 0; }
+  bool has_verified_seal() const {
+    return seal_ && seal_->integrity != SpareIntegrity::kUnverified;
+  }
   // True if the entry that follows the log may be secured, with a readable copy on the spare.
   bool may_spare_hold_next_entry() const;
   // True if a suspended entry may be secured, and the sealed spare cannot deny having stored it.
