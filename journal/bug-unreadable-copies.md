@@ -52,8 +52,7 @@ A member denies it in two cases (`find_write_evidence`):
   with 0 unless it can deny the write at that moment. So the answer is durable with the entry, and later installs keep it. A member
   with the original or with its own substitute has no such record.
 
-A spare denies it unless it holds the entry or is not intact. It drops its entry once a substitute that does not name it
-commits, so the creator of that substitute never denies the write either. The answer travels in a combination of the fetch reply's flags
+A spare denies it unless it holds the entry, is not intact, or has dropped its entries through that index. The answer travels in a combination of the fetch reply's flags
 that older peers never send and ignore. No member has id 0, so they never undo such a doubt either.
 
 ### Options that were not built
@@ -71,7 +70,7 @@ An independent reading (by a model) found six faults that the simulator and `tai
 
 | Fault | Fix |
 | --- | --- |
-| A voter that substituted the spare's entry denied the write, the spare dropped it, and the other holder undid it. | That voter is not named in its own doubt. It names only voters that have hedged the entry, since every restarted voter's floor covers it. |
+| A voter that substituted the spare's entry denied the write, the spare dropped it, and the other holder undid it. | A spare denies no index that it has dropped. (A voter that never denies such a write lost unacknowledged ones.) |
 | With the manager 5 s late, an old disk took its floor before the corrupt holder had one, which then trusted it. | A voter reports its damaged position at once. |
 | Release 0.1.0 removes a torn entry and keeps its position. Two such voters kept each other's floors up for ever. | A voter that starts without the entries of its damaged position does not report it. |
 | A power loss under 0.1.0 or 0.2.0 tore one write on two voters, which then started this release. The saved blocks gave `EIO`. | Nor does a voter whose unreadable entries are of such a release. A bit of the journal's generation keeps that across restarts. |
@@ -80,7 +79,7 @@ An independent reading (by a model) found six faults that the simulator and `tai
 
 It also compared only indexes. The simulator found within 1,000 seeds that the barrier of a failed takeover then
 counted as a copy, and made an unacknowledged write a lost block (`ConflictingEntryTest`). Another seed lost blocks
-when a silent member returned: its first, unverified answer ended the wait of a substitute without previous data.
+when a silent member returned: its first answer ended the wait of a substitute without previous data, before the floors had fallen.
 
 ## Tests
 
@@ -106,6 +105,5 @@ faults (545,465 states). It has no terms, no spare and no membership change.
 - While a named spare is damaged, reads of the blocks wait instead of failing.
 - A corrupt holder whose suspended entries a primary has removed, and that restarts before it has them again, no longer
   keeps up the floor of a second corrupt holder.
-- If the spare's entry is unreadable, and two voters each substitute it while the other is silent, it is not undone.
 - Members of 0.2.0 keep their old rules, and so do the unreadable entries that such a release has written. But a hedged write that it
   has torn without proof on both the voter and the spare now gives `EIO`.

@@ -87,18 +87,17 @@ void RestartCheck::handle_probe_reply(const ProbeReply& reply) {
   answers_[reply.header.sender.id] = reply;
   if (reply.can_vote) {
     const Instant now = context_.node.get_time();
-    const MemberId member_id = reply.header.sender.id;
-    const auto previous = last_answers_.find(member_id);
-    const bool was_silent = previous == last_answers_.end() || is_silent(reply.header.sender);
-    last_answers_[member_id] = {was_silent ? now : previous->second.start_time, now,
-                                reply.last_position, reply.vote_floor,
-                                reply.hedged_position.value_or(kUnknownPosition)};
+    last_return_time_ = is_silent(reply.header.sender) ? now : last_return_time_;
+    last_answers_[reply.header.sender.id] = {now, reply.last_position, reply.vote_floor,
+                                             reply.hedged_position.value_or(kUnknownPosition)};
   }
   has_primary_answered_probe_ |= reply.is_primary;
   update_vote_floor();
 }
 
 void RestartCheck::handle_seal_reply(const SealReply& reply) {
+  last_return_time_ =
+      hedge_floor_.has_verified_seal() ? last_return_time_ : context_.node.get_time();
   hedge_floor_.handle_seal_reply(reply);
   // The next primary can then use the spare.
   highest_term_ = std::max(highest_term_, hedge_floor_.get_sealed_term());
@@ -301,7 +300,8 @@ std::optional<RestartCheck::Blockage> RestartCheck::find_blockage() const {
       !best_membership_.has_quorum([&](const Member& voter) { return !is_silent(voter); })) {
     return std::nullopt;
   }
-  Blockage blockage{.are_silent_members_lost = true};
+  Blockage blockage{.are_silent_members_lost =
+                        context_.node.get_time() - last_return_time_ >= kSubstitutionTimeout};
   for (const Member& voter : best_membership_.list_all_voters()) {
     if (is_silent(voter)) {
       blockage.doubt.silent_voter_ids.push_back(voter.id);
@@ -317,9 +317,6 @@ std::optional<RestartCheck::Blockage> RestartCheck::find_blockage() const {
           context_.log.get_suspended_entries().empty() ? answer.hedged_position : answer.vote_floor;
       if (std::max(answer.last_position, lost_position) > context_.log.get_last_position()) {
         blockage.doubt.silent_voter_ids.push_back(voter.id);
-        // Its floor can fall once it has the manager's record and the other answers.
-        blockage.are_silent_members_lost &=
-            context_.node.get_time() - answer.start_time >= kSubstitutionTimeout;
       }
       blockage.answering_voters.push_back(voter);
     }

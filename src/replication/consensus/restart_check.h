@@ -14,7 +14,7 @@ class RestartCheck {
   struct Blockage {
     Doubt doubt;  // Names the other members that may have stored an entry beyond the log.
     std::vector<Member> answering_voters;
-    // Also true if there are none. A member that has only just returned still counts as silent.
+    // Also true if there are none. False just after one has returned, since floors may yet fall.
     bool are_silent_members_lost = false;
   };
 
@@ -46,7 +46,6 @@ class RestartCheck {
 
  private:
   struct LastAnswer {
-    Instant start_time;  // Of the first answer since the voter was last silent.
     Instant time;
     LogPosition last_position;
     LogPosition vote_floor;
@@ -73,6 +72,7 @@ class RestartCheck {
   const bool is_tail_torn_by_older_release_;
   bool has_manager_record_ = false;
   Instant manager_record_time_;
+  Instant last_return_time_;  // When a silent voter or the spare last began to answer.
   bool is_second_round_ = false;
   Term minimum_term_ = 0;  // What the second round makes the voters promise.
   std::map<MemberId, Member> contacts_;

@@ -127,6 +127,10 @@ void Spare::handle_message(ChannelId channel, const FetchRequest& request) {
   FetchReply reply{.header = make_header(request.header.sender.id),
                    .nonce = request.nonce,
                    .is_missing = get_integrity() == SpareIntegrity::kIntact};
+  // A voter whose doubt does not name this spare may have made it drop the entry.
+  if (request.query.start.index <= get_base().index) {
+    reply.set_former_holder();
+  }
   const BlockNumber block = request.query.start.block;
   for (const LogEntry& entry : get_entries()) {
     const Mutation* write = entry.get_mutation();

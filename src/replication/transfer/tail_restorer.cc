@@ -176,11 +176,11 @@ LogEntry TailRestorer::make_substitute(LogEntry entry, std::optional<Buffer> pre
       doubt.silent_voter_ids.push_back(member_id);
     }
   }
-  // If the entry is the spare's, this member may have lost the second copy. The doubt does not name
-  // it otherwise, so it never denies the write: the spare drops its entry once this one commits.
-  if (!may_replace_entries() &&
-      find_write_evidence(context_, entry.position) != WriteEvidence::kNeverStored) {
-    doubt.silent_voter_ids.push_back(kLostCopyMemberId);
+  // The spare's entry is the first copy, so this member's answer counts like that of any other.
+  if (!may_replace_entries()) {
+    const WriteEvidence evidence = find_write_evidence(context_, entry.position);
+    doubt.silent_voter_ids.push_back(evidence == WriteEvidence::kNeverStored ? context_.self.id
+                                                                             : kLostCopyMemberId);
   }
   if (doubt.silent_spare.id == 0) {
     doubt.silent_spare = doubt_.silent_spare;
