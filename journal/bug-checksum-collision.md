@@ -13,9 +13,10 @@ snapshot in which the member had a gap.
 
 **Fix.** The primary reads the blocks and compares the bytes. It then checks again that no later write or fence
 has arrived. A reply also acknowledges earlier requests, so later ones are appended during the read, but not
-answered. The read is not needed if no later write can exist: the resend has the last sequence number, or its
-watermark is of the new term. The first version always read, and a code review found that it then acknowledged a resend whose
-block was corrupt without storing it. That remains if a later write may exist, and equals a corruption just after the
+answered. The read is not needed if no later write can exist: the member remembers applying that sequence number at the
+index of the blocks, or it is the last number, or the request's watermark is of the new term. The first version always read, and a code
+review found that it then acknowledged a resend whose block was corrupt without storing it. That remains only if the primary has restarted
+since it applied the write, or has applied a control entry and further writes after it. It equals a corruption just after the
 acknowledgement. Refusing such a resend would stall the group until a silent holder returns. An entry is restored only
 from the request with its attachment and sequence number, and not from a snapshot with a gap.
 
@@ -24,5 +25,5 @@ proves nothing, because the newer write can have the next number.
 
 **Tests.** `ChecksumCollisionTest` fails without it. The gap in a revert has no test.
 
-**Cost.** After a takeover, one device read for each resend that the new primary has already applied and that is not the last. The
+**Cost.** After a takeover, one device read for each resend that the new primary has already applied and cannot identify. The
 replies behind it wait for that read.

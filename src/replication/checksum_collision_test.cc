@@ -75,6 +75,10 @@ TEST_F(ChecksumCollisionTest, DelayedDuplicateDoesNotReplaceANewerWrite) {
 TEST_F(ChecksumCollisionTest, WriteDuringTheComparisonIsKeptAndAnsweredAfterTheResend) {
   ASSERT_TRUE(commit_operation(1, first_write));
   ASSERT_TRUE(commit_operation(1, Mutation{.sequence = colliding_write.sequence++}));
+  world.run_for(1s);
+  get_member(2).lose_power();  // It forgets the index of each sequence number.
+  get_member(2).restart();
+  world.run_for(1s);
   elect_member_2_unnoticed();
   get_member(2).get_disk().get_options().extra_read_delay = 100ms;
   const uint64_t resend_id = send_operation(2, first_write);
@@ -88,7 +92,7 @@ TEST_F(ChecksumCollisionTest, ResendThatNoWriteCanHaveReplacedRewritesACorruptBl
   last_sequence = 0;
   const Mutation write = make_next_write({0, 1}, 2);
   isolated_ids = {3};
-  ASSERT_TRUE(commit_operation(1, write));
+  ASSERT_TRUE(commit_operation(1, write) && write_block(1, 5, 3));
   world.run_for(1s);
   corrupt_write(2, 2);
   get_member(1).lose_power();

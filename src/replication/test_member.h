@@ -44,8 +44,8 @@ class TestMember final : public Transport {
   SpaceLevel get_space_level() const { return store_->get_space_level(); }
   void set_peer_space_level(SpaceLevel level) { peer_space_level_ = level; }
 
-  void lose_power() {
-    recorded_mark_ = std::max(recorded_mark_, get_mark());
+  void lose_power(bool has_manager = true) {
+    recorded_mark_ = has_manager ? std::max(recorded_mark_, get_mark()) : recorded_mark_;
     process_.crash();
     notices_.clear();
     replica_.reset();

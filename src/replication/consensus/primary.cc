@@ -125,9 +125,7 @@ std::optional<Reason> Primary::admit_mutation(AttachmentEpoch attachment, LogPos
     if (!may_need_rewrite(context_, mutation, first_index_)) {
       return std::nullopt;
     }
-    // A gateway sends no later write to these blocks while it awaits this one. So no such write is
-    // applied if there is no later sequence number, or if the gateway has already seen this term.
-    if (mutation.sequence < log.get_head().last_sequence && watermark.term < term_) {
+    if (!is_newest_write(context_, mutation, watermark, term_)) {
       resend = std::move(mutation);
       return std::nullopt;
     }

@@ -74,6 +74,26 @@ bool ReplicaLog::may_have_committed_entry(LogIndex index) const {
   return index <= get_last_index() && !is_contradicted;
 }
 
+std::optional<LogIndex> ReplicaLog::find_applied_mutation(uint64_t sequence) const {
+  const auto& [attachment, sequences, first_index] = mutation_run_;
+  if (attachment != head_.fence.attachment || sequence < sequences.begin ||
+      sequence >= sequences.end) {
+    return std::nullopt;
+  }
+  return first_index + (sequence - sequences.begin);
+}
+
+void ReplicaLog::record_applied_mutation(uint64_t sequence, LogIndex index) {
+  const AttachmentEpoch attachment = get_applied_state().head.fence.attachment;
+  auto& [run_attachment, sequences, first_index] = mutation_run_;
+  if (attachment == run_attachment && sequence == sequences.end &&
+      index == first_index + (sequences.end - sequences.begin)) {
+    ++sequences.end;
+  } else if (sequence > get_applied_state().head.last_sequence) {
+    mutation_run_ = {attachment, {sequence, sequence + 1}, index};
+  }
+}
+
 const Membership& ReplicaLog::get_committed_membership() const {
   if (is_membership_committed()) {
     return head_.membership;
@@ -237,9 +257,11 @@ void ReplicaLog::apply_entries() {
     if (cache_.empty()) {
       base_term_ = get_applied_state().head.position.term;
     }
-    if (const Mutation* mutation = stored_.get_log_tail().front().get_mutation();
-        mutation != nullptr && mutation->uncorrectable_mask != 0) {
-      unrepaired_.add_versions(list_uncorrectable_versions(*mutation, get_applied_index() + 1));
+    if (const Mutation* mutation = stored_.get_log_tail().front().get_mutation()) {
+      record_applied_mutation(mutation->sequence, get_applied_index() + 1);
+      if (mutation->uncorrectable_mask != 0) {
+        unrepaired_.add_versions(list_uncorrectable_versions(*mutation, get_applied_index() + 1));
+      }
     }
     cache_.push_back(stored_.apply_next_entry());
     node_.log_cache_used_bytes += estimate_entry_bytes(cache_.back());

@@ -49,6 +49,10 @@ class ReplicaLog {
   // another entry there.
   bool may_have_committed_entry(LogIndex index) const;
 
+  // The index at which the member has applied the current attachment's mutation with `sequence`.
+  // It knows only its latest consecutive mutations since it started.
+  std::optional<LogIndex> find_applied_mutation(uint64_t sequence) const;
+
   bool is_membership_committed() const { return membership_index_ <= commit_index_; }
   // True if a restart would find the membership that named the active spare, and no entry that a
   // truncation has removed.
@@ -81,6 +85,13 @@ class ReplicaLog {
   void check_invariants() const;
 
  private:
+  struct MutationRun {
+    AttachmentEpoch attachment;
+    Interval sequences;
+    LogIndex first_index = 0;
+  };
+
+  void record_applied_mutation(uint64_t sequence, LogIndex index);
   void advance_head(const LogEntry& entry);
   void rebuild_head();
   void request_sync();
@@ -100,6 +111,7 @@ class ReplicaLog {
   LogIndex durable_index_ = 0;
   LogIndex release_index_ = 0;
   std::optional<LogPosition> contradicted_position_;  // The lowest that learn_history() last found.
+  MutationRun mutation_run_;
   uint32_t device_us_ = 0;
   std::deque<LogEntry> cache_;
   Term base_term_ = 0;  // Valid while the cache is not empty.

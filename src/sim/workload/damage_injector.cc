@@ -197,17 +197,17 @@ void DamageInjector::lose_host() {
   for (const WriteId id : exposed_writes) {
     if (cluster_.get_scenario().has_feature(Feature::kTailRot) && random_.draw_chance(0.8)) {
       corrupt_write(survivor, id);
-      if (corrupts_both_copies) {
+      if (corrupts_both_copies && corrupt_write(victim_, id)) {
         tear_monitor_.record_data_loss();
-        corrupt_write(victim_, id);
       }
     }
   }
 }
 
-void DamageInjector::corrupt_write(NodeHost& node, WriteId id) {
+bool DamageInjector::corrupt_write(NodeHost& node, WriteId id) {
   spdlog::info("corrupt write {} on {}", id, node.get_name());
   node.set_damaged(true);
+  bool has_copy = false;
   for (const auto& [index, block] : SimulatedDisk::Image(node.get_disk().get_image())) {
     if (const SectorLabel label = decode_label(block.get_bytes()); label.value == id) {
       if (&node != &victim_) {
@@ -215,8 +215,10 @@ void DamageInjector::corrupt_write(NodeHost& node, WriteId id) {
                                            kBlockSize);
       }
       node.get_disk().corrupt_block(index * Device::kDeviceBlockSize);
+      has_copy = true;
     }
   }
+  return has_copy;
 }
 
 void DamageInjector::enable_device_errors(double DiskOptions::*probability, Duration max_duration) {

@@ -35,7 +35,8 @@ class DamageInjector {
   void corrupt_blocks(bool is_data_only, int count);
   void corrupt_sole_source();
   void lose_host();
-  void corrupt_write(NodeHost& node, WriteId id);
+  // False if `node` has no copy.
+  bool corrupt_write(NodeHost& node, WriteId id);
   std::vector<NodeHost*> shuffle_other_nodes();
   std::vector<WriteId> list_exposed_writes(NodeHost& node) const;
   void enable_device_errors(double SimulatedDisk::Options::*probability, Duration max_duration);

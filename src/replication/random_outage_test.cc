@@ -1,0 +1,183 @@
+#include <random>
+
+#include "replication/unreadable_copies_fixture.h"
+#include "simio/expected_failure.h"
+
+namespace steadydisk {
+namespace {
+
+// After a power loss has damaged the copies of a write, members start and stop, links fail and the
+// manager starts, in a random order. The parameters are whether the group has a spare, and a seed.
+class RandomOutageTest : public UnreadableCopiesTest,
+                         public testing::WithParamInterface<std::tuple<bool, int>> {
+ protected:
+  Member get_spare() const override { return std::get<0>(GetParam()) ? Member{5, 5} : Member{}; }
+  static int get_seed() { return std::get<1>(GetParam()); }
+
+  // Leaves seed 2 in block 0 on the disks of `holder_ids` only. Returns whether it is acknowledged.
+  bool write_and_lose_power(const std::set<NodeId>& holder_ids) {
+    for (const NodeId id : list_member_ids()) {
+      get_member(id).get_disk().set_hanging(!holder_ids.contains(id));
+    }
+    const bool is_acknowledged = write_block(1, 0, 2);
+    lose_all_power();
+    return is_acknowledged;
+  }
+  void check_acknowledged_write(bool replaces_member) {
+    std::array<NodeId, 2> holder_ids{1, get_spare().id != 0 ? 5U : 2U};
+    ASSERT_TRUE(write_and_lose_power({holder_ids.begin(), holder_ids.end()}));
+    std::ranges::shuffle(holder_ids, random);
+    corrupt_write(holder_ids[0], 2);
+    // With a spare, the last record of a holder is not always the write's.
+    const std::optional<Fault> second_fault = std::array<std::optional<Fault>, 4>{
+        std::nullopt, Fault::kCorruptSlot, Fault::kRollback,
+        get_spare().id != 0 ? Fault::kCorruptSlot : Fault::kDamagedJournal}[random() % 4];
+    if (second_fault) {
+      damage_copy(holder_ids[1], *second_fault);
+    }
+    replaced_id_ = replaces_member ? 1 + random() % 3 : 0;
+    for (const NodeId id : run_outages()) {
+      EXPECT_FALSE(has_data(id, 0, 1)) << trace;
+      EXPECT_TRUE(second_fault || has_data(id, 0, 2)) << trace;
+    }
+  }
+  // Ends with every member running. Returns the final voters.
+  std::vector<NodeId> run_outages() {
+    is_dropped = [this](NodeId source, NodeId destination, const Message&) {
+      return failed_links_.contains(std::minmax(source, destination));
+    };
+    has_manager_ = get_seed() % 3 == 0;
+    if (get_seed() % 3 == 2) {
+      start_all_members();
+      world.run_for(6s);
+    }
+    for (int step = 0; step < 14; ++step) {
+      run_random_event();
+      const Duration duration = std::array<Duration, 5>{0s, 0s, 1s, 8s, 17s}[random() % 5];
+      trace += fmt::format(" +{}s", duration / 1s);
+      world.run_for(duration);
+    }
+    failed_links_.clear();
+    start_manager();
+    start_all_members();
+    world.run_for(40s);
+    NodeId primary_id = elect_any_primary(list_candidates(), 40s);
+    primary_id = primary_id != 0 ? primary_id : elect_any_primary(list_candidates(), 40s);
+    std::vector<NodeId> voter_ids;
+    if (primary_id == 0) {
+      ADD_FAILURE() << "no primary:" << trace;
+      return voter_ids;
+    }
+    const GroupHead head = get_member(primary_id).get_stored().get_applied_state().head;
+    for (const Member& voter : head.membership.voters) {
+      EXPECT_TRUE(has_data(voter.node_id, 1, 1)) << trace;
+      voter_ids.push_back(voter.node_id);
+    }
+    return voter_ids;
+  }
+
+  std::mt19937 random{static_cast<uint32_t>(get_seed())};
+  std::string trace;
+
+ private:
+  void run_random_event() {
+    const std::vector<NodeId> ids = list_member_ids();
+    const NodeId id = ids[random() % ids.size()];
+    const NodeId other_id = ids[random() % ids.size()];
+    const uint32_t kind = random() % 10;
+    if (kind < 6 && !running_ids_.contains(id)) {
+      start_member(id);
+    } else if (kind == 0) {
+      trace += fmt::format(" stop{}", id);
+      get_member(id).lose_power(has_manager_);
+      running_ids_.erase(id);
+    } else if (kind == 5) {
+      start_manager();
+    } else if (kind == 6) {
+      trace += fmt::format(" toggle{}-{}", id, other_id);
+      if (const auto [link, is_new] = failed_links_.insert(std::minmax(id, other_id)); !is_new) {
+        failed_links_.erase(link);
+      }
+    } else if (kind > 6) {
+      elect_primary_and_replace_member();
+    }
+  }
+  void start_member(NodeId id) {
+    trace += fmt::format(" start{}", id);
+    running_ids_.insert(id);
+    has_manager_ ? get_member(id).restart() : get_member(id).restart_without_manager();
+    world.run_for(has_manager_ ? 300ms : random() % 2 * 1s);
+  }
+  void start_all_members() {
+    std::vector<NodeId> ids = list_member_ids();
+    std::ranges::shuffle(ids, random);
+    for (const NodeId id : ids) {
+      if (!running_ids_.contains(id)) {
+        start_member(id);
+      }
+    }
+  }
+  void start_manager() {
+    if (!std::exchange(has_manager_, true)) {
+      trace += " manager";
+      for (const NodeId id : running_ids_) {
+        get_member(id).deliver_manager_record();
+      }
+      world.run_for(300ms);
+    }
+  }
+  std::vector<NodeId> list_candidates() {
+    std::vector<NodeId> ids(running_ids_.begin(), running_ids_.end());
+    std::erase(ids, get_spare().node_id);
+    if (replaced_id_ != 0) {
+      ids.push_back(4);
+    }
+    std::ranges::shuffle(ids, random);
+    return ids;
+  }
+  void elect_primary_and_replace_member() {
+    const NodeId primary_id = elect_any_primary(list_candidates(), 0s);
+    trace += fmt::format(" elected{}", primary_id);
+    if (primary_id == 0 || replaced_id_ == 0) {
+      return;
+    }
+    Membership membership{
+        .generation = 2, .retired = {{replaced_id_, replaced_id_}}, .spare = get_spare()};
+    for (NodeId id = 1; id <= 4; ++id) {
+      if (id != replaced_id_) {
+        membership.voters.push_back({id, id});
+      }
+    }
+    trace += fmt::format(" replace{}={}", replaced_id_, commit_operation(primary_id, membership));
+  }
+
+  std::set<NodeId> running_ids_;
+  std::set<std::pair<NodeId, NodeId>> failed_links_;
+  bool has_manager_ = false;
+  NodeId replaced_id_ = 0;
+};
+
+TEST_P(RandomOutageTest, AcknowledgedWriteNeverYieldsThePreviousData) {
+  check_acknowledged_write(/*replaces_member=*/false);
+}
+
+TEST_P(RandomOutageTest, AcknowledgedWriteNeverYieldsThePreviousDataDuringAReplacement) {
+  check_acknowledged_write(/*replaces_member=*/true);
+}
+
+TEST_P(RandomOutageTest, CorruptSoleCopyOfAnUnacknowledgedWriteLosesNoBlock) {
+  const NodeId holder_id = get_spare().id != 0 && random() % 2 == 0 ? 5 : 1;
+  ASSERT_FALSE(write_and_lose_power({holder_id}));
+  corrupt_write(holder_id, 2);
+  for (const NodeId id : run_outages()) {
+    const auto check = [&] { EXPECT_TRUE(has_data(id, 0, 1)) << trace; };
+    // About one seed in 2,000 without an early manager loses it.
+    holder_id == 5 && get_seed() % 3 != 0 ? run_expected_failure(check) : check();
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomOutageTest,
+                         testing::Combine(testing::Bool(), testing::Range(0, 1500)));
+
+}  // namespace
+}  // namespace steadydisk
