@@ -85,6 +85,8 @@ when a silent member returned: its first answer ended the wait of a substitute w
 
 `UnreadableCopiesTest`, `SecondFaultTest`, `SecuredCopiesTest` and `UnreadableCopyAtVersion1Test` fail without it. The
 simulator's `tail_rot` now also corrupts the lost host's copy, and 9 of 1,000 seeds returned older data before the fix.
+`RandomOutageTest` adds outages, partitions, late managers and replacements, and found faults that the simulator did not. No
+acknowledged write gave older data in 6,000 of its runs.
 `tails.pml` checks both arguments for three voters, with a counterexample for each of eight rules. It passes with up to six
 faults (545,465 states). It has no terms, no spare and no membership change.
 
@@ -102,6 +104,8 @@ faults (545,465 states). It has no terms, no spare and no membership change.
   before the write, and a group must serve after that. Only a manager's record that is newer than the write detects it.
 - If both copies are corrupt in different blocks, all blocks of the write are lost, although each has an intact copy.
 - A member that installs a state drops its suspended entries, also intact ones. Their blocks are lost if the other copy is corrupt.
+- If only the spare has an unacknowledged write, corrupt, and the manager starts late, 3 of about 500 random runs lose its blocks. This
+  is not diagnosed.
 - While a named spare is damaged, reads of the blocks wait instead of failing.
 - A corrupt holder whose suspended entries a primary has removed, and that restarts before it has them again, no longer
   keeps up the floor of a second corrupt holder.
