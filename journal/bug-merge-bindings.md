@@ -12,4 +12,7 @@
 A revert that 0.2.0 has already left unfinished in this way ends with `snapshot revert --abort`, and the volume
 then has the snapshot's contents.
 
+**What remains.** The stamps of two catalogs have no order. If a gateway is silent during a restore, and its volume
+gets a limit both before and after the restore, the gateway's return can bring back the earlier one.
+
 **Cost.** None.

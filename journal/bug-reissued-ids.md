@@ -21,16 +21,19 @@ thus destroyed evidence.
   not yet deleted.
 - Ids and the records that use them can fall into different transactions, and a backup between those made the new
   groups look deleted. `first_unrecorded_id` now covers that interval.
-- Deleting a volume with unknown ids records them, so a node that was down still frees its copies.
+- A merge that every node answers, and that leaves nothing unknown, counts the reported ids as issued. Otherwise,
+  deleting a volume with unknown ids records them. Either way a node that was down still frees its copies. A tester
+  showed that the second measure alone missed replaced members, and overflowed.
 
 Rejected: ids from the wall clock, since safety would depend on it. Dropping old ranges, since their copies
-become deletable. Beyond 128 ranges the closest are joined instead, which can only keep a deleted copy.
+become deletable. Beyond 2,048 ranges the closest are joined instead. That can keep a deleted copy, whose report
+then starts a needless merge and pauses retention. A tester reached that with the first limit, of 128.
 
 **Tests.** `restore_evidence_test.cc`: `CommandsBeforeTheNodesReturnLoseNoVolume`,
 `IdsOfVolumesDeletedSinceTheBackupAreNotIssuedAgain`, `AdoptsAVolumeThatAnEarlierMergeHasOmitted`,
 `DeletedRecoveredVolumeReturnsTheSpaceOfADownNode`, `TwoRestoresOfOneBackupRepeatNoSnapshotIdentity`.
 
 **Cost.** Ids have about 12 to 14 digits, also in `recovered-NUMBER`, and take about 5 bytes more in each Protobuf
-field. The cluster record grows by 18 bytes for each leadership, to 2.3 KB. A cluster with unknown copies merges
-once after the upgrade, which pauses retention. If more than 1,024 recovered groups are deleted while a node is
-down, that node keeps the copies of the earliest.
+field. The cluster record grows by 18 bytes for each leadership, to 37 KB. A cluster with unknown copies merges
+once after the upgrade, which pauses retention. After a merge that some node has missed, a node that is down during a
+deletion can keep copies: of a replaced member, or beyond 1,024 recovered groups.

@@ -62,6 +62,9 @@ void CatalogWriter::add_change(std::string key, std::optional<std::string> value
   }
   --reserved_change_count_;
   Transaction& transaction = transactions_.back();
+  if (const auto replaced = transaction.changes.find(key); replaced != transaction.changes.end()) {
+    transaction.size_bytes -= key.size() + (replaced->second ? replaced->second->size() : 0);
+  }
   transaction.size_bytes += key.size() + (value ? value->size() : 0);
   transaction.changes.insert_or_assign(std::move(key), std::move(value));
 }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/interval_set.h"
+
 namespace steadydisk {
 namespace {
 
@@ -10,7 +12,7 @@ constexpr uint64_t kMinSkippedIdCount = uint64_t{1} << 32;
 // Ids stay below 2^53, which JSON parsers represent exactly, for 16,000 leaderships.
 constexpr uint64_t kMaxRandomSkippedIdCount = uint64_t{1} << 40;
 // Every allocation rewrites both lists.
-constexpr int kMaxUnknownRangeCount = 128;
+constexpr int kMaxUnknownRangeCount = 2048;
 constexpr int kMaxDeletedIdCount = 1024;
 
 // Beyond the limit, the two closest of the older ranges are joined. An issued id that thus becomes
@@ -33,9 +35,9 @@ void add_unknown_range(proto::ClusterRecord& cluster, uint64_t begin, uint64_t e
 }  // namespace
 
 bool was_id_issued(const proto::ClusterRecord& cluster, uint64_t id) {
-  return id < cluster.next_id() && std::ranges::none_of(cluster.unknown_ids(), [&](auto& range) {
-           return range.begin() <= id && id < range.end();
-         });
+  const auto& ranges = cluster.unknown_ids();  // Ascending.
+  const auto range = std::ranges::upper_bound(ranges, id, {}, &proto::ClusterRecord::IdRange::end);
+  return id < cluster.next_id() && (range == ranges.end() || id < range->begin());
 }
 
 bool was_object_deleted(const proto::ClusterRecord& cluster, uint64_t object_id,
@@ -57,6 +59,24 @@ void skip_unknown_ids(proto::ClusterRecord& cluster, uint64_t highest_foreign_id
                            random_bits % kMaxRandomSkippedIdCount;
   add_unknown_range(cluster, cluster.next_id(), next_id);
   cluster.set_next_id(next_id);
+}
+
+// Ids this close come from one leadership, so no other catalog issues one between them.
+void adopt_id_runs(proto::ClusterRecord& cluster, std::vector<uint64_t> ids) {
+  constexpr uint64_t kMaxRunGap = 1 << 16;
+  IntervalSet unknown_ids;
+  for (const proto::ClusterRecord::IdRange& range : cluster.unknown_ids()) {
+    unknown_ids.insert({range.begin(), range.end()});
+  }
+  std::ranges::sort(ids);
+  for (size_t index = 0; index < ids.size(); ++index) {
+    const bool continues_run = index > 0 && ids[index] - ids[index - 1] <= kMaxRunGap;
+    unknown_ids.erase({ids[continues_run ? index - 1 : index], ids[index] + 1});
+  }
+  cluster.clear_unknown_ids();
+  for (const Interval range : unknown_ids.get_intervals()) {
+    add_unknown_range(cluster, range.begin, range.end);
+  }
 }
 
 void abandon_unrecorded_ids(proto::ClusterRecord& cluster) {

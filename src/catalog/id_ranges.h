@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "catalog/catalog.pb.h"
 
 // A leader cannot know whether its catalog was restored from a backup, so it must tell the ids that
@@ -21,6 +23,10 @@ void record_deleted_id(proto::ClusterRecord& cluster, uint64_t object_id);
 // them and above `highest_foreign_id`. It must precede the first allocation of each leadership.
 void skip_unknown_ids(proto::ClusterRecord& cluster, uint64_t highest_foreign_id,
                       uint64_t random_bits);
+
+// Makes `ids`, which are below next_id, and the ids between close ones count as issued. No copy
+// that lacks a record may exist.
+void adopt_id_runs(proto::ClusterRecord& cluster, std::vector<uint64_t> ids);
 
 // Marks the ids as unknown whose records a later transaction may have written.
 void abandon_unrecorded_ids(proto::ClusterRecord& cluster);

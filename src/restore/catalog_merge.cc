@@ -24,8 +24,8 @@ class CatalogMerge {
 
   CatalogContents merge_catalog(int64_t unix_seconds, uint64_t random_bits) {
     unpack_volumes();
-    collect_evidence();
     merge_processes(catalog_, inventory_);
+    collect_evidence();
     for (auto entry = volumes_.begin(); entry != volumes_.end();) {
       const VolumeEvidence& evidence = evidence_[entry->first];
       const bool is_kept = !was_deleted(entry->second, evidence) &&
@@ -39,6 +39,7 @@ class CatalogMerge {
     merge_consistency_groups();
     pack_volumes();
     record_unknown_objects(catalog_, inventory_);
+    adopt_reported_ids(catalog_, inventory_);
     // The keep count may have been raised since, or a snapshot protected.
     for (proto::Schedule& schedule : catalog_.schedules) {
       schedule.set_is_retention_paused(true);
@@ -102,7 +103,7 @@ class CatalogMerge {
       }
     }
     for (auto& [id, evidence] : evidence_) {
-      select_groups(volumes_.at(id), evidence);
+      select_groups(volumes_.at(id), catalog_.cluster->silent_node_ids_size(), evidence);
     }
   }
 

@@ -112,6 +112,20 @@ TEST_F(CatalogMergeTest, NextIdExceedsTheIdsThatOnlyAGatewayReports) {
   EXPECT_GT(merge_next_id(), 9000000000001);
 }
 
+TEST_F(CatalogMergeTest, GroupThatAnotherRestoreHasPlacedAgainIsAdopted) {
+  for (uint32_t node_id = 1; node_id <= 6; ++node_id) {
+    add_answer(node_id,
+               node_id <= 3
+                   ? ""
+                   : fmt::format("replicas {{ group_id: 200 member_id: {} generation: 1 "
+                                 "voters {{ id: 204 node_id: 4 }} voters {{ id: 205 node_id: 5 }} "
+                                 "label {{ volume_id: 10 volume_size_bytes: 4096 }} }}",
+                                 200 + node_id));
+  }
+  ASSERT_EQ(merge_volumes().size(), 1);
+  EXPECT_FALSE(merge_volumes().front().has_incomplete_merge());
+}
+
 TEST_F(CatalogMergeTest, RecoveredNameDisplacesNoOtherName) {
   add_volume(30, "name: 'reused' consistency_group_id: 30", false);
   add_volume(31, "name: 'reused' consistency_group_id: 31", false);

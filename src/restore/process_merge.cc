@@ -103,4 +103,23 @@ void record_unknown_objects(CatalogContents& catalog, const ClusterInventory& in
   }
 }
 
+void adopt_reported_ids(CatalogContents& catalog, const ClusterInventory& inventory) {
+  if (!catalog.cluster->silent_node_ids().empty() ||
+      std::ranges::any_of(catalog.nodes, &proto::NodeRecord::unknown_member_digest) ||
+      std::ranges::any_of(catalog.gateways, &proto::GatewayRecord::unknown_volume_digest) ||
+      std::ranges::any_of(inventory.nodes, [&](const auto& node) {
+        return std::ranges::count(catalog.nodes, node.first, &proto::NodeRecord::store_id) == 0;
+      })) {
+    return;
+  }
+  std::vector<uint64_t> ids;
+  for (const auto& [store_id, node] : inventory.nodes) {
+    for (const proto::ReplicaInventory& replica : node.inventory.replicas()) {
+      ids.insert(ids.end(), {replica.label().volume_id(), replica.group_id(), replica.member_id()});
+    }
+  }
+  std::erase_if(ids, [&](uint64_t id) { return was_id_issued(*catalog.cluster, id); });
+  adopt_id_runs(*catalog.cluster, std::move(ids));
+}
+
 }  // namespace steadydisk

@@ -13,4 +13,9 @@ void merge_processes(CatalogContents& catalog, const ClusterInventory& inventory
 // the same starts no further merge.
 void record_unknown_objects(CatalogContents& catalog, const ClusterInventory& inventory);
 
+// If every node has answered and holds nothing unknown, makes the ids of the adopted volumes and
+// members count as issued. Their copies are then deleted like any others, however many there are.
+// Call it after record_unknown_objects().
+void adopt_reported_ids(CatalogContents& catalog, const ClusterInventory& inventory);
+
 }  // namespace steadydisk

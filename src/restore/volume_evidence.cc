@@ -48,15 +48,22 @@ const proto::GroupPlacement* VolumeEvidence::find_placement(uint32_t index) cons
   return nullptr;
 }
 
-void select_groups(const VolumeRecords& records, VolumeEvidence& evidence) {
+void select_groups(const VolumeRecords& records, int silent_node_count, VolumeEvidence& evidence) {
+  std::map<uint64_t, int> member_counts;  // By group id.
   std::map<uint32_t, const proto::ReplicaInventory*> highest_ranked;
   for (const proto::ReplicaInventory* replica : evidence.replicas) {
+    ++member_counts[replica->group_id()];
     auto*& best = highest_ranked[replica->label().group_index()];
     best = best == nullptr || get_service_rank(*replica) > get_service_rank(*best) ? replica : best;
   }
   const auto select_group_id = [&](uint32_t index) {
     if (index < records.get_ready_group_count() && records.groups[index].generation() != 0) {
-      return records.groups[index].id();
+      // A catalog from an earlier backup may have placed it again while it was still unused.
+      const uint64_t recorded_id = records.groups[index].id();
+      if (member_counts[recorded_id] + silent_node_count >= 2 ||
+          member_counts[highest_ranked.at(index)->group_id()] < 2) {
+        return recorded_id;
+      }
     }
     const proto::GroupPlacement* placement = evidence.find_placement(index);
     return placement != nullptr ? placement->group_id() : highest_ranked.at(index)->group_id();

@@ -41,6 +41,6 @@ struct VolumeEvidence {
 
 // A group that was placed again before it was ready may have left members. So this selects one
 // group for each index, and drops the replicas of the others.
-void select_groups(const VolumeRecords& records, VolumeEvidence& evidence);
+void select_groups(const VolumeRecords& records, int silent_node_count, VolumeEvidence& evidence);
 
 }  // namespace steadydisk

@@ -6,10 +6,10 @@
 
 namespace steadydisk {
 
-NodeState* NodeIdAllocator::allocate_node(const proto::RegisterNode& request,
+NodeState* NodeIdAllocator::allocate_node(const proto::RegisterNode& request, Duration wait_time,
                                           absl::FunctionRef<void(NodeState&)> disconnect) {
   if (request.cluster_id() == 0 || request.node_id() == 0) {
-    return confirm_node_count(request.name()) ? &state_.add_node() : nullptr;
+    return confirm_node_count(request.name(), wait_time) ? &state_.add_node() : nullptr;
   }
   NodeState& node = state_.get_node(request.node_id());
   if (!vacate_node(node, request.name())) {
@@ -37,8 +37,10 @@ NodeState* NodeIdAllocator::allocate_node(const proto::RegisterNode& request,
 }
 
 // Each registration names the node's highest peer id, and a higher one than the catalog's starts a
-// merge. A store that is being replaced will never register.
-bool NodeIdAllocator::confirm_node_count(const std::string& name) {
+// merge. A store that is being replaced will never register. Most nodes may be gone for good, so
+// in the end one registration suffices.
+bool NodeIdAllocator::confirm_node_count(const std::string& name, Duration wait_time) {
+  constexpr Duration kMajorityTimeout = 20s;
   if (is_node_count_confirmed_) {
     return true;
   }
@@ -54,10 +56,11 @@ bool NodeIdAllocator::confirm_node_count(const std::string& name) {
       is_report_due |= is_awaited && node.liveness == NodeState::Liveness::kUnknown;
     }
   }
-  is_node_count_confirmed_ = !is_report_due && 2 * silent_count <= node_count;
+  is_node_count_confirmed_ =
+      !is_report_due && (2 * silent_count <= node_count ||
+                         (silent_count < node_count && wait_time >= kMajorityTimeout));
   if (!is_node_count_confirmed_ && is_first_attempt) {
-    spdlog::info("node '{}' joins once half of the {} nodes have registered with this manager",
-                 name, node_count);
+    spdlog::info("node '{}' joins once other nodes have registered with this manager", name);
   }
   return is_node_count_confirmed_;
 }

@@ -15,11 +15,11 @@ class NodeIdAllocator {
 
   // Returns the node for a store that the catalog does not list, or null if the store must wait.
   // A registered node whose id the store reclaims gets a new one, and `disconnect` is called first.
-  NodeState* allocate_node(const proto::RegisterNode& request,
+  NodeState* allocate_node(const proto::RegisterNode& request, Duration wait_time,
                            absl::FunctionRef<void(NodeState&)> disconnect);
 
  private:
-  bool confirm_node_count(const std::string& name);
+  bool confirm_node_count(const std::string& name, Duration wait_time);
   bool vacate_node(NodeState& node, const std::string& claimant_name);
 
   ClusterState& state_;

@@ -207,10 +207,11 @@ Result<Admission> NodeRegistry::register_node(ConnectionId id, const proto::Regi
                         "node '{}' cannot join: the cluster has had {} stores, and the limit is {}",
                         request.name(), context_.state.get_nodes().size(), limit);
     }
-    node = id_allocator_.allocate_node(request, [&](NodeState& former) {
-      disconnect_node(former);
-      context_.state.clear_reports(former);
-    });
+    node = id_allocator_.allocate_node(request, context_.get_time() - arrival_time,
+                                       [&](NodeState& former) {
+                                         disconnect_node(former);
+                                         context_.state.clear_reports(former);
+                                       });
     if (node == nullptr) {
       return Admission::kUndecided;
     }

@@ -81,7 +81,8 @@ void revoke_attachment(ClusterState& state, VolumeState& volume) {
   }
   volume.record.add_former_gateways(volume.record.gateway());
   volume.record.clear_gateway();
-  volume.record.set_grant(volume.record.grant() + 1);
+  // A migration that a catalog restore has lost may have given out the standby's grant.
+  volume.record.set_grant(get_standby_grant(volume) + 1);
   request_fence(state, volume);
 }
 

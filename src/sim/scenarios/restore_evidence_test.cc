@@ -188,6 +188,52 @@ TEST_F(RestoreEvidenceTest, DeletedRecoveredVolumeReturnsTheSpaceOfADownNode) {
   EXPECT_THAT(list_volume_names(), ElementsAre("v"));
 }
 
+TEST_F(RestoreEvidenceTest, AdoptedCopyThatWasReplacedIsDeletedWithItsVolume) {
+  take_backup();
+  const std::vector<NodeHost*> voters = list_voters();
+  ASSERT_TRUE(run_request("change_nodes {{ names: '{}' action: DRAIN }}", voters[0]->get_name()));
+  world.run_for(20s);
+  restore_backup();
+  std::vector<NodeHost*> nodes = list_voters();
+  std::erase_if(nodes, [&](NodeHost* node) { return std::ranges::count(voters, node) > 0; });
+  ASSERT_EQ(nodes.size(), 1);
+  crash_nodes(nodes);
+  world.run_for(20s);
+  detach_volume("v");
+  ASSERT_TRUE(execute_request("delete_volumes { names: 'v' }"));
+  nodes[0]->start();
+  wait_for_merge();
+  EXPECT_EQ(check_stores_empty(cluster), std::nullopt);
+}
+
+TEST_F(RestoreEvidenceTest, SilentNodeThatJoinedSinceTheBackupPreventsNoSnapshot) {
+  take_backup();
+  NodeHost& node = *list_voters().back();
+  replace_disk(node);
+  ASSERT_EQ(wait_until_healthy(), std::nullopt);
+  ASSERT_NO_FATAL_FAILURE(create_filled_volume("new", kEightGroupSize, 2));
+  std::vector<NodeHost*> others = list_nodes();
+  std::erase(others, &node);
+  // No host is left for a rebuild.
+  ASSERT_TRUE(run_request("change_nodes {{ names: ['{}', '{}'] action: DRAIN }}",
+                          others[0]->get_name(), others[1]->get_name()));
+  world.run_for(60s);
+  crash_nodes({&node, others[0], others[1]});
+  start_restore();
+  wait_for_merge();
+  EXPECT_TRUE(create_snapshot("s"));
+}
+
+TEST_F(RestoreEvidenceTest, NewNodeJoinsAfterAFailoverAlthoughMostNodesAreGone) {
+  const std::vector<NodeHost*> nodes = list_nodes();
+  crash_nodes({nodes[0], nodes[1], nodes[2], nodes[3]});
+  cluster.get_managers().front()->crash(CrashKind::kKill);
+  cluster.get_managers().front()->start();
+  replace_disk(*nodes[0]);
+  world.run_for(30s);
+  EXPECT_EQ(get_node_id(*nodes[0]), nodes.size() + 1);
+}
+
 TEST_F(RestoreEvidenceTest, CopyThatNoMergeCanAdoptCausesOneMerge) {
   take_backup();
   ASSERT_TRUE(execute_request("create_volumes { names: 'deleted' size_bytes: 4096 }"));
@@ -488,6 +534,17 @@ TEST_F(RestoreEvidenceTest, ConsistencyGroupIsRevertedAsAWholeOrNotAtAll) {
     ASSERT_TRUE(attach_volume(name));
     EXPECT_TRUE(verify_export(name, 2));
   }
+}
+
+TEST_F(RestoreEvidenceTest, DetachFencesASilentStandbyThatTheBackupLacks) {
+  take_backup();
+  ASSERT_TRUE(execute_request("migrate_volumes { names: 'v' gateway: 'gateway1' }"));
+  volume = open_export("v", 1);
+  world.get_network().set_partitioned("gateway1", "manager0", true);
+  start_restore();
+  wait_for_merge();
+  ASSERT_TRUE(execute_request("detach_volumes { names: 'v' force: true }"));
+  EXPECT_FALSE(write_chunk(0, 2));
 }
 
 TEST_F(RestoreEvidenceTest, UncommittedDeletionInAnOlderLogDoesNotRepeatTheMerge) {
