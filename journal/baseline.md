@@ -176,3 +176,35 @@ alternated with release 0.1.0 (R) in the order of the columns. Every run was cor
 
 Only R3 and C3 are a pair without stolen time. A2's idle phase was slower than its storm, which flatters its ratios.
 The idle takeovers remain, and their cause is open.
+
+## The storm's summary for release 0.2.0
+
+Commit `b948f14`, with TLS, on a 32-core Zen 3 VM. Five of six runs had no stolen time, two of them at `08ac62f`. Release 0.1.0 alternated
+with the other four, also with TLS, and only one of its three runs counts. The journal has
+[every run](#with-spare-members).
+
+| | Median | Worst | Target | 0.1.0 |
+| --- | --- | --- | --- | --- |
+| Idle write p50, ms | 0.70 | 0.90 | | 0.75 |
+| Idle write p99, ms | 1.36 | 1.96 | | 1.70 |
+| Storm write p99, ms | 1.42 | 2.15 | | 2.16 |
+| Write p99 in the rebuild interval, ms | 1.67 | 2.6 | | 2.79 |
+| Storm write p99.9, ms | 2.2 | 3.3 | | 6.5 |
+| Longest write in the storm, ms | 18 | 24 | | 20 |
+| Storm / idle, write p99 | 1.03 | 1.12 | ≤ 1.15 | **1.27** |
+| Storm / idle, read p99 | 0.94 | 1.11 | ≤ 1.25 | 1.02 |
+| Rebuild interval / idle, write p99 | 1.23 | **1.32** | ≤ 1.25; P5 < 3 | **1.64** |
+| Storm write p99.9 / idle p99 | 1.58 | 1.79 | ≤ 2.5 | **3.8** |
+| Worst second / idle, write p99 | 1.52 | 1.89 | ≤ 2.5 | |
+| Late writes per million without takeovers, idle / storm, pooled | 0.7 / 0 | | ≤ 1 | |
+| Late writes that waited for a takeover, in one run | **6** | **11** | ≤ 2 | **18** |
+| All late writes of one run's 1.8 million | 7 | 12 | | 92, by the gateways' count |
+| Takeovers in the idle phase | 238 | 385 | | 122 |
+| Snapshot of all disks, s | 2.4 | 2.4 | | 0.4 |
+| Rebuild, s | 7.5 | 9.9 | ≤ 15 | 6.5 |
+| Rebuild, MB/s per survivor | 37 | **28** | ≥ 35 | 42 |
+
+Nearly all [late writes](../docs/latency.md#late-writes) waited for an election, which needs two devices. The quiet
+baseline, 1.55 ms, was measured once, and the worst rebuild interval is 1.67 times that. The one baseline without
+TLS had stolen time, so idle ≤ 1.15× no_tls is not judged; short runs gave **1.12 to 1.5×**. `storm --load 2`
+has no current run. P5 needs free cores.
