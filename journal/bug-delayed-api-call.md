@@ -11,9 +11,12 @@ to it: gRPC's deadline is relative, and its server has no way to ask whether the
 
 **Fix.** `AdminClient` checks for cancellation after the clock has arrived and before each send. A call that has been
 sent keeps its admission until the reply, or cancelling would bypass the limit. For the other link, the manager refuses an
-API deletion or forced detach that has no request id. A deletion may name its object's id instead, which also holds if the
+API deletion, forced detach or `forget_clients` that has no request id. A deletion may name its object's id instead, which also holds if the
 client never repeats the call. The check is in the manager, so it follows authorization and covers older API daemons. The
-client does not send a deletion by id to a manager that would ignore the id.
+client does not send a call by id to a manager that would ignore the id.
+
+At first a detach had no id. A tester (a model) of this fix found that it could then not be forced at all at cluster version 1,
+which has no request ids. Exempting that version would have kept the bug there, so attachments got an id too.
 
 **Tests.** `tests/e2e/test_api_callers.py` and `RequestOrderTest`.
 

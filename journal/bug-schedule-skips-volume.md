@@ -7,9 +7,12 @@ run skipped it and reported success. Separately, after `--keep` was lowered, fai
 
 **Cause.** A run recognized its earlier attempts by the snapshot's name alone. Retention relied on counting.
 
-**Fix.** A run records its due time and the allocator's next id before its first snapshot. Only the schedule's snapshots
-from that id on are its own. Any other one of that name fails the run, which still covers the other volumes. Retention
+**Fix.** A run records its due time before its first snapshot, and the allocator's next id if that time has gone back. Only
+the schedule's snapshots from that id on are its own. Any other one of that name fails the run, which still covers the other volumes. Retention
 considers only volumes that have the run's own snapshot. Replacing the other snapshot was rejected: it deletes data.
+
+The first version recorded the id for every run. A tester (a model) of this fix showed that it then disowned a run that a
+manager of 0.2.0 had begun.
 
 **Test.** `SnapshotCutTest`.
 

@@ -16,7 +16,9 @@ deletion followed it.
   from the reply to the volume's creation on. The client also refuses a placement of another volume.
 - `CANCEL` without an import succeeds only while the volume's grant is the request's.
 - `CANCEL` itself deletes the volume, in the step that ends the import. A conditional deletion was the other option, but
-  an older manager would ignore the condition. It ignores this flag too, and then only leaves an empty volume.
+  an older manager would ignore the condition. It ignores this flag too, which a tester (a model) of this fix
+  noticed as a leftover volume. So the client then sends 0.2.0 a deletion with the clock that preceded its grant, which any
+  other use of the volume outdates. Under 0.1.0, which has no clock, the empty volume stays.
 - An import that finds data in the volume that it created no longer deletes it. The new test found this case: another
   client can write between the creation and `BEGIN`.
 

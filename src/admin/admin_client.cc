@@ -90,9 +90,10 @@ void AdminClient::send_or_refuse(const PendingRequest& pending, const proto::Cat
         ErrorCode::kFailedPrecondition,
         "a request id needs cluster_version=2, but the leading manager runs release 0.1.0");
   } else if (request.subject_id() != 0 && (clock == nullptr || !clock->checks_subject_id()) &&
-             (request.has_delete_volumes() || request.has_delete_snapshots())) {
+             (request.has_delete_volumes() || request.has_delete_snapshots() ||
+              request.has_detach_volumes())) {
     refuse_request(ErrorCode::kUnsupportedVersion,
-                   "a deletion by id needs a leading manager of release 0.2.1 or later");
+                   "a deletion or detach by id needs a leading manager of release 0.2.1 or later");
   } else if ((clock == nullptr || !clock->checks_subject_id()) &&
              (request.attach_volumes().forget_clients() ||
               request.migrate_volumes().forget_clients())) {
@@ -117,8 +118,14 @@ void AdminClient::handle_message(const proto::FromManager& message) {
   } else if (reply.has_failure()) {
     complete_request(request_id, make_error(static_cast<ErrorCode>(reply.failure().code()), "{}",
                                             reply.failure().message()));
-  } else {
-    complete_request(reply.request_id(), reply);
+  } else if (const auto pending = pending_requests_.find(reply.request_id());
+             pending != pending_requests_.end()) {
+    proto::AdminReply success = reply;
+    if (const proto::AdminRequest& request = pending->second.message.admin_request();
+        request.has_issue_clock()) {
+      *success.mutable_catalog_clock() = request.issue_clock();
+    }
+    complete_request(reply.request_id(), std::move(success));
   }
 }
 

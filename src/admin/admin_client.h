@@ -28,6 +28,7 @@ class AdminClient {
   // with a failure becomes an error. After a timeout, which is kUnavailable, the request may still
   // take effect, unless a later one has changed its subjects. `on_done` never runs inside this
   // call. Once `is_cancelled` returns true, the request fails instead of being sent or repeated.
+  // A success has the request's issue_clock, if any. A request that already has one keeps it.
   void send_request(proto::AdminRequest request, Callback<Result<proto::AdminReply>> on_done,
                     std::function<bool()> is_cancelled = nullptr);
   std::vector<proto::EtcdMemberInfo> list_alarmed_etcd_members() const {

@@ -12,6 +12,7 @@ constexpr uint32_t kMaxPageSize = 1000;
 
 void convert_volume(const proto::VolumeInfo& info, v1::Volume& volume) {
   volume.set_id(info.id());
+  volume.set_attachment_id(info.attachment_id());
   volume.set_name(info.name());
   volume.set_size_bytes(info.size_bytes());
   volume.set_state(info.state());

@@ -90,7 +90,9 @@ class RequestOrderTest : public ManagerTest {
 TEST_F(RequestOrderTest, DestructiveApiCallNeedsARequestIdOrTheSubjectId) {
   require_success(kSnapshot);
   const std::string caller = "caller { role: 'admin' } ";
-  for (const char* request : {kDelete, kDeleteSnapshot, kDetach}) {
+  for (const char* request :
+       {kDelete, kDeleteSnapshot, kDetach,
+        "attach_volumes { names: 'v' gateway: 'gateway' forget_clients: true }"}) {
     EXPECT_THAT(get_failure(caller + request), HasSubstr("needs a request_id")) << request;
   }
   require_success(caller + "retry_key: 'a' " + kDetach);
@@ -112,6 +114,18 @@ TEST_F(RequestOrderTest, DeletionWithASubjectIdSparesALaterObjectOfThatName) {
   EXPECT_EQ(get_error_code(fmt::format("subject_id: {} {}", snapshot_id, kDeleteSnapshot)),
             ErrorCode::kNotFound);
   EXPECT_EQ(count_snapshots(), 1);
+}
+
+TEST_F(RequestOrderTest, DetachWithAnAttachmentIdSparesALaterAttachment) {
+  require_success(kAttach);
+  const std::string detachment =
+      fmt::format("caller {{ role: 'admin' }} subject_id: {} {}",
+                  run_request("list_volumes {}").volumes(0).attachment_id(), kDetach);
+  require_success(detachment);
+  require_success(detachment);
+  require_success(kAttach);
+  EXPECT_EQ(get_error_code(detachment), ErrorCode::kNotFound);
+  EXPECT_EQ(run_request("list_volumes {}").volumes(0).gateway(), "gateway");
 }
 
 TEST_F(RequestOrderTest, RedundantRepetitionKeepsTheLaterStamp) {

@@ -3,6 +3,7 @@
 #include <absl/time/time.h>
 #include <gmock/gmock.h>
 
+#include "catalog/catalog_keys.h"
 #include "manager/manager_fixture.h"
 
 namespace steadydisk {
@@ -100,6 +101,25 @@ TEST_F(SnapshotCutTest, RetryOfARunSkipsAGroupThatHasItsSnapshot) {
   EXPECT_THAT(list_snapshots("later"), IsEmpty());
   EXPECT_EQ(list_snapshots("other"), list_snapshots("v0"));
   EXPECT_EQ(get_schedule().last_error(), "");
+}
+
+TEST_F(SnapshotCutTest, RunThatAnEarlierReleaseHasBegunIsFinished) {
+  begin_import();
+  set_schedule(1000, 5);
+  const std::string key = make_key(get_schedule());
+  const std::string value = etcd_.get_items().at(key).value;
+  wait_for_due_time();
+  require_success("change_import { action: CANCEL volume: 'other' grant: 1 }");
+  // Such a manager would have recorded no start of the run.
+  manager_.reset();
+  world_.run_for(100ms);
+  SimulatedEtcd::Items items = etcd_.get_items();
+  items.at(key).value = value;
+  etcd_.set_items(std::move(items));
+  restart_manager();
+  world_.run_for(5s);
+  EXPECT_EQ(get_schedule().last_error(), "");
+  EXPECT_THAT(list_snapshots("other"), SizeIs(1));
 }
 
 TEST_F(SnapshotCutTest, RunReportsAManualSnapshotOfItsNameAndTakesTheOtherGroups) {

@@ -54,7 +54,10 @@ def test_destructive_call_needs_a_request_id_or_the_id_of_its_object(secure: Api
     volume = client.call_method("CreateVolume", name="db", size_bytes=MIB)
     assert client.get_code("DeleteVolume", name="db", id=old_volume.id) == "NOT_FOUND"
     client.call_method("DeleteVolume", name="db", id=old_volume.id, if_exists=True)
-    assert client.call_method("GetVolume", name="db").id == volume.id
+    client.call_method("AttachVolume", name="db", gateway="gateway-0")
+    attached_volume = client.call_method("GetVolume", name="db")
+    assert attached_volume.id == volume.id
+    client.call_method("DetachVolume", name="db", force=True, id=attached_volume.attachment_id)
 
 
 def test_certificate_name_in_another_encoding_is_converted(secure: ApiCluster,

@@ -8,6 +8,7 @@
 #include "manager/state/group_health.h"
 #include "manager/state/names.h"
 #include "manager/state/volume_copy.h"
+#include "manager/tasks/request_order.h"
 
 namespace steadydisk {
 namespace {
@@ -174,6 +175,7 @@ proto::VolumeInfo make_volume_info(const ClusterState& state, const VolumeState&
                                    bool with_groups) {
   proto::VolumeInfo info;
   info.set_id(volume.record.id());
+  info.set_attachment_id(compute_attachment_id(volume.record));
   info.set_name(volume.record.name());
   info.set_size_bytes(volume.record.size_bytes());
   info.set_state(get_state_name(volume.record));

@@ -236,15 +236,26 @@ Result<> check_request_delay(const Request& request, Instant now) {
 }
 
 Result<> check_api_call_is_bound(const Request& request) {
-  const bool is_deletion = request.has_delete_volumes() || request.has_delete_snapshots();
   if (request.has_caller() && request.retry_key().empty() &&
-      (is_deletion ? request.subject_id() == 0 : request.detach_volumes().force())) {
+      request.attach_volumes().forget_clients()) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "{}, because a delayed call could otherwise undo a later one",
-                      is_deletion ? "a deletion needs a request_id, or the id of its object"
-                                  : "a forced detach needs a request_id");
+                      "forget_clients needs a request_id, because a delayed call could otherwise "
+                      "forget a later client");
+  }
+  if (request.has_caller() && request.retry_key().empty() && request.subject_id() == 0 &&
+      (request.has_delete_volumes() || request.has_delete_snapshots() ||
+       request.detach_volumes().force())) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a deletion or forced detach needs a request_id, or the id of its object or "
+                      "attachment, because a delayed call could otherwise undo a later one");
   }
   return {};
+}
+
+uint64_t compute_attachment_id(const proto::VolumeRecord& volume) {
+  const std::string text = fmt::format("{} {} {} {}", volume.id(), volume.first_grant(),
+                                       volume.gateway(), volume.standby_gateway());
+  return volume.gateway().empty() ? 0 : compute_hash(std::as_bytes(std::span(text))) | 1;
 }
 
 Result<> check_subject_id(ClusterState& state, const Request& request) {
@@ -252,10 +263,13 @@ Result<> check_subject_id(ClusterState& state, const Request& request) {
     return {};
   }
   for (const Subject& subject : SubjectCollector(state, request).take_subjects()) {
-    if (subject.id != request.subject_id()) {
-      return make_error(ErrorCode::kNotFound,
-                        "{} '{}' with id={} does not exist; that name now has id={}", subject.kind,
-                        subject.name, request.subject_id(), subject.id);
+    const VolumeState* volume = state.find_volume(subject.name);
+    const bool is_attachment = request.has_detach_volumes() && volume != nullptr;
+    const uint64_t id = is_attachment ? compute_attachment_id(volume->record) : subject.id;
+    if (id != request.subject_id() && !is_redundant_detach(state, request, subject)) {
+      return make_error(
+          ErrorCode::kNotFound, "{} '{}' with id={} does not exist; that name now has id={}",
+          is_attachment ? "attachment" : subject.kind, subject.name, request.subject_id(), id);
     }
   }
   return {};

@@ -17,6 +17,8 @@ Result<> check_request_delay(const proto::AdminRequest& request, Instant now);
 // The API daemon reads the clock only when a call arrives, so `issue_clock` does not reveal an
 // earlier delay. Fails for a destructive call that has neither a retry_key nor a subject_id.
 Result<> check_api_call_is_bound(const proto::AdminRequest& request);
+// Identifies the attachment, with its gateways. Zero while the volume is detached.
+uint64_t compute_attachment_id(const proto::VolumeRecord& volume);
 // Fails if the request's name now belongs to another object than `subject_id`.
 Result<> check_subject_id(ClusterState& state, const proto::AdminRequest& request);
 // Fails if another request has created or changed one of the subjects since `issue_clock`.

@@ -178,8 +178,8 @@ Result<> SnapshotScheduler::set_schedule(const proto::Schedule& schedule) {
     entry.record.set_last_run_unix_seconds(previous.last_run_unix_seconds());
     entry.record.set_last_error(previous.last_error());
     entry.record.set_unfinished_run_unix_seconds(previous.unfinished_run_unix_seconds());
-    entry.record.set_run_first_id(previous.name().empty() ? context_.state.get_next_id()
-                                                          : previous.run_first_id());
+    entry.record.set_run_first_id(has_same_times ? previous.run_first_id()
+                                                 : context_.state.get_next_id());
     entry.record.clear_is_retention_paused();
     update_status(entry.record);
     entry.retry_time = {};
@@ -239,10 +239,12 @@ void SnapshotScheduler::record_run_start(proto::Schedule& schedule, int64_t due_
   if (schedule.unfinished_run_unix_seconds() == due_time) {
     return;
   }
-  // A manager before release 0.2.1 may have begun this run, without recording it.
-  const bool is_inherited =
-      schedule.run_first_id() == 0 && due_time >= schedule.next_run_unix_seconds();
-  schedule.set_run_first_id(is_inherited ? 1 : context_.state.get_next_id());
+  // Names repeat only after a step back. Otherwise the schedule's snapshots of this name are from
+  // this run, which a manager before release 0.2.1 may have begun without recording it.
+  if (due_time <
+      std::max(schedule.next_run_unix_seconds(), schedule.unfinished_run_unix_seconds())) {
+    schedule.set_run_first_id(context_.state.get_next_id());
+  }
   schedule.set_unfinished_run_unix_seconds(due_time);
   context_.state.get_writer().put_record(schedule);
 }
@@ -282,11 +284,11 @@ Result<> SnapshotScheduler::select_missing_snapshots(const proto::Schedule& sche
   selection.set_schedule(schedule.name());
   const std::string name = make_snapshot_name(schedule.name(), due_time);
   const std::vector<VolumeState*> volumes = list_scheduled_volumes(context_.state, schedule);
-  absl::btree_set<uint64_t> omitted_group_ids;
+  absl::btree_map<uint64_t, uint64_t> snapshot_ids;  // By consistency group.
   std::vector<std::string> foreign_names;
   for (const VolumeState* volume : volumes) {
     if (const proto::SnapshotRecord* snapshot = find_snapshot_if_ready(*volume, name)) {
-      omitted_group_ids.insert(volume->record.consistency_group_id());
+      snapshot_ids[volume->record.consistency_group_id()] = snapshot->id();
       if (!is_from_latest_run(schedule, snapshot)) {
         foreign_names.push_back(volume->record.name() + "@" + name);
       }
@@ -298,9 +300,10 @@ Result<> SnapshotScheduler::select_missing_snapshots(const proto::Schedule& sche
     if (!record.is_ready() || find_snapshot_if_ready(*volume, name) != nullptr) {
       continue;
     }
-    if (!omitted_group_ids.contains(record.consistency_group_id())) {
+    if (const auto taken = snapshot_ids.find(record.consistency_group_id());
+        taken == snapshot_ids.end()) {
       add_name(*volume, name, selection);
-    } else if (record.id() < schedule.run_first_id()) {  // A newer volume waits for the next run.
+    } else if (record.id() < taken->second) {  // A newer volume waits for the next run.
       omitted_names.push_back(record.name());
     }
   }
