@@ -22,6 +22,9 @@ after their write has failed. `replace_file` had the same race on its temporary 
 before a resumption, and publishes by linking its own descriptor. On a file system without links it renames,
 after the same check. `replace_file` uses a unique temporary name.
 
+The first version let a salvage adopt the mode of an existing `FILE.partial`, as a tester (a model) found. It now creates
+a new file, and an export resets the mode.
+
 ## Test
 
 `PartialFileTest` in `src/posix`, and `tests/e2e/test_output_files.py`.

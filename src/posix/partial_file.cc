@@ -8,21 +8,22 @@
 
 namespace steadydisk {
 
-Result<PartialFile> PartialFile::open_file(const std::string& path) {
+Result<PartialFile> PartialFile::open_file(const std::string& path, bool keeps_contents) {
   if (access(path.c_str(), F_OK) == 0) {
     return make_system_error(EEXIST, "create", path + ", which already exists");
   }
   PartialFile file(path);
   Result<> result = file.lock_partial_path();
   // After a crash in publish_file(), it is a second name of a finished file.
-  if (struct stat status{};
-      result && fstat(file.descriptor_.get(), &status) == 0 && status.st_nlink > 1) {
+  if (struct stat status{}; result && fstat(file.descriptor_.get(), &status) == 0 &&
+                            (status.st_nlink > 1 || !keeps_contents)) {
     file.remove_partial_path();
     result = file.lock_partial_path();
   }
   if (!result) {
     return tl::unexpected(result.error());
   }
+  fchmod(file.descriptor_.get(), 0600);  // Some file systems have no modes.
   if (fsync(file.descriptor_.get()) != 0 && ftruncate(file.descriptor_.get(), 0) != 0) {
     return make_system_error(errno, "truncate", file.partial_path_);
   }

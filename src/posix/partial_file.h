@@ -10,9 +10,10 @@ namespace steadydisk {
 // process at a time can hold it. Every function blocks.
 class PartialFile {
  public:
-  // Fails if `path` exists. It keeps what an earlier process has left, and reads of that come from
-  // the device: a failed sync leaves pages in the cache that the device lacks.
-  static Result<PartialFile> open_file(const std::string& path);
+  // Fails if `path` exists. With `keeps_contents` it keeps what an earlier process has left, and
+  // reads of that come from the device: a failed sync leaves pages in the cache that the device
+  // lacks.
+  static Result<PartialFile> open_file(const std::string& path, bool keeps_contents = true);
 
   const FileDescriptor& get_descriptor() const { return descriptor_; }
   const std::string& get_partial_path() const { return partial_path_; }

@@ -110,16 +110,14 @@ class VolumeSalvager {
 Result<SalvageReport> salvage_volume(UringEventLoop& loop, Runtime runtime,
                                      const proto::VolumeLocation& location, const std::string& path,
                                      Callback<uint64_t> on_progress) {
-  const Result<PartialFile> file = PartialFile::open_file(path);
+  const Result<PartialFile> file = PartialFile::open_file(path, /*keeps_contents=*/false);
   if (!file) {
     return tl::unexpected(file.error());
   }
   const FileDescriptor& descriptor = file->get_descriptor();
   VolumeSalvager salvager(loop, runtime, location, descriptor, file->get_partial_path());
   Result<> result;
-  // Holes are not written, so nothing of an interrupted run may remain.
-  if (ftruncate(descriptor.get(), 0) != 0 ||
-      ftruncate(descriptor.get(), static_cast<off_t>(location.size_bytes())) != 0) {
+  if (ftruncate(descriptor.get(), static_cast<off_t>(location.size_bytes())) != 0) {
     result = make_system_error(errno, "resize", file->get_partial_path());
   }
   for (int index = 0; result && index < location.groups_size(); ++index) {

@@ -70,8 +70,13 @@ Result<KeyPair> sign_request(const fs::path& root_directory, const CredentialReq
 // The trusted certificates come first, so that the directory is valid again after the last write.
 Result<> write_leaf(const fs::path& root_directory, const KeyPair& leaf, const fs::path& directory,
                     const std::string& prefix = "") {
-  return create_private_directory(directory)
-      .and_then([&] { return copy_file(root_directory, kAuthorityFile, directory); })
+  // A concurrent renewal must not leave its key beside this certificate.
+  const Result<FileDescriptor> lock =
+      create_private_directory(directory).and_then([&] { return lock_directory(directory); });
+  return lock
+      .and_then([&](const FileDescriptor&) {
+        return copy_file(root_directory, kAuthorityFile, directory);
+      })
       .and_then([&] { return replace_file(directory / (prefix + kKeyFile), leaf.format_key()); })
       .and_then([&] {
         return replace_file(directory / (prefix + kCertificateFile), leaf.format_certificate());

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import ssl
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -30,6 +31,18 @@ def test_concurrent_revocations_all_take_effect(tmp_path):
         list(executor.map(revoke_administrator, names))
     for directory in (authority, daemon_directory):
         assert set(serial_numbers) <= set((directory / "revoked.txt").read_text().split())
+
+
+def test_concurrent_renewals_leave_a_matching_key(tmp_path):
+    authority, directory = tmp_path / "authority", tmp_path / "gateway"
+    run_steadydisk("tls", "init", authority)
+    run_steadydisk("tls", "issue", authority, directory, "--role", "gateway", "--name", "g")
+    with ThreadPoolExecutor(4) as executor:
+        for _ in range(30):
+            list(executor.map(lambda _: run_steadydisk("tls", "renew", authority, directory),
+                              range(4)))
+            ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).load_cert_chain(
+                directory / "cert.pem", directory / "key.pem")
 
 
 def test_expired_certificate_cannot_resume_an_api_session(make_cluster):

@@ -47,8 +47,10 @@ def test_file_system_without_rename_flags(shared_cluster, contents, tmp_path):
 
 def test_salvage_replaces_the_file_of_an_interrupted_run(shared_cluster, contents, tmp_path):
     (tmp_path / "image.partial").write_bytes(b"x" * MIB)
+    (tmp_path / "image.partial").chmod(0o666)
     shared_cluster.run_command("volume", "salvage", "disk", "--output", tmp_path / "image")
     assert (tmp_path / "image").read_bytes() == contents
+    assert (tmp_path / "image").stat().st_mode & 0o777 == 0o600
 
 
 @needs_root
