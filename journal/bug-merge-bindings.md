@@ -12,7 +12,8 @@
 A revert that 0.2.0 has already left unfinished in this way ends with `snapshot revert --abort`, and the volume
 then has the snapshot's contents.
 
-**What remains.** The stamps of two catalogs have no order. If a gateway is silent during a restore, and its volume
-gets a limit both before and after the restore, the gateway's return can bring back the earlier one.
+The stamps of two catalogs have no order, so a tester made a late gateway undo a limit from after the restore. A limit
+that is set before the gateway has registered with the leader now always wins
+(`LateGatewayDoesNotUndoALimitFromAfterTheRestore`). If the backup itself has such a limit, it wins over a later one.
 
 **Cost.** None.

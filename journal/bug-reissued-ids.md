@@ -31,7 +31,8 @@ then starts a needless merge and pauses retention. A tester reached that with th
 
 **Tests.** `restore_evidence_test.cc`: `CommandsBeforeTheNodesReturnLoseNoVolume`,
 `IdsOfVolumesDeletedSinceTheBackupAreNotIssuedAgain`, `AdoptsAVolumeThatAnEarlierMergeHasOmitted`,
-`DeletedRecoveredVolumeReturnsTheSpaceOfADownNode`, `TwoRestoresOfOneBackupRepeatNoSnapshotIdentity`.
+`DeletedRecoveredVolumeReturnsTheSpaceOfADownNode`, `RestoreAdoptedCopyTest`,
+`TwoRestoresOfOneBackupRepeatNoSnapshotIdentity`.
 
 **Cost.** Ids have about 12 to 14 digits, also in `recovered-NUMBER`, and take about 5 bytes more in each Protobuf
 field. The cluster record grows by 18 bytes for each leadership, to 37 KB. A cluster with unknown copies merges

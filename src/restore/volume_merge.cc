@@ -272,7 +272,7 @@ void record_superseded_logs(proto::VolumeRecord& volume, const VolumeEvidence& e
 
 void merge_limits(proto::VolumeRecord& volume, const VolumeEvidence& evidence) {
   for (const auto& [gateway, assignment] : evidence.assignments) {
-    if (assignment->limit_stamp_id() > volume.limit_stamp().id()) {
+    if (assignment->limit_stamp_id() > volume.limit_stamp().id() && !volume.are_limits_newest()) {
       *volume.mutable_limits() = assignment->limits();
       volume.clear_limit_stamp();
       volume.mutable_limit_stamp()->set_id(assignment->limit_stamp_id());

@@ -74,7 +74,7 @@ bool is_newer_assignment(const ClusterState& state, const VolumeState& volume,
   return !volume.record.is_ready() || version.grant() > get_highest_grant(volume) ||
          version.snapshot_epoch() > volume.record.snapshot_epoch() ||
          (version.limit_stamp_id() > volume.record.limit_stamp().id() &&
-          !state.was_id_issued(version.limit_stamp_id()));
+          !state.was_id_issued(version.limit_stamp_id()) && !volume.record.are_limits_newest());
 }
 
 std::optional<std::string> find_gateway_evidence(ClusterState& state,

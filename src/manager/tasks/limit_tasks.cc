@@ -30,6 +30,8 @@ class LimitTask final : public AdminTask {
       if (change_.has_bytes_per_second()) {
         limits.set_bytes_per_second(change_.bytes_per_second());
       }
+      const GatewayState* gateway = state_.find_gateway(volume->record.gateway());
+      volume->record.set_are_limits_newest(gateway != nullptr && gateway->presence.session_id == 0);
       state_.save_volume(*volume);
       state_.publish_volume(*volume);
       wait_.emplace().add_gateways(context_, volume->gateway_names);

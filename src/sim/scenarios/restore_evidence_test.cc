@@ -3,6 +3,7 @@
 
 #include "catalog/catalog_keys.h"
 #include "sim/scenarios/restore_fixture.h"
+#include "simio/expected_failure.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -188,22 +189,41 @@ TEST_F(RestoreEvidenceTest, DeletedRecoveredVolumeReturnsTheSpaceOfADownNode) {
   EXPECT_THAT(list_volume_names(), ElementsAre("v"));
 }
 
-TEST_F(RestoreEvidenceTest, AdoptedCopyThatWasReplacedIsDeletedWithItsVolume) {
-  take_backup();
-  const std::vector<NodeHost*> voters = list_voters();
-  ASSERT_TRUE(run_request("change_nodes {{ names: '{}' action: DRAIN }}", voters[0]->get_name()));
-  world.run_for(20s);
-  restore_backup();
-  std::vector<NodeHost*> nodes = list_voters();
-  std::erase_if(nodes, [&](NodeHost* node) { return std::ranges::count(voters, node) > 0; });
-  ASSERT_EQ(nodes.size(), 1);
-  crash_nodes(nodes);
-  world.run_for(20s);
-  detach_volume("v");
-  ASSERT_TRUE(execute_request("delete_volumes { names: 'v' }"));
-  nodes[0]->start();
-  wait_for_merge();
+class RestoreAdoptedCopyTest : public RestoreEvidenceTest {
+ protected:
+  // A copy moves after the backup. After the restore it is replaced, and its volume deleted, while
+  // its node is down.
+  void delete_volume_without_adopted_copy(bool misses_merge) {
+    take_backup();
+    const std::vector<NodeHost*> voters = list_voters();
+    ASSERT_TRUE(run_request("change_nodes {{ names: '{}' action: DRAIN }}", voters[0]->get_name()));
+    world.run_for(20s);
+    std::vector<NodeHost*> nodes = list_voters();
+    std::erase_if(nodes, [&](NodeHost* node) { return std::ranges::count(voters, node) > 0; });
+    ASSERT_EQ(nodes.size(), 1);
+    if (misses_merge) {
+      voters[0]->crash(CrashKind::kKill);
+    }
+    start_restore();
+    wait_for_merge();
+    ASSERT_NO_FATAL_FAILURE(start_nodes({voters[0]}));
+    crash_nodes(nodes);
+    world.run_for(20s);
+    detach_volume("v");
+    ASSERT_TRUE(execute_request("delete_volumes { names: 'v' }"));
+    nodes[0]->start();
+    wait_for_merge();
+  }
+};
+
+TEST_F(RestoreAdoptedCopyTest, IsDeletedWithItsVolume) {
+  ASSERT_NO_FATAL_FAILURE(delete_volume_without_adopted_copy(/*misses_merge=*/false));
   EXPECT_EQ(check_stores_empty(cluster), std::nullopt);
+}
+
+TEST_F(RestoreAdoptedCopyTest, IsDeletedAlthoughANodeHasMissedTheMerge) {
+  ASSERT_NO_FATAL_FAILURE(delete_volume_without_adopted_copy(/*misses_merge=*/true));
+  run_expected_failure([&] { EXPECT_EQ(check_stores_empty(cluster), std::nullopt); });
 }
 
 TEST_F(RestoreEvidenceTest, SilentNodeThatJoinedSinceTheBackupPreventsNoSnapshot) {
@@ -592,6 +612,21 @@ TEST_F(RestoreEvidenceTest, AttachedVolumeKeepsItsNewLimit) {
   ASSERT_TRUE(execute_request("limit_volumes { names: 'v' iops: 0 }"));
   restore_backup();
   EXPECT_EQ(get_volume("v").limits().iops(), 0);
+}
+
+TEST_F(RestoreEvidenceTest, LateGatewayDoesNotUndoALimitFromAfterTheRestore) {
+  take_backup();
+  for (int count = 0; count < 8; ++count) {  // Each leader skips ids.
+    cluster.get_managers().front()->crash(CrashKind::kKill);
+    cluster.get_managers().front()->start();
+    ASSERT_TRUE(execute_request("limit_volumes { names: 'v' iops: 100 }"));
+  }
+  world.get_network().set_partitioned("gateway0", "manager0", true);
+  start_restore();
+  ASSERT_TRUE(execute_request("limit_volumes { names: 'v' iops: 9000 }"));
+  world.get_network().heal_partitions();
+  world.run_for(20s);
+  EXPECT_EQ(get_volume("v").limits().iops(), 9000);
 }
 
 TEST_F(RestoreEvidenceTest, RecoveredVolumeGetsItsTenant) {
