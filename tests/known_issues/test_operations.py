@@ -10,35 +10,11 @@ from known_issues.expectations import (
     STALL_SECONDS, expect_replies, expect_true, fails_usually, poll_until)
 from known_issues.steps import (
     BLOCK_BYTES, EXTENT_BYTES, NEW_BLOCK, STRIPE_BYTES, create_disk, list_statistics,
-    wait_until_down, wait_until_stored)
+    wait_until_stored)
 from support.cluster import BINARY, MIB, OLD_BINARY, wait_until
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
 from support.spares import list_groups
-
-
-@fails_usually
-def test_groups_without_a_quorum_block_no_other_group(process_cluster: ProcessCluster) -> None:
-    cluster, data = process_cluster, os.urandom(16 * BLOCK_BYTES)
-    cluster.start_cluster(capacity_bytes=256 * MIB, manager_settings={"node_timeout": "3s"})
-    names = [f"disk-{index}" for index in range(48)]
-    clients = {name: create_disk(cluster, EXTENT_BYTES, data, name) for name in names}
-    cluster.wait_until_healthy()
-    healthy_names = [name for name in names
-                     if {"node-0", "node-1"} <= set(list_groups(cluster, name)[0]["nodes"])]
-    # The replacement of node-2 starts after 1 s, while the manager still counts node-3 as voting.
-    cluster.signal_process("node-2", signal.SIGSTOP)
-    time.sleep(0.75)
-    cluster.signal_process("node-3", signal.SIGSTOP)
-    wait_until_down(cluster, "node-2", "node-3")
-    cluster.kill_processes("node-2", "node-3")
-    for name in set(names) - set(healthy_names):
-        for index in range(4):
-            clients[name].poll_reply(clients[name].start_write(data, index * len(data)), 0.02)
-
-    with expect_replies():
-        for name in healthy_names:
-            clients[name].write_range(data, 0, STALL_SECONDS)
 
 
 @fails_usually

@@ -10,7 +10,7 @@ from known_issues.expectations import (
     STALL_SECONDS, expect_replies, expect_true, fails_usually, poll_until)
 from known_issues.steps import (
     BLOCK_BYTES, EXTENT_BYTES, NEW_BLOCK, create_disk, create_filled_volumes, list_statistics,
-    wait_until_stored)
+    wait_until_down, wait_until_stored)
 from support.cluster import MIB, run_steadydisk, wait_until
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
@@ -107,3 +107,20 @@ def test_deleting_snapshots_frees_their_memory(process_cluster: ProcessCluster) 
     expect_true(poll_until(lambda: cluster.run_command(
         "snapshot", "create", "disk-0@second", check=False).returncode == 0),
         "a snapshot is refused after three quarters of the snapshot data were deleted")
+
+
+@fails_usually
+def test_snapshots_block_no_rebuild_without_a_warning(process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(capacity_bytes=256 * MIB)
+    cluster.run_command("volume", "create", "disk", "--size", "3200GiB")  # 400 groups.
+    cluster.run_command("snapshot", "create", *(f"disk@snapshot-{index}" for index in range(320)),
+                        check=False)
+    cluster.wait_until_joined()
+    if poll_until(lambda: cluster.get_status()["used_fraction_after_failure"] > 0.9, 3):
+        return
+    cluster.kill_processes("node-0")
+    wait_until_down(cluster, "node-0")
+
+    expect_true(poll_until(lambda: cluster.get_status()["degraded_group_count"] == 0,
+                           2 * STALL_SECONDS), "the rebuild does not end")
