@@ -53,5 +53,13 @@ TEST_F(CorruptResendTest, ResendAfterARestartIsAcknowledgedOnlyWithTwoIntactCopi
   run_expected_failure([&] { EXPECT_TRUE(!is_acknowledged || has_two_intact_copies()); });
 }
 
+TEST_F(CorruptResendTest, ResendAfterASnapshotIsAcknowledgedOnlyWithTwoIntactCopies) {
+  ASSERT_TRUE(commit_operation(1, SnapshotUpdate{1, {{1, 2}}}) && write_block(1, 6, 4));
+  world.run_for(1s);
+  ASSERT_NO_FATAL_FAILURE(elect_member_2_with_a_corrupt_copy());
+  const bool is_acknowledged = resend_first_write();
+  run_expected_failure([&] { EXPECT_TRUE(!is_acknowledged || has_two_intact_copies()); });
+}
+
 }  // namespace
 }  // namespace steadydisk
