@@ -13,6 +13,9 @@ the window, and so do the unsequenced writes of a group in which a write waits. 
 later writes to its blocks; none of them is acknowledged, so any order is valid. A fence ignores these pieces, and holds
 their writes until it has committed.
 
+The first version let two partial writes to a lost block yield to each other indefinitely, as an independent tester (a
+model) found. A write now yields only while an overlapping one has not.
+
 **Test.** `DamagedBlockTest`.
 
 **Cost.** Other requests can wait for about 0.5 s for each window of waiting pieces. An export with requests has one

@@ -48,6 +48,17 @@ TEST_F(DamagedBlockTest, OverwriteOvertakesWaitingPartialWrites) {
   EXPECT_EQ(read_sectors(0, 2048), "acbc");
 }
 
+TEST_F(DamagedBlockTest, ConcurrentPartialWritesToALostBlockFail) {
+  refuse_requests<ReadRequest>(Reason::kCorrupt, [](NodeId, const ReadRequest& request) {
+    return request.kind == ReadRequest::Kind::kData;
+  });
+  for (const auto& write :
+       {start_write(*volume, 0, 512, 'a'), start_write(*volume, 512, 512, 'b')}) {
+    ASSERT_TRUE(world.run_until([&] { return write->has_value(); }, 30s));
+    EXPECT_FALSE(write->value().has_value());
+  }
+}
+
 TEST_F(DamagedBlockTest, WaitingRequestsContinueThroughARenewal) {
   await_repair_of_first_block();
   const auto read = start_read(*volume, 0, kBlockSize);

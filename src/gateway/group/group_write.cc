@@ -53,16 +53,20 @@ bool GroupWrite::is_waiting_for_repair() const {
 }
 
 void GroupWrite::yield_blocks() {
-  const int64_t overlap_count = std::ranges::count_if(group_.writes, [&](const GroupWrite* write) {
+  const auto is_overlapping = [&](const GroupWrite* write) {
     return write != this && write->range_.blocks.overlaps(range_.blocks);
-  });
-  if (overlap_count == 0) {
+  };
+  // Writes that yielded to each other would restart their reads before those could fail.
+  if (std::ranges::none_of(group_.writes, [&](const GroupWrite* write) {
+        return is_overlapping(write) && !write->has_yielded_;
+      })) {
     return;
   }
+  has_yielded_ = true;
   release_blocks();
   group_.writes.push_back(this);
   state_ = State::kBlocked;
-  blocker_count_ = overlap_count;
+  blocker_count_ = std::ranges::count_if(group_.writes, is_overlapping);
   for (PartialBlock& block : partial_blocks_) {
     block = {.index = block.index};
   }

@@ -65,6 +65,7 @@ class GroupWrite {
   State state_ = State::kBlocked;
   bool is_zeroing_ = data_.empty();
   bool is_held_ = false;
+  bool has_yielded_ = false;
   int64_t blocker_count_ = 0;  // Earlier writes that overlap `range_.blocks`.
   WriteTrace trace_;
   BlockRange entry_blocks_;             // `range_.blocks`, extended over the followers.
