@@ -280,7 +280,7 @@ TEST_P(SecuredCopiesTest, PreviousDataIsNeverReturned) {
   std::vector<NodeId> ids = list_member_ids();
   std::erase(ids, late_id);
   restart_members(ids, 40s);
-  NodeId primary_id = elect_any_primary({2, 3, late_id == 1 ? 2U : 1U});
+  NodeId primary_id = elect_any_primary({2, late_id == 3 ? 2U : 3U, late_id == 1 ? 2U : 1U});
   if (late_id != 0) {
     restart_members({late_id}, 40s);
     primary_id = primary_id != 0 ? primary_id : elect_any_primary();
