@@ -6,6 +6,8 @@
 namespace steadydisk {
 namespace {
 
+constexpr std::tuple<bool, int> kKnownIssueParameters{true, 248};
+
 // After a power loss has damaged the copies of a write, members start and stop, links fail and the
 // manager starts, in a random order. The parameters are whether the group has a spare, and a seed.
 class RandomOutageTest : public UnreadableCopiesTest,
@@ -171,14 +173,14 @@ TEST_P(RandomOutageTest, CorruptSoleCopyOfAnUnacknowledgedWriteLosesNoBlock) {
   corrupt_write(holder_id, 2);
   for (const NodeId id : run_outages()) {
     const auto check = [&] { EXPECT_TRUE(has_data(id, 0, 1)) << trace; };
-    // With a late manager, about one such seed in 200 loses the spare's write.
-    holder_id == 5 && get_seed() % 3 != 0 ? run_expected_failure(check) : check();
+    // With a late manager, about one seed in 200 loses the spare's write.
+    GetParam() == kKnownIssueParameters ? run_expected_failure(check) : check();
   }
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomOutageTest,
                          testing::Combine(testing::Bool(), testing::Range(0, 40)));
-INSTANTIATE_TEST_SUITE_P(KnownIssue, RandomOutageTest, testing::Values(std::tuple(true, 248)));
+INSTANTIATE_TEST_SUITE_P(KnownIssue, RandomOutageTest, testing::Values(kKnownIssueParameters));
 
 }  // namespace
 }  // namespace steadydisk
