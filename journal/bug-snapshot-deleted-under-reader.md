@@ -17,3 +17,7 @@ snapshot is checked again when it is deleted. The tasks of a detach share one `U
 
 **Cost.** A killed command's hold lasts up to 60 s from the last failover. The reader of a dead gateway counts until
 that returns or is fenced.
+
+**Regression.** An independent tester (a model) found that a failover failed a deletion halfway, because a gateway that
+had not yet reported counted as a reader. The deletion now waits for the report or the gateway's timeout
+(`ManagerTest.SnapshotDeletionWaitsForTheFirstReportOfItsGateway`).

@@ -9,6 +9,10 @@ namespace {
 
 using Hold = proto::SnapshotRecord::Hold;
 
+bool is_report_awaited(const GatewayState& gateway) {
+  return !gateway.is_down && gateway.heartbeat.applied_revision() == 0;
+}
+
 // Empty if there is none.
 std::string describe_reader(const LeaderContext& context, const VolumeState& volume,
                             const proto::SnapshotRecord& snapshot) {
@@ -20,7 +24,7 @@ std::string describe_reader(const LeaderContext& context, const VolumeState& vol
     if (has_snapshot_client(gateway, snapshot)) {
       return fmt::format("an NBD client of gateway '{}'", name);
     }
-    if (!gateway.is_down && gateway.heartbeat.applied_revision() == 0) {
+    if (is_report_awaited(gateway)) {
       return fmt::format("any client of gateway '{}', which has yet to report", name);
     }
   }
@@ -28,6 +32,13 @@ std::string describe_reader(const LeaderContext& context, const VolumeState& vol
 }
 
 }  // namespace
+
+bool has_unreported_gateway(ClusterState& state, VolumeId volume_id) {
+  const VolumeState* volume = state.find_volume(volume_id);
+  return volume != nullptr && std::ranges::any_of(volume->gateway_names, [&](const auto& name) {
+           return is_report_awaited(*state.find_gateway(name));
+         });
+}
 
 bool has_snapshot_client(const GatewayState& gateway, const proto::SnapshotRecord& snapshot) {
   const auto is_open = [&](const proto::OpenSnapshot& open) {

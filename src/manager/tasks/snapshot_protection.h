@@ -22,4 +22,7 @@ void update_snapshot_hold(const LeaderContext& context, VolumeState& volume,
 
 Result<> protect_snapshots(const LeaderContext& context, const proto::ProtectSnapshots& request);
 
+// True until each gateway of the volume has reported its readers to this leader, or has timed out.
+bool has_unreported_gateway(ClusterState& state, VolumeId volume_id);
+
 }  // namespace steadydisk

@@ -360,7 +360,9 @@ class ReaderCheck {
               ? Result<>()
               : check_snapshot_deletable(context_, *context_.state.find_volume(target.volume_id),
                                          *snapshot, /*ignores_readers=*/false);
-      if (!deletable && !is_expired && context_.get_time() < end_time_) {
+      if (!deletable && !is_expired &&
+          (context_.get_time() < end_time_ ||
+           has_unreported_gateway(context_.state, target.volume_id))) {
         return std::nullopt;
       }
       result_ = deletable;
@@ -391,6 +393,9 @@ class DeleteSnapshotTask final : public AdminTask {
     }
     if (const proto::SnapshotRecord* snapshot = target_.find_by_id(state_)) {
       VolumeState& volume = *state_.find_volume(target_.volume_id);
+      if (!is_forced_ && !is_expired && has_unreported_gateway(state_, target_.volume_id)) {
+        return std::nullopt;
+      }
       // A reader can begin while a paced deletion works on the other snapshots.
       if (Result<> deletable =
               check_snapshot_deletable(context_, volume, *snapshot, /*ignores_readers=*/is_forced_)
