@@ -13,7 +13,7 @@ tasks of a detach were independent.
 last report counts, and a new leader waits for a gateway's first. A slow export waits for an overdue renewal. Each
 snapshot is checked again when it is deleted. The tasks of a detach share one `UnanimousCheck`.
 
-**Test.** `SnapshotReaderTest`. The slow pipe and the paced deletion were checked only with the testers' scripts.
+**Test.** `SnapshotReaderTest`. The slow pipe and the paced deletion were checked only by scripts on real processes.
 
 **Cost.** A killed command's hold lasts up to 60 s from the last failover. The reader of a dead gateway counts until
 that returns or is fenced.
