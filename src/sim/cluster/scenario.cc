@@ -115,6 +115,7 @@ void apply_features(Random& random, Scenario& scenario) {
     scenario.features.erase(Feature::kHostLoss);
     scenario.features.erase(Feature::kSitePowerLoss);
   }
+  const size_t host_count = scenario.node_count;
   // The number of hosts stays the same. Each store of a full cluster needs an equal share.
   if (scenario.has_feature(Feature::kSharedHosts) && scenario.fills_stores &&
       scenario.node_count < 5) {
@@ -137,7 +138,7 @@ void apply_features(Random& random, Scenario& scenario) {
     // At cluster version 1, a torn write still waits for the lost host.
     scenario.features.erase(Feature::kUpgrade);
     // A new group needs three hosts.
-    if (scenario.node_count == 3) {
+    if (host_count == 3) {
       scenario.recreates_volumes = scenario.clones_volumes = scenario.resizes_volumes = false;
     }
   }
