@@ -23,21 +23,36 @@ Contents collect_contents(const SnapshotRecord& snapshot) {
   return contents;
 }
 
+// A trim may take effect after each write that was issued up to its tick. See
+// WriteRecord::precedes.
+Tick get_order_tick(const WriteRecord& write) {
+  return write.is_zeroes
+             ? std::max(write.issued, std::min({write.acknowledged, write.abandoned, write.fenced}))
+             : write.issued;
+}
+
+// Each write comes after exactly those trims that do not precede it.
+std::vector<WriteRecord> sort_latest_first(std::vector<WriteRecord> writes) {
+  std::ranges::sort(writes, std::greater(), [](const WriteRecord& write) {
+    return std::pair(get_order_tick(write), write.is_zeroes);
+  });
+  return writes;
+}
+
 // The sectors that hold data in `snapshot` in every order of the writes.
-IntervalSet list_data_sectors(const History& history, const SnapshotRecord& snapshot) {
+IntervalSet list_data_sectors(const std::vector<WriteRecord>& latest_first_writes,
+                              const SnapshotRecord& snapshot) {
   IntervalSet data_sectors;
-  for (const WriteRecord& write : history.writes) {
-    if (write.is_zeroes || write.acknowledged > snapshot.requested) {
-      continue;
-    }
-    IntervalSet untrimmed_sectors{write.sectors};
-    for (const WriteRecord& trim : history.writes) {
-      if (trim.is_zeroes && !trim.precedes(write) && trim.issued < snapshot.acknowledged) {
-        untrimmed_sectors.erase(trim.sectors);
+  IntervalSet trimmed_sectors;
+  for (const WriteRecord& write : latest_first_writes) {
+    if (write.is_zeroes && write.issued < snapshot.acknowledged) {
+      trimmed_sectors.insert(write.sectors);
+    } else if (!write.is_zeroes && write.acknowledged <= snapshot.requested) {
+      IntervalSet untrimmed_sectors{write.sectors};
+      untrimmed_sectors.erase_all(untrimmed_sectors.get_intersection(trimmed_sectors));
+      for (const Interval sectors : untrimmed_sectors.get_intervals()) {
+        data_sectors.insert(sectors);
       }
-    }
-    for (const Interval sectors : untrimmed_sectors.get_intervals()) {
-      data_sectors.insert(sectors);
     }
   }
   return data_sectors;
@@ -120,10 +135,11 @@ Violation compare_answers(const History& history, const ChangeRecord& first,
 Violation check_changes(const History& history) {
   std::vector<Contents> contents;
   std::ranges::transform(history.snapshots, std::back_inserter(contents), collect_contents);
+  const std::vector<WriteRecord> writes = sort_latest_first(history.writes);
   std::vector<IntervalSet> data_sectors;
   std::ranges::transform(
       history.snapshots, std::back_inserter(data_sectors),
-      [&](const SnapshotRecord& snapshot) { return list_data_sectors(history, snapshot); });
+      [&](const SnapshotRecord& snapshot) { return list_data_sectors(writes, snapshot); });
   for (auto record = history.changes.begin(); record != history.changes.end(); ++record) {
     ViolationLog log;
     log.report(check_against_writes(history, *record, data_sectors));
