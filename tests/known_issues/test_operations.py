@@ -8,10 +8,8 @@ import time
 
 from known_issues.expectations import (
     STALL_SECONDS, expect_replies, expect_true, fails_usually, poll_until)
-from known_issues.steps import (
-    BLOCK_BYTES, EXTENT_BYTES, NEW_BLOCK, STRIPE_BYTES, create_disk, list_statistics,
-    wait_until_stored)
-from support.cluster import BINARY, MIB, OLD_BINARY, wait_until
+from known_issues.steps import BLOCK_BYTES, EXTENT_BYTES, NEW_BLOCK, STRIPE_BYTES, create_disk
+from support.cluster import BINARY, OLD_BINARY, wait_until
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
 from support.spares import list_groups
@@ -83,20 +81,3 @@ def test_duplicate_does_not_replace_a_paused_gateway(process_cluster: ProcessClu
 
     with expect_replies():
         client.write_range(NEW_BLOCK, 0, STALL_SECONDS)
-
-
-@fails_usually
-def test_ok_to_stop_relies_on_no_unreadable_device(process_cluster: ProcessCluster) -> None:
-    cluster, data = process_cluster, os.urandom(MIB)
-    cluster.start_cluster(nodes=3, has_fault_device=True, scrub_interval="2s")
-    create_disk(cluster, EXTENT_BYTES, data)
-    wait_until_stored(cluster, len(data))
-    device = cluster.devices["node-0"]
-    device.add_rule("error", "read", device.all_blocks)
-    poll_until(lambda: list_statistics(cluster, "corrupt_block_count")[0]
-               > 2 * len(data) // BLOCK_BYTES, 2 * STALL_SECONDS)
-
-    # Refusals for other reasons, such as a repair in progress, are brief.
-    expect_true(not poll_until(lambda: cluster.run_command(
-        "node", "ok-to-stop", "node-1", check=False).returncode == 0, 5),
-        "ok-to-stop succeeds, although only one other copy is readable")

@@ -124,6 +124,7 @@ void DataArea::finish_read(Read& read) {
   free_unused_slots();
   if (read.result.is_corrupt.any()) {
     count_rare_path<"store.corrupt_slot">();
+    device_.get_read_back_check().start_check(first_slot_);
   }
   read.on_done(std::move(read.result));
 }

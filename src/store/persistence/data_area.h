@@ -27,7 +27,7 @@ class DataArea {
   using VersionList = absl::InlinedVector<StoredVersion, 4>;
 
   DataArea(StoreDevice& device, Slot first_slot, uint64_t slot_count)
-      : device_(device), allocator_(first_slot, slot_count) {}
+      : device_(device), first_slot_(first_slot), allocator_(first_slot, slot_count) {}
 
   SlotAllocator& get_allocator() { return allocator_; }
   const SlotAllocator& get_allocator() const { return allocator_; }
@@ -52,6 +52,7 @@ class DataArea {
   void free_unused_slots();
 
   StoreDevice& device_;
+  Slot first_slot_;
   SlotAllocator allocator_;
   InFlightQueue operations_;
   std::map<Slot, Buffer> unwritten_blocks_;

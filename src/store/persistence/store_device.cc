@@ -123,6 +123,7 @@ void StoreDevice::start_write(uint64_t first_block, BufferList buffers,
   for (const Buffer& buffer : buffers) {
     written_bytes_ += buffer.size();
   }
+  on_done = read_back_check_.sample_write(first_block, buffers, std::move(on_done));
   device_.write(first_block * Device::kDeviceBlockSize, std::move(buffers), durability,
                 bind_callback([this, on_done = std::move(on_done)](const Result<>& result) mutable {
                   result ? on_done() : report_failure(result.error());

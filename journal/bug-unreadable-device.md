@@ -1,0 +1,35 @@
+# A device that failed every read counted as a copy
+
+## Who found it
+
+An independent tester (a model) of device faults.
+
+## How it showed
+
+Every read of one device failed, and its writes succeeded. After 45 s of repairs `health` was ok, and `node
+ok-to-stop` of a second node succeeded. A write during that stop was lost with the third node's disk. A revert
+whose primary was on that device never ended.
+
+## Cause
+
+A repair counted as done once its write had succeeded. Nothing read it back.
+
+## Fix
+
+`ReadBackCheck`. After any unreadable slot the store reads new data writes back, one at a time, until one is
+intact. Sixteen failures in a row over at least 3 s fail the store, as a write error does. The copies then
+stop voting, count nowhere, and are rebuilt.
+
+A threshold on failed reads alone would also end a store with a large corrupt region, which repairs cure. A
+mark that only the manager honors would leave the device in the write quorum. Reading back one write a second
+at all times would find such a device sooner on a backup, but the scrub reads continuously, and its first
+failure starts the check.
+
+## Test
+
+`UnreadableDeviceTest`. The two scripts of the tester pass: the stop is refused, and the revert ends in 8 s.
+
+## Cost
+
+None while all reads succeed. A device whose reads fail for over 3 s under writes now needs a restart of its
+node, where it used to recover by itself. For those first seconds `ok-to-stop` still relies on it.

@@ -1,0 +1,54 @@
+#include "store/persistence/read_back_check.h"
+
+#include "base/checksum.h"
+#include "store/persistence/store_device.h"
+
+namespace steadydisk {
+namespace {
+
+// Both must be reached, so that neither a few bad slots nor a brief fault ends the store.
+constexpr int kMinFailureCount = 16;
+constexpr Duration kMinFailureDuration = 3s;
+
+Checksum compute_block_checksum(const Buffer& buffer) {
+  return compute_checksum(buffer.get_bytes().first(Device::kDeviceBlockSize));
+}
+
+}  // namespace
+
+Callback<> ReadBackCheck::sample_write(uint64_t first_block, const BufferList& buffers,
+                                       Callback<> on_done) {
+  if (!first_slot_ || first_block < *first_slot_ || std::exchange(has_sample_, true)) {
+    return on_done;
+  }
+  return [this, first_block, checksum = compute_block_checksum(buffers.front()),
+          on_done = std::move(on_done)]() mutable {
+    const Buffer data = Buffer::allocate(Device::kDeviceBlockSize);
+    device_.read_blocks(first_block, data, IoClass::kBackground,
+                        [this, data, checksum](const Result<>& result) {
+                          record_result(result && compute_block_checksum(data) == checksum);
+                        });
+    on_done();
+  };
+}
+
+void ReadBackCheck::record_result(bool is_intact) {
+  has_sample_ = false;
+  if (is_intact) {
+    first_slot_.reset();
+    failure_count_ = 0;
+    return;
+  }
+  if (failure_count_++ == 0) {
+    first_failure_time_ = loop_.get_time();
+  }
+  if (failure_count_ >= kMinFailureCount &&
+      loop_.get_time() - first_failure_time_ >= kMinFailureDuration) {
+    device_.report_failure(
+        {ErrorCode::kIoError,
+         fmt::format("the device has failed to return {} blocks in a row just after writing them",
+                     failure_count_)});
+  }
+}
+
+}  // namespace steadydisk
