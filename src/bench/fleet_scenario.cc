@@ -57,8 +57,8 @@ void report_control_plane(Report& report, const StatusHistory& history, Instant 
 }  // namespace
 
 void run_fleet(Report& report, const BenchOptions& options) {
-  ClusterShape shape = scale_shape({.capacity_bytes = 128 * kMiB,
-                                    .device_profile = "fiora",
+  ClusterShape shape = scale_shape({.capacity_bytes = 192 * kMiB,
+                                    .device_profile = "none",
                                     .gateway_count = 8,
                                     .disk_count = 12'000,
                                     .disk_bytes = kMiB / 2,
@@ -68,11 +68,24 @@ void run_fleet(Report& report, const BenchOptions& options) {
   shape.node_count = std::max(6U, scale_count(400, options));
   ClusterRun run(report, options, shape);
   const double idle_node_mebibytes = measure_memory_mebibytes(run, "node");
-  run.start_traffic(shape.get_default_traffic(), run.get_disks());
-  run_idle_phase(run, options);
+  // Load on every disk would keep all processes waking up, and raise the idle latency.
+  const DiskRange active_disks{0, std::max(1U, shape.disk_count / 100)};
+  run.snapshot_all_volumes("older");
+  run.start_traffic(shape.get_default_traffic(), active_disks);
+  run.warm_up(scale_duration(kWarmUpDuration, options));
+  run.measure_phase("idle", scale_duration(kPhaseDuration, options), run.get_disks());
+  const Instant snapshot_start_time = run.mark_event("snapshots begin");
+  const double snapshot_seconds = run.snapshot_all_volumes("middle");
+  run.add_phase("snapshot", {snapshot_start_time, run.mark_event("snapshots acknowledged")},
+                run.get_disks());
   const proto::ClusterStatus idle_status = run.get_latest_status();
   report.add_measurement("group_count", idle_status.group_count());
   const StormEvents events = run_storm_phase(run, options, SIGSTOP);
+  if (events.fault_time && !std::isnan(events.snapshot_seconds)) {
+    run.add_phase("storm_snapshot",
+                  {*events.fault_time, *events.fault_time + from_seconds(events.snapshot_seconds)},
+                  run.get_disks());
+  }
   for (const std::string role : {"node", "gateway", "manager"}) {
     report.add_measurement(role + "_memory_mib", measure_memory_mebibytes(run, role));
     report.add_measurement(role + "_descriptor_count", measure_descriptor_count(run, role));
@@ -83,7 +96,10 @@ void run_fleet(Report& report, const BenchOptions& options) {
   run.finish_run();
   report_storm(report, run, events);
 
-  report.add_target("snapshot_all_seconds", events.snapshot_seconds, Bound::kAtMost, 10);
+  report.add_target("snapshot_all_seconds", std::fmax(snapshot_seconds, events.snapshot_seconds),
+                    Bound::kAtMost, 600);
+  add_write_p99_target(report, "snapshot", "idle", 3);
+  add_write_p99_target(report, "storm_snapshot", "idle", 3);
   add_write_p99_target(report, "storm", "idle", 1.25);
   add_p5_targets(report, "idle");
   report.add_target("idle_tcp_segments_per_request",

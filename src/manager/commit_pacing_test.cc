@@ -37,6 +37,24 @@ TEST_F(CommitPacingTest, SnapshotsAreSlowerOnlyUnderForegroundLoad) {
   EXPECT_LT(duration, 900ms);
 }
 
+// Sixty nodes with the same groups.
+class LargeClusterPacingTest : public CommitPacingTest {
+ protected:
+  void SetUp() override {
+    start_cluster(60);
+    create_volumes(120);
+  }
+};
+
+TEST_F(LargeClusterPacingTest, CommitRateUnderLoadDoesNotGrowWithTheNodes) {
+  EXPECT_LT(measure_snapshots("idle"), 200ms);
+  hosts_.front().store.has_foreground_load = true;
+  world_.run_for(200ms);
+  const Duration duration = measure_snapshots("loaded");
+  EXPECT_GT(duration, 700ms);
+  EXPECT_LT(duration, 900ms);
+}
+
 TEST_F(CommitPacingTest, ConcurrentDeletionSharesTheCommitsOfTheNewSnapshots) {
   measure_snapshots("older");
   const LogIndex initial_count = count_commits();

@@ -13,7 +13,7 @@ namespace steadydisk::bench {
 namespace {
 
 constexpr Duration kRedundancyTimeout = 3min;
-constexpr Duration kAdminTimeout = 3min;
+constexpr Duration kAdminTimeout = 5min;
 constexpr uint32_t kVerifiedSnapshotCount = 16;
 // An allowance for each daemon's memory. The generator's samples get 1 GiB at full scale.
 constexpr uint64_t kProcessMemoryBytes = 64 * kMiB;

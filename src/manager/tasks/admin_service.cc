@@ -41,6 +41,10 @@ constexpr int64_t kTasksPerSecondPerNode = 4;
 constexpr int kCommitThreadPercent = 2;
 // A commit takes its three nodes this long together, as a write does.
 constexpr Duration kCommitThreadTime = 200us;
+// The manager, etcd and a gateway do not grow with the nodes, so the commits are also limited to
+// 1,200 a second in all, unless the request would then take longer than kMaxPacedDuration.
+constexpr Duration kClusterCommitInterval = Duration(1s) / 1200;
+constexpr Duration kMaxPacedDuration = 4min;
 // The groups of one volume commit together, so a longer wait after a large one would gain nothing.
 constexpr Duration kMaxStartInterval = 100ms;
 // A deletion of snapshots is this much slower while another request has tasks to start.
@@ -305,7 +309,8 @@ void AdminService::advance_operation(Operation& operation, int slowdown) {
     if (task == nullptr) {
       continue;
     }
-    next_start_time += slowdown * get_start_interval(*task, has_foreground_load);
+    next_start_time +=
+        slowdown * get_start_interval(*task, operation.tasks.size(), has_foreground_load);
     // A SnapshotUpdate lists all live snapshots, so one commit in each group serves both changes.
     if (!operation.is_snapshot_deletion) {
       for (const VolumeId volume_id : task->list_snapshot_volumes()) {
@@ -316,7 +321,8 @@ void AdminService::advance_operation(Operation& operation, int slowdown) {
   }
 }
 
-Duration AdminService::get_start_interval(const AdminTask& task, bool has_foreground_load) const {
+Duration AdminService::get_start_interval(const AdminTask& task, size_t task_count,
+                                          bool has_foreground_load) const {
   int64_t commit_count = 0;
   for (const VolumeId volume_id : task.list_snapshot_volumes()) {
     if (const VolumeState* volume = context_.state.find_volume(volume_id)) {
@@ -327,7 +333,9 @@ Duration AdminService::get_start_interval(const AdminTask& task, bool has_foregr
   const Duration task_interval =
       Duration(1s) / std::max(kMinTasksPerSecond, kTasksPerSecondPerNode * node_count);
   const Duration commit_interval =
-      commit_count * kCommitThreadTime * 100 / (kCommitThreadPercent * node_count);
+      std::max(commit_count * kCommitThreadTime * 100 / (kCommitThreadPercent * node_count),
+               std::min(commit_count * kClusterCommitInterval,
+                        kMaxPacedDuration / static_cast<int64_t>(task_count)));
   return has_foreground_load ? std::clamp(commit_interval, task_interval, kMaxStartInterval)
                              : task_interval;
 }

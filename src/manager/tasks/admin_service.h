@@ -59,7 +59,8 @@ class AdminService {
   // `slowdown` divides the rate at which it starts tasks.
   void advance_operation(Operation& operation, int slowdown);
   // How long after `task` its operation may start the next one.
-  Duration get_start_interval(const AdminTask& task, bool has_foreground_load) const;
+  Duration get_start_interval(const AdminTask& task, size_t task_count,
+                              bool has_foreground_load) const;
   void start_task(Operation& operation, size_t task_index);
   // Starts the queued deletions of the volume's snapshots.
   void start_deletions(VolumeId volume_id);
