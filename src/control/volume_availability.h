@@ -15,6 +15,7 @@ namespace unavailability {
 
 inline constexpr const char* kNoQuorum = "no_quorum";
 inline constexpr const char* kNoPrimary = "no_primary";
+inline constexpr const char* kNoCompleteCopy = "no_complete_copy";
 inline constexpr const char* kNetworkPartition = "network_partition";
 inline constexpr const char* kNodeFull = "node_full";
 inline constexpr const char* kGatewayDown = "gateway_down";

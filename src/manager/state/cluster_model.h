@@ -207,7 +207,8 @@ struct GroupEntry {
   Instant next_barrier_time;
   Instant spare_wait_start_time = Instant::max();  // Since when a commit waits for its creation.
   Instant stall_start_time = Instant::max();  // Since when it cannot commit. See group_stall.h.
-  SnapshotEpoch reported_snapshot_epoch = 0;  // The highest in a full report.
+  Instant incomplete_start_time = Instant::max();  // Since when it has no complete copy.
+  SnapshotEpoch reported_snapshot_epoch = 0;       // The highest in a full report.
   Impairment impairment;
   std::array<uint64_t, kReplicaCount> incoming_bytes{};  // Of each voter.
   std::vector<Member> dropped_members;                   // To delete once the group is complete.

@@ -55,6 +55,22 @@ bool has_connected_quorum(const ClusterState& state, const GroupEntry& group,
   return false;
 }
 
+bool has_reachable_complete_copy(const ClusterState& state, const GroupEntry& group) {
+  const auto is_source = [&](const proto::MemberRecord& member) {
+    const NodeState& node = state.get_node(member.node_id());
+    const MemberReport* report = group.find_report(member);
+    const auto reaches_node = [&](const proto::MemberRecord& voter) {
+      const NodeState& observer = state.get_node(voter.node_id());
+      return observer.is_up() && is_reachable(observer.presence, node);
+    };
+    return node.liveness == NodeState::Liveness::kUnknown ||
+           (report != nullptr && report->is_complete && node.failure.empty() &&
+            (node.is_up() || std::ranges::any_of(group.record.voters(), reaches_node)));
+  };
+  return std::ranges::any_of(group.record.voters(), is_source) ||
+         std::ranges::any_of(group.record.retired(), is_source);
+}
+
 std::string describe_broken_links(const ClusterState& state, const GroupEntry& group,
                                   const GatewayState* gateway) {
   std::vector<std::string> parts;

@@ -13,6 +13,9 @@ bool has_connected_quorum(
     const ClusterState& state, const GroupEntry& group, const GatewayState* gateway,
     absl::FunctionRef<bool(int)> is_included = [](int) { return true; });
 
+// True if a member without gaps is up, may be about to report, or answers a member that is up.
+bool has_reachable_complete_copy(const ClusterState& state, const GroupEntry& group);
+
 // Names the links that keep has_connected_quorum() false.
 std::string describe_broken_links(const ClusterState& state, const GroupEntry& group,
                                   const GatewayState* gateway);

@@ -1,6 +1,7 @@
 #include "manager/state/group_stall.h"
 
 #include "control/volume_availability.h"
+#include "manager/state/group_links.h"
 #include "manager/state/names.h"
 
 namespace steadydisk {
@@ -45,6 +46,14 @@ void track_group_stall(const ClusterState& state, GroupEntry& group, Instant now
   } else {
     group.stall_start_time = std::min(group.stall_start_time, now);
   }
+  group.incomplete_start_time = has_reachable_complete_copy(state, group)
+                                    ? Instant::max()
+                                    : std::min(group.incomplete_start_time, now);
+}
+
+bool lacks_complete_copy(const ClusterState& state, const GroupEntry& group, Instant now) {
+  return group.incomplete_start_time <= now - kUnavailabilityDelay &&
+         !has_reachable_complete_copy(state, group);
 }
 
 std::optional<std::string> describe_group_stall(const ClusterState& state, const GroupEntry& group,

@@ -5,6 +5,7 @@
 #include "manager/state/group_links.h"
 #include "manager/state/group_stall.h"
 #include "manager/state/node_space.h"
+#include "manager/state/volume_copy.h"
 
 namespace steadydisk {
 namespace {
@@ -14,9 +15,12 @@ constexpr size_t kMaxVolumeCauses = 16;
 // After a pause of the manager every gateway is down, until it has connected again.
 constexpr Duration kReconnectionTimeout = 1s;
 
+bool is_disconnected(const GatewayState& gateway, Instant now) {
+  return gateway.is_down && now - gateway.down_time >= kReconnectionTimeout;
+}
+
 bool is_silent(const GatewayState& gateway, Instant now) {
-  return gateway.is_down && now - gateway.down_time >= kReconnectionTimeout &&
-         gateway.relay_time <= now - kUnavailabilityDelay;
+  return is_disconnected(gateway, now) && gateway.relay_time <= now - kUnavailabilityDelay;
 }
 
 bool is_restarting(const GatewayState& gateway) {
@@ -39,6 +43,28 @@ void AvailabilityAssessment::add_group(const GroupEntry& group, const GroupHealt
     }
   } else if (const std::optional<std::string> cause = describe_group_stall(state_, group, now)) {
     add_volume(*group.volume, unavailability::kNoPrimary, [&] { return *cause; });
+  }
+  if (lacks_complete_copy(state_, group, now)) {
+    add_incomplete_group(group);
+  }
+}
+
+// A clone reads from its origin until one of its own copies has all blocks.
+void AvailabilityAssessment::add_incomplete_group(const GroupEntry& group) {
+  const auto describe_cause = [&] {
+    return fmt::format("no complete copy of group {} of volume {} is reachable", group.record.id(),
+                       group.volume->record.name());
+  };
+  add_volume(*group.volume, unavailability::kNoCompleteCopy, describe_cause);
+  for (const VolumeId id : group.volume->clone_ids) {
+    const VolumeState& clone = state_.get_volume(id);
+    if (group.index < count_origin_groups(state_, clone) &&
+        std::ranges::none_of(clone.groups[group.index].reports, [&](const MemberReport& report) {
+          return report.base_cursor == kBlocksPerGroup &&
+                 state_.get_node(report.member.node_id).is_up();
+        })) {
+      add_volume(clone, unavailability::kNoCompleteCopy, describe_cause);
+    }
   }
 }
 
@@ -92,6 +118,10 @@ size_t AvailabilityAssessment::add_gateway(const GatewayState& gateway, Instant 
     }
   }
   size_t work_count = gateway.heartbeat.volume_faults_size();
+  if (is_disconnected(gateway, now)) {
+    add_unopened_volumes(gateway);
+    work_count += gateway.volume_ids.size();
+  }
   if (!is_restarting(gateway) && !has_broken_link(state_, gateway.presence)) {
     return work_count;
   }
@@ -125,6 +155,20 @@ void AvailabilityAssessment::add_silent_gateway(const GatewayState& gateway) {
             "its export has ended, because the migration's destination {} has taken over and is "
             "down",
             gateway.name);
+      });
+    }
+  }
+}
+
+// Its relayed heartbeats cannot report a volume whose assignment it has never received.
+void AvailabilityAssessment::add_unopened_volumes(const GatewayState& gateway) {
+  for (const VolumeId id : gateway.volume_ids) {
+    const VolumeState& volume = state_.get_volume(id);
+    if (volume.record.gateway() == gateway.name &&
+        volume.reported_grant < volume.record.first_grant()) {
+      add_volume(volume, unavailability::kExportOpening, [&] {
+        return fmt::format("gateway {} has not opened it, and cannot reach the manager",
+                           gateway.name);
       });
     }
   }

@@ -24,6 +24,8 @@ class AvailabilityAssessment {
   size_t add_node(const NodeState& node);
   size_t add_gateway(const GatewayState& gateway, Instant now);
   void add_silent_gateway(const GatewayState& gateway);
+  void add_unopened_volumes(const GatewayState& gateway);
+  void add_incomplete_group(const GroupEntry& group);
   void add_group_if_partitioned(const GroupEntry& group);
   // Null if the volume is detached.
   const GatewayState* find_gateway(const VolumeState& volume) const;

@@ -80,8 +80,9 @@ class StatusService::StatusBuilder {
         continue;
       }
       add_degraded_group(health, group.volume->record.name());
-      if (health.may_have_quorum() ? !describe_group_stall(state_, group, context_.get_time())
-                                   : has_connected_quorum(state_, group, nullptr)) {
+      if ((health.may_have_quorum() ? !describe_group_stall(state_, group, context_.get_time())
+                                    : has_connected_quorum(state_, group, nullptr)) &&
+          !lacks_complete_copy(state_, group, context_.get_time())) {
         ++(std::ranges::any_of(health.voters, &MemberHealth::is_gone) ? unreplaced_count_
                                                                       : rebuilding_count_);
       } else {
