@@ -24,9 +24,11 @@ bool is_internal_field(const FieldDescriptor& field) {
       "steadydisk.proto.Schedule.run_first_id",
       "steadydisk.proto.Schedule.stamp",
       "steadydisk.proto.Schedule.unfinished_run_unix_seconds",
+      "steadydisk.proto.SnapshotInfo.epoch",
       "steadydisk.proto.SnapshotInfo.id",
       "steadydisk.proto.VolumeInfo.attachment_id",
       "steadydisk.proto.VolumeInfo.id",
+      "steadydisk.proto.VolumeInfo.revert_epoch",
       "steadydisk.proto.VolumeInfo.revert_snapshot_id"};
   return names.contains(field.full_name());
 }
