@@ -34,8 +34,25 @@ An independent tester (a model) of this fix found two regressions, which are fix
 overcommitted received no rebuilt copy, although its metadata was 7% used. And after a catalog restore, a node
 that had not registered had a limit of zero, which refused every snapshot of its volumes.
 
+## Repair
+
+A store that had already failed must open although its state can be any multiple of the log, and its journal can be full.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the state in memory and the journal | A new journal generation needs a checkpoint, and a restart writes records for every replica |
+| Rewrite the log densely | Gains only a seventh, and needs a second area to survive a crash |
+| Copy the store to a larger device | Needs an operator, and a device of 144 times the state |
+| Continue the log in free slots | Chosen. It starts only where the store would have failed, so it also covers unknown causes |
+
+Two parts of recovery assumed that only journaled changes use slots. Inline data is no longer replayed into a slot
+that the log uses. And the slots of a torn entry stay allocated until its truncation is durable, because a repeated
+recovery reads them again.
+
 ## Test
 
+`CheckpointOverflowTest` and `OverflowPowerLossTest` in `src/store`, `tests/faults/test_exhausted_store.py` and
+`tests/formats/test_overflowed_store.py` cover the repair. The prevention has
 `MetadataReservationTest` and `MetadataRebuildTest` in `src/sim/scenarios/metadata_reservation_test.cc`, and
 `SnapshotHistoryTest` in `src/replication`.
 
@@ -46,3 +63,5 @@ The regressions have `PlacementTest.OvercommittedNodeReceivesOneRebuiltCopyAtATi
 
 An empty copy reserves 960 bytes instead of 448, and snapshots of one request reserve as much as separate
 ones. A 4 TB device has a limit of 21 GB, so this binds only on small devices. It adds one Protobuf field.
+
+A store has format version 3 while its log overflows, so it cannot return to 0.2.0, which could not open it either.

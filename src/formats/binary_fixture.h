@@ -5,6 +5,7 @@
 #include "formats/record_fixture.h"
 #include "node/node_identity.h"
 #include "store/persistence/checkpoint_format.h"
+#include "store/persistence/checkpoint_space.h"
 #include "store/persistence/journal_format.h"
 #include "store/persistence/superblock.h"
 #include "wire/frame.h"
@@ -58,6 +59,18 @@ void add_container_examples(Examples& examples) {
   examples["data_frame"] = format_hex(frame);
   encode_frame(ControlFrame{Buffer::copy_from(payload)}, frame, kOldestVersion);
   examples["control_frame"] = format_hex(frame);
+}
+
+// The records of a store whose checkpoint log has overflowed.
+inline Examples make_overflow_examples() {
+  Examples examples;
+  Superblock superblock;
+  const std::string description = ExampleFiller<2>().fill_value(superblock);
+  superblock.format_version = 2;
+  superblock.overflow_index = {20, 21};
+  examples["Superblock"] = format_blocks(encode_superblock(superblock)) + " " + description;
+  add_record_example<2, OverflowIndexBlock>(examples);
+  return examples;
 }
 
 // Every alternative of Message, Operation and Change, and the other stored records.

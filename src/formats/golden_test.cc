@@ -41,6 +41,10 @@ TEST(GoldenTest, BinaryVersion2) {
   expect_equal_examples(read_golden_file("binary-2.txt"), make_binary_examples<2>());
 }
 
+TEST(GoldenTest, StoreVersion3) {
+  expect_equal_examples(read_golden_file("store-3.txt"), make_overflow_examples());
+}
+
 // Each file has the fields that its version has added. The fields of protobuf-2.1.txt need no new
 // version, because a peer of version 2 may ignore them.
 TEST(GoldenTest, Protobuf) {

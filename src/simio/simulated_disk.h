@@ -49,6 +49,8 @@ class SimulatedDisk {
   // volatile cache stays volatile.
   std::unique_ptr<Device> open_device(SimulatedProcess& process);
 
+  // While no device is open.
+  void set_size(uint64_t size) { size_ = size; }
   Options& get_options() { return options_; }
   const Statistics& get_statistics() const { return statistics_; }
 

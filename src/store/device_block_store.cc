@@ -10,7 +10,7 @@ DeviceBlockStore::DeviceBlockStore(std::unique_ptr<StoreCore> core,
                          *core_->checkpointer);
   core_->reclaimer.emplace(core_->loop, core_->device, core_->scheduler, core_->state,
                            *core_->journal);
-  core_->metadata_scrubber.emplace(core_->device, core_->scheduler, *core_->journal,
+  core_->metadata_scrubber.emplace(core_->loop, core_->device, core_->scheduler, *core_->journal,
                                    *core_->checkpointer);
   core_->state.reclaim_requests.clear();
   for (const auto& [member_id, state] : core_->state.get_replicas()) {

@@ -5,19 +5,43 @@
 #include "base/rare_path.h"
 
 namespace steadydisk {
+namespace {
 
-MetadataScrubber::MetadataScrubber(StoreDevice& device, BackgroundScheduler& scheduler,
+constexpr Duration kOverflowCheckInterval = 1s;
+
+}  // namespace
+
+MetadataScrubber::MetadataScrubber(EventLoop& loop, StoreDevice& device, BackgroundScheduler& scheduler,
                                    Journal& journal, Checkpointer& checkpointer)
     : device_(device),
       scheduler_(scheduler),
       journal_(journal),
       checkpointer_(checkpointer),
-      geometry_(checkpointer.get_superblock().block_count) {}
+      geometry_(checkpointer.get_superblock().block_count),
+      overflow_timer_(loop) {
+  const auto handle_overflow = [this] {
+    if (!overflow_timer_.is_pending()) {
+      count_rare_path<"store.checkpoint_log_overflowed">();
+      spdlog::warn("the checkpoint log has overflowed into the data area: delete snapshots or volumes (store_id={})",
+                   checkpointer_.get_superblock().store_id);
+      check_overflow();
+    }
+  };
+  checkpointer.set_overflow_handler(handle_overflow);
+  if (checkpointer.get_space().get_overflow_end() != 0) {
+    handle_overflow();
+  }
+}
 
 void MetadataScrubber::start_scrub() {
   if (area_ == Area::kNone) {
     start_area(Area::kSuperblocks, 0);
     schedule_scrub_step();
+    // The index of the overflow pages is replaced instead of verified.
+    if (overflow_timer_.is_pending()) {
+      min_journal_start_ = journal_.get_end_position() + 1;
+      start_repair();
+    }
   }
 }
 
@@ -105,10 +129,9 @@ void MetadataScrubber::verify_journal_blocks() {
 }
 
 void MetadataScrubber::verify_log_pages() {
-  const BlockRing& ring = geometry_.checkpoint_log;
+  const PageRun run = checkpointer_.get_space().locate_pages(position_, log_superblock_.log_end - position_);
   read_blocks(
-      ring.get_block(position_),
-      std::min(ring.count_blocks_before_wrap(position_), log_superblock_.log_end - position_),
+      run.first_block, run.block_count,
       [this](std::span<const std::byte> pages) {
         // Released pages may have been overwritten during the read.
         const uint64_t start = std::max(checkpointer_.get_superblock().log_start, min_log_start_);
@@ -136,9 +159,29 @@ void MetadataScrubber::report_damage(std::string_view area_name, uint64_t positi
   count_rare_path<"store.damaged_metadata">();
   ++damaged_block_count_;
   min_journal_start_ = journal_.get_end_position() + 1;
-  if (!std::exchange(is_repairing_, true)) {
+  if (!is_repairing_) {
     spdlog::warn("the {} is damaged at position={}, and is being rewritten (store_id={})",
                  area_name, position, checkpointer_.get_superblock().store_id);
+  }
+  start_repair();
+}
+
+void MetadataScrubber::check_overflow() {
+  const uint64_t overflow_end = checkpointer_.get_space().get_overflow_end();
+  if (overflow_end == 0) {
+    spdlog::info("the checkpoint log fits its ring again (store_id={})",
+                 checkpointer_.get_superblock().store_id);
+    return;
+  }
+  if (!checkpointer_.is_state_above_capacity()) {
+    min_log_start_ = std::max(min_log_start_, overflow_end);
+    start_repair();
+  }
+  overflow_timer_.start(kOverflowCheckInterval, device_.bind_callback([this] { check_overflow(); }));
+}
+
+void MetadataScrubber::start_repair() {
+  if (!std::exchange(is_repairing_, true)) {
     schedule_repair_step();
   }
 }
@@ -155,7 +198,7 @@ void MetadataScrubber::schedule_repair_step() {
           checkpointer_.request_checkpoint();
         } else if (journal_.get_durable_position() >= min_journal_end_) {
           is_repairing_ = false;
-          spdlog::info("the damaged metadata has been rewritten (store_id={})",
+          spdlog::info("the metadata has been rewritten (store_id={})",
                        superblock.store_id);
           return;
         }

@@ -7,10 +7,11 @@ namespace steadydisk {
 
 // Verifies the superblocks, the whole journal ring and the checkpoint log, which otherwise only a
 // restart reads. The state in memory is intact, so it repairs damage by writing padding records
-// until the journal has overwritten it or a new checkpoint has made it obsolete.
+// until the journal has overwritten it or a new checkpoint has made it obsolete. In the same way
+// it moves an overflowed checkpoint log back into its ring, once the state fits that.
 class MetadataScrubber {
  public:
-  MetadataScrubber(StoreDevice& device, BackgroundScheduler& scheduler, Journal& journal,
+  MetadataScrubber(EventLoop& loop, StoreDevice& device, BackgroundScheduler& scheduler, Journal& journal,
                    Checkpointer& checkpointer);
 
   // Does nothing while a scrub is in progress.
@@ -29,6 +30,8 @@ class MetadataScrubber {
   void verify_journal_blocks();
   void verify_log_pages();
   void report_damage(std::string_view area_name, uint64_t position);
+  void check_overflow();
+  void start_repair();
   void schedule_repair_step();
 
   StoreDevice& device_;
@@ -49,6 +52,7 @@ class MetadataScrubber {
   uint64_t min_journal_start_ = 0;
   uint64_t min_log_start_ = 0;
   bool is_repairing_ = false;
+  Timer overflow_timer_;  // Pending while the checkpoint log has overflow pages.
 };
 
 }  // namespace steadydisk

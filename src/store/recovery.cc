@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <ranges>
 
 #include "base/check.h"
 #include "base/rare_path.h"
@@ -69,20 +70,21 @@ class Recovery {
     }
     core_->memory_budget = *memory_budget;
     core_->data_area.emplace(core_->device, geometry.first_slot, geometry.slot_count);
+    core_->checkpoint_space.emplace(core_->device, *core_->data_area, geometry);
     journal_loader_.emplace(core_->device, core_->geometry->journal, [this](Buffer journal) {
       journal_reader_.emplace(std::move(journal),
                               JournalIdentity{superblock_.store_id, superblock_.generation},
                               superblock_.journal_start);
       torn_write_detector_.emplace(*journal_reader_);
-      replay_checkpoint_log();
+      core_->checkpoint_space->load_index(superblock_.overflow_index, [this] { replay_checkpoint_log(); });
     });
   }
 
   void replay_checkpoint_log() {
-    checkpoint_replay_.emplace(core_->loop, core_->device, superblock_, core_->state, on_release_,
+    checkpoint_replay_.emplace(core_->loop, core_->device, *core_->checkpoint_space, superblock_, core_->state, on_release_,
                                [this](ReplayStarts replay_starts) {
                                  checkpoint_replay_.reset();
-                                 core_->checkpointer.emplace(core_->device, core_->scheduler,
+                                 core_->checkpointer.emplace(core_->device, core_->scheduler, *core_->checkpoint_space,
                                                              core_->state, superblock_,
                                                              std::move(replay_starts));
                                  replay_journal();
@@ -126,6 +128,9 @@ class Recovery {
           unread_tail_writes_.push_back({&replica, offset});
         }
       }
+    }
+    for (const Slot block : core_->checkpoint_space->list_blocks()) {
+      inline_replay_.discard_block(block);
     }
     write_inline_data();
   }
@@ -208,6 +213,9 @@ class Recovery {
       if (torn != tail.end()) {
         count_rare_path<"store.torn_tail">();
         encoder.encode(Change(change::TruncateLog{member_id, torn->position.index}));
+        for (const SlotList& slots : replica.get_tail_slots() | std::views::drop(torn - tail.begin())) {
+          truncated_slots_.insert(truncated_slots_.end(), slots.begin(), slots.end());
+        }
       }
       if (!std::ranges::all_of(tail.begin(), torn, &LogEntry::is_readable)) {
         count_rare_path<"store.unreadable_tail">();
@@ -237,6 +245,8 @@ class Recovery {
       replicas.push_back(&replica);
     }
     SlotAllocator& allocator = core_->data_area->get_allocator();
+    invalid_slot_ = core_->checkpoint_space->claim_blocks().value_or(
+        allocator.claim_slots_concurrently(truncated_slots_).value_or(kNoSlot));
     const auto claim_replica_slots = [this, replicas, &allocator](size_t index) {
       replicas[index]->visit_slots([&](std::span<const Slot> slots) {
         if (const std::optional<Slot> slot = allocator.claim_slots_concurrently(slots)) {
@@ -259,6 +269,7 @@ class Recovery {
       core_->checkpointer->set_journal_progress(journal_end_, true);
       return;
     }
+    core_->data_area->free_slots(std::move(truncated_slots_));
     core_->device.set_read_retry_count(0);  // A running node asks another member instead.
     // The store replaces the checkpoint handler, which is running now.
     step_timer_.start(0ns, [this] {
@@ -309,6 +320,8 @@ class Recovery {
   std::deque<TailWrite> unread_tail_writes_;
   size_t tail_read_count_ = 0;
 
+  // Of the torn entries. A repeated recovery reads them again, so the log may not overflow there.
+  std::vector<Slot> truncated_slots_;
   std::atomic<Slot> invalid_slot_ = kNoSlot;
   std::shared_ptr<void> claim_tasks_;
 };

@@ -35,6 +35,7 @@ struct StoreCore {
   uint64_t excess_memory_bytes = 0;    // See BlockStore::record_resident_bytes().
   bool may_have_torn_entries = false;  // As in BlockStore.
   std::optional<DataArea> data_area;
+  std::optional<CheckpointSpace> checkpoint_space;
   std::optional<Checkpointer> checkpointer;
   std::optional<Journal> journal;
   std::optional<Reclaimer> reclaimer;

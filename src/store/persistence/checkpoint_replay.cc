@@ -29,11 +29,12 @@ MemberId get_member_id(const Change& change) {
 
 }  // namespace
 
-CheckpointReplay::CheckpointReplay(EventLoop& loop, StoreDevice& device,
+CheckpointReplay::CheckpointReplay(EventLoop& loop, StoreDevice& device, const CheckpointSpace& space,
                                    const Superblock& superblock, StoreState& state,
                                    ReleaseObserver on_release, Callback<ReplayStarts> on_done)
     : loop_(loop),
       device_(device),
+      space_(space),
       superblock_(superblock),
       ring_(Geometry(superblock.block_count).checkpoint_log),
       state_(state),
@@ -63,10 +64,10 @@ void CheckpointReplay::read_window(const Buffer& memory) {
   const uint64_t end = std::min(superblock_.log_end, start + memory.size() / kBlockSize);
   Window& window = windows_.emplace_back(Window{memory.get_slice(0, (end - start) * kBlockSize)});
   while (read_position_ < end) {
-    const uint64_t count = std::min(
-        {kPagesPerRead, end - read_position_, ring_.count_blocks_before_wrap(read_position_)});
+    const PageRun run = space_.locate_pages(read_position_, std::min(kPagesPerRead, end - read_position_));
+    const uint64_t count = run.block_count;
     ++window.pending_read_count;
-    device_.read_blocks(ring_.get_block(read_position_),
+    device_.read_blocks(run.first_block,
                         memory.get_slice((read_position_ - start) * kBlockSize, count * kBlockSize),
                         IoClass::kBackground, [this, &window](const Result<>& result) {
                           --window.pending_read_count;

@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "store/persistence/checkpoint_format.h"
-#include "store/persistence/superblock.h"
+#include "store/persistence/checkpoint_space.h"
 
 namespace steadydisk {
 
@@ -15,7 +15,7 @@ class CheckpointReplay {
  public:
   // Moves the result into `state` before `on_done`. An error is reported to `device` instead.
   // `on_release` runs on several threads, and its target must outlive the replay.
-  CheckpointReplay(EventLoop& loop, StoreDevice& device, const Superblock& superblock,
+  CheckpointReplay(EventLoop& loop, StoreDevice& device, const CheckpointSpace& space, const Superblock& superblock,
                    StoreState& state, ReleaseObserver on_release, Callback<ReplayStarts> on_done);
 
   // An estimate of the most memory that a replay needs beside the state.
@@ -50,6 +50,7 @@ class CheckpointReplay {
 
   EventLoop& loop_;
   StoreDevice& device_;
+  const CheckpointSpace& space_;
   const Superblock superblock_;
   const BlockRing ring_;
   StoreState& state_;

@@ -27,10 +27,11 @@ size_t get_max_checkpoint_bytes(const Geometry& geometry) {
 }  // namespace
 
 Checkpointer::Checkpointer(StoreDevice& device, BackgroundScheduler& scheduler,
-                           const StoreState& state, const Superblock& superblock,
+                           CheckpointSpace& space, const StoreState& state, const Superblock& superblock,
                            ReplayStarts replay_starts)
     : device_(device),
       scheduler_(scheduler),
+      space_(space),
       state_(state),
       superblock_(superblock),
       geometry_(superblock.block_count),
@@ -141,10 +142,9 @@ void Checkpointer::run_step(std::unique_ptr<BackgroundScheduler::Permit> permit)
   is_writing_ = true;
   Superblock& next = checkpoint_->superblock;
   std::vector<std::byte>& bytes = checkpoint_->unwritten_bytes;
-  const size_t max_size =
-      kPagePayloadSize *
-      std::min((permit ? scheduler_.get_step_bytes() : kUnpacedStepBytes) / kBlockSize,
-               geometry_.checkpoint_log.count_blocks_before_wrap(next.log_end));
+  const PageRun run = space_.locate_pages(
+      next.log_end, (permit ? scheduler_.get_step_bytes() : kUnpacedStepBytes) / kBlockSize);
+  const size_t max_size = kPagePayloadSize * run.block_count;
   while (bytes.size() < max_size && checkpoint_->remaining_frame_count > 0) {
     take_frame();
   }
@@ -157,7 +157,6 @@ void Checkpointer::run_step(std::unique_ptr<BackgroundScheduler::Permit> permit)
   next.log_start = replay_starts_.advance_start(next.pass_cursor).value_or(next.log_start);
   const Buffer pages = encode_pages(std::span(bytes).first(size), start_mark, next.last_page_hash);
   bytes.erase(bytes.begin(), bytes.begin() + static_cast<ptrdiff_t>(size));
-  const uint64_t block = geometry_.checkpoint_log.get_block(next.log_end);
   next.log_end += pages.size() / kBlockSize;
 
   const bool is_last = bytes.empty() && checkpoint_->remaining_frame_count == 0;
@@ -166,7 +165,7 @@ void Checkpointer::run_step(std::unique_ptr<BackgroundScheduler::Permit> permit)
     permit->set_cost(pages.size() + kOperationCost +
                      (is_last ? kSuperblockCopyCount * (kBlockSize + kOperationCost) : 0));
   }
-  device_.write_blocks(block, {pages}, IoClass::kBackground,
+  device_.write_blocks(run.first_block, {pages}, IoClass::kBackground,
                        [this, is_last, permit = std::move(permit)]() mutable {
                          if (is_last) {
                            commit_checkpoint(std::move(permit));
@@ -179,24 +178,24 @@ void Checkpointer::run_step(std::unique_ptr<BackgroundScheduler::Permit> permit)
 }
 
 bool Checkpointer::start_checkpoint() {
-  const uint64_t free_pages =
-      geometry_.checkpoint_log.block_count - (superblock_.log_end - superblock_.log_start);
+  const uint64_t used_pages = superblock_.log_end - superblock_.log_start;
+  const auto fits_ring = [&](size_t size_bytes) {
+    return used_pages + count_pages(size_bytes) <= geometry_.checkpoint_log.block_count;
+  };
+  // A shorter checkpoint may release enough of the ring for the other frames.
+  const bool must_fit_ring = fits_ring(frames_.front().bytes.size());
   size_t frame_count = 0;
   size_t size = 0;
   for (const Frame& frame : frames_) {
     if (frame.journal_end > durable_position_ || size >= max_checkpoint_bytes_ ||
-        count_pages(size + frame.bytes.size()) > free_pages) {
+        (must_fit_ring && !fits_ring(size + frame.bytes.size()))) {
       break;
     }
     size += frame.bytes.size();
     ++frame_count;
   }
-  if (frame_count == 0) {
-    device_.report_failure(
-        make_error(ErrorCode::kNoSpace,
-                   "the checkpoint log is exhausted: metadata_bytes={} max_metadata_bytes={}",
-                   state_.get_image_bytes(), geometry_.get_max_image_bytes())
-            .value());
+  if (!space_.allocate_pages(superblock_, count_pages(size))) {
+    report_exhaustion();
     return false;
   }
   checkpoint_ = {superblock_, frame_count};
@@ -221,6 +220,11 @@ void Checkpointer::take_frame() {
 }
 
 void Checkpointer::commit_checkpoint(std::unique_ptr<BackgroundScheduler::Permit> permit) {
+  std::optional<std::vector<BlockWrite>> index_writes = space_.prepare_index(checkpoint_->superblock);
+  if (!index_writes) {
+    report_exhaustion();
+    return;
+  }
   auto write_copies = [this, permit = std::move(permit)]() mutable {
     write_superblocks(device_, checkpoint_->superblock,
                       [this, permit = std::move(permit)]() mutable {
@@ -228,8 +232,13 @@ void Checkpointer::commit_checkpoint(std::unique_ptr<BackgroundScheduler::Permit
                         finish_checkpoint();
                       });
   };
-  // The superblock releases the records, which hold the only durable copy of their inline data.
-  if (superblock_.journal_start < flush_position_) {
+  if (!index_writes->empty()) {
+    device_.write_volatile_blocks(std::move(*index_writes),
+                                  [this, write_copies = std::move(write_copies)]() mutable {
+                                    device_.flush_writes(std::move(write_copies));
+                                  });
+  } else if (superblock_.journal_start < flush_position_) {
+    // The superblock releases the records, which hold the only durable copy of their inline data.
     device_.flush_writes(std::move(write_copies));
   } else {
     write_copies();
@@ -245,7 +254,20 @@ void Checkpointer::finish_checkpoint() {
   checkpoint_.reset();
   is_writing_ = false;
   ++checkpoint_count_;
+  space_.release_blocks(superblock_);
+  if (space_.get_overflow_end() != 0) {
+    on_overflow_();
+  }
   on_checkpoint_();
+}
+
+void Checkpointer::report_exhaustion() {
+  device_.report_failure(
+      make_error(ErrorCode::kNoSpace,
+                 "the checkpoint log and the data area are exhausted: enlarge the device, and "
+                 "restart the node (metadata_bytes={} max_metadata_bytes={})",
+                 state_.get_image_bytes(), geometry_.get_max_image_bytes())
+          .value());
 }
 
 }  // namespace steadydisk

@@ -5,8 +5,8 @@
 #include <span>
 #include <vector>
 
+#include "store/persistence/checkpoint_space.h"
 #include "store/persistence/replay_starts.h"
-#include "store/persistence/superblock.h"
 
 namespace steadydisk {
 
@@ -15,10 +15,11 @@ namespace steadydisk {
 // Between the payloads it inserts pieces of a pass over the whole state, at a fixed ratio to their
 // size. A replica's new image releases the log up to its previous one. Because the ratio holds in
 // log order, not in time, the log always has room for the next frame however late the writes are.
+// Only a state above the metadata capacity can make it overflow its ring.
 class Checkpointer {
  public:
   // `superblock` is durable in both copies, and `state` reflects its checkpoint log.
-  Checkpointer(StoreDevice& device, BackgroundScheduler& scheduler, const StoreState& state,
+  Checkpointer(StoreDevice& device, BackgroundScheduler& scheduler, CheckpointSpace& space, const StoreState& state,
                const Superblock& superblock, ReplayStarts replay_starts);
 
   // The size of the queued frames at which batches wait.
@@ -26,6 +27,9 @@ class Checkpointer {
 
   // Runs after each checkpoint. The next one waits for a call of set_journal_progress().
   void set_checkpoint_handler(Callback<> handler) { on_checkpoint_ = std::move(handler); }
+
+  // Runs first, after each checkpoint that leaves pages outside the ring.
+  void set_overflow_handler(Callback<> handler) { on_overflow_ = std::move(handler); }
 
   // Queues the payload of the record that ends at `journal_end`. The state must reflect exactly
   // the payloads added so far.
@@ -48,6 +52,10 @@ class Checkpointer {
   // The journal may write the records that end at or before this position.
   uint64_t get_journal_limit() const;
   const Superblock& get_superblock() const { return superblock_; }
+  const CheckpointSpace& get_space() const { return space_; }
+  bool is_state_above_capacity() const {
+    return state_.get_image_bytes() > geometry_.get_max_image_bytes();
+  }
   uint64_t get_checkpoint_count() const { return checkpoint_count_; }
 
  private:
@@ -74,15 +82,18 @@ class Checkpointer {
   void take_frame();
   void commit_checkpoint(std::unique_ptr<BackgroundScheduler::Permit> permit);
   void finish_checkpoint();
+  void report_exhaustion();
 
   StoreDevice& device_;
   BackgroundScheduler& scheduler_;
+  CheckpointSpace& space_;
   const StoreState& state_;
   Superblock superblock_;
   FormatVersion format_version_ = superblock_.format_version;
   const Geometry geometry_;
   const size_t max_checkpoint_bytes_;
   Callback<> on_checkpoint_;
+  Callback<> on_overflow_ = [] {};
   ReplayStarts replay_starts_;
 
   std::deque<Frame> frames_;

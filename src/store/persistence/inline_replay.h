@@ -13,6 +13,8 @@ class InlineReplay {
  public:
   // Call in journal order. False if the record is malformed.
   [[nodiscard]] bool add_record(const JournalRecord& record);
+  // For a slot that has been reused without a record.
+  void discard_block(Slot slot) { blocks_.erase(slot); }
   // Removes a bounded number of blocks, and returns the writes that store them. Empty at the end.
   std::vector<BlockWrite> take_writes();
 

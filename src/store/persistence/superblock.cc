@@ -6,6 +6,9 @@ namespace steadydisk {
 namespace {
 
 constexpr uint64_t kMagic = 0x4b53494459445453;  // "STDYDISK"
+// Of a superblock with an overflow index. The cluster version and the index follow its fields.
+constexpr uint32_t kOverflowVersion = 3;
+static_assert(kNewestVersion < kOverflowVersion, "give every newer superblock that layout");
 constexpr size_t kHashedBytes = 512 - sizeof(uint64_t);
 constexpr uint64_t kMinJournalBlocks = 64;
 constexpr uint64_t kMaxJournalBlocks = 32768;
@@ -39,8 +42,13 @@ Buffer encode_superblock(const Superblock& superblock) {
   std::vector<std::byte> bytes;
   Encoder encoder(bytes, superblock.format_version);
   encoder.encode(kMagic);
-  encoder.encode(uint32_t{superblock.format_version});
+  const bool has_overflow = superblock.overflow_index.block != kNoSlot;
+  encoder.encode(has_overflow ? kOverflowVersion : uint32_t{superblock.format_version});
   encoder.encode(superblock);
+  if (has_overflow) {
+    encoder.encode(superblock.format_version);
+    encoder.encode(superblock.overflow_index);
+  }
   bytes.resize(kHashedBytes);
   encoder.encode(compute_hash(bytes));
   bytes.resize(kBlockSize);
@@ -60,19 +68,24 @@ Result<Superblock> decode_superblock(std::span<const std::byte> block) {
     return make_error(ErrorCode::kCorruption, "the superblock does not match hash={:#x}", hash);
   }
   uint32_t version = 0;
-  if (!decoder.decode(version) || version < kOldestVersion || version > kNewestVersion) {
+  if (!decoder.decode(version) || version < kOldestVersion || version > kOverflowVersion) {
     return make_error(ErrorCode::kUnsupportedVersion,
                       "the store has format_version={}, and this program supports {}", version,
-                      kNewestVersion);
+                      kOverflowVersion);
   }
+  const bool has_overflow = version == kOverflowVersion;
   Superblock superblock{.format_version = static_cast<FormatVersion>(version)};
-  if (!Decoder(block.last(decoder.get_remaining_size()), superblock.format_version)
-           .decode(superblock) ||
+  Decoder field_decoder(block.last(decoder.get_remaining_size()), superblock.format_version);
+  if (!field_decoder.decode(superblock) ||
+      (has_overflow && !(field_decoder.decode(superblock.format_version) &&
+                         field_decoder.decode(superblock.overflow_index))) ||
+      superblock.format_version < kOldestVersion ||
       superblock.block_count < Geometry::kMinBlockCount ||
       superblock.block_count > Geometry::kMaxBlockCount ||
       superblock.log_start > superblock.log_end ||
       superblock.log_end - superblock.log_start >
-          Geometry(superblock.block_count).checkpoint_log.block_count) {
+          (has_overflow ? Geometry::kMaxBlockCount
+                        : Geometry(superblock.block_count).checkpoint_log.block_count)) {
     return make_error(ErrorCode::kCorruption,
                       "the superblock is inconsistent: block_count={} log_start={} log_end={}",
                       superblock.block_count, superblock.log_start, superblock.log_end);

@@ -33,9 +33,8 @@ struct Geometry {
   // `block_count` is from kMinBlockCount to kMaxBlockCount.
   explicit Geometry(uint64_t block_count);
 
-  uint64_t get_max_image_bytes() const {
-    return get_metadata_capacity_bytes(first_slot + slot_count);
-  }
+  uint64_t get_block_count() const { return first_slot + slot_count; }
+  uint64_t get_max_image_bytes() const { return get_metadata_capacity_bytes(get_block_count()); }
   uint64_t get_reserve_slot_count() const;
   // The used slots at which a store is full.
   uint64_t get_write_limit_slot_count() const;
@@ -44,6 +43,13 @@ struct Geometry {
   BlockRing checkpoint_log;
   Slot first_slot = 0;
   uint64_t slot_count = 0;
+};
+
+struct BlockReference {
+  Slot block = kNoSlot;
+  uint64_t hash = 0;  // Of the block's contents.
+
+  STEADYDISK_FIELDS(block, hash)
 };
 
 // The root of recovery. It fits one sector, so a write replaces it atomically.
@@ -60,6 +66,8 @@ struct Superblock {
   PassCursor pass_cursor;
   // The cluster version. It precedes the fields, so an older release refuses the store.
   FormatVersion format_version = kOldestVersion;
+  // See CheckpointSpace. A superblock with one has version 3, whatever the cluster version is.
+  BlockReference overflow_index;
 
   STEADYDISK_FIELDS(store_id, block_count, write_count, generation, journal_start, log_start,
                     log_end, last_page_hash, pass_cursor)
