@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "store/persistence/checkpoint_space.h"
+#include "store/persistence/journal_format.h"
 #include "store/store_fixture.h"
 
 namespace steadydisk {
@@ -119,7 +121,8 @@ class OverflowPowerLossTest : public CheckpointOverflowTest {
   }
 
   // Repeats `start` from the present contents of the disk, and cuts the power after one more device
-  // write each time, until the store becomes idle first. Its superblock must then have `final_version`.
+  // write each time, until the store becomes idle first. Its superblock must then have
+  // `final_version`.
   void cut_power_at_each_write(uint32_t final_version, const std::function<void()>& start) {
     crash_store();
     const SimulatedDisk::Image initial_image = disk.get_image();
@@ -130,7 +133,8 @@ class OverflowPowerLossTest : public CheckpointOverflowTest {
       disk.restore_image(initial_image);
       start();
       const uint64_t end_count = disk.get_statistics().write_count + write_count;
-      is_finished = !world.run_until([&] { return disk.get_statistics().write_count >= end_count; });
+      is_finished =
+          !world.run_until([&] { return disk.get_statistics().write_count >= end_count; });
       ASSERT_TRUE(!is_finished || get_superblock_version() == final_version);
       // The first recovery must not damage what the second one reads.
       ASSERT_NO_FATAL_FAILURE(expect_restart());
@@ -155,7 +159,6 @@ TEST_F(OverflowPowerLossTest, DuringARecoveryThatOverflows) {
   cut_power_at_each_write(3, [&] { start_opening(); });
 }
 
-// The journal then also has inline data for free slots, into which the log overflows.
 TEST_F(OverflowPowerLossTest, WhileTheLogReturnsToItsRing) {
   split_snapshots();
   sync_store();
@@ -163,14 +166,48 @@ TEST_F(OverflowPowerLossTest, WhileTheLogReturnsToItsRing) {
   ASSERT_EQ(get_superblock_version(), 3);
   cut_power_at_each_write(kOldestVersion, [&] {
     ASSERT_TRUE(open_store());
+    // The images that follow these changes take several checkpoints.
+    for (int count = 0; count < 8; ++count) {
+      store->set_node_metadata(std::string(6000, 'x'));
+    }
     delete_snapshots();
     apply_tail();
     for (uint64_t seed = 2; seed < 6; ++seed) {
-      commit_operation(make_write({100, 4}, seed));
+      commit_operation(make_write({100, 1}, seed));
     }
   });
   EXPECT_EQ(count_cuts(), 0);
-  EXPECT_TRUE(has_data({100, 4}, 5));
+  EXPECT_TRUE(has_data({100, 1}, 5));
+}
+
+// A slot can be written inline, freed and taken by the log before a checkpoint covers the write.
+TEST_F(CheckpointOverflowTest, InlineDataIsNotReplayedIntoAPage) {
+  create_replicas(60);
+  split_snapshots();
+  sync_store();
+  ASSERT_NO_FATAL_FAILURE(expect_restart());
+  crash_store();
+  SimulatedDisk::Image image = disk.get_image();
+  const Superblock superblock = decode_superblock(image.at(0).get_bytes()).value();
+  OverflowIndexBlock index;
+  ASSERT_TRUE(Decoder(image.at(superblock.overflow_index.block).get_bytes()).decode(index));
+  constexpr MemberId kDeletedMemberId = 1000;
+  const Mutation write = make_write({0, 1}, 1);
+  std::vector<std::byte> payload;
+  Encoder(payload).encode(Change(
+      change::AppendEntry{kDeletedMemberId, {{1, 1}, write}, {index.runs.back().first_block}}));
+  const uint64_t position = superblock.journal_start;
+  const Buffer record = encode_journal_record({superblock.store_id, superblock.generation},
+                                              position, position, payload, write.data.get_bytes());
+  for (size_t offset = 0; offset < record.size(); offset += kBlockSize) {
+    image[geometry.journal.get_block(position + offset / kBlockSize)] =
+        record.get_slice(offset, kBlockSize);
+  }
+  disk.restore_image(std::move(image));
+
+  ASSERT_NO_FATAL_FAILURE(expect_restart());
+  EXPECT_GT(store->get_journal_sequence(), position);
+  ASSERT_NO_FATAL_FAILURE(expect_restart());
 }
 
 TEST_F(CheckpointOverflowTest, StateAboveTheFreeSlotsOpensOnAnEnlargedDevice) {

@@ -11,8 +11,9 @@ constexpr Duration kOverflowCheckInterval = 1s;
 
 }  // namespace
 
-MetadataScrubber::MetadataScrubber(EventLoop& loop, StoreDevice& device, BackgroundScheduler& scheduler,
-                                   Journal& journal, Checkpointer& checkpointer)
+MetadataScrubber::MetadataScrubber(EventLoop& loop, StoreDevice& device,
+                                   BackgroundScheduler& scheduler, Journal& journal,
+                                   Checkpointer& checkpointer)
     : device_(device),
       scheduler_(scheduler),
       journal_(journal),
@@ -22,8 +23,10 @@ MetadataScrubber::MetadataScrubber(EventLoop& loop, StoreDevice& device, Backgro
   const auto handle_overflow = [this] {
     if (!overflow_timer_.is_pending()) {
       count_rare_path<"store.checkpoint_log_overflowed">();
-      spdlog::warn("the checkpoint log has overflowed into the data area: delete snapshots or volumes (store_id={})",
-                   checkpointer_.get_superblock().store_id);
+      spdlog::warn(
+          "the checkpoint log has overflowed into the data area: delete snapshots or volumes "
+          "(store_id={})",
+          checkpointer_.get_superblock().store_id);
       check_overflow();
     }
   };
@@ -129,30 +132,29 @@ void MetadataScrubber::verify_journal_blocks() {
 }
 
 void MetadataScrubber::verify_log_pages() {
-  const PageRun run = checkpointer_.get_space().locate_pages(position_, log_superblock_.log_end - position_);
-  read_blocks(
-      run.first_block, run.block_count,
-      [this](std::span<const std::byte> pages) {
-        // Released pages may have been overwritten during the read.
-        const uint64_t start = std::max(checkpointer_.get_superblock().log_start, min_log_start_);
-        if (position_ < start) {
-          start_area(Area::kCheckpointLog, start);
-          pages = {};
-        }
-        for (; !pages.empty(); pages = pages.subspan(kBlockSize)) {
-          const bool is_last = ++position_ == log_superblock_.log_end;
-          const CheckpointPage page(pages.first(kBlockSize));
-          if (!page.is_intact() || !page_chain_.append_page(page) ||
-              (is_last && !page_chain_.ends_with(log_superblock_.last_page_hash))) {
-            min_log_start_ = position_;
-            report_damage("checkpoint log", position_ - 1);
-            page_chain_ = {};
-          }
-        }
-        if (position_ >= log_superblock_.log_end) {
-          area_ = Area::kNone;
-        }
-      });
+  const PageRun run =
+      checkpointer_.get_space().locate_pages(position_, log_superblock_.log_end - position_);
+  read_blocks(run.first_block, run.block_count, [this](std::span<const std::byte> pages) {
+    // Released pages may have been overwritten during the read.
+    const uint64_t start = std::max(checkpointer_.get_superblock().log_start, min_log_start_);
+    if (position_ < start) {
+      start_area(Area::kCheckpointLog, start);
+      pages = {};
+    }
+    for (; !pages.empty(); pages = pages.subspan(kBlockSize)) {
+      const bool is_last = ++position_ == log_superblock_.log_end;
+      const CheckpointPage page(pages.first(kBlockSize));
+      if (!page.is_intact() || !page_chain_.append_page(page) ||
+          (is_last && !page_chain_.ends_with(log_superblock_.last_page_hash))) {
+        min_log_start_ = position_;
+        report_damage("checkpoint log", position_ - 1);
+        page_chain_ = {};
+      }
+    }
+    if (position_ >= log_superblock_.log_end) {
+      area_ = Area::kNone;
+    }
+  });
 }
 
 void MetadataScrubber::report_damage(std::string_view area_name, uint64_t position) {
@@ -177,7 +179,8 @@ void MetadataScrubber::check_overflow() {
     min_log_start_ = std::max(min_log_start_, overflow_end);
     start_repair();
   }
-  overflow_timer_.start(kOverflowCheckInterval, device_.bind_callback([this] { check_overflow(); }));
+  overflow_timer_.start(kOverflowCheckInterval,
+                        device_.bind_callback([this] { check_overflow(); }));
 }
 
 void MetadataScrubber::start_repair() {
@@ -198,8 +201,7 @@ void MetadataScrubber::schedule_repair_step() {
           checkpointer_.request_checkpoint();
         } else if (journal_.get_durable_position() >= min_journal_end_) {
           is_repairing_ = false;
-          spdlog::info("the metadata has been rewritten (store_id={})",
-                       superblock.store_id);
+          spdlog::info("the metadata has been rewritten (store_id={})", superblock.store_id);
           return;
         }
         journal_.commit_change(change::Padding{}, Journal::Commit::kAtOnce);

@@ -11,8 +11,8 @@ namespace steadydisk {
 // it moves an overflowed checkpoint log back into its ring, once the state fits that.
 class MetadataScrubber {
  public:
-  MetadataScrubber(EventLoop& loop, StoreDevice& device, BackgroundScheduler& scheduler, Journal& journal,
-                   Checkpointer& checkpointer);
+  MetadataScrubber(EventLoop& loop, StoreDevice& device, BackgroundScheduler& scheduler,
+                   Journal& journal, Checkpointer& checkpointer);
 
   // Does nothing while a scrub is in progress.
   void start_scrub();

@@ -76,17 +76,18 @@ class Recovery {
                               JournalIdentity{superblock_.store_id, superblock_.generation},
                               superblock_.journal_start);
       torn_write_detector_.emplace(*journal_reader_);
-      core_->checkpoint_space->load_index(superblock_.overflow_index, [this] { replay_checkpoint_log(); });
+      core_->checkpoint_space->load_index(superblock_.overflow_index,
+                                          [this] { replay_checkpoint_log(); });
     });
   }
 
   void replay_checkpoint_log() {
-    checkpoint_replay_.emplace(core_->loop, core_->device, *core_->checkpoint_space, superblock_, core_->state, on_release_,
-                               [this](ReplayStarts replay_starts) {
+    checkpoint_replay_.emplace(core_->loop, core_->device, *core_->checkpoint_space, superblock_,
+                               core_->state, on_release_, [this](ReplayStarts replay_starts) {
                                  checkpoint_replay_.reset();
-                                 core_->checkpointer.emplace(core_->device, core_->scheduler, *core_->checkpoint_space,
-                                                             core_->state, superblock_,
-                                                             std::move(replay_starts));
+                                 core_->checkpointer.emplace(core_->device, core_->scheduler,
+                                                             *core_->checkpoint_space, core_->state,
+                                                             superblock_, std::move(replay_starts));
                                  replay_journal();
                                });
   }
@@ -213,7 +214,8 @@ class Recovery {
       if (torn != tail.end()) {
         count_rare_path<"store.torn_tail">();
         encoder.encode(Change(change::TruncateLog{member_id, torn->position.index}));
-        for (const SlotList& slots : replica.get_tail_slots() | std::views::drop(torn - tail.begin())) {
+        for (const SlotList& slots :
+             replica.get_tail_slots() | std::views::drop(torn - tail.begin())) {
           truncated_slots_.insert(truncated_slots_.end(), slots.begin(), slots.end());
         }
       }

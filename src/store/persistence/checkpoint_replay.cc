@@ -29,9 +29,10 @@ MemberId get_member_id(const Change& change) {
 
 }  // namespace
 
-CheckpointReplay::CheckpointReplay(EventLoop& loop, StoreDevice& device, const CheckpointSpace& space,
-                                   const Superblock& superblock, StoreState& state,
-                                   ReleaseObserver on_release, Callback<ReplayStarts> on_done)
+CheckpointReplay::CheckpointReplay(EventLoop& loop, StoreDevice& device,
+                                   const CheckpointSpace& space, const Superblock& superblock,
+                                   StoreState& state, ReleaseObserver on_release,
+                                   Callback<ReplayStarts> on_done)
     : loop_(loop),
       device_(device),
       space_(space),
@@ -64,7 +65,8 @@ void CheckpointReplay::read_window(const Buffer& memory) {
   const uint64_t end = std::min(superblock_.log_end, start + memory.size() / kBlockSize);
   Window& window = windows_.emplace_back(Window{memory.get_slice(0, (end - start) * kBlockSize)});
   while (read_position_ < end) {
-    const PageRun run = space_.locate_pages(read_position_, std::min(kPagesPerRead, end - read_position_));
+    const PageRun run =
+        space_.locate_pages(read_position_, std::min(kPagesPerRead, end - read_position_));
     const uint64_t count = run.block_count;
     ++window.pending_read_count;
     device_.read_blocks(run.first_block,

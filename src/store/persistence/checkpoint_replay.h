@@ -15,8 +15,9 @@ class CheckpointReplay {
  public:
   // Moves the result into `state` before `on_done`. An error is reported to `device` instead.
   // `on_release` runs on several threads, and its target must outlive the replay.
-  CheckpointReplay(EventLoop& loop, StoreDevice& device, const CheckpointSpace& space, const Superblock& superblock,
-                   StoreState& state, ReleaseObserver on_release, Callback<ReplayStarts> on_done);
+  CheckpointReplay(EventLoop& loop, StoreDevice& device, const CheckpointSpace& space,
+                   const Superblock& superblock, StoreState& state, ReleaseObserver on_release,
+                   Callback<ReplayStarts> on_done);
 
   // An estimate of the most memory that a replay needs beside the state.
   static uint64_t get_max_memory_bytes(const Geometry& geometry);

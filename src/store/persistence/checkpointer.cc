@@ -27,8 +27,8 @@ size_t get_max_checkpoint_bytes(const Geometry& geometry) {
 }  // namespace
 
 Checkpointer::Checkpointer(StoreDevice& device, BackgroundScheduler& scheduler,
-                           CheckpointSpace& space, const StoreState& state, const Superblock& superblock,
-                           ReplayStarts replay_starts)
+                           CheckpointSpace& space, const StoreState& state,
+                           const Superblock& superblock, ReplayStarts replay_starts)
     : device_(device),
       scheduler_(scheduler),
       space_(space),
@@ -220,7 +220,8 @@ void Checkpointer::take_frame() {
 }
 
 void Checkpointer::commit_checkpoint(std::unique_ptr<BackgroundScheduler::Permit> permit) {
-  std::optional<std::vector<BlockWrite>> index_writes = space_.prepare_index(checkpoint_->superblock);
+  std::optional<std::vector<BlockWrite>> index_writes =
+      space_.prepare_index(checkpoint_->superblock);
   if (!index_writes) {
     report_exhaustion();
     return;

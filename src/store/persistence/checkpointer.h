@@ -19,8 +19,8 @@ namespace steadydisk {
 class Checkpointer {
  public:
   // `superblock` is durable in both copies, and `state` reflects its checkpoint log.
-  Checkpointer(StoreDevice& device, BackgroundScheduler& scheduler, CheckpointSpace& space, const StoreState& state,
-               const Superblock& superblock, ReplayStarts replay_starts);
+  Checkpointer(StoreDevice& device, BackgroundScheduler& scheduler, CheckpointSpace& space,
+               const StoreState& state, const Superblock& superblock, ReplayStarts replay_starts);
 
   // The size of the queued frames at which batches wait.
   static uint64_t get_max_queue_bytes(const Geometry& geometry);
