@@ -20,5 +20,5 @@ had the grant before its own, which after an abort is the destination's.
 **Test.** `StaleGatewayTest.AbortFailsIfTheDestinationHasForgottenItsWrite`,
 `AbortFailsIfTheDestinationWritesAfterForgettingItsRelease` and `FailedAbortLetsAGroupPeerTakeOver`.
 
-**Cost.** One barrier for each abort. If the source also restarts between its renewal and its report, the late write
-goes unreported.
+**Cost.** One barrier for each abort. [bug-handover-evidence.md](bug-handover-evidence.md) made the report survive
+the source's restarts.

@@ -326,6 +326,7 @@ void merge_attachment(VolumeRecords& records, const VolumeEvidence& evidence, bo
   volume.set_gateway(gateway);
   volume.set_grant(assignment->grant());
   volume.set_first_grant(assignment->first_grant());
+  volume.set_handover_grant(assignment->handover_grant());
   volume.set_consistency_group_id(assignment->consistency_group_id());
   *volume.mutable_limits() = assignment->limits();
   if (standby != nullptr && standby->second->grant() == highest_grant &&

@@ -93,6 +93,9 @@ bool Assignment::set_header(const proto::VolumeAssignment& received) {
   reduced.clear_groups();
   reduced.clear_origin_groups();
   reduced.clear_access_tickets();
+  if (reduced.is_standby()) {
+    reduced.set_handover_grant(reduced.grant());
+  }
   header = reduced;  // Unlike a move, a copy drops the cleared elements.
   if (header.origin_snapshot_epoch() == 0) {
     origin_groups.reset();

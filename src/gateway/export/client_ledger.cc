@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/export_name.h"
+#include "gateway/export/attachment.h"
 
 namespace steadydisk {
 namespace {
@@ -24,7 +25,8 @@ bool is_export_assigned(const proto::ExportClient& client, const proto::VolumeAs
                               &proto::SnapshotExport::epoch) > 0;
   }
   const bool is_renewal = header.grant() != 0 && !header.is_standby() &&
-                          header.first_grant() != 0 && header.first_grant() <= client.grant();
+                          header.first_grant() != 0 &&
+                          get_known_handover_grant(header) <= client.grant();
   return !client.has_export_ended() && (header.grant() == client.grant() || is_renewal);
 }
 

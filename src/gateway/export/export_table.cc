@@ -160,7 +160,8 @@ void ExportTable::update_sessions(uint64_t volume_id, Entry& entry) {
   const proto::VolumeAssignment& header = entry.get_header();
   clients_.update_exports(volume_id, header);
   if (const auto displaced = displaced_grants_.find(volume_id);
-      displaced != displaced_grants_.end() && displaced->second != header.grant()) {
+      displaced != displaced_grants_.end() &&
+      (header.grant() == 0 || displaced->second <= get_known_handover_grant(header) + 1)) {
     displaced_grants_.erase(displaced);
   }
   if (entry.session && entry.session->get_attachment().can_continue(header)) {
@@ -259,7 +260,7 @@ bool ExportTable::advance_attachments(uint64_t min_restart_count) {
     // After a restart, only the groups show a writer between a client's grant and the present one.
     if (!attachment.can_continue(entry.get_header()) ||
         (attachment.get_state() == State::kFenced &&
-         clients_.has_client_before(volume_id, entry.session->get_earlier_grant()))) {
+         clients_.has_client_before(volume_id, entry.session->get_handover_grant()))) {
       // Another writer has intervened, so the old clients must not continue under the new grant.
       count_rare_path<"gateway.renewal_refused">();
       drop_session(volume_id, entry);
@@ -299,11 +300,10 @@ bool ExportTable::advance_attachments(uint64_t min_restart_count) {
       if (blocked_clock_ids.contains(entry.snapshot_clock_id) || has_ended_peer_ahead(entry)) {
         return false;
       }
-      // If this is an abort's grant, the one before is the destination's. Only the manager knows.
-      if (const uint64_t grant = attachment.get_grant().number;
-          entry.session->get_earlier_grant() + 1 == grant &&
-          entry.get_header().first_grant() + 1 < grant) {
-        displaced_grants_[volume_id] = grant;
+      // An abort's grant follows its destination's.
+      if (const uint64_t grant = entry.session->get_handover_grant();
+          grant > get_known_handover_grant(entry.get_header())) {
+        displaced_grants_[volume_id] = grant + 1;
       }
       entry.session->start_serving();
       use_grant_if_ready(entry, min_restart_count);
@@ -318,6 +318,9 @@ void ExportTable::use_grant_if_ready(Entry& entry, uint64_t min_restart_count) {
   VolumeSession& session = *entry.session;
   const Attachment& attachment = session.get_attachment();
   if (attachment.get_state() == State::kServing) {
+    // The manager's copy of the clients can arrive after the opening.
+    clients_.end_session_clients(entry.get_header().volume_id(),
+                                 std::max<uint64_t>(session.get_handover_grant(), 1) - 1);
     clients_.renew_clients(entry.get_header().volume_id(), attachment.get_grant().number);
   }
   const Attachment::Grant grant =

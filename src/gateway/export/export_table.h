@@ -100,7 +100,7 @@ class ExportTable {
   std::set<uint64_t> starting_volume_ids_;
   std::set<uint64_t> promoted_volume_ids_;
   Grants saved_grants_;
-  // By volume_id: the assigned grant, if the clients of the attachment's earlier grant have failed.
+  // By volume_id: the grant after that of a writer which the manager may not know to have begun.
   std::map<uint64_t, uint64_t> displaced_grants_;
 };
 

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/rare_path.h"
+#include "gateway/export/handover_record.h"
 
 namespace steadydisk {
 namespace {
@@ -27,6 +28,10 @@ void FenceRound::start_reads() {
     read_attachment(next_read_index_++, 0);
   }
   if (reading_indexes_.empty()) {
+    AttachmentEpoch& planned = options_.fence.attachment;
+    planned.restart_count =
+        std::max(planned.restart_count,
+                 encode_handover_grant(options_.volume_id, planned.grant, options_.handover_grant));
     start_fences();
   }
 }
@@ -38,9 +43,8 @@ void FenceRound::read_attachment(size_t index, Term previous_term) {
       owner_.handle_newer_attachment(found);
       return;
     }
-    if (found.grant < planned.grant) {
-      earlier_grant_ = std::max(earlier_grant_, found.grant);
-    }
+    options_.handover_grant = std::max(
+        options_.handover_grant, decode_handover_grant(options_.volume_id, found, planned.grant));
     CommitStream& stream = clients_[index]->get_stream();
     const Term term = stream.get_watermark().term;
     // `found` may follow the barrier in the log, and be lost. A successor could then use a restart

@@ -15,6 +15,8 @@ class FenceRound {
  public:
   struct Options {
     Fence fence;  // Its restart count is a minimum.
+    uint64_t volume_id = 0;
+    uint64_t handover_grant = 0;  // A minimum too. See handover_record.h.
     size_t group_count = 0;
     // In a renewal, the first groups have the session's previous fence. That is their condition.
     size_t owned_group_count = 0;
@@ -27,8 +29,7 @@ class FenceRound {
   // Returns true once the fence has committed in every group.
   bool record_commit();
   uint64_t get_restart_count() const { return options_.fence.attachment.restart_count; }
-  // The highest grant below the fence's own that a group had.
-  uint64_t get_earlier_grant() const { return earlier_grant_; }
+  uint64_t get_handover_grant() const { return options_.handover_grant; }
   // The lowest index of a group that has not answered.
   size_t get_awaited_index() const;
 
@@ -44,7 +45,6 @@ class FenceRound {
   size_t next_read_index_ = options_.owned_group_count;
   size_t next_fence_index_ = 0;
   size_t committed_count_ = 0;
-  uint64_t earlier_grant_ = 0;
 };
 
 }  // namespace steadydisk

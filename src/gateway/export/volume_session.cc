@@ -215,6 +215,7 @@ void VolumeSession::update_assignment() {
   const proto::VolumeAssignment& header = assignment_->header;
   if (attachment_) {
     attachment_->update_assignment(header);
+    handover_grant_ = std::max(handover_grant_, get_known_handover_grant(header));
     requests_.set_limits(header.limits().iops(), header.limits().bytes_per_second());
   }
   groups_.update_clients();
@@ -255,13 +256,15 @@ void VolumeSession::start_fence_round(uint64_t min_restart_count) {
   fence_round_ = std::make_unique<FenceRound>(
       groups_.get_clients(),
       FenceRound::Options{.fence = {{grant.number, min_restart_count}, session_id_},
+                          .volume_id = assignment_->header.volume_id(),
+                          .handover_grant = handover_grant_,
                           .group_count = get_group_count(grant.size_bytes),
                           .owned_group_count = is_renewal ? get_group_count(size_) : 0},
       *this);
 }
 
 void VolumeSession::handle_fence_commit() {
-  earlier_grant_ = std::max(earlier_grant_, fence_round_->get_earlier_grant());
+  handover_grant_ = std::max(handover_grant_, fence_round_->get_handover_grant());
   if (!fence_round_->record_commit()) {
     return;
   }

@@ -44,8 +44,8 @@ class VolumeSession final : public GroupClient::Owner {
   // answer.
   std::optional<bool> poll_earlier_promotion();
   void start_fence(uint64_t min_restart_count);
-  // The highest grant below its own that the opening found in a group.
-  uint64_t get_earlier_grant() const { return earlier_grant_; }
+  // From kFenced on: the last grant with which the volume's writer has changed.
+  uint64_t get_handover_grant() const { return handover_grant_; }
   void start_serving();  // As the writer or as a standby.
 
   // Fails all present and future requests.
@@ -83,7 +83,7 @@ class VolumeSession final : public GroupClient::Owner {
   uint64_t session_id_ = context_.pool.get_runtime().random.draw_bits() | 1;
   Callback<> on_change_;
   std::optional<Attachment> attachment_;  // Empty for a snapshot.
-  uint64_t earlier_grant_ = 0;
+  uint64_t handover_grant_ = 0;
   bool is_promotion_queried_ = false;
   std::optional<bool> has_earlier_promotion_;
   bool are_epochs_queried_ = false;

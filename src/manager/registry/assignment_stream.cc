@@ -39,6 +39,7 @@ void fill_assignment(const ClusterState& state, const VolumeState& volume,
     assignment.set_grant(get_standby_grant(volume));
   }
   assignment.set_first_grant(record.first_grant());
+  assignment.set_handover_grant(record.handover_grant());
   if (record.has_origin()) {
     assignment.set_origin_snapshot_epoch(get_referenced_snapshot(state, record.origin()).epoch());
   }

@@ -140,6 +140,7 @@ void finish_migration(ClusterState& state, VolumeState& volume) {
   count_rare_path<"manager.migration_finished">();
   for (VolumeState* peer : reserve_attached_peers(state, volume)) {
     peer->record.set_grant(get_standby_grant(*peer));
+    peer->record.set_handover_grant(peer->record.grant());
     peer->record.add_former_gateways(peer->record.gateway());
     peer->record.set_gateway(peer->record.standby_gateway());
     peer->record.clear_standby_gateway();

@@ -222,7 +222,9 @@ class MigrationTask final : public AdminTask {
   Result<> check_abort_in_time(VolumeState& volume) const {
     for (const VolumeState* peer : state_.list_epoch_peers(volume)) {
       if (request_.action() == Request::ABORT && !request_.force() &&
-          peer->record.late_abort_grant() == peer->record.grant() && peer->record.grant() != 0) {
+          peer->record.late_abort_grant() == peer->record.abort_grant() &&
+          peer->record.abort_grant() > peer->record.first_grant() &&
+          !peer->record.gateway().empty()) {
         return make_error(ErrorCode::kFailedPrecondition,
                           "the destination had taken volume '{}' over before it was fenced, and "
                           "may have written; the volume is back on gateway '{}', but its guest "

@@ -253,7 +253,8 @@ Result<> check_api_call_is_bound(const Request& request) {
 }
 
 uint64_t compute_attachment_id(const proto::VolumeRecord& volume) {
-  const std::string text = fmt::format("{} {} {} {}", volume.id(), volume.first_grant(),
+  const std::string text = fmt::format("{} {} {} {}", volume.id(),
+                                       std::max(volume.first_grant(), volume.handover_grant()),
                                        volume.gateway(), volume.standby_gateway());
   return volume.gateway().empty() ? 0 : compute_hash(std::as_bytes(std::span(text))) | 1;
 }

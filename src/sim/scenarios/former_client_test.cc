@@ -54,6 +54,12 @@ class FormerClientTest : public ClusterFixture {
     get_gateway(0).start();
     world.run_for(2s);
   }
+  // Blocks the messages from the nodes to gateway0.
+  void set_node_replies_blocked(bool is_blocked) {
+    for (const auto& node : cluster.get_nodes()) {
+      world.get_network().set_link_blocked(node->get_name(), "gateway0", is_blocked);
+    }
+  }
   void restart_manager() {
     cluster.get_managers().front()->crash(CrashKind::kKill);
     cluster.get_managers().front()->start();
@@ -263,6 +269,57 @@ TEST_F(FormerClientTest, SourceGuestDoesNotContinueAfterAForcedAbortOfAWritingDe
   (void)execute_request("migrate_volumes { names: 'v' action: ABORT force: true }");
   start_gateway();
   expect_only_old_process_refused();
+}
+
+TEST_F(FormerClientTest, ClientContinuesAfterARestartDuringTwoRenewals) {
+  volume = connect_client(kOldProcessId);
+  set_node_replies_blocked(true);
+  (void)execute_request("set_consistency_group { names: 'v' consistency_group: 'g' }");
+  (void)execute_request("resize_volume { name: 'v' size_bytes: 8388608 }");
+  kill_gateway();
+  set_node_replies_blocked(false);
+  start_gateway();
+  volume = connect_client(kOldProcessId);
+  ASSERT_TRUE(volume);
+  EXPECT_TRUE(write_chunk(0, 2));
+}
+
+TEST_F(FormerClientTest, SourceThatDiesAfterItsOpeningFenceStillFindsTheHandover) {
+  ASSERT_TRUE(execute_request("migrate_volumes { names: 'v' gateway: 'gateway1' }"));
+  kill_gateway_with_client(kOldProcessId);
+  world.get_network().set_partitioned("gateway1", "manager0", true);
+  volume = open_export("v", 1);
+  ASSERT_TRUE(write_chunk(0, 2));
+  volume.reset();
+  (void)execute_request("migrate_volumes { names: 'v' action: ABORT force: true }");
+  set_node_replies_blocked(true);
+  start_gateway();
+  kill_gateway();
+  set_node_replies_blocked(false);
+
+  // The fence of this process commits, and nothing else of it lasts.
+  world.get_network().set_partitioned("gateway0", "manager0", true);
+  state_file.get_options().save_error_probability = 1;
+  start_gateway();
+  world.run_for(10s);
+  kill_gateway();
+  state_file.get_options().save_error_probability = 0;
+  world.get_network().set_partitioned("gateway0", "manager0", false);
+  start_gateway();
+  expect_only_old_process_refused();
+}
+
+TEST_F(FormerClientTest, AttachmentIdChangesInAMigrationAwayAndBack) {
+  const auto get_attachment_id = [this] {
+    return execute_request("list_volumes {}").value().volumes(0).attachment_id();
+  };
+  const uint64_t first_id = get_attachment_id();
+  migrate_volume("gateway1");
+  migrate_volume("gateway0");
+  const uint64_t second_id = get_attachment_id();
+  EXPECT_NE(second_id, first_id);
+  ASSERT_TRUE(execute_request("resize_volume { name: 'v' size_bytes: 8388608 }"));
+  EXPECT_EQ(get_attachment_id(), second_id);
 }
 
 }  // namespace
