@@ -18,5 +18,4 @@ request id: it takes several requests with a new grant each time, so no stored a
 
 **Test.** `RequestOrderTest`, and `tests/e2e/test_unfinished_operations.py` for the refusal.
 
-**Cost and limits.** A deletion takes one id. A command without a request id that resends its creation is protected for 16 s
-after the deletion, and only under the leader that ran the deletion.
+**Cost and limits.** A deletion takes one id. [bug-resent-creation.md](bug-resent-creation.md) covers a command without a request id.

@@ -26,4 +26,8 @@ deletion followed it.
 All six failed before the fix.
 
 **Cost and limits.** Two Protobuf fields. The whole protection needs both the command line and the leading manager of
-0.2.1. Progress that 0.2.0 recorded for the wrong import cannot be recognized, so such an import must be aborted.
+0.2.1.
+
+**Repair.** Progress that 0.2.0 recorded for the wrong import cannot be recognized, and that import may also have written blocks that the stream does not
+cover. So the manager now records which offsets came with a checked volume id. From any other, the client restores the base and applies the whole stream
+(`ImportProgressTest`). An import that an older command or leader has advanced therefore loses its progress.

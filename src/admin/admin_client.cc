@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "access/manager_policy.h"
 
@@ -15,6 +16,14 @@ constexpr uint64_t kRequestIdBit = 1;
 
 double convert_to_seconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
+}
+
+// Such a request can end an attachment, or destroy data, that is newer than itself.
+bool is_destructive(const proto::AdminRequest& request) {
+  return request.has_delete_volumes() || request.has_delete_snapshots() ||
+         request.has_detach_volumes() || request.has_fence_gateway() ||
+         request.has_revert_volumes() || request.has_abort_reverts() ||
+         request.migrate_volumes().action() != proto::MigrateVolumes::START;
 }
 
 }  // namespace
@@ -52,10 +61,10 @@ void AdminClient::repeat_requests() {
   }
 }
 
-void AdminClient::start_attempt(const PendingRequest& pending) {
+void AdminClient::start_attempt(PendingRequest& pending) {
   const proto::AdminRequest& request = pending.message.admin_request();
-  if (link_.get_last_leader_time() == Instant::min() && !is_read_only_request(request)) {
-    return;  // The manager's version is not yet known.
+  if (!link_.is_connected()) {
+    return;  // The next leader's version is not yet known.
   }
   if (is_read_only_request(request) || link_.get_version() < 2) {
     send_or_refuse(pending, nullptr);
@@ -73,10 +82,11 @@ void AdminClient::send_with_clock(PendingRequest& pending, const proto::CatalogC
     *request.mutable_issue_clock() = clock;
   }
   request.mutable_issue_clock()->set_leader_time_ns(clock.leader_time_ns());
+  request.mutable_issue_clock()->set_is_resent(pending.was_sent);
   send_or_refuse(pending, &clock);
 }
 
-void AdminClient::send_or_refuse(const PendingRequest& pending, const proto::CatalogClock* clock) {
+void AdminClient::send_or_refuse(PendingRequest& pending, const proto::CatalogClock* clock) {
   const proto::AdminRequest& request = pending.message.admin_request();
   const auto refuse_request = [&](ErrorCode code, const char* message) {
     complete_request(request.request_id(), make_error(code, "{}", message));
@@ -99,7 +109,15 @@ void AdminClient::send_or_refuse(const PendingRequest& pending, const proto::Cat
               request.migrate_volumes().forget_clients())) {
     refuse_request(ErrorCode::kUnsupportedVersion,
                    "--forget-clients needs a leading manager of release 0.2.1 or later");
+  } else if (pending.was_sent && is_destructive(request) &&
+             (clock == nullptr || pending.order_epoch != clock->order_epoch())) {
+    refuse_request(ErrorCode::kUnavailable,
+                   "the request was interrupted, and is not repeated because a manager of an older "
+                   "release has led; check whether it has taken effect");
   } else {
+    if (!std::exchange(pending.was_sent, true) && clock != nullptr) {
+      pending.order_epoch = clock->order_epoch();
+    }
     link_.send(pending.message);
   }
 }

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -41,13 +42,15 @@ class AdminClient {
     Instant start_time;
     Callback<Result<proto::AdminReply>> on_done;
     std::function<bool()> is_cancelled;
+    bool was_sent = false;
+    std::optional<uint64_t> order_epoch;  // Of the first send. None under release 0.1.0.
   };
 
   void repeat_requests();
-  void start_attempt(const PendingRequest& pending);
+  void start_attempt(PendingRequest& pending);
   void send_with_clock(PendingRequest& pending, const proto::CatalogClock& clock);
   // `clock` is null for a manager of release 0.1.0, and for a read-only request.
-  void send_or_refuse(const PendingRequest& pending, const proto::CatalogClock* clock);
+  void send_or_refuse(PendingRequest& pending, const proto::CatalogClock* clock);
   void handle_message(const proto::FromManager& message);
   void check_timeouts();
   void complete_request(uint64_t request_id, Result<proto::AdminReply> result);

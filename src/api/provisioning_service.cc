@@ -46,6 +46,7 @@ void fill_response(const proto::AdminReply& reply, v1::Snapshot& response) {
   for (const proto::SnapshotInfo& info : reply.snapshots()) {
     convert_snapshot(info, response);
   }
+  response.set_is_preexisting(!reply.existing_snapshots().empty());
 }
 
 void fill_response(const proto::AdminReply& reply, v1::ListVolumesResponse& response) {

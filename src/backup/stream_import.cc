@@ -47,11 +47,18 @@ class ImportSession {
             cause, is_superseded(cause) ? Result<>() : cancel_import(/*deletes_volume=*/false));
       }
     }
-    const uint64_t resumed_offset = state_.applied_offset();
-    const Result<> result =
-        start_writes(resumed_offset).and_then([&] { return apply_records(reader); }).and_then([&] {
-          return create_snapshot();
-        });
+    // Release 0.2.0 can have recorded the progress of an earlier volume's import, and have let that
+    // one write here. Without a checked offset, the import therefore starts again from the base.
+    const uint64_t resumed_offset =
+        state_.checked_offset() == state_.applied_offset() ? state_.applied_offset() : 0;
+    const Result<> result = start_writes(resumed_offset)
+                                .and_then([&] {
+                                  return is_resumed && resumed_offset == 0
+                                             ? restore_base(client_, get_pair())
+                                             : Result<>();
+                                })
+                                .and_then([&] { return apply_records(reader); })
+                                .and_then([&] { return create_snapshot(); });
     if (result) {
       return StreamSummary{header, reader.get_position(), resumed_offset};
     }

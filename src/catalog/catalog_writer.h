@@ -56,6 +56,7 @@ class CatalogWriter {
 
   // Random for each leadership. Zero before start_committing().
   uint64_t get_session_id() const { return leadership_.record.session_id(); }
+  uint64_t get_order_epoch() const { return leadership_.record.order_epoch(); }
 
   // The number of transactions that are not yet durable.
   size_t get_backlog() const { return transactions_.size(); }

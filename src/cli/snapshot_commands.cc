@@ -1,5 +1,6 @@
 #include "cli/snapshot_commands.h"
 
+#include <algorithm>
 #include <memory>
 #include <set>
 
@@ -105,6 +106,37 @@ Result<> create_all_snapshots(const CommandContext& context, const proto::AdminR
   });
 }
 
+// Reports as created only the snapshots that contain every write which preceded the command.
+void print_new_snapshots(const CommandContext& context, const proto::SnapshotSelection& selection,
+                         proto::AdminReply reply) {
+  const proto::CatalogClock& clock = reply.catalog_clock();
+  // Release 0.2.0 lists an existing snapshot like a new one, if the request names no other.
+  if (selection.if_not_exists() && selection.names_size() == 1 && clock.next_id() != 0 &&
+      !clock.checks_subject_id()) {
+    *reply.mutable_existing_snapshots() = selection.names();
+  }
+  if (!reply.existing_snapshots().empty()) {
+    const proto::SnapshotName& first = reply.existing_snapshots(0);
+    const int other_count = reply.existing_snapshots_size() - 1;
+    fmt::print(stderr,
+               "kept the existing snapshot {}@{}{}, without the writes since its creation\n",
+               first.volume(), first.snapshot(),
+               other_count > 0 ? fmt::format(" and {} more", other_count) : "");
+  }
+  std::set<std::string> existing_names;
+  for (const proto::SnapshotName& name : reply.existing_snapshots()) {
+    existing_names.insert(name.volume() + "@" + name.snapshot());
+  }
+  auto& snapshots = *reply.mutable_snapshots();
+  snapshots.erase(
+      std::remove_if(snapshots.begin(), snapshots.end(),
+                     [&](const proto::SnapshotInfo& info) {
+                       return existing_names.contains(info.volume() + "@" + info.name());
+                     }),
+      snapshots.end());
+  print_changed_snapshots(context, reply, "created");
+}
+
 Result<> run_create(const CommandContext& context, const SnapshotArguments& arguments) {
   return parse_selection(arguments).and_then([&](const proto::SnapshotSelection& selection) {
     proto::AdminRequest request;
@@ -112,7 +144,9 @@ Result<> run_create(const CommandContext& context, const SnapshotArguments& argu
     request.mutable_create_snapshots()->set_resume(arguments.is_resumed);
     return arguments.selects_all && !arguments.is_resumed && !arguments.if_not_exists
                ? create_all_snapshots(context, request)
-               : change_snapshots(context, std::move(request), "created");
+               : context.send_request(std::move(request)).map([&](proto::AdminReply reply) {
+                   print_new_snapshots(context, selection, std::move(reply));
+                 });
   });
 }
 

@@ -41,6 +41,7 @@ class ManagerLink {
   std::vector<proto::EtcdMemberInfo> list_alarmed_etcd_members() const;
   // When a leading manager last sent anything, KeepAlive included. Instant::min() if none has.
   Instant get_last_leader_time() const { return last_leader_time_; }
+  bool is_connected() const { return leader_ != nullptr; }
 
  private:
   struct Endpoint {

@@ -5,4 +5,4 @@ add_subdirectory(registry)
 add_subdirectory(repair)
 add_subdirectory(tasks)
 add_component(manager DEPENDS steadydisk_manager_repair steadydisk_manager_tasks steadydisk_restore
-                      TEST_DEPENDS steadydisk_simio)
+                      TEST_DEPENDS steadydisk_admin steadydisk_simio)

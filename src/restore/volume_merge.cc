@@ -205,6 +205,7 @@ void end_operations(proto::VolumeRecord& volume) {
   // Another client may have begun to undo the import.
   if (volume.has_import_state()) {
     volume.mutable_import_state()->clear_applied_offset();
+    volume.mutable_import_state()->clear_checked_offset();
     volume.mutable_import_state()->clear_grant();
   }
 }

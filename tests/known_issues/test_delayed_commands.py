@@ -3,26 +3,24 @@
 import subprocess
 
 from known_issues.expectations import expect_true, fails_usually, poll_until
-from known_issues.steps import restart_daemon
-from support.cluster import MIB, OLD_BINARY, wait_until
+from support.cluster import BINARY, MIB, OLD_BINARY, wait_until
 from support.process_cluster import ProcessCluster
 from support.relay import Relay
 
 
 @fails_usually
-def test_delayed_command_of_the_old_release_deletes_no_newer_snapshot(
+def test_delayed_command_under_a_leader_of_the_old_release_deletes_no_newer_snapshot(
         process_cluster: ProcessCluster) -> None:
     cluster = process_cluster
-    cluster.binaries["manager-0"] = OLD_BINARY  # It creates the cluster at version 1.
+    cluster.binaries["manager-0"] = OLD_BINARY
     cluster.start_cluster(nodes=3)
-    restart_daemon(cluster, "manager-0")
     cluster.run_command("volume", "create", "disk", "--size", MIB)
     cluster.run_command("snapshot", "create", "disk@first")
     relay = Relay(cluster.stack, cluster.manager_addresses[0])
     relay.pause_pattern = b"first"
     config_path = cluster.directory / "relay.toml"
     config_path.write_text(f'managers = ["{relay.address}"]\n')
-    with subprocess.Popen([OLD_BINARY, "--config", config_path, "snapshot", "delete",
+    with subprocess.Popen([BINARY, "--config", config_path, "snapshot", "delete",
                            "disk@first"]) as command:
         wait_until(lambda: relay.is_paused() or command.poll() is not None, "the request is sent")
         cluster.run_command("snapshot", "delete", "disk@first")

@@ -28,17 +28,3 @@ def test_write_of_an_open_old_connection_does_not_follow_its_resend(
         os.read(descriptor, 1)
 
     expect_true(new_client.read_range(BLOCK_BYTES) == NEW_BLOCK, "the old write has landed last")
-
-
-@fails_always
-def test_repeated_snapshot_command_includes_earlier_writes(process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_cluster(nodes=3)
-    client = create_disk(cluster, EXTENT_BYTES, OLD_BLOCK)
-    cluster.run_command("snapshot", "create", "disk@first")
-    client.write_range(NEW_BLOCK)
-    result = cluster.run_command("snapshot", "create", "disk@first", "--if-not-exists", check=False)
-
-    expect_true(result.returncode != 0
-                or NbdClient(cluster, "disk@first").read_range(BLOCK_BYTES) == NEW_BLOCK,
-                "the command succeeds, and the snapshot lacks a write that preceded it")

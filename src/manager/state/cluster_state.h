@@ -37,6 +37,7 @@ class ClusterState {
   Result<bool> load_next_records(CatalogContents& contents);
 
   CatalogWriter& get_writer() { return writer_; }
+  const CatalogWriter& get_writer() const { return writer_; }
   ClusterId get_cluster_id() const { return cluster_.cluster_id(); }
   const proto::ClusterRecord& get_cluster_record() const { return cluster_; }
   // The result is above every id of this catalog, and differs from those of a lost, newer one.
@@ -47,6 +48,15 @@ class ClusterState {
   bool was_id_issued(uint64_t id) const { return steadydisk::was_id_issued(cluster_, id); }
   // Makes the next leader merge the catalog with what the nodes and gateways hold.
   void request_restore();
+  // These keep a resent creation from undoing a user's deletion. See ClusterRecord.
+  void record_volume_deletion(VolumeId id) {
+    cluster_.set_highest_deleted_volume_id(std::max(id, cluster_.highest_deleted_volume_id()));
+    writer_.put_record(cluster_);
+  }
+  void record_setting_deletion(uint64_t id) {
+    cluster_.set_setting_deletion_id(id);
+    writer_.put_record(cluster_);
+  }
   // Only for raise_cluster_version().
   void set_format_version(uint32_t version) {
     cluster_.set_format_version(version);

@@ -84,13 +84,13 @@ AdminService::AdminService(const AdminContext& context, const FailureDetector& d
 }
 
 void AdminService::handle_request(ConnectionId id, proto::AdminRequest request) {
-  if (request.has_get_status()) {
-    status_.handle_request(id, request);
-    return;
-  }
   // A deposed leader must not answer from its old catalog. An old clock only causes a refusal.
   if (!request.has_get_catalog_clock()) {
     context_.state.get_writer().confirm_leadership();
+  }
+  if (request.has_get_status()) {
+    status_.handle_request(id, request);
+    return;
   }
   const Result<> timely = check_request_delay(request, context_.get_time());
   if (const Result<> result = timely.and_then([&] { return admit_request(id, request); });
@@ -152,7 +152,9 @@ void AdminService::start_operation(Operation operation, const proto::AdminReques
       operation.first_error = found.error();
     }
   } else if (Result<AdminTasks> tasks =
-                 recent_deletions_.order_request(context_.state, request, context_.get_time())
+                 recent_deletions_
+                     .order_request(context_.state, request, !operation.tenant.empty(),
+                                    context_.get_time())
                      .and_then([&] { return check_request_order(context_.state, request); })
                      .and_then([&] { return plan_request(request, operation.reply); })) {
     stamp_subjects(context_.state, request);
@@ -192,7 +194,7 @@ Result<AdminTasks> AdminService::plan_request(const proto::AdminRequest& request
     case proto::AdminRequest::kDetachVolumes:
       return plan_detachment(context_, request.detach_volumes());
     case proto::AdminRequest::kCreateSnapshots:
-      return plan_snapshot_creation(context_, request);
+      return plan_snapshot_creation(context_, request, reply);
     case proto::AdminRequest::kDeleteSnapshots:
       return plan_snapshot_deletion(context_, request.delete_snapshots(), request.request_id());
     case proto::AdminRequest::kRevertVolumes:
@@ -224,7 +226,7 @@ Result<AdminTasks> AdminService::plan_request(const proto::AdminRequest& request
         return plan_retention_evidence(context_, request.protect_snapshots());
       });
     case proto::AdminRequest::kChangeImport:
-      return plan_import_change(context_, request.change_import());
+      return plan_import_change(context_, request);
     case proto::AdminRequest::kChangeSchedules:
       return scheduler_.change_schedules(request, reply).map([&] {
         return plan_retention_evidence(context_, request.change_schedules());

@@ -156,8 +156,16 @@ Result<> begin_import(VolumeState& volume, const proto::ChangeImport& request) {
 }
 
 Result<> apply_import_action(ClusterState& state, VolumeState& volume,
-                             const proto::ChangeImport& request) {
+                             const proto::ChangeImport& request, bool has_volume_id) {
   proto::VolumeRecord& record = volume.record;
+  const auto record_offset = [&] {
+    proto::ImportState& import_state = *record.mutable_import_state();
+    // After an unchecked offset, only a new start makes the later ones reliable.
+    const bool is_checked =
+        has_volume_id && import_state.checked_offset() == import_state.applied_offset();
+    import_state.set_applied_offset(request.applied_offset());
+    import_state.set_checked_offset(is_checked ? request.applied_offset() : 0);
+  };
   const auto issue_grant = [&] {
     record.set_grant(record.grant() + 1);
     record.mutable_import_state()->set_grant(record.grant());
@@ -173,13 +181,11 @@ Result<> apply_import_action(ClusterState& state, VolumeState& volume,
     case proto::ChangeImport::START_WRITES:
       return check_import_grant(volume, request.grant()).map([&] {
         record.mutable_import_state()->set_is_started(true);
-        record.mutable_import_state()->set_applied_offset(request.applied_offset());
+        record_offset();
         set_import_mark(state, volume, /*is_unfinished=*/true);
       });
     case proto::ChangeImport::RECORD_PROGRESS:
-      return check_import_grant(volume, request.grant()).map([&] {
-        record.mutable_import_state()->set_applied_offset(request.applied_offset());
-      });
+      return check_import_grant(volume, request.grant()).map(record_offset);
     case proto::ChangeImport::REFRESH:
       return check_import_grant(volume, request.grant());
     case proto::ChangeImport::CANCEL:
@@ -194,10 +200,12 @@ Result<> apply_import_action(ClusterState& state, VolumeState& volume,
 
 class ImportTask final : public AdminTask {
  public:
-  ImportTask(const AdminContext& context, const VolumeState& volume, proto::ChangeImport request)
+  ImportTask(const AdminContext& context, const VolumeState& volume,
+             const proto::AdminRequest& request)
       : AdminTask(context, volume.record.name()),
         volume_id_(volume.record.id()),
-        request_(std::move(request)) {}
+        request_(request.change_import()),
+        has_volume_id_(request.subject_id() != 0) {}
 
   Outcome advance_task(bool is_expired) override {
     VolumeState* volume = state_.find_volume(volume_id_);
@@ -225,7 +233,8 @@ class ImportTask final : public AdminTask {
           return allowed;
         }
       }
-      if (Result<> applied = apply_import_action(state_, *volume, request_); !applied) {
+      if (Result<> applied = apply_import_action(state_, *volume, request_, has_volume_id_);
+          !applied) {
         return applied;
       }
       if (action != proto::ChangeImport::REFRESH) {
@@ -276,6 +285,7 @@ class ImportTask final : public AdminTask {
 
   VolumeId volume_id_;
   proto::ChangeImport request_;
+  bool has_volume_id_;
   bool is_applied_ = false;
   uint64_t import_version_ = 0;
 };
@@ -303,12 +313,13 @@ Result<> access_snapshots(const LeaderContext& context, const proto::AccessSnaps
 }
 
 Result<AdminTasks> plan_import_change(const AdminContext& context,
-                                      const proto::ChangeImport& request) {
-  return find_ready_volume(context.state, request.volume()).map([&](const VolumeState* volume) {
-    AdminTasks tasks;
-    tasks.push_back(std::make_unique<ImportTask>(context, *volume, request));
-    return tasks;
-  });
+                                      const proto::AdminRequest& request) {
+  return find_ready_volume(context.state, request.change_import().volume())
+      .map([&](const VolumeState* volume) {
+        AdminTasks tasks;
+        tasks.push_back(std::make_unique<ImportTask>(context, *volume, request));
+        return tasks;
+      });
 }
 
 void set_import_mark(ClusterState& state, VolumeState& volume, bool is_unfinished) {

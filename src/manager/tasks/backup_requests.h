@@ -9,7 +9,7 @@ Result<> access_snapshots(const LeaderContext& context, const proto::AccessSnaps
                           proto::AdminReply& reply);
 
 Result<AdminTasks> plan_import_change(const AdminContext& context,
-                                      const proto::ChangeImport& request);
+                                      const proto::AdminRequest& request);
 
 // Has the volume's groups commit a new ImportMark, unless the latest one says the same.
 void set_import_mark(ClusterState& state, VolumeState& volume, bool is_unfinished);

@@ -8,10 +8,31 @@ namespace {
 // Also covers a client that repeats its request after AdminTimeouts::leader_timeout.
 constexpr Duration kRetention = 4 * kMaxRequestDelay;
 
+// The catalog keeps no deleted names, only evidence that one of them may be this request's.
+Result<> check_resent_creation(ClusterState& state, const proto::AdminRequest& request) {
+  const proto::ClusterRecord& cluster = state.get_cluster_record();
+  for (const std::string& name : request.create_volumes().names()) {
+    if (is_resent_across(request, cluster.highest_deleted_volume_id()) &&
+        state.find_volume(name) == nullptr) {
+      return refuse_outdated_request("volume", name, "possibly deleted");
+    }
+  }
+  if (is_resent_across(request, cluster.setting_deletion_id())) {
+    if (request.has_change_tenant() && !request.change_tenant().is_deletion()) {
+      return refuse_outdated_request("tenant", request.change_tenant().name(), "possibly deleted");
+    }
+    if (request.change_schedules().has_set_schedule()) {
+      return refuse_outdated_request("schedule", request.change_schedules().set_schedule().name(),
+                                     "possibly deleted");
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<> RecentDeletions::order_request(ClusterState& state, const proto::AdminRequest& request,
-                                        Instant now) {
+                                        bool is_from_tenant, Instant now) {
   while (!deletions_.empty() && now - deletions_.front().time > kRetention) {
     deletions_.pop_front();
   }
@@ -23,7 +44,10 @@ Result<> RecentDeletions::order_request(ClusterState& state, const proto::AdminR
     deleted_names.insert({"volume", request.change_import().volume()});
   }
   if (!deleted_names.empty()) {
-    deletions_.push_back({now, state.allocate_id(), std::move(deleted_names)});
+    deletions_.push_back({now, state.allocate_id(), is_from_tenant, std::move(deleted_names)});
+    if (tenant.is_deletion() || !request.change_schedules().delete_name().empty()) {
+      state.record_setting_deletion(deletions_.back().id);
+    }
   }
   if (!request.has_issue_clock()) {
     return {};
@@ -35,12 +59,14 @@ Result<> RecentDeletions::order_request(ClusterState& state, const proto::AdminR
     for (auto deletion = deletions_.rbegin();
          deletion != deletions_.rend() && deletion->id >= request.issue_clock().next_id();
          ++deletion) {
-      if (has_overlap(deletion->names, name)) {
+      // A tenant must not be able to refuse the snapshot of all volumes.
+      const bool is_for_all_volumes = name.kind == "snapshot" && name.volume.empty();
+      if (has_overlap(deletion->names, name) && !(deletion->is_from_tenant && is_for_all_volumes)) {
         return refuse_outdated_request(name.kind, name.name, "deleted");
       }
     }
   }
-  return {};
+  return check_resent_creation(state, request);
 }
 
 std::set<RecentDeletions::Name> RecentDeletions::collect_names(

@@ -9,11 +9,13 @@
 namespace steadydisk {
 
 // Keeps a delayed creation from undoing a later deletion of its name, which leaves no record to
-// stamp. Memory suffices, because a request expires after kMaxRequestDelay and with its leader.
+// stamp. Memory suffices for a first attempt, which expires after kMaxRequestDelay and with its
+// leader. A resent request is also checked against the catalog.
 class RecentDeletions {
  public:
   // Records a deletion, whether or not it will find anything. Fails for an overtaken creation.
-  Result<> order_request(ClusterState& state, const proto::AdminRequest& request, Instant now);
+  Result<> order_request(ClusterState& state, const proto::AdminRequest& request,
+                         bool is_from_tenant, Instant now);
 
  private:
   struct Name {
@@ -26,6 +28,7 @@ class RecentDeletions {
   struct Deletion {
     Instant time;
     uint64_t id = 0;  // From the catalog's allocator, which all leaders share.
+    bool is_from_tenant = false;
     std::set<Name> names;
   };
 

@@ -218,6 +218,9 @@ Result<> refuse_outdated_request(std::string_view kind, std::string_view name,
 
 proto::CatalogClock read_catalog_clock(const ClusterState& state, Instant now) {
   proto::CatalogClock clock;
+  if (state.get_cluster_record().format_version() < 2) {
+    clock.set_order_epoch(state.get_writer().get_order_epoch());
+  }
   clock.set_leader_time_ns(now.time_since_epoch() / 1ns);
   clock.set_next_id(state.get_next_id());
   clock.set_node_count(state.get_nodes().size());
@@ -298,6 +301,11 @@ Result<> check_request_order(ClusterState& state, const Request& request) {
     }
   }
   return {};
+}
+
+bool is_resent_across(const Request& request, uint64_t id) {
+  return request.issue_clock().is_resent() && request.retry_key().empty() &&
+         id >= request.issue_clock().next_id();
 }
 
 void stamp_subjects(ClusterState& state, const Request& request) {

@@ -24,6 +24,9 @@ Result<> check_subject_id(ClusterState& state, const proto::AdminRequest& reques
 // Fails if another request has created or changed one of the subjects since `issue_clock`.
 // Requests for the same attachment, or the same tenant's quotas, do not conflict.
 Result<> check_request_order(ClusterState& state, const proto::AdminRequest& request);
+// True if an earlier attempt of the request may have preceded the allocation of `id`, and the
+// ledger has no record of that attempt.
+bool is_resent_across(const proto::AdminRequest& request, uint64_t id);
 // Call once the request is accepted. A volume's stamp becomes durable with its next change.
 void stamp_subjects(ClusterState& state, const proto::AdminRequest& request);
 

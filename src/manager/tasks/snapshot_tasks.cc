@@ -10,6 +10,7 @@
 #include "manager/tasks/growth_checks.h"
 #include "manager/tasks/listing.h"
 #include "manager/tasks/request_ledger.h"
+#include "manager/tasks/request_order.h"
 #include "manager/tasks/snapshot_cuts.h"
 #include "manager/tasks/snapshot_protection.h"
 #include "manager/tasks/snapshot_space.h"
@@ -49,6 +50,16 @@ std::vector<std::string> list_names(const SnapshotTargets& targets) {
   std::vector<std::string> names;
   std::ranges::transform(targets, std::back_inserter(names), &SnapshotTarget::format_name);
   return names;
+}
+
+bool is_for_all_volumes(const proto::SnapshotSelection& request) {
+  return request.names().empty() && request.consistency_group().empty();
+}
+
+void add_existing_snapshot(const SnapshotTarget& target, proto::AdminReply& reply) {
+  proto::SnapshotName& name = *reply.add_existing_snapshots();
+  name.set_volume(target.volume_name);
+  name.set_snapshot(target.name);
 }
 
 // A target's volume_id is zero if the request names a volume that does not exist.
@@ -97,9 +108,16 @@ class CreateSnapshotsTask final : public AdminTask {
         schedule_(request.schedule()),
         import_grant_(request.import_grant()),
         request_id_(request_id),
-        accepts_existing_(request.if_not_exists()) {}
+        accepts_existing_(request.if_not_exists()),
+        is_for_all_(is_for_all_volumes(request)) {}
 
   Outcome advance_task(bool is_expired) override {
+    if (is_for_all_ && !is_ready_) {
+      omit_deleted_targets();
+      if (targets_.empty()) {
+        return Result<>{};
+      }
+    }
     if (revisions_.empty() && !is_ready_ && !adopt_finished_snapshots()) {
       // Replacing the pending snapshot would make an equal request fail.
       if (accepts_existing_ && std::ranges::any_of(targets_, [&](const SnapshotTarget& target) {
@@ -142,6 +160,9 @@ class CreateSnapshotsTask final : public AdminTask {
 
   void fill_reply(proto::AdminReply& reply) const override {
     reply.mutable_snapshots()->Add(infos_.begin(), infos_.end());
+    for (size_t index = 0; were_taken_by_another_request_ && index < targets_.size(); ++index) {
+      add_existing_snapshot(targets_[index], reply);
+    }
   }
 
   std::vector<VolumeId> list_snapshot_volumes() const override {
@@ -155,6 +176,19 @@ class CreateSnapshotsTask final : public AdminTask {
     return *state_.find_volume(target.volume_id);
   }
 
+  // The result is as if each deletion, of a volume or a pending snapshot, had followed the request.
+  void omit_deleted_targets() {
+    for (size_t index = targets_.size(); index-- > 0;) {
+      if (revisions_.empty() ? state_.find_volume(targets_[index].volume_id) == nullptr
+                             : targets_[index].find_by_name(state_) == nullptr) {
+        targets_.erase(targets_.begin() + static_cast<ptrdiff_t>(index));
+        if (!revisions_.empty()) {
+          revisions_.erase(revisions_.begin() + static_cast<ptrdiff_t>(index));
+        }
+      }
+    }
+  }
+
   // An attempt under a former leader may have become ready since this task was planned.
   bool adopt_finished_snapshots() {
     is_ready_ = std::ranges::all_of(targets_, [&](const SnapshotTarget& target) {
@@ -166,7 +200,9 @@ class CreateSnapshotsTask final : public AdminTask {
                                  : snapshot->schedule() == schedule_));
     });
     for (size_t index = 0; is_ready_ && index < targets_.size(); ++index) {
-      add_result(get_volume(targets_[index]), *targets_[index].find_by_name(state_));
+      const proto::SnapshotRecord& snapshot = *targets_[index].find_by_name(state_);
+      add_result(get_volume(targets_[index]), snapshot);
+      were_taken_by_another_request_ = snapshot.create_request_id() != request_id_;
     }
     return is_ready_;
   }
@@ -317,6 +353,8 @@ class CreateSnapshotsTask final : public AdminTask {
   uint64_t import_grant_;
   uint64_t request_id_;
   bool accepts_existing_;
+  bool is_for_all_;
+  bool were_taken_by_another_request_ = false;
   std::vector<uint64_t> revisions_;  // That the groups of each target must commit.
   bool is_ready_ = false;
   std::vector<proto::SnapshotInfo> infos_;
@@ -404,6 +442,11 @@ class DeleteSnapshotTask final : public AdminTask {
         return deletable;
       }
       context_.ledger->record_undone_creation(snapshot->create_request_id());
+      if (snapshot->id() > volume.record.newest_deleted_snapshot().id()) {
+        volume.record.mutable_newest_deleted_snapshot()->set_id(snapshot->id());
+        volume.record.mutable_newest_deleted_snapshot()->set_create_request_id(
+            snapshot->create_request_id());
+      }
       state_.erase_snapshot(volume, target_.name);
       gateway_wait_.add_gateways(context_, volume.gateway_names);
     }
@@ -493,20 +536,36 @@ Result<> check_single_cut(ClusterState& state, const SnapshotTargets& group,
   return {};
 }
 
+// An earlier attempt may have taken a snapshot that another request has deleted since.
+Result<> check_resent_creation(const ClusterState& state, const SnapshotTargets& group,
+                               const proto::AdminRequest& request) {
+  for (const SnapshotTarget& target : group) {
+    if (is_resent_across(
+            request, state.get_volume(target.volume_id).record.newest_deleted_snapshot().id())) {
+      return refuse_outdated_request("volume", target.volume_name, "deleted a new snapshot of");
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<AdminTasks> plan_snapshot_creation(const AdminContext& context,
-                                          const proto::AdminRequest& admin_request) {
+                                          const proto::AdminRequest& admin_request,
+                                          proto::AdminReply& reply) {
   ClusterState& state = context.state;
   const proto::SnapshotSelection& request = admin_request.create_snapshots();
   const uint64_t request_id = admin_request.request_id();
-  const bool is_for_all = request.names().empty() && request.consistency_group().empty();
+  const bool is_for_all = is_for_all_volumes(request);
   Result<std::vector<SnapshotTargets>> groups =
       select_targets(state, request).and_then([&](SnapshotTargets targets) {
-        // "All" means those that existed when the request was issued.
+        // "All" means those that existed when the request was issued, and that it has yet to cover.
         std::erase_if(targets, [&](const SnapshotTarget& target) {
           return is_for_all && admin_request.has_issue_clock() &&
-                 target.volume_id >= admin_request.issue_clock().next_id();
+                 (target.volume_id >= admin_request.issue_clock().next_id() ||
+                  state.get_volume(target.volume_id)
+                          .record.newest_deleted_snapshot()
+                          .create_request_id() == request_id);
         });
         return group_by_name(state, std::move(targets));
       });
@@ -523,8 +582,11 @@ Result<AdminTasks> plan_snapshot_creation(const AdminContext& context,
         continue;
       }
       existing = &target;
-      if ((request_id != 0 && snapshot->create_request_id() == request_id) ||
-          (request.if_not_exists() && request.names_size() == 1)) {
+      const bool is_own = request_id != 0 && snapshot->create_request_id() == request_id;
+      if (!is_own && (request.if_not_exists() || request.resume())) {
+        add_existing_snapshot(target, reply);
+      }
+      if (is_own || (request.if_not_exists() && request.names_size() == 1)) {
         tasks.push_back(std::make_unique<ConfirmSnapshotTask>(context, target));
       } else if (!request.if_not_exists() && (!is_for_all || !request.resume())) {
         // An existing snapshot lacks the writes that were acknowledged since, which would break P3.
@@ -535,10 +597,12 @@ Result<AdminTasks> plan_snapshot_creation(const AdminContext& context,
                                      : "");
       }
     }
-    if (existing == nullptr) {
+    if (Result<> allowed = existing == nullptr ? check_resent_creation(state, group, admin_request)
+                                               : check_single_cut(state, group, *existing);
+        !allowed) {
+      tasks.push_back(std::make_unique<RefusalTask>(context, group, allowed.error()));
+    } else if (existing == nullptr) {
       new_groups.push_back(std::move(group));
-    } else if (Result<> single = check_single_cut(state, group, *existing); !single) {
-      tasks.push_back(std::make_unique<RefusalTask>(context, group, single.error()));
     }
   }
   for (SnapshotTargets& cut : merge_into_cuts(state, std::move(new_groups))) {

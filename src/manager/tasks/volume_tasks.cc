@@ -279,6 +279,7 @@ Result<> check_consistency_group_size(ClusterState& state, const std::string& na
 Result<> delete_volume(const AdminContext& context, VolumeState& volume, bool is_forced) {
   return check_deletable(volume, is_forced).map([&] {
     context.ledger->record_undone_creation(volume.record.create_request_id());
+    context.state.record_volume_deletion(volume.record.id());
     erase_volume(context, volume);
   });
 }
