@@ -100,11 +100,14 @@ const proto::MemberRecord* PrimaryBalancer::choose_successor(const GroupEntry& e
     // The volume's gateway would hand the group off again.
     const bool is_slow = node.is_slow || monitor_.is_slow_for_gateway(
                                              entry.volume->record.gateway(), node.record.id());
-    // A transfer that would reverse the order of the two nodes could be undone by the next.
+    // A transfer that would reverse the order of the two nodes could be undone by the next. That of
+    // a node's first primary cannot, since none takes a stable node's last.
+    const double remaining_fraction = get_primary_fraction(source, -1);
     const bool improves_balance =
         is_stable(node) && health.is_complete() &&
         get_primary_fraction(source) > get_primary_fraction(node) + kTolerance &&
-        get_primary_fraction(source, -1) >= get_primary_fraction(node, 1);
+        (remaining_fraction >= get_primary_fraction(node, 1) ||
+         (remaining_fraction > 0 && get_primary_fraction(node) == 0));
     const std::pair rank(is_slow, get_primary_fraction(node));
     const bool is_better = !is_slow && (improves_balance || source.is_slow);
     if ((source.is_leaving() || is_better) && (successor == nullptr || rank < lowest_rank)) {
