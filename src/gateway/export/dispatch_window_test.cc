@@ -133,6 +133,7 @@ TEST_F(DispatchWindowTest, SmallRequestsKeepTheirRateBesideManyLargeFlows) {
   EXPECT_GT(small_flow.served_cost, 0.4e9);
   EXPECT_LT(small_flow.served_cost, 0.65e9);
   EXPECT_GT(std::ranges::min_element(flows, {}, &Flow::served_cost)->served_cost, 0.29e9 / 30);
+  EXPECT_GT(flows.back().served_cost, 0.4e9 / 30);
 }
 
 TEST_F(DispatchWindowTest, LastingOverloadLeavesOnePieceOfEachFlowInFlight) {

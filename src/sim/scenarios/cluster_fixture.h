@@ -153,7 +153,7 @@ class ClusterFixture : public testing::Test {
     return wait_for_requests();
   }
 
-  SimulatedWorld world;
+  SimulatedWorld world{1U + GTEST_FLAG_GET(random_seed)};
 
  private:
   SimulationLog log_{world, spdlog::level::off};

@@ -1,3 +1,4 @@
+#include "gateway/export/volume_request.h"
 #include "sim/scenarios/cluster_fixture.h"
 #include "simio/expected_failure.h"
 
@@ -23,6 +24,10 @@ class FairnessTest : public ClusterFixture, public testing::WithParamInterface<B
   struct Measurement {
     double link_utilization = 0;
     Duration mean_quiet_latency{};
+  };
+  struct Series {
+    Measurement mean;
+    Measurement worst;
   };
 
   FairnessTest() : ClusterFixture(3, uint64_t{4} << 30) {}
@@ -57,9 +62,20 @@ class FairnessTest : public ClusterFixture, public testing::WithParamInterface<B
     return Duration(1s) * (GetParam().is_write ? 3 : 2) * (72 << 10) / kLinkBytesPerSecond;
   }
 
+  static bool has_large_requests() { return GetParam().request_bytes > kMaxPieceBytes; }
+
+  // Asserts a speed target, which is an expected failure if `may_fail`.
+  static void check_target(bool may_fail, const std::function<void()>& check) {
+    if (may_fail) {
+      run_intermittent_failure(check);
+    } else {
+      check();
+    }
+  }
+
   // Writes miss these latency targets, because a batch passes the device's queue twice.
   static void check_shared_device_target(const std::function<void()>& check) {
-    GetParam().is_write ? run_expected_failure(check) : check();
+    check_target(GetParam().is_write, check);
   }
 
   void set_round_trip(Duration round_trip) {
@@ -83,6 +99,20 @@ class FairnessTest : public ClusterFixture, public testing::WithParamInterface<B
     quiet_latency_sum_ = {};
     run_small_requests(remote_iops, quiet_iops, 400ms);
     return {bulk_bytes_ / 0.4 / kLinkBytesPerSecond, quiet_latency_sum_ / quiet_count_};
+  }
+
+  // `count` consecutive measurements while gateway0 is busy.
+  Series measure_series(Duration settling_time, int count) {
+    Series series{.worst = {.link_utilization = 1}};
+    for (int index = 0; index < count; ++index) {
+      const auto [utilization, latency] =
+          measure_traffic(kBusyIops, index == 0 ? settling_time : 0s);
+      series.mean.link_utilization += utilization / count;
+      series.mean.mean_quiet_latency += latency / count;
+      series.worst = {std::min(series.worst.link_utilization, utilization),
+                      std::max(series.worst.mean_quiet_latency, latency)};
+    }
+    return series;
   }
 
  private:
@@ -165,31 +195,64 @@ TEST_P(FairnessTest, BulkVolumeYieldsOnlyWhileAnotherGatewayHasSmallRequests) {
       [&] { EXPECT_GT(recovered.mean_quiet_latency, busy.mean_quiet_latency + 400us); });
 }
 
+// A busy gateway that starts to wait for its own window no longer counts as latency-sensitive.
+TEST_P(FairnessTest, DelayOfAnotherGatewayStaysBounded) {
+  ASSERT_NO_FATAL_FAILURE(attach_volumes(0));
+  set_round_trip(100us);
+  const Duration bound =
+      measure_traffic(kBusyIops, 0s).mean_quiet_latency * 5 / 4 + get_queue_time();
+  start_bulk_requests();
+  measure_traffic(0, 2s);
+  const Series busy = measure_series(400ms, has_large_requests() ? 15 : 3);
+  EXPECT_LT(busy.mean.mean_quiet_latency, bound);
+  check_target(has_large_requests(), [&] { EXPECT_LT(busy.worst.mean_quiet_latency, bound); });
+}
+
 TEST_P(FairnessTest, DelayOfAnotherGatewayIsBoundedAtAnyRoundTrip) {
   ASSERT_NO_FATAL_FAILURE(attach_volumes(0));
+  std::vector<double> utilizations;
   for (const Duration round_trip : {6000us, 2000us, 500us}) {
+    SCOPED_TRACE(fmt::format("round_trip_us={}", round_trip / 1us));
     stop_bulk_requests();
     set_round_trip(round_trip);
     world.run_for(6s);  // The base latencies expire.
-    const Duration idle_latency = measure_traffic(kBusyIops, 0s).mean_quiet_latency;
+    const Duration bound =
+        measure_traffic(kBusyIops, 0s).mean_quiet_latency * 5 / 4 + get_queue_time();
     start_bulk_requests();
-    const Measurement busy = measure_traffic(kBusyIops, 600ms);
-    check_shared_device_target([&] {
-      EXPECT_LT(busy.mean_quiet_latency, idle_latency * 5 / 4 + get_queue_time())
-          << "round_trip_us=" << round_trip / 1us;
-    });
-    EXPECT_LT(busy.mean_quiet_latency, idle_latency * 5 / 4 + 2 * get_queue_time());
-    EXPECT_GT(busy.link_utilization, 0.5) << "round_trip_us=" << round_trip / 1us;
+    const Measurement first = measure_traffic(kBusyIops, 600ms);
+    // The window of large requests settles at `bound`, so a mean of 20 requests can exceed it.
+    check_target(has_large_requests(), [&] { EXPECT_LT(first.mean_quiet_latency, bound); });
+    EXPECT_LT(first.mean_quiet_latency, bound + get_queue_time());
+    EXPECT_GT(first.link_utilization, 0.5);
+    const Measurement mean = measure_series(0s, has_large_requests() ? 5 : 1).mean;
+    check_target(GetParam().is_write || (has_large_requests() && round_trip == 6ms),
+                 [&] { EXPECT_LT(mean.mean_quiet_latency, bound); });
+    EXPECT_LT(mean.mean_quiet_latency, bound + get_queue_time() / 2);
+    utilizations.push_back(mean.link_utilization);
   }
+  // Every rate is between 70% and 110% of one value.
+  EXPECT_GT(std::ranges::min(utilizations) / 0.7, std::ranges::max(utilizations) / 1.1);
 }
 
 TEST_P(FairnessTest, ContendedRateDoesNotFallWithTheRoundTrip) {
   ASSERT_NO_FATAL_FAILURE(attach_volumes(1));
   start_bulk_requests();
   for (const Duration round_trip : {500us, 2000us, 6000us}) {
+    SCOPED_TRACE(fmt::format("round_trip_us={}", round_trip / 1us));
     set_round_trip(round_trip);
-    EXPECT_GT(measure_traffic(kBusyIops, 3s).link_utilization, 0.9)
-        << "round_trip_us=" << round_trip / 1us;
+    const Measurement first = measure_traffic(kBusyIops, 3s);
+    if (!has_large_requests()) {
+      EXPECT_GT(first.link_utilization, 0.9);
+      continue;
+    }
+    // Large requests miss the target while their flow drains its queue, once in each period of 1 to
+    // 3 s. They also take up to three periods to adapt to a longer path.
+    const Series series = measure_series(round_trip == 6ms ? 3s : 0s, 5);
+    run_intermittent_failure(
+        [&] { EXPECT_GT(std::min(first.link_utilization, series.worst.link_utilization), 0.9); });
+    // On a short path, large reads also take the jitter for a queue.
+    const bool has_jitter = !GetParam().is_write && round_trip == 500us;
+    EXPECT_GT(series.mean.link_utilization, has_jitter ? 0.8 : 0.9);
   }
 }
 

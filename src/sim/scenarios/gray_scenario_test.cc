@@ -1,5 +1,4 @@
 #include "sim/scenarios/gray_fixture.h"
-#include "simio/expected_failure.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -40,9 +39,7 @@ TEST_P(GrayConditionTest, NodeIsNamedAndLeadsNoGroupUntilItIsMeasuredToBeHealthy
   run_load(30s, /*mean_interval=*/20ms);
   EXPECT_EQ(list_slow_causes(), Causes());
   const proto::NodeInfo node = get_victim_info();
-  const auto check = [&] { EXPECT_TRUE(node.primary_count() > 0 || node.replica_count() == 0); };
-  // The balancer gives no primary to a node with one copy, whose share would then be the highest.
-  node.replica_count() == 1 ? run_expected_failure(check) : check();
+  EXPECT_TRUE(node.primary_count() > 0 || node.replica_count() == 0);
   EXPECT_EQ(wait_until_healthy(), std::nullopt);
 }
 
@@ -64,7 +61,23 @@ INSTANTIATE_TEST_SUITE_P(
                     Condition{"Cpu", "cpu"}, Condition{"Device", "device"}),
     [](const auto& parameter) { return parameter.param.name; });
 
-using GrayTest = GrayFixture;
+class GrayTest : public GrayFixture {
+ protected:
+  // A further copy of the victim can fall behind at any time. Its replacement must then end in 1 s.
+  void expect_no_lasting_degradation(Duration duration) {
+    for (Duration time = 0s; time < duration; time += 100ms) {
+      const uint32_t replica_count = get_victim_info().replica_count();
+      run_load(100ms);
+      if (get_status().degraded_group_count() > 0) {
+        for (int count = 0; count < 10 && get_status().degraded_group_count() > 0; ++count) {
+          run_load(100ms);
+        }
+        ASSERT_EQ(get_status().degraded_group_count(), 0);
+        ASSERT_LT(get_victim_info().replica_count(), replica_count);
+      }
+    }
+  }
+};
 
 TEST_F(GrayTest, ObserversWithBadLinksMakeNoOtherNodeSlow) {
   get_gateway(0).set_network_profile({.delay = 10ms});
@@ -80,12 +93,22 @@ TEST_F(GrayTest, ObserversWithBadLinksMakeNoOtherNodeSlow) {
 }
 
 TEST_F(GrayTest, BalancerReturnsNoPrimaryThatOneGatewayFindsSlow) {
+  // That gateway must send requests to a group that the victim leads.
+  std::string gateway_name;
+  for (int index = 3; index >= 0; --index) {
+    const proto::VolumeInfo info =
+        execute_request(fmt::format("list_volumes {{ name: 'v{}' }}", index)).value().volumes(0);
+    if (std::ranges::count(info.groups(), victim.get_name(), &proto::GroupInfo::primary) > 0) {
+      gateway_name = info.gateway();
+    }
+  }
+  ASSERT_NE(gateway_name, "");
   // The path delivers only once in 3 ms, which is below the timeout for a silent node.
   const auto run_with_slow_path = [&](Duration duration) {
     for (Duration time = 0ms; time < duration; time += 3ms) {
       for (const bool is_blocked : {true, false}) {
-        world.schedule_event(is_blocked ? time : time + 2800us, [this, is_blocked] {
-          world.get_network().set_link_blocked(victim.get_name(), "gateway0", is_blocked);
+        world.schedule_event(is_blocked ? time : time + 2800us, [=, this] {
+          world.get_network().set_link_blocked(victim.get_name(), gateway_name, is_blocked);
         });
       }
     }
@@ -151,10 +174,7 @@ TEST_F(GrayTest, NodeThatStaysSlowLosesItsCopiesTwoAtATime) {
 TEST_F(GrayTest, CopiesThatASlowNodeCannotKeepCurrentAreReplaced) {
   victim.set_network_profile({.bits_per_second = 6'000'000});
   run_load(25s);
-  for (int count = 0; count < 5; ++count) {
-    run_load(1s);
-    EXPECT_EQ(get_status().degraded_group_count(), 0);
-  }
+  expect_no_lasting_degradation(5s);
 }
 
 // The pause replaces and reinstates the node's voters, which leaves a retired member in each group.
@@ -164,7 +184,7 @@ TEST_F(GrayTest, SlowNodeThatAlsoPausesLosesTheCopiesThatItCannotKeepCurrent) {
   run_load(400ms);
   victim.get_process().set_paused(false);
   run_load(25s);
-  EXPECT_EQ(get_status().degraded_group_count(), 0);
+  expect_no_lasting_degradation(1s);
 }
 
 }  // namespace
