@@ -30,8 +30,8 @@ inline const char* get_resource_name(SpaceResource resource) {
   }
 }
 
-// A clone's copy pauses while this much of a store is in use, so that it never causes the refusal
-// of a snapshot or a write.
+// A clone's copy pauses while this much of any resource is in use, so that it never causes the
+// refusal of a snapshot or a write.
 inline constexpr double kMaxUsedFractionForCopy = 0.85;
 
 // Whether a primary may append `mutation` while a voter's store is at `level`.

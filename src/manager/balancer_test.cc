@@ -119,6 +119,70 @@ TEST_F(BalancerTest, EvensUnequalNodesInRacksAndFillsANewNode) {
   EXPECT_EQ(count_groups_sharing_a_rack(), 0);
 }
 
+class SpaceBeforeRacksTest : public BalancerTest {
+ protected:
+  // `labels` has the rack or host of each node, as a letter.
+  void start_labelled_cluster(const std::string& labels, bool are_racks = true) {
+    restart_manager();
+    for (const char label : labels) {
+      const int index = static_cast<int>(hosts_.size());
+      FakeStore& store = hosts_.emplace_back(world_, fmt::format("node-{}", index)).store;
+      store = {.id = hosts_.size() - 1, .capacity_bytes = kTebibyte};
+      (are_racks ? store.rack : store.host) = std::string(1, label);
+      start_node(index);
+    }
+    ASSERT_TRUE(wait_for_health("ok"));
+    create_volumes(30);
+  }
+
+  void fill_evenly(double node_count) {
+    for (const auto& [id, state] : groups_.states) {
+      groups_.used_bytes[id] = static_cast<uint64_t>(
+          node_count * kTebibyte / static_cast<double>(kReplicaCount * groups_.states.size()));
+    }
+    world_.run_for(200ms);
+  }
+
+  double get_highest_fraction() {
+    uint64_t used_bytes = 0;
+    for (const auto status = get_status(); const proto::NodeInfo& node : status.nodes()) {
+      used_bytes = std::max(used_bytes, node.statistics().used_bytes());
+    }
+    return static_cast<double>(used_bytes) / kTebibyte;
+  }
+};
+
+TEST_F(SpaceBeforeRacksTest, FirstNodeOfANewRackKeepsSpaceAlsoAsVolumesGrow) {
+  start_labelled_cluster("abababab");
+  fill_evenly(8 * 0.45);
+  add_node(kTebibyte, "c");
+  world_.run_for(200s);
+  EXPECT_LT(count_groups_sharing_a_rack(), groups_.states.size() / 2);
+  EXPECT_LT(get_highest_fraction(), 0.72);
+
+  fill_evenly(8 * 0.58);
+  world_.run_for(60s);
+  EXPECT_LT(get_highest_fraction(), 0.81);
+  EXPECT_EQ(run_until_no_copy_moves(), 0);
+}
+
+TEST_F(SpaceBeforeRacksTest, DrainSharesARackBeforeItFillsANode) {
+  start_labelled_cluster("aabbcc");
+  fill_evenly(6 * 0.55);
+  ASSERT_EQ(change_node("node-0", "DRAIN"), "");
+  world_.run_for(200s);
+  EXPECT_TRUE(hosts_[0].store.replicas.empty());
+  EXPECT_LT(get_highest_fraction(), 0.81);
+}
+
+TEST_F(SpaceBeforeRacksTest, DrainThatOnlyOneHostCouldAbsorbIsRefused) {
+  start_labelled_cluster("aabbcc", /*are_racks=*/false);
+  fill_evenly(6 * 0.55);
+  EXPECT_THAT(change_node("node-0", "DRAIN"), HasSubstr("110%"));
+  fill_evenly(6 * 0.4);
+  EXPECT_EQ(change_node("node-0", "DRAIN"), "");
+}
+
 TEST_F(BalancerTest, RestoresRackDiversityAfterARackReturns) {
   restart_manager();
   for (int index = 0; index < 6; ++index) {

@@ -9,7 +9,7 @@ from typing import Any, Optional
 import nbd
 
 from known_issues.expectations import STALL_SECONDS
-from support.cluster import BINARY, MIB, wait_until
+from support.cluster import BINARY, MIB, run_steadydisk, wait_until
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
 from support.spares import list_groups, wait_for_spares
@@ -123,3 +123,29 @@ def corrupt_data(cluster: ProcessCluster, name: str, prefix: bytes) -> int:
             count += 1
         store.flush()
     return count
+
+
+def get_highest_usage(cluster: ProcessCluster, used_key: str, limit_key: str) -> float:
+    return float(max(node["statistics"][used_key] / max(node["statistics"][limit_key], 1)
+                     for node in cluster.get_status()["nodes"]))
+
+
+def start_cluster_with_little_memory(cluster: ProcessCluster) -> None:
+    """The block maps of its three nodes have memory for about 39,000 extents."""
+    cluster.start_cluster(nodes=0)
+    for index in range(3):
+        path = cluster.directory / f"sparse-{index}.image"
+        with path.open("wb") as file:
+            file.truncate(2048 * MIB)
+        run_steadydisk("format", path)
+        cluster.add_node(device=path, memory_budget="283MiB")
+    cluster.wait_until_joined()
+
+
+def write_extents(clients: list[NbdClient], extent_count: int) -> None:
+    """Writes one block of each extent, alternating between the clients."""
+    for first_index in range(0, extent_count, 8):
+        for client, cookie in [(client, client.start_write(NEW_BLOCK, index * EXTENT_BYTES))
+                               for client in clients
+                               for index in range(first_index, first_index + 8)]:
+            client.wait_for_reply(cookie)

@@ -14,9 +14,10 @@ namespace {
 // A rebuild samples fewer nodes, so that an empty node does not become the target of all of it.
 constexpr size_t kNewGroupSampleSize = 8;
 constexpr size_t kRebuildSampleSize = 4;
-// How many nodes are examined for one with more space. Lower penalties than the next concern space.
+// How many nodes are examined for one that is faster or has more space.
 constexpr size_t kMaxSearchLength = 64;
-constexpr int kSharedRackPenalty = 4;
+constexpr int kNearlyFullPenalty = 4;
+constexpr int kSharedRackPenalty = 2;
 constexpr double kNearlyFullFraction = 0.85;
 constexpr uint64_t kRebuildMarginPercent = 1;
 // Of the limits of metadata and memory. The margin is wider, because a copy's cost there is
@@ -126,7 +127,8 @@ int Placement::get_penalty(const NodeState& node, const PlacementRequest& reques
       request.copy_bytes == 0 && get_projected_fraction(node) > kLowUsageFraction;
   return (count_free_copies(node) == 0 ? 32 : 0) + (node.is_late ? 16 : 0) +
          (node.is_leaving() ? 8 : 0) + (shares_rack(node, request) ? kSharedRackPenalty : 0) +
-         (is_nearly_full(node, request) ? 2 : int{node.is_slow || is_space_scarce});
+         (is_nearly_full(node, request) ? kNearlyFullPenalty
+                                        : int{node.is_slow || is_space_scarce});
 }
 
 std::vector<const NodeState*> Placement::sample_candidates(const PlacementRequest& request) {
@@ -154,7 +156,9 @@ std::vector<const NodeState*> Placement::sample_candidates(const PlacementReques
       candidates.push_back(&node);
     }
     const bool can_stop_search =
-        lowest_penalty == 0 || (lowest_penalty < kSharedRackPenalty && index >= kMaxSearchLength);
+        lowest_penalty == 0 ||
+        ((lowest_penalty < kSharedRackPenalty || lowest_penalty == kNearlyFullPenalty) &&
+         index >= kMaxSearchLength);
     if (can_stop_search && candidates.size() >= sample_size) {
       break;
     }

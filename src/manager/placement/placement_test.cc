@@ -189,5 +189,14 @@ TEST_F(PlacementTest, RebuildTargetNeedsSpaceBeyondItsOtherRebuilds) {
   EXPECT_EQ(placement_.choose_node(request), 0);
 }
 
+TEST_F(PlacementTest, SharesARackRatherThanUsingANearlyFullNode) {
+  add_nodes(7, 7, 2);
+  nodes_.back().record.set_rack("new");
+  nodes_.back().statistics.set_used_bytes(kCapacity / 100 * 86);
+  for (int index = 0; index < 100; ++index) {
+    EXPECT_EQ(std::ranges::count(place_group(), 7), 0);
+  }
+}
+
 }  // namespace
 }  // namespace steadydisk

@@ -25,8 +25,10 @@ constexpr size_t kMaxMovesPerDrainingNode = 128;
 // Two nodes are balanced if their used fractions differ by less than the larger of these.
 constexpr double kToleranceOfMean = 0.08;
 constexpr double kMinTolerance = 0.02;
-// A copy on a slow node costs latency, which only a lack of space justifies.
+// Only a lack of space justifies a copy on a slow node, or a second one in a rack.
 constexpr double kScarceSpaceFraction = 0.8;
+// A move out of a shared rack stops below that, so that the next move does not undo it.
+constexpr double kMaxFractionForRackMove = 0.7;
 // In multiples of member_timeout: how long a node is slow before it loses its copies.
 constexpr int kSlowNodeTimeoutRatio = 10;
 constexpr size_t kMaxMovesPerSlowNode = 2;
@@ -247,7 +249,14 @@ CopyBalancer::NodeLoad* CopyBalancer::choose_target(const NodeLoad& source,
       (reason == Reason::kImbalance && request.copy_bytes == 0)) {
     return nullptr;
   }
-  const bool may_share_rack = is_rack_shared && reason != Reason::kSharedRack;
+  const double scarce_fraction = std::max(kScarceSpaceFraction, mean_fraction_ + tolerance_);
+  const double max_fraction =
+      reason == Reason::kSharedRack
+          ? std::max(kMaxFractionForRackMove, mean_fraction_ + tolerance_ / 2)
+          : std::max(scarce_fraction, reason == Reason::kImbalance ? source.used_fraction : 0);
+  const bool may_share_rack =
+      (is_rack_shared && reason != Reason::kSharedRack) ||
+      (reason == Reason::kImbalance && source.used_fraction > scarce_fraction);
   const bool may_be_slow =
       reason != Reason::kSlowNode && source.used_fraction > kScarceSpaceFraction;
   NodeLoad* busy_target = nullptr;
@@ -270,8 +279,10 @@ CopyBalancer::NodeLoad* CopyBalancer::choose_target(const NodeLoad& source,
         !placement.is_eligible(node, request)) {
       continue;
     }
-    const bool is_suitable = (may_share_rack || !placement.shares_rack(node, request)) &&
-                             (may_be_slow || context_.get_time() >= node.probation_end_time);
+    const bool is_suitable =
+        (may_share_rack || !placement.shares_rack(node, request)) &&
+        target->used_fraction + target->get_fraction(request.copy_bytes) <= max_fraction &&
+        (may_be_slow || context_.get_time() >= node.probation_end_time);
     if (is_suitable && !target->is_busy()) {
       return target;
     }

@@ -25,7 +25,7 @@ std::string describe_stalled_copy(const ClusterState& state, const GroupEntry& g
   for (const proto::MemberRecord& voter : group.record.voters()) {
     const NodeState& node = state.get_node(voter.node_id());
     if (node.statistics.is_full() ||
-        (is_clone && node.get_used_fraction() >= kMaxUsedFractionForCopy)) {
+        (is_clone && find_scarcest_resource(node).used_fraction >= kMaxUsedFractionForCopy)) {
       return describe_fullness(node);
     }
     if (is_clone && node.is_down()) {

@@ -206,7 +206,7 @@ class StatusService::StatusBuilder {
     add_upgrade_status(context_, status_);
     status_.set_provisioned_bytes(context_.state.get_tenants().get_provisioned_bytes());
     context_.state.get_tenants().list_tenants("", *status_.mutable_tenants());
-    is_degraded_ |= add_risk_causes(status_, context_.get_unix_seconds());
+    is_degraded_ |= add_risk_causes(status_, context_.get_unix_seconds(), reserved_metadata_bytes_);
     status_.set_group_count(state_.get_group_count());
     status_.set_volume_count(state_.get_volumes().size());
     if (status_.rebuild_bytes_per_second() > 0) {
@@ -291,6 +291,8 @@ class StatusService::StatusBuilder {
     status_.set_capacity_bytes(status_.capacity_bytes() + node.record.capacity_bytes());
     status_.set_rebuild_bytes_per_second(status_.rebuild_bytes_per_second() +
                                          node.rebuild_bytes_per_second);
+    reserved_metadata_bytes_ +=
+        get_reserved_metadata_bytes(node) - node.statistics.metadata_bytes();
     // The node with the most left to receive decides when the rebuild ends.
     if (node.incoming_bytes > largest_incoming_bytes_) {
       largest_incoming_bytes_ = node.incoming_bytes;
@@ -319,6 +321,7 @@ class StatusService::StatusBuilder {
   bool is_degraded_ = false;         // For a reason other than a degraded group.
   bool has_stalled_volume_ = false;  // A gateway of version 1 reports no VolumeFault.
   uint64_t largest_incoming_bytes_ = 0;
+  uint64_t reserved_metadata_bytes_ = 0;  // Beyond the reported use.
   std::set<std::string> degraded_volume_names_;
   std::set<std::string> single_copy_volume_names_;
   std::set<std::string> unavailable_volume_names_;

@@ -1,6 +1,10 @@
 #include "manager/tasks/node_tasks.h"
 
+#include <map>
+#include <numeric>
+#include <ranges>
 #include <set>
+#include <span>
 
 #include "manager/state/group_links.h"
 #include "manager/state/names.h"
@@ -40,18 +44,31 @@ Result<Nodes> find_nodes(ClusterState& state,
   return nodes;
 }
 
+// The used fraction of the fullest host in the best placement. A host holds at most one copy of
+// each group, so the capacity of the two largest can be unusable.
+double compute_highest_fraction(uint64_t used_bytes, std::vector<uint64_t> host_capacities) {
+  std::ranges::sort(host_capacities, std::greater());
+  double fraction = 0;
+  for (size_t large_count = 0; large_count < kReplicaCount; ++large_count) {
+    const auto others = std::span(host_capacities).subspan(large_count);
+    fraction = std::max(
+        fraction,
+        static_cast<double>(used_bytes * (kReplicaCount - large_count)) /
+            static_cast<double>(kReplicaCount * std::reduce(others.begin(), others.end())));
+  }
+  return fraction;
+}
+
 Result<> check_drain(const ClusterState& state, const Nodes& nodes) {
-  std::set<std::string_view> remaining_hosts;
+  std::map<std::string_view, uint64_t> remaining_hosts;  // The capacity of each.
   uint64_t used_bytes = 0;
-  uint64_t remaining_capacity_bytes = 0;
   for (const NodeState& node : state.get_nodes()) {
     if (!node.is_up()) {
       continue;
     }
     used_bytes += node.statistics.used_bytes();
     if (!node.record.is_draining() && std::ranges::count(nodes, &node) == 0) {
-      remaining_hosts.insert(node.record.host());
-      remaining_capacity_bytes += node.record.capacity_bytes();
+      remaining_hosts[node.record.host()] += node.record.capacity_bytes();
     }
   }
   if (std::ranges::all_of(nodes, [](const NodeState* node) { return node->group_ids.empty(); })) {
@@ -62,14 +79,16 @@ Result<> check_drain(const ClusterState& state, const Nodes& nodes) {
                       "the drain would leave {} hosts that are up, and three copies need {}",
                       remaining_hosts.size(), kReplicaCount);
   }
+  const auto capacities = remaining_hosts | std::views::values;
   if (const double fraction =
-          static_cast<double>(used_bytes) / static_cast<double>(remaining_capacity_bytes);
+          compute_highest_fraction(used_bytes, {capacities.begin(), capacities.end()});
       fraction > kMaxFractionAfterDrain) {
     return make_error(ErrorCode::kNoSpace,
                       "the drain would fill the remaining nodes to {:.0f}%, and the limit is "
-                      "{:.0f}% (used_bytes={} remaining_capacity_bytes={})",
+                      "{:.0f}% (used_bytes={} remaining_host_count={}; a host holds at most one "
+                      "copy of a group)",
                       100 * fraction, 100 * kMaxFractionAfterDrain, used_bytes,
-                      remaining_capacity_bytes);
+                      remaining_hosts.size());
   }
   return {};
 }

@@ -137,7 +137,8 @@ void add_rebuild_space_cause(proto::ClusterStatus& status, std::string_view reso
 
 }  // namespace
 
-bool add_risk_causes(proto::ClusterStatus& status, int64_t unix_seconds) {
+bool add_risk_causes(proto::ClusterStatus& status, int64_t unix_seconds,
+                     uint64_t reserved_metadata_bytes) {
   const int first_index = status.causes_size();
   add_control_host_causes(status);
   const bool is_degraded = status.causes_size() > first_index;
@@ -146,7 +147,7 @@ bool add_risk_causes(proto::ClusterStatus& status, int64_t unix_seconds) {
   add_rebuild_space_cause(status, "capacity", &Statistics::used_bytes, &Statistics::capacity_bytes,
                           status.rebuild_remaining_bytes());
   add_rebuild_space_cause(status, "metadata space", &Statistics::metadata_bytes,
-                          &Statistics::metadata_limit_bytes);
+                          &Statistics::metadata_limit_bytes, reserved_metadata_bytes);
   add_rebuild_space_cause(status, "memory", &Statistics::memory_bytes,
                           &Statistics::memory_limit_bytes);
   add_certificate_cause(status, unix_seconds);

@@ -91,5 +91,14 @@ TEST_F(MetadataRebuildTest, RebuildStopsBeforeSnapshotsFillTheSurvivors) {
   expect_space_on_every_node();
 }
 
+TEST_F(MetadataRebuildTest, StatusWarnsBeforeTheReservationStopsARebuild) {
+  ASSERT_TRUE(create_thin_volume(128));
+  EXPECT_LT(get_status().used_fraction_after_failure(), 0.5);
+  ASSERT_FALSE(execute_request("create_snapshots {" + list_snapshots(1200, 1) + "}"));
+  const proto::ClusterStatus status = get_status();
+  EXPECT_GT(status.used_fraction_after_failure(), 0.85);
+  EXPECT_THAT(status.causes(), testing::Contains(HasSubstr("remaining metadata space")));
+}
+
 }  // namespace
 }  // namespace steadydisk::sim
