@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "catalog/id_ranges.h"
 #include "manager/registry/cluster_version.h"
 #include "manager/state/rollback_evidence.h"
 #include "manager/tasks/request_order.h"
@@ -23,6 +24,23 @@ void prefetch_reported_groups(const ClusterState& state, const proto::NodeHeartb
     ids.push_back(report.group_id());
   }
   state.prefetch_groups(ids);
+}
+
+// True if the gateway exports a volume that the last merge could not adopt, and the next one may.
+// An assignment would end that export, which serves without a manager meanwhile. With fewer than
+// two nodes silent, a merge adopts every volume that exists.
+bool has_unlisted_export(ClusterState& state, const proto::RegisterGateway& request) {
+  const proto::ClusterRecord& cluster = state.get_cluster_record();
+  const auto is_silent = [&](NodeId id) {
+    return !state.get_node(id).is_up() && !state.get_node(id).record.is_replaced();
+  };
+  return request.cluster_id() == state.get_cluster_id() &&
+         (cluster.is_restoring() ||
+          std::ranges::count_if(cluster.silent_node_ids(), is_silent) >= 2) &&
+         std::ranges::any_of(request.assignments(), [&](const auto& version) {
+           const VolumeId id = version.volume_id();
+           return state.find_volume(id) == nullptr && !was_object_deleted(cluster, id, id);
+         });
 }
 
 }  // namespace
@@ -182,6 +200,9 @@ Result<> Leader::exchange_versions(ConnectionId id, const proto::ToManager& regi
 
 bool Leader::decide_registration(ConnectionId id, const Registration& registration) {
   const auto& [message, arrival_time] = registration;
+  if (has_unlisted_export(state_, message.register_gateway())) {
+    return false;
+  }
   const Result<Admission> admission =
       message.has_register_node()
           ? nodes_.register_node(id, message.register_node(), arrival_time)

@@ -220,7 +220,10 @@ class CatalogMerge {
     for (proto::VolumeRecord* record : newest_first) {
       proto::VolumeRecord& volume = *record;
       const auto& assignments = evidence_[volume.id()].assignments;
-      if (volume.name().empty() && !assignments.empty()) {
+      if (const auto owner = assignments.find(volume.gateway());
+          owner != assignments.end() && !owner->second->name().empty()) {
+        volume.set_name(owner->second->name());
+      } else if (volume.name().empty() && !assignments.empty()) {
         volume.set_name(assignments.begin()->second->name());
       }
       if (!names.insert(volume.name()).second) {
@@ -252,6 +255,12 @@ class CatalogMerge {
           std::ranges::max(peers, {}, &proto::VolumeRecord::snapshot_epoch)->snapshot_epoch();
       for (proto::VolumeRecord* volume : peers) {
         volume->set_consistency_group(name);
+        // Its creation may have finished, with snapshots that only the silent copies know.
+        if (!volume->is_ready() && volume->snapshot_epoch() < epoch &&
+            !volume->has_incomplete_merge()) {
+          volume->mutable_incomplete_merge()->set_snapshot_epoch(volume->snapshot_epoch());
+          volume->mutable_incomplete_merge()->set_lacks_groups(true);
+        }
         volume->set_snapshot_epoch(epoch);
       }
       remove_excess_peers(peers);

@@ -52,6 +52,9 @@ class CatalogMergeTest : public testing::Test {
     assignment.set_consistency_group_id(catalog_.volumes.back().consistency_group_id());
     return &assignment;
   }
+  // The next merge starts from the result of this one.
+  void apply_merge() { catalog_ = merge_inventory(catalog_, inventory_, 0, 0); }
+  CatalogContents& get_catalog() { return catalog_; }
   uint64_t merge_next_id() const {
     return merge_inventory(catalog_, inventory_, 0, 0).cluster->next_id();
   }
@@ -124,6 +127,51 @@ TEST_F(CatalogMergeTest, GroupThatAnotherRestoreHasPlacedAgainIsAdopted) {
   }
   ASSERT_EQ(merge_volumes().size(), 1);
   EXPECT_FALSE(merge_volumes().front().has_incomplete_merge());
+}
+
+TEST_F(CatalogMergeTest, AttachedVolumeKeepsTheNameOfItsExport) {
+  add_volume(30, "name: 'db' consistency_group_id: 30", true)->set_name("recovered-30");
+  EXPECT_EQ(merge_volumes().at(1).name(), "recovered-30");
+}
+
+TEST_F(CatalogMergeTest, ImportGetsTheBaseThatOnlyALaterMergeFinds) {
+  // Since the backup, the volume has gained a group, a snapshot and an import based on that.
+  const auto make_replica = [](uint32_t index, uint32_t node_id) {
+    const uint32_t group_id = index == 0 ? 20 : 200;
+    return fmt::format(
+        "replicas {{ group_id: {0} member_id: {1} generation: 2 voters {{ id: {2} node_id: 1 }} "
+        "voters {{ id: {3} node_id: 2 }} voters {{ id: {4} node_id: 3 }} snapshot_epoch: 1 "
+        "live_epochs: 1 live_sizes: 8388608 volume_size_bytes: 8388608 import_version: 1 "
+        "import_base_epoch: 1 label {{ volume_id: 10 group_index: {5} }} }}",
+        group_id, group_id + node_id, group_id + 1, group_id + 2, group_id + 3, index);
+  };
+  add_answer(1, make_replica(0, 1) + make_replica(1, 1));
+  apply_merge();
+  for (const uint32_t node_id : {2, 3}) {
+    add_answer(node_id, make_replica(0, node_id) + make_replica(1, node_id));
+  }
+  const proto::VolumeRecord volume = merge_volumes().at(0);
+  EXPECT_EQ(volume.size_bytes(), 8388608);
+  EXPECT_EQ(volume.import_state().base_snapshot(), "recovered-1");
+}
+
+TEST_F(CatalogMergeTest, VolumeThatWasBeingCreatedKeepsTheSnapshotsOfItsConsistencyGroup) {
+  const std::string group = "consistency_group: 'g' consistency_group_id: 30 ";
+  add_volume(30, "name: 'peer' " + group, true)->set_snapshot_epoch(1);
+  add_volume(31, "name: 'new' " + group, false);
+  get_catalog().volumes.back().clear_is_ready();
+  apply_merge();
+  for (const uint32_t node_id : {4, 5}) {
+    add_answer(
+        node_id,
+        fmt::format(
+            "replicas {{ group_id: 200 member_id: {} generation: 1 voters {{ id: 204 node_id: 4 }} "
+            "voters {{ id: 205 node_id: 5 }} snapshot_epoch: 1 live_epochs: 1 live_sizes: 4096 "
+            "volume_size_bytes: 4096 label {{ volume_id: 31 }} }}",
+            200 + node_id));
+  }
+  apply_merge();
+  EXPECT_EQ(std::ranges::count(get_catalog().snapshots, 31, &proto::SnapshotRecord::volume_id), 1);
 }
 
 TEST_F(CatalogMergeTest, RecoveredNameDisplacesNoOtherName) {

@@ -212,19 +212,25 @@ void end_operations(proto::VolumeRecord& volume) {
 
 // The groups' mark decides. It is set before an import's first write, and reset only when the
 // volume equals the stream's snapshot or its base.
-void merge_import(VolumeRecords& records, const VolumeEvidence& evidence) {
+void merge_import(VolumeRecords& records, const VolumeEvidence& evidence, bool was_incomplete) {
   proto::VolumeRecord& volume = records.volume;
-  for (const proto::ReplicaInventory* replica : evidence.replicas) {
-    if (replica->import_version() > volume.import_version()) {
-      volume.set_import_version(replica->import_version());
+  const auto newest =
+      std::ranges::max_element(evidence.replicas, {}, &proto::ReplicaInventory::import_version);
+  if (newest != evidence.replicas.end()) {
+    const bool is_newer = (*newest)->import_version() > volume.import_version();
+    if (is_newer) {
+      volume.set_import_version((*newest)->import_version());
       volume.set_is_snapshot_update_pending(true);
       // The catalog's import may have been for another stream.
-      proto::ImportState& import_state = *volume.mutable_import_state() = {};
-      import_state.set_is_started(true);
-      if (const auto base = records.snapshots.find(replica->import_base_epoch());
-          base != records.snapshots.end()) {
-        import_state.set_base_snapshot(base->second.name());
-      }
+      volume.clear_import_state();
+      volume.mutable_import_state()->set_is_started(true);
+    }
+    // An incomplete merge may have adopted the import before its base had a record.
+    const bool lacks_base = was_incomplete && volume.import_state().is_started() &&
+                            volume.import_state().base_snapshot().empty();
+    if (const auto base = records.snapshots.find((*newest)->import_base_epoch());
+        (is_newer || lacks_base) && base != records.snapshots.end()) {
+      volume.mutable_import_state()->set_base_snapshot(base->second.name());
     }
   }
   if (volume.import_state().is_started() && !ImportMark::is_unfinished(volume.import_version())) {
@@ -327,7 +333,8 @@ void merge_attachment(VolumeRecords& records, const VolumeEvidence& evidence, bo
   volume.set_gateway(gateway);
   volume.set_grant(assignment->grant());
   volume.set_first_grant(assignment->first_grant());
-  volume.set_handover_grant(assignment->handover_grant());
+  volume.set_handover_grant(assignment->is_standby() ? assignment->grant()
+                                                     : assignment->handover_grant());
   volume.set_consistency_group_id(assignment->consistency_group_id());
   *volume.mutable_limits() = assignment->limits();
   if (standby != nullptr && standby->second->grant() == highest_grant &&
@@ -337,6 +344,8 @@ void merge_attachment(VolumeRecords& records, const VolumeEvidence& evidence, bo
     volume.set_grant(highest_grant + 1);
     volume.set_is_renewal_pending(true);
   }
+  // A later grant may be that of an abort.
+  volume.set_grant_without_handover(volume.grant() == volume.handover_grant() ? 0 : volume.grant());
 }
 
 }  // namespace
@@ -379,7 +388,7 @@ bool merge_volume(VolumeRecords& records, const VolumeEvidence& evidence, int64_
     volume.mutable_incomplete_merge()->set_lacks_groups(lacks_groups);
   }
   merge_snapshots(records, evidence, recorded_epoch, unix_seconds);
-  merge_import(records, evidence);
+  merge_import(records, evidence, was_incomplete);
   merge_attachment(records, evidence, was_incomplete);
   merge_limits(volume, evidence);
   record_superseded_logs(volume, evidence);

@@ -79,6 +79,7 @@ void GroupReconciler::finish_volume_operations(VolumeState& volume) {
     finish_resize(state_, volume);
   } else if (have_new_groups_started) {
     record.set_is_ready(true);
+    record.clear_incomplete_merge();  // Groups that had served would have caused another merge.
     state_.save_volume(volume);
     state_.mark_volume_dirty(volume);
   }
