@@ -1,11 +1,12 @@
 #include "api/authenticator.h"
 
-#include <grpc/grpc_security_constants.h>
+#include <grpc/grpc_security.h>
+
+#include "base/check.h"
 
 namespace steadydisk::api {
 namespace {
 
-constexpr Duration kReloadInterval = 1s;
 constexpr size_t kMaxIdentityCount = 4096;
 
 // gRPC 1.51 has no option for the lowest TLS version, or against resumption, which would accept an
@@ -16,27 +17,55 @@ void restrict_tls_context(void* context, void* /*data*/, CRYPTO_EX_DATA* /*all_d
   SSL_CTX_set_session_cache_mode(static_cast<SSL_CTX*>(context), SSL_SESS_CACHE_OFF);
 }
 
+// The C++ API offers no credentials that ask for their certificate before each handshake.
+class ReloadingCredentials final : public grpc::ServerCredentials {
+ public:
+  explicit ReloadingCredentials(tls::CredentialReloader& reloader) : reloader_(reloader) {}
+
+  void SetAuthMetadataProcessor(const std::shared_ptr<grpc::AuthMetadataProcessor>&) override {
+    STEADYDISK_CHECK(false, "callers are identified by their certificates");
+  }
+
+ private:
+  int AddPortToServer(const std::string& address, grpc_server* server) override {
+    grpc_server_credentials* credentials = grpc_ssl_server_credentials_create_with_options(
+        grpc_ssl_server_credentials_create_options_using_config_fetcher(
+            GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY, fetch_config, this));
+    const int port = grpc_server_add_http2_port(server, address.c_str(), credentials);
+    grpc_server_credentials_release(credentials);
+    return port;
+  }
+
+  // gRPC serializes the calls for one port.
+  static grpc_ssl_certificate_config_reload_status fetch_config(
+      void* context, grpc_ssl_server_certificate_config** config) {
+    auto& self = *static_cast<ReloadingCredentials*>(context);
+    const tls::Credential::Pointer credential = self.reloader_.get_credential();
+    if (std::exchange(self.fetched_credential_, credential) == credential) {
+      return GRPC_SSL_CERTIFICATE_CONFIG_RELOAD_UNCHANGED;
+    }
+    const tls::CredentialFiles& files = credential->get_files();
+    const grpc_ssl_pem_key_cert_pair pair{files.key.c_str(), files.certificate.c_str()};
+    *config = grpc_ssl_server_certificate_config_create(files.authorities.c_str(), &pair, 1);
+    return GRPC_SSL_CERTIFICATE_CONFIG_RELOAD_NEW;
+  }
+
+  tls::CredentialReloader& reloader_;
+  tls::Credential::Pointer fetched_credential_;
+};
+
 }  // namespace
 
 std::shared_ptr<grpc::ServerCredentials> Authenticator::make_server_credentials() {
-  const tls::Credential::Pointer credential = get_current_credential();
-  if (!credential) {
+  if (!reloader_.get_credential()) {
     return grpc::InsecureServerCredentials();
   }
   SSL_CTX_get_ex_new_index(0, nullptr, restrict_tls_context, nullptr, nullptr);
-  const std::filesystem::path& directory = credential->get_files().directory;
-  grpc::experimental::TlsServerCredentialsOptions options(
-      std::make_shared<grpc::experimental::FileWatcherCertificateProvider>(
-          directory / tls::kKeyFile, directory / tls::kCertificateFile,
-          directory / tls::kAuthorityFile, kReloadInterval / 1s));
-  options.watch_identity_key_cert_pairs();
-  options.watch_root_certs();
-  options.set_cert_request_type(GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
-  return grpc::experimental::TlsServerCredentials(options);
+  return server_credentials_ = std::make_shared<ReloadingCredentials>(reloader_);
 }
 
 Result<PeerIdentity> Authenticator::identify_caller(const grpc::ServerContext& context) {
-  const tls::Credential::Pointer credential = get_current_credential();
+  const tls::Credential::Pointer credential = reloader_.get_credential();
   if (!credential) {
     return PeerIdentity{PeerRole::kAdmin};
   }
@@ -63,18 +92,6 @@ Result<PeerIdentity> Authenticator::parse_identity(const std::string& certificat
       .map([&](const tls::CertificateInfo& info) {
         return identities_[certificate] = info.identity;
       });
-}
-
-// The process's TlsNetwork reads the same directory, and logs why a reload has failed.
-tls::Credential::Pointer Authenticator::get_current_credential() {
-  const std::lock_guard lock(mutex_);
-  if (const Instant now = std::chrono::steady_clock::now();
-      credential_ && now >= next_reload_time_) {
-    next_reload_time_ = now + kReloadInterval;
-    credential_ =
-        tls::Credential::load_directory(credential_->get_files().directory).value_or(credential_);
-  }
-  return credential_;
 }
 
 }  // namespace steadydisk::api

@@ -6,8 +6,7 @@
 #include <map>
 #include <mutex>
 
-#include "base/time.h"
-#include "tls/credential.h"
+#include "tls/credential_reloader.h"
 
 namespace steadydisk::api {
 
@@ -16,20 +15,19 @@ namespace steadydisk::api {
 class Authenticator {
  public:
   // Without a `credential` there is no TLS, and every caller is an administrator.
-  explicit Authenticator(tls::Credential::Pointer credential)
-      : credential_(std::move(credential)) {}
+  explicit Authenticator(tls::Credential::Pointer credential) : reloader_(std::move(credential)) {}
 
+  // Call once. The server must not outlive this object.
   std::shared_ptr<grpc::ServerCredentials> make_server_credentials();
   // Fails if the caller's certificate is revoked or has no role.
   Result<PeerIdentity> identify_caller(const grpc::ServerContext& context);
 
  private:
-  tls::Credential::Pointer get_current_credential();
   Result<PeerIdentity> parse_identity(const std::string& certificate);
 
+  tls::CredentialReloader reloader_;
+  std::shared_ptr<grpc::ServerCredentials> server_credentials_;
   std::mutex mutex_;
-  tls::Credential::Pointer credential_;
-  Instant next_reload_time_;
   // By the PEM text of a verified certificate. It saves parsing one for each request.
   std::map<std::string, PeerIdentity> identities_;
 };

@@ -5,6 +5,12 @@
 #include "catalog/catalog_keys.h"
 
 namespace steadydisk {
+namespace {
+
+// A leadership that lasts fewer multiples of leader_timeout is brief.
+constexpr int kMinStableTimeoutCount = 3;
+
+}  // namespace
 
 void read_leader_key(KeyValueStore& store, Callback<Result<KeyValueStore::Item>> on_done) {
   store.read_range(kLeaderKey, std::string(kLeaderKey) + '\0', 1,
@@ -31,6 +37,7 @@ void LeaderElection::start_campaign(Callback<Leadership> on_elected,
   on_elected_ = std::move(on_elected);
   on_poll_ = std::move(on_poll);
   observed_revision_ = 0;
+  holder_.Clear();
   poll_leader_key();
 }
 
@@ -43,6 +50,7 @@ void LeaderElection::poll_leader_key() {
       observed_time_ = now;
     }
     if (item) {
+      observe_holder(*item);
       on_poll_(*item, now - observed_time_ >= get_silence_threshold());
     }
     if (item && is_vacant(*item)) {
@@ -57,17 +65,36 @@ void LeaderElection::schedule_poll() {
   timer_.start(leader_timeout_ / 20, [this] { poll_leader_key(); });
 }
 
-void LeaderElection::record_renewal(KeyValueStore::Revision revision) {
+void LeaderElection::observe_holder(const KeyValueStore::Item& item) {
+  proto::LeaderRecord holder;
+  holder.ParseFromString(item.value);
+  const Instant now = runtime_.loop.get_time();
+  const bool is_brief = now - session_start_time_ < kMinStableTimeoutCount * leader_timeout_;
+  if (holder.name() != holder_.name() || !is_brief) {
+    brief_session_count_ = 0;
+  } else if (holder.session_id() != holder_.session_id()) {
+    ++brief_session_count_;
+  }
+  if (holder.session_id() != holder_.session_id()) {
+    session_start_time_ = now;
+  }
+  holder_ = std::move(holder);
+}
+
+void LeaderElection::record_renewal(const KeyValueStore::Item& item) {
+  const KeyValueStore::Revision revision = item.revision;
   // The first poll decides whether the key is this manager's own.
   if (observed_revision_ != 0 && revision > observed_revision_ && timer_.is_pending()) {
     observed_revision_ = revision;
     observed_time_ = runtime_.loop.get_time();
-    timer_.start(get_silence_threshold(), [this] { poll_leader_key(); });
+    observe_holder(item);
+    timer_.start(is_holder_restarting() ? 0ns : get_silence_threshold(),
+                 [this] { poll_leader_key(); });
   }
 }
 
 bool LeaderElection::is_vacant(const KeyValueStore::Item& item) {
-  if (item.revision == 0) {
+  if (item.revision == 0 || is_holder_restarting()) {
     return true;
   }
   proto::LeaderRecord holder;

@@ -33,14 +33,20 @@ class LeaderElection {
   // renewal.
   void start_campaign(Callback<Leadership> on_elected,
                       Callback<const KeyValueStore::Item&, bool> on_poll);
-  // Reports a revision of the leader key that a watch has delivered, which saves polls.
-  void record_renewal(KeyValueStore::Revision revision);
+  // Reports a leader key that a watch has delivered, which saves polls.
+  void record_renewal(const KeyValueStore::Item& item);
 
  private:
   void poll_leader_key();
   void schedule_poll();
   // The leader renews five times in each timeout.
   Duration get_silence_threshold() const { return leader_timeout_ * 3 / 10; }
+  void observe_holder(const KeyValueStore::Item& item);
+  // Release 0.1.0 takes a key with its own name at once. If it cannot load the catalog and is
+  // restarted, the key therefore keeps changing although nobody leads.
+  bool is_holder_restarting() const {
+    return brief_session_count_ >= 3 && holder_.name() != record_.name();
+  }
   bool is_vacant(const KeyValueStore::Item& item);
   void claim_leader_key(const KeyValueStore::Item& item);
 
@@ -53,6 +59,9 @@ class LeaderElection {
   bool has_led_ = false;
   KeyValueStore::Revision observed_revision_ = 0;
   Instant observed_time_;
+  proto::LeaderRecord holder_;  // As last seen.
+  Instant session_start_time_;
+  int brief_session_count_ = 0;  // The holder's, in a row, before its present one.
   Timer timer_;
   Lifetime lifetime_;
 };

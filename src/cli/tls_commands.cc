@@ -107,6 +107,8 @@ Result<> run_revoke(const CommandContext& context, const TlsArguments& arguments
     result = result.and_then(
         [&] { return tls::copy_revocations(arguments.authority_directory, directory); });
   }
+  result = result.and_then(
+      [&] { return tls::check_revocations_are_complete(arguments.authority_directory); });
   return result.map([&] {
     const std::string path =
         std::filesystem::path(arguments.authority_directory) / tls::kRevocationFile;

@@ -6,11 +6,10 @@
 #include <grpcpp/impl/codegen/proto_utils.h>
 #include <grpcpp/security/credentials.h>
 
+#include <algorithm>
 #include <cstdlib>
 #include <optional>
 #include <utility>
-
-#include "tls/credential_files.h"
 
 namespace steadydisk::etcd {
 namespace {
@@ -23,19 +22,20 @@ namespace {
 }
 
 std::shared_ptr<grpc::ChannelCredentials> create_credentials(
-    const std::filesystem::path& directory) {
-  if (directory.empty()) {
+    const tls::Credential::Pointer& credential) {
+  if (!credential) {
     return grpc::InsecureChannelCredentials();
   }
-  constexpr unsigned kReloadIntervalSeconds = 1;
-  grpc::experimental::TlsChannelCredentialsOptions options;
-  options.set_certificate_provider(
-      std::make_shared<grpc::experimental::FileWatcherCertificateProvider>(
-          directory / tls::kKeyFile, directory / tls::kCertificateFile,
-          directory / tls::kAuthorityFile, kReloadIntervalSeconds));
-  options.watch_root_certs();
-  options.watch_identity_key_cert_pairs();
-  return grpc::experimental::TlsCredentials(options);
+  const tls::CredentialFiles& files = credential->get_files();
+  return grpc::SslCredentials({.pem_root_certs = files.authorities,
+                               .pem_private_key = files.key,
+                               .pem_cert_chain = files.certificate});
+}
+
+tls::Credential::Pointer find_credential(const std::vector<EtcdAddress>& addresses) {
+  const auto address = std::ranges::find_if(
+      addresses, [](const EtcdAddress& other) { return other.credential != nullptr; });
+  return address != addresses.end() ? address->credential : nullptr;
 }
 
 std::shared_ptr<grpc::Channel> create_channel(const EtcdAddress& address) {
@@ -53,7 +53,7 @@ std::shared_ptr<grpc::Channel> create_channel(const EtcdAddress& address) {
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, 5000);
   arguments.SetMaxReceiveMessageSize(-1);  // The caller's page limit bounds a response.
   return grpc::CreateCustomChannel("dns:///" + address.host_and_port,
-                                   create_credentials(address.tls_directory), arguments);
+                                   create_credentials(address.credential), arguments);
 }
 
 // Every other status leaves the outcome unknown. Even "database space exceeded" can follow a
@@ -96,7 +96,10 @@ struct EtcdClient::Stream {
 
 EtcdClient::EtcdClient(UringEventLoop& loop, const std::vector<EtcdAddress>& addresses,
                        Duration timeout)
-    : loop_(loop), timeout_(timeout), completion_thread_([this] { forward_completions(); }) {
+    : loop_(loop),
+      timeout_(timeout),
+      reloader_(find_credential(addresses)),
+      completion_thread_([this] { forward_completions(); }) {
   for (const EtcdAddress& address : addresses) {
     endpoints_.push_back({address, create_channel(address)});
   }
@@ -222,11 +225,25 @@ void EtcdClient::advance_stream(Stream& stream, bool is_ok) {
   }
 }
 
+// Calls and streams in flight keep their former channel.
+void EtcdClient::update_channels(const tls::Credential::Pointer& credential) {
+  for (Endpoint& endpoint : endpoints_) {
+    if (endpoint.address.credential &&
+        std::exchange(endpoint.address.credential, credential)->get_files() !=
+            credential->get_files()) {
+      endpoint.channel = create_channel(endpoint.address);
+    }
+  }
+}
+
 void EtcdClient::forward_completions() {
   void* tag = nullptr;
   bool is_ok = false;
   while (completion_queue_.Next(&tag, &is_ok)) {
-    loop_.post(lifetime_.bind([tag, is_ok] { (*static_cast<Completion*>(tag))(is_ok); }));
+    loop_.post(lifetime_.bind([this, tag, is_ok, credential = reloader_.get_credential()] {
+      update_channels(credential);
+      (*static_cast<Completion*>(tag))(is_ok);
+    }));
   }
 }
 

@@ -18,6 +18,7 @@
 #include "base/result.h"
 #include "base/time.h"
 #include "io/throttled_warning.h"
+#include "tls/credential_reloader.h"
 #include "uring/uring_event_loop.h"
 
 namespace steadydisk::etcd {
@@ -27,7 +28,7 @@ inline constexpr Duration kCertificateRefreshInterval = 10s;
 
 struct EtcdAddress {
   std::string host_and_port;
-  std::filesystem::path tls_directory;  // Empty for no TLS.
+  tls::Credential::Pointer credential;  // Null for no TLS. All addresses have one directory.
 };
 
 // Calls etcd on one endpoint at a time, and moves to the next when it is unavailable.
@@ -83,10 +84,12 @@ class EtcdClient {
   void start_attempt(Call& call, size_t endpoint_index);
   void finish_attempt(Call& call);
   void advance_stream(Stream& stream, bool is_ok);
+  void update_channels(const tls::Credential::Pointer& credential);
   void forward_completions();
 
   UringEventLoop& loop_;
   Duration timeout_;
+  tls::CredentialReloader reloader_;  // For the completion thread, which may block.
   grpc::CompletionQueue completion_queue_;
   std::vector<Endpoint> endpoints_;
   size_t endpoint_index_ = 0;

@@ -36,9 +36,8 @@ Result<EtcdAddress> parse_endpoint(const std::string& endpoint,
                       "etcd endpoint='{}' is not [http://|https://]HOST:PORT", endpoint);
   }
   if (has_tls) {
-    // gRPC would only log the cause, and retry.
-    return tls::Credential::load_directory(tls_directory).map([&](const auto&) {
-      return EtcdAddress{address, tls_directory};
+    return tls::Credential::load_directory(tls_directory).map([&](const auto& credential) {
+      return EtcdAddress{address, credential};
     });
   }
   if (needs_tls || !is_loopback_address(address)) {
@@ -210,8 +209,7 @@ class EtcdStore final : public KeyValueStore {
  private:
   void refresh_certificate(size_t index) {
     Instant& refresh_time = refresh_times_.try_emplace(index, Instant::min()).first->second;
-    if (!client_.get_endpoints()[index].address.tls_directory.empty() &&
-        refresh_time <= loop_.get_time()) {
+    if (client_.get_endpoints()[index].address.credential && refresh_time <= loop_.get_time()) {
       refresh_time = loop_.get_time() + kCertificateRefreshInterval;
       client_.call_method<StatusResponse>(
           {.name = kStatus, .endpoint_index = index, .fetches_certificate = true}, StatusRequest(),

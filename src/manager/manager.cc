@@ -87,7 +87,7 @@ void Manager::handle_mirror_update(bool are_records_changed) {
     discard_preparation();
   }
   if (const KeyValueStore::Item* leader_key = mirror_->get_leader_key()) {
-    election_->record_renewal(leader_key->revision);
+    election_->record_renewal(*leader_key);
   }
   start_preparation();
 }

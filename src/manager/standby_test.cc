@@ -1,4 +1,6 @@
 #include "base/rare_path.h"
+#include "catalog/catalog_keys.h"
+#include "catalog/leader_election.h"
 #include "manager/manager_fixture.h"
 #include "simio/simulated_network.h"
 
@@ -67,6 +69,26 @@ TEST_F(StandbyTest, NoticesAGapThatEndsWithItsOwnElection) {
   world_.run_for(10ms);
   etcd_.set_watches_skipping(false);
   fail_over_and_check_catalog(5s);
+}
+
+TEST_F(StandbyTest, DisplacesAManagerThatOnlyClaimsTheKeyAgainAndAgain) {
+  manager_process_.crash();
+  manager_.reset();
+  const std::unique_ptr<KeyValueStore> store = etcd_.create_client(standby_process_);
+  // Release 0.1.0 does this at each start, and then exits.
+  for (uint64_t session_id = 1; session_id <= 12 && !standby_->is_leader(); ++session_id) {
+    read_leader_key(*store, [&store, session_id](const Result<KeyValueStore::Item>& item) {
+      proto::LeaderRecord record;
+      if (record.ParseFromString(item.value().value) && record.name() == "manager") {
+        record.set_sequence(record.sequence() + 1);
+        record.set_session_id(session_id);
+        store->commit_transaction({{kLeaderKey, item->revision}},
+                                  {{kLeaderKey, record.SerializeAsString()}}, [](const auto&) {});
+      }
+    });
+    world_.run_for(500ms);
+  }
+  EXPECT_TRUE(standby_->is_leader());
 }
 
 TEST_F(StandbyTest, LeaderResignsOnlyIfMoreDaemonsReachTheStandby) {

@@ -1,6 +1,8 @@
 #include "tls/certificate_authority.h"
 
 #include <algorithm>
+#include <array>
+#include <set>
 
 #include "posix/files.h"
 #include "tls/certificate_signer.h"
@@ -13,6 +15,7 @@ namespace fs = std::filesystem;
 
 constexpr const char* kAuthorityKeyFile = "ca-key.pem";
 constexpr const char* kIssuedDirectory = "issued";
+constexpr std::string_view kAuthorityNamePrefix = "steadydisk CA ";
 // QEMU and libnbd look for "client-cert.pem" and "client-key.pem".
 constexpr const char* kNbdClientPrefix = "client-";
 
@@ -22,11 +25,24 @@ Result<> copy_file(const fs::path& source_directory, const char* name, const fs:
   });
 }
 
-// Under the lock, an older list cannot replace the one that a concurrent revocation has copied.
+// It keeps the serial numbers that another authority has added. Under the lock, an older list
+// cannot replace the one that a concurrent revocation has copied.
 Result<> copy_revocation_file(const fs::path& authority_directory, const fs::path& directory) {
-  return lock_directory(authority_directory).and_then([&](const FileDescriptor&) {
-    return copy_file(authority_directory, kRevocationFile, directory);
-  });
+  const Result<FileDescriptor> lock = lock_directory(authority_directory);
+  return lock
+      .and_then(
+          [&](const FileDescriptor&) { return read_file(authority_directory / kRevocationFile); })
+      .and_then([&](std::string contents) {
+        const std::vector<std::string> listed = list_first_words(contents);
+        const std::set<std::string> serial_numbers(listed.begin(), listed.end());
+        for (const std::string& serial_number :
+             list_first_words(read_file(directory / kRevocationFile).value_or(""))) {
+          if (!serial_numbers.contains(serial_number)) {
+            contents += fmt::format("{}{}\n", contents.ends_with('\n') ? "" : "\n", serial_number);
+          }
+        }
+        return replace_file(directory / kRevocationFile, contents);
+      });
 }
 
 Result<> write_root(const fs::path& directory, const std::string& name) {
@@ -102,6 +118,17 @@ Result<> write_role_files(const fs::path& authority_directory, const CredentialR
   return result;
 }
 
+std::string get_common_name(const X509_NAME* name) {
+  std::array<char, 128> text{};
+  X509_NAME_get_text_by_NID(name, NID_commonName, text.data(), text.size());
+  return text.data();
+}
+
+Result<std::vector<CertificateOwner>> read_certificates(const fs::path& path) {
+  return read_file(path).and_then(
+      [&](const std::string& text) { return parse_certificates(text, path); });
+}
+
 Result<> check_request(const CredentialRequest& request, const fs::path& output_directory) {
   const bool is_server = request.role == PeerRole::kManager || request.role == PeerRole::kNode ||
                          request.role == PeerRole::kEtcd || request.role == PeerRole::kApi;
@@ -146,7 +173,9 @@ Result<> create_authority(const fs::path& authority_directory) {
       .and_then([&] {
         return write_root(authority_directory / kEtcdDirectory, "steadydisk etcd CA " + id);
       })
-      .and_then([&] { return write_root(authority_directory, "steadydisk CA " + id); });
+      .and_then([&] {
+        return write_root(authority_directory, fmt::format("{}{}", kAuthorityNamePrefix, id));
+      });
 }
 
 Result<CertificateInfo> issue_credential(const fs::path& authority_directory,
@@ -247,6 +276,33 @@ Result<> revoke_certificates(const fs::path& authority_directory, PeerRole role,
                       authority_directory.string(), PeerIdentity{role, name}.format_identity());
   }
   return replace_file(path, *contents);
+}
+
+Result<> check_revocations_are_complete(const fs::path& authority_directory) {
+  const auto authorities = read_certificates(authority_directory / kAuthorityFile);
+  if (!authorities) {
+    return tl::unexpected(authorities.error());
+  }
+  std::set<std::string> issuer_names;
+  std::error_code ignored_error;  // revoke_certificates() has listed the same files.
+  for (const auto& entry :
+       fs::directory_iterator(authority_directory / kIssuedDirectory, ignored_error)) {
+    if (const auto issued = read_certificates(entry.path())) {
+      issuer_names.insert(get_common_name(X509_get_issuer_name(issued->front().get())));
+    }
+  }
+  for (const CertificateOwner& authority : *authorities) {
+    if (const std::string name = get_common_name(X509_get_subject_name(authority.get()));
+        name.starts_with(kAuthorityNamePrefix) && !issuer_names.contains(name)) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the certificates in {0} are revoked, but {1} also trusts '{2}', and any "
+                        "that it has issued remain valid; copy its {3}/*.pem to {0}, and repeat "
+                        "this command",
+                        (authority_directory / kIssuedDirectory).string(), kAuthorityFile, name,
+                        kIssuedDirectory);
+    }
+  }
+  return {};
 }
 
 Result<> copy_revocations(const fs::path& authority_directory, const fs::path& directory) {

@@ -47,6 +47,9 @@ Result<std::vector<std::string>> list_revoked_serial_numbers(
 // Adds every certificate of the role and name to the authority's revocation file.
 Result<> revoke_certificates(const std::filesystem::path& authority_directory, PeerRole role,
                              const std::string& name);
+// Fails if the directory trusts another steadydisk authority, and has no record of its
+// certificates.
+Result<> check_revocations_are_complete(const std::filesystem::path& authority_directory);
 // Copies that file into the directory of a credential.
 Result<> copy_revocations(const std::filesystem::path& authority_directory,
                           const std::filesystem::path& directory);

@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "tls/credential_reloader.h"
 #include "tls/stream.h"
 
 namespace steadydisk {
@@ -82,21 +83,6 @@ class TlsListener final : public Listener {
   std::unique_ptr<Listener> listener_;
 };
 
-// Blocks. Returns `current` if no file has changed.
-Result<tls::Credential::Pointer> reload_credential(const tls::Credential::Pointer& current) {
-  const auto files = tls::read_credential_files(current->get_files().directory);
-  if (files == current->get_files()) {
-    return current;
-  }
-  auto credential = files.and_then(tls::Credential::parse_files);
-  const std::string expected = current->get_info().identity.format_identity();
-  if (credential && (*credential)->get_info().identity.format_identity() != expected) {
-    return make_error(ErrorCode::kFailedPrecondition, "the new certificate is for {}, not for {}",
-                      (*credential)->get_info().identity.format_identity(), expected);
-  }
-  return credential;
-}
-
 }  // namespace
 
 TlsNetwork::TlsNetwork(UringEventLoop& loop, Network& transport,
@@ -150,7 +136,7 @@ void TlsNetwork::schedule_reload() {
     auto on_done = lifetime_.bind([this](const auto& credential) { finish_reload(credential); });
     context_->workers.submit_job(
         [&loop = context_->loop, current = context_->credential, on_done] {
-          loop.post(std::bind_front(on_done, reload_credential(current)));
+          loop.post(std::bind_front(on_done, tls::reload_credential(current)));
         },
         /*is_urgent=*/false);
   });

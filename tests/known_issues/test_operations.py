@@ -3,13 +3,11 @@
 import json
 import os
 import signal
-import subprocess
-import time
 
 from known_issues.expectations import (
     STALL_SECONDS, expect_replies, expect_true, fails_usually, poll_until)
 from known_issues.steps import BLOCK_BYTES, EXTENT_BYTES, NEW_BLOCK, STRIPE_BYTES, create_disk
-from support.cluster import BINARY, OLD_BINARY, wait_until
+from support.cluster import wait_until
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
 from support.spares import list_groups
@@ -28,28 +26,6 @@ def test_resize_ends_although_one_device_hangs(process_cluster: ProcessCluster) 
     expect_true(poll_until(
         lambda: cluster.query_json("volume", "show", "disk")["state"] != "resizing"),
         "the resize does not end")
-
-
-@fails_usually
-def test_restarting_manager_of_the_old_release_blocks_no_election(
-        process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_cluster(nodes=3)
-    cluster.kill_processes("manager-0")
-    cluster.binaries["manager-0"] = OLD_BINARY
-    cluster.start_process("manager-0")
-    wait_until(lambda: not cluster.is_running("manager-0"), "it has won an election and exited")
-    address = f"{cluster.host}:7002"
-    cluster.settings["manager-1"] = {**cluster.settings["manager-0"], "listen": address}
-    cluster.start_process("manager-1")
-    cluster.config_path.write_text(f'managers = "{address}"\n')
-
-    with subprocess.Popen([BINARY, "--config", cluster.config_path, "status"]) as command:
-        while command.poll() is None:  # As the packaged systemd unit does.
-            if not cluster.is_running("manager-0"):
-                cluster.start_process("manager-0")
-            time.sleep(1)
-    expect_true(command.returncode == 0, "no manager leads")
 
 
 @fails_usually

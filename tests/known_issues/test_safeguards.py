@@ -1,13 +1,12 @@
 """Protections that do not hold."""
 
 import os
-import signal
 
 from known_issues.expectations import expect_true, fails_usually, poll_until
 from known_issues.steps import (
     BLOCK_BYTES, EXTENT_BYTES, NEW_BLOCK, STRIPE_BYTES, corrupt_data, create_disk,
     create_disk_with_spare, find_primary, list_statistics, restart_daemon, wait_until_stored)
-from support.cluster import MIB, OLD_BINARY, wait_until
+from support.cluster import MIB
 from support.process_cluster import ProcessCluster, make_clock_environment
 from support.spares import write_while_devices_hang
 
@@ -30,29 +29,6 @@ def test_scrub_pass_repairs_a_large_corrupt_region(process_cluster: ProcessClust
                            or list_statistics(cluster, "repaired_block_count")[0]
                            >= size_bytes // BLOCK_BYTES, 5),
                 "health=ok, and a scrub pass has left corrupt blocks")
-
-
-@fails_usually
-def test_upgrade_finalize_is_refused_just_after_a_standby_stops(
-        process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.binaries = {"manager-0": OLD_BINARY, "manager-1": OLD_BINARY}
-    cluster.start_cluster(nodes=3, managers=2)
-    for name in cluster.list_names("manager"):
-        restart_daemon(cluster, name)
-    standby_names = []
-
-    def is_upgraded() -> bool:
-        status = cluster.get_status()
-        standby_names[:] = [manager["name"] for manager in status["managers"]
-                            if manager["state"] == "standby"]
-        return bool(standby_names) and not status["upgrade"]["blockers"]
-    wait_until(is_upgraded, "every daemon is upgraded")
-    cluster.kill_processes(standby_names[0], signal_number=signal.SIGTERM)
-    cluster.run_command("upgrade", "finalize", check=False)
-
-    expect_true(cluster.get_status()["upgrade"]["cluster_version"] == 1,
-                "the version has risen while a manager is absent")
 
 
 @fails_usually

@@ -56,6 +56,7 @@ void ControlHostMonitor::start_checks() {
     return;
   }
   pending_check_count_ = 2;
+  ++check_count_;
   store_.read_range(std::string(kManagerKeyBegin), kManagerKeyEnd, kMaxManagerCount,
                     lifetime_.bind([this](const Result<KeyValueStore::Page>& page) {
                       --pending_check_count_;
@@ -118,8 +119,11 @@ void ControlHostMonitor::record_managers(const std::vector<KeyValueStore::Item>&
     if (entry.revision != 0) {
       entry.liveness.record_check(entry.revision != item.revision);
     }
-    entry.revision = item.revision;
+    if (std::exchange(entry.revision, item.revision) != item.revision) {
+      entry.superseded_check_number = last_read_check_number_;
+    }
   }
+  last_read_check_number_ = check_count_;
   if (start_count_ == 0) {
     const auto own = managers_.find(options_.name);
     start_count_ = (own != managers_.end() ? own->second.record.start_count() : 0) + 1;
@@ -143,6 +147,12 @@ void ControlHostMonitor::record_servers(std::vector<KeyValueStore::ServerStatus>
     }
   }
   server_.set_not_leader_message(std::move(message));
+}
+
+bool ControlHostMonitor::have_standbys_written_since(uint64_t check_count) const {
+  return std::ranges::all_of(managers_, [&](const auto& entry) {
+    return entry.first == options_.name || entry.second.superseded_check_number > check_count;
+  });
 }
 
 const std::string* ControlHostMonitor::find_more_reachable_standby() const {

@@ -31,6 +31,9 @@ class ControlHostMonitor {
   // Call on the leader. Returns the name of a standby at which more daemons wait than the leader
   // serves, or null. Such a standby keeps the majority once it leads, so leadership cannot flap.
   const std::string* find_more_reachable_standby() const;
+  uint64_t get_check_count() const { return check_count_; }
+  // True if every other manager has written its key after get_check_count() was `check_count`.
+  bool have_standbys_written_since(uint64_t check_count) const;
   bool has_listed_managers() const { return !managers_.empty(); }
 
  private:
@@ -47,6 +50,7 @@ class ControlHostMonitor {
     KeyValueStore::Revision revision = 0;
     proto::ManagerRecord record;
     Liveness liveness;
+    uint64_t superseded_check_number = 0;  // Its key was written after this check had started.
   };
   struct ServerEntry {
     KeyValueStore::ServerStatus status;
@@ -72,6 +76,8 @@ class ControlHostMonitor {
   DuplicateSighting duplicate_;
   std::map<std::string, ManagerEntry> managers_;
   std::vector<ServerEntry> servers_;
+  uint64_t check_count_ = 0;  // Those that have started.
+  uint64_t last_read_check_number_ = 0;
   int pending_check_count_ = 0;
   Timer timer_;
   Lifetime lifetime_;

@@ -245,7 +245,7 @@ Result<AdminTasks> AdminService::plan_request(const proto::AdminRequest& request
                                                 *reply.mutable_tenants());
       return AdminTasks{};
     case proto::AdminRequest::kFinalizeUpgrade:
-      return finalize_upgrade(context_, reply).map(make_no_tasks);
+      return plan_upgrade_finalization(context_);
     case proto::AdminRequest::kGetCatalogClock:
       *reply.mutable_catalog_clock() = read_catalog_clock(context_.state, context_.get_time());
       return AdminTasks{};

@@ -84,6 +84,34 @@ proto::UpgradeStatus assess_upgrade(const LeaderContext& context) {
   return status;
 }
 
+// A standby that has stopped counts as present for three more checks, so each must be seen anew.
+class FinalizeTask final : public AdminTask {
+ public:
+  explicit FinalizeTask(const AdminContext& context) : AdminTask(context, "upgrade") {}
+
+  Outcome advance_task(bool is_expired) override {
+    const proto::UpgradeStatus status = assess_upgrade(context_);
+    if (!status.blockers().empty()) {
+      return make_error(ErrorCode::kFailedPrecondition, "cluster_version={} cannot rise to {}: {}",
+                        status.cluster_version(), status.target_version(),
+                        fmt::join(status.blockers(), "; "));
+    }
+    if (status.cluster_version() != status.target_version() &&
+        !context_.control_hosts.have_standbys_written_since(check_count_)) {
+      return wait_or_fail(is_expired, [] { return "a standby manager has not written to etcd"; });
+    }
+    raise_cluster_version(context_, static_cast<FormatVersion>(status.target_version()));
+    return Result<>{};
+  }
+
+  void fill_reply(proto::AdminReply& reply) const override {
+    *reply.mutable_status()->mutable_upgrade() = assess_upgrade(context_);
+  }
+
+ private:
+  uint64_t check_count_ = context_.control_hosts.get_check_count();
+};
+
 }  // namespace
 
 void add_upgrade_status(const LeaderContext& context, proto::ClusterStatus& status) {
@@ -100,16 +128,10 @@ void add_upgrade_status(const LeaderContext& context, proto::ClusterStatus& stat
   *status.mutable_upgrade() = assess_upgrade(context);
 }
 
-Result<> finalize_upgrade(const LeaderContext& context, proto::AdminReply& reply) {
-  const proto::UpgradeStatus status = assess_upgrade(context);
-  if (!status.blockers().empty()) {
-    return make_error(ErrorCode::kFailedPrecondition, "cluster_version={} cannot rise to {}: {}",
-                      status.cluster_version(), status.target_version(),
-                      fmt::join(status.blockers(), "; "));
-  }
-  raise_cluster_version(context, static_cast<FormatVersion>(status.target_version()));
-  *reply.mutable_status()->mutable_upgrade() = assess_upgrade(context);
-  return {};
+AdminTasks plan_upgrade_finalization(const AdminContext& context) {
+  AdminTasks tasks;
+  tasks.push_back(std::make_unique<FinalizeTask>(context));
+  return tasks;
 }
 
 }  // namespace steadydisk

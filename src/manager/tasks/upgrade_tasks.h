@@ -1,6 +1,6 @@
 #pragma once
 
-#include "manager/server/leader_context.h"
+#include "manager/tasks/admin_task.h"
 
 namespace steadydisk {
 
@@ -10,6 +10,6 @@ void add_upgrade_status(const LeaderContext& context, proto::ClusterStatus& stat
 // Raises the cluster version to the newest that this manager supports, if every daemon is running
 // and supports it too. An absent daemon prevents that whatever it last reported, because it may
 // have returned to the older release since, and may be serving without a manager.
-Result<> finalize_upgrade(const LeaderContext& context, proto::AdminReply& reply);
+AdminTasks plan_upgrade_finalization(const AdminContext& context);
 
 }  // namespace steadydisk

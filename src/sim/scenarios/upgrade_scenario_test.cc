@@ -92,6 +92,18 @@ TEST_F(UpgradeScenarioTest, AbsentOrOldStandbyManagerPreventsTheRise) {
   standby.crash(CrashKind::kKill);
 }
 
+TEST_F(UpgradeScenarioTest, StandbyThatHasJustStoppedPreventsTheRise) {
+  ViolationLog violations;
+  Environment environment{world, cluster.get_scenario(), violations, {}, [](Host&, MessageType) {}};
+  ManagerHost standby(environment, "standby", cluster.get_etcd());
+  restart_host(standby);
+  world.run_for(10s);
+  ASSERT_EQ(get_status().upgrade().blockers_size(), 0);
+  standby.crash(CrashKind::kKill);
+  EXPECT_FALSE(execute_request("finalize_upgrade {}"));
+  EXPECT_EQ(get_status().upgrade().cluster_version(), kOldestVersion);
+}
+
 TEST_F(UpgradeScenarioTest, DaemonsRememberTheVersionWithoutAManager) {
   ASSERT_EQ(finalize_upgrade(), "");
   for (Host* host : cluster.get_hosts()) {
