@@ -1,7 +1,10 @@
 #include "daemon/gateway_daemon.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include "nbd/server.h"
@@ -36,10 +39,44 @@ Result<> check_tcp_listener(const std::string& address, const DaemonSecurity& se
 bool is_process_running(uint32_t process_id) {
   const FileDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, process_id, 0)));
   if (!process.is_valid()) {
-    return errno != ESRCH;
+    return errno != ESRCH && errno != EINVAL && errno != ENOENT;  // These two: a thread has the id.
   }
   pollfd entry{.fd = process.get(), .events = POLLIN};
   return poll(&entry, 1, 0) <= 0;
+}
+
+// Field 22 of /proc/PID/stat. Zero if the gateway may not read that.
+uint64_t read_start_time(const std::string& process) {
+  constexpr size_t kIndexAfterCommand = 20;
+  const std::string text = read_file("/proc/" + process + "/stat").value_or("");
+  const std::vector<std::string> fields = absl::StrSplit(text.substr(text.rfind(')') + 1), ' ');
+  uint64_t start_time = 0;
+  return fields.size() > kIndexAfterCommand &&
+                 absl::SimpleAtoi(fields[kIndexAfterCommand], &start_time)
+             ? start_time
+             : 0;
+}
+
+// Fills in what recognizes the clients of earlier processes.
+Result<> describe_process(GatewayOptions& gateway) {
+  struct stat process_namespace {};
+  if (stat("/proc/self/ns/pid", &process_namespace) == 0) {
+    gateway.process_namespace_id = process_namespace.st_ino;
+  }
+  gateway.start_time = std::max<uint64_t>(read_start_time("self"), 1);
+  // In a new PID namespace, /proc can still be that of the old one.
+  std::error_code error;
+  const bool is_proc_valid =
+      std::filesystem::read_symlink("/proc/self", error) == std::to_string(getpid());
+  gateway.get_start_time = [is_proc_valid](uint32_t process_id) -> std::optional<uint64_t> {
+    if (!is_process_running(process_id)) {
+      return std::nullopt;
+    }
+    return is_proc_valid ? read_start_time(std::to_string(process_id)) : 0;
+  };
+  return read_file("/proc/sys/kernel/random/boot_id").map([&](std::string boot_id) {
+    gateway.boot_id = std::move(boot_id);
+  });
 }
 
 // A loop notices that it was paused only by an overdue timer. Without this one, the requests that
@@ -80,13 +117,10 @@ Result<> GatewayDaemon::run_daemon() {
   if (nbd_socket.empty()) {
     nbd_socket = data_directory / "nbd.sock";
   }
-  Result<std::string> boot_id = read_file("/proc/sys/kernel/random/boot_id");
-  if (!boot_id) {
-    return tl::unexpected(boot_id.error());
+  if (Result<> described = describe_process(gateway); !described) {
+    return described;
   }
-  gateway.boot_id = std::move(*boot_id);
   gateway.socket_path = std::filesystem::absolute(nbd_socket);
-  gateway.is_process_running = is_process_running;
   const Runtime runtime = (*process)->get_runtime();
   AtomicStateFile state_file((*process)->get_loop(), data_directory / "gateway.state");
   const auto service =

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "control/export_clients.h"
+
 namespace steadydisk {
 namespace {
 
@@ -36,14 +38,33 @@ void ClientRecovery::load_state(const proto::GatewayState& state, ClientLedger& 
   load_copy(presumed_ ? *presumed_ : state.clients(), ledger);
 }
 
-void ClientRecovery::load_manager_copy(proto::ExportClients copy, ClientLedger& ledger) {
-  if (!std::exchange(accepts_manager_copy_, false) || copy.sequence() <= file_sequence_) {
+void ClientRecovery::load_manager_copy(const proto::GatewayRegistered& registered,
+                                       ClientLedger& ledger) {
+  if (!std::exchange(accepts_manager_copy_, false)) {
     return;
   }
+  if (registered.clients().sequence() > file_sequence_) {
+    load_own_copy(registered.clients(), ledger);
+  }
+  // That may be a predecessor with another name, or a gateway in another container.
+  if (registered.neighbor_clients().sequence() > file_sequence_) {
+    load_copy(registered.neighbor_clients(), ledger);
+  }
+  // A client of an earlier process of this gateway has started before this one.
+  proto::ExportClients unreported;
+  for (const proto::ExportClient& client : registered.unreported_clients()) {
+    (*unreported.add_clients() = client).set_max_start_time(options_.start_time);
+  }
+  if (!unreported.clients().empty()) {
+    ledger.load_clients(unreported);
+  }
+}
+
+void ClientRecovery::load_own_copy(proto::ExportClients copy, ClientLedger& ledger) {
   if (presumed_) {
     // The copy is from before a rollback. Of an attached volume, only its former processes count.
     erase_clients(copy, [this](const proto::ExportClient& client) {
-      return (client.process_id() == 0 || !client.has_export_ended()) &&
+      return (!is_known_process(client) || !client.has_export_ended()) &&
              std::ranges::count(presumed_->clients(), client.export_name(),
                                 &proto::ExportClient::export_name) > 0;
     });
@@ -58,17 +79,31 @@ proto::ExportClients ClientRecovery::make_copy(const ClientLedger& ledger) const
   copy.set_sequence(sequence_);
   copy.set_boot_id(options_.boot_id);
   copy.set_socket_path(options_.socket_path);
+  copy.set_process_namespace_id(options_.process_namespace_id);
   ledger.list_clients(copy);
   return copy;
 }
 
 void ClientRecovery::load_copy(proto::ExportClients copy, ClientLedger& ledger) {
   sequence_ = std::max(sequence_, copy.sequence());
-  if (copy.boot_id() != options_.boot_id) {
-    erase_clients(copy, [](const proto::ExportClient& client) { return client.process_id() != 0; });
+  const bool has_rebooted = copy.boot_id() != options_.boot_id;
+  if (has_rebooted) {
+    erase_clients(copy, is_known_process);
+  }
+  for (proto::ExportClient& client : *copy.mutable_clients()) {
+    if (has_rebooted && is_unreported_client(client)) {
+      client.set_max_start_time(1);  // Only a TCP client can remain.
+    } else if (copy.process_namespace_id() != options_.process_namespace_id &&
+               client.process_id() != 0) {
+      // The process may have exited with its namespace. An inode, or else the start time, still
+      // recognizes it.
+      client.set_process_id(0);
+      client.set_is_connection_lost(true);
+      client.set_max_start_time(options_.start_time);
+    }
   }
   ledger.load_clients(copy);
-  ledger.forget_exited_processes(options_.is_process_running);
+  ledger.forget_exited_processes();
 }
 
 }  // namespace steadydisk

@@ -15,13 +15,14 @@ class ClientRecovery {
   explicit ClientRecovery(const GatewayOptions& options) : options_(options) {}
 
   void load_state(const proto::GatewayState& state, ClientLedger& ledger);
-  // Call with each registration's copy, before the assignments that follow it.
-  void load_manager_copy(proto::ExportClients copy, ClientLedger& ledger);
+  // Call with each registration, before the assignments that follow it.
+  void load_manager_copy(const proto::GatewayRegistered& registered, ClientLedger& ledger);
 
   void record_change() { ++sequence_; }
   proto::ExportClients make_copy(const ClientLedger& ledger) const;
 
  private:
+  void load_own_copy(proto::ExportClients copy, ClientLedger& ledger);
   void load_copy(proto::ExportClients copy, ClientLedger& ledger);
 
   const GatewayOptions& options_;

@@ -82,6 +82,29 @@ TEST_F(DamagedBlockTest, WaitingRequestsContinueThroughARenewal) {
   EXPECT_EQ(read_sectors(0, 1024), "a.");
 }
 
+TEST_F(DamagedBlockTest, WaitingReadContinuesThroughAPromotion) {
+  assignments.mutable_volumes(0)->set_grant(2);
+  assignments.mutable_volumes(0)->set_is_standby(true);
+  publish_assignments();
+  volume = open_volume("v1");
+  await_repair_of_first_block();
+  const auto read = start_read(*volume, 0, kBlockSize);
+  world.run_for(1s);
+  // The manager's fence follows the opening's read of the first group, but not of the second.
+  nodes.filter_reply = [](NodeId, Message& reply) {
+    const auto* commit = std::get_if<CommitReply>(&reply);
+    return commit == nullptr || commit->group_id != 1001;
+  };
+  const auto write = start_write(*volume, kBlockSize, kBlockSize, 'a');
+  world.run_for(100ms);
+  group.fence = {.attachment = {.grant = 2}};
+  nodes.find_refusal = nullptr;
+  world.run_for(1s);
+  nodes.filter_reply = nullptr;
+  EXPECT_TRUE(succeeds_within(write, 10s));
+  EXPECT_TRUE(succeeds_within(read, 10s));
+}
+
 using ZeroingTest = GatewayTest;
 
 TEST_F(ZeroingTest, SmallUnalignedRangeChangesInOneEntryAndFreesItsWholeBlocks) {

@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "gateway/export/client_ledger.h"
-#include "simio/expected_failure.h"
 
 namespace steadydisk {
 namespace {
@@ -35,8 +34,14 @@ TEST(EndedClientLimitTest, ClientsOfEndedExportsDoNotBlockANewTcpClient) {
 
   const proto::ExportClient new_client = make_tcp_snapshot_client(kLastEpoch + 1);
   const auto result = ledger.add_connection({&new_client, 1});
-  ASSERT_TRUE(result || result.error().code == ErrorCode::kUnavailable);
-  run_expected_failure([&] { EXPECT_TRUE(result) << result.error().message; });
+  EXPECT_TRUE(result) << result.error().message;
+
+  proto::ExportClient former_client = make_tcp_snapshot_client(5);
+  former_client.set_snapshot_epoch(kLastEpoch + 2);
+  EXPECT_FALSE(ledger.add_connection({&former_client, 1}));
+  ledger.forget_ended_clients(former_client.export_name());
+  EXPECT_TRUE(ledger.add_connection({&former_client, 1}));
+  EXPECT_EQ(ledger.describe_exhaustion(), std::nullopt);
 }
 
 }  // namespace

@@ -25,6 +25,8 @@ constexpr Duration kGroupSearchDelay = 1s;
 // A manager refuses a duplicate within 3 s, unless it cannot commit to etcd.
 constexpr Duration kAdmissionTimeout = 5s;
 constexpr Duration kAdmissionPollInterval = 10ms;
+// The reconnect-delay that docs/qemu.md recommends.
+constexpr Duration kReconnectionTimeout = 24h;
 constexpr Duration kSaveRetryDelay = 200ms;
 // A save visits every assignment, so the pause after it grows with their number.
 constexpr Duration kSavePausePerVolume = 50us;
@@ -124,6 +126,7 @@ class ManagedGateway final : public Gateway {
       are_clients_due_ = true;
       mark_state_changed();
     });
+    exports_->get_clients().get_start_time = options_.get_start_time;
     version_subscription_ = runtime_.versions.subscribe_to_rise([this] { mark_state_changed(); });
     mark_state_changed();
   }
@@ -224,7 +227,7 @@ class ManagedGateway final : public Gateway {
       return;
     }
     exports_->get_clients().set_presumed_clients_ignored(!registered.has_clients());
-    client_recovery_.load_manager_copy(registered.clients(), exports_->get_clients());
+    client_recovery_.load_manager_copy(registered, exports_->get_clients());
     is_registered_ = true;
     schedule_advance();
   }
@@ -331,7 +334,7 @@ class ManagedGateway final : public Gateway {
     if (!announcer_ || received_revision_ < std::max<uint64_t>(request.revision(), 1)) {
       return false;
     }
-    exports_->get_clients().forget_exited_processes(options_.is_process_running);
+    exports_->get_clients().forget_exited_processes();
     const std::optional<bool> is_released =
         exports_->try_release(request.volume_id(), request.grant());
     if (!is_released) {
@@ -438,7 +441,11 @@ class ManagedGateway final : public Gateway {
              fmt::format("another process with the name '{}' has taken over this gateway's volumes",
                          options_.name)});
       }
-      exports_->get_clients().forget_exited_processes(options_.is_process_running);
+      exports_->get_clients().forget_exited_processes();
+      if (runtime_.loop.get_time() >= reconnection_deadline_) {
+        reconnection_deadline_ = Instant::max();
+        exports_->get_clients().stop_expecting_clients();
+      }
       // A quorum usually answers first, and the manager's answer costs a catalog transaction.
       if (!context_->name_checks.empty()) {
         requested_name_check_id_ = context_->last_name_check_id;
@@ -494,6 +501,7 @@ class ManagedGateway final : public Gateway {
   uint64_t session_id_ = runtime_.random.draw_bits() | 1;
   GatewayMetrics metrics_{runtime_.loop};
   ClientRecovery client_recovery_{options_};
+  Instant reconnection_deadline_ = runtime_.loop.get_time() + kReconnectionTimeout;
 
   ClusterId cluster_id_ = 0;
   std::map<NodeId, std::string> node_addresses_;

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -19,7 +20,12 @@ struct GatewayOptions {
   // A client's process id is valid only within one boot of the machine.
   std::string boot_id;
   std::string socket_path;
-  std::function<bool(uint32_t process_id)> is_process_running = [](uint32_t) { return true; };
+  uint64_t process_namespace_id = 0;
+  uint64_t start_time = 1;  // Of this process.
+  // See ClientLedger::get_start_time.
+  std::function<std::optional<uint64_t>(uint32_t process_id)> get_start_time = [](uint32_t) {
+    return 0;
+  };
 };
 
 // Serves the volumes and snapshots that the manager has attached to this gateway.

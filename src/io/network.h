@@ -7,6 +7,7 @@
 
 #include "base/buffer.h"
 #include "base/callback.h"
+#include "base/client_address.h"
 #include "base/result.h"
 #include "io/peer_identity.h"
 
@@ -55,9 +56,7 @@ class Connection {
   // The authenticated peer of an accepted connection, for as long as the connection exists. Null
   // without TLS: such a connection is local to the machine, and has every permission.
   virtual const PeerIdentity* get_peer_identity() const { return nullptr; }
-  // The process that has connected to a Unix socket. Zero for any other connection, and if that
-  // process is outside this one's PID namespace.
-  virtual uint32_t get_peer_process_id() const { return 0; }
+  virtual ClientAddress get_client_address() const { return {}; }
 };
 
 // Accepts connections until it is destroyed.

@@ -200,7 +200,7 @@ Result<> Handshake::select_export(std::string_view name, std::unique_ptr<Volume>
   if (context_export_name_ == name) {
     select_contexts(selected, selected_contexts_);
   }
-  return selected.volume->register_client(connection_.get_peer_process_id()).map([&] {
+  return selected.volume->register_client(connection_.get_client_address()).map([&] {
     export_ = std::move(selected);
   });
 }

@@ -37,6 +37,7 @@ class StartTlsConnection final : public Connection {
     transport_->set_receive_destination(destination);
   }
   bool is_closed_by_peer() const override { return transport_->is_closed_by_peer(); }
+  ClientAddress get_client_address() const override { return transport_->get_client_address(); }
 
  private:
   enum class State : uint8_t { kClientFlags, kOptionHeader, kOptionPayload, kTls, kFailed };

@@ -45,6 +45,9 @@ class Stream : public std::enable_shared_from_this<Stream> {
   void set_receiving_paused(bool is_paused);
   void set_receive_destination(const Buffer& destination);
   bool is_closed_by_peer() const { return !transport_ || transport_->is_closed_by_peer(); }
+  ClientAddress get_client_address() const {
+    return transport_ ? transport_->get_client_address() : ClientAddress();
+  }
   const PeerIdentity& get_peer() const { return session_->get_peer(); }
 
   // No handler is called afterwards.

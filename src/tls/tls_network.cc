@@ -33,6 +33,7 @@ class TlsConnection final : public Connection {
     stream_->set_receive_destination(destination);
   }
   bool is_closed_by_peer() const override { return stream_->is_closed_by_peer(); }
+  ClientAddress get_client_address() const override { return stream_->get_client_address(); }
   const PeerIdentity* get_peer_identity() const override { return &stream_->get_peer(); }
 
  private:

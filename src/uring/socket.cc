@@ -1,9 +1,12 @@
 #include "uring/socket.h"
 
+#include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/vfs.h>
 
 #include "uring/name_cache.h"
 #include "uring/ring.h"
@@ -306,10 +309,39 @@ bool Socket::is_closed_by_peer() const {
   return state_ == State::kClosed || (state_ == State::kConnected && poll(&entry, 1, 0) > 0);
 }
 
-uint32_t Socket::get_peer_process_id() const {
+ClientAddress Socket::get_client_address() const {
+  // The system headers may be older than the kernel.
+  constexpr int kPeerPidfdOption = 77;
+  constexpr int64_t kPidFileSystemMagic = 0x50494446;
+  ClientAddress client;
+  sockaddr_storage address{};
+  socklen_t size = sizeof(address);
+  std::array<char, NI_MAXHOST> host{};
+  if (getpeername(descriptor_.get(), reinterpret_cast<sockaddr*>(&address), &size) == 0 &&
+      address.ss_family != AF_UNIX) {
+    getnameinfo(reinterpret_cast<sockaddr*>(&address), size, host.data(), host.size(), nullptr, 0,
+                NI_NUMERICHOST);
+    client.host = host.data();
+    return client;
+  }
   ucred peer{};
-  socklen_t size = sizeof(peer);
-  return getsockopt(descriptor_.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 ? peer.pid : 0;
+  size = sizeof(peer);
+  if (getsockopt(descriptor_.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0) {
+    client.process_id = peer.pid;
+  }
+  int pidfd = -1;
+  size = sizeof(pidfd);
+  if (getsockopt(descriptor_.get(), SOL_SOCKET, kPeerPidfdOption, &pidfd, &size) == 0) {
+    const FileDescriptor process(pidfd);
+    struct statfs file_system {};
+    struct stat status {};
+    // Before Linux 6.9, all pidfds share one inode of another file system.
+    if (fstatfs(pidfd, &file_system) == 0 && file_system.f_type == kPidFileSystemMagic &&
+        fstat(pidfd, &status) == 0) {
+      client.process_inode = status.st_ino;
+    }
+  }
+  return client;
 }
 
 void Socket::close_silently() {

@@ -34,7 +34,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   void set_receiving_paused(bool is_paused);
   void set_receive_destination(const Buffer& destination);
   bool is_closed_by_peer() const;
-  uint32_t get_peer_process_id() const;
+  ClientAddress get_client_address() const;
   // No handler is called afterwards.
   void close_silently();
 

@@ -38,7 +38,7 @@ class UringConnection final : public Connection {
     socket_->set_receive_destination(destination);
   }
   bool is_closed_by_peer() const override { return socket_->is_closed_by_peer(); }
-  uint32_t get_peer_process_id() const override { return socket_->get_peer_process_id(); }
+  ClientAddress get_client_address() const override { return socket_->get_client_address(); }
 
  private:
   std::shared_ptr<Socket> socket_;

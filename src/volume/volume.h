@@ -7,6 +7,7 @@
 
 #include "base/buffer.h"
 #include "base/callback.h"
+#include "base/client_address.h"
 #include "base/interval_set.h"
 #include "base/result.h"
 #include "base/time.h"
@@ -33,9 +34,9 @@ class Volume {
   virtual bool is_read_only() const = 0;
 
   // Call once, after hold_base(), for a client that would open the name again if it lost this
-  // handle. `process_id` is zero if unknown. Fails if it may be the client of an earlier attachment
-  // or snapshot with the same name, and the handle must then be destroyed.
-  virtual Result<> register_client(uint32_t /*process_id*/) { return {}; }
+  // handle. Fails if it may be the client of an earlier attachment or snapshot with the same name,
+  // and the handle must then be destroyed.
+  virtual Result<> register_client(const ClientAddress& /*address*/) { return {}; }
   // The client has ended the connection itself, so it will not reconnect.
   virtual void record_client_end() {}
 

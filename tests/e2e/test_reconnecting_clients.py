@@ -4,6 +4,7 @@ import contextlib
 import os
 import subprocess
 from collections.abc import Callable, Iterator
+from pathlib import Path
 
 import nbd
 import pytest
@@ -86,3 +87,20 @@ def test_tcp_client_without_a_disconnect_needs_a_confirmation(
         assert_failure(cluster.run_command(*attach_command, check=False), "--forget-clients")
         cluster.run_command(*attach_command, "--forget-clients")
         assert connect_client().pread(4096, 0) == b"a" * 4096
+
+
+def test_lost_state_file_refuses_only_older_processes(cluster: Cluster) -> None:
+    cluster.create_attached_volume("disk", MIB)
+    directory = Path(cluster.get_processes()["gateway-0"]["data_directory"])
+    cluster.kill_processes("manager-0")
+    with cluster.open_export("disk"):
+        cluster.kill_processes("gateway-0")
+    (directory / "gateway.state").unlink()
+    cluster.start_process("manager-0")
+    cluster.run_command("gateway", "fence", "gateway-0")
+    start_gateway(cluster)
+    cluster.run_command("volume", "attach", "disk", "--gateway", "gateway-0")
+
+    with pytest.raises(nbd.Error):
+        cluster.write_export("disk", b"a" * 4096)
+    run_program("qemu-io", "--format", "raw", "-c", "write 0 4k", cluster.get_nbd_uri("disk"))

@@ -9,13 +9,14 @@ from support.cluster import MIB, Cluster, wait_until
 
 
 @fails_always
-def test_former_client_is_refused_after_the_loss_of_both_records(cluster: Cluster) -> None:
+def test_former_client_is_refused_if_nothing_could_record_it(cluster: Cluster) -> None:
     cluster.create_attached_volume("disk", MIB)
     directory = Path(cluster.get_processes()["gateway-0"]["data_directory"])
     cluster.kill_processes("manager-0")
+    saved_state = (directory / "gateway.state").read_bytes()
     with cluster.open_export("disk"):
         cluster.kill_processes("gateway-0")
-    (directory / "gateway.state").unlink()
+    (directory / "gateway.state").write_bytes(saved_state)  # As if every save had failed.
     cluster.start_process("manager-0")
     cluster.run_command("gateway", "fence", "gateway-0")
     cluster.start_process("gateway-0")

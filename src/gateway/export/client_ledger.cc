@@ -3,14 +3,38 @@
 #include <algorithm>
 
 #include "base/export_name.h"
+#include "control/export_clients.h"
 #include "gateway/export/attachment.h"
 
 namespace steadydisk {
 namespace {
 
+bool is_same_address(const proto::ExportClient& first, const proto::ExportClient& second) {
+  if (first.process_inode() != 0 && second.process_inode() != 0) {
+    return first.process_inode() == second.process_inode();
+  }
+  return first.process_id() == second.process_id() && first.host() == second.host() &&
+         is_known_process(first) == is_known_process(second) &&
+         is_unreported_client(first) == is_unreported_client(second);
+}
+
 bool may_be_same_client(const proto::ExportClient& known, const proto::ExportClient& client) {
-  return (known.process_id() == client.process_id() || known.is_presumed()) &&
-         known.export_name() == client.export_name();
+  if (!known.name_hashes().empty()) {
+    return !is_known_process(client) && client.export_name().starts_with(known.export_name()) &&
+           std::ranges::count(known.name_hashes(), hash_export_name(client.export_name())) > 0;
+  }
+  if (known.export_name() != client.export_name()) {
+    return false;
+  }
+  if (is_known_process(known)) {
+    // A process that has no inode, as at the limit of open files, may be any.
+    return is_same_address(known, client) ||
+           (known.process_id() == 0 && !is_known_process(client) && client.host().empty());
+  }
+  // A TCP client can change its address, and a process can have been outside the PID namespace.
+  return !is_known_process(client) ||
+         (known.host().empty() &&
+          (known.max_start_time() == 0 || client.max_start_time() <= known.max_start_time()));
 }
 
 bool is_same_export(const proto::ExportClient& first, const proto::ExportClient& second) {
@@ -38,6 +62,9 @@ bool is_current_before(const proto::ExportClient& client, uint64_t grant) {
 
 Result<std::vector<ClientLedger::RecordPointer>> ClientLedger::add_connection(
     std::span<const proto::ExportClient> uses) {
+  if (count_records() >= kMaxRecordCount) {
+    compact_records();
+  }
   for (const proto::ExportClient& client : uses) {
     if (Result<> allowed = check_client(client); !allowed) {
       return tl::unexpected(allowed.error());
@@ -57,7 +84,7 @@ Result<> ClientLedger::check_client(const proto::ExportClient& client) const {
     }
     // A process does not reconnect while its connection is open. Over TCP, a close can be lost.
     if (may_be_same_client(record->client, client) && !is_same_export(record->client, client) &&
-        (record->connection_count == 0 || record->client.process_id() == 0)) {
+        (record->connection_count == 0 || !is_known_process(record->client))) {
       return make_error(
           ErrorCode::kFailedPrecondition,
           "this client (process_id={}) may have used an earlier attachment or snapshot named {}; "
@@ -65,14 +92,55 @@ Result<> ClientLedger::check_client(const proto::ExportClient& client) const {
           client.process_id(), client.export_name());
     }
   }
-  if (client.process_id() == 0 && records_.size() >= kMaxRecordCount && !find_record(client)) {
+  if (!is_known_process(client) && count_records() >= kMaxRecordCount && !find_record(client)) {
     return make_error(
         ErrorCode::kUnavailable,
         "cannot open {}: the gateway has client_count={}, which is the limit; "
         "use --forget-clients for the volumes whose TCP clients have ended without DISC",
-        client.export_name(), records_.size());
+        client.export_name(), count_records());
   }
   return {};
+}
+
+size_t ClientLedger::count_records() const {
+  size_t hash_count = 0;
+  for (const auto& [volume_id, record] : records_) {
+    hash_count += record->client.name_hashes_size();
+  }
+  return records_.size() + hash_count / kHashesPerRecord;
+}
+
+void ClientLedger::compact_records() {
+  proto::ExportClients ended;
+  erase_records([&](const Record& record) {
+    const bool is_selected =
+        record.connection_count == 0 && record.client.has_export_ended() &&
+        (record.client.snapshot_epoch() != 0 || record.client.volume_id() == 0) &&
+        !is_known_process(record.client);
+    if (is_selected) {
+      *ended.add_clients() = record.client;
+    }
+    return is_selected;
+  });
+  compact_ended_clients(ended);
+  for (const proto::ExportClient& client : ended.clients()) {
+    records_.emplace(client.volume_id(), std::make_shared<Record>(Record{client, 0, true}));
+  }
+}
+
+std::optional<std::string> ClientLedger::describe_exhaustion() const {
+  // Only compaction adds hashes, so records near the limit that it would remove do not count.
+  size_t count = count_records();
+  for (const auto& [volume_id, record] : records_) {
+    count -= record->client.has_export_ended() && record->client.snapshot_epoch() != 0 ? 1 : 0;
+  }
+  if (count < kMaxRecordCount * 3 / 4) {
+    return std::nullopt;
+  }
+  return fmt::format(
+      "new TCP clients are refused at {} recorded clients, and most of those are used; use "
+      "--forget-clients for the volumes whose TCP clients have ended without DISC",
+      kMaxRecordCount);
 }
 
 ClientLedger::RecordPointer ClientLedger::add_client(const proto::ExportClient& client) {
@@ -87,12 +155,50 @@ ClientLedger::RecordPointer ClientLedger::add_client(const proto::ExportClient& 
   ++record->connection_count;
   record->is_from_predecessor = false;
   // An unidentified client of a volume may be a tool that inspects it, until it writes.
-  record->is_disconnected &= client.process_id() == 0 && client.snapshot_epoch() == 0;
+  if (is_known_process(client) || client.snapshot_epoch() != 0) {
+    record_reconnection(*record);
+  }
+  if (client.snapshot_epoch() != 0) {
+    record_successor(*record);
+  }
   return record;
 }
 
+void ClientLedger::record_reconnection(Record& record) {
+  record.is_disconnected = false;
+  if (record.client.is_connection_lost()) {
+    record.client.set_is_connection_lost(false);
+    on_change_();
+  }
+}
+
+void ClientLedger::record_successor(const Record& successor) {
+  for (auto [element, end] = records_.equal_range(successor.client.volume_id()); element != end;
+       ++element) {
+    if (is_same_export(element->second->client, successor.client)) {
+      stop_expecting_client(*element->second);
+    }
+  }
+}
+
+void ClientLedger::stop_expecting_clients() {
+  for (const auto& [volume_id, record] : records_) {
+    stop_expecting_client(*record);
+  }
+}
+
+void ClientLedger::stop_expecting_client(Record& record) {
+  if (record.is_disconnected && record.client.process_id() == 0 &&
+      !record.client.is_connection_lost()) {
+    record.client.set_is_connection_lost(true);
+    on_change_();
+  }
+}
+
 void ClientLedger::remove_connection(const RecordPointer& record, bool has_client_ended) {
-  record->is_disconnected |= !has_client_ended;
+  if (!has_client_ended && !std::exchange(record->is_disconnected, true)) {
+    record->client.set_is_connection_lost(true);
+  }
   if (--record->connection_count > 0) {
     return;
   }
@@ -109,7 +215,7 @@ void ClientLedger::forget_loaded_clients() {
 
 void ClientLedger::load_clients(const proto::ExportClients& saved) {
   for (const proto::ExportClient& client : saved.clients()) {
-    if (!find_record(client)) {
+    if (!client.name_hashes().empty() || !find_record(client)) {
       records_.emplace(
           client.volume_id(),
           std::make_shared<Record>(
@@ -165,26 +271,42 @@ bool ClientLedger::has_client_before(uint64_t volume_id, uint64_t grant) const {
 }
 
 void ClientLedger::forget_ended_clients(const std::string& name) {
+  for (auto [element, end] = records_.equal_range(0); element != end; ++element) {
+    auto& hashes = *element->second->client.mutable_name_hashes();
+    if (const auto hash = std::ranges::find(hashes, hash_export_name(name)); hash != hashes.end()) {
+      hashes.erase(hash);
+      on_change_();
+    }
+  }
   erase_records([&](const Record& record) {
     const std::string& export_name = record.client.export_name();
     return record.client.has_export_ended() &&
-           (export_name == name || split_export_name(export_name).volume == name);
+           (export_name == name || split_export_name(export_name).volume == name ||
+            (export_name.ends_with('@') && record.client.name_hashes().empty()));
   });
 }
 
-void ClientLedger::forget_exited_processes(absl::FunctionRef<bool(uint32_t)> is_running) {
+void ClientLedger::forget_exited_processes() {
   erase_records([&](const Record& record) {
-    return record.connection_count == 0 && record.client.process_id() != 0 &&
-           !is_running(record.client.process_id());
+    const proto::ExportClient& client = record.client;
+    if (record.connection_count > 0 || client.process_id() == 0) {
+      return false;
+    }
+    const std::optional<uint64_t> start_time = get_start_time(client.process_id());
+    return !start_time || (client.max_start_time() != 0 && *start_time > client.max_start_time());
   });
 }
 
-void ClientLedger::visit_disconnected_processes(
+void ClientLedger::visit_disconnected_clients(
     absl::FunctionRef<void(const proto::ExportClient&)> visit) const {
   for (const auto& [volume_id, record] : records_) {
-    if (record->is_disconnected && record->client.process_id() != 0 &&
-        !record->client.has_export_ended()) {
-      visit(record->client);
+    const proto::ExportClient& client = record->client;
+    // Without a process id an exit is invisible, so only the gateway's restart counts.
+    const bool is_expected =
+        client.process_id() != 0 ||
+        !(client.is_connection_lost() || client.is_presumed() || is_unreported_client(client));
+    if (record->is_disconnected && is_expected && !client.has_export_ended()) {
+      visit(client);
     }
   }
 }
@@ -198,7 +320,7 @@ void ClientLedger::erase_records(absl::FunctionRef<bool(const Record&)> is_selec
 ClientLedger::RecordPointer ClientLedger::find_record(const proto::ExportClient& client) const {
   for (auto [element, end] = records_.equal_range(client.volume_id()); element != end; ++element) {
     const proto::ExportClient& known = element->second->client;
-    if (known.process_id() == client.process_id() && is_same_export(known, client)) {
+    if (is_same_address(known, client) && is_same_export(known, client)) {
       return element->second;
     }
   }

@@ -2,8 +2,10 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -27,18 +29,33 @@ class ClientLedger {
     bool is_from_predecessor = false;  // No connection to this process has used the record.
   };
   using RecordPointer = std::shared_ptr<Record>;
-  // A record without a process id never expires, and cannot be dropped safely. At this number of
-  // records, a client that would add one is refused.
+  // A record that names no process never expires, and cannot be dropped safely. At this number of
+  // records, those of ended snapshots are compacted. If that is not enough, such a client is
+  // refused.
   static constexpr size_t kMaxRecordCount = 32768;
+  static constexpr size_t kHashesPerRecord = 16;  // For that limit.
 
   // `on_change` reports a change of list_clients(). It must only schedule work.
   explicit ClientLedger(Callback<> on_change) : on_change_(std::move(on_change)) {}
+
+  // In clock ticks since the boot. Nothing if the process has exited, and zero if it is unknown.
+  std::function<std::optional<uint64_t>(uint32_t process_id)> get_start_time = [](uint32_t) {
+    return 0;
+  };
 
   // `uses` has the export, and then the bases of its dirty bitmaps. Fails, and changes nothing, if
   // the client may have used one of their names for an export that has ended.
   Result<std::vector<RecordPointer>> add_connection(std::span<const proto::ExportClient> uses);
   // `has_client_ended` means that the client has closed the connection, and will not reconnect.
   void remove_connection(const RecordPointer& record, bool has_client_ended);
+  // Call for each write. It shows that a client without a known process is not just an inspection.
+  void record_reconnection(Record& record);
+  // The exit of a client without a process id is invisible. After these calls it no longer counts
+  // as a user: another client has taken its export over, or it has had time to reconnect.
+  void record_successor(const Record& successor);
+  void stop_expecting_clients();
+  // Nothing while the ledger is far from kMaxRecordCount.
+  std::optional<std::string> describe_exhaustion() const;
 
   // Adds the clients of earlier processes of this gateway. They count as disconnected.
   void load_clients(const proto::ExportClients& saved);
@@ -59,13 +76,16 @@ class ClientLedger {
   void set_presumed_clients_ignored(bool is_ignored) { ignores_presumed_clients_ = is_ignored; }
   // Forgets the clients of the ended exports with `name`, and of a volume's snapshots.
   void forget_ended_clients(const std::string& name);
-  void forget_exited_processes(absl::FunctionRef<bool(uint32_t process_id)> is_running);
-  // Visits the running processes that will reconnect to an export which has not ended.
-  void visit_disconnected_processes(
-      absl::FunctionRef<void(const proto::ExportClient&)> visit) const;
+  void forget_exited_processes();
+  // Visits the clients that are expected to reconnect to an export which has not ended.
+  void visit_disconnected_clients(absl::FunctionRef<void(const proto::ExportClient&)> visit) const;
 
  private:
   Result<> check_client(const proto::ExportClient& client) const;
+  // With the weight of their `name_hashes`.
+  size_t count_records() const;
+  void compact_records();
+  void stop_expecting_client(Record& record);
   RecordPointer add_client(const proto::ExportClient& client);
   void erase_records(absl::FunctionRef<bool(const Record&)> is_selected);
   RecordPointer find_record(const proto::ExportClient& client) const;

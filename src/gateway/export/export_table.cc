@@ -370,7 +370,7 @@ bool ExportTable::has_dependent_client(const Entry& entry) const {
   const proto::VolumeAssignment& header = entry.get_header();
   const GatewayContext::OpenSnapshots uses = list_open_snapshots();
   bool has_volume_client = entry.session.use_count() > 1;
-  clients_.visit_disconnected_processes([&](const proto::ExportClient& client) {
+  clients_.visit_disconnected_clients([&](const proto::ExportClient& client) {
     has_volume_client |= client.volume_id() == header.volume_id() && client.snapshot_epoch() == 0;
   });
   return (has_volume_client && !entry.session->has_ended()) ||
@@ -381,7 +381,7 @@ bool ExportTable::has_dependent_client(const Entry& entry) const {
 
 GatewayContext::OpenSnapshots ExportTable::list_open_snapshots() const {
   GatewayContext::OpenSnapshots snapshots = context_.open_snapshots;
-  clients_.visit_disconnected_processes([&](const proto::ExportClient& client) {
+  clients_.visit_disconnected_clients([&](const proto::ExportClient& client) {
     if (client.snapshot_epoch() != 0) {
       snapshots.emplace(client.volume_id(), client.snapshot_epoch());
     }
@@ -468,6 +468,9 @@ proto::GatewayHeartbeat ExportTable::detect_faults() {
       fault.set_reason(found->reason);
       fault.set_cause(found->cause);
     }
+  }
+  if (const std::optional<std::string> alarm = clients_.describe_exhaustion()) {
+    report.add_alarms(*alarm);
   }
   return report;
 }

@@ -38,8 +38,10 @@ class VolumeSession::Handle final : public Volume {
     }
   }
 
-  Result<> register_client(uint32_t process_id) override {
+  Result<> register_client(const ClientAddress& address) override {
     const proto::VolumeAssignment& header = session_->assignment_->header;
+    const uint64_t start_time =
+        address.process_id == 0 ? 0 : clients_.get_start_time(address.process_id).value_or(0);
     std::vector<proto::ExportClient> uses(1);
     uses[0].set_export_name(header.name());
     if (session_->is_snapshot()) {
@@ -54,7 +56,10 @@ class VolumeSession::Handle final : public Volume {
     }
     for (proto::ExportClient& use : uses) {
       use.set_volume_id(header.volume_id());
-      use.set_process_id(process_id);
+      use.set_process_id(address.process_id);
+      use.set_process_inode(address.process_inode);
+      use.set_host(address.host);
+      use.set_max_start_time(start_time);
     }
     return clients_.add_connection(uses).map(
         [this](auto records) { client_records_ = std::move(records); });
@@ -161,7 +166,10 @@ class VolumeSession::Handle final : public Volume {
     request.end_offset = request.answered_end_offset = offset + size;
     request.times = {std::exchange(next_arrival_time_, {}).value_or(now), now};
     if (request.is_write() && !client_records_.empty()) {
-      client_records_.front()->is_disconnected = false;
+      clients_.record_reconnection(*client_records_.front());
+      if (!std::exchange(has_written_, true)) {
+        clients_.record_successor(*client_records_.front());
+      }
     }
     if (session_->context_.checks_snapshot_names && !request.error &&
         (session_->is_snapshot() || request.base_epoch != 0)) {
@@ -175,6 +183,7 @@ class VolumeSession::Handle final : public Volume {
   ClientLedger& clients_;
   std::vector<ClientLedger::RecordPointer> client_records_;  // The export's is the first.
   bool has_client_ended_ = false;
+  bool has_written_ = false;
   NameChecker name_checker_{session_->context_, *session_->assignment_, session_->requests_};
   uint64_t size_;  // NBD cannot announce a resize.
   bool is_background_ = false;
@@ -288,15 +297,18 @@ void VolumeSession::start_queue() {
   requests_.start_serving();
 }
 
+bool VolumeSession::is_opening() const {
+  return fence_round_ && attachment_->get_state() == Attachment::State::kOpening;
+}
+
 void VolumeSession::handle_newer_attachment(AttachmentEpoch attachment) {
-  const bool is_opening = fence_round_ && attachment_->get_state() == Attachment::State::kOpening;
-  if (is_opening && attachment.grant <= attachment_->get_grant().number) {
+  if (is_opening() && attachment.grant <= attachment_->get_grant().number) {
     // Another fence has followed the round's read. No request has been served yet.
     count_rare_path<"gateway.fence_round_repeated">();
     const uint64_t restart_count = fence_round_->get_restart_count();
     cancel_group_operations();
     start_fence_round(restart_count);
-  } else if (is_opening && attachment_->try_adopt_grant(attachment)) {
+  } else if (is_opening() && attachment_->try_adopt_grant(attachment)) {
     count_rare_path<"gateway.saved_grant_outdated">();
     cancel_group_operations();
     on_change_();

@@ -72,6 +72,7 @@ class VolumeSession final : public GroupClient::Owner {
   void query_epochs(size_t group_index, SnapshotEpoch highest_epoch);
   void handle_fence_commit() override;
   void handle_newer_attachment(AttachmentEpoch attachment) override;
+  bool is_opening() const override;
 
   GatewayContext& context_;
   std::shared_ptr<const Assignment> assignment_;

@@ -42,7 +42,7 @@ bool GroupClient::check_superseded(AttachmentEpoch attachment) {
   context_.is_replaced |= stream_.get_attachment() == fence_attachment_ &&
                           attachment.grant == fence_attachment_.grant &&
                           attachment > fence_attachment_;
-  return attachment > std::max(stream_.get_attachment(), fence_attachment_);
+  return !owner_.is_opening() && attachment > std::max(stream_.get_attachment(), fence_attachment_);
 }
 
 // A barrier leaves the snapshot clock alone: it also commits after the volume has been fenced and

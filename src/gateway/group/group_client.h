@@ -23,6 +23,8 @@ class GroupClient final : private CommitStream::Observer {
    public:
     virtual void handle_fence_commit() = 0;
     virtual void handle_newer_attachment(AttachmentEpoch attachment) = 0;
+    // An opening finds a newer writer by itself. Its reads are also refused by its own grant.
+    virtual bool is_opening() const { return false; }
     void raise_snapshot_clock(SnapshotEpoch epoch) const {
       *snapshot_clock = std::max(*snapshot_clock, epoch);
     }
@@ -47,8 +49,8 @@ class GroupClient final : private CommitStream::Observer {
   // No mutation may be pending. It replaces an unfinished fence. The group refuses it if its
   // attachment is above the stream's, which becomes the fence's on commit.
   void commit_fence(const Fence& fence);
-  // True if `attachment` is newer than this client's, and than its unfinished fence.
-  // A newer one with the same grant sets GatewayContext::is_replaced.
+  // True if `attachment` is newer than this client's, and than its unfinished fence, except
+  // during an opening. A newer one with the same grant sets GatewayContext::is_replaced.
   bool check_superseded(AttachmentEpoch attachment);
   // Raises the watermark to the group's commit position, and reports the group's attachment.
   void commit_barrier(Callback<AttachmentEpoch> on_done);

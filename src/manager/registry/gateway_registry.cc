@@ -6,6 +6,7 @@
 #include "control/control_frame.h"
 #include "control/volume_availability.h"
 #include "manager/state/attachment_state.h"
+#include "manager/state/client_copy.h"
 #include "manager/state/late_writes.h"
 #include "manager/state/names.h"
 
@@ -13,27 +14,16 @@ namespace steadydisk {
 namespace {
 
 constexpr Duration kUpdateDelay = 2ms;
-
-// A client knows a socket, and so also reaches a gateway that has another name than its
-// predecessor.
-const proto::ExportClients& find_previous_clients(const ClusterState& state,
-                                                  const GatewayState& gateway,
-                                                  const proto::RegisterGateway& request) {
-  const proto::ExportClients* newest = &gateway.clients;
-  for (const auto& [name, other] : state.get_gateways()) {
-    if (!request.boot_id().empty() && other.clients.boot_id() == request.boot_id() &&
-        other.clients.socket_path() == request.socket_path() && !other.is_up() &&
-        other.clients.sequence() > newest->sequence()) {
-      newest = &other.clients;
-    }
-  }
-  return *newest;
-}
+// Bounds the catalog writes for a gateway whose clients change all the time.
+constexpr Duration kClientSaveDelay = 250ms;
 
 }  // namespace
 
 GatewayRegistry::GatewayRegistry(const LeaderContext& context, NodeRegistry& nodes)
-    : context_(context), nodes_(nodes), update_timer_(context.runtime.loop) {}
+    : context_(context),
+      nodes_(nodes),
+      update_timer_(context.runtime.loop),
+      save_timer_(context.runtime.loop) {}
 
 GatewayState* GatewayRegistry::find_gateway(ConnectionId id) {
   const auto found = sessions_.find(id);
@@ -94,8 +84,7 @@ Result<Admission> GatewayRegistry::register_gateway(ConnectionId id,
 
   proto::FromManager message;
   message.mutable_gateway_registered()->set_cluster_id(state.get_cluster_id());
-  *message.mutable_gateway_registered()->mutable_clients() =
-      find_previous_clients(state, gateway, request);
+  fill_previous_clients(state, gateway, request, *message.mutable_gateway_registered());
   context_.send_when_durable(id, std::move(message));
   nodes_.send_directory(id);
   send_update(id);
@@ -115,14 +104,7 @@ void GatewayRegistry::handle_heartbeat(ConnectionId id, const proto::GatewayHear
     if (!heartbeat.has_statistics()) {
       *gateway->heartbeat.mutable_statistics() = std::move(statistics);
     }
-    if (heartbeat.has_clients()) {
-      gateway->clients.Swap(gateway->heartbeat.mutable_clients());
-      sessions_.at(id).has_reported_clients = true;
-    }
-    // The empty field tells that this process records clients, unlike one that was rolled back.
-    if (sessions_.at(id).has_reported_clients) {
-      gateway->heartbeat.mutable_clients()->Clear();
-    }
+    record_clients(sessions_.at(id), *gateway);
     absl::erase_if(gateway->forgotten_client_names,
                    [&](const auto& entry) { return entry.second <= heartbeat.applied_revision(); });
     if (gateway->is_removed) {
@@ -139,6 +121,36 @@ void GatewayRegistry::handle_heartbeat(ConnectionId id, const proto::GatewayHear
         send_update(id);
       }
     }
+  }
+}
+
+void GatewayRegistry::record_clients(Session& session, GatewayState& gateway) {
+  proto::GatewayHeartbeat& heartbeat = gateway.heartbeat;
+  if (heartbeat.has_clients()) {
+    gateway.is_record_outdated |= heartbeat.clients().sequence() != gateway.clients.sequence();
+    gateway.clients.Swap(heartbeat.mutable_clients());
+    session.has_reported_clients = true;
+  }
+  // The empty field tells that this process records clients, unlike one that was rolled back.
+  if (session.has_reported_clients) {
+    heartbeat.mutable_clients()->Clear();
+  }
+  const auto is_reported = [&](const auto& entry) {
+    return !heartbeat.is_starting() && entry.second.revision <= heartbeat.applied_revision();
+  };
+  gateway.is_record_outdated |= absl::erase_if(gateway.unreported_clients, is_reported) > 0;
+  if (gateway.is_record_outdated && !save_timer_.is_pending()) {
+    save_timer_.start(kClientSaveDelay, [this] {
+      for (const auto& [name, unused] : context_.state.get_gateways()) {
+        save_clients(*context_.state.find_gateway(name));
+      }
+    });
+  }
+}
+
+void GatewayRegistry::save_clients(GatewayState& gateway) {
+  if (!gateway.is_removed && std::exchange(gateway.is_record_outdated, false)) {
+    context_.state.save_gateway(gateway);
   }
 }
 
@@ -184,10 +196,7 @@ void GatewayRegistry::handle_release_reply(ConnectionId id, const proto::Release
 void GatewayRegistry::handle_close(ConnectionId id) {
   if (GatewayState* gateway = find_gateway(id)) {
     gateway->presence.connection_id = 0;
-    // While it is connected, the gateway tells each new leader.
-    if (sessions_.at(id).has_reported_clients && !gateway->is_removed) {
-      context_.state.save_gateway(*gateway);
-    }
+    save_clients(*gateway);
     sessions_.erase(id);
   }
 }
@@ -198,7 +207,11 @@ void GatewayRegistry::schedule_updates() {
   }
   update_timer_.start(kUpdateDelay, [this] {
     for (const std::string& name : context_.state.take_dirty_gateways()) {
-      const ConnectionId id = context_.state.find_gateway(name)->presence.connection_id;
+      GatewayState& gateway = *context_.state.find_gateway(name);
+      if (!gateway.unreported_clients.empty()) {
+        save_clients(gateway);
+      }
+      const ConnectionId id = gateway.presence.connection_id;
       if (id != 0 && !sessions_.at(id).is_update_scheduled) {
         send_update(id);
       }

@@ -37,12 +37,15 @@ class GatewayRegistry {
 
   GatewayState* find_gateway(ConnectionId id);
   void send_update(ConnectionId id);
+  void record_clients(Session& session, GatewayState& gateway);
+  void save_clients(GatewayState& gateway);
   void record_attachment_progress(GatewayState& gateway);
 
   const LeaderContext& context_;
   NodeRegistry& nodes_;
   absl::node_hash_map<ConnectionId, Session> sessions_;
   Timer update_timer_;
+  Timer save_timer_;
 };
 
 }  // namespace steadydisk

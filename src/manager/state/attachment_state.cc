@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/rare_path.h"
+#include "manager/state/client_copy.h"
 #include "manager/state/group_health.h"
 
 namespace steadydisk {
@@ -79,11 +80,13 @@ void revoke_attachment(ClusterState& state, VolumeState& volume) {
   if (is_migrating(volume)) {
     abort_migration(state, volume);
   }
-  volume.record.add_former_gateways(volume.record.gateway());
+  const std::string gateway_name = volume.record.gateway();
+  volume.record.add_former_gateways(gateway_name);
   volume.record.clear_gateway();
   // A migration that a catalog restore has lost may have given out the standby's grant.
   volume.record.set_grant(get_standby_grant(volume) + 1);
   request_fence(state, volume);
+  record_unreported_clients(state, gateway_name, volume);
 }
 
 void start_renewal(ClusterState& state, VolumeState& volume) {
@@ -130,8 +133,10 @@ void abort_migration(ClusterState& state, VolumeState& volume, bool is_requested
     if (is_requested) {
       peer->record.set_abort_grant(get_standby_grant(*peer) + 1);
     }
-    peer->record.add_former_gateways(peer->record.standby_gateway());
+    const std::string standby_name = peer->record.standby_gateway();
+    peer->record.add_former_gateways(standby_name);
     start_renewal(state, *peer);
+    record_unreported_clients(state, standby_name, *peer);
   }
 }
 
@@ -141,10 +146,12 @@ void finish_migration(ClusterState& state, VolumeState& volume) {
   for (VolumeState* peer : reserve_attached_peers(state, volume)) {
     peer->record.set_grant(get_standby_grant(*peer));
     peer->record.set_handover_grant(peer->record.grant());
-    peer->record.add_former_gateways(peer->record.gateway());
+    const std::string source_name = peer->record.gateway();
+    peer->record.add_former_gateways(source_name);
     peer->record.set_gateway(peer->record.standby_gateway());
     peer->record.clear_standby_gateway();
     request_fence(state, *peer);
+    record_unreported_clients(state, source_name, *peer);
   }
 }
 

@@ -112,6 +112,12 @@ struct ChangedGroups {
   IntervalSet origin_indexes;
 };
 
+// An attachment that has ended, until the gateway has applied `revision` and reported its clients.
+struct UnreportedClient {
+  proto::ExportClient client;
+  uint64_t revision = 0;
+};
+
 struct GatewayState {
   std::string name;
   ProcessPresence presence;
@@ -131,6 +137,8 @@ struct GatewayState {
   // The update that announced each renewal which is still pending.
   absl::btree_map<VolumeId, uint64_t> renewal_revisions;
   proto::ExportClients clients;  // The last that it has reported.
+  absl::btree_map<VolumeId, UnreportedClient> unreported_clients;
+  bool is_record_outdated = false;  // The catalog lacks a change of these two.
   // AssignmentUpdate::forgotten_client_names, each until the gateway has applied this revision.
   absl::btree_map<std::string, uint64_t> forgotten_client_names;
   bool is_removed = false;             // It has no record, and is listed again once it registers.

@@ -8,6 +8,7 @@
 #include "group/layout.h"
 #include "group/replica_cost.h"
 #include "manager/state/assignment_size.h"
+#include "manager/state/client_copy.h"
 
 namespace steadydisk {
 namespace {
@@ -129,13 +130,9 @@ GatewayState& ClusterState::add_gateway(const std::string& name) {
 }
 
 void ClusterState::save_gateway(const GatewayState& gateway) {
-  // A gateway must not be able to exceed the size of a transaction. Its state file has them too.
-  constexpr size_t kMaxClientBytes = 256 << 10;
   proto::GatewayRecord record = make_gateway_record(gateway.name);
   record.set_unknown_volume_digest(gateway.unknown_volume_digest);
-  if (gateway.clients.sequence() != 0 && gateway.clients.ByteSizeLong() <= kMaxClientBytes) {
-    *record.mutable_clients() = gateway.clients;
-  }
+  fill_stored_clients(gateway, record);
   writer_.put_record(record);
 }
 

@@ -62,6 +62,9 @@ Result<> ClusterState::load_processes(CatalogContents& contents) {
   for (const proto::GatewayRecord& record : contents.gateways) {
     gateways_[record.name()].name = record.name();
     gateways_[record.name()].clients = record.clients();
+    for (const proto::ExportClient& client : record.unreported_clients()) {
+      gateways_[record.name()].unreported_clients[client.volume_id()] = {client, /*revision=*/1};
+    }
     gateways_[record.name()].unknown_volume_digest = record.unknown_volume_digest();
   }
   std::ranges::sort(contents.deletions, {}, &proto::DeletionRecord::sequence);

@@ -201,7 +201,14 @@ class DetachCheck {
   AdminTask::Outcome poll_check(bool is_expired) {
     VolumeState* volume = export_.find_volume(state_);
     if (volume != nullptr && export_.snapshot_id != 0) {
-      return check_snapshot_is_unused(*volume);
+      if (!has_unreported_gateway(state_, export_.volume_id)) {
+        return check_snapshot_is_unused(*volume);
+      }
+      if (!is_expired) {
+        return std::nullopt;
+      }
+      return make_error(ErrorCode::kUnavailable, "a gateway of '{}' has yet to report its clients",
+                        export_.name);
     }
     return volume == nullptr || volume->record.gateway().empty()
                ? Result<>{}

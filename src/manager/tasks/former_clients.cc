@@ -1,5 +1,7 @@
 #include "manager/tasks/former_clients.h"
 
+#include "control/export_clients.h"
+
 namespace steadydisk {
 
 Result<> check_former_clients(const GatewayState& gateway, const VolumeState& volume) {
@@ -8,7 +10,9 @@ Result<> check_former_clients(const GatewayState& gateway, const VolumeState& vo
     return {};
   }
   for (const proto::ExportClient& client : gateway.clients.clients()) {
-    if (client.process_id() == 0 && client.export_name() == volume.record.name()) {
+    // The gateway tells the other clients from new processes.
+    if (!is_known_process(client) && !is_unreported_client(client) &&
+        client.export_name() == volume.record.name()) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "a client of an earlier attachment of '{}' may still reconnect to gateway "
                         "'{}', and overwrite newer data; end it, and use --forget-clients",

@@ -119,9 +119,14 @@ bool NodeHost::repair_host(const Error& error) {
 }
 
 void GatewayHost::create_daemon() {
+  // A client's process id is also its start time, so those above this value follow every gateway.
+  constexpr uint64_t kStartTime = 150;
   get_process().set_identity({PeerRole::kGateway, get_name()});
   gateway_ = start_gateway(get_runtime(), state_file_,
-                           GatewayOptions{get_name(), get_environment().manager_addresses},
+                           GatewayOptions{.name = get_name(),
+                                          .manager_addresses = get_environment().manager_addresses,
+                                          .start_time = kStartTime,
+                                          .get_start_time = [](uint32_t id) { return id; }},
                            make_fatal_error_handler());
 }
 

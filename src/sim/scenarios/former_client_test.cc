@@ -8,6 +8,7 @@ namespace {
 
 using testing::HasSubstr;
 
+// GatewayHost takes the first for older than the gateway, and the second for newer.
 constexpr uint32_t kOldProcessId = 100;
 constexpr uint32_t kNewProcessId = 200;
 constexpr uint32_t kUnidentified = 0;
@@ -30,7 +31,7 @@ class FormerClientTest : public ClusterFixture {
     if (!base_name.empty()) {
       handle->hold_base(base_name);
     }
-    return handle->register_client(process_id) ? std::move(handle) : nullptr;
+    return handle->register_client({process_id}) ? std::move(handle) : nullptr;
   }
   // Opens the export and closes it in order.
   bool can_connect(uint32_t process_id, const std::string& name = "v") {
@@ -320,6 +321,94 @@ TEST_F(FormerClientTest, AttachmentIdChangesInAMigrationAwayAndBack) {
   EXPECT_NE(second_id, first_id);
   ASSERT_TRUE(execute_request("resize_volume { name: 'v' size_bytes: 8388608 }"));
   EXPECT_EQ(get_attachment_id(), second_id);
+}
+
+TEST_F(FormerClientTest, ClientThatBothCopiesLackIsRefused) {
+  cluster.get_managers().front()->crash(CrashKind::kKill);
+  kill_gateway_with_client(kOldProcessId);
+  state_file.set_contents("");
+  cluster.get_managers().front()->start();
+  ASSERT_TRUE(execute_request(kFenceRequest));
+  restart_manager();
+  start_gateway();
+  expect_only_old_process_refused();
+  ASSERT_TRUE(execute_request(kForgetRequest));
+  EXPECT_TRUE(can_connect(kOldProcessId));
+}
+
+TEST_F(FormerClientTest, ClientThatBothCopiesLackKeepsOnlyItsAttachment) {
+  cluster.get_managers().front()->crash(CrashKind::kKill);
+  kill_gateway_with_client(kOldProcessId);
+  state_file.set_contents("");
+  cluster.get_managers().front()->start();
+  world.run_for(5s);
+  start_gateway();
+  EXPECT_TRUE(can_connect(kNewProcessId));
+  ASSERT_EQ(get_failure(kDetachRequest), "");
+  expect_only_old_process_refused();
+}
+
+TEST_F(FormerClientTest, LostStateFileRefusesNoClientOfAVolumeThatHasReturned) {
+  migrate_volume("gateway1");
+  migrate_volume("gateway0");
+  kill_gateway_with_client(kOldProcessId);
+  restart_manager();
+  state_file.set_contents("");
+  world.run_for(5s);
+  start_gateway();
+  EXPECT_TRUE(can_connect(kOldProcessId));
+}
+
+TEST_F(FormerClientTest, WriterOfAnotherHostIsNotTakenForAReconnection) {
+  volume = open_export("v");
+  ASSERT_TRUE(volume->register_client({.host = "192.0.2.1"}));
+  volume = nullptr;
+  volume = open_export("v");
+  ASSERT_TRUE(volume->register_client({.host = "192.0.2.2"}));
+  ASSERT_TRUE(write_chunk(0, 2));
+  volume->record_client_end();
+  volume.reset();
+  ASSERT_TRUE(execute_request(kDetachRequest));
+  EXPECT_THAT(get_failure(kAttachRequest), HasSubstr("--forget-clients"));
+}
+
+TEST_F(FormerClientTest, ProcessOutsideTheNamespaceIsKnownByItsInode) {
+  volume = open_export("v");
+  ASSERT_TRUE(volume->register_client({.process_inode = 1}));
+  kill_gateway();
+  start_gateway();
+  EXPECT_THAT(get_failure(kDetachRequest), HasSubstr("is in use"));
+  volume = open_export("v");
+  ASSERT_TRUE(volume->register_client({.process_inode = 2}));
+  ASSERT_TRUE(write_chunk(0, 2));
+  volume->record_client_end();
+  volume.reset();
+  ASSERT_EQ(get_failure(kDetachRequest), "");
+  ASSERT_EQ(get_failure(kAttachRequest), "");
+  EXPECT_FALSE(open_export("v")->register_client({.process_inode = 1}));
+  EXPECT_TRUE(open_export("v")->register_client({.process_inode = 2}));
+}
+
+TEST_F(FormerClientTest, NewLeaderKnowsTheReaderOfASilentGateway) {
+  ASSERT_TRUE(execute_request(kCreateSnapshotRequest));
+  const std::unique_ptr<Volume> reader = connect_client(kOldProcessId, "v@s");
+  world.run_for(1s);
+  world.get_network().set_partitioned("gateway0", "manager0", true);
+  restart_manager();
+  world.run_for(10s);
+  EXPECT_THAT(get_failure("delete_snapshots { snapshot: 's' }"), HasSubstr("is being read"));
+}
+
+TEST_F(FormerClientTest, SnapshotDetachWaitsForItsGatewaysReport) {
+  ASSERT_TRUE(execute_request(kCreateSnapshotRequest));
+  ASSERT_TRUE(execute_request("attach_volumes { names: 'v@s' gateway: 'gateway1' }"));
+  cluster.get_managers().front()->crash(CrashKind::kKill);
+  const std::unique_ptr<Volume> reader = open_export("v@s", 1);
+  world.get_network().set_partitioned("gateway1", "manager0", true);
+  cluster.get_managers().front()->start();
+  ASSERT_TRUE(execute_request("list_volumes {}"));
+  world.schedule_event(100ms, [this] { world.get_network().heal_partitions(); });
+  EXPECT_THAT(get_failure("detach_volumes { names: 'v@s' }"), HasSubstr("is in use"));
 }
 
 }  // namespace

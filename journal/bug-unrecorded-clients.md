@@ -1,0 +1,37 @@
+# Former clients that the ledger missed
+
+**Found by** two independent testers (models) of the fix in [bug-former-clients.md](bug-former-clients.md).
+
+**Symptom.** A QEMU of an ended attachment still reached a later one, and its old write replaced newer data. Unforced
+commands also took exports from live clients, and 32,768 records refused every TCP client.
+
+| Case | Cause | Fix |
+| --- | --- | --- |
+| The state file is lost, and no manager ran when the client connected | Both copies lack it | The catalog knows which attachments the gateway had, and keeps an ended one until the gateway has reported after it. A gateway without a file presumes a client of each. That client has started before the gateway, so a new QEMU needs no confirmation. |
+| The client is outside the gateway's PID namespace, or the gateway changes its namespace | It was known by a pid | The inode of `SO_PEERPIDFD` identifies a process in every namespace. Without one, a pid of another namespace stands for any older process. |
+| A pid is reused while the gateway is down | The new process was refused | A record has the process's start time. |
+| Another TCP client writes | It was taken for the reconnection | Only a client with the same IP address is. |
+| Two containers have the same socket path | The other gateway's copy replaced this one's | It only adds records. |
+| The manager fails over while the gateway is silent | The catalog got the copy only when a connection closed | It gets each change within 250 ms. A snapshot's detach waits for the first report, as its deletion does. |
+| The copy exceeds 256 KiB, or the ledger its limit | Each ended snapshot had a record | They shrink to a hash of 4 bytes. Beyond that the catalog stores the ended exports first, and `status` warns. |
+| A client without a pid waits for a restarted gateway | It did not count as a user | It counts for 24 hours, or until it has a successor. Without that bound, one interrupted backup would block a retention for good. |
+
+**What cannot be fixed.** NBD gives a server only the export's name and the peer's address. In each pair below, the
+gateway and the manager receive the same input and have the same stored state. Yet the last client must be refused in
+the first execution, and admitted in the second, which is ordinary use.
+
+- A forking proxy reconnects for a former QEMU. Or: that QEMU has exited, and a new one starts. Each shows a process that
+  ends, and then a new process.
+- A TCP client is paused, a second one at its address writes and sends `DISC`, and the first wakes after a new attach.
+  Or: the first reconnects, writes, sends `DISC`, and is started again after the attach.
+- A client connects while no manager runs and no save succeeds, and the gateway crashes. Or: it connects for the first
+  time after the next attach. Refusing the unrecordable client would close this, but a gateway must serve without a manager and
+  on a full file system.
+
+Only a name that is unique to each attachment separates them, and that breaks every `export=NAME`.
+
+**Test.** `ClientRecoveryTest`, `ClientCopyTest`, `EndedClientLimitTest`, the last seven of `FormerClientTest`, and
+`tests/e2e/test_reconnecting_clients.py`.
+
+**Cost.** Two catalog writes for each detach or migration, and up to four a second for a gateway whose clients change.
+A TCP client that was replaced from another address without `DISC` needs `--forget-clients` at the next attach.
