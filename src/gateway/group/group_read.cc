@@ -21,6 +21,8 @@ constexpr Duration kMaxRetryDelay = 50ms;
 constexpr Duration kBarrierDelay = 5ms;
 // A retired member can still repair a block that is corrupt on all three voters.
 constexpr Duration kRepairTimeout = 3s;
+// A late answer must not restart kRepairTimeout, or it never expires on a network with jitter.
+constexpr Duration kMaxCorruptionGap = kRepairTimeout / 2;
 constexpr Duration kMinRepairWait = 200ms;
 constexpr Duration kLaggingMemberAvoidance = 5ms;
 constexpr Duration kUnusableMemberAvoidance = 200ms;
@@ -108,10 +110,12 @@ void GroupRead::start_round() {
 // Replies to the round still count until the next one starts.
 void GroupRead::end_round() {
   const Instant now = pool_.get_time();
-  if (!std::ranges::all_of(sources_, &Source::is_corrupt)) {
-    corruption_start_time_.reset();
-  } else if (!corruption_start_time_) {
-    corruption_start_time_ = now;
+  is_every_copy_corrupt_ = std::ranges::all_of(sources_, &Source::is_corrupt);
+  if (is_every_copy_corrupt_) {
+    if (!corruption_ || now - corruption_->latest_time > kMaxCorruptionGap) {
+      corruption_ = Corruption{.start_time = now};
+    }
+    corruption_->latest_time = now;
   }
   needs_barrier_ |= std::ranges::count(sources_, true, &Source::has_confirmed) < 2;
   if (needs_barrier_ && now - start_time_ >= kBarrierDelay) {
@@ -213,10 +217,10 @@ void GroupRead::hedge_requests() {
 }
 
 void GroupRead::retry_round() {
-  if (corruption_start_time_ && kind_ == Kind::kData && blocks_.count > 1) {
+  if (is_every_copy_corrupt_ && kind_ == Kind::kData && blocks_.count > 1) {
     read_blocks_separately();
-  } else if (corruption_start_time_ &&
-             pool_.get_time() - *corruption_start_time_ >= kRepairTimeout && round_count_ > 8) {
+  } else if (is_every_copy_corrupt_ &&
+             pool_.get_time() - corruption_->start_time >= kRepairTimeout && round_count_ > 8) {
     count_rare_path<"gateway.all_copies_corrupt">();
     on_done_(make_error(ErrorCode::kCorruption,
                         "every copy of first_block={} block_count={} in group_id={} is corrupt",
@@ -276,6 +280,8 @@ void GroupRead::handle_rejection(Source& source, const Rejection& rejection) {
       source.has_confirmed = source.is_corrupt = has_met_missing_copy_ = true;
       break;
     case Reason::kIncomplete:
+      corruption_.reset();
+      is_every_copy_corrupt_ = false;
       source.has_confirmed = has_met_missing_copy_ = true;
       group_.avoid_member(source.member.id, kUnusableMemberAvoidance);
       break;

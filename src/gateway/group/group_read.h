@@ -84,7 +84,13 @@ class GroupRead {
   Instant round_start_time_;
   Timer timer_;
   uint32_t round_count_ = 0;
-  std::optional<Instant> corruption_start_time_;
+  // Spans the rounds in which every member has reported a corrupt copy.
+  struct Corruption {
+    Instant start_time;
+    Instant latest_time;
+  };
+  std::optional<Corruption> corruption_;
+  bool is_every_copy_corrupt_ = false;  // In the last round.
 
   bool is_round_ended_ = false;
   uint64_t membership_version_ = 0;
