@@ -66,7 +66,10 @@ void IdentityAnnouncer::relay_heartbeat(const std::string& gateway_name,
 std::unique_ptr<DiscoveryLink> IdentityAnnouncer::create_link(const std::string& address) {
   const auto answer_query = [this, address](const proto::DiscoveryMessage& query) {
     if (query.identity().kind() == proto::IdentityMessage::QUERY) {
-      duplicate_.record_location(query.identity().location(), runtime_.loop.get_time());
+      // A slow relay can return the query of this process's own start.
+      if (query.identity().location() != identity_.location) {
+        duplicate_.record_location(query.identity().location(), runtime_.loop.get_time());
+      }
       proto::DiscoveryMessage answer = query;
       answer.mutable_identity()->set_kind(proto::IdentityMessage::RUNNING);
       links_.at(address)->send(answer);

@@ -94,7 +94,10 @@ void ControlHostMonitor::detect_duplicate(const proto::ManagerRecord& record) {
     return;
   }
   if (std::pair(record.start_count(), record.process_id()) > std::pair(start_count_, process_id_)) {
-    duplicate_.record_location(record.location(), runtime_.loop.get_time());
+    // An equal count can be the delayed first write of a dead predecessor.
+    if (record.start_count() > start_count_) {
+      duplicate_.record_location(record.location(), runtime_.loop.get_time());
+    }
     duplicate_process_id_ = record.process_id();
   } else if (record.duplicate_process_id() == process_id_ && on_duplicate_) {
     std::exchange(on_duplicate_, nullptr)(
