@@ -1,5 +1,7 @@
 #include "sim/simulation.h"
 
+#include <absl/strings/match.h>
+
 #include "base/rare_path.h"
 #include "sim/cluster/availability_checker.h"
 #include "sim/cluster/redundancy_checker.h"
@@ -135,9 +137,6 @@ class Simulation {
       upgrade_all_hosts();
     }
     DamageInjector damage(cluster_, tear_monitor_, round.damage);
-    if (round.damage != Damage::kNone && round.damage < Damage::kHostLoss) {
-      tear_monitor_.record_data_loss();
-    }
     if (round.damage == Damage::kOldDisk) {
       damage.restart_victim();
       wait_until_passing("restart", [&] { return check_health(); });
@@ -168,17 +167,38 @@ class Simulation {
     wait_until_passing("health", [&] { return check_health_or_loss(); });
     wait_until_passing("access", [&] { return workload_.check_volumes_usable(); });
     wait_until_passing("copies", [&] { return check_copies_ended(); });
+    wait_until_passing("replicas", [&] { return check_replicas_or_loss(); });
+    wait_until_passing("health", [&] { return check_health_or_loss(); });
     if (has_lost_blocks_) {
       count_rare_path<"sim.run_with_lost_blocks">();
-      return;
     }
-    wait_until_passing("replicas", [&] { return check_replicas(cluster_); });
-    wait_until_passing("health", [&] { return check_health(); });
   }
 
   // One survivor has skipped a write, and the other's copy is corrupt. Its blocks are then unknown.
-  bool is_lost_host_sole_source() const {
-    return scenario_.has_feature(Feature::kTailRot) && has_gap_without_source(cluster_);
+  std::set<GroupId> list_groups_with_lost_source() const {
+    return scenario_.has_feature(Feature::kTailRot) ? list_groups_without_source(cluster_)
+                                                    : std::set<GroupId>();
+  }
+
+  // docs/guarantees.md lets some groups wait for the lost host. A gateway that has restarted cannot
+  // fence them, and so serves no volume of their consistency groups.
+  std::set<std::string> list_waiting_volumes() {
+    std::set<GroupId> ids = list_groups_with_lost_source();
+    ids.merge(std::set(tear_monitor_.get_groups_without_previous_data()));
+    std::set<std::string> waiting_names;
+    if (ids.empty()) {
+      return waiting_names;
+    }
+    const std::map<uint64_t, std::string> names = list_volume_names();
+    for (const auto& node : cluster_.get_nodes()) {
+      for (const GroupId id : ids) {
+        const StoredReplica* replica = node->find_replica(id);
+        if (replica != nullptr && names.contains(replica->get_metadata().label.volume_id)) {
+          waiting_names.insert(names.at(replica->get_metadata().label.volume_id));
+        }
+      }
+    }
+    return waiting_names;
   }
 
   // A corrupt write whose other copy may be on the lost host leaves its blocks in doubt. Requests
@@ -186,17 +206,17 @@ class Simulation {
   void check_liveness(DamageInjector& damage) {
     bool has_blocks_in_doubt = false;
     wait_until_passing("liveness", [&] {
-      if (tear_monitor_.has_unknown_previous_data() || is_lost_host_sole_source()) {
-        count_rare_path<"sim.liveness_waived">();
+      const std::set<std::string> waiting_volumes = list_waiting_volumes();
+      if (!waiting_volumes.empty()) {
+        count_rare_path<"sim.group_may_wait">();
         run_for(kSubstitutionDelay);
-        has_blocks_in_doubt = true;
-        return Violation();
       }
       const Result<proto::ClusterStatus> status = get_status();
-      has_blocks_in_doubt = status && status->unrepaired_group_count() > 0;
+      has_blocks_in_doubt =
+          !waiting_volumes.empty() || (status && status->unrepaired_group_count() > 0);
       if (has_blocks_in_doubt) {
         workload_.close_handles();
-        return workload_.check_groups_serving();
+        return workload_.check_groups_serving(waiting_volumes);
       }
       Violation violation = workload_.check_settled();
       violation = violation ? violation : workload_.check_groups_serving();
@@ -205,9 +225,8 @@ class Simulation {
     run_for(kReportPeriod);
     const Result<proto::ClusterStatus> status = get_status();
     has_blocks_in_doubt = has_blocks_in_doubt || !status || status->unrepaired_group_count() > 0;
-    if (!is_lost_host_sole_source() &&
+    if (list_groups_with_lost_source().empty() &&
         (!has_blocks_in_doubt || world_.get_random().draw_chance(kLostBlockProbability))) {
-      tear_monitor_.record_data_loss();
       damage.wipe_victim();
     }
   }
@@ -273,6 +292,10 @@ class Simulation {
     }
     const proto::ClusterStatus& status = *reply;
     violations_.report(check_no_spurious_corruption(cluster_, status));
+    if (status.duplicate_processes_size() > 0 && !scenario_.has_feature(Feature::kClonedDaemons)) {
+      violations_.report("duplicate: the status invents " +
+                         status.duplicate_processes(0).ShortDebugString());
+    }
     if (status.health() != "ok") {
       return fmt::format("{}: {}", status.health(), fmt::join(status.causes(), "; "));
     }
@@ -282,15 +305,51 @@ class Simulation {
   // A snapshot can keep a lost block, so the cluster may never be healthy again.
   Violation check_health_or_loss() {
     const Violation violation = check_health();
-    has_lost_blocks_ = violation && tear_monitor_.may_have_lost_blocks() &&
-                       violation->find("have no intact copy") != std::string::npos;
+    has_lost_blocks_ = violation && tear_monitor_.may_have_lost_blocks() && is_loss_only_cause();
     return has_lost_blocks_ ? std::nullopt : violation;
   }
 
-  Violation check_copies_ended() {
+  // The probes of the AvailabilityChecker may read a lost block, which their gateway then reports.
+  bool is_loss_only_cause() {
+    const Result<proto::ClusterStatus> status = get_status();
+    return status && status->unrepaired_group_count() > 0 &&
+           std::ranges::all_of(status->causes(), [&](const std::string& cause) {
+             return absl::StrContains(cause, "have no intact copy") ||
+                    absl::StrContains(cause, "that no copy has repaired") ||
+                    absl::StrContains(cause, "reports: every copy of") ||
+                    absl::StrContains(cause, "reports: a request has waited");
+           });
+  }
+
+  Violation check_replicas_or_loss() {
+    if (!tear_monitor_.may_have_lost_blocks()) {
+      return check_replicas(cluster_);
+    }
+    const std::map<uint64_t, std::string> names = list_volume_names();
+    return check_replicas(cluster_, [&](uint64_t volume_id, uint64_t block) {
+      return names.contains(volume_id) &&
+             recorder_.may_be_lost(*recorder_.find_volume(names.at(volume_id)), {block, block + 1});
+    });
+  }
+
+  Result<proto::AdminReply> list_volumes() {
     proto::AdminRequest request;
     request.mutable_list_volumes();
-    const Result<proto::AdminReply> reply = cluster_.execute_admin_request(request);
+    return cluster_.execute_admin_request(request);
+  }
+
+  // By volume id. Empty if no manager answers.
+  std::map<uint64_t, std::string> list_volume_names() {
+    std::map<uint64_t, std::string> names;
+    const proto::AdminReply reply = list_volumes().value_or(proto::AdminReply());
+    for (const proto::VolumeInfo& volume : reply.volumes()) {
+      names[volume.id()] = volume.name();
+    }
+    return names;
+  }
+
+  Violation check_copies_ended() {
+    const Result<proto::AdminReply> reply = list_volumes();
     if (!reply) {
       return reply.error().message;
     }

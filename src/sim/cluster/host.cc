@@ -32,8 +32,13 @@ void Host::start() {
   if (!is_running()) {
     spdlog::info("start {}", get_name());
     process_.restart();
+    ++start_count_;
     create_daemon();
   }
+}
+
+std::string Host::get_location() const {
+  return fmt::format("host {}, start {}", get_name(), start_count_);
 }
 
 void Host::crash(CrashKind kind) {
@@ -96,7 +101,8 @@ void NodeHost::create_daemon() {
                                          .manager_addresses = environment.manager_addresses,
                                          .ticket_keys = {kTicketKey},
                                          .scrub_interval = environment.scenario.scrub_interval,
-                                         .log_cache_bytes = environment.scenario.log_cache_bytes},
+                                         .log_cache_bytes = environment.scenario.log_cache_bytes,
+                                         .location = get_location()},
                              make_fatal_error_handler());
 }
 
@@ -125,6 +131,7 @@ void GatewayHost::create_daemon() {
   gateway_ = start_gateway(get_runtime(), state_file_,
                            GatewayOptions{.name = get_name(),
                                           .manager_addresses = get_environment().manager_addresses,
+                                          .location = get_location(),
                                           .start_time = kStartTime,
                                           .get_start_time = [](uint32_t id) { return id; }},
                            make_fatal_error_handler());

@@ -63,12 +63,14 @@ class Host {
   }
   Callback<const Error&> make_fatal_error_handler();
   Environment& get_environment() { return environment_; }
+  std::string get_location() const;  // Differs for each process.
 
  private:
   Environment& environment_;
   SimulatedProcess process_;
   ProfiledNetwork link_{process_, environment_.world.get_random(), process_};
   FrameTap frame_tap_;
+  uint64_t start_count_ = 0;
 };
 
 class NodeHost final : public Host {

@@ -110,7 +110,8 @@ Violation check_redundancy(const Cluster& cluster) {
 
 }  // namespace
 
-bool has_gap_without_source(const Cluster& cluster) {
+std::set<GroupId> list_groups_without_source(const Cluster& cluster) {
+  std::set<GroupId> group_ids;
   std::vector<StoredReplica*> replicas;
   for (const auto& node : cluster.get_nodes()) {
     if (node->get_store() != nullptr) {
@@ -124,12 +125,12 @@ bool has_gap_without_source(const Cluster& cluster) {
               return source->get_group_id() == replica->get_group_id() &&
                      holds_index(source, index);
             })) {
-          return true;
+          group_ids.insert(replica->get_group_id());
         }
       }
     }
   }
-  return false;
+  return group_ids;
 }
 
 RedundancyChecker::RedundancyChecker(Cluster& cluster, ViolationLog& violations)

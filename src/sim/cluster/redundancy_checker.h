@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "sim/cluster/cluster.h"
 
 namespace steadydisk::sim {
@@ -20,7 +22,7 @@ class RedundancyChecker {
   Lifetime lifetime_;
 };
 
-// Whether a running member has a gap that no running member can fill.
-bool has_gap_without_source(const Cluster& cluster);
+// The groups in which a running member has a gap that no running member can fill.
+std::set<GroupId> list_groups_without_source(const Cluster& cluster);
 
 }  // namespace steadydisk::sim

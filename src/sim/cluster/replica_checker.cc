@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "group/layout.h"
+
 namespace steadydisk::sim {
 namespace {
 
@@ -25,7 +27,7 @@ Violation compare_replica(const ReplicaSummary& replica, const ReplicaSummary& r
   }
   if (replica.state.head.position != reference.state.head.position ||
       replica.state.snapshots != reference.state.snapshots ||
-      replica.versions != reference.versions) {
+      replica.versions != reference.versions || replica.lost_versions != reference.lost_versions) {
     return fmt::format("{} differs from {}", format_replica(replica), format_replica(reference));
   }
   return std::nullopt;
@@ -41,11 +43,13 @@ StoredReplica* find_replica(NodeHost& node, MemberId member_id) {
   return replica == replicas.end() ? nullptr : *replica;
 }
 
-Violation read_versions(NodeHost& node, ReplicaSummary& summary) {
+Violation read_versions(NodeHost& node, ReplicaSummary& summary, const LossPredicate& may_be_lost) {
+  ReplicaLabel label;
   VersionQuery query{.indexes = {{1, summary.state.head.position.index + 1}}};
   while (query.start.block < query.end_block) {
     const auto result = std::make_shared<std::optional<VersionData>>();
     if (StoredReplica* replica = find_replica(node, summary.member_id)) {
+      label = replica->get_metadata().label;
       replica->read_versions(query, [result](VersionData data) { *result = std::move(data); });
     }
     if (!node.get_process().get_world().run_until([&] { return result->has_value(); },
@@ -55,7 +59,15 @@ Violation read_versions(NodeHost& node, ReplicaSummary& summary) {
     const VersionData& data = **result;
     std::ranges::remove_copy_if(data.batch.versions, std::back_inserter(summary.versions),
                                 &BlockVersion::is_tombstone);
-    summary.corrupt_version_count += data.corrupt_versions.size();
+    for (const BlockVersion& version : data.corrupt_versions) {
+      if (may_be_lost && may_be_lost(label.volume_id,
+                                     get_volume_block({label.group_index, version.blocks.first}))) {
+        // Members may store different substitutes for the data.
+        summary.lost_versions.push_back({.blocks = version.blocks, .index = version.index});
+      } else {
+        ++summary.corrupt_version_count;
+      }
+    }
     query.start = data.batch.next;
   }
   return std::nullopt;
@@ -97,7 +109,12 @@ Violation compare_spares(const std::vector<SpareSummary>& spares,
   };
   for (const SpareSummary& spare : spares) {
     const bool is_named = std::ranges::count(replicas, spare.member_id, get_spare_id) > 0;
-    if (!is_named || !spare.is_intact || spare.entry_count > 0 || spare.used_bytes > 0) {
+    // Voters do not let the spare release the entry of a lost version, which could still repair it.
+    const bool has_lost_version = std::ranges::any_of(replicas, [&](const ReplicaSummary& replica) {
+      return replica.group_id == spare.group_id && !replica.lost_versions.empty();
+    });
+    const bool is_empty = spare.entry_count == 0 && spare.used_bytes == 0;
+    if (!is_named || !spare.is_intact || !(is_empty || has_lost_version)) {
       return fmt::format(
           "spare {} of group {} on {} has is_named={} is_intact={} entry_count={} used_bytes={}",
           spare.member_id, spare.group_id, spare.node, is_named, spare.is_intact, spare.entry_count,
@@ -115,7 +132,7 @@ Violation compare_spares(const std::vector<SpareSummary>& spares,
   return std::nullopt;
 }
 
-Violation check_replicas(Cluster& cluster) {
+Violation check_replicas(Cluster& cluster, const LossPredicate& may_be_lost) {
   std::vector<ReplicaSummary> summaries;
   std::vector<SpareSummary> spares;
   for (const auto& node : cluster.get_nodes()) {
@@ -134,7 +151,7 @@ Violation check_replicas(Cluster& cluster) {
                            replica->get_applied_state(), !replica->get_metadata().gaps.empty()});
     }
     for (size_t index = first_index; index < summaries.size(); ++index) {
-      if (Violation violation = read_versions(*node, summaries[index])) {
+      if (Violation violation = read_versions(*node, summaries[index], may_be_lost)) {
         return violation;
       }
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -17,6 +18,9 @@ struct ReplicaSummary {
   // Current and retained versions with data. Members may merge tombstones differently.
   std::vector<BlockVersion> versions;
   size_t corrupt_version_count = 0;
+  // Corrupt versions that a fault may have left without any intact copy. They are not counted
+  // above.
+  std::vector<BlockVersion> lost_versions;
 };
 
 // What one stored spare holds.
@@ -38,9 +42,12 @@ Violation compare_replicas(const std::vector<ReplicaSummary>& replicas);
 Violation compare_spares(const std::vector<SpareSummary>& spares,
                          const std::vector<ReplicaSummary>& replicas);
 
+// Whether a block, which is numbered within its volume, may have no intact copy.
+using LossPredicate = std::function<bool(uint64_t volume_id, uint64_t volume_block)>;
+
 // Runs the world while it reads every version on every node, then compares the replicas and checks
 // each store's slot accounting.
-Violation check_replicas(Cluster& cluster);
+Violation check_replicas(Cluster& cluster, const LossPredicate& may_be_lost = nullptr);
 
 // After all volumes are deleted, no store has a replica or a used slot.
 Violation check_stores_empty(const Cluster& cluster);

@@ -1,12 +1,20 @@
 #include "sim/cluster/tear_monitor.h"
 
 #include "group/layout.h"
+#include "volume/volume.h"
 
 namespace steadydisk::sim {
 namespace {
 
 // A torn entry stays in its log tail for 15 s before it becomes a doubtful write.
 constexpr Duration kScanInterval = 5s;
+
+// Returns the first sector of the lineage of `sector`, and its block within the volume.
+std::pair<SectorAddress, Interval> locate_sector(SectorAddress sector) {
+  const SectorAddress first_sector = make_sector_address(sector >> kVolumeAddressBits, 0);
+  const uint64_t block = (sector - first_sector) * kSectorSize / kBlockSize;
+  return {first_sector, {block, block + 1}};
+}
 
 }  // namespace
 
@@ -16,20 +24,28 @@ TearMonitor::TearMonitor(Cluster& cluster) : cluster_(cluster) {
   }
 }
 
-void TearMonitor::record_corrupt_block(uint64_t volume_block) {
-  if (torn_blocks_.contains(volume_block)) {
-    twice_corrupt_blocks_.insert({volume_block, volume_block + 1});
+void TearMonitor::record_corrupt_block(SectorAddress sector) {
+  const auto [first_sector, block] = locate_sector(sector);
+  if (torn_blocks_[first_sector].intersects(block)) {
+    twice_corrupt_blocks_[first_sector].insert(block);
   }
-  torn_blocks_.insert({volume_block, volume_block + 1});
+  torn_blocks_[first_sector].insert(block);
 }
 
-bool TearMonitor::may_be_lost(Interval volume_blocks) const {
-  return has_data_loss_ && torn_blocks_.intersects(volume_blocks);
+void TearMonitor::record_lost_block(SectorAddress sector) {
+  const auto [first_sector, block] = locate_sector(sector);
+  lost_blocks_[first_sector].insert(block);
+  torn_blocks_[first_sector].insert(block);
+}
+
+bool TearMonitor::may_be_lost(SectorAddress first_sector, Interval volume_blocks) const {
+  const auto blocks = get_lost_blocks().find(first_sector);
+  return blocks != get_lost_blocks().end() && blocks->second.intersects(volume_blocks);
 }
 
 void TearMonitor::record_torn_blocks() {
   for (const auto& node : cluster_.get_nodes()) {
-    if (node->get_store() == nullptr) {
+    if (node->get_store() == nullptr || torn_blocks_.empty()) {
       continue;
     }
     for (const StoredReplica* replica : node->get_store()->list_replicas()) {
@@ -49,10 +65,23 @@ void TearMonitor::record_torn_write(const StoredReplica& replica, const LogEntry
   const GroupId group_id = replica.get_group_id();
   const BlockRange blocks = entry.get_mutation()->blocks;
   const uint64_t first = get_volume_block({replica.get_metadata().label.group_index, blocks.first});
-  torn_blocks_.insert({first, first + blocks.count});
-  has_unknown_previous_data_ |= twice_corrupt_blocks_.intersects({first, first + blocks.count});
-  for (const auto& [index, other_blocks] : torn_writes_[group_id]) {
-    has_unknown_previous_data_ |= index != entry.position.index && other_blocks.overlaps(blocks);
+  const Interval volume_blocks{first, first + blocks.count};
+  for (BlockSets* sets : {&torn_blocks_, &lost_blocks_}) {
+    for (auto& [first_sector, set] : *sets) {
+      if (set.intersects(volume_blocks)) {
+        set.insert(volume_blocks);
+      }
+    }
+  }
+  const auto is_twice_corrupt = [&](const auto& lineage) {
+    return lineage.second.intersects(volume_blocks);
+  };
+  const auto overlaps_entry = [&](const auto& other) {
+    return other.first != entry.position.index && other.second.overlaps(blocks);
+  };
+  if (std::ranges::any_of(twice_corrupt_blocks_, is_twice_corrupt) ||
+      std::ranges::any_of(torn_writes_[group_id], overlaps_entry)) {
+    groups_without_previous_data_.insert(group_id);
   }
   torn_writes_[group_id][entry.position.index] = blocks;
 }

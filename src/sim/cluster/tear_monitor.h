@@ -1,39 +1,50 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "base/interval_set.h"
 #include "sim/cluster/cluster.h"
+#include "sim/history/history.h"
 
 namespace steadydisk::sim {
 
 // Decides which blocks may be lost: those of a log entry that Feature::kTailRot has corrupted, once
-// a second copy or disk is destroyed too. A power loss alone never leaves an entry unreadable.
+// its second copy is destroyed too. A power loss alone never leaves an entry unreadable.
 class TearMonitor {
  public:
   // `cluster` must outlive the monitor.
   explicit TearMonitor(Cluster& cluster);
 
-  // Call before a fault destroys durable data.
-  void record_data_loss() { has_data_loss_ = true; }
-  void record_corrupt_block(uint64_t volume_block);
-  bool may_have_lost_blocks() const { return has_data_loss_ && !torn_blocks_.empty(); }
-  // Whether one of `volume_blocks` may be lost, in any volume, since clones inherit lost blocks.
-  bool may_be_lost(Interval volume_blocks) const;
-  // Whether a corrupt write's previous data is corrupt too, so that its group may wait for a host.
-  bool has_unknown_previous_data() const { return has_unknown_previous_data_; }
+  // `sector` is the label of a block that has been corrupted on a survivor.
+  void record_corrupt_block(SectorAddress sector);
+  // The lost host's copy of such a block has been corrupted too.
+  void record_lost_block(SectorAddress sector);
+  void record_host_wipe() { is_host_wiped_ = true; }
+
+  bool may_have_lost_blocks() const { return !get_lost_blocks().empty(); }
+  // Whether one of `volume_blocks` may be lost in the lineage that starts at `first_sector`.
+  bool may_be_lost(SectorAddress first_sector, Interval volume_blocks) const;
+  // The groups in which a corrupt write's previous data is corrupt too. They may wait for the host.
+  const std::set<GroupId>& get_groups_without_previous_data() const {
+    return groups_without_previous_data_;
+  }
 
  private:
+  // Block numbers within a volume, by the first sector of its lineage.
+  using BlockSets = std::map<SectorAddress, IntervalSet>;
+
+  const BlockSets& get_lost_blocks() const { return is_host_wiped_ ? torn_blocks_ : lost_blocks_; }
   void record_torn_blocks();
   void record_torn_write(const StoredReplica& replica, const LogEntry& entry);
 
   Cluster& cluster_;
   std::map<GroupId, std::map<LogIndex, BlockRange>> torn_writes_;
-  // These are numbered within their volumes.
-  IntervalSet torn_blocks_;
-  IntervalSet twice_corrupt_blocks_;
-  bool has_unknown_previous_data_ = false;
-  bool has_data_loss_ = false;
+  BlockSets torn_blocks_;
+  BlockSets lost_blocks_;
+  BlockSets twice_corrupt_blocks_;
+  std::set<GroupId> groups_without_previous_data_;
+  bool is_host_wiped_ = false;
   Lifetime lifetime_;
 };
 

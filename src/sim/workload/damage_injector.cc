@@ -130,6 +130,11 @@ void DamageInjector::start_host(Host& host) const {
   }
 }
 
+void DamageInjector::wipe_victim() {
+  tear_monitor_.record_host_wipe();
+  disk_.wipe();
+}
+
 void DamageInjector::stop_damage() {
   lifetime_.reset();
   disk_.get_options() = {.latency = disk_.get_options().latency};
@@ -193,32 +198,30 @@ void DamageInjector::lose_host() {
       schedule_event(draw_log_uniform(random_, 1ms, 2s), [this, host] { start_host(*host); });
     }
   }
+  if (!cluster_.get_scenario().has_feature(Feature::kTailRot)) {
+    return;
+  }
   const bool corrupts_both_copies = random_.draw_chance(0.3);
   for (const WriteId id : exposed_writes) {
-    if (cluster_.get_scenario().has_feature(Feature::kTailRot) && random_.draw_chance(0.8)) {
+    if (random_.draw_chance(0.8)) {
       corrupt_write(survivor, id);
-      if (corrupts_both_copies && corrupt_write(victim_, id)) {
-        tear_monitor_.record_data_loss();
+      if (corrupts_both_copies) {
+        corrupt_write(victim_, id);
       }
     }
   }
 }
 
-bool DamageInjector::corrupt_write(NodeHost& node, WriteId id) {
+void DamageInjector::corrupt_write(NodeHost& node, WriteId id) {
   spdlog::info("corrupt write {} on {}", id, node.get_name());
   node.set_damaged(true);
-  bool has_copy = false;
   for (const auto& [index, block] : SimulatedDisk::Image(node.get_disk().get_image())) {
     if (const SectorLabel label = decode_label(block.get_bytes()); label.value == id) {
-      if (&node != &victim_) {
-        tear_monitor_.record_corrupt_block(label.sector % make_sector_address(1, 0) * kSectorSize /
-                                           kBlockSize);
-      }
+      &node == &victim_ ? tear_monitor_.record_lost_block(label.sector)
+                        : tear_monitor_.record_corrupt_block(label.sector);
       node.get_disk().corrupt_block(index * Device::kDeviceBlockSize);
-      has_copy = true;
     }
   }
-  return has_copy;
 }
 
 void DamageInjector::enable_device_errors(double DiskOptions::*probability, Duration max_duration) {

@@ -24,7 +24,7 @@ class DamageInjector {
   bool is_host_lost() const { return is_host_lost_; }
   // Starts `host`, unless it is lost.
   void start_host(Host& host) const;
-  void wipe_victim() { disk_.wipe(); }
+  void wipe_victim();
   // Ends all device errors.
   void stop_damage();
   // Makes the victim read its metadata, so that no damage stays hidden until another round.
@@ -35,8 +35,7 @@ class DamageInjector {
   void corrupt_blocks(bool is_data_only, int count);
   void corrupt_sole_source();
   void lose_host();
-  // False if `node` has no copy.
-  bool corrupt_write(NodeHost& node, WriteId id);
+  void corrupt_write(NodeHost& node, WriteId id);
   std::vector<NodeHost*> shuffle_other_nodes();
   std::vector<WriteId> list_exposed_writes(NodeHost& node) const;
   void enable_device_errors(double SimulatedDisk::Options::*probability, Duration max_duration);

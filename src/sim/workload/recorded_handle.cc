@@ -5,7 +5,6 @@
 
 #include "base/rare_path.h"
 #include "group/types.h"
-#include "sim/cluster/tear_monitor.h"
 #include "sim/history/sector_pattern.h"
 
 namespace steadydisk::sim {
@@ -221,9 +220,8 @@ void RecordedHandle::check_error(const Error& error, Interval sectors, bool may_
   if (error.code == ErrorCode::kNoSpace && may_lack_space) {
     count_rare_path<"sim.write_without_space">();
   } else if (error.code == ErrorCode::kCorruption &&
-             recorder_.get_tear_monitor().may_be_lost(
-                 {get_offset(sectors.begin) / kBlockSize,
-                  get_offset(sectors.end - 1) / kBlockSize + 1})) {
+             recorder_.may_be_lost(lineage_, {get_offset(sectors.begin) / kBlockSize,
+                                              get_offset(sectors.end - 1) / kBlockSize + 1})) {
     count_rare_path<"sim.request_for_lost_block">();
   } else if (error.code != ErrorCode::kFenced &&
              !(error.code == ErrorCode::kNotFound && is_snapshot())) {

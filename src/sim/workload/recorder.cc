@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "sim/cluster/tear_monitor.h"
 #include "sim/history/sector_pattern.h"
 
 namespace steadydisk::sim {
@@ -9,6 +10,18 @@ namespace steadydisk::sim {
 Tick Recorder::advance_tick() {
   last_tick_ = std::max(last_tick_ + 1, world_.get_elapsed_time().count());
   return last_tick_;
+}
+
+bool Recorder::may_be_lost(const Lineage& lineage, Interval volume_blocks) const {
+  return tear_monitor_.may_be_lost(lineage.first_sector, volume_blocks) ||
+         (lineage.origin && may_be_lost(*lineage.origin->lineage, volume_blocks));
+}
+
+bool Recorder::may_be_lost(const VolumeModel& volume, Interval volume_blocks) const {
+  return may_be_lost(*volume.lineage, volume_blocks) ||
+         std::ranges::any_of(volume.snapshots, [&](const auto& snapshot) {
+           return may_be_lost(*snapshot.second.lineage, volume_blocks);
+         });
 }
 
 VolumeModel& Recorder::add_volume(uint64_t size_bytes) {

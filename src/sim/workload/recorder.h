@@ -65,6 +65,10 @@ class Recorder {
   const History& get_history() const { return history_; }
   ViolationLog& get_violations() { return violations_; }
   const TearMonitor& get_tear_monitor() const { return tear_monitor_; }
+  // Whether one of `volume_blocks` may be lost in `lineage`, or in one that it inherits from.
+  bool may_be_lost(const Lineage& lineage, Interval volume_blocks) const;
+  // The same for the volume and all its snapshots.
+  bool may_be_lost(const VolumeModel& volume, Interval volume_blocks) const;
   DurabilityChecker& get_durability_checker() { return durability_checker_; }
   Tick advance_tick();
 

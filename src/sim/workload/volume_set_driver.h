@@ -95,6 +95,7 @@ class VolumeSetDriver {
   void choose_operation();
   void start_migration();
   void end_migration();
+  void check_migration_aborted(const Error& refusal);
   void plan_resize();
   void resize_volume();
   void regroup_volumes();
@@ -126,6 +127,7 @@ class VolumeSetDriver {
 
   std::optional<CloneSource> clone_source_;
   bool is_abort_possible_ = false;
+  bool is_abort_sent_ = false;  // In the current migration.
   VolumeModel* resized_volume_ = nullptr;
   bool is_grouped_ = false;       // The volumes are known to be in one consistency group.
   uint64_t grouping_number_ = 0;  // Raised before each join and each leave.

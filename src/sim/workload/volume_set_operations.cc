@@ -1,5 +1,6 @@
 // The part of VolumeSetDriver that clones, migrates, resizes, reverts and regroups volumes.
 
+#include "base/rare_path.h"
 #include "sim/cluster/random_choice.h"
 #include "sim/workload/volume_set_driver.h"
 
@@ -48,6 +49,7 @@ void VolumeSetDriver::choose_operation() {
       random_.draw_chance(0.06)) {
     state_ = State::kStartingMigration;
     is_abort_possible_ = random_.draw_chance(0.5);
+    is_abort_sent_ = false;
     for (VolumeModel* volume : volumes_) {
       recorder_.record_migration_start(*volume,
                                        (*volume->gateway_index + 1) % scenario_.gateway_count);
@@ -92,9 +94,13 @@ void VolumeSetDriver::end_migration() {
   request.mutable_migrate_volumes()->set_action(is_abort_possible_ ? Migration::ABORT
                                                                    : Migration::FINISH);
   request.mutable_migrate_volumes()->set_force(random_.draw_chance(0.5));
+  is_abort_sent_ |= is_abort_possible_;
   send_request(request, is_volume_request_pending_, [this](const auto& reply) {
     // The migration has ended, and only the request for that outcome succeeds.
-    is_abort_possible_ ^= has_error(reply, ErrorCode::kFailedPrecondition);
+    if (has_error(reply, ErrorCode::kFailedPrecondition) &&
+        !std::exchange(is_abort_possible_, !is_abort_possible_)) {
+      check_migration_aborted(reply.error());
+    }
     if (!reply) {
       return;
     }
@@ -104,6 +110,30 @@ void VolumeSetDriver::end_migration() {
       recorder_.record_migration_end(*volume, owner - gateways.begin());
     }
     state_ = State::kAttached;
+  });
+}
+
+// FINISH may be refused only because an ABORT, which has failed, has left a volume at its source.
+void VolumeSetDriver::check_migration_aborted(const Error& refusal) {
+  proto::AdminRequest request;
+  request.mutable_list_volumes();
+  is_volume_request_pending_ = true;
+  cluster_.send_admin_request(request, [this, refusal](const Result<proto::AdminReply>& reply) {
+    if (!reply) {
+      return check_migration_aborted(refusal);
+    }
+    is_volume_request_pending_ = false;
+    const auto is_at_source = [&](const proto::VolumeInfo& info) {
+      const auto volume = std::ranges::find(volumes_, info.name(), &VolumeModel::name);
+      return volume != volumes_.end() && info.standby_gateway().empty() &&
+             info.gateway() == cluster_.get_gateways()[*(*volume)->gateway_index]->get_name();
+    };
+    count_rare_path<"sim.finish_refused">();
+    if (!is_abort_sent_ || std::ranges::none_of(reply->volumes(), is_at_source)) {
+      recorder_.get_violations().report(
+          fmt::format("migration: FINISH of {} is refused with is_abort_sent={}: {}",
+                      volumes_.front()->name, is_abort_sent_, refusal.message));
+    }
   });
 }
 

@@ -287,9 +287,12 @@ Violation Workload::check_export_usable(const VolumeModel& volume, const std::st
   return batch.wait_for_requests();
 }
 
-Violation Workload::check_groups_serving() {
+Violation Workload::check_groups_serving(const std::set<std::string>& waiting_volumes) {
   for (const VolumeSetDriver& driver : drivers_) {
-    if (&driver == filler_ || !driver.is_attached()) {
+    if (&driver == filler_ || !driver.is_attached() ||
+        std::ranges::any_of(driver.get_volumes(), [&](const VolumeModel* volume) {
+          return waiting_volumes.contains(volume->name);
+        })) {
       continue;
     }
     for (const VolumeModel* volume : driver.get_volumes()) {

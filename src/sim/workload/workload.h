@@ -38,8 +38,8 @@ class Workload {
   // region. None if all of it has succeeded.
   Violation check_volumes_usable();
   // Runs the world while it writes a whole block, and reads it back, in each group of each attached
-  // volume.
-  Violation check_groups_serving();
+  // volume, except `waiting_volumes` and those of their consistency groups.
+  Violation check_groups_serving(const std::set<std::string>& waiting_volumes = {});
 
  private:
   void schedule_burst();
