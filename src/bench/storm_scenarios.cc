@@ -166,8 +166,13 @@ void run_aged(Report& report, const BenchOptions& options) {
   run.start_traffic(run.get_shape().get_default_traffic(), run.get_disks());
   run_idle_phase(run, options);
   // The filler volumes leave space for a snapshot of this age. During a longer rebuild, further
-  // overwrites would take the survivors past the limit at which they hold three copies.
-  run.set_traffic_deadline(get_time() + scale_duration(kSnapshotAge, options));
+  // overwrites would take the survivors past the limit at which they hold three copies. The same
+  // rate on 1/128 of each disk retains under 0.4% of the capacity, however long it runs.
+  OpenLoopTraffic traffic = run.get_shape().get_default_traffic();
+  traffic.max_offset_count =
+      std::max<uint64_t>(1, run.get_shape().disk_bytes / traffic.request_bytes / 128);
+  run.schedule_traffic(get_time() + scale_duration(kSnapshotAge, options), traffic,
+                       run.get_disks());
   const StormEvents events = run_storm_phase(run, options, SIGSTOP);
   run.finish_run();
   report_storm(report, run, events);

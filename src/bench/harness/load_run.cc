@@ -73,7 +73,7 @@ void LoadRun::start_traffic(const TrafficPattern& pattern, DiskRange disks) {
 }
 
 void LoadRun::stop_traffic() {
-  traffic_deadline_ = Instant::max();
+  scheduled_traffic_.time = Instant::max();
   for (const auto& state : traffic_) {
     state->is_stopped = true;
   }
@@ -109,9 +109,10 @@ bool LoadRun::wait_until(const std::function<bool()>& condition, Instant deadlin
       return !is_aborted_;
     }
     const Instant now = get_time();
-    if (now >= traffic_deadline_) {
-      mark_event("the load has reached its deadline");
+    if (now >= scheduled_traffic_.time) {
+      mark_event("the load changes");
       stop_traffic();
+      start_traffic(scheduled_traffic_.pattern, scheduled_traffic_.disks);
     }
     if (now >= deadline) {
       return false;

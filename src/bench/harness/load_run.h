@@ -46,8 +46,11 @@ class LoadRun {
   void start_traffic(const TrafficPattern& pattern, DiskRange disks);
   // Ends the arrivals of all traffic, without waiting for pending requests.
   void stop_traffic();
-  // Calls stop_traffic() from a wait that reaches `time`, unless it has been called before.
-  void set_traffic_deadline(Instant time) { traffic_deadline_ = time; }
+  // A wait that reaches `time` replaces all traffic by this, unless stop_traffic() is called
+  // before.
+  void schedule_traffic(Instant time, const TrafficPattern& pattern, DiskRange disks) {
+    scheduled_traffic_ = {time, pattern, disks};
+  }
   // Waits until all traffic has ended and its requests have completed.
   void drain_traffic();
 
@@ -91,7 +94,12 @@ class LoadRun {
   std::vector<Event> events_;
   std::vector<Sample> samples_;
   uint32_t scan_request_bytes_ = 128 << 10;
-  Instant traffic_deadline_ = Instant::max();
+  struct ScheduledTraffic {
+    Instant time = Instant::max();
+    TrafficPattern pattern;
+    DiskRange disks;
+  };
+  ScheduledTraffic scheduled_traffic_;
   Instant last_poll_time_ = get_time();
   bool is_aborted_;
 };

@@ -83,7 +83,7 @@ class OpenLoopSource : public PoissonSource {
       ++pending_count_;
       disks_[position]->submit_request(
           {.operation = draw_operation(random_, traffic_.write_fraction),
-           .offset = draw_block(position) * traffic_.request_bytes,
+           .offset = draw_block(position) % traffic_.max_offset_count * traffic_.request_bytes,
            .size_bytes = traffic_.request_bytes,
            .intended_time = arrival_time,
            .owner = this});

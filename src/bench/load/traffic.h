@@ -25,6 +25,8 @@ struct OpenLoopTraffic {
   double write_fraction = 0.5;
   uint32_t request_bytes = kDefaultRequestBytes;
   uint32_t burst_request_count = 1;  // How many requests each arrival sends to its disk.
+  // Requests go only to this many offsets at the start of each disk.
+  uint64_t max_offset_count = std::numeric_limits<uint64_t>::max();
 };
 
 // Each completion sends the next request. Random offsets are uniform.
