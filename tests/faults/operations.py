@@ -104,7 +104,7 @@ class OperationInjector(FaultInjector):
         with self.inject_concurrent_fault(), self.recorder.replace_attachment():
             self.recorder.retry_command("gateway", "fence", self.recorder.gateway)
             self.recorder.gateway = self.get_other_gateway()
-            self.recorder.attach_volumes("--forget-clients")
+            self.recorder.attach_volumes()
 
     def renew_attachment(self) -> None:
         """Leaving a consistency group would void P6, so a third volume joins and leaves."""
@@ -131,17 +131,21 @@ class OperationInjector(FaultInjector):
                     time.sleep(0.002)
             time.sleep(0.05)
 
+    def start_migration(self, volumes: Sequence[str], gateway: str) -> None:
+        command = ("volume", "migrate", volumes[0], "--to", gateway)
+        self.retry_until(lambda: self.get_volume(volumes[0])["standby_gateway"], *command)
+        self.recorder.ensure_admission(gateway, volumes, *command)
+
     def prepare_migration(self) -> tuple[str, int]:
         """Returns the destination and its negative attachment, after reading through it."""
         gateway, attachment = self.get_other_gateway(), -next(self.serial_numbers)
-        name, stopping = self.recorder.volumes[0], threading.Event()
+        stopping = threading.Event()
         tasks = [self.recorder.executor.submit(
             self.read_at_destination, gateway, attachment, volume, stopping)
             for volume in range(VOLUME_COUNT)]
         try:
             with self.inject_concurrent_fault():
-                self.retry_until(lambda: self.get_volume(name)["standby_gateway"],
-                                 "volume", "migrate", name, "--to", gateway, "--forget-clients")
+                self.start_migration(self.recorder.volumes, gateway)
             self.recorder.wait_for_writes()
             time.sleep(0.5)
         finally:
@@ -190,8 +194,7 @@ class OperationInjector(FaultInjector):
         recorder.retry_command("volume", "attach", name, "--gateway", source)
         expected = bytes(recorder.block_size)
         for value in range(1, ABORT_RACE_COUNT + 1):
-            self.retry_until(lambda: self.get_volume(name)["standby_gateway"],
-                             "volume", "migrate", name, "--to", destination, "--forget-clients")
+            self.start_migration([name], destination)
             connection = self.connect_export(destination, name)
             data = encode_block(0, 0, value, recorder.block_size)
             with pause_processes(self.cluster, self.random.choice(self.nodes)):

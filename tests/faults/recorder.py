@@ -166,8 +166,28 @@ class Recorder:
                 time.sleep(generator.uniform(0, 2 * self.workload.mean_think_seconds))
             del connection
 
-    def attach_volumes(self, *options: str) -> None:
-        self.retry_command("volume", "attach", *self.volumes, "--gateway", self.gateway, *options)
+    def ensure_admission(self, gateway: str, volumes: Sequence[str], *command: object) -> None:
+        """`command` has given `volumes` to `gateway`, where this process may be a former client.
+
+        Any other process must be admitted. All recorded clients share this one, and none uses a new
+        connection for an old attachment, so the gateway is told to forget it if it is refused.
+        """
+        socket_path, deadline = self.sockets[gateway], time.monotonic() + TIMEOUT_SECONDS
+        for volume in volumes:
+            uri = f"nbd+unix:///{volume}?socket={socket_path}"
+            wait_until(lambda: run_program("nbdinfo", "--size", uri, check=False).returncode == 0,
+                       f"{gateway} admits a new process to {volume}")
+            try:
+                Connection(socket_path, volume, lambda: time.monotonic() > deadline)
+            except RequestError:
+                self.record_note(f"{gateway} refuses the recorder for {volume}")
+                self.retry_command(*command, "--forget-clients")
+
+    def attach_volumes(self) -> None:
+        command = ("volume", "attach", *self.volumes, "--gateway", self.gateway)
+        self.retry_command(*command)
+        if self.attachment > 0:
+            self.ensure_admission(self.gateway, self.volumes, *command)
 
     def start_clients(self) -> None:
         for volume in [*range(VOLUME_COUNT)] * self.workload.clients_per_volume:
@@ -189,8 +209,7 @@ class Recorder:
         with self.replace_attachment():
             self.retry_command("volume", "detach", *self.volumes, "--force")
             self.gateway = gateway
-            # All clients share this process, and none uses a new connection for an old attachment.
-            self.attach_volumes("--forget-clients")
+            self.attach_volumes()
 
     def read_export(self, export: str, volume: int, block_count: int = BLOCK_COUNT) -> list[int]:
         """Decodes `export` as blocks of `volume`, and reconnects after a disconnection."""

@@ -171,6 +171,10 @@ def test_cluster_of_0_2_0_upgrades_and_rolls_back_whole(make_cluster, tmp_path, 
             for name in list_daemons(cluster, *roles):
                 restarter.roll_daemon(name, binary)
             assert list_settings() == settings
+            assert query_old_json("volume", "show", "imported")["state"] == "importing"
+            wait_for_spares(cluster, "red/disk")
+            for export in ("red/disk", "red/disk@monday"):
+                cluster.assert_contents(export, image)
     assert report_violations(history_path)
     restarter.assert_no_failed_request(history_path)
 

@@ -54,15 +54,20 @@ def assert_write_is_secured(cluster: Cluster, volume: str) -> None:
     """A write to block 0 completes while the devices of two voters hang. Needs a device profile."""
     block = b"s" * 4096
     with cluster.open_export(volume) as handle:
-        # A loaded machine can start an election, which needs two devices. That voids the attempt.
         def is_write_secured() -> bool:
             wait_for_spares(cluster, volume)
             for _ in range(200):  # The hedge delay and the hedge budget follow earlier commits.
                 handle.pwrite(bytes(4096), 0)
+            initial_count = count_secured_writes(cluster)
             group = list_groups(cluster, volume)[0]
             backups = [name for name in group["nodes"] if name != group["primary"]]
             return (write_while_devices_hang(cluster, handle, backups, block)
-                    and count_secured_writes(cluster) > initial_count)
-        initial_count = count_secured_writes(cluster)
-        wait_until(is_write_secured, "a write is secured while two devices hang")
+                    and count_secured_writes(cluster) > initial_count
+                    and list_groups(cluster, volume)[0]["primary"] == group["primary"])
+
+        # A loaded machine can make the gateway start an election, which needs two devices. If the
+        # hang itself did so in every other attempt, five in a row would rarely succeed.
+        if not is_write_secured():
+            assert any(all(is_write_secured() for _ in range(5)) for _ in range(4)), (
+                "writes repeatedly wait for two hung devices, or change the primary")
         assert handle.pread(4096, 0) == block
