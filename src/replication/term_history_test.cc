@@ -1,4 +1,5 @@
 #include "replication/group_fixture.h"
+#include "simio/expected_failure.h"
 
 namespace steadydisk {
 namespace {
@@ -60,6 +61,21 @@ TEST_F(TermHistoryTest, ReturningHolderSuppliesItsLastWrite) {
   isolated_ids = {1};
   get_member(2).restart();
   expect_write_without_member_1({3, 2});
+}
+
+TEST_F(TermHistoryTest, ReturningHolderSuppliesItsLastWriteAfterAnOlderReleaseHasCutTheHistory) {
+  stop_member_2_with_last_write(3);
+  alternate_primary_with(3);
+  // Release 0.2.0 retains only the latest terms.
+  for (const NodeId id : {1, 3}) {
+    StoredReplica& stored = get_member(id).get_stored();
+    while (count_term_starts(id) > GroupState::kMaxTermStarts) {
+      stored.drop_term(stored.get_applied_state().term_starts.front().index);
+    }
+  }
+  isolated_ids = {1};
+  get_member(2).restart();
+  run_expected_failure([&] { expect_write_without_member_1({3, 2}); });
 }
 
 TEST_F(TermHistoryTest, InstallKeepsLastWriteWhileIncompleteMemberIsSilent) {
