@@ -79,7 +79,8 @@ GroupRead::GroupRead(GroupClient& group, Kind kind, BlockRange blocks, SnapshotE
 
 bool GroupRead::is_waiting_for_repair() const {
   return (has_met_missing_copy_ && pool_.get_time() - start_time_ >= kMinRepairWait) ||
-         (origin_read_ && origin_read_->is_waiting_for_repair());
+         std::ranges::any_of(
+             origin_reads_, [](const auto& read) { return read && read->is_waiting_for_repair(); });
 }
 
 HedgeDelay& GroupRead::get_hedge_delay() const {
@@ -340,8 +341,8 @@ void GroupRead::advance_round() {
   if (kind_ == Kind::kData && data_reply_->data.empty()) {
     data_reply_->data = group_.get_context().get_zeroes(size_t{blocks_.count} * kBlockSize);
   }
-  if (!data_reply_->uncopied_blocks.empty()) {
-    read_origin();
+  if (const auto ranges = list_origin_ranges(*data_reply_, blocks_); !ranges.empty()) {
+    read_origin(ranges);
     return;
   }
   on_done_(std::move(*data_reply_));
@@ -374,7 +375,7 @@ void GroupRead::handle_block_reply(uint32_t index, Result<ReadReply> reply) {
   }
 }
 
-void GroupRead::read_origin() {
+void GroupRead::read_origin(const std::vector<BlockRange>& ranges) {
   for (Source& source : sources_) {
     source.exchange.close();
   }
@@ -388,22 +389,33 @@ void GroupRead::read_origin() {
     count_rare_path<"gateway.origin_read_timeout">();
     abandon_origin_read();
   });
-  const auto finish_read = [this](Result<ReadReply> reply) {
-    if (reply) {
-      merge_origin_reply(*reply, blocks_, *data_reply_);
-      reply = std::move(*data_reply_);
-    }
-    reply || reply.error().code == ErrorCode::kCorruption ? on_done_(std::move(reply))
-                                                          : abandon_origin_read();
-  };
-  origin_read_ = std::make_unique<GroupRead>(origin_->client, kind_, blocks_,
-                                             origin_->snapshot_epoch, finish_read,
-                                             Options{options_.is_background, options_.base_epoch});
+  for (const BlockRange range : ranges) {
+    origin_reads_.push_back(std::make_unique<GroupRead>(
+        origin_->client, kind_, range, origin_->snapshot_epoch,
+        [this, index = origin_reads_.size(), range](Result<ReadReply> reply) {
+          handle_origin_reply(index, range, std::move(reply));
+        },
+        Options{options_.is_background, options_.base_epoch}));
+  }
+}
+
+void GroupRead::handle_origin_reply(size_t index, BlockRange origin_blocks,
+                                    Result<ReadReply> reply) {
+  if (!reply) {
+    reply.error().code == ErrorCode::kCorruption ? on_done_(std::move(reply))
+                                                 : abandon_origin_read();
+    return;
+  }
+  merge_origin_reply(*reply, origin_blocks, blocks_, *data_reply_);
+  origin_reads_[index].reset();
+  if (std::ranges::all_of(origin_reads_, std::logical_not())) {
+    on_done_(std::move(*data_reply_));
+  }
 }
 
 // The clone's copy may have ended, and the origin been deleted, since the member answered.
 void GroupRead::abandon_origin_read() {
-  origin_read_.reset();
+  origin_reads_.clear();
   group_.avoid_member(data_member_id_, kUnusableMemberAvoidance);
   end_round();
 }

@@ -67,7 +67,8 @@ class GroupRead {
   void advance_round();
   void read_blocks_separately();
   void handle_block_reply(uint32_t index, Result<ReadReply> reply);
-  void read_origin();
+  void read_origin(const std::vector<BlockRange>& ranges);
+  void handle_origin_reply(size_t index, BlockRange origin_blocks, Result<ReadReply> reply);
   void abandon_origin_read();
 
   GroupClient& group_;
@@ -98,8 +99,8 @@ class GroupRead {
   std::optional<ReadReply> data_reply_;
   MemberId data_member_id_ = 0;
   std::shared_ptr<OriginGroup> origin_;
-  std::unique_ptr<GroupRead> origin_read_;
-  std::vector<std::unique_ptr<GroupRead>> block_reads_;  // Null once finished.
+  std::vector<std::unique_ptr<GroupRead>> origin_reads_;  // Null once finished.
+  std::vector<std::unique_ptr<GroupRead>> block_reads_;   // Null once finished.
   bool has_met_missing_copy_ = false;
   bool is_hedged_ = false;
   bool needs_barrier_ = false;

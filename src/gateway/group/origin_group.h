@@ -17,7 +17,12 @@ struct OriginGroup final : GroupClient::Owner {
   GroupClient client;
 };
 
-// Completes a clone's `reply` for `blocks` with its uncopied blocks from the origin's snapshot.
-void merge_origin_reply(const ReadReply& origin_reply, BlockRange blocks, ReadReply& reply);
+// The ranges to read from the origin's snapshot for a clone's `reply` for `blocks`. Those of a data
+// read omit the blocks that the clone holds, which may have no intact copy in the origin.
+std::vector<BlockRange> list_origin_ranges(const ReadReply& reply, BlockRange blocks);
+
+// Completes that `reply` with the origin's for one of those ranges, `origin_blocks`.
+void merge_origin_reply(const ReadReply& origin_reply, BlockRange origin_blocks, BlockRange blocks,
+                        ReadReply& reply);
 
 }  // namespace steadydisk

@@ -164,6 +164,23 @@ TEST_F(LostBlockTest, CloneWaitsForTheSilentCopyAndThenInheritsTheLoss) {
   EXPECT_TRUE(verify_volume());
 }
 
+TEST_F(LostBlockTest, CopyingCloneDoesNotReadAnOverwrittenBlockFromItsOrigin) {
+  ASSERT_TRUE(
+      execute_request("create_volumes { names: 'c' origin { volume: 'v' snapshot: 's' } }"));
+  ASSERT_TRUE(execute_request("attach_volumes { names: 'c' gateway: 'gateway0' }"));
+  volume = open_export("c");
+  bool is_written = false;
+  volume->write(
+      uint64_t{kBlock} * kBlockSize,
+      make_chunk(kChunk, 2).get_slice(size_t{kBlock % kChunkBlocks} * kBlockSize, kBlockSize),
+      [&](const Result<>& result) { is_written = result.has_value(); });
+  ASSERT_TRUE(world.run_until([&] { return is_written; }, 60s));
+  ASSERT_TRUE(get_volume("c").has_copy());
+
+  acknowledged_seeds.fill(2);
+  EXPECT_TRUE(verify_volume());
+}
+
 TEST_F(LostBlockTest, RevertWaitsForTheSilentCopyAndThenRestoresTheLoss) {
   ASSERT_TRUE(write_all_chunks(3));
   start_revert();
