@@ -9,30 +9,11 @@ from known_issues.expectations import (
     STALL_SECONDS, expect_replies, expect_true, fails_always, fails_usually, poll_until)
 from known_issues.steps import (
     BLOCK_BYTES, EXTENT_BYTES, NEW_BLOCK, OLD_BLOCK, STRIPE_BYTES, create_disk,
-    create_disk_with_spare, find_busiest_primary, find_primary, list_statistics, wait_until_down,
+    create_disk_with_spare, find_busiest_primary, find_primary, wait_until_down,
     wait_until_stored)
 from support.cluster import MIB, wait_until
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
-
-
-@fails_usually
-def test_returning_node_catches_up_with_trims_and_writes(process_cluster: ProcessCluster) -> None:
-    cluster, size_bytes, old_offset = process_cluster, 88 * MIB, 512 * MIB
-    cluster.start_cluster(nodes=3, capacity_bytes=128 * MIB)
-    client = create_disk(cluster, 2 * old_offset)
-    client.write_range(os.urandom(size_bytes), old_offset)
-    wait_until_stored(cluster, size_bytes)
-    cluster.kill_processes("node-0")
-    wait_until_down(cluster, "node-0")
-    client.handle.trim(size_bytes, old_offset)
-    wait_until(lambda: max(list_statistics(cluster, "used_bytes")[1:]) < MIB, "the space is free")
-    client.write_range(os.urandom(size_bytes))
-    cluster.start_process("node-0")
-    cluster.wait_until_joined()
-
-    expect_true(poll_until(lambda: cluster.get_status()["health"] == "ok", 2 * STALL_SECONDS),
-                "node-0 does not catch up")
 
 
 @fails_usually

@@ -28,6 +28,14 @@ void FillQueue::remove(MemberId member_id) {
   }
 }
 
+void FillQueue::set_trims_pending(MemberId member_id, bool is_pending) {
+  if (is_pending) {
+    pending_trim_ids_.insert(member_id);
+  } else {
+    pending_trim_ids_.erase(member_id);
+  }
+}
+
 size_t FillQueue::count_active_fills(bool is_critical) const {
   return std::ranges::count(active_ | std::views::values, is_critical);
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <map>
+#include <set>
 #include <utility>
 
 #include "base/callback.h"
@@ -21,6 +22,9 @@ class FillQueue {
   // Withdraws the member, whether it is waiting, admitted or neither.
   void remove(MemberId member_id);
   size_t count_active_fills(bool is_critical) const;
+  // Whether the member, in the queue or not, may free space with trims that it has yet to fetch.
+  void set_trims_pending(MemberId member_id, bool is_pending);
+  bool has_pending_trims() const { return !pending_trim_ids_.empty(); }
   // How many steps an admitted member may have in flight.
   size_t get_steps_per_fill() const {
     return std::max<size_t>(1, kMaxStepCount / std::max<size_t>(1, active_.size()));
@@ -36,6 +40,7 @@ class FillQueue {
   // Keyed by (is not critical, member id).
   std::map<std::pair<bool, MemberId>, Callback<>> waiting_;
   std::map<MemberId, bool> active_;  // The value is is_critical.
+  std::set<MemberId> pending_trim_ids_;
 };
 
 }  // namespace steadydisk

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "base/rare_path.h"
+#include "replication/transfer/base_copier.h"
 
 namespace steadydisk {
 namespace {
@@ -25,7 +26,10 @@ GapFiller::GapFiller(MemberContext& context)
   }
 }
 
-GapFiller::~GapFiller() { context_.node.fill_queue.remove(context_.self.id); }
+GapFiller::~GapFiller() {
+  set_trims_pending(false);
+  context_.node.fill_queue.remove(context_.self.id);
+}
 
 void GapFiller::set_suspended(bool is_suspended) {
   if (std::exchange(is_suspended_, is_suspended) == is_suspended) {
@@ -34,9 +38,10 @@ void GapFiller::set_suspended(bool is_suspended) {
   if (is_suspended) {
     count_rare_path<"replication.fill_suspended">();
     leave_queue();
+    set_trims_pending(false);
     timer_.cancel();
     if (scan_) {
-      scan_->suspend_steps();
+      get_active_scan().suspend_steps();
     }
   } else if (!scan_ || !scan_->is_finished()) {
     probe_sources();
@@ -76,7 +81,7 @@ void GapFiller::handle_probe_reply(const ProbeReply& reply) {
 
 void GapFiller::handle_fetch_reply(FetchReply& reply) {
   if (scan_) {
-    scan_->handle_reply(reply);
+    get_active_scan().handle_reply(reply);
   }
 }
 
@@ -84,11 +89,12 @@ void GapFiller::start_fill() {
   timer_.cancel();
   sources_ = answers_;
   std::erase_if(sources_, [](const Source& source) { return source.indexes.empty(); });
-  const bool can_resume = !list_usable_sources().empty();
+  const bool can_resume = scan_ && !list_usable_sources(*scan_).empty();
   // A scan of other indexes starts at block 0, so a short silence does not end the current one.
   const bool awaits_source =
       scan_ && scan_->get_progress().cursor.block > 0 && retry_delay_ < kMaxRetryDelay;
   if (sources_.empty() || (!can_resume && awaits_source)) {
+    set_trims_pending(false);
     retry_later();
     return;
   }
@@ -101,20 +107,21 @@ void GapFiller::start_fill() {
     }
     start_scan({.indexes = source.indexes});
   }
+  plan_trim_scan();
   is_critical_ = has_single_copy();
   review_timer_.start(kReviewInterval, [this] { review_sources(); });
   context_.node.fill_queue.enqueue(context_.self.id, is_critical_, [this] {
     timer_.start(0s, [this] {
       is_admitted_ = true;
-      list_usable_sources().empty() ? retry_later() : update_scan();
+      list_usable_sources(get_active_scan()).empty() ? retry_later() : update_scan();
     });
   });
 }
 
-std::vector<Member> GapFiller::list_usable_sources() const {
+std::vector<Member> GapFiller::list_usable_sources(const ParallelScan& scan) const {
   std::vector<Member> members;
   for (const Source& source : sources_) {
-    if (scan_ && source.indexes.contains_all(scan_->get_progress().indexes)) {
+    if (source.indexes.contains_all(scan.get_progress().indexes)) {
       members.push_back(source.member);
     }
   }
@@ -122,17 +129,76 @@ std::vector<Member> GapFiller::list_usable_sources() const {
 }
 
 void GapFiller::start_scan(FillProgress progress) {
-  scan_.emplace(context_, std::move(progress), [this] { handle_idle_scan(); });
+  scan_.emplace(context_, std::move(progress),
+                ParallelScan::Options{.is_paused = [this] { return should_wait_for_trims(); }},
+                [this] { handle_idle_scan(); });
+}
+
+IntervalSet GapFiller::list_trim_indexes() const {
+  for (const Source& source : sources_) {
+    IntervalSet indexes = source.indexes;
+    indexes.erase_all(trim_scanned_indexes_);
+    // A new member holds nothing from before its first gap, but that gap may since have grown.
+    if (const Interval first = source.indexes.get_intervals().front();
+        first.begin <= kBaseIndex + 1 &&
+        context_.node.store.get_space_level() < SpaceLevel::kCritical) {
+      indexes.erase(first);
+    }
+    if (!indexes.empty()) {
+      return indexes;
+    }
+  }
+  return {};
+}
+
+void GapFiller::plan_trim_scan() {
+  if (trim_scan_ && list_usable_sources(*trim_scan_).empty()) {
+    trim_scan_.reset();
+  }
+  IntervalSet indexes = list_trim_indexes();
+  set_trims_pending(!indexes.empty());
+  if (has_pending_trims_ && !trim_scan_ && !has_space_for_copy(context_.node.store)) {
+    count_rare_path<"replication.trim_scan">();
+    trim_scan_.emplace(context_, FillProgress{.indexes = std::move(indexes)},
+                       ParallelScan::Options{.is_trim_only = true},
+                       [this] { handle_idle_trim_scan(); });
+  }
+}
+
+// The trims of the node's other members free space too, but a second copy does not wait for them.
+bool GapFiller::should_wait_for_trims() const {
+  return (has_pending_trims_ || (!is_critical_ && context_.node.fill_queue.has_pending_trims())) &&
+         !has_space_for_copy(context_.node.store);
+}
+
+void GapFiller::handle_idle_trim_scan() {
+  has_trim_scan_failed_ = !trim_scan_->is_finished();
+  if (trim_scan_->is_finished()) {
+    for (const Interval interval : trim_scan_->get_progress().indexes.get_intervals()) {
+      trim_scanned_indexes_.insert(interval);
+    }
+    trim_scan_.reset();
+    retry_delay_ = kMinRetryDelay;
+  }
+  set_trims_pending(false);
+  retry_later();
+}
+
+// No other member waits for a trim scan that may never finish.
+void GapFiller::set_trims_pending(bool is_pending) {
+  has_pending_trims_ = is_pending;
+  context_.node.fill_queue.set_trims_pending(context_.self.id,
+                                             is_pending && !has_trim_scan_failed_);
 }
 
 // Without any answer the scan keeps its sources, whose link may only be slow.
 void GapFiller::update_scan() {
-  std::vector<Member> members = list_usable_sources();
+  std::vector<Member> members = list_usable_sources(get_active_scan());
   if (is_admitted_ && !members.empty()) {
     // The first step goes to the first source, so this spreads small groups over all survivors.
     std::ranges::shuffle(members, context_.node.runtime.random.get_engine());
-    scan_->set_sources(std::move(members),
-                       is_critical_ ? WorkClass::kCriticalRebuild : WorkClass::kRebuild);
+    get_active_scan().set_sources(std::move(members),
+                                  is_critical_ ? WorkClass::kCriticalRebuild : WorkClass::kRebuild);
   }
 }
 
@@ -159,6 +225,7 @@ void GapFiller::handle_idle_scan() {
     retry_delay_ = kMinRetryDelay;
   }
   if (scan_->is_finished()) {
+    set_trims_pending(false);
     leave_queue();
     context_.on_change();
   } else {
@@ -183,7 +250,10 @@ void GapFiller::close_scanned_gaps() {
     metadata.gaps.erase_all(metadata.fill.indexes);
     metadata.fill = {};
   });
+  trim_scanned_indexes_ = trim_scanned_indexes_.get_intersection(context_.get_metadata().gaps);
   scan_.reset();
+  trim_scan_.reset();
+  set_trims_pending(false);
   leave_queue();
   if (!context_.get_metadata().gaps.empty()) {
     probe_sources();

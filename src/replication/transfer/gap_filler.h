@@ -8,6 +8,10 @@ namespace steadydisk {
 
 // Fetches the versions in a member's gaps. It exists only while there are gaps. Backfill of a new
 // member and catch-up of a returning one are both this operation.
+//
+// The member may hold data that a trim in a gap has deleted. So while the store is nearly full, a
+// trim scan first merges the gaps' tombstones. The member then holds no more data than a complete
+// one.
 class GapFiller {
  public:
   explicit GapFiller(MemberContext& context);
@@ -30,9 +34,16 @@ class GapFiller {
   void send_probes();
   void probe_sources();
   void start_fill();
-  // The answering members that hold all indexes of the scan.
-  std::vector<Member> list_usable_sources() const;
+  // The answering members that hold all indexes of `scan`.
+  std::vector<Member> list_usable_sources(const ParallelScan& scan) const;
   void start_scan(FillProgress progress);
+  ParallelScan& get_active_scan() { return trim_scan_ ? *trim_scan_ : *scan_; }
+  // The indexes that one source holds, and that no trim scan has covered.
+  IntervalSet list_trim_indexes() const;
+  void plan_trim_scan();
+  bool should_wait_for_trims() const;
+  void handle_idle_trim_scan();
+  void set_trims_pending(bool is_pending);
   void update_scan();
   bool has_single_copy() const;
   void review_sources();
@@ -42,6 +53,10 @@ class GapFiller {
 
   MemberContext& context_;
   std::optional<ParallelScan> scan_;
+  std::optional<ParallelScan> trim_scan_;  // While it exists, scan_ has no step in flight.
+  IntervalSet trim_scanned_indexes_;
+  bool has_pending_trims_ = false;
+  bool has_trim_scan_failed_ = false;
   uint64_t nonce_ = 0;  // Zero unless probes are outstanding.
   size_t expected_reply_count_ = 0;
   std::vector<Source> answers_;  // To the outstanding probes.

@@ -13,9 +13,11 @@ constexpr size_t kStepsPerSave = 64;
 
 }  // namespace
 
-ParallelScan::ParallelScan(MemberContext& context, FillProgress progress, Callback<> on_idle)
+ParallelScan::ParallelScan(MemberContext& context, FillProgress progress, Options options,
+                           Callback<> on_idle)
     : context_(context),
       progress_(std::move(progress)),
+      options_(std::move(options)),
       on_idle_(std::move(on_idle)),
       idle_timer_(context.node.runtime.loop) {
   if (progress_.cursor.block < kBlocksPerGroup) {
@@ -54,7 +56,7 @@ void ParallelScan::handle_reply(FetchReply& reply) {
 
 void ParallelScan::start_steps() {
   for (auto range = ranges_.begin(); !sources_.empty() && range != ranges_.end(); ++range) {
-    if (!range->source) {
+    if (!range->source && !options_.is_paused()) {
       start_step(range);
     }
   }
@@ -76,7 +78,8 @@ void ParallelScan::start_step(RangeIterator range) {
       {.source = *range->source,
        .query = {progress_.indexes, range->cursor, range->end_block, step_blocks},
        .work_class = work_class_,
-       .accepts_placeholders = range->has_step_failed || sources_.size() == 1},
+       .accepts_placeholders = range->has_step_failed || sources_.size() == 1,
+       .is_trim_only = options_.is_trim_only},
       [this, range](const std::optional<VersionTransfer::Outcome>& outcome) {
         const Member source = *std::exchange(range->source, std::nullopt);
         range->has_step_failed = !outcome;
@@ -107,7 +110,7 @@ void ParallelScan::record_step(RangeIterator range, const VersionTransfer::Outco
   STEADYDISK_CHECK(cursor >= progress_.cursor, "block={} previous_block={}", cursor.block,
                    progress_.cursor.block);
   progress_.cursor = cursor;
-  if (++unsaved_step_count_ >= kStepsPerSave || is_finished()) {
+  if (!options_.is_trim_only && (++unsaved_step_count_ >= kStepsPerSave || is_finished())) {
     unsaved_step_count_ = 0;
     context_.update_metadata([&](ReplicaMetadata& metadata) { metadata.fill = progress_; });
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <list>
 #include <vector>
 
@@ -12,9 +13,14 @@ namespace steadydisk {
 // steps find data, so an empty part of the group costs no more than in a sequential scan.
 class ParallelScan {
  public:
-  // `on_idle` runs, from the event loop, when the scan is finished or its last source has failed.
-  // It may destroy the scan.
-  ParallelScan(MemberContext& context, FillProgress progress, Callback<> on_idle);
+  struct Options {
+    bool is_trim_only = false;  // As in VersionTransfer::Step. Such a scan saves no progress.
+    std::function<bool()> is_paused = [] { return false; };  // While true, no step starts.
+  };
+
+  // `on_idle` runs, from the event loop, when the scan is finished or paused, or its last source
+  // has failed. It may destroy the scan.
+  ParallelScan(MemberContext& context, FillProgress progress, Options options, Callback<> on_idle);
 
   // Its cursor is that of the first range. It is saved in the member's metadata at intervals, and
   // at the end.
@@ -45,6 +51,7 @@ class ParallelScan {
 
   MemberContext& context_;
   FillProgress progress_;
+  Options options_;
   Callback<> on_idle_;
   std::list<Range> ranges_;  // Ascending. The blocks between them are scanned.
   std::vector<Member> sources_;

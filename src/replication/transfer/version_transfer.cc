@@ -5,6 +5,23 @@
 #include "base/rare_path.h"
 
 namespace steadydisk {
+namespace {
+
+// A tombstone can add metadata, so a store without space for that takes only those that free some.
+VersionBatch select_trims(const MemberContext& context, VersionBatch batch) {
+  const StoreStatistics statistics = context.node.store.get_statistics();
+  const bool has_metadata_space = statistics.metadata_bytes < statistics.metadata_limit_bytes &&
+                                  statistics.memory_bytes < statistics.memory_limit_bytes;
+  std::erase_if(batch.versions, [&](const BlockVersion& version) {
+    return !version.is_tombstone ||
+           !(has_metadata_space || (context.stored.can_trim_free_space(version.blocks) &&
+                                    !context.stored.is_trim_retaining(version.blocks)));
+  });
+  batch.data = {};
+  return batch;
+}
+
+}  // namespace
 
 void VersionTransfer::start_step(Step step, Callback<std::optional<Outcome>> on_done) {
   cancel_step();
@@ -81,14 +98,16 @@ void VersionTransfer::handle_reply(FetchReply& reply) {
     return;
   }
   if (!is_expected_reply(reply) ||
-      (is_corrupt && !step_.accepts_placeholders && !reply.are_all_lost)) {
+      (is_corrupt && !step_.accepts_placeholders && !step_.is_trim_only && !reply.are_all_lost)) {
     count_rare_path<"replication.fetch_refused">();
     finish_step(std::nullopt);
     return;
   }
   const Outcome outcome{reply.batch->next, reply.applied_position.index, reply.batch->data.size()};
   UnrepairedBlocks::Pin pin;
-  if (is_corrupt) {
+  if (step_.is_trim_only) {
+    *reply.batch = select_trims(context_, std::move(*reply.batch));
+  } else if (is_corrupt) {
     count_rare_path<"replication.placeholder_stored">();
     pin = context_.unrepaired.add_versions(reply.corrupt_versions);
     reply.batch->append_placeholders(reply.corrupt_versions);
@@ -120,8 +139,9 @@ void VersionTransfer::merge_batch(VersionBatch batch, Outcome outcome, Unrepaire
       lifetime_.bind([this, batch = std::move(batch), pin = std::move(pin),
                       outcome](std::unique_ptr<BackgroundScheduler::Permit> permit) mutable {
         permit->set_data_bytes(batch.data.size());
+        // For tombstones, the only effect of is_repair is that they pass SpaceLevel::kCritical.
         context_.stored.merge_versions(
-            std::move(batch), step_.is_repair,
+            std::move(batch), step_.is_repair || step_.is_trim_only,
             lifetime_.bind(
                 [this, outcome, pin, permit = std::move(permit)](const Result<>& result) {
                   finish_step(result ? std::optional(outcome) : std::nullopt);

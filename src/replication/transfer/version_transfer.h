@@ -18,6 +18,8 @@ class VersionTransfer {
     // Stores a placeholder for each version that is corrupt at the source. Otherwise such a step
     // fails, unless the source reports them all as lost.
     bool accepts_placeholders = false;
+    // Merges only the tombstones, even if the store has only its reserve free.
+    bool is_trim_only = false;
     // For the wait in the source's FetchWindow, and again for the reply. The default covers the
     // wait in the source's scheduler at its floor rate.
     Duration timeout = 3s;

@@ -1,0 +1,34 @@
+# A returning node filled up before its catch-up reached the trims
+
+## Who found it
+
+An independent tester (a model) of membership changes.
+
+## How it showed
+
+Three nodes were 74% full. While one was down, a guest trimmed its data and wrote as much at lower offsets. The node
+returned, became full and stayed incomplete, and the volume got `ENOSPC` for good.
+
+## Cause
+
+A fill scans in block order, so it stored the new data while it still held the trimmed data. From `kCritical` on the
+store refused every merge, so the scan never reached the tombstones. A later gap's trims were not scanned either.
+
+## Fix
+
+From 85% of any resource on, a fill first scans its gaps for tombstones alone, which pass `kCritical`. A merged
+data version replaces at most one stale one, so the member then holds no more than a complete one. The node's other
+fills wait meanwhile, unless they restore a second copy or that scan has failed. Each gap is scanned once in a run of the
+node. A store whose metadata or memory is full takes only the tombstones that free some.
+
+Starting only at `kCritical` would end the stall too, but guests would get `ENOSPC` until then. A query for tombstones
+alone would need a new wire version, so the scan receives the data and discards it.
+
+## Test
+
+`CatchUpSpaceTest`, in which no write may be refused, and `TrimScanTest`.
+
+## Cost
+
+A catch-up on a node that is over 85% full transfers its data up to twice. The first gap of a new member is exempt
+below `kCritical`. A write can still be refused briefly if the node learns of the gap with the trims last.

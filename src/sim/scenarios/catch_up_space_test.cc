@@ -1,0 +1,77 @@
+#include "group/layout.h"
+#include "sim/scenarios/cluster_fixture.h"
+
+namespace steadydisk::sim {
+namespace {
+
+// Three nodes are 75% full. While one is down, a guest trims its data and writes as much elsewhere.
+class CatchUpSpaceTest : public ClusterFixture {
+ protected:
+  static constexpr uint64_t kUpperOffset = kGroupsPerStripe * kExtentSize * 16;
+
+  CatchUpSpaceTest() : ClusterFixture(3, /*device_size=*/128 << 20) {}
+
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(ClusterFixture::SetUp());
+    ASSERT_TRUE(execute_request("create_volumes { names: ['a', 'b'] size_bytes: 1073741824 }"));
+    ASSERT_TRUE(execute_request("attach_volumes { names: ['a', 'b'] gateway: 'gateway0' }"));
+    const uint64_t capacity_bytes =
+        get_status().nodes(0).statistics().write_limit_bytes() / 95 * 100;
+    data_bytes = (capacity_bytes * 3 / 4 - kExtentSize) / kChunkBytes * kChunkBytes;
+  }
+
+  void write_data(Volume& target, uint64_t first_offset, uint64_t size_bytes, bool is_trim) {
+    const auto on_done = [this](const Result<>& result) {
+      --pending_count;
+      EXPECT_TRUE(result);
+    };
+    for (uint64_t offset = first_offset; offset < first_offset + size_bytes;
+         offset += kChunkBytes) {
+      ++pending_count;
+      if (is_trim) {
+        target.write_zeroes(offset, kChunkBytes, on_done);
+      } else {
+        target.write(offset, make_chunk(0, offset + 1), on_done);
+      }
+      ASSERT_TRUE(wait_for_requests());
+    }
+  }
+
+  void move_data_without_node(uint64_t other_volume_bytes) {
+    const std::unique_ptr<Volume> source = open_export("a");
+    write_data(*source, kUpperOffset, data_bytes, /*is_trim=*/false);
+    world.run_for(2s);
+    returning_node.crash(CrashKind::kKill);
+    world.run_for(2s);
+    write_data(*source, kUpperOffset, data_bytes, /*is_trim=*/true);
+    world.run_for(2s);
+    write_data(*source, 0, data_bytes - other_volume_bytes, /*is_trim=*/false);
+    write_data(*open_export("b"), 0, other_volume_bytes, /*is_trim=*/false);
+  }
+
+  void expect_catch_up_without_refused_write() {
+    returning_node.start();
+    for (uint32_t index = 0; index < 500; ++index) {
+      ASSERT_TRUE(write_chunk(index % kChunkCount, index + 2)) << "index=" << index;
+      world.run_for(10ms);
+    }
+    EXPECT_EQ(wait_until_healthy(), std::nullopt);
+    EXPECT_TRUE(verify_volume());
+  }
+
+  NodeHost& returning_node = *cluster.get_nodes().back();
+  uint64_t data_bytes = 0;
+};
+
+TEST_F(CatchUpSpaceTest, TrimsAtHigherBlocksFreeSpaceFirst) {
+  move_data_without_node(0);
+  expect_catch_up_without_refused_write();
+}
+
+TEST_F(CatchUpSpaceTest, TrimsOfAnotherVolumeFreeSpaceFirst) {
+  move_data_without_node(8 * kExtentSize);
+  expect_catch_up_without_refused_write();
+}
+
+}  // namespace
+}  // namespace steadydisk::sim
