@@ -38,6 +38,8 @@ struct FakeStore {
   std::set<MemberId> announced_lost_ids;
   int fill_deferral_count = 0;
   bool is_full = false;
+  bool is_fill_stalled = false;
+  uint64_t rebuild_bytes_per_heartbeat = 0;
 };
 
 class FakeNode {
@@ -164,7 +166,8 @@ class FakeNode {
     report.set_is_primary(is_voter && groups_.primaries[report.group_id()] == report.member_id());
     if (is_voter) {
       report.set_membership_version(membership.get_version());
-      report.set_is_complete(report.is_complete() || !groups_.is_rebuild_paused);
+      report.set_is_complete(report.is_complete() ||
+                             !(groups_.is_rebuild_paused || store_.is_fill_stalled));
     }
     report.set_used_bytes(report.is_complete() ? groups_.used_bytes[report.group_id()] : 0);
     return report.is_deleted() || get_fields() != previous_fields;
@@ -193,6 +196,9 @@ class FakeNode {
         store_.capacity_bytes / 100 * 95);
     message.mutable_node_heartbeat()->mutable_statistics()->set_background_rate_bytes_per_second(
         store_.has_foreground_load ? 100'000'000 : 0);
+    rebuild_received_bytes_ += store_.rebuild_bytes_per_heartbeat;
+    message.mutable_node_heartbeat()->mutable_statistics()->set_rebuild_received_bytes(
+        rebuild_received_bytes_);
     std::erase_if(store_.replicas, [](const auto& entry) { return entry.second.is_deleted(); });
     link_.send(message);
     timer_.start(100ms, [this] { send_heartbeat(/*is_full=*/false); });
@@ -235,6 +241,7 @@ class FakeNode {
   FakeGroups& groups_;
   proto::RegisterNode registration_;
   uint64_t start_count_ = 0;
+  uint64_t rebuild_received_bytes_ = 0;
   bool is_refused_ = false;
   std::unique_ptr<Listener> listener_;
   std::list<std::unique_ptr<Channel>> channels_;

@@ -6,26 +6,10 @@ import signal
 
 from known_issues.expectations import (
     STALL_SECONDS, expect_replies, expect_true, fails_usually, poll_until)
-from known_issues.steps import BLOCK_BYTES, EXTENT_BYTES, NEW_BLOCK, STRIPE_BYTES, create_disk
+from known_issues.steps import BLOCK_BYTES, EXTENT_BYTES, NEW_BLOCK, create_disk
 from support.cluster import wait_until
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
-from support.spares import list_groups
-
-
-@fails_usually
-def test_resize_ends_although_one_device_hangs(process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_cluster(nodes=5, device_profile="nvme",
-                          manager_settings={"member_timeout": "5s", "request_timeout": "10s"})
-    cluster.run_command("volume", "create", "disk", "--size", EXTENT_BYTES)
-    voters = list_groups(cluster, "disk")[0]["nodes"]
-    cluster.signal_process(min(set(cluster.list_names("node")) - set(voters)), signal.SIGUSR1)
-    cluster.run_command("volume", "resize", "disk", "--size", STRIPE_BYTES, check=False)
-
-    expect_true(poll_until(
-        lambda: cluster.query_json("volume", "show", "disk")["state"] != "resizing"),
-        "the resize does not end")
 
 
 @fails_usually

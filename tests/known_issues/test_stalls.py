@@ -6,7 +6,7 @@ import signal
 import time
 
 from known_issues.expectations import (
-    STALL_SECONDS, expect_replies, expect_true, fails_always, fails_usually, poll_until)
+    STALL_SECONDS, expect_replies, expect_true, fails_always, fails_usually)
 from known_issues.steps import (
     BLOCK_BYTES, EXTENT_BYTES, NEW_BLOCK, OLD_BLOCK, STRIPE_BYTES, create_disk,
     create_disk_with_spare, find_busiest_primary, find_primary, wait_until_down,
@@ -104,25 +104,6 @@ def test_new_snapshot_is_readable_from_one_restarted_copy(process_cluster: Proce
         cluster.start_process("node-1")
         cluster.wait_until_joined()
         cluster.wait_until_healthy()
-
-
-@fails_usually
-def test_revert_ends_although_a_primary_cannot_read(process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_cluster(nodes=5, has_fault_device=True)
-    client = create_disk(cluster, STRIPE_BYTES)
-    for command in (["snapshot", "create", "disk@first"], ["volume", "detach", "disk", "--force"]):
-        for offset in range(0, STRIPE_BYTES, EXTENT_BYTES):
-            client.write_range(os.urandom(32 * BLOCK_BYTES), offset)
-        cluster.run_command(*command)
-    cluster.wait_until_healthy()
-    device = cluster.devices[find_busiest_primary(cluster)]
-    device.add_rule("error", "read", device.all_blocks)
-    cluster.run_command("snapshot", "revert", "disk@first", "--no-wait")
-
-    expect_true(poll_until(lambda: cluster.run_command(
-        "volume", "attach", "disk", "--gateway", "gateway-0", check=False).returncode == 0,
-        2 * STALL_SECONDS), "the revert does not end")
 
 
 @fails_usually

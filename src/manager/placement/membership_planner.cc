@@ -62,23 +62,28 @@ bool is_voter_redundant(const GroupHealth& health, int voter_index) {
          !is_repair_pending(health);
 }
 
-Result<proto::GroupRecord> MembershipPlanner::plan_new_group() {
-  return placement_.choose_group_nodes().map([&](const std::vector<NodeId>& node_ids) {
-    proto::GroupRecord group;
-    group.set_id(state_.allocate_group_id());
-    group.set_generation(1);
-    for (const NodeId node_id : node_ids) {
-      *group.add_voters() = make_new_member(node_id);
-    }
-    replace_spare(group, find_spare_node(group));
-    return group;
-  });
+Result<proto::GroupRecord> MembershipPlanner::plan_new_group(
+    const std::vector<NodeId>& excluded_node_ids) {
+  return placement_.choose_group_nodes(excluded_node_ids)
+      .map([&](const std::vector<NodeId>& node_ids) {
+        proto::GroupRecord group;
+        group.set_id(state_.allocate_group_id());
+        group.set_generation(1);
+        for (const NodeId node_id : node_ids) {
+          *group.add_voters() = make_new_member(node_id);
+        }
+        replace_spare(group, find_spare_node(group, excluded_node_ids));
+        return group;
+      });
 }
 
-NodeId MembershipPlanner::find_spare_node(const proto::GroupRecord& group) const {
+NodeId MembershipPlanner::find_spare_node(const proto::GroupRecord& group,
+                                          const std::vector<NodeId>& excluded_node_ids) const {
   return state_.get_cluster_record().format_version() < kSpareVersion
              ? 0
-             : choose_spare_node(state_.get_nodes(), group, [](const NodeState&) { return true; });
+             : choose_spare_node(state_.get_nodes(), group, [&](const NodeState& node) {
+                 return std::ranges::count(excluded_node_ids, node.record.id()) == 0;
+               });
 }
 
 void MembershipPlanner::replace_spare(proto::GroupRecord& group, NodeId node_id) {
@@ -154,9 +159,12 @@ std::optional<proto::GroupRecord> MembershipPlanner::plan_repair(const GroupEntr
     const bool is_evicting = group.voters(index).is_vacant() &&
                              !state_.get_node(group.voters(index).node_id()).is_up() &&
                              is_voter_redundant(health, index);
+    // Two members whose fills stall would otherwise replace each other for ever.
+    const bool is_fill_stalled = !is_absent && voter.is_voting() && !is_slow(group.voters(index));
     for (const proto::MemberRecord& retired : group.retired()) {
       if (!is_evicting && (is_absent || !is_slow(retired)) &&
-          can_reinstate(entry, index, retired)) {
+          can_reinstate(entry, index, retired) &&
+          (!is_fill_stalled || entry.find_report(retired)->is_complete)) {
         count_rare_path<"manager.retired_member_reinstated">();
         const bool is_predecessor =
             std::ranges::count(list_predecessors(group, index), &retired) > 0;

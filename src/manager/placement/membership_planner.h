@@ -18,7 +18,7 @@ class MembershipPlanner {
 
   // Succeeds only if the next `group_count` calls of plan_new_group() will.
   Result<> check_capacity(uint32_t group_count) { return placement_.check_capacity(group_count); }
-  Result<proto::GroupRecord> plan_new_group();
+  Result<proto::GroupRecord> plan_new_group(const std::vector<NodeId>& excluded_node_ids = {});
 
   // Returns the next generation, in which one voter has changed, if that helps the group.
   // `expired_member_id` is a voter to replace although its node is up, or zero.
@@ -40,7 +40,8 @@ class MembershipPlanner {
   // Completes a change of voters: it replaces a spare that now shares a host with one of them.
   void separate_spare(proto::GroupRecord& group);
   // Returns zero if the group can have no spare now.
-  NodeId find_spare_node(const proto::GroupRecord& group) const;
+  NodeId find_spare_node(const proto::GroupRecord& group,
+                         const std::vector<NodeId>& excluded_node_ids = {}) const;
   // Records in `successor` the failure of the voter's node, or the one that `voter` makes up for.
   proto::MemberRecord mark_successor(const proto::MemberRecord& voter,
                                      proto::MemberRecord successor) const;

@@ -223,8 +223,8 @@ Result<> Placement::check_capacity(uint32_t group_count) {
                     group_count, required_count, free_count, kMaxCopiesPerNode);
 }
 
-Result<std::vector<NodeId>> Placement::choose_group_nodes() {
-  PlacementRequest request;
+Result<std::vector<NodeId>> Placement::choose_group_nodes(std::vector<NodeId> excluded_node_ids) {
+  PlacementRequest request{.excluded_node_ids = std::move(excluded_node_ids)};
   std::vector<NodeId>& node_ids = request.peer_node_ids;
   while (node_ids.size() < kReplicaCount) {
     const NodeId id = choose_node(request);

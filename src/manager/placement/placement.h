@@ -36,7 +36,7 @@ class Placement {
   NodeId choose_node(const PlacementRequest& request);
   // Returns the nodes of a new group, the preferred primary first. It fails only if fewer than
   // kReplicaCount hosts are eligible, whatever the random choices.
-  Result<std::vector<NodeId>> choose_group_nodes();
+  Result<std::vector<NodeId>> choose_group_nodes(std::vector<NodeId> excluded_node_ids = {});
   // Succeeds only if the next `group_count` calls of choose_group_nodes() will.
   Result<> check_capacity(uint32_t group_count);
   // True if `node` is up, has space, and shares no host with a peer.

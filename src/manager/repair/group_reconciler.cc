@@ -1,5 +1,7 @@
 #include "manager/repair/group_reconciler.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -27,6 +29,16 @@ constexpr Duration kSweepInterval = 250ms;
 constexpr int kMaxGroupsPerSweep = 8192;
 // The sweep renews it, so a backfill starts this long after its reason or the manager has gone.
 constexpr Duration kFillDeferralLease = 2s;
+// A new group does not wait for a node whose device takes this long.
+constexpr uint64_t kHungDeviceDelayUs = 1'000'000;
+// A node whose fill has stalled gets no moved copy or primary for this many member timeouts.
+constexpr int kStalledFillProbationFactor = 5;
+// The fill's source may be at fault, and each replacement retires one more member.
+constexpr int kMaxRetiredCountForStalledFill = 4;
+
+bool has_hung_device(const NodeState& node) {
+  return node.is_up() && node.statistics.device_delay_us() >= kHungDeviceDelayUs;
+}
 
 SnapshotUpdate make_snapshot_update(const VolumeState& volume) {
   const proto::VolumeRecord& record = volume.record;
@@ -53,6 +65,20 @@ bool awaits_move_target(const LeaderContext& context, const proto::GroupRecord& 
          context.get_time() - node.presence.last_message_time < context.options.member_timeout;
 }
 
+// The balancers would otherwise choose the node again, which is usually the emptiest.
+void start_probation(const LeaderContext& context, NodeId node_id) {
+  NodeState& node = context.state.get_node(node_id);
+  if (context.get_time() >= node.probation_end_time) {
+    spdlog::warn(
+        "node '{}' has received no data for its incomplete copies for member_timeout, so "
+        "they are replaced; check that it has space and can connect to the other nodes",
+        node.record.name());
+  }
+  node.probation_end_time =
+      std::max(node.probation_end_time,
+               context.get_time() + kStalledFillProbationFactor * context.options.member_timeout);
+}
+
 }  // namespace
 
 GroupReconciler::GroupReconciler(const LeaderContext& context, NodeRegistry& nodes,
@@ -63,6 +89,7 @@ GroupReconciler::GroupReconciler(const LeaderContext& context, NodeRegistry& nod
       planner_(planner),
       detector_(detector),
       batcher_(context),
+      revert_monitor_(context),
       next_step_time_(context.get_time()),
       step_timer_(context.runtime.loop),
       sweep_timer_(context.runtime.loop) {}
@@ -119,16 +146,16 @@ void GroupReconciler::run_sweep() {
   schedule_step();
 }
 
-// An unused group that has lost a member is placed anew.
+// An unused group that has lost a member, or waits for a stalled node, is placed anew.
 // Hence first members are created only while the record still lists the first voters.
 void GroupReconciler::reconcile_new_group(GroupEntry& group) {
   const GroupHealth health = assess_group(state_, group);
-  if (std::ranges::any_of(health.voters, &MemberHealth::is_gone) ||
-      (group.record.has_spare() && assess_spare(state_, group) <= MemberCondition::kDown)) {
-    if (!is_group_unused(state_, group)) {
-      return;
-    }
-    if (Result<proto::GroupRecord> record = planner_.plan_new_group()) {
+  const bool has_lost_member =
+      std::ranges::any_of(health.voters, &MemberHealth::is_gone) ||
+      (group.record.has_spare() && assess_spare(state_, group) <= MemberCondition::kDown);
+  const std::vector<NodeId> stalled_node_ids = list_stalled_nodes(group, health);
+  if ((has_lost_member || !stalled_node_ids.empty()) && is_group_unused(state_, group)) {
+    if (Result<proto::GroupRecord> record = planner_.plan_new_group(stalled_node_ids)) {
       count_rare_path<"manager.new_group_placed_again">();
       std::vector<Member> members = make_members(group.record.voters());
       visit_spares(group.record, [&](const auto& spare) { members.push_back(make_member(spare)); });
@@ -137,7 +164,10 @@ void GroupReconciler::reconcile_new_group(GroupEntry& group) {
         nodes_.delete_replica(member);
       }
       ++action_count_;
+      return;
     }
+  }
+  if (has_lost_member) {
     return;
   }
   create_members(group, health);
@@ -148,12 +178,46 @@ void GroupReconciler::reconcile_new_group(GroupEntry& group) {
   }
 }
 
+std::vector<NodeId> GroupReconciler::list_stalled_nodes(GroupEntry& group,
+                                                        const GroupHealth& health) {
+  std::vector<Member> awaited;
+  for (int index = 0; index < group.record.voters_size(); ++index) {
+    if (!health.voters[index].is_voting()) {
+      awaited.push_back(make_member(group.record.voters(index)));
+    }
+  }
+  if (is_spare_awaited(group)) {
+    awaited.push_back(make_member(group.record.spare()));
+  }
+  // While several members are missing, the nodes may only be busy with a large volume.
+  const bool is_expired = time_impairment(group, awaited.size() == 1 ? awaited.front().id : 0) != 0;
+  const bool is_stalled = is_expired || std::ranges::any_of(awaited, [&](Member member) {
+                            return has_hung_device(state_.get_node(member.node_id));
+                          });
+  std::vector<NodeId> node_ids;
+  if (is_stalled && group.commits[GroupEntry::kBarrier].requested == 0) {
+    for (const NodeState& node : state_.get_nodes()) {
+      if (has_hung_device(node) || (is_expired && node.record.id() == awaited.front().node_id)) {
+        node_ids.push_back(node.record.id());
+      }
+    }
+  }
+  return node_ids;
+}
+
 void GroupReconciler::reconcile_group(GroupEntry& group) {
   track_group_stall(state_, group, context_.get_time());
   update_failure_marks(group);
   GroupHealth health = assess_group(state_, group);
-  if (auto record = planner_.plan_repair(group, health, track_impairment(group, health),
+  const MemberId expired_id = track_impairment(group, health);
+  if (auto record = planner_.plan_repair(group, health, expired_id,
                                          detector_.is_replacement_deferred(group.record.id()))) {
+    if (expired_id != 0 && expired_id == find_stalled_fill(group, health)) {
+      count_rare_path<"manager.stalled_fill_replaced">();
+      start_probation(context_,
+                      std::ranges::find(group.record.voters(), expired_id, &proto::MemberRecord::id)
+                          ->node_id());
+    }
     change_voters(group, std::move(*record));
     health = assess_group(state_, group);
   }
@@ -226,6 +290,29 @@ MemberId GroupReconciler::track_impairment(GroupEntry& group, const GroupHealth&
       member_id = group.record.voters(static_cast<int>(voter - health.voters.begin())).id();
     }
   }
+  return time_impairment(group, member_id != 0 ? member_id : find_stalled_fill(group, health));
+}
+
+// The node's whole traffic counts, because a fill can wait in its queue for minutes.
+MemberId GroupReconciler::find_stalled_fill(const GroupEntry& group,
+                                            const GroupHealth& health) const {
+  if (group.record.retired_size() >= kMaxRetiredCountForStalledFill ||
+      !std::ranges::all_of(health.voters, &MemberHealth::is_voting) ||
+      std::ranges::none_of(health.voters, &MemberHealth::has_all_data)) {
+    return 0;
+  }
+  for (int index = 0; index < group.record.voters_size(); ++index) {
+    const proto::MemberRecord& voter = group.record.voters(index);
+    if (!health.voters[index].has_all_data() &&
+        state_.get_node(voter.node_id()).rebuild_bytes_per_second == 0 &&
+        get_fill_deferral(group, health, index) <= Duration::zero()) {
+      return voter.id();
+    }
+  }
+  return 0;
+}
+
+MemberId GroupReconciler::time_impairment(GroupEntry& group, MemberId member_id) {
   if (member_id != group.impairment.member_id) {
     group.impairment = {member_id, context_.get_time()};
   }
@@ -308,17 +395,16 @@ void GroupReconciler::create_members(GroupEntry& group, const GroupHealth& healt
 
 // A replacement copies no old data while the member that it replaces is likely to return, and two
 // other voters are complete. A revert needs a complete primary, which may be the replacement.
-void GroupReconciler::defer_backfills(const GroupEntry& group, const GroupHealth& health) {
+Duration GroupReconciler::get_fill_deferral(const GroupEntry& group, const GroupHealth& health,
+                                            int voter_index) const {
   const proto::GroupRecord& record = group.record;
   if (record.retired().empty() || group.volume->record.has_revert() ||
+      health.voters[voter_index].has_all_data() ||
       std::ranges::count_if(health.voters, &MemberHealth::has_all_data) != kReplicaCount - 1) {
-    return;
+    return {};
   }
-  const auto index =
-      std::ranges::find_if_not(health.voters, &MemberHealth::has_all_data) - health.voters.begin();
-  const proto::MemberRecord& voter = record.voters(static_cast<int>(index));
   Duration duration{};
-  for (const proto::MemberRecord* replaced : list_predecessors(record, static_cast<int>(index))) {
+  for (const proto::MemberRecord* replaced : list_predecessors(record, voter_index)) {
     const NodeState& node = state_.get_node(replaced->node_id());
     if (assess_member(state_, group, *replaced).condition != MemberCondition::kLost &&
         node.liveness != NodeState::Liveness::kFailed && (!node.is_up() || node.is_late)) {
@@ -327,8 +413,15 @@ void GroupReconciler::defer_backfills(const GroupEntry& group, const GroupHealth
                                         : detector_.get_down_time(node) - context_.get_time());
     }
   }
-  if (duration > Duration::zero()) {
-    nodes_.defer_fill(make_member(voter), duration);
+  return duration;
+}
+
+void GroupReconciler::defer_backfills(const GroupEntry& group, const GroupHealth& health) {
+  for (int index = 0; index < group.record.voters_size(); ++index) {
+    if (const Duration duration = get_fill_deferral(group, health, index);
+        duration > Duration::zero()) {
+      nodes_.defer_fill(make_member(group.record.voters(index)), duration);
+    }
   }
 }
 
@@ -383,6 +476,9 @@ void GroupReconciler::advance_copy(GroupEntry& group, const GroupHealth& health)
       const uint64_t generation = group.record.generation();
       start_commit(group, GroupEntry::kBaseCopyEnd, generation, BaseCopyEnd{generation});
     }
+  }
+  if (volume.record.has_revert()) {
+    revert_monitor_.track_revert(group, health);
   }
   if (volume.record.has_revert() && get_revert_cursor(volume, health) == kBlocksPerGroup) {
     group.commits[GroupEntry::kRevert].committed = volume.record.grant();

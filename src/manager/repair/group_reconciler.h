@@ -3,6 +3,7 @@
 #include "manager/placement/membership_planner.h"
 #include "manager/registry/failure_detector.h"
 #include "manager/registry/node_registry.h"
+#include "manager/repair/revert_monitor.h"
 
 namespace steadydisk {
 
@@ -24,9 +25,15 @@ class GroupReconciler {
   void run_step();
   void run_sweep();
   void reconcile_new_group(GroupEntry& group);
+  // The nodes that a new group must leave and avoid, or none if it waits for no such node.
+  std::vector<NodeId> list_stalled_nodes(GroupEntry& group, const GroupHealth& health);
   void reconcile_group(GroupEntry& group);
   // Returns a voter that has been unusable on a live node for the member timeout, or zero.
   MemberId track_impairment(GroupEntry& group, const GroupHealth& health);
+  // Returns `member_id` once it has been the argument of each call for the member timeout.
+  MemberId time_impairment(GroupEntry& group, MemberId member_id);
+  // Returns a voter that could fill its gaps now, but whose node receives no data, or zero.
+  MemberId find_stalled_fill(const GroupEntry& group, const GroupHealth& health) const;
   // Gives the current voters to the commands in flight, once they are durable.
   void update_candidates(const GroupEntry& group);
   void create_members(GroupEntry& group, const GroupHealth& health);
@@ -34,6 +41,9 @@ class GroupReconciler {
   bool reconcile_spare(GroupEntry& group, const GroupHealth& health);
   // True if the next membership has waited too long for the creation of its spare.
   bool is_spare_overdue(GroupEntry& group, const GroupHealth& health);
+  // For how long the voter should not fill its gaps. Zero or negative if it should.
+  Duration get_fill_deferral(const GroupEntry& group, const GroupHealth& health,
+                             int voter_index) const;
   void defer_backfills(const GroupEntry& group, const GroupHealth& health);
   void commit_membership(GroupEntry& group, const GroupHealth& health);
   void commit_volume_operations(GroupEntry& group);
@@ -57,6 +67,7 @@ class GroupReconciler {
   MembershipPlanner& planner_;
   const FailureDetector& detector_;
   NodeBatcher batcher_;
+  RevertMonitor revert_monitor_;
   bool has_waited_for_reports_ = false;
   int action_count_ = 0;  // In the current step.
   Instant next_step_time_;

@@ -11,7 +11,7 @@ import pytest
 
 from faults.namespaces import NamespaceCluster
 from faults.recorder import Recorder
-from known_issues.expectations import STALL_SECONDS, expect_true, fails_usually, poll_until
+from known_issues.expectations import STALL_SECONDS, poll_until
 from known_issues.steps import STRIPE_BYTES
 from support.cluster import MIB, run_program, wait_until
 
@@ -25,8 +25,8 @@ def namespace_cluster() -> Iterator[NamespaceCluster]:
         yield NamespaceCluster(stack, directory, node_count=5)
 
 
-def start_with_disk(cluster: NamespaceCluster, *node_arguments: object) -> Recorder:
-    recorder = cluster.start_cluster(cluster.directory / "history.jsonl", "128MiB", node_arguments)
+def start_with_disk(cluster: NamespaceCluster) -> Recorder:
+    recorder = cluster.start_cluster(cluster.directory / "history.jsonl", "128MiB")
     recorder.retry_command("volume", "create", "disk", "--size", STRIPE_BYTES)
     recorder.retry_command("volume", "attach", "disk", "--gateway", recorder.gateway)
     overwrite_disk(recorder)
@@ -43,24 +43,6 @@ def overwrite_disk(recorder: Recorder) -> None:
     recorder.wait_until_healthy()
 
 
-@fails_usually
-def test_revert_ends_although_a_primary_loses_its_peers(
-        namespace_cluster: NamespaceCluster) -> None:
-    cluster = namespace_cluster
-    recorder = start_with_disk(cluster, "--pacing-mode", "fixed", "--pacing-rate", 3_000_000)
-    recorder.retry_command("snapshot", "create", "disk@first")
-    overwrite_disk(recorder)
-    recorder.retry_command("volume", "detach", "disk")
-    recorder.retry_command("snapshot", "revert", "disk@first", "--no-wait")  # It takes 10 s.
-    primary = max(recorder.retry_command("status")["nodes"],
-                  key=lambda node: node["primary_count"])["name"]
-
-    with cluster.partition_hosts([primary], [name for name in cluster.nodes if name != primary]):
-        expect_true(poll_until(lambda: recorder.retry_command("volume", "show", "disk")["state"]
-                               != "reverting", 3 * STALL_SECONDS), "the revert does not end")
-
-
-@fails_usually
 def test_rebuild_leaves_a_target_that_cannot_connect_to_its_peers(
         namespace_cluster: NamespaceCluster) -> None:
     cluster = namespace_cluster
@@ -85,4 +67,4 @@ def test_rebuild_leaves_a_target_that_cannot_connect_to_its_peers(
         return all(groups[index]["complete_copy_count"] == 3
                    for index, nodes in voter_lists.items() if target not in nodes)
     # The default member_timeout is 30 s.
-    expect_true(poll_until(is_rebuilt, 30 + STALL_SECONDS), "the rebuild does not end")
+    assert poll_until(is_rebuilt, 30 + STALL_SECONDS), "the rebuild does not end"

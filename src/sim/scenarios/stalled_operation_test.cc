@@ -1,0 +1,71 @@
+#include "sim/scenarios/cluster_fixture.h"
+
+namespace steadydisk::sim {
+namespace {
+
+// One of five nodes is faulty, and keeps sending heartbeats.
+class StalledOperationTest : public ClusterFixture {
+ protected:
+  StalledOperationTest() : ClusterFixture(5) {}
+
+  proto::VolumeInfo get_volume() {
+    return execute_request("list_volumes { name: 'v' }").value().volumes(0);
+  }
+
+  // Returns the primary, whose first read for the revert does not complete.
+  NodeHost& start_revert_with_stuck_read(Duration read_delay) {
+    EXPECT_TRUE(execute_request("create_snapshots { snapshot: 's' }"));
+    EXPECT_TRUE(write_all_chunks(2));
+    volume.reset();
+    EXPECT_TRUE(execute_request("detach_volumes { names: 'v' }"));
+    NodeHost& primary = *list_voters().front();
+    primary.get_disk().get_options().extra_read_delay = read_delay;
+    EXPECT_TRUE(execute_request("revert_volumes { names { volume: 'v' snapshot: 's' } }"));
+    world.run_for(20ms);
+    primary.get_disk().get_options().extra_read_delay = {};
+    EXPECT_TRUE(get_volume().has_copy());
+    return primary;
+  }
+
+  void expect_revert_to_end() {
+    world.run_for(10s);
+    ASSERT_TRUE(execute_request("attach_volumes { names: 'v' gateway: 'gateway0' }"));
+    volume = open_export("v");
+    acknowledged_seeds.fill(1);
+    EXPECT_TRUE(verify_volume());
+  }
+};
+
+TEST_F(StalledOperationTest, RevertEndsAlthoughAReadOfItsPrimaryIsStuck) {
+  start_revert_with_stuck_read(1h);
+  expect_revert_to_end();
+}
+
+TEST_F(StalledOperationTest, RevertEndsAlthoughItsPrimaryLosesItsPeers) {
+  const NodeHost& primary = start_revert_with_stuck_read(40ms);
+  for (const auto& node : cluster.get_nodes()) {
+    if (node.get() != &primary) {
+      world.get_network().set_partitioned(primary.get_name(), node->get_name(), true);
+    }
+  }
+  expect_revert_to_end();
+}
+
+TEST_F(StalledOperationTest, CreationAndResizeEndAlthoughOneDeviceHangs) {
+  const std::vector<NodeHost*> voters = list_voters();
+  const auto& nodes = cluster.get_nodes();
+  NodeHost& hung_node = **std::ranges::find_if(
+      nodes, [&](const auto& node) { return std::ranges::count(voters, node.get()) == 0; });
+  hung_node.get_disk().set_hanging(true);
+  const Duration start_time = world.get_elapsed_time();
+  EXPECT_TRUE(execute_request("create_volumes { names: 'w' size_bytes: 1073741824 }"));
+  EXPECT_TRUE(execute_request("resize_volume { name: 'v' size_bytes: 1073741824 }"));
+  EXPECT_LT(world.get_elapsed_time() - start_time, 8s);
+
+  hung_node.get_disk().set_hanging(false);
+  EXPECT_EQ(wait_until_healthy(), std::nullopt);
+  EXPECT_TRUE(verify_volume());
+}
+
+}  // namespace
+}  // namespace steadydisk::sim
