@@ -11,6 +11,7 @@ commands also took exports from live clients, and 32,768 records refused every T
 | The client is outside the gateway's PID namespace, or the gateway changes its namespace | It was known by a pid | The inode of `SO_PEERPIDFD` identifies a process in every namespace. Without one, a pid of another namespace stands for any older process. |
 | A pid is reused while the gateway is down | The new process was refused | A record has the process's start time. |
 | Another TCP client writes | It was taken for the reconnection | Only a client with the same IP address is. |
+| A QEMU opens a second, read-only node of the export | It was taken for the reconnection of the first | Only a write is. A process that only reads and closes is no user, but stays recorded. |
 | Two containers have the same socket path | The other gateway's copy replaced this one's | It only adds records. |
 | The manager fails over while the gateway is silent | The catalog got the copy only when a connection closed | It gets each change within 250 ms. A snapshot's detach waits for the first report, as its deletion does. |
 | The copy exceeds 256 KiB, or the ledger its limit | Each ended snapshot had a record | They shrink to a hash of 4 bytes. Beyond that the catalog stores the ended exports first, and `status` warns. |
@@ -30,7 +31,7 @@ the first execution, and admitted in the second, which is ordinary use.
 
 Only a name that is unique to each attachment separates them, and that breaks every `export=NAME`.
 
-**Test.** `ClientRecoveryTest`, `ClientCopyTest`, `EndedClientLimitTest`, the last seven of `FormerClientTest`, and
+**Test.** `ClientRecoveryTest`, `ClientCopyTest`, `EndedClientLimitTest`, the last eight of `FormerClientTest`, and
 `tests/e2e/test_reconnecting_clients.py`.
 
 **Cost.** Two catalog writes for each detach or migration, and up to four a second for a gateway whose clients change.

@@ -35,4 +35,4 @@ in `/etc/hosts` sends no query.
 
 ## Left
 
-The cache is not stored. A gateway that restarts while no name server answers at all waits for one.
+Only a gateway [stores its cache](bug-gateway-restart-without-names.md).

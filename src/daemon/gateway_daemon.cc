@@ -12,6 +12,7 @@
 #include "posix/descriptor.h"
 #include "posix/files.h"
 #include "uring/atomic_state_file.h"
+#include "uring/name_cache.h"
 
 namespace steadydisk {
 namespace {
@@ -110,6 +111,7 @@ Result<> GatewayDaemon::run_daemon() {
   if (!lock) {
     return tl::unexpected(lock.error());
   }
+  store_name_cache(data_directory / "addresses.cache");
   const auto process = DaemonProcess::create(daemon, *security);
   if (!process) {
     return tl::unexpected(process.error());

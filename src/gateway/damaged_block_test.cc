@@ -59,6 +59,18 @@ TEST_F(DamagedBlockTest, ConcurrentPartialWritesToALostBlockFail) {
   }
 }
 
+TEST_F(DamagedBlockTest, OverwriteRepairsALastBlockThatIsPartlyOutsideTheVolume) {
+  add_volume(2, kBlockSize + 1024);
+  publish_assignments();
+  volume = open_volume("v2");
+  refuse_requests<ReadRequest>(Reason::kCorrupt, [](NodeId, const ReadRequest& request) {
+    return request.kind == ReadRequest::Kind::kData;
+  });
+  EXPECT_FALSE(succeeds_within(start_write(*volume, kBlockSize + 512, 512, 'a'), 30s));
+  EXPECT_FALSE(succeeds_within(start_write(*volume, kBlockSize, 512, 'a'), 30s));
+  EXPECT_TRUE(succeeds_within(start_write(*volume, kBlockSize, 1024, 'a'), 30s));
+}
+
 TEST_F(DamagedBlockTest, WaitingRequestsContinueThroughARenewal) {
   await_repair_of_first_block();
   const auto read = start_read(*volume, 0, kBlockSize);

@@ -83,7 +83,7 @@ void MemoryBudget::schedule_wakeup() {
 }
 
 void MemoryBudget::start_exhaustion_timer() {
-  exhaustion_timer_.start(limits_.stall_timeout, [this] {
+  exhaustion_timer_.start(limits_.stall_timeout / 10, [this] {
     if (!waiters_.empty()) {
       start_exhaustion_timer();
       on_exhausted_();

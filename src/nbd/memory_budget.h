@@ -41,7 +41,7 @@ class MemoryBudget {
     uint64_t ticket_ = 0;  // The key in waiters_, or zero.
   };
 
-  // `on_exhausted` is called every stall_timeout while an account waits.
+  // `on_exhausted` is called ten times in each stall_timeout while an account waits.
   MemoryBudget(EventLoop& loop, const NbdLimits& limits, Callback<> on_exhausted);
 
  private:

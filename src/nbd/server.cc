@@ -16,6 +16,8 @@ namespace steadydisk {
 namespace nbd {
 namespace {
 
+constexpr Duration kPredecessorPollInterval = 10ms;
+
 class Server final : public NbdServer {
  public:
   Server(EventLoop& loop, VolumeDirectory& directory, const NbdLimits& limits)
@@ -51,13 +53,15 @@ class Server final : public NbdServer {
     sessions_.try_emplace(
         id, context_, std::move(connection),
         Session::Handlers{.on_export_opened = [this, id] { register_writer(id); },
+                          .is_mutation_allowed = [this, id] { return poll_predecessors(id); },
                           .on_first_mutation = [this, id] { close_older_remote_writers(id); },
                           .on_finished = [this, id] { close_session(id); }});
   }
 
   // A client that reconnects resends its unanswered writes. The originals may still be executing,
   // or unread in the old socket ahead of its end-of-stream. Closing the old session here, before
-  // the new one reads a request, keeps them from overwriting later data.
+  // the new one reads a request, keeps them from overwriting later data. If the old one is still
+  // open, it may be another client's, so the new one's first write waits for those requests.
   void register_writer(SessionId id) {
     const Export& target = sessions_.at(id).get_export();
     if (target.volume->is_read_only()) {
@@ -69,9 +73,50 @@ class Server final : public NbdServer {
       if (sessions_.at(other_id).is_abandoned()) {
         count_rare_path<"nbd.abandoned_connection">();
         close_session(other_id);
+      } else if (const auto input = sessions_.at(other_id).find_unread_input();
+                 input && !sessions_.at(other_id).is_remote()) {
+        predecessors_[id].emplace(other_id, *input);
       }
     }
     writers_.emplace(target.name, id);
+  }
+
+  // Returns true once the session may write.
+  bool poll_predecessors(SessionId id) {
+    const auto entry = predecessors_.find(id);
+    if (entry == predecessors_.end()) {
+      return true;
+    }
+    std::map<SessionId, Session::UnreadInput>& inputs = entry->second;
+    for (auto input = inputs.begin(); input != inputs.end();) {
+      const auto other = sessions_.find(input->first);
+      bool has_ended =
+          other == sessions_.end() || other->second.poll_input_submitted(input->second);
+      if (!has_ended && other->second.is_waiting_for_client()) {
+        spdlog::warn("nbd: closing a stalled connection (export={}): a newer connection writes",
+                     other->second.get_export().name);
+        close_session(input->first);
+        has_ended = true;
+      }
+      input = has_ended ? inputs.erase(input) : std::next(input);
+    }
+    if (inputs.empty()) {
+      predecessors_.erase(entry);
+      return true;
+    }
+    waiting_ids_.insert(id);
+    if (!poll_timer_.is_pending()) {
+      poll_timer_.start(kPredecessorPollInterval, [this] { resume_waiting_sessions(); });
+    }
+    return false;
+  }
+
+  void resume_waiting_sessions() {
+    for (const SessionId id : std::exchange(waiting_ids_, {})) {
+      if (const auto session = sessions_.find(id); session != sessions_.end()) {
+        session->second.resume_input();
+      }
+    }
   }
 
   // Over TCP the server may never hear that a client has closed its old connection. Waiting for the
@@ -102,6 +147,7 @@ class Server final : public NbdServer {
 
   void close_session(SessionId id) {
     writers_.erase({sessions_.at(id).get_export().name, id});
+    predecessors_.erase(id);
     sessions_.erase(id);
   }
 
@@ -111,6 +157,10 @@ class Server final : public NbdServer {
   SessionId next_session_id_ = 1;
   std::map<SessionId, Session> sessions_;
   std::set<std::pair<std::string, SessionId>> writers_;  // By export name.
+  // The older connections whose input must precede a session's first write.
+  std::map<SessionId, std::map<SessionId, Session::UnreadInput>> predecessors_;
+  std::set<SessionId> waiting_ids_;
+  Timer poll_timer_{context_.loop};
   std::vector<std::unique_ptr<Listener>> listeners_;
 };
 

@@ -240,6 +240,47 @@ TEST_F(NbdServerTest, UnreadWriteOfClosedConnectionNeverFollowsItsResend) {
   EXPECT_EQ(disk.bytes[0], std::byte{'n'});
 }
 
+TEST_F(NbdServerTest, UnreadWriteOfOpenConnectionNeverFollowsItsResend) {
+  restart_server({.max_connection_request_count = 1});
+  disk.latency = 20s;  // Above stall_timeout.
+  auto old_client = open_client();
+  for (const uint64_t offset : {1024, 512, 0, 1536}) {
+    old_client->send_request(make_request(Command::kWrite, offset, 512), 'o');
+    world.run_for(1ms);
+  }
+  auto client = open_client();
+  EXPECT_EQ(client->execute_request(make_request(Command::kFlush, 0, 0)).status, Status::kOk);
+  client->send_request(make_request(Command::kWrite, 0, 512), 'n');
+  world.run_for(200s);
+  EXPECT_EQ(disk.bytes[0], std::byte{'n'});
+  EXPECT_EQ(server->get_connection_count(), 2);
+}
+
+TEST_F(NbdServerTest, IncompleteWriteOfOpenConnectionNeverFollowsItsResend) {
+  const std::string payload(512, 'o');
+  for (const Duration delay : {1s, 20s}) {
+    auto old_client = open_client();
+    old_client->send_packet(ScriptedClient::encode_request(make_request(Command::kWrite, 0, 512)));
+    auto client = open_client();
+    client->send_request(make_request(Command::kWrite, 0, 512), 'n');
+    world.run_for(delay);
+    old_client->get_connection().send(std::as_bytes(std::span(payload)));
+    EXPECT_EQ(old_client->wait_for_close(), delay == 20s);
+    EXPECT_EQ(client->receive_reply().status, Status::kOk);
+    EXPECT_EQ(disk.bytes[0], std::byte{'n'});
+  }
+}
+
+TEST_F(NbdServerTest, LongStalledClientLosesExhaustedServerMemoryPromptly) {
+  restart_server({.max_server_bytes = 2 * kMebibyte});
+  auto stalled_client = open_stalled_client(1);
+  world.run_for(20s);
+  auto client = open_client();
+  client->send_request(make_request(Command::kRead, 0, 2 * kMebibyte));
+  world.run_for(2s);
+  EXPECT_EQ(disk.request_count, 2);
+}
+
 TEST_F(NbdServerTest, StalledClientIsBoundedAndResumes) {
   restart_server({.max_connection_bytes = 2 * kMebibyte});
   auto stalled_client = open_stalled_client(20);

@@ -14,6 +14,14 @@ namespace steadydisk::nbd {
 namespace {
 
 constexpr Duration kLingerTimeout = 1s;
+// The contents of a socket have been read after this time without a pause, or else these bytes.
+constexpr Duration kSocketDrainTime = 10ms;
+constexpr uint64_t kMaxSocketBytes = 16 << 20;
+
+bool is_mutation(const Request& request) {
+  return request.command == Command::kWrite || request.command == Command::kTrim ||
+         request.command == Command::kWriteZeroes;
+}
 
 // The memory that a valid request holds, apart from a constant.
 size_t get_charged_bytes(const Request& request, const Export& target) {
@@ -65,14 +73,46 @@ bool Session::is_stalled() const {
           (unsent_count_ > 0 && first_unsent_time_ <= threshold));
 }
 
+bool Session::is_socket_drained() const {
+  return !is_paused_ && resume_time_ <= context_.loop.get_time() - kSocketDrainTime;
+}
+
+bool Session::has_partial_request() const {
+  return state_ == State::kAdmission || state_ == State::kRequestPayload ||
+         (state_ == State::kRequestHeader && missing_size_ < kRequestHeaderSize);
+}
+
+std::optional<Session::UnreadInput> Session::find_unread_input() const {
+  UnreadInput input{.max_end_byte = received_bytes_ + kMaxSocketBytes};
+  return poll_input_submitted(input) ? std::nullopt : std::optional(input);
+}
+
+bool Session::poll_input_submitted(UnreadInput& input) const {
+  if (!input.end_request_count && (is_socket_drained() || received_bytes_ >= input.max_end_byte)) {
+    input.end_request_count = submitted_count_ + (has_partial_request() ? 1 : 0);
+  }
+  return state_ == State::kDisconnecting ||
+         (input.end_request_count && submitted_count_ >= *input.end_request_count);
+}
+
+bool Session::is_waiting_for_client() const {
+  return executing_count_ == 0 &&
+         (!is_blocked_ || (state_ == State::kAdmission && unsent_count_ > 0)) &&
+         progress_time_ <= context_.loop.get_time() - context_.limits.stall_timeout;
+}
+
 void Session::handle_data(std::span<const std::byte> bytes) {
+  received_bytes_ += bytes.size();
+  if (!has_partial_request()) {
+    progress_time_ = context_.loop.get_time();
+  }
   // A Unix socket has no receive timestamps. A client may have waited for the last reply.
   input_time_ = std::max(
       last_drain_time_,
       context_.loop.get_stall_detector().get_earliest_arrival_time(context_.loop.get_time()));
   const auto remainder = consume_input(bytes);
   backlog_.assign(remainder.begin(), remainder.end());
-  if (state_ == State::kRequestPayload && destination_ != nullptr) {
+  if (state_ == State::kRequestPayload && destination_ != nullptr && !is_blocked_) {
     connection_->set_receive_destination(
         payload_.get_slice(payload_.size() - missing_size_, missing_size_));
   }
@@ -118,6 +158,7 @@ void Session::finish_event() {
     std::exchange(handlers_.on_finished, nullptr)();
   } else if (is_paused_ != is_blocked_) {
     is_paused_ = is_blocked_;
+    resume_time_ = context_.loop.get_time();
     connection_->set_receiving_paused(is_paused_);
   }
 }
@@ -242,11 +283,16 @@ void Session::admit_request() {
   // An invalid write still has a payload, which is discarded.
   const size_t payload_size = request_.command == Command::kWrite ? request_.size : 0;
   payload_ = Buffer::allocate(request_failure_ ? 0 : payload_size);
-  payload_start_time_ = context_.loop.get_time();
+  progress_time_ = payload_start_time_ = context_.loop.get_time();
   expect_input(State::kRequestPayload, payload_.data(), payload_size);
 }
 
 void Session::execute_request() {
+  if (handlers_.on_first_mutation && is_mutation(request_) && !handlers_.is_mutation_allowed()) {
+    is_blocked_ = true;
+    return;
+  }
+  ++submitted_count_;
   expect_input(State::kRequestHeader, header_.data(), kRequestHeaderSize);
   if (request_failure_) {
     count_rare_path<"nbd.invalid_request">();
@@ -258,8 +304,7 @@ void Session::execute_request() {
     return queue_reply(encode_success(request_), 0);
   }
 
-  if (handlers_.on_first_mutation && request_.command != Command::kRead &&
-      request_.command != Command::kBlockStatus) {
+  if (handlers_.on_first_mutation && is_mutation(request_)) {
     std::exchange(handlers_.on_first_mutation, nullptr)();
   }
   ++executing_count_;
@@ -313,8 +358,9 @@ void Session::fail_request(const Request& request, const Error& error) {
 }
 
 void Session::queue_reply(const Packet& reply, size_t charged_bytes) {
+  progress_time_ = context_.loop.get_time();
   if (unsent_count_++ == 0) {
-    first_unsent_time_ = context_.loop.get_time();
+    first_unsent_time_ = progress_time_;
   }
   unsent_charged_bytes_ += charged_bytes;
   connection_->send(reply.get_bytes());

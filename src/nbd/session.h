@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -33,6 +34,8 @@ class Session {
   struct Handlers {
     // Called before the first request is read. Must not destroy this session.
     Callback<> on_export_opened;
+    // Precedes `on_first_mutation`. After false, call resume_input() to repeat it.
+    std::function<bool()> is_mutation_allowed;
     // Called before the first request that changes data. Must not destroy this session.
     Callback<> on_first_mutation;
     // Must destroy this session.
@@ -52,6 +55,18 @@ class Session {
   // True if the client has held shared memory for stall_timeout by not sending or not receiving.
   bool is_stalled() const;
 
+  // Stands for the requests that the client has begun to send, and that have not been submitted.
+  struct UnreadInput {
+    uint64_t max_end_byte = 0;
+    std::optional<uint64_t> end_request_count;  // Once the socket's contents have been read.
+  };
+  std::optional<UnreadInput> find_unread_input() const;
+  bool poll_input_submitted(UnreadInput& input) const;
+  // True if it has submitted no request for stall_timeout, and only the client can change that.
+  bool is_waiting_for_client() const;
+  // May destroy the session.
+  void resume_input();
+
  private:
   // The step that runs when the expected input is complete.
   enum class State : uint8_t {
@@ -69,10 +84,11 @@ class Session {
   void handle_data(std::span<const std::byte> bytes);
   void handle_close();
   void handle_drain();
-  void resume_input();
   void finish_event();
 
   void start_lingering();
+  bool is_socket_drained() const;
+  bool has_partial_request() const;
   // Returns the bytes that must wait.
   std::span<const std::byte> consume_input(std::span<const std::byte> bytes);
   // A null `destination` discards the bytes.
@@ -120,6 +136,11 @@ class Session {
   // The rest of the delivery during which input became blocked.
   std::vector<std::byte> backlog_;
   size_t backlog_offset_ = 0;
+
+  Instant resume_time_ = Instant::min();  // Of the end of the last pause.
+  uint64_t received_bytes_ = 0;
+  uint64_t submitted_count_ = 0;
+  Instant progress_time_;  // When a request last began or ended.
 
   size_t executing_count_ = 0;
   // Replies queued since the connection last drained.

@@ -78,6 +78,20 @@ TEST_F(BackupReadTest, QueuedRequestFailsIfItsSnapshotOrBaseIsDeleted) {
   }
 }
 
+TEST_F(BackupReadTest, QueuedReadOfTheVolumeFailsAfterAFence) {
+  std::shared_ptr<void> permit = occupy_scheduler();
+  const uint64_t request_id = send_request(2, ReadRequest{.kind = Kind::kData,
+                                                          .blocks = {0, 2},
+                                                          .attachment = kFence.attachment,
+                                                          .membership_version = UINT64_MAX,
+                                                          .is_background = true});
+  ASSERT_FALSE(wait_for_reply(request_id));
+  ASSERT_TRUE(commit_operation(1, Fence{.attachment = {.grant = 2}}));
+  world.run_for(1s);
+  permit.reset();
+  EXPECT_EQ(get_reason(wait_for_reply(request_id)), Reason::kFenced);
+}
+
 TEST_F(BackupReadTest, MalformedQueriesAreRefused) {
   for (const uint64_t request_id :
        {send_read(Kind::kChanges, 1, 2), send_read(Kind::kExclusiveVersions, 0),

@@ -142,6 +142,12 @@ void ReadServer::read_as_of(ChannelId channel, const ReadRequest& request, LogIn
     queue_background_read(channel, request);
     return;
   }
+  // The read may have waited. Its reply would show a later attachment's data and snapshot epoch.
+  if (request.snapshot_epoch == 0 &&
+      context_.log.get_head().fence.attachment > request.attachment) {
+    context_.reject_request(channel, request.header.request_id, Reason::kFenced);
+    return;
+  }
   std::optional<std::vector<Mutation>> secured_mutations = list_secured_mutations(request);
   if (!secured_mutations) {
     context_.reject_request(channel, request.header.request_id, Reason::kBehind);

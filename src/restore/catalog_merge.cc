@@ -33,6 +33,7 @@ class CatalogMerge {
       entry = is_kept ? std::next(entry) : volumes_.erase(entry);
     }
     merge_origins();
+    detach_unknown_volumes();
     name_volumes();
     add_missing_tenants();
     skip_unknown_ids(*catalog_.cluster, find_highest_id(), random_bits);
@@ -121,6 +122,21 @@ class CatalogMerge {
       entry->second.volume.set_consistency_group_id(volume_id);
     }
     return evidence_[volume_id];
+  }
+
+  // Such a volume has most likely been deleted. Its opening would block its consistency group.
+  void detach_unknown_volumes() {
+    for (auto& [id, records] : volumes_) {
+      proto::VolumeRecord& volume = records.volume;
+      if (const VolumeEvidence& evidence = evidence_[id];
+          evidence.replicas.empty() && evidence.assignments.empty() &&
+          inventory_.gateways.contains(volume.gateway())) {
+        volume.clear_gateway();
+        volume.clear_standby_gateway();
+        volume.clear_is_renewal_pending();
+        volume.clear_consistency_group_change();
+      }
+    }
   }
 
   // Only if no copy remains. Its groups may have moved to any silent node. A gateway that was down

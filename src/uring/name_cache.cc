@@ -8,9 +8,12 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <set>
+#include <sstream>
 #include <thread>
 
 #include "base/time.h"
+#include "posix/files.h"
 
 namespace steadydisk {
 namespace {
@@ -26,7 +29,8 @@ constexpr Duration kMaxAwaitedLookupAge = 500ms;
 struct CacheEntry {
   std::mutex mutex;
   std::vector<SocketAddress> addresses;
-  std::optional<Error> error;  // Of the last lookup.
+  std::vector<SocketAddress> stored_addresses;  // From an earlier process.
+  std::optional<Error> error;                   // Of the last lookup.
   bool is_error_logged = false;
   std::shared_ptr<const FileDescriptor> lookup_event;  // Set while a lookup runs.
   Clock::time_point lookup_time = Clock::now() - kMinLookupInterval;
@@ -40,6 +44,56 @@ std::shared_ptr<CacheEntry> get_entry(const std::string& address) {
   return entry ? entry : entry = std::make_shared<CacheEntry>();
 }
 
+// Each line of the file has a name, and then its addresses.
+class StoredNames {
+ public:
+  void load_file(const std::filesystem::path& path) {
+    const std::lock_guard lock(mutex_);
+    path_ = path;
+    std::istringstream text(read_file(path).value_or(""));
+    for (std::string name, line; text >> name && std::getline(text, line);) {
+      lines_[name] = line;
+      std::istringstream fields(line);
+      const std::shared_ptr<CacheEntry> entry = get_entry(name);
+      const std::lock_guard entry_lock(entry->mutex);
+      for (std::string field; fields >> field;) {
+        if (const auto literal = resolve_address(field, NameLookup::kForbidden)) {
+          entry->stored_addresses.push_back(literal->front());
+        }
+      }
+    }
+  }
+
+  // A failure only makes the next start depend on a name server.
+  void save_addresses(const std::string& name, const std::vector<SocketAddress>& addresses) {
+    std::set<std::string> fields;
+    for (const SocketAddress& address : addresses) {
+      fields.insert(address.format_address());
+    }
+    const std::string line = fmt::format(" {}", fmt::join(fields, " "));
+    const std::lock_guard lock(mutex_);
+    if (path_.empty() || std::exchange(lines_[name], line) == line) {
+      return;
+    }
+    std::string text;
+    for (const auto& [stored_name, stored_line] : lines_) {
+      text += stored_name + stored_line + "\n";
+    }
+    (void)replace_file(path_, text);
+  }
+
+ private:
+  std::mutex mutex_;
+  std::filesystem::path path_;
+  std::map<std::string, std::string> lines_;
+};
+
+// Shared with the threads of the lookups.
+std::shared_ptr<StoredNames> get_stored_names() {
+  static const auto names = std::make_shared<StoredNames>();
+  return names;
+}
+
 // The caller holds the entry's mutex.
 void start_lookup(const std::string& address, const std::shared_ptr<CacheEntry>& entry) {
   entry->lookup_time = Clock::now();
@@ -49,17 +103,21 @@ void start_lookup(const std::string& address, const std::shared_ptr<CacheEntry>&
     return;
   }
   entry->lookup_event = std::move(event);
-  std::thread([address, entry] {
-    auto addresses = resolve_address(address, NameLookup::kAllowed);
-    const std::lock_guard lock(entry->mutex);
+  std::thread([address, entry, stored_names = get_stored_names()] {
+    const auto addresses = resolve_address(address, NameLookup::kAllowed);
+    std::unique_lock lock(entry->mutex);
     if (addresses) {
-      entry->addresses = std::move(*addresses);
+      entry->addresses = *addresses;
       entry->error.reset();
       entry->is_error_logged = false;
     } else {
       entry->error = addresses.error();
     }
     eventfd_write(std::exchange(entry->lookup_event, nullptr)->get(), 1);
+    lock.unlock();
+    if (addresses) {
+      stored_names->save_addresses(address, *addresses);
+    }
   }).detach();
 }
 
@@ -82,14 +140,19 @@ CachedAddresses find_cached_addresses(const std::string& address) {
   if (!entry->addresses.empty()) {
     return {entry->addresses};
   }
+  const Duration age = Clock::now() - entry->lookup_time;
+  if (!entry->stored_addresses.empty() && (entry->error || age >= kMaxAwaitedLookupAge)) {
+    return {entry->stored_addresses};
+  }
   if (entry->error) {
     return {tl::unexpected(*entry->error)};
   }
-  const Duration age = Clock::now() - entry->lookup_time;
   return {make_error(ErrorCode::kUnavailable, "the DNS lookup of {} has no answer after {} ms",
                      address, age / 1ms),
           age < kMaxAwaitedLookupAge ? entry->lookup_event : nullptr};
 }
+
+void store_name_cache(const std::filesystem::path& path) { get_stored_names()->load_file(path); }
 
 void prefetch_addresses(const std::vector<std::string>& addresses) {
   std::vector<CachedAddresses> lookups;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <memory>
 #include <string>
 #include <vector>
@@ -9,7 +10,7 @@
 
 // The process's cache of DNS lookups. A lookup runs on a thread of its own and outlives the
 // connection that started it, so it may take longer than any connect timeout. A failed lookup keeps
-// the previous addresses. Both functions are thread-safe.
+// the previous addresses. All functions are thread-safe.
 namespace steadydisk {
 
 struct CachedAddresses {
@@ -21,6 +22,10 @@ struct CachedAddresses {
 
 // Like resolve_address(), but never blocks. It starts a lookup to refresh a host name.
 CachedAddresses find_cached_addresses(const std::string& address);
+
+// Keeps the cache in `path`, so that a restart needs no name server. Call once, before any lookup.
+// A stored address is used only if the first lookup fails or is slow. It blocks.
+void store_name_cache(const std::filesystem::path& path);
 
 // Looks up the host names in parallel, and blocks until each first lookup has ended.
 void prefetch_addresses(const std::vector<std::string>& addresses);

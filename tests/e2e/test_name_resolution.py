@@ -174,3 +174,21 @@ def test_cluster_works_with_a_slow_and_then_a_failing_name_server(named):
     for index in range(3):
         named.start_node(index)
     named.verify_io()
+
+
+def test_gateway_restarts_without_a_name_server(named):
+    named.start_manager()
+    for index in range(3):
+        named.start_node(index)
+    gateway = named.start_gateway()
+    wait_until(lambda: named.run_command("status", "--json").stdout.count('"state": "up"') == 5,
+               "the nodes, the gateway and etcd are up")
+    for arguments in (["create", "--size", MIB], ["attach", "--gateway", "gateway"]):
+        assert named.run_command("volume", *arguments, "disk").stderr == ""
+    cache_path = named.directory / "gateway.data/addresses.cache"
+    wait_until(lambda: cache_path.exists() and len(cache_path.read_text().splitlines()) == 4,
+               "the gateway has stored the addresses of the manager and the nodes")
+    stop_process(gateway)
+    named.name_server.response_code = SERVER_FAILURE
+    named.start_gateway()
+    named.verify_io()

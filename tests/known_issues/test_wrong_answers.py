@@ -19,12 +19,11 @@ def test_write_of_an_open_old_connection_does_not_follow_its_resend(
     descriptor = old_client.handle.aio_get_fd()
     os.set_blocking(descriptor, True)
     request = struct.pack(">IHHQQI", 0x25609513, 0, 1, 1, 0, BLOCK_BYTES) + OLD_BLOCK
-    os.write(descriptor, request[:-1])  # The last byte is delayed.
     new_client = NbdClient(cluster, "disk")
     new_client.write_range(OLD_BLOCK)
     new_client.write_range(NEW_BLOCK)
     with contextlib.suppress(ConnectionError):
-        os.write(descriptor, request[-1:])
+        os.write(descriptor, request)  # A proxy has delayed all of it.
         os.read(descriptor, 1)
 
     expect_true(new_client.read_range(BLOCK_BYTES) == NEW_BLOCK, "the old write has landed last")

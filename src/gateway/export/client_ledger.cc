@@ -154,11 +154,9 @@ ClientLedger::RecordPointer ClientLedger::add_client(const proto::ExportClient& 
   }
   ++record->connection_count;
   record->is_from_predecessor = false;
-  // An unidentified client of a volume may be a tool that inspects it, until it writes.
-  if (is_known_process(client) || client.snapshot_epoch() != 0) {
-    record_reconnection(*record);
-  }
+  record->may_have_reconnected = is_known_process(client);
   if (client.snapshot_epoch() != 0) {
+    record_reconnection(*record);
     record_successor(*record);
   }
   return record;
@@ -196,6 +194,7 @@ void ClientLedger::stop_expecting_client(Record& record) {
 }
 
 void ClientLedger::remove_connection(const RecordPointer& record, bool has_client_ended) {
+  record->may_have_reconnected &= has_client_ended;
   if (!has_client_ended && !std::exchange(record->is_disconnected, true)) {
     record->client.set_is_connection_lost(true);
   }
@@ -305,7 +304,8 @@ void ClientLedger::visit_disconnected_clients(
     const bool is_expected =
         client.process_id() != 0 ||
         !(client.is_connection_lost() || client.is_presumed() || is_unreported_client(client));
-    if (record->is_disconnected && is_expected && !client.has_export_ended()) {
+    if (record->is_disconnected && !record->may_have_reconnected && is_expected &&
+        !client.has_export_ended()) {
       visit(client);
     }
   }

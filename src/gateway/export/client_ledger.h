@@ -26,6 +26,8 @@ class ClientLedger {
     size_t connection_count = 0;
     // A connection was lost, and none is known to have replaced it.
     bool is_disconnected = false;
+    // Its process has connected since. Until that writes, it may be a second client in the process.
+    bool may_have_reconnected = false;
     bool is_from_predecessor = false;  // No connection to this process has used the record.
   };
   using RecordPointer = std::shared_ptr<Record>;
@@ -48,7 +50,7 @@ class ClientLedger {
   Result<std::vector<RecordPointer>> add_connection(std::span<const proto::ExportClient> uses);
   // `has_client_ended` means that the client has closed the connection, and will not reconnect.
   void remove_connection(const RecordPointer& record, bool has_client_ended);
-  // Call for each write. It shows that a client without a known process is not just an inspection.
+  // Call for each write. It shows that the connection is not just an inspection of the volume.
   void record_reconnection(Record& record);
   // The exit of a client without a process id is invisible. After these calls it no longer counts
   // as a user: another client has taken its export over, or it has had time to reconnect.

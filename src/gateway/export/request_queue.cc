@@ -318,7 +318,8 @@ void RequestQueue::start_piece(std::list<Request>::iterator request, Interval by
   if (!repair_check_timer_.is_pending()) {
     repair_check_timer_.start(kRepairCheckInterval, [this] { check_waiting_pieces(); });
   }
-  const ByteRange range = request->get_piece_range(bytes);
+  ByteRange range = request->get_piece_range(bytes);
+  range.is_at_volume_end = request->is_at_volume_end && bytes.end == request->end_offset;
   if (request->is_write()) {
     piece->operation.emplace<GroupWrite>(
         *piece->group, range,

@@ -44,6 +44,7 @@ struct VolumeRequest {
   ReadRequest::Kind kind = ReadRequest::Kind::kData;
   bool is_background = false;  // Never for a write.
   bool needs_barrier = false;  // The answer must reflect every entry that has committed before.
+  bool is_at_volume_end = false;
   SnapshotEpoch base_epoch = 0;
   // The groups after these were added by a resize, and do not have the base snapshot.
   uint32_t base_group_count = 0;

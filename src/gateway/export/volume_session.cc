@@ -164,6 +164,7 @@ class VolumeSession::Handle final : public Volume {
     request.client = &lifetime_;
     request.offset = offset;
     request.end_offset = request.answered_end_offset = offset + size;
+    request.is_at_volume_end = offset + size == session_->assignment_->header.size_bytes();
     request.times = {std::exchange(next_arrival_time_, {}).value_or(now), now};
     if (request.is_write() && !client_records_.empty()) {
       clients_.record_reconnection(*client_records_.front());

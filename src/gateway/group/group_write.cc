@@ -106,6 +106,11 @@ void GroupWrite::fetch_partial_block(PartialBlock& partial_block) {
   partial_block.read = std::make_unique<GroupRead>(
       group_, ReadRequest::Kind::kData, BlockRange{block, 1}, 0,
       [this, &partial_block](Result<ReadReply> reply) {
+        // The write replaces every byte of this block that belongs to the volume.
+        if (!reply && reply.error().code == ErrorCode::kCorruption && range_.is_at_volume_end &&
+            (partial_block.index > 0 || range_.offset == 0)) {
+          reply = ReadReply{.data = group_.get_context().get_zeroes(kBlockSize)};
+        }
         if (!reply) {
           on_done_(tl::unexpected(std::move(reply.error())));
           return;

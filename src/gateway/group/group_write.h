@@ -9,6 +9,7 @@ struct ByteRange {
   BlockRange blocks;    // The blocks that hold them.
   uint32_t offset = 0;  // In the first block.
   uint32_t size = 0;
+  bool is_at_volume_end = false;
 
   // In the group.
   uint64_t get_first_byte() const { return uint64_t{blocks.first} * kBlockSize + offset; }

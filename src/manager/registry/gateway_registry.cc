@@ -17,6 +17,15 @@ constexpr Duration kUpdateDelay = 2ms;
 // Bounds the catalog writes for a gateway whose clients change all the time.
 constexpr Duration kClientSaveDelay = 250ms;
 
+// A machine that runs the starting process also closes the connections of a process that has ended.
+// A restart has the same socket path, and may use a proxy that keeps the old connection.
+bool is_paused_on_same_machine(const GatewayState& holder, const proto::RegisterGateway& request) {
+  return holder.presence.connection_id != 0 && holder.heartbeat.has_clients() &&
+         holder.presence.session_id != request.session_id() && request.is_starting() &&
+         !request.boot_id().empty() && holder.clients.boot_id() == request.boot_id() &&
+         holder.clients.socket_path() != request.socket_path();
+}
+
 }  // namespace
 
 GatewayRegistry::GatewayRegistry(const LeaderContext& context, NodeRegistry& nodes)
@@ -62,6 +71,10 @@ Result<Admission> GatewayRegistry::register_gateway(ConnectionId id,
           : arbitrate_identity(gateway.presence, gateway.name, request.session_id(), arrival_time,
                                context_.get_time(), context_.options.gateway_timeout,
                                request.location());
+  if (admission == Admission::kAdmitted && is_paused_on_same_machine(gateway, request)) {
+    admission = observe_duplicate(gateway.presence, gateway.name, arrival_time, context_.get_time(),
+                                  context_.get_time(), request.location());
+  }
   if (admission != Admission::kAdmitted) {
     return admission;
   }
@@ -105,6 +118,10 @@ void GatewayRegistry::handle_heartbeat(ConnectionId id, const proto::GatewayHear
       *gateway->heartbeat.mutable_statistics() = std::move(statistics);
     }
     record_clients(sessions_.at(id), *gateway);
+    if (heartbeat.applied_revision() > 0 && !heartbeat.is_starting() &&
+        !std::exchange(sessions_.at(id).has_applied_limits, true)) {
+      record_applied_limits(*gateway);
+    }
     absl::erase_if(gateway->forgotten_client_names,
                    [&](const auto& entry) { return entry.second <= heartbeat.applied_revision(); });
     if (gateway->is_removed) {
@@ -145,6 +162,17 @@ void GatewayRegistry::record_clients(Session& session, GatewayState& gateway) {
         save_clients(*context_.state.find_gateway(name));
       }
     });
+  }
+}
+
+// The first revision has every limit that was set in the gateway's absence.
+void GatewayRegistry::record_applied_limits(const GatewayState& gateway) {
+  for (const VolumeId id : gateway.volume_ids) {
+    VolumeState& volume = *context_.state.find_volume(id);
+    if (volume.record.are_limits_newest() && volume.record.gateway() == gateway.name) {
+      volume.record.clear_are_limits_newest();
+      context_.state.save_volume(volume);
+    }
   }
 }
 

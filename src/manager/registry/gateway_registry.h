@@ -31,6 +31,7 @@ class GatewayRegistry {
     AssignmentStream assignments;
     bool is_update_scheduled = false;
     bool has_reported_clients = false;
+    bool has_applied_limits = false;
     Timer timer;
     Lifetime lifetime;
   };
@@ -38,6 +39,7 @@ class GatewayRegistry {
   GatewayState* find_gateway(ConnectionId id);
   void send_update(ConnectionId id);
   void record_clients(Session& session, GatewayState& gateway);
+  void record_applied_limits(const GatewayState& gateway);
   void save_clients(GatewayState& gateway);
   void record_attachment_progress(GatewayState& gateway);
 

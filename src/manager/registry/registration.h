@@ -9,6 +9,20 @@ namespace steadydisk {
 // A registration succeeds, fails, or is undecided and must be tried again.
 enum class Admission : uint8_t { kAdmitted, kUndecided };
 
+// Refuses a process once the holder of its identity is known to have run long after `arrival_time`.
+inline Result<Admission> observe_duplicate(ProcessPresence& holder, std::string_view holder_name,
+                                           Instant arrival_time, Instant holder_running_time,
+                                           Instant now, const std::string& location) {
+  constexpr Duration kDuplicateObservationTime = 2s;
+  if (holder_running_time - arrival_time < kDuplicateObservationTime) {
+    return Admission::kUndecided;
+  }
+  holder.duplicate.record_location(location.empty() ? "an unknown host" : location, now);
+  return make_error(ErrorCode::kAlreadyExists,
+                    "another running process is registered with the name or the store of '{}'",
+                    holder_name);
+}
+
 // Decides between a registering process and the one that holds its identity. The holder yields once
 // it has been silent for `timeout`. A closed connection suffices, unless the holder may only be
 // reconnecting: it was heard after `arrival_time`, or the process `has_other_address`. It wins if
@@ -18,20 +32,14 @@ inline Result<Admission> arbitrate_identity(ProcessPresence& holder, std::string
                                             uint64_t session_id, Instant arrival_time, Instant now,
                                             Duration timeout, const std::string& location,
                                             bool has_other_address = false) {
-  constexpr Duration kDuplicateObservationTime = 2s;
   const bool may_reconnect =
       holder.session_id != 0 && (has_other_address || holder.last_message_time > arrival_time);
   if ((holder.connection_id == 0 && !may_reconnect) || holder.session_id == session_id ||
       now - holder.last_message_time >= timeout) {
     return Admission::kAdmitted;
   }
-  if (holder.last_message_time - arrival_time < kDuplicateObservationTime) {
-    return Admission::kUndecided;
-  }
-  holder.duplicate.record_location(location.empty() ? "an unknown host" : location, now);
-  return make_error(ErrorCode::kAlreadyExists,
-                    "another running process is registered with the name or the store of '{}'",
-                    holder_name);
+  return observe_duplicate(holder, holder_name, arrival_time, holder.last_message_time, now,
+                           location);
 }
 
 }  // namespace steadydisk

@@ -42,7 +42,14 @@ std::string describe_pending_fence(ClusterState& state, const VolumeState& volum
 std::string describe_unfenced_export(const ClusterState& state, const GatewayState& gateway,
                                      const VolumeState& volume) {
   const std::string cause = describe_stalled_volume(state, volume);
-  const auto& alarms = gateway.heartbeat.alarms();
+  // The caller may be a tenant, who must not learn the names of other volumes.
+  std::vector<std::string> alarms;
+  std::ranges::copy_if(
+      gateway.heartbeat.alarms(), std::back_inserter(alarms), [&](const std::string& alarm) {
+        return std::ranges::none_of(std::array{"export ", "volume "}, [&](auto kind) {
+          return alarm.starts_with(kind) && !alarm.starts_with(kind + volume.record.name() + " ");
+        });
+      });
   return alarms.empty() ? cause
                         : fmt::format("it reports \"{}\", or {}", fmt::join(alarms, "; "), cause);
 }

@@ -323,6 +323,14 @@ TEST_F(FormerClientTest, AttachmentIdChangesInAMigrationAwayAndBack) {
   EXPECT_EQ(get_attachment_id(), second_id);
 }
 
+TEST_F(FormerClientTest, SecondNodeOfAProcessIsNotTakenForItsReconnection) {
+  kill_gateway_with_client(kOldProcessId);
+  start_gateway();
+  EXPECT_TRUE(can_connect(kOldProcessId));
+  ASSERT_TRUE(execute_request(kDetachRequest));
+  expect_only_old_process_refused();
+}
+
 TEST_F(FormerClientTest, ClientThatBothCopiesLackIsRefused) {
   cluster.get_managers().front()->crash(CrashKind::kKill);
   kill_gateway_with_client(kOldProcessId);

@@ -629,6 +629,40 @@ TEST_F(RestoreEvidenceTest, LateGatewayDoesNotUndoALimitFromAfterTheRestore) {
   EXPECT_EQ(get_volume("v").limits().iops(), 9000);
 }
 
+TEST_F(RestoreEvidenceTest, LimitThatTheGatewayHasReceivedLateYieldsToANewerOne) {
+  world.get_network().set_partitioned("gateway0", "manager0", true);
+  cluster.get_managers().front()->crash(CrashKind::kKill);
+  cluster.get_managers().front()->start();
+  (void)execute_request("limit_volumes { names: 'v' iops: 100 }");
+  world.get_network().heal_partitions();
+  world.run_for(5s);
+  take_backup();
+  ASSERT_TRUE(execute_request("limit_volumes { names: 'v' iops: 9000 }"));
+  restore_backup();
+  EXPECT_EQ(get_volume("v").limits().iops(), 9000);
+}
+
+TEST_F(RestoreEvidenceTest, DeletedVolumeThatIsListedAgainStopsNoGroupPeer) {
+  ASSERT_TRUE(execute_request("create_volumes { names: 'w' size_bytes: 4194304 }"));
+  ASSERT_TRUE(execute_request("attach_volumes { names: 'w' gateway: 'gateway0' }"));
+  ASSERT_TRUE(
+      execute_request("set_consistency_group { names: ['v', 'w'] consistency_group: 'g' }"));
+  take_backup();
+  detach_volume("w");
+  ASSERT_TRUE(execute_request("delete_volumes { names: 'w' }"));
+  ASSERT_TRUE(execute_request("create_snapshots { snapshot: 's' }"));
+  world.run_for(2s);
+  crash_nodes({cluster.get_nodes().back().get()});
+  start_restore();
+  world.run_for(20s);
+  volume.reset();
+  get_gateway(0).crash(CrashKind::kKill);
+  get_gateway(0).start();
+  volume = open_export("v");
+  EXPECT_TRUE(write_chunk(0, 2));
+  EXPECT_TRUE(execute_request("delete_volumes { names: 'w' }"));
+}
+
 TEST_F(RestoreEvidenceTest, RecoveredVolumeGetsItsTenant) {
   take_backup();
   ASSERT_TRUE(execute_request("change_tenant { name: 'shop' }"));

@@ -1,0 +1,18 @@
+# A duplicate replaced a paused gateway
+
+**Found by** an independent tester (a model) of gateways.
+
+**Symptom.** A second process with a paused gateway's name took its volumes, and the original's clients got `EIO`.
+
+**Cause.** The manager took two seconds of silence for a crash.
+
+**Fix, in part.** A kernel closes the connections of a process that ends. So the original is alive if its connection
+stays open for 2 s while a process with the same boot id and another socket path registers. The manager refuses that one.
+
+A paused machine cannot be told from a crashed one, whose successor must start. A paused process on another machine could
+be, by the acknowledgements of its kernel (`TCP_INFO`). That was not built: a proxy acknowledges too, and would then
+keep a crashed gateway's successor out.
+
+**Test.** `tests/e2e/test_paused_gateway.py`.
+
+**Cost.** None.

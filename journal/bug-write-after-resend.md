@@ -1,0 +1,25 @@
+# A write on an open connection landed after its resend
+
+**Found by** an independent reader (a model) of the promises.
+
+**Symptom.** A client gave up on a write, connected again without closing the old socket, repeated the write, and then
+wrote newer data. The old write, which was incomplete or unread at a limit, replaced that.
+
+**Cause.** The server dropped only closed connections, and those over TCP. QEMU was never affected: in its `block/nbd.c`,
+`nbd_channel_error_locked` shuts the socket down before the state that permits a reconnection. The kernel's driver is
+offered one connection.
+
+**Fix.** The old connection may be another client's, or one of several, so it is not dropped. If it is paused or inside
+a request when a connection opens, the new one's first write waits until that input has been submitted. Overlapping
+writes then keep their order. An old client that stalls this for 10 s is disconnected. A multi-connection client opens
+its connections before it writes, and never waits.
+
+**What cannot be fixed.** Take a write of which no byte has arrived when the other connection's writes are acknowledged.
+Either a proxy or the client's library has delayed it, or a multi-connection client has just issued it. The server
+receives the same bytes at the same times, since a cookie is valid only within its connection, and must apply the second. For
+a resend on a connection that was already open, every write would have to wait for the input of all others, so one
+connection at its limit would stop them all.
+
+**Test.** `NbdServerTest.UnreadWriteOfOpenConnectionNeverFollowsItsResend` and `IncompleteWriteOfOpenConnectionNeverFollowsItsResend`.
+
+**Cost.** The first write of a connection that opens beside a busy one waits 10 ms or more.
