@@ -18,7 +18,12 @@ client does not send a call by id to a manager that would ignore the id.
 At first a detach had no id. A tester (a model) of this fix found that it could then not be forced at all at cluster version 1,
 which has no request ids. Exempting that version would have kept the bug there, so attachments got an id too.
 
+**Ordering the call itself.** That left calls without an id, and those that were never repeated. HTTP/2's flow control gives the missing round trip. The daemon
+announces a stream window of 5 bytes, gRPC's minimum and the size of a message's prefix, and registers each change as a streamed method. Its handler reads the
+catalog's clock, and only then the message, which opens the window. So the client has sent the message after that clock was read. Keep-alive pings were rejected: they
+only bound the delay, and would close idle clients.
+
 **Tests.** `tests/e2e/test_api_callers.py` and `RequestOrderTest`.
 
-**Cost and limits.** Clients that sent these calls without an id must add one. A delayed call whose request id was never
-repeated is, to the cluster, a new call. Other calls without an id can still act late, but destroy nothing.
+**Cost and limits.** Clients that sent these calls without an id must add one. A change takes two more round trips, and a query one. A proxy that
+buffers whole calls completes the round trip in its client's place. What it delivers later equals a new call byte for byte, so no server can refuse one and accept the other.

@@ -11,12 +11,15 @@ that volume's own groups.
 **Fix.** Several volumes start only once each of their groups has just committed an entry, and the command succeeds
 once a group of each volume has the revert.
 
-**What remains.** If a volume loses all its groups' quorums between those two commits, and etcd is lost before they
-return, only the others are reverted. The command has then not succeeded, and repeating it completes the revert.
-Closing that interval needs a prepared state in the groups, and a leader that resolves it after a failover. It was
-not built. Inferring the revert from a peer was rejected: a revert of one volume looks the same, and reverting the
-other would destroy its data.
+That left the interval between those two commits, so a cut is now reverted in two phases. All volumes first commit one *prepared* grant, and then start
+under a grant that is derived from it. A merge that finds the second in one volume starts the revert in every volume that still has the first, also in a
+later merge. The phase is in the grant's value because every release stores and reports that, and a new field in a fence needs a new format version.
+A volume with a prepared grant is in doubt while two nodes are silent, as in any two-phase commit. Inferring the revert from a peer alone was
+rejected: a revert of one volume looks the same, and reverting the other would destroy its data.
 
-**Test.** `ConsistencyGroupIsRevertedAsAWholeOrNotAtAll` in `restore_evidence_test.cc`.
+A waiting command also took a restore for another revert, because the merge kept the backup's record of the latest one, and can rename its snapshot. The
+merge now records the epoch, which the command compares. It fails, instead of succeeding, if the catalog has no record of its revert.
 
-**Cost.** One more commit in each group. A revert of several volumes is refused while one of them is unavailable.
+**Tests.** `ConsistencyGroupIsRevertedAsAWholeOrNotAtAll` and `RestoreJointRevertTest` in `restore_evidence_test.cc`.
+
+**Cost.** Two more commits in each group. A revert of several volumes is refused while one of them is unavailable. A volume's grants suffice for 2^23 such reverts.

@@ -36,5 +36,8 @@ then starts a needless merge and pauses retention. A tester reached that with th
 
 **Cost.** Ids have about 12 to 14 digits, also in `recovered-NUMBER`, and take about 5 bytes more in each Protobuf
 field. The cluster record grows by 18 bytes for each leadership, to 37 KB. A cluster with unknown copies merges
-once after the upgrade, which pauses retention. After a merge that some node has missed, a node that is down during a
-deletion can keep copies: of a replaced member, or beyond 1,024 recovered groups.
+once after the upgrade, which pauses retention.
+
+**Later.** After a merge that a node had missed, the ids were never adopted. The leader now does that when the last such node reports. It also drops the ranges
+beyond the newest 1,024 whenever every node has reported only known copies, so none is joined (`ManyFailoversMakeNoIssuedIdUnknown`). A node that stays down and is not
+removed prevents both.

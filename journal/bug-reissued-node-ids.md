@@ -23,5 +23,16 @@ Random node ids were rejected, because released managers require dense ones.
 
 **Cost.** After a failover, a new node waits up to 3 s, 20 s if more than half of the nodes are down,
 and for as long as all are.
-A store that reclaims its id waits for a drain, which needs a free host. A store that 0.2.0 has already
-renumbered is not repaired.
+
+## Repair, and what the first fix missed
+
+A store that 0.2.0 has renumbered reports members that their group lists on another node. A group with one such voter rebuilds it. For one without a
+quorum, `NodeIdReclaimer` drains both stores and exchanges their ids, a pair at a time. A member reads its node's id when it starts, so the store's process then
+exits. Changing the id of a running member was rejected, because a primary could then have a stream to itself. `RenumberedStoresRegainTheirIds` shows it, and
+a cluster that the released 0.2.0 had damaged served again 35 s after its upgrade.
+
+Independent testers (models) found two faults in the first fix. The drain could need the very host that it kept out, so the claimant now joins under a new id
+after 60 s (`OwnerJoinsAlthoughTheDrainLacksAHost`). A taker's new id was never announced, because its address had not changed (`PeersLearnTheNewId`). By reading,
+its connections also kept announcing the former id.
+
+The exchange moves the other data of two nodes, and needs three more hosts.

@@ -131,7 +131,11 @@ void AdminClient::handle_message(const proto::FromManager& message) {
   if (reply.has_catalog_clock()) {
     if (const auto pending = pending_requests_.find(request_id);
         pending != pending_requests_.end()) {
-      send_with_clock(pending->second, reply.catalog_clock());
+      if (pending->second.message.admin_request().has_get_catalog_clock()) {
+        complete_request(request_id, reply);
+      } else {
+        send_with_clock(pending->second, reply.catalog_clock());
+      }
     }
   } else if (reply.has_failure()) {
     complete_request(request_id, make_error(static_cast<ErrorCode>(reply.failure().code()), "{}",

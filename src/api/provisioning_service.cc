@@ -99,23 +99,82 @@ void select_snapshot(const auto& input, proto::SnapshotSelection& selection) {
   name.set_snapshot(input.name());
 }
 
-class ProvisioningService final : public v1::Provisioning::Service {
+proto::AdminRequest convert_request(const v1::CreateVolumeRequest& input) {
+  proto::AdminRequest request;
+  proto::CreateVolumes& body = *request.mutable_create_volumes();
+  body.add_names(input.name());
+  body.set_size_bytes(input.size_bytes());
+  body.set_consistency_group(input.consistency_group());
+  body.set_if_not_exists(input.if_not_exists());
+  if (!input.source_volume().empty() || !input.source_snapshot().empty()) {
+    body.mutable_origin()->set_volume(input.source_volume());
+    body.mutable_origin()->set_snapshot(input.source_snapshot());
+  }
+  return request;
+}
+
+proto::AdminRequest convert_request(const v1::ResizeVolumeRequest& input) {
+  proto::AdminRequest request;
+  request.mutable_resize_volume()->set_name(input.name());
+  request.mutable_resize_volume()->set_size_bytes(input.size_bytes());
+  return request;
+}
+
+proto::AdminRequest convert_request(const v1::DeleteVolumeRequest& input) {
+  proto::AdminRequest request;
+  request.mutable_delete_volumes()->add_names(input.name());
+  request.mutable_delete_volumes()->set_if_exists(input.if_exists());
+  return request;
+}
+
+proto::AdminRequest convert_request(const v1::AttachVolumeRequest& input) {
+  proto::AdminRequest request;
+  request.mutable_attach_volumes()->add_names(input.name());
+  request.mutable_attach_volumes()->set_gateway(input.gateway());
+  request.mutable_attach_volumes()->set_forget_clients(input.forget_clients());
+  return request;
+}
+
+proto::AdminRequest convert_request(const v1::DetachVolumeRequest& input) {
+  proto::AdminRequest request;
+  request.mutable_detach_volumes()->add_names(input.name());
+  request.mutable_detach_volumes()->set_force(input.force());
+  return request;
+}
+
+proto::AdminRequest convert_request(const v1::CreateSnapshotRequest& input) {
+  proto::AdminRequest request;
+  select_snapshot(input, *request.mutable_create_snapshots());
+  request.mutable_create_snapshots()->set_if_not_exists(input.if_not_exists());
+  return request;
+}
+
+proto::AdminRequest convert_request(const v1::DeleteSnapshotRequest& input) {
+  proto::AdminRequest request;
+  select_snapshot(input, *request.mutable_delete_snapshots());
+  request.mutable_delete_snapshots()->set_if_exists(input.if_exists());
+  return request;
+}
+
+// gRPC calls the handler of a streamed method before it has received the request.
+using ServiceBase = v1::Provisioning::WithStreamedUnaryMethod_CreateVolume<
+    v1::Provisioning::WithStreamedUnaryMethod_ResizeVolume<
+        v1::Provisioning::WithStreamedUnaryMethod_DeleteVolume<
+            v1::Provisioning::WithStreamedUnaryMethod_AttachVolume<
+                v1::Provisioning::WithStreamedUnaryMethod_DetachVolume<
+                    v1::Provisioning::WithStreamedUnaryMethod_CreateSnapshot<
+                        v1::Provisioning::WithStreamedUnaryMethod_DeleteSnapshot<
+                            v1::Provisioning::Service>>>>>>>;
+template <typename Request, typename Response>
+using Stream = grpc::ServerUnaryStreamer<Request, Response>;
+
+class ProvisioningService final : public ServiceBase {
  public:
   explicit ProvisioningService(RequestForwarder& forwarder) : forwarder_(forwarder) {}
 
-  Status CreateVolume(ServerContext* context, const v1::CreateVolumeRequest* input,
-                      v1::Volume* response) override {
-    proto::AdminRequest request;
-    proto::CreateVolumes& body = *request.mutable_create_volumes();
-    body.add_names(input->name());
-    body.set_size_bytes(input->size_bytes());
-    body.set_consistency_group(input->consistency_group());
-    body.set_if_not_exists(input->if_not_exists());
-    if (!input->source_volume().empty() || !input->source_snapshot().empty()) {
-      body.mutable_origin()->set_volume(input->source_volume());
-      body.mutable_origin()->set_snapshot(input->source_snapshot());
-    }
-    return run_request(*context, *input, std::move(request), *response);
+  Status StreamedCreateVolume(ServerContext* context,
+                              Stream<v1::CreateVolumeRequest, v1::Volume>* stream) override {
+    return run_change(*context, *stream);
   }
 
   Status GetVolume(ServerContext* context, const v1::GetVolumeRequest* input,
@@ -125,55 +184,42 @@ class ProvisioningService final : public v1::Provisioning::Service {
     }
     proto::AdminRequest request;
     request.mutable_list_volumes()->set_name(input->name());
-    return run_request(*context, *input, std::move(request), *response);
+    return run_query(*context, std::move(request), *response);
   }
 
   Status ListVolumes(ServerContext* context, const v1::ListVolumesRequest* input,
                      v1::ListVolumesResponse* response) override {
     proto::AdminRequest request;
     select_page(*input, *request.mutable_list_volumes()->mutable_page());
-    return run_request(*context, *input, std::move(request), *response);
+    return run_query(*context, std::move(request), *response);
   }
 
-  Status ResizeVolume(ServerContext* context, const v1::ResizeVolumeRequest* input,
-                      v1::Volume* response) override {
-    proto::AdminRequest request;
-    request.mutable_resize_volume()->set_name(input->name());
-    request.mutable_resize_volume()->set_size_bytes(input->size_bytes());
-    return run_request(*context, *input, std::move(request), *response);
+  Status StreamedResizeVolume(ServerContext* context,
+                              Stream<v1::ResizeVolumeRequest, v1::Volume>* stream) override {
+    return run_change(*context, *stream);
   }
 
-  Status DeleteVolume(ServerContext* context, const v1::DeleteVolumeRequest* input,
-                      v1::DeleteVolumeResponse* response) override {
-    proto::AdminRequest request;
-    request.mutable_delete_volumes()->add_names(input->name());
-    request.mutable_delete_volumes()->set_if_exists(input->if_exists());
-    return run_request(*context, *input, std::move(request), *response);
+  Status StreamedDeleteVolume(
+      ServerContext* context,
+      Stream<v1::DeleteVolumeRequest, v1::DeleteVolumeResponse>* stream) override {
+    return run_change(*context, *stream);
   }
 
-  Status AttachVolume(ServerContext* context, const v1::AttachVolumeRequest* input,
-                      v1::AttachVolumeResponse* response) override {
-    proto::AdminRequest request;
-    request.mutable_attach_volumes()->add_names(input->name());
-    request.mutable_attach_volumes()->set_gateway(input->gateway());
-    request.mutable_attach_volumes()->set_forget_clients(input->forget_clients());
-    return run_request(*context, *input, std::move(request), *response);
+  Status StreamedAttachVolume(
+      ServerContext* context,
+      Stream<v1::AttachVolumeRequest, v1::AttachVolumeResponse>* stream) override {
+    return run_change(*context, *stream);
   }
 
-  Status DetachVolume(ServerContext* context, const v1::DetachVolumeRequest* input,
-                      v1::DetachVolumeResponse* response) override {
-    proto::AdminRequest request;
-    request.mutable_detach_volumes()->add_names(input->name());
-    request.mutable_detach_volumes()->set_force(input->force());
-    return run_request(*context, *input, std::move(request), *response);
+  Status StreamedDetachVolume(
+      ServerContext* context,
+      Stream<v1::DetachVolumeRequest, v1::DetachVolumeResponse>* stream) override {
+    return run_change(*context, *stream);
   }
 
-  Status CreateSnapshot(ServerContext* context, const v1::CreateSnapshotRequest* input,
-                        v1::Snapshot* response) override {
-    proto::AdminRequest request;
-    select_snapshot(*input, *request.mutable_create_snapshots());
-    request.mutable_create_snapshots()->set_if_not_exists(input->if_not_exists());
-    return run_request(*context, *input, std::move(request), *response);
+  Status StreamedCreateSnapshot(ServerContext* context,
+                                Stream<v1::CreateSnapshotRequest, v1::Snapshot>* stream) override {
+    return run_change(*context, *stream);
   }
 
   Status ListSnapshots(ServerContext* context, const v1::ListSnapshotsRequest* input,
@@ -181,40 +227,55 @@ class ProvisioningService final : public v1::Provisioning::Service {
     proto::AdminRequest request;
     request.mutable_list_snapshots()->set_volume(input->volume());
     select_page(*input, *request.mutable_list_snapshots()->mutable_page());
-    return run_request(*context, *input, std::move(request), *response);
+    return run_query(*context, std::move(request), *response);
   }
 
-  Status DeleteSnapshot(ServerContext* context, const v1::DeleteSnapshotRequest* input,
-                        v1::DeleteSnapshotResponse* response) override {
-    proto::AdminRequest request;
-    select_snapshot(*input, *request.mutable_delete_snapshots());
-    request.mutable_delete_snapshots()->set_if_exists(input->if_exists());
-    return run_request(*context, *input, std::move(request), *response);
+  Status StreamedDeleteSnapshot(
+      ServerContext* context,
+      Stream<v1::DeleteSnapshotRequest, v1::DeleteSnapshotResponse>* stream) override {
+    return run_change(*context, *stream);
   }
 
-  Status ListTenants(ServerContext* context, const v1::ListTenantsRequest* input,
+  Status ListTenants(ServerContext* context, const v1::ListTenantsRequest* /*input*/,
                      v1::ListTenantsResponse* response) override {
     proto::AdminRequest request;
     request.mutable_list_tenants();
-    return run_request(*context, *input, std::move(request), *response);
+    return run_query(*context, std::move(request), *response);
   }
 
-  Status GetStatus(ServerContext* context, const v1::GetStatusRequest* input,
+  Status GetStatus(ServerContext* context, const v1::GetStatusRequest* /*input*/,
                    v1::Status* response) override {
     proto::AdminRequest request;
     request.mutable_get_status();
-    return run_request(*context, *input, std::move(request), *response);
+    return run_query(*context, std::move(request), *response);
   }
 
  private:
-  Status run_request(const ServerContext& context, [[maybe_unused]] const auto& input,
-                     proto::AdminRequest request, auto& response) {
-    if constexpr (requires { input.request_id(); }) {
+  template <typename Request, typename Response>
+  Status run_change(ServerContext& context, Stream<Request, Response>& stream) {
+    const auto receive_request = [&]() -> std::optional<proto::AdminRequest> {
+      Request input;
+      if (!stream.Read(&input)) {
+        return std::nullopt;
+      }
+      proto::AdminRequest request = convert_request(input);
       request.set_retry_key(input.request_id());
+      if constexpr (requires { input.id(); }) {
+        request.set_subject_id(input.id());
+      }
+      return request;
+    };
+    proto::AdminReply reply;
+    Status status = forwarder_.forward_change(context, receive_request, reply);
+    if (status.ok()) {
+      Response response;
+      fill_response(reply, response);
+      stream.WriteLast(response, {});
     }
-    if constexpr (requires { input.id(); }) {
-      request.set_subject_id(input.id());
-    }
+    return status;
+  }
+
+  Status run_query(const ServerContext& context, proto::AdminRequest request, auto& response) {
     proto::AdminReply reply;
     Status status = forwarder_.forward_request(context, std::move(request), reply);
     fill_response(reply, response);

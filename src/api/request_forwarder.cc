@@ -8,6 +8,9 @@ namespace steadydisk::api {
 namespace {
 
 constexpr Duration kCancellationCheckInterval = 100ms;
+// A silent client without a deadline would keep its admission. The manager remembers deleted names
+// for longer.
+constexpr Duration kReceiveTimeout = 10s;
 
 // Lets the event loop check a call, whose context ends when its gRPC thread returns.
 class CallMonitor {
@@ -33,33 +36,84 @@ class CallMonitor {
 RequestForwarder::RequestForwarder(UringEventLoop& loop, Runtime runtime,
                                    std::vector<std::string> manager_addresses,
                                    Authenticator& authenticator)
-    : loop_(loop), client_(runtime, std::move(manager_addresses)), authenticator_(authenticator) {}
+    : loop_(loop), authenticator_(authenticator), client_(runtime, std::move(manager_addresses)) {}
 
 grpc::Status RequestForwarder::forward_request(const grpc::ServerContext& context,
                                                proto::AdminRequest request,
                                                proto::AdminReply& reply) {
+  const auto admission = admit_call(context);
+  if (!admission) {
+    return admission.error();
+  }
+  *request.mutable_caller() = **admission;
+  return send_request(context, *admission, std::move(request), reply);
+}
+
+grpc::Status RequestForwarder::forward_change(
+    grpc::ServerContext& context,
+    absl::FunctionRef<std::optional<proto::AdminRequest>()> receive_request,
+    proto::AdminReply& reply) {
+  const auto admission = admit_call(context);
+  if (!admission) {
+    return admission.error();
+  }
+  proto::AdminRequest clock_request;
+  clock_request.mutable_get_catalog_clock();
+  proto::AdminReply clock_reply;
+  // A manager of release 0.1.0 has no clock.
+  if (grpc::Status status = send_request(context, *admission, clock_request, clock_reply);
+      !status.ok() && status.error_code() != grpc::UNIMPLEMENTED) {
+    return status;
+  }
+  auto reception = std::async(std::launch::async, receive_request);
+  if (reception.wait_for(kReceiveTimeout) != std::future_status::ready) {
+    context.TryCancel();
+  }
+  std::optional<proto::AdminRequest> request = reception.get();
+  if (!request) {
+    return {grpc::INTERNAL, "the call has no valid request"};
+  }
+  if (clock_reply.has_catalog_clock()) {
+    *request->mutable_issue_clock() = clock_reply.catalog_clock();
+  }
+  *request->mutable_caller() = **admission;
+  return send_request(context, *admission, std::move(*request), reply);
+}
+
+tl::expected<RequestForwarder::Admission, grpc::Status> RequestForwarder::admit_call(
+    const grpc::ServerContext& context) {
   const Result<PeerIdentity> identity = authenticator_.identify_caller(context);
   if (!identity) {
-    return {grpc::UNAUTHENTICATED, identity.error().message};
+    return tl::unexpected(grpc::Status(grpc::UNAUTHENTICATED, identity.error().message));
   }
-  const std::string caller = identity->format_identity();
-  if (!admit_request(caller)) {
-    return {grpc::UNAVAILABLE,
-            fmt::format("too many concurrent requests: the limits are {} for {}, and {} in total",
-                        kMaxRequestsPerCaller, caller, kMaxRequests)};
+  const std::string name = identity->format_identity();
+  if (!admit_request(name)) {
+    return tl::unexpected(grpc::Status(
+        grpc::UNAVAILABLE,
+        fmt::format("too many concurrent requests: the limits are {} for {}, and {} in total",
+                    kMaxRequestsPerCaller, name, kMaxRequests)));
   }
-  request.mutable_caller()->set_role(std::string(get_role_name(identity->role)));
-  request.mutable_caller()->set_name(identity->name);
-  request.mutable_caller()->set_serial_number(identity->serial_number);
+  auto caller = std::make_unique<proto::Caller>();
+  caller->set_role(std::string(get_role_name(identity->role)));
+  caller->set_name(identity->name);
+  caller->set_serial_number(identity->serial_number);
+  return Admission(caller.release(), [this, name](const proto::Caller* released) {
+    release_request(name);
+    delete released;
+  });
+}
 
+grpc::Status RequestForwarder::send_request(const grpc::ServerContext& context, Admission admission,
+                                            proto::AdminRequest request, proto::AdminReply& reply) {
   const auto promise = std::make_shared<std::promise<Result<proto::AdminReply>>>();
   std::future<Result<proto::AdminReply>> future = promise->get_future();
   const auto monitor = std::make_shared<CallMonitor>(context);
-  loop_.post([this, caller, promise, monitor, request = std::move(request)]() mutable {
+  loop_.post([this, admission = std::move(admission), promise, monitor,
+              request = std::move(request)]() mutable {
     client_.send_request(
         std::move(request),
-        [this, caller, promise](Result<proto::AdminReply> result) {
-          release_request(caller);
+        [admission = std::move(admission), promise](Result<proto::AdminReply> result) mutable {
+          admission.reset();
           promise->set_value(std::move(result));
         },
         [monitor] { return monitor->check_cancellation(); });

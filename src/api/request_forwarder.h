@@ -1,7 +1,10 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <mutex>
+#include <optional>
 
 #include "admin/admin_client.h"
 #include "api/authenticator.h"
@@ -26,18 +29,30 @@ class RequestForwarder {
   // sent again. Thread-safe.
   grpc::Status forward_request(const grpc::ServerContext& context, proto::AdminRequest request,
                                proto::AdminReply& reply);
+  // The same for a change. It reads the catalog's clock before `receive_request`, which blocks, so
+  // the change is ordered by a moment at which its client was still sending it.
+  grpc::Status forward_change(
+      grpc::ServerContext& context,
+      absl::FunctionRef<std::optional<proto::AdminRequest>()> receive_request,
+      proto::AdminReply& reply);
 
  private:
+  // Is released when its last copy is destroyed.
+  using Admission = std::shared_ptr<const proto::Caller>;
+
+  tl::expected<Admission, grpc::Status> admit_call(const grpc::ServerContext& context);
+  grpc::Status send_request(const grpc::ServerContext& context, Admission admission,
+                            proto::AdminRequest request, proto::AdminReply& reply);
   bool admit_request(const std::string& caller);
   void release_request(const std::string& caller);
 
   UringEventLoop& loop_;
-  AdminClient client_;
   Authenticator& authenticator_;
   std::mutex mutex_;
   // Until the manager's reply, also if the call is cancelled after it has been sent.
   std::map<std::string, int> request_counts_;  // By caller.
   int total_request_count_ = 0;
+  AdminClient client_;  // Its pending requests hold admissions.
 };
 
 }  // namespace steadydisk::api

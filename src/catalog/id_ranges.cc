@@ -79,6 +79,15 @@ void adopt_id_runs(proto::ClusterRecord& cluster, std::vector<uint64_t> ids) {
   }
 }
 
+bool has_many_unknown_ranges(const proto::ClusterRecord& cluster) {
+  return cluster.unknown_ids_size() > kMaxUnknownRangeCount / 2;
+}
+
+void drop_oldest_unknown_ranges(proto::ClusterRecord& cluster) {
+  cluster.mutable_unknown_ids()->DeleteSubrange(
+      0, std::max(0, cluster.unknown_ids_size() - kMaxUnknownRangeCount / 2));
+}
+
 void abandon_unrecorded_ids(proto::ClusterRecord& cluster) {
   if (cluster.first_unrecorded_id() != 0) {
     // An older release keeps the field, and may have added ranges above it.

@@ -28,6 +28,11 @@ void skip_unknown_ids(proto::ClusterRecord& cluster, uint64_t highest_foreign_id
 // that lacks a record may exist.
 void adopt_id_runs(proto::ClusterRecord& cluster, std::vector<uint64_t> ids);
 
+// True well before the limit at which skip_unknown_ids() makes issued ids unknown.
+bool has_many_unknown_ranges(const proto::ClusterRecord& cluster);
+// Makes that false. No copy that lacks a record may exist.
+void drop_oldest_unknown_ranges(proto::ClusterRecord& cluster);
+
 // Marks the ids as unknown whose records a later transaction may have written.
 void abandon_unrecorded_ids(proto::ClusterRecord& cluster);
 

@@ -15,14 +15,21 @@ constexpr Duration kMaxPollInterval = 250ms;
 
 Result<> check_revert_target(const proto::VolumeInfo& volume, const proto::SnapshotInfo& snapshot) {
   const std::string name = snapshot.volume() + "@" + snapshot.name();
-  // Managers before release 0.2.1 report no ids. A snapshot is newer than its own volume.
-  const bool has_other_id =
-      snapshot.id() != 0 &&
-      (volume.id() > snapshot.id() ||
-       (volume.revert_snapshot_id() != 0 && volume.revert_snapshot_id() != snapshot.id()));
-  if (has_other_id || (volume.has_copy() && volume.copy().snapshot() != name)) {
+  // Managers before release 0.2.1 report no ids or epochs. A snapshot is newer than its own volume.
+  // A catalog restore can change its name, but not its epoch.
+  const bool has_epochs = snapshot.epoch() != 0 && volume.revert_epoch() != 0;
+  if ((snapshot.id() != 0 && volume.id() > snapshot.id()) ||
+      (has_epochs ? volume.revert_epoch() != snapshot.epoch()
+                  : volume.has_copy() && volume.copy().snapshot() != name)) {
     return make_error(ErrorCode::kFailedPrecondition,
-                      "another request has replaced the revert of volume '{}' to '{}'",
+                      "another request has replaced the revert of volume '{}' to '{}', or a "
+                      "catalog restore has lost it",
+                      volume.name(), name);
+  }
+  if (snapshot.epoch() != 0 && volume.id() != 0 && !has_epochs && !volume.has_copy()) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the catalog has no record of the revert of volume '{}' to '{}', as after a "
+                      "restore; repeat the command",
                       volume.name(), name);
   }
   return {};

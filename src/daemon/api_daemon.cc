@@ -42,6 +42,9 @@ Result<> ApiDaemon::run_daemon() const {
           .AddListeningPort(listen_address, authenticator.make_server_credentials())
           .AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0)
           .AddChannelArgument(GRPC_ARG_MAX_CONCURRENT_STREAMS, api::RequestForwarder::kMaxRequests)
+          // A client can then send only the 5-byte prefix of a request before its handler reads.
+          .AddChannelArgument(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, 5)
+          .AddChannelArgument(GRPC_ARG_HTTP2_BDP_PROBE, 0)
           .SetMaxReceiveMessageSize(kMaxRequestBytes)
           .RegisterService(service.get())
           .BuildAndStart();

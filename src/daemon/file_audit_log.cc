@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <sys/stat.h>
 
+#include "daemon/audit_reserve.h"
 #include "posix/descriptor.h"
 
 namespace steadydisk {
@@ -99,15 +100,32 @@ void FileAuditLog::append_record(AuditRecord record, Callback<Result<>> on_done)
 }
 
 void FileAuditLog::write_batches(const std::stop_token& stop_token) {
+  AuditReserve reserve;
   std::unique_lock lock(mutex_);
   while (condition_.wait(lock, stop_token, [this] { return !queue_.empty(); })) {
     std::vector<Entry> entries = std::exchange(queue_, {});
     lock.unlock();
+    // After an error, as for standard error, every field is the maximum.
+    std::error_code ignored_error;
+    reserve.set_available_bytes(
+        std::filesystem::space(path_.has_parent_path() ? path_.parent_path() : path_, ignored_error)
+            .available);
     std::string text;
-    for (const Entry& entry : entries) {
-      text += format_record(entry.time, entry.record);
+    std::vector<Entry> admitted_entries;
+    std::vector<Entry> refused_entries;
+    for (Entry& entry : entries) {
+      const std::string line = format_record(entry.time, entry.record);
+      const bool is_admitted = reserve.admit_record(entry.record, line.size());
+      text += is_admitted ? line : "";
+      (is_admitted ? admitted_entries : refused_entries).push_back(std::move(entry));
     }
-    complete_entries(std::move(entries), append_text(path_, std::move(text)));
+    if (!refused_entries.empty()) {
+      complete_entries(std::move(refused_entries),
+                       make_error(ErrorCode::kNoSpace,
+                                  "the audit log's file system is nearly full, and the caller has "
+                                  "used its share of the rest"));
+    }
+    complete_entries(std::move(admitted_entries), append_text(path_, std::move(text)));
     lock.lock();
   }
 }

@@ -53,7 +53,8 @@ void CatalogRestorer::handle_message(ConnectionId id, const proto::ToManager& me
     if (message.has_register_node()) {
       inventory_.registrations[message.register_node().store_id()] = message.register_node();
     }
-    reply.mutable_inventory_request();
+    partial_inventories_.erase(id);
+    reply.mutable_inventory_request()->set_accepts_parts(true);
     server_.send_message(id, reply);
   } else if (message.admin_request().has_get_status()) {
     // Other requests wait: their clients repeat them to the next leader.
@@ -66,19 +67,31 @@ void CatalogRestorer::handle_message(ConnectionId id, const proto::ToManager& me
     server_.send_message(id, reply);
   } else if (const auto registration = registrations_.find(id);
              registration != registrations_.end()) {
-    record_inventory(registration->second, message);
+    record_inventory(id, registration->second, message);
   }
 }
 
-void CatalogRestorer::record_inventory(const proto::ToManager& registration,
+void CatalogRestorer::record_inventory(ConnectionId id, const proto::ToManager& registration,
                                        const proto::ToManager& message) {
   bool is_new = false;
   if (registration.has_register_node() && message.has_node_inventory()) {
     const proto::RegisterNode& node = registration.register_node();
-    is_new = inventory_.nodes
-                 .insert_or_assign(node.store_id(),
-                                   ClusterInventory::Node{node, message.node_inventory()})
-                 .second;
+    is_new = !inventory_.nodes.contains(node.store_id());
+    const proto::NodeInventory& part = message.node_inventory();
+    proto::NodeInventory& whole = partial_inventories_[id];
+    whole.set_highest_node_id(std::max(whole.highest_node_id(), part.highest_node_id()));
+    whole.mutable_replicas()->MergeFrom(part.replicas());
+    if (part.has_more_parts() && !part.replicas().empty()) {
+      proto::FromManager request;
+      request.mutable_inventory_request()->set_accepts_parts(true);
+      request.mutable_inventory_request()->set_first_member_id(
+          part.replicas().rbegin()->member_id() + 1);
+      server_.send_message(id, request);
+    } else {
+      inventory_.nodes.insert_or_assign(node.store_id(),
+                                        ClusterInventory::Node{node, std::move(whole)});
+      partial_inventories_.erase(id);
+    }
   } else if (registration.has_register_gateway() && message.has_gateway_inventory()) {
     is_new =
         inventory_.gateways

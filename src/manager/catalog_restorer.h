@@ -19,10 +19,14 @@ class CatalogRestorer final : public ControlServer::Observer {
                   CatalogContents catalog, Callback<> on_done);
 
   void handle_message(ConnectionId id, const proto::ToManager& message) override;
-  void handle_close(ConnectionId id) override { registrations_.erase(id); }
+  void handle_close(ConnectionId id) override {
+    registrations_.erase(id);
+    partial_inventories_.erase(id);
+  }
 
  private:
-  void record_inventory(const proto::ToManager& registration, const proto::ToManager& message);
+  void record_inventory(ConnectionId id, const proto::ToManager& registration,
+                        const proto::ToManager& message);
   void write_catalog();
   void write_cleared_references(const CatalogContents& merged);
 
@@ -32,6 +36,7 @@ class CatalogRestorer final : public ControlServer::Observer {
   CatalogContents catalog_;
   Callback<> on_done_;
   std::map<ConnectionId, proto::ToManager> registrations_;
+  std::map<ConnectionId, proto::NodeInventory> partial_inventories_;
   ClusterInventory inventory_;
   Timer timer_;
 };

@@ -40,6 +40,7 @@ struct FakeStore {
   bool is_full = false;
   bool is_fill_stalled = false;
   uint64_t rebuild_bytes_per_heartbeat = 0;
+  bool refuses_creations = false;
 };
 
 class FakeNode {
@@ -89,7 +90,7 @@ class FakeNode {
       link_.send(reply);
     }
     for (const proto::CreateReplica& creation : message.node_commands().creations()) {
-      if (creation.start_count() == start_count_ &&
+      if (creation.start_count() == start_count_ && !store_.refuses_creations &&
           !store_.replicas.contains(creation.member_id()) &&
           !store_.spares.contains(creation.member_id())) {
         create_replica(creation);

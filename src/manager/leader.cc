@@ -158,6 +158,8 @@ void Leader::handle_node_heartbeat(ConnectionId id, const proto::NodeHeartbeat& 
     health_monitor_.record_heartbeat(*node, heartbeat);
     if (const auto evidence = find_mergeable_volume(state_, node->record.id(), heartbeat)) {
       start_restore(*evidence);
+    } else if (heartbeat.is_full_report() && heartbeat.failure().empty()) {
+      state_.record_complete_report(node->record.id());
     }
   }
 }

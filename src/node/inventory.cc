@@ -78,10 +78,22 @@ void add_catalog_versions(const StoredReplica& stored, proto::ReplicaReport& rep
   }
 }
 
-proto::NodeInventory collect_inventory(BlockStore& store, const NodeIdentity& identity) {
+proto::NodeInventory collect_inventory(BlockStore& store, const NodeIdentity& identity,
+                                       const proto::FromManager::InventoryRequest& request) {
+  // With the most snapshots, a part takes a fifth of a frame.
+  constexpr int kReplicasPerPart = 256;
+  std::vector<StoredReplica*> replicas = store.list_replicas();
+  std::ranges::sort(replicas, {}, &StoredReplica::get_member_id);
   proto::NodeInventory inventory;
   NodeId highest_node_id = identity.get_highest_peer_id();
-  for (const StoredReplica* stored : store.list_replicas()) {
+  for (const StoredReplica* stored : replicas) {
+    if (stored->get_member_id() < request.first_member_id()) {
+      continue;
+    }
+    if (request.accepts_parts() && inventory.replicas_size() == kReplicasPerPart) {
+      inventory.set_has_more_parts(true);
+      break;
+    }
     proto::ReplicaInventory& replica = *inventory.add_replicas();
     describe_replica(*stored, replica);
     highest_node_id = std::max(highest_node_id, replica.spare().node_id());

@@ -9,6 +9,7 @@ namespace steadydisk {
 void add_catalog_versions(const StoredReplica& stored, proto::ReplicaReport& report);
 
 // What the store knows of the catalog, for a manager whose own is old.
-proto::NodeInventory collect_inventory(BlockStore& store, const NodeIdentity& identity);
+proto::NodeInventory collect_inventory(BlockStore& store, const NodeIdentity& identity,
+                                       const proto::FromManager::InventoryRequest& request);
 
 }  // namespace steadydisk

@@ -164,7 +164,8 @@ void ManagerSession::handle_message(const proto::FromManager& message) {
     handle_commands(message.node_commands());
   } else if (message.has_inventory_request() && failure_.empty()) {
     proto::ToManager reply;
-    *reply.mutable_node_inventory() = collect_inventory(parts_.context.store, parts_.identity);
+    *reply.mutable_node_inventory() =
+        collect_inventory(parts_.context.store, parts_.identity, message.inventory_request());
     link_.send(reply);
   } else if (message.has_health_notice()) {
     handle_health_notice(message.health_notice());
@@ -195,15 +196,42 @@ void ManagerSession::handle_registered(const proto::NodeRegistered& registered) 
                  parts_.replicas.get_replicas().size());
   }
   if (identity.start_count != registered.start_count()) {
+    const bool is_renumbered = identity.node_id != 0 && identity.node_id != registered.node_id();
     identity.cluster_id = registered.cluster_id();
     identity.node_id = registered.node_id();
     identity.start_count = registered.start_count();
     identity.save_to(parts_.context.store);
     parts_.announcer.set_cluster_id(identity.cluster_id);
     parts_.context.node_id = identity.node_id;
+    if (is_renumbered && !adopt_node_id()) {
+      return;
+    }
   }
   is_registered_ = true;
   send_reports(true);
+}
+
+bool ManagerSession::adopt_node_id() {
+  const NodeIdentity& identity = parts_.identity;
+  // Each connection has announced the former id, to which the peer would send its replies.
+  for (const PeerAddress& peer : identity.peers) {
+    parts_.transport.set_peer_address(peer.node_id, peer.address);
+  }
+  // A member learns its node's id when it starts.
+  const bool needs_restart =
+      std::ranges::any_of(parts_.replicas.get_replicas(), [&](const auto& entry) {
+        return std::ranges::count(
+                   entry.second.get_applied_state().head.membership.list_all_voters(),
+                   Member{entry.first, identity.node_id}) > 0;
+      });
+  if (needs_restart) {
+    parts_.context.store.sync(restart_lifetime_.bind([this] {
+      on_refused_({ErrorCode::kFenced,
+                   fmt::format("the store has regained node_id={}; start the node again",
+                               parts_.identity.node_id)});
+    }));
+  }
+  return !needs_restart;
 }
 
 void ManagerSession::handle_commands(const proto::NodeCommands& commands) {

@@ -44,6 +44,8 @@ class ManagerSession {
   void send_registration();
   void handle_message(const proto::FromManager& message);
   void handle_registered(const proto::NodeRegistered& registered);
+  // Returns false if the process must end instead of reporting.
+  bool adopt_node_id();
   void handle_commands(const proto::NodeCommands& commands);
   void handle_health_notice(const proto::HealthNotice& notice);
   void handle_directory(const proto::DirectoryUpdate& update);
@@ -70,6 +72,7 @@ class ManagerSession {
   Timer report_timer_;
   PeerProber prober_{parts_.context.runtime, parts_.identity};
   bool is_slow_ = false;  // By the manager's last notice.
+  Lifetime restart_lifetime_;
   Lifetime connection_lifetime_;
   ManagerLink link_;
 };

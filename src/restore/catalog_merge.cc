@@ -32,6 +32,7 @@ class CatalogMerge {
                            merge_volume(entry->second, evidence, unix_seconds);
       entry = is_kept ? std::next(entry) : volumes_.erase(entry);
     }
+    complete_joint_reverts(volumes_);
     merge_origins();
     detach_unknown_volumes();
     name_volumes();

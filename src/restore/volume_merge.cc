@@ -5,6 +5,7 @@
 #include <set>
 
 #include "catalog/id_ranges.h"
+#include "catalog/revert_grants.h"
 #include "group/layout.h"
 #include "group/log_entry.h"
 #include "restore/unique_name.h"
@@ -262,6 +263,30 @@ const proto::SnapshotRecord* find_unfinished_revert(const VolumeRecords& records
              : nullptr;
 }
 
+// A waiting `snapshot revert` compares the epoch with that of its own snapshot.
+void set_latest_revert(proto::VolumeRecord& volume, uint64_t epoch) {
+  proto::LatestRevert& revert = *volume.mutable_attachment_stamp()->mutable_latest_revert() = {};
+  revert.set_request_id(volume.revert_request_id());
+  revert.set_snapshot_epoch(epoch);
+  if (epoch != 0) {
+    volume.clear_is_revert_aborted();
+  }
+}
+
+// For a volume whose groups have a later grant than the record.
+void merge_latest_revert(proto::VolumeRecord& volume, const VolumeEvidence& evidence,
+                         uint64_t grant) {
+  uint64_t epoch = 0;
+  for (const auto& [index, group] : evidence.groups) {
+    epoch = std::max(epoch, group.newest->grant() == grant ? group.newest->revert_epoch() : 0);
+  }
+  set_latest_revert(volume, epoch);
+  if (epoch != 0 && is_started_grant(grant)) {
+    volume.mutable_merged_joint_revert()->set_grant(grant);
+    volume.mutable_merged_joint_revert()->set_snapshot_epoch(epoch);
+  }
+}
+
 // Such a member keeps its entries until a primary reaches it, which may need a leading manager.
 void record_superseded_logs(proto::VolumeRecord& volume, const VolumeEvidence& evidence) {
   volume.clear_superseded_log_hashes();
@@ -315,12 +340,16 @@ void merge_attachment(VolumeRecords& records, const VolumeEvidence& evidence, bo
       highest_grant <= volume.grant() + (volume.standby_gateway().empty() ? 0 : 1)) {
     return;
   }
+  if (highest_grant > volume.grant()) {
+    merge_latest_revert(volume, evidence, highest_grant);
+  }
   end_operations(volume);
   if (owner == nullptr) {
     // A revert continues under its own grant, so it cannot undo a later writer's data. Without a
     // quorum, a higher grant could abandon a revert that only the silent members know.
     const proto::SnapshotRecord* revert = find_unfinished_revert(records, evidence, highest_grant);
-    const bool keeps_grant = revert != nullptr || volume.has_incomplete_merge();
+    const bool keeps_grant =
+        revert != nullptr || volume.has_incomplete_merge() || is_prepared_grant(highest_grant);
     volume.set_grant(highest_grant + (keeps_grant ? 0 : kGrantMargin));
     volume.set_is_fence_pending(true);
     if (revert != nullptr) {
@@ -388,11 +417,37 @@ bool merge_volume(VolumeRecords& records, const VolumeEvidence& evidence, int64_
     volume.mutable_incomplete_merge()->set_lacks_groups(lacks_groups);
   }
   merge_snapshots(records, evidence, recorded_epoch, unix_seconds);
+  const uint64_t recorded_import_version = volume.import_version();
   merge_import(records, evidence, was_incomplete);
   merge_attachment(records, evidence, was_incomplete);
+  // An attach or a migration raises that version before a gateway gets the next grant.
+  if (volume.import_version() != recorded_import_version && volume.standby_gateway().empty()) {
+    volume.set_lost_standby_grant(volume.grant() + 1);
+  }
   merge_limits(volume, evidence);
   record_superseded_logs(volume, evidence);
   return true;
+}
+
+void complete_joint_reverts(std::map<uint64_t, VolumeRecords>& volumes) {
+  std::map<uint64_t, uint64_t> epochs;  // By started grant.
+  for (const auto& [id, records] : volumes) {
+    const proto::VolumeRecord::JointRevert& revert = records.volume.merged_joint_revert();
+    epochs[revert.grant()] = revert.snapshot_epoch();
+  }
+  for (auto& [id, records] : volumes) {
+    proto::VolumeRecord& volume = records.volume;
+    const auto started = epochs.find(get_started_grant(volume.grant()));
+    if (is_prepared_grant(volume.grant()) && started != epochs.end() &&
+        records.snapshots.contains(started->second)) {
+      const auto& [grant, epoch] = *started;
+      volume.set_grant(grant);
+      volume.set_is_fence_pending(true);
+      volume.mutable_revert()->set_volume_id(id);
+      volume.mutable_revert()->set_name(records.snapshots.at(epoch).name());
+      set_latest_revert(volume, epoch);
+    }
+  }
 }
 
 void presume_groups_ready(VolumeRecords& records) {

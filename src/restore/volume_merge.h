@@ -13,4 +13,7 @@ bool merge_volume(VolumeRecords& records, const VolumeEvidence& evidence, int64_
 // because they may have been placed again first.
 void presume_groups_ready(VolumeRecords& records);
 
+// Starts the revert in each volume that is prepared for one which has started in another.
+void complete_joint_reverts(std::map<uint64_t, VolumeRecords>& volumes);
+
 }  // namespace steadydisk

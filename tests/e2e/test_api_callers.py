@@ -3,6 +3,7 @@
 import contextlib
 import shutil
 import socket
+import time
 from pathlib import Path
 from typing import Callable, Iterator
 
@@ -39,6 +40,24 @@ def test_cancelled_call_is_not_sent_after_a_partition(secure: ApiCluster) -> Non
     # The daemon would have sent the deletion before this request.
     client.retry_call("CreateVolume", request_id="3", name="later", size_bytes=MIB)
     assert [volume.name for volume in client.list_items("volumes")] == ["db", "later"]
+
+
+def test_call_that_is_delayed_before_the_daemon_undoes_no_later_one(secure: ApiCluster) -> None:
+    relay = Relay(secure.stack, "%s:%d" % secure.addresses["api"])
+    host, port = relay.address.rsplit(":", 1)
+    client = ApiClient((host, int(port)), secure.issue_credential("admin", "platform"))
+    secure.stack.callback(client.channel.close)
+    client.call_method("CreateVolume", name="db", size_bytes=MIB)
+    time.sleep(0.5)  # The connection becomes idle, so the next chunk is the call.
+
+    relay.pause_pattern = b"\x17\x03\x03"  # Each TLS record starts with it.
+    call = client.start_call("DeleteVolume", timeout=1, request_id="1", name="db")
+    assert call.code().name == "DEADLINE_EXCEEDED"
+    secure.cluster.run_command("volume", "delete", "db")
+    secure.cluster.run_command("volume", "create", "db", "--size", MIB)
+    relay.forwarding.set()  # Delivers the call, and holds its cancellation.
+    time.sleep(1)
+    assert [volume["name"] for volume in secure.cluster.query_json("volume", "list")] == ["db"]
 
 
 def test_destructive_call_needs_a_request_id_or_the_id_of_its_object(secure: ApiCluster) -> None:

@@ -5,6 +5,19 @@
 #include "base/rare_path.h"
 
 namespace steadydisk {
+namespace {
+
+// The drain may need the claimant's host. If a group needs its id, NodeIdReclaimer returns it
+// later.
+constexpr Duration kClaimTimeout = 60s;
+
+// True if the store of `node` has no member that its peers address by the node's id.
+bool can_yield_id(const NodeState& node, const std::string& claimant_name) {
+  return node.record.is_replaced() || node.record.name() == claimant_name ||
+         (node.is_up() && node.replicas.empty() && node.creation_request_times.empty());
+}
+
+}  // namespace
 
 NodeState* NodeIdAllocator::allocate_node(const proto::RegisterNode& request, Duration wait_time,
                                           absl::FunctionRef<void(NodeState&)> disconnect) {
@@ -12,8 +25,9 @@ NodeState* NodeIdAllocator::allocate_node(const proto::RegisterNode& request, Du
     return confirm_node_count(request.name(), wait_time) ? &state_.add_node() : nullptr;
   }
   NodeState& node = state_.get_node(request.node_id());
-  if (!vacate_node(node, request.name())) {
-    return nullptr;
+  if (!can_yield_id(node, request.name())) {
+    reclaimer_.request_drain(node);
+    return wait_time < kClaimTimeout ? nullptr : &state_.add_node();
   }
   count_rare_path<"manager.node_id_reclaimed">();
   disconnect(node);
@@ -21,7 +35,6 @@ NodeState* NodeIdAllocator::allocate_node(const proto::RegisterNode& request, Du
   const NodeId new_id = moved.id();
   moved = node.record;
   moved.set_id(new_id);
-  moved.clear_is_draining();
   moved.set_is_replaced(moved.is_replaced() || moved.name() == request.name());
   // A node adopts an id with a new start count. The claimant's counts continue above the former
   // holder's, so it creates none of that store's members.
@@ -63,23 +76,6 @@ bool NodeIdAllocator::confirm_node_count(const std::string& name, Duration wait_
     spdlog::info("node '{}' joins once other nodes have registered with this manager", name);
   }
   return is_node_count_confirmed_;
-}
-
-// Returns true once the store of `node` has no member that its peers address by the node's id.
-bool NodeIdAllocator::vacate_node(NodeState& node, const std::string& claimant_name) {
-  if (node.record.is_replaced() || node.record.name() == claimant_name ||
-      (node.is_up() && node.replicas.empty() && node.requested_member_ids.empty())) {
-    return true;
-  }
-  if (!node.record.is_draining()) {
-    spdlog::warn(
-        "node '{}' had node_id={} before a catalog restore, and joins once node '{}' has "
-        "been drained",
-        claimant_name, node.record.id(), node.record.name());
-    node.record.set_is_draining(true);
-    state_.get_writer().put_record(node.record);
-  }
-  return false;
 }
 
 }  // namespace steadydisk

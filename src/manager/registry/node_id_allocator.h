@@ -3,7 +3,7 @@
 #include <set>
 #include <string>
 
-#include "manager/state/cluster_state.h"
+#include "manager/registry/node_id_reclaimer.h"
 
 namespace steadydisk {
 
@@ -11,7 +11,8 @@ namespace steadydisk {
 // issue one again, and a store that had it first must get it back.
 class NodeIdAllocator {
  public:
-  explicit NodeIdAllocator(ClusterState& state) : state_(state) {}
+  NodeIdAllocator(ClusterState& state, NodeIdReclaimer& reclaimer)
+      : state_(state), reclaimer_(reclaimer) {}
 
   // Returns the node for a store that the catalog does not list, or null if the store must wait.
   // A registered node whose id the store reclaims gets a new one, and `disconnect` is called first.
@@ -20,9 +21,9 @@ class NodeIdAllocator {
 
  private:
   bool confirm_node_count(const std::string& name, Duration wait_time);
-  bool vacate_node(NodeState& node, const std::string& claimant_name);
 
   ClusterState& state_;
+  NodeIdReclaimer& reclaimer_;
   bool is_node_count_confirmed_ = false;
   std::set<std::string> waiting_names_;  // Of new stores.
 };

@@ -18,6 +18,8 @@ constexpr size_t kMaxLabelLength = 255;
 constexpr int kMaxRecentStarts = 4;
 // Nodes that join together then cost each process a few updates, not one for each node.
 constexpr Duration kMinDirectoryInterval = 200ms;
+// A node does not answer a creation that its store refuses, and ignores a repeated one.
+constexpr Duration kCreationRetryInterval = 2s;
 
 // A session keeps its count even if a delayed registration of its predecessor has intervened. A
 // restored catalog may have a lower count than the session has got since.
@@ -246,6 +248,34 @@ void NodeRegistry::retire_node(NodeState& node) {
   context_.state.mark_node_dirty(node);
 }
 
+// Each store registers again, and adopts its new id with a start count above those of both ids. So
+// it creates no member that was assigned to the other.
+void NodeRegistry::exchange_node_ids(NodeState& first, NodeState& second) {
+  count_rare_path<"manager.node_ids_exchanged">();
+  spdlog::warn("node '{}' gets node_id={} back from node '{}', which gets node_id={}",
+               first.record.name(), second.record.id(), second.record.name(), first.record.id());
+  const uint64_t start_count = std::max(first.record.start_count(), second.record.start_count());
+  const NodeId first_id = first.record.id();
+  first.record.set_id(second.record.id());
+  second.record.set_id(first_id);
+  first.record.Swap(&second.record);
+  context_.state.get_writer().reserve_changes(2);
+  for (NodeState* node : {&first, &second}) {
+    proto::NodeRecord& record = node->record;
+    record.clear_recent_starts();
+    record.add_recent_starts()->set_count(start_count);
+    context_.state.get_writer().put_record(record);
+    context_.pool.set_node_address(record.id(), record.is_replaced() ? "" : record.address());
+    add_address(*node, directory_update_);
+    disconnect_node(*node);
+    node->presence = {};
+    context_.state.clear_reports(*node);
+    set_liveness(context_, *node, NodeState::Liveness::kDown);
+  }
+  directory_frame_.reset();
+  broadcast_directory_update();
+}
+
 void NodeRegistry::disconnect_node(NodeState& node) {
   context_.server.close_connection(node.presence.connection_id);
   node_ids_.erase(std::exchange(node.presence.connection_id, 0));
@@ -264,7 +294,8 @@ void NodeRegistry::admit_node(NodeState& node, ConnectionId id,
   node.deadline = context_.get_time() + 2 * context_.options.node_timeout;
 
   proto::NodeRecord& record = node.record;
-  const bool is_address_changed = record.address() != request.address() || record.is_replaced();
+  const bool is_address_changed = record.address() != request.address() || record.is_replaced() ||
+                                  record.id() != request.node_id();
   record.set_name(request.name());
   record.set_host(request.host());
   record.set_rack(request.rack());
@@ -275,6 +306,9 @@ void NodeRegistry::admit_node(NodeState& node, ConnectionId id,
   record.set_is_replaced(false);
   context_.state.get_writer().put_record(record);
   context_.pool.set_node_address(record.id(), record.address());
+  if (record.is_drained_for_id()) {
+    id_reclaimer_.schedule_tick();
+  }
 
   proto::FromManager message;
   proto::NodeRegistered& reply = *message.mutable_node_registered();
@@ -389,7 +423,7 @@ void NodeRegistry::record_report(NodeState& node, const proto::ReplicaReport& re
   const ReportedReplica previous =
       std::exchange(node.replicas[member.id], {report.group_id(), report.is_primary()});
   node.primary_count += int{report.is_primary()} - int{previous.is_primary};
-  node.requested_member_ids.erase(member.id);
+  node.creation_request_times.erase(member.id);
 
   GroupEntry* group = state.find_group(report.group_id());
   if (report.group_id() == 0) {
@@ -417,7 +451,10 @@ void NodeRegistry::record_report(NodeState& node, const proto::ReplicaReport& re
       }
       mark_reported_group(state, *group);
     }
-  } else if (!contains_member(group->dropped_members, member.id)) {
+    return;
+  }
+  id_reclaimer_.record_unlisted_member(*group, member);
+  if (!contains_member(group->dropped_members, member.id)) {
     group->dropped_members.push_back(member);
     mark_reported_group(state, *group);
   }
@@ -448,9 +485,15 @@ void NodeRegistry::handle_close(ConnectionId id) {
 
 void NodeRegistry::create_replica(const GroupEntry& group, const proto::MemberRecord& member) {
   NodeState& node = context_.state.get_node(member.node_id());
-  if (!node.has_full_report || !node.requested_member_ids.insert(member.id()).second) {
+  if (!node.has_full_report) {
     return;
   }
+  const Instant now = context_.get_time();
+  const auto [request, is_new] = node.creation_request_times.try_emplace(member.id(), now);
+  if (!is_new && now - request->second < kCreationRetryInterval) {
+    return;
+  }
+  request->second = now;
   proto::CreateReplica& creation =
       *get_commands(node, group.is_ready() ? kUrgent : kRoutine).add_creations();
   creation.set_group_id(group.record.id());
@@ -471,7 +514,7 @@ void NodeRegistry::create_replica(const GroupEntry& group, const proto::MemberRe
 
 void NodeRegistry::delete_replica(Member member) {
   NodeState& node = context_.state.get_node(member.node_id);
-  node.requested_member_ids.erase(member.id);
+  node.creation_request_times.erase(member.id);
   if (node.has_full_report && node.replicas.contains(member.id)) {
     get_commands(node).add_deletions()->set_member_id(member.id);
   }

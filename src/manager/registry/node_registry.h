@@ -29,7 +29,7 @@ class NodeRegistry {
 
   // Sends the address of every node to a node or gateway.
   void send_directory(ConnectionId id);
-  // Sends CreateReplica, once for each connection.
+  // Sends CreateReplica, unless it has recently been sent on this connection.
   void create_replica(const GroupEntry& group, const proto::MemberRecord& member);
   // Sends DeleteReplica for a member that the catalog has dropped, if its node has reported it.
   // Otherwise the node's next report leads here again.
@@ -50,6 +50,7 @@ class NodeRegistry {
   Result<> validate_registration(const proto::RegisterNode& request) const;
   Result<> validate_host_change(const NodeState& node, const std::string& host) const;
   void retire_node(NodeState& node);
+  void exchange_node_ids(NodeState& first, NodeState& second);
   void admit_node(NodeState& node, ConnectionId id, const proto::RegisterNode& request);
   void broadcast_directory_update();
   void record_report(NodeState& node, const proto::ReplicaReport& report);
@@ -62,7 +63,9 @@ class NodeRegistry {
   absl::flat_hash_map<ConnectionId, proto::FromManager> commands_;
   absl::btree_set<ConnectionId> due_connection_ids_;
   NodeBatcher batcher_;
-  NodeIdAllocator id_allocator_{context_.state};
+  NodeIdReclaimer id_reclaimer_{
+      context_, [this](NodeState& first, NodeState& second) { exchange_node_ids(first, second); }};
+  NodeIdAllocator id_allocator_{context_.state, id_reclaimer_};
   Timer flush_timer_;
   proto::FromManager directory_update_;          // The changes since the last broadcast.
   std::optional<ControlFrame> directory_frame_;  // Of every node.

@@ -68,7 +68,7 @@ void start_attachment(ClusterState& state, VolumeState& volume, const std::strin
   STEADYDISK_CHECK(record.gateway().empty() && !record.is_fence_pending(), "volume={} gateway={}",
                    record.name(), record.gateway());
   record.set_gateway(gateway_name);
-  record.set_grant(record.grant() + 1);
+  record.set_grant(get_unused_grant(volume));
   record.set_first_grant(record.grant());
   record.set_grant_without_handover(record.grant());
   state.save_volume(volume);
@@ -99,8 +99,7 @@ void revoke_attachment(ClusterState& state, VolumeState& volume) {
 void start_renewal(ClusterState& state, VolumeState& volume) {
   const bool lacks_handover =
       is_migrating(volume) || volume.record.grant_without_handover() == volume.record.grant();
-  volume.record.set_grant(
-      (is_migrating(volume) ? get_standby_grant(volume) : volume.record.grant()) + 1);
+  volume.record.set_grant(get_standby_grant(volume) + 1);  // As in revoke_attachment().
   volume.record.set_grant_without_handover(lacks_handover ? volume.record.grant() : 0);
   volume.record.clear_standby_gateway();
   volume.record.set_is_renewal_pending(true);

@@ -9,6 +9,15 @@ inline bool is_migrating(const VolumeState& volume) {
   return !volume.record.standby_gateway().empty();
 }
 inline uint64_t get_standby_grant(const VolumeState& volume) { return volume.record.grant() + 1; }
+// For a detached volume. It skips the grant of an attach that a catalog restore may have lost.
+inline uint64_t get_unused_grant(const VolumeState& volume) {
+  return std::max(volume.record.grant(), volume.record.lost_standby_grant()) + 1;
+}
+// True if a catalog restore may have lost a migration. A renewal fences its destination.
+inline bool may_have_lost_standby(const VolumeState& volume) {
+  return !volume.record.gateway().empty() && !is_migrating(volume) &&
+         volume.record.lost_standby_grant() == get_standby_grant(volume);
+}
 
 Result<> check_not_migrating(const VolumeState& volume);
 // Says what a pending fence or renewal waits for, for an error message.

@@ -76,8 +76,8 @@ struct NodeState {
 
   // For lookups only: the order of iteration is not deterministic.
   absl::flat_hash_map<MemberId, ReportedReplica> replicas;
-  absl::btree_set<MemberId> unknown_member_ids;    // Reported, but never issued by the catalog.
-  absl::btree_set<MemberId> requested_member_ids;  // CreateReplica is sent but unanswered.
+  absl::btree_set<MemberId> unknown_member_ids;  // Reported, but never issued by the catalog.
+  absl::btree_map<MemberId, Instant> creation_request_times;  // Of each unanswered CreateReplica.
   uint32_t primary_count = 0;
 
   absl::btree_set<GroupId> group_ids;        // With a voter or a retired member here.

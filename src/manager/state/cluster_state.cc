@@ -106,6 +106,44 @@ void ClusterState::request_restore() {
   writer_.put_record(cluster_);
 }
 
+bool ClusterState::are_all_copies_known() const {
+  return std::ranges::all_of(nodes_,
+                             [](const NodeState& node) {
+                               return node.record.is_replaced() ||
+                                      (node.has_full_report && node.failure.empty() &&
+                                       node.unknown_member_ids.empty());
+                             }) &&
+         std::ranges::all_of(
+             gateways_, [](const auto& entry) { return entry.second.unknown_volume_digest == 0; });
+}
+
+// With every copy known, an id that counts as issued cannot make a live copy look deleted.
+void ClusterState::record_complete_report(NodeId node_id) {
+  auto& silent_ids = *cluster_.mutable_silent_node_ids();
+  const auto entry = std::ranges::find(silent_ids, node_id);
+  const bool was_silent = entry != silent_ids.end();
+  if (was_silent) {
+    silent_ids.erase(entry);
+    writer_.put_record(cluster_);
+  }
+  if ((!was_silent && !has_many_unknown_ranges(cluster_)) || !are_all_copies_known()) {
+    return;
+  }
+  drop_oldest_unknown_ranges(cluster_);
+  std::vector<uint64_t> ids;
+  for (const NodeState& node : nodes_) {
+    for (const auto& [member_id, replica] : node.replicas) {
+      const GroupEntry* group = was_silent ? find_group(replica.group_id) : nullptr;
+      if (group != nullptr && !was_id_issued(member_id)) {
+        ids.insert(ids.end(), {group->volume->record.id(), replica.group_id, member_id});
+      }
+    }
+  }
+  std::erase_if(ids, [&](uint64_t id) { return was_id_issued(id); });
+  adopt_id_runs(cluster_, std::move(ids));
+  writer_.put_record(cluster_);
+}
+
 NodeState& ClusterState::add_node() {
   NodeState& node = nodes_.emplace_back();
   node.record.set_id(nodes_.size());
@@ -560,7 +598,7 @@ void ClusterState::clear_reports(NodeState& node) {
   }
   node.replicas.clear();
   node.unknown_member_ids.clear();
-  node.requested_member_ids.clear();
+  node.creation_request_times.clear();
   node.primary_count = 0;
 }
 

@@ -48,6 +48,8 @@ class ClusterState {
   bool was_id_issued(uint64_t id) const { return steadydisk::was_id_issued(cluster_, id); }
   // Makes the next leader merge the catalog with what the nodes and gateways hold.
   void request_restore();
+  // Call after a node's full report that needs no merge. See ClusterRecord.silent_node_ids.
+  void record_complete_report(NodeId node_id);
   // These keep a resent creation from undoing a user's deletion. See ClusterRecord.
   void record_volume_deletion(VolumeId id) {
     cluster_.set_highest_deleted_volume_id(std::max(id, cluster_.highest_deleted_volume_id()));
@@ -148,6 +150,7 @@ class ClusterState {
   Result<> finish_loading_volume(VolumeState& volume);
   void place_new_groups(VolumeState& volume, absl::FunctionRef<proto::GroupRecord()> place_group);
   void finish_group_allocation();
+  bool are_all_copies_known() const;
   void record_foreign_ids(const VolumeState& volume);
   void index_group(GroupEntry& group);
   void unindex_group(GroupEntry& group);

@@ -2,8 +2,10 @@
 
 #include <utility>
 
+#include "catalog/revert_grants.h"
 #include "group/layout.h"
 #include "manager/state/attachment_state.h"
+#include "manager/state/names.h"
 
 namespace steadydisk {
 namespace {
@@ -120,6 +122,42 @@ bool has_reported_quorum(const VolumeState& volume) {
 
 bool is_record_confirmed(const VolumeState& volume) {
   return !volume.record.has_incomplete_merge() && has_reported_quorum(volume);
+}
+
+// Every release stores this version and compares it with its catalog. The parity is kept.
+void add_rollback_evidence(ClusterState& state, VolumeState& volume) {
+  volume.record.set_import_version(volume.record.import_version() + 2);
+  state.request_snapshot_update(volume);
+}
+
+bool commit_rollback_evidence(ClusterState& state, VolumeState& volume, uint64_t& revision) {
+  if (revision == 0 && is_record_confirmed(volume)) {
+    add_rollback_evidence(state, volume);
+    revision = volume.snapshot_revision;
+  }
+  return revision != 0 && std::ranges::any_of(volume.groups, [&](const GroupEntry& group) {
+           return group.commits[GroupEntry::kSnapshots].committed >= revision;
+         });
+}
+
+Result<> check_merge_is_complete(const ClusterState& state) {
+  std::vector<std::string> names;
+  for (const NodeId id : state.get_cluster_record().silent_node_ids()) {
+    if (!state.get_node(id).record.is_replaced()) {
+      names.push_back(state.get_node(id).record.name());
+    }
+  }
+  if (names.size() >= 2) {
+    return make_error(ErrorCode::kUnavailable,
+                      "nodes {} have not reported since a catalog restore, and may hold volumes "
+                      "that the catalog lacks; start them, or use `node remove --force`",
+                      format_name_list(names));
+  }
+  return {};
+}
+
+bool is_revert_in_doubt(const ClusterState& state, const VolumeState& volume) {
+  return is_prepared_grant(volume.record.grant()) && count_silent_nodes(state) >= 2;
 }
 
 bool is_quorum_lost(const ClusterState& state, const VolumeState& volume) {

@@ -21,6 +21,20 @@ std::optional<std::string> find_mergeable_volume(const ClusterState& state, Node
 // committed entry is on one of them, so no epoch or grant above the record's has been committed.
 bool is_record_confirmed(const VolumeState& volume);
 
+// Has the volume's groups commit something by which a restored catalog notices that it is old.
+void add_rollback_evidence(ClusterState& state, VolumeState& volume);
+// The same for a task that polls. `revision` is zero at first. True once one group has the commit,
+// which suffices because is_record_confirmed() waits for all.
+bool commit_rollback_evidence(ClusterState& state, VolumeState& volume, uint64_t& revision);
+
+// Fails while two nodes that missed the last merge have yet to report. A volume that the catalog
+// lacks may then depend on them, or be a clone of any snapshot.
+Result<> check_merge_is_complete(const ClusterState& state);
+
+// True if the volume is prepared for a joint revert, whose start in another volume a restore may
+// have lost, and only silent nodes would report.
+bool is_revert_in_doubt(const ClusterState& state, const VolumeState& volume);
+
 // True if some group has fewer than two members, even if each silent node has one. The record then
 // cannot be confirmed, as for a volume that was deleted after the catalog's backup.
 bool is_quorum_lost(const ClusterState& state, const VolumeState& volume);

@@ -142,9 +142,4 @@ bool is_revert_aborted(const proto::VolumeRecord& volume) {
           stamp.latest_revert().request_id() == volume.revert_request_id());
 }
 
-uint64_t get_revert_snapshot_id(const proto::VolumeRecord& volume) {
-  const proto::LatestRevert& revert = volume.attachment_stamp().latest_revert();
-  return revert.request_id() == volume.revert_request_id() ? revert.snapshot_id() : 0;
-}
-
 }  // namespace steadydisk

@@ -30,7 +30,5 @@ proto::CopyProgress make_copy_progress(const ClusterState& state, const VolumeSt
 
 // These two allow for a revert by a manager of an earlier release, after a rollback.
 bool is_revert_aborted(const proto::VolumeRecord& volume);
-// Of the latest revert. Zero if unknown.
-uint64_t get_revert_snapshot_id(const proto::VolumeRecord& volume);
 
 }  // namespace steadydisk

@@ -77,6 +77,18 @@ class AdminTask {
   }
   // Precedes a new snapshot epoch or grant, which an old catalog would issue a second time.
   Outcome wait_for_confirmation(const VolumeState& volume, bool is_expired) const {
+    if (!is_revert_in_doubt(state_, volume)) {
+      return wait_for_reports(volume, is_expired);
+    }
+    return wait_or_fail(is_expired, [&] {
+      return fmt::format(
+          "a revert of volume '{}' was interrupted, and may have started in its "
+          "consistency group on nodes that are down; start those, or revert it again",
+          volume.record.name());
+    });
+  }
+  // The same for a revert, which ends such a doubt.
+  Outcome wait_for_reports(const VolumeState& volume, bool is_expired) const {
     if (is_record_confirmed(volume)) {
       return Result<>{};
     }
@@ -84,6 +96,24 @@ class AdminTask {
       return fmt::format("too few copies of volume '{}' have reported to this manager: {}",
                          volume.record.name(), describe_stalled_volume(state_, volume));
     });
+  }
+  // Precedes a grant to a gateway that has none. If that gateway stays silent, the groups would not
+  // show the grant, and a restored catalog would issue it again.
+  Outcome wait_for_grant_evidence(VolumeState& volume, bool is_expired) {
+    if (commit_rollback_evidence(state_, volume, evidence_revisions_[volume.record.id()])) {
+      return Result<>{};
+    }
+    return wait_or_fail(is_expired, [&] {
+      return fmt::format("volume '{}' is unavailable: {}", volume.record.name(),
+                         describe_stalled_volume(state_, volume));
+    });
+  }
+  // Precedes an unforced deletion. A restored catalog may lack what would refuse it.
+  Outcome wait_for_deletion_evidence(const VolumeState& volume, bool is_expired) const {
+    if (is_quorum_lost(state_, volume)) {
+      return Result<>{};
+    }
+    return wait_for_confirmation(volume, is_expired);
   }
   Outcome finish_after(const GatewayWait& wait, bool is_expired) const {
     return is_expired || wait.is_done(context_.get_time()) ? Outcome(Result<>{}) : std::nullopt;
@@ -97,6 +127,7 @@ class AdminTask {
 
  private:
   std::string subject_;
+  absl::btree_map<VolumeId, uint64_t> evidence_revisions_;
 };
 
 using AdminTasks = std::vector<std::unique_ptr<AdminTask>>;

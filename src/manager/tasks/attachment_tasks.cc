@@ -160,6 +160,9 @@ class AttachTask final : public AdminTask {
           return wait_or_fail(is_expired, [&] { return describe_pending_fence(state_, *peer); });
         }
       }
+      if (Outcome recorded = wait_for_grant_evidence(volume, is_expired); !recorded || !*recorded) {
+        return recorded;
+      }
       start_attachment(state_, volume, gateway_.name);
     }
     grant_ = volume.record.first_grant();

@@ -184,7 +184,11 @@ proto::VolumeInfo make_volume_info(const ClusterState& state, const VolumeState&
   *info.mutable_limits() = volume.record.limits();
   info.set_snapshot_count(volume.snapshots.size());
   info.set_is_revert_aborted(is_revert_aborted(volume.record));
-  info.set_revert_snapshot_id(get_revert_snapshot_id(volume.record));
+  if (const proto::LatestRevert& revert = volume.record.attachment_stamp().latest_revert();
+      revert.request_id() == volume.record.revert_request_id()) {
+    info.set_revert_snapshot_id(revert.snapshot_id());
+    info.set_revert_epoch(revert.snapshot_epoch());
+  }
   info.set_standby_gateway(volume.record.standby_gateway());
   if (volume.record.has_origin() || volume.record.has_revert()) {
     *info.mutable_copy() = make_copy_progress(state, volume);
@@ -217,6 +221,7 @@ proto::SnapshotInfo make_snapshot_info(const VolumeState& volume,
                                        const proto::SnapshotRecord& snapshot) {
   proto::SnapshotInfo info;
   info.set_id(snapshot.id());
+  info.set_epoch(snapshot.epoch());
   info.set_volume(volume.record.name());
   info.set_name(snapshot.name());
   info.set_size_bytes(snapshot.size_bytes());

@@ -23,7 +23,8 @@ Result<> check_migration(ClusterState& state, VolumeState& volume, const Request
     // After a success the caller ends the guest on one side, so the migration must have ended as
     // the request asks.
     const bool has_ended_as_requested = request.action() == Request::ABORT
-                                            ? record.abort_grant() == record.grant()
+                                            ? record.abort_grant() == record.grant() ||
+                                                  (request.force() && may_have_lost_standby(volume))
                                             : record.grant_without_handover() != record.grant();
     if (!is_migrating(volume) && !has_ended_as_requested) {
       return make_error(ErrorCode::kFailedPrecondition,
@@ -165,6 +166,9 @@ class MigrationTask final : public AdminTask {
       return allowed ? start_after_fences(volume, is_expired) : allowed;
     }
     if (!is_migrating(volume)) {
+      if (request_.action() == Request::ABORT) {
+        fence_lost_standby(volume);
+      }
       return Result<>{};
     }
     const std::string source_name = volume.record.gateway();
@@ -180,6 +184,14 @@ class MigrationTask final : public AdminTask {
     abort_check_.end_query();
     gateway_wait_.add_gateways(context_, {source_name, standby_name});
     return Result<>{};
+  }
+
+  void fence_lost_standby(VolumeState& volume) {
+    for (VolumeState* peer : state_.list_epoch_peers(volume)) {
+      if (may_have_lost_standby(*peer)) {
+        start_renewal(state_, *peer);
+      }
+    }
   }
 
   Outcome start_after_fences(VolumeState& volume, bool is_expired) {
@@ -200,12 +212,19 @@ class MigrationTask final : public AdminTask {
           return ended;
         }
       }
+      fence_lost_standby(volume);
       if (Outcome fenced = wait_for_fences(volume, is_expired); !fenced || !*fenced) {
         return fenced;
       }
       if (Outcome confirmed = wait_for_confirmation(volume, is_expired);
           !confirmed || !*confirmed) {
         return confirmed;
+      }
+      for (VolumeState* peer : peers) {
+        if (Outcome recorded = wait_for_grant_evidence(*peer, is_expired);
+            !recorded || !*recorded) {
+          return recorded;
+        }
       }
       start_migration(state_, volume, standby.name);
     }
@@ -289,6 +308,10 @@ class FenceGatewayTask final : public AdminTask {
       }
       // An earlier request has taken these from the gateway, which may still be writing to them.
       for (const auto& [name, volume] : state_.get_volumes()) {
+        if (!gateway_.is_up() && may_have_lost_standby(*volume)) {
+          volume->record.add_former_gateways(gateway_.name);
+          start_renewal(state_, *volume);
+        }
         if (std::ranges::count(volume->record.former_gateways(), gateway_.name) > 0 &&
             std::ranges::count(volume_ids_, volume->record.id()) == 0) {
           volume_ids_.push_back(volume->record.id());

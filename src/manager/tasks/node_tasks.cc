@@ -142,6 +142,24 @@ Result<> check_forced_removal(const ClusterState& state, const NodeState& node) 
   return {};
 }
 
+// A restored catalog lists no volume of which at most one copy has answered, and does not even
+// notice one whose nodes are all silent.
+Result<> check_unlisted_copies(const ClusterState& state, const NodeState& node) {
+  const auto is_unregistered = [](const NodeState& other) {
+    return other.presence.session_id == 0 && !other.record.is_replaced();
+  };
+  if (const auto count = std::ranges::count_if(state.get_nodes(), is_unregistered);
+      is_unregistered(node) && count >= kReplicaCount) {
+    return make_error(ErrorCode::kUnavailable,
+                      "node '{}' and {} others have not reported to this manager, and may hold "
+                      "volumes that a catalog restore has lost; use --force if its disk is lost",
+                      node.record.name(), count - 1);
+  }
+  return std::ranges::count(state.get_cluster_record().silent_node_ids(), node.record.id()) > 0
+             ? check_merge_is_complete(state)
+             : Result<>();
+}
+
 Result<> check_removal(const ClusterState& state, const NodeState& node, bool is_forced) {
   if (is_forced && node.is_down()) {
     if (Result<> allowed = check_forced_removal(state, node); !allowed) {
@@ -154,6 +172,11 @@ Result<> check_removal(const ClusterState& state, const NodeState& node, bool is
         node.group_ids.size(), node.spare_group_ids.size(),
         node.is_up() ? "drain it first"
                      : "wait until they are rebuilt elsewhere, or use --force if its disk is lost");
+  }
+  if (!is_forced) {
+    if (Result<> allowed = check_unlisted_copies(state, node); !allowed) {
+      return allowed;
+    }
   }
   if (!node.unknown_member_ids.empty()) {
     return make_error(ErrorCode::kFailedPrecondition,
@@ -225,6 +248,7 @@ class ChangeNodeTask final : public AdminTask {
     proto::NodeRecord& record = node_.record;
     if (action_ == proto::ChangeNodes::DRAIN) {
       record.set_is_draining(true);
+      record.clear_is_drained_for_id();
     } else if (action_ == proto::ChangeNodes::START_MAINTENANCE) {
       record.set_maintenance_end_unix_seconds(context_.get_unix_seconds() + maintenance_seconds_);
     } else {

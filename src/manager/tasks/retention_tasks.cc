@@ -17,16 +17,7 @@ class RetentionEvidenceTask final : public AdminTask {
     if (volume == nullptr) {
       return Result<>{};
     }
-    if (revision_ == 0 && is_record_confirmed(*volume)) {
-      // Every release stores this version and compares it with its catalog. The parity is kept.
-      volume->record.set_import_version(volume->record.import_version() + 2);
-      state_.request_snapshot_update(*volume);
-      revision_ = volume->snapshot_revision;
-    }
-    // Retention waits for the reports of every group, so the commit of one suffices.
-    if (revision_ != 0 && std::ranges::any_of(volume->groups, [&](const GroupEntry& group) {
-          return group.commits[GroupEntry::kSnapshots].committed >= revision_;
-        })) {
+    if (commit_rollback_evidence(state_, *volume, revision_)) {
       return Result<>{};
     }
     return wait_or_fail(is_expired, [&] {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/rare_path.h"
+#include "catalog/revert_grants.h"
 #include "manager/state/attachment_state.h"
 #include "manager/state/names.h"
 #include "manager/state/node_space.h"
@@ -52,12 +53,14 @@ Result<> check_revertible(const ClusterState& state, const VolumeState& volume) 
 void record_latest_revert(const ClusterState& state, proto::VolumeRecord& volume) {
   proto::LatestRevert& revert = *volume.mutable_attachment_stamp()->mutable_latest_revert();
   revert.set_request_id(volume.revert_request_id());
-  revert.set_snapshot_id(get_referenced_snapshot(state, volume.revert()).id());
+  const proto::SnapshotRecord& snapshot = get_referenced_snapshot(state, volume.revert());
+  revert.set_snapshot_id(snapshot.id());
+  revert.set_snapshot_epoch(snapshot.epoch());
 }
 
 // Reverts volumes of one consistency group. They start in one transaction. A restored catalog
 // learns of each volume's revert only from its groups, so several start only once all their groups
-// have just committed an entry, and succeed once a group of each has the revert.
+// have the same prepared grant, and succeed once a group of each has the revert.
 class RevertTask final : public AdminTask {
  public:
   RevertTask(const AdminContext& context, std::string subject,
@@ -70,6 +73,9 @@ class RevertTask final : public AdminTask {
     if (grants_.empty()) {
       if (Outcome started = start_reverts(is_expired);
           !started || !*started || snapshots_.size() == 1) {
+        if (started && !*started) {
+          release_prepared_grant();
+        }
         return started;
       }
     }
@@ -99,8 +105,7 @@ class RevertTask final : public AdminTask {
       if (Result<> revertible = check_revertible(state_, *volume); !revertible) {
         return revertible;
       }
-      if (Outcome confirmed = wait_for_confirmation(*volume, is_expired);
-          !confirmed || !*confirmed) {
+      if (Outcome confirmed = wait_for_reports(*volume, is_expired); !confirmed || !*confirmed) {
         return confirmed;
       }
       // A group that has yet to cut a snapshot would cut it in the middle of the revert.
@@ -114,6 +119,9 @@ class RevertTask final : public AdminTask {
     }
     if (Outcome reached = wait_for_groups(is_expired); !reached || !*reached) {
       return reached;
+    }
+    if (Outcome prepared = prepare_volumes(is_expired); !prepared || !*prepared) {
+      return prepared;
     }
     state_.get_writer().reserve_changes(snapshots_.size());
     for (const proto::SnapshotRecord& snapshot : snapshots_) {
@@ -137,18 +145,69 @@ class RevertTask final : public AdminTask {
     for (size_t index = 0; index < snapshots_.size(); ++index) {
       const VolumeState& volume = state_.get_volume(snapshots_[index].volume_id());
       if (!volume.have_groups_committed(GroupEntry::kSnapshots, revisions_[index])) {
-        return wait_or_fail(is_expired, [&] {
-          return fmt::format("no volume was reverted, because volume '{}' is unavailable: {}",
-                             volume.record.name(), describe_stalled_volume(state_, volume));
-        });
+        return wait_for_volume(volume, is_expired);
       }
     }
     return Result<>{};
   }
 
+  // An unavailable volume has been refused by now, because its pending fence would keep its peers
+  // from being attached. Snapshots of different epochs are no cut, and need no common outcome.
+  Outcome prepare_volumes(bool is_expired) {
+    std::vector<VolumeState*> volumes;
+    bool are_all_started = true;
+    uint64_t highest_grant = 0;
+    for (const proto::SnapshotRecord& snapshot : snapshots_) {
+      const proto::VolumeRecord& record =
+          volumes.emplace_back(state_.find_volume(snapshot.volume_id()))->record;
+      are_all_started &= record.revert().name() == snapshot.name();
+      highest_grant = std::max(highest_grant, record.grant());
+    }
+    prepared_grant_ = 0;
+    if (volumes.size() == 1 || are_all_started ||
+        std::ranges::count(snapshots_, snapshots_.front().epoch(), &proto::SnapshotRecord::epoch) !=
+            std::ssize(snapshots_)) {
+      return Result<>{};
+    }
+    prepared_grant_ = highest_grant;  // That of an equal request, or of an earlier attempt.
+    if (!is_prepared_grant(highest_grant) || std::ranges::any_of(volumes, [&](const auto* volume) {
+          return volume->record.grant() != highest_grant;
+        })) {
+      prepared_grant_ = make_prepared_grant(highest_grant, hash_id(request_id_));
+      state_.get_writer().reserve_changes(volumes.size());
+      for (VolumeState* volume : volumes) {
+        volume->record.set_grant(prepared_grant_);
+        request_fence(state_, *volume);
+      }
+    }
+    for (const VolumeState* volume : volumes) {
+      if (volume->record.is_fence_pending()) {
+        return wait_for_volume(*volume, is_expired);
+      }
+    }
+    return Result<>{};
+  }
+
+  Outcome wait_for_volume(const VolumeState& volume, bool is_expired) const {
+    return wait_or_fail(is_expired, [&] {
+      return fmt::format("no volume was reverted, because volume '{}' is unavailable: {}",
+                         volume.record.name(), describe_stalled_volume(state_, volume));
+    });
+  }
+
+  void release_prepared_grant() {
+    for (const proto::SnapshotRecord& snapshot : snapshots_) {
+      VolumeState* volume = state_.find_volume(snapshot.volume_id());
+      if (prepared_grant_ != 0 && volume != nullptr && volume->record.grant() == prepared_grant_) {
+        volume->record.set_grant(prepared_grant_ + 1);
+        request_fence(state_, *volume);
+      }
+    }
+  }
+
   void start_revert(VolumeState& volume, const proto::SnapshotRecord& snapshot) {
     proto::VolumeRecord& record = volume.record;
-    if (record.has_revert() && record.revert().name() == snapshot.name()) {
+    if (prepared_grant_ == 0 && record.has_revert() && record.revert().name() == snapshot.name()) {
       return;
     }
     record.mutable_revert()->set_volume_id(record.id());
@@ -156,12 +215,14 @@ class RevertTask final : public AdminTask {
     record.set_revert_request_id(request_id_);
     record.clear_is_revert_aborted();
     record_latest_revert(state_, record);
-    record.set_grant(record.grant() + 1);
+    record.set_grant(prepared_grant_ != 0 ? get_started_grant(prepared_grant_)
+                                          : get_unused_grant(volume));
     request_fence(state_, volume);
   }
 
   std::vector<proto::SnapshotRecord> snapshots_;
   uint64_t request_id_;
+  uint64_t prepared_grant_ = 0;
   std::vector<uint64_t> revisions_;  // By index in `snapshots_`, as is `grants_`.
   std::vector<uint64_t> grants_;     // Empty until the reverts have started.
 };

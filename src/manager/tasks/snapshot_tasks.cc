@@ -434,6 +434,15 @@ class DeleteSnapshotTask final : public AdminTask {
       if (!is_forced_ && !is_expired && has_unreported_gateway(state_, target_.volume_id)) {
         return std::nullopt;
       }
+      if (!is_forced_) {
+        if (Result<> complete = check_merge_is_complete(state_); !complete) {
+          return complete;
+        }
+        if (Outcome confirmed = wait_for_deletion_evidence(volume, is_expired);
+            !confirmed || !*confirmed) {
+          return confirmed;
+        }
+      }
       // A reader can begin while a paced deletion works on the other snapshots.
       if (Result<> deletable =
               check_snapshot_deletable(context_, volume, *snapshot, /*ignores_readers=*/is_forced_)

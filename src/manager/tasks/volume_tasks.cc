@@ -203,6 +203,9 @@ class CreateVolumeTask final : public AdminTask {
       record_.set_snapshot_epoch(peers.front()->record.snapshot_epoch());
       record_.set_initial_snapshot_epoch(record_.snapshot_epoch());
     }
+    if (record_.has_origin()) {
+      add_rollback_evidence(state_, *state_.find_volume(record_.origin().volume_id()));
+    }
     state_.add_volume(record_, [&] { return context_.planner.plan_new_group().value(); });
     return {};
   }
@@ -219,10 +222,14 @@ class DeleteVolumeTask final : public AdminTask {
         volume_id_(volume.record.id()),
         is_forced_(is_forced) {}
 
-  Outcome advance_task(bool /*is_expired*/) override {
+  Outcome advance_task(bool is_expired) override {
     VolumeState* volume = state_.find_volume(volume_id_);
     if (volume == nullptr) {
       return Result<>{};
+    }
+    if (Outcome confirmed = wait_for_deletion_evidence(*volume, is_expired);
+        !is_forced_ && (!confirmed || !*confirmed)) {
+      return confirmed;
     }
     return delete_volume(context_, *volume, is_forced_);
   }

@@ -116,6 +116,9 @@ void NodeHost::destroy_daemon(CrashKind kind) {
 }
 
 bool NodeHost::repair_host(const Error& error) {
+  if (error.code == ErrorCode::kFenced) {
+    return true;  // It has regained its node id, and only needs a restart.
+  }
   if (is_damaged_ && error.code != ErrorCode::kIoError) {
     count_rare_path<"sim.operator_wipes_store">();
     spdlog::info("wipe {}", get_name());

@@ -2,8 +2,8 @@
 #include <gmock/gmock.h>
 
 #include "catalog/catalog_keys.h"
+#include "catalog/id_ranges.h"
 #include "sim/scenarios/restore_fixture.h"
-#include "simio/expected_failure.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -223,7 +223,7 @@ TEST_F(RestoreAdoptedCopyTest, IsDeletedWithItsVolume) {
 
 TEST_F(RestoreAdoptedCopyTest, IsDeletedAlthoughANodeHasMissedTheMerge) {
   ASSERT_NO_FATAL_FAILURE(delete_volume_without_adopted_copy(/*misses_merge=*/true));
-  run_expected_failure([&] { EXPECT_EQ(check_stores_empty(cluster), std::nullopt); });
+  EXPECT_EQ(check_stores_empty(cluster), std::nullopt);
 }
 
 TEST_F(RestoreEvidenceTest, SilentNodeThatJoinedSinceTheBackupPreventsNoSnapshot) {
@@ -380,6 +380,139 @@ TEST_F(RestoreEvidenceTest, StoreReclaimsItsNodeId) {
   EXPECT_EQ(get_node_id(*nodes[0]), node_id);
   EXPECT_GT(get_node_id(*nodes[1]), node_id);
   EXPECT_TRUE(verify_volume());
+}
+
+// As release 0.2.0 leaves it: two stores have other ids than their groups know.
+TEST_F(RestoreEvidenceTest, RenumberedStoresRegainTheirIds) {
+  const std::vector<NodeHost*> voters = list_voters();
+  std::vector<NodeHost*> others = list_nodes();
+  std::erase_if(others, [&](NodeHost* node) { return std::ranges::count(voters, node) > 0; });
+  const std::array<std::pair<uint32_t, uint32_t>, 2> id_pairs{
+      {{get_node_id(*voters[0]), get_node_id(*others[0])},
+       {get_node_id(*voters[1]), get_node_id(*others[1])}}};
+  crash_nodes(list_nodes());
+  cluster.get_managers().front()->crash(CrashKind::kKill);
+  world.run_for(1s);
+  for (proto::NodeRecord record : list_records<proto::NodeRecord>("node")) {
+    const uint32_t id = record.id();
+    for (const auto& [first, second] : id_pairs) {
+      record.set_id(id == first ? second : id == second ? first : record.id());
+    }
+    record.add_recent_starts()->set_count(100);
+    put_record(record);
+  }
+  cluster.get_managers().front()->start();
+  std::ranges::for_each(list_nodes(), &Host::start);
+  world.run_for(1500ms);
+  const Seeds seeds = acknowledged_seeds;
+  ASSERT_NO_FATAL_FAILURE(create_filled_volume("new", kEightGroupSize, 2));
+  world.run_for(120s);
+  ASSERT_EQ(wait_until_healthy(), std::nullopt);
+  EXPECT_TRUE(verify_volume());
+  EXPECT_TRUE(verify_export("v", seeds[0]));
+  const proto::ClusterStatus status = get_status();
+  EXPECT_EQ(std::ranges::count(status.nodes(), "active", &proto::NodeInfo::mode), 5);
+}
+
+class RestoreTakenIdTest : public RestoreEvidenceTest {
+ protected:
+  // The second node gets the id with which the first has joined since the backup.
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(RestoreEvidenceTest::SetUp());
+    nodes = list_nodes();
+    take_backup();
+    crash_nodes({nodes[1], nodes[2], nodes[3], nodes[4]});
+    replace_disk(*nodes[0]);
+    world.run_for(2s);
+    const uint32_t node_id = get_node_id(*nodes[0]);
+    nodes[0]->crash(CrashKind::kKill);
+    start_restore();
+    std::ranges::for_each(std::span(nodes).subspan(1), &Host::start);
+    world.run_for(20s);
+    replace_disk(*nodes[1]);
+    world.run_for(10s);
+    ASSERT_EQ(get_node_id(*nodes[1]), node_id);
+  }
+
+  std::vector<NodeHost*> nodes;
+};
+
+TEST_F(RestoreTakenIdTest, OwnerJoinsAlthoughTheDrainLacksAHost) {
+  ASSERT_NO_FATAL_FAILURE(create_filled_volume("new", kEightGroupSize, 2));
+  nodes[4]->crash(CrashKind::kKill);
+  world.run_for(20s);
+  nodes[0]->start();
+  world.run_for(90s);
+  const proto::ClusterStatus status = get_status();
+  EXPECT_EQ(std::ranges::count(status.nodes(), "up", &proto::NodeInfo::state), 4);
+  EXPECT_EQ(std::ranges::count(status.nodes(), "active", &proto::NodeInfo::mode), 5);
+  EXPECT_TRUE(verify_volume());
+}
+
+TEST_F(RestoreTakenIdTest, PeersLearnTheNewId) {
+  nodes[0]->start();
+  world.run_for(90s);
+  ASSERT_GT(get_node_id(*nodes[1]), get_node_id(*nodes[0]));
+  ASSERT_NO_FATAL_FAILURE(create_filled_volume("new", kEightGroupSize, 2));
+  world.run_for(5s);
+  EXPECT_EQ(get_status().health(), "ok");
+}
+
+TEST_F(RestoreEvidenceTest, DeletionsWaitForTheCopiesOfTheirVolume) {
+  ASSERT_TRUE(create_snapshot("s"));
+  ASSERT_TRUE(execute_request("create_volumes { names: 'other' size_bytes: 4096 }"));
+  take_backup();
+  ASSERT_TRUE(execute_request("create_snapshots { names { volume: 'other' snapshot: 'new' } }"));
+  crash_nodes(list_nodes());
+  start_restore();
+  EXPECT_FALSE(execute_request("delete_snapshots { snapshot: 's' }"));
+  EXPECT_FALSE(execute_request("delete_volumes { names: 'other' }"));
+  ASSERT_NO_FATAL_FAILURE(start_nodes(list_nodes()));
+  EXPECT_EQ(get_volume("other").snapshot_count(), 1);
+  EXPECT_TRUE(execute_request("delete_snapshots { snapshot: 's' }"));
+}
+
+TEST_F(RestoreEvidenceTest, SilentNodesKeepWhatAnUnlistedVolumeMayNeed) {
+  ASSERT_TRUE(create_snapshot("s"));
+  std::vector<NodeHost*> nodes = list_nodes();
+  const std::vector<NodeHost*> voters = list_voters();
+  std::erase_if(nodes, [&](NodeHost* node) { return std::ranges::count(voters, node) > 0; });
+  take_backup();
+  ASSERT_TRUE(
+      execute_request("create_volumes { names: 'clone' origin { volume: 'v' snapshot: 's' } }"));
+  crash_nodes(nodes);
+  start_restore();
+  wait_for_merge();
+  world.run_for(30s);
+  const auto expect_refusal = [&](const std::string& request) {
+    const auto reply = execute_request(request);
+    EXPECT_THAT(reply ? "" : reply.error().message, testing::HasSubstr("since a catalog restore"));
+  };
+  expect_refusal("delete_snapshots { snapshot: 's' }");
+  for (NodeHost* node : nodes) {
+    EXPECT_FALSE(run_request("change_nodes {{ names: '{}' action: REMOVE }}", node->get_name()));
+  }
+  ASSERT_NO_FATAL_FAILURE(start_nodes(nodes));
+  EXPECT_TRUE(execute_request("delete_snapshots { snapshot: 's' }"));
+}
+
+TEST_F(RestoreEvidenceTest, ManyFailoversMakeNoIssuedIdUnknown) {
+  cluster.get_managers().front()->crash(CrashKind::kKill);
+  world.run_for(1s);
+  proto::ClusterRecord record = list_records<proto::ClusterRecord>("cluster").at(0);
+  while (record.unknown_ids_size() < 2048) {
+    skip_unknown_ids(record, 0, 0);
+    record.set_next_id(record.next_id() + 1000);
+  }
+  put_record(record);
+  cluster.get_managers().front()->start();
+  world.run_for(5s);
+  ASSERT_TRUE(create_snapshot("s"));
+  const proto::ClusterRecord result = list_records<proto::ClusterRecord>("cluster").at(0);
+  EXPECT_EQ(
+      std::ranges::count_if(record.unknown_ids(),
+                            [&](const auto& range) { return !was_id_issued(result, range.end()); }),
+      0);
 }
 
 TEST_F(RestoreEvidenceTest, ScheduleKeepsASnapshotThatWasOnlyProtectedSinceTheBackup) {
@@ -566,6 +699,106 @@ TEST_F(RestoreEvidenceTest, DetachFencesASilentStandbyThatTheBackupLacks) {
   ASSERT_TRUE(execute_request("detach_volumes { names: 'v' force: true }"));
   EXPECT_FALSE(write_chunk(0, 2));
 }
+
+class RestoreStandbyTest : public RestoreEvidenceTest,
+                           public testing::WithParamInterface<const char*> {};
+
+TEST_P(RestoreStandbyTest, SilentDestinationIsFenced) {
+  take_backup();
+  ASSERT_TRUE(execute_request("migrate_volumes { names: 'v' gateway: 'gateway1' }"));
+  std::unique_ptr<Volume> source = std::exchange(volume, open_export("v", 1));
+  world.run_for(1s);
+  world.get_network().set_partitioned("gateway1", "manager0", true);
+  start_restore();
+  wait_for_merge();
+  ASSERT_TRUE(execute_request(GetParam()));
+  EXPECT_FALSE(write_chunk(0, 2));
+  volume = std::move(source);
+  EXPECT_TRUE(write_chunk(0, 3));
+}
+
+TEST_F(RestoreEvidenceTest, GrantOfALostAttachIsNotIssuedAgain) {
+  detach_volume("v");
+  take_backup();
+  for (NodeHost* node : list_nodes()) {
+    world.get_network().set_partitioned("gateway1", node->get_name(), true);
+  }
+  ASSERT_FALSE(execute_request("attach_volumes { names: 'v' gateway: 'gateway1' }"));
+  const uint64_t lost_grant = list_records<proto::VolumeRecord>("volume").at(0).grant();
+  get_gateway(1).crash(CrashKind::kKill);
+  start_restore();
+  wait_for_merge();
+  ASSERT_TRUE(attach_volume("v"));
+  EXPECT_GT(list_records<proto::VolumeRecord>("volume").at(0).grant(), lost_grant);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Requests, RestoreStandbyTest,
+    testing::Values("fence_gateway { name: 'gateway1' }",
+                    "resize_volume { name: 'v' size_bytes: 8388608 }",
+                    "migrate_volumes { names: 'v' action: ABORT force: true }"));
+
+// The parameter says whether the nodes that have the revert are down at the restore.
+class RestoreJointRevertTest : public RestoreEvidenceTest,
+                               public testing::WithParamInterface<bool> {
+ protected:
+  // "a" keeps a quorum without `nodes`, which are two voters of "b" and include its primary.
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(RestoreEvidenceTest::SetUp());
+    while (nodes.size() != 2 ||
+           std::ranges::count(nodes, get_volume("b").groups(0).primary(), &Host::get_name) == 0) {
+      ASSERT_TRUE(execute_request("delete_volumes { names: ['a', 'b'] if_exists: true }"));
+      ASSERT_TRUE(execute_request(
+          "create_volumes { names: ['a', 'b'] size_bytes: 4194304 consistency_group: 'g' }"));
+      world.run_for(1s);
+      nodes = list_group_nodes(get_volume("b").groups(0), 3);
+      other_nodes = list_group_nodes(get_volume("a").groups(0), 3);
+      std::erase_if(nodes,
+                    [&](NodeHost* node) { return std::ranges::count(other_nodes, node) > 0; });
+    }
+    ASSERT_TRUE(execute_request("create_snapshots { consistency_group: 'g' snapshot: 's' }"));
+    for (const char* name : {"a", "b"}) {
+      ASSERT_TRUE(attach_volume(name));
+      volume = open_export(name);
+      ASSERT_TRUE(write_all_chunks(2));
+      detach_volume(name);
+    }
+  }
+  void crash_nodes_once_reverting() {
+    if (std::ranges::any_of(list_records<proto::VolumeRecord>("volume"),
+                            &proto::VolumeRecord::has_revert)) {
+      return crash_nodes(nodes);
+    }
+    world.schedule_event(20us, [this] { crash_nodes_once_reverting(); });
+  }
+
+  std::vector<NodeHost*> nodes;
+  std::vector<NodeHost*> other_nodes;
+};
+
+TEST_P(RestoreJointRevertTest, VolumeThatHasMissedTheStartIsRevertedToo) {
+  const uint64_t epoch =
+      execute_request("list_snapshots { volume: 'a' }").value().snapshots(0).epoch();
+  take_backup();
+  crash_nodes_once_reverting();
+  ASSERT_FALSE(execute_request("revert_volumes { consistency_group: 'g' snapshot: 's' }"));
+  if (GetParam()) {
+    crash_nodes(other_nodes);
+    std::ranges::for_each(nodes, &Host::start);
+  }
+  start_restore();
+  wait_for_merge();
+  EXPECT_FALSE(attach_volume("b"));
+  ASSERT_NO_FATAL_FAILURE(start_nodes(GetParam() ? other_nodes : nodes));
+  world.run_for(10s);
+  for (const char* name : {"a", "b"}) {
+    EXPECT_EQ(get_volume(name).revert_epoch(), epoch) << name;
+    ASSERT_TRUE(attach_volume(name));
+    EXPECT_TRUE(verify_export(name, 0));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(AreRevertedNodesDown, RestoreJointRevertTest, testing::Bool());
 
 TEST_F(RestoreEvidenceTest, UncommittedDeletionInAnOlderLogDoesNotRepeatTheMerge) {
   ASSERT_TRUE(create_snapshot("s"));
