@@ -8,7 +8,7 @@ those writes. `--resume` did not say that it had skipped volumes.
 **Cause.** The reply described an accepted snapshot like a new one.
 
 **Fix.** The reply names the accepted snapshots. The command line leaves them out of `created` and says that it has kept them, and the API sets
-`is_preexisting`. Under a leader of 0.2.0, which does not tell, a single snapshot is reported as kept.
+`is_preexisting`. A leader of 0.2.0 does not tell, so the command first lists a single snapshot. Presuming that it existed misreported new ones, as a tester (a model) showed.
 
 **Why the promise holds.** It relates a snapshot to the request that took it. With these options a user asks for no new snapshot where one exists, and without
 them the command fails. Replacing the snapshot would break its immutability, and failing after a later write would make the options useless for an attached

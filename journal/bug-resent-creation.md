@@ -15,5 +15,5 @@ and omits what has been deleted since it began, as if the deletion had followed 
 
 **Test.** `ResentRequestTest`.
 
-**Cost.** A repetition also fails if some other volume, or another snapshot of its volume, was both created and deleted while it was in flight.
+**Cost.** After a failover or 16 s, a repetition also fails if some other volume, or another snapshot of its volume, was both created and deleted while it was in flight.
 About 20 bytes in a volume's record.

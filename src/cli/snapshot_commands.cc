@@ -106,15 +106,24 @@ Result<> create_all_snapshots(const CommandContext& context, const proto::AdminR
   });
 }
 
-// Reports as created only the snapshots that contain every write which preceded the command.
-void print_new_snapshots(const CommandContext& context, const proto::SnapshotSelection& selection,
-                         proto::AdminReply reply) {
-  const proto::CatalogClock& clock = reply.catalog_clock();
-  // Release 0.2.0 lists an existing snapshot like a new one, if the request names no other.
-  if (selection.if_not_exists() && selection.names_size() == 1 && clock.next_id() != 0 &&
-      !clock.checks_subject_id()) {
-    *reply.mutable_existing_snapshots() = selection.names();
+// Release 0.2.0 answers a request for one existing snapshot as if it had created that.
+Result<bool> has_conditional_snapshot(const CommandContext& context,
+                                      const proto::SnapshotSelection& selection) {
+  if (!selection.if_not_exists() || selection.names_size() != 1) {
+    return false;
   }
+  proto::AdminRequest request;
+  request.mutable_list_snapshots()->set_volume(selection.names(0).volume());
+  const Result<proto::AdminReply> reply = context.send_request(std::move(request));
+  if (!reply && reply.error().code == ErrorCode::kUnavailable) {
+    return tl::unexpected(reply.error());
+  }
+  return reply && std::ranges::count(reply->snapshots(), selection.names(0).snapshot(),
+                                     &proto::SnapshotInfo::name) > 0;
+}
+
+// Reports as created only the snapshots that contain every write which preceded the command.
+void print_new_snapshots(const CommandContext& context, proto::AdminReply reply) {
   if (!reply.existing_snapshots().empty()) {
     const proto::SnapshotName& first = reply.existing_snapshots(0);
     const int other_count = reply.existing_snapshots_size() - 1;
@@ -137,6 +146,18 @@ void print_new_snapshots(const CommandContext& context, const proto::SnapshotSel
   print_changed_snapshots(context, reply, "created");
 }
 
+Result<> create_snapshots(const CommandContext& context, const proto::AdminRequest& request) {
+  const proto::SnapshotSelection& selection = request.create_snapshots();
+  return has_conditional_snapshot(context, selection).and_then([&](bool has_existed) {
+    return context.send_request(request).map([&](proto::AdminReply reply) {
+      if (has_existed && !reply.catalog_clock().checks_subject_id()) {
+        *reply.mutable_existing_snapshots() = selection.names();
+      }
+      print_new_snapshots(context, std::move(reply));
+    });
+  });
+}
+
 Result<> run_create(const CommandContext& context, const SnapshotArguments& arguments) {
   return parse_selection(arguments).and_then([&](const proto::SnapshotSelection& selection) {
     proto::AdminRequest request;
@@ -144,9 +165,7 @@ Result<> run_create(const CommandContext& context, const SnapshotArguments& argu
     request.mutable_create_snapshots()->set_resume(arguments.is_resumed);
     return arguments.selects_all && !arguments.is_resumed && !arguments.if_not_exists
                ? create_all_snapshots(context, request)
-               : context.send_request(std::move(request)).map([&](proto::AdminReply reply) {
-                   print_new_snapshots(context, selection, std::move(reply));
-                 });
+               : create_snapshots(context, request);
   });
 }
 

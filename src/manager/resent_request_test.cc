@@ -106,6 +106,12 @@ TEST_F(ResentRequestTest, CreationSucceedsDespiteTheDeletionOfOlderObjects) {
   EXPECT_EQ(resend_request(), "");
 }
 
+TEST_F(ResentRequestTest, CreationIgnoresOtherNamesThatItsLeaderHasDeleted) {
+  ASSERT_NO_FATAL_FAILURE(lose_reply("change_tenant { name: 't' }"));
+  require_success("change_tenant { name: 'other' is_deletion: true if_exists: true }");
+  EXPECT_EQ(resend_request(), "");
+}
+
 TEST_F(ResentRequestTest, SnapshotOfAllVolumesOmitsOneThatItHadTaken) {
   ASSERT_NO_FATAL_FAILURE(lose_reply(kSnapshotAll));
   require_success(kDeleteSnapshot);

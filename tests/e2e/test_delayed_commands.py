@@ -3,7 +3,9 @@
 import signal
 import subprocess
 
-from support.cluster import MIB, OLD_BINARY, wait_until
+import pytest
+
+from support.cluster import BINARY, MIB, OLD_BINARY, RELEASE_0_2_0_BINARY, wait_until
 from support.process_cluster import ProcessCluster
 from support.relay import Relay
 
@@ -32,14 +34,18 @@ def test_delayed_command_of_the_old_release_deletes_no_newer_snapshot(
         "first", "second"]
 
 
-def test_existing_snapshot_is_not_reported_as_created(process_cluster: ProcessCluster) -> None:
+@pytest.mark.parametrize("manager_binary", [BINARY, RELEASE_0_2_0_BINARY], ids=["new", "0.2.0"])
+def test_existing_snapshot_is_not_reported_as_created(process_cluster: ProcessCluster,
+                                                      manager_binary: str) -> None:
     cluster = process_cluster
+    cluster.binaries["manager-0"] = manager_binary
     cluster.start_cluster(nodes=3)
     cluster.run_command("volume", "create", "disk", "--size", MIB)
     command = ["snapshot", "create", "disk@first", "--if-not-exists"]
     assert cluster.query_json(*command) == {"created": ["disk@first"]}
     assert cluster.query_json(*command) == {"created": []}
-    for arguments in (command, ["snapshot", "create", "--all", "first", "--resume"]):
+    resumption = ["snapshot", "create", "--all", "first", "--resume"]
+    for arguments in (command, resumption) if manager_binary == BINARY else (command,):
         result = cluster.run_command(*arguments)
         assert result.stdout == "created 0 snapshots\n"
         assert "kept the existing snapshot disk@first" in result.stderr

@@ -33,7 +33,9 @@ Result<> check_resent_creation(ClusterState& state, const proto::AdminRequest& r
 
 Result<> RecentDeletions::order_request(ClusterState& state, const proto::AdminRequest& request,
                                         bool is_from_tenant, Instant now) {
+  first_remembered_id_ = first_remembered_id_.value_or(state.get_next_id());
   while (!deletions_.empty() && now - deletions_.front().time > kRetention) {
+    first_remembered_id_ = deletions_.front().id + 1;
     deletions_.pop_front();
   }
   const proto::ChangeTenant& tenant = request.change_tenant();
@@ -66,7 +68,9 @@ Result<> RecentDeletions::order_request(ClusterState& state, const proto::AdminR
       }
     }
   }
-  return check_resent_creation(state, request);
+  return request.issue_clock().next_id() < *first_remembered_id_
+             ? check_resent_creation(state, request)
+             : Result<>();
 }
 
 std::set<RecentDeletions::Name> RecentDeletions::collect_names(

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -38,7 +39,8 @@ class RecentDeletions {
       const std::string& tenant);
   static bool has_overlap(const std::set<Name>& names, const Name& name);
 
-  std::deque<Deletion> deletions_;  // Oldest first.
+  std::deque<Deletion> deletions_;               // Oldest first.
+  std::optional<uint64_t> first_remembered_id_;  // `deletions_` has every one from this id on.
 };
 
 }  // namespace steadydisk
