@@ -17,8 +17,11 @@ A repair counted as done once its write had succeeded. Nothing read it back.
 ## Fix
 
 `ReadBackCheck`. After any unreadable slot the store reads new data writes back, one at a time, until one is
-intact. Sixteen failures in a row over at least 3 s fail the store, as a write error does. The copies then
+intact. Failures of 32 different slots in a row over at least 3 s fail the store, as a write error does. The copies then
 stop voting, count nowhere, and are rebuilt.
+
+The first version counted 16 samples. A tester of the fix then failed a store with four bad slots, which a
+guest's overwrites kept reusing.
 
 A threshold on failed reads alone would also end a store with a large corrupt region, which repairs cure. A
 mark that only the manager honors would leave the device in the write quorum. Reading back one write a second

@@ -135,7 +135,8 @@ void EtcdClient::start_attempt(Call& call, size_t endpoint_index) {
   call.reader.reset();
   grpc::ClientContext& context = call.context.emplace();
   if (call.method.fetches_certificate) {
-    call.own_channel = create_channel(endpoints_[endpoint_index].address);
+    const EtcdAddress& address = endpoints_[endpoint_index].address;
+    call.own_channel = create_channel({address.host_and_port, credential_ ? credential_ : address.credential});
   }
   const Duration timeout = call.own_channel ? kCertificateRefreshInterval : timeout_;
   context.set_deadline(gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC),
@@ -225,15 +226,16 @@ void EtcdClient::advance_stream(Stream& stream, bool is_ok) {
   }
 }
 
-// Calls and streams in flight keep their former channel.
+// A renewal closes no working connection, since a new one may be impossible.
 void EtcdClient::update_channels(const tls::Credential::Pointer& credential) {
   for (Endpoint& endpoint : endpoints_) {
-    if (endpoint.address.credential &&
-        std::exchange(endpoint.address.credential, credential)->get_files() !=
-            credential->get_files()) {
+    if (endpoint.address.credential && endpoint.address.credential != credential &&
+        endpoint.channel->GetState(/*try_to_connect=*/false) != GRPC_CHANNEL_READY) {
+      endpoint.address.credential = credential;
       endpoint.channel = create_channel(endpoint.address);
     }
   }
+  credential_ = credential;
 }
 
 void EtcdClient::forward_completions() {

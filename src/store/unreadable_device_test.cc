@@ -1,3 +1,5 @@
+#include <set>
+
 #include "simio/read_error_device.h"
 #include "store/store_fixture.h"
 
@@ -9,26 +11,31 @@ class UnreadableDeviceTest : public StoreFixture {
   void SetUp() override {
     wrap_device = [this](std::unique_ptr<Device> device) {
       return std::make_unique<ReadErrorDevice>(std::move(device),
-                                               [this](uint64_t) { return is_unreadable; });
+                                               [this](uint64_t offset) {
+ return is_unreadable || bad_slots.contains(offset / kBlockSize); });
     };
     ASSERT_TRUE(restart_store());
     commit_operation(make_write({0, 8}, 1));
   }
 
   // Reads the first write and adds another, every 50 ms or until the store fails.
-  void run_load(Duration duration) {
+  void run_load(Duration duration, bool is_overwriting = false) {
     for (Duration elapsed{}; elapsed < duration && failures.empty(); elapsed += 50ms) {
       get_replica().read_blocks({0, 8}, get_applied_index(), [](const BlockData&) {});
       while (!get_replica().get_log_tail().empty()) {
         get_replica().apply_next_entry();
       }
-      ASSERT_TRUE(append_operation(make_write({8, 8}, 2)));
+      ASSERT_TRUE(append_operation(make_write({is_overwriting ? 0 : next_block_++, 1}, 2)));
       store->sync([] {});
       world.run_for(50ms);
     }
   }
 
   bool is_unreadable = false;
+  std::set<uint64_t> bad_slots;
+
+ private:
+  BlockNumber next_block_ = 8;
 };
 
 TEST_F(UnreadableDeviceTest, StoreFailsIfNewDataStaysUnreadable) {
@@ -48,6 +55,15 @@ TEST_F(UnreadableDeviceTest, BriefFaultsAreNoFailure) {
   }
   EXPECT_TRUE(failures.empty());
   EXPECT_TRUE(has_data({0, 8}, 1));
+}
+
+TEST_F(UnreadableDeviceTest, FewBadSlotsThatOverwritesReuseAreNoFailure) {
+  world.run_for(100ms);
+  for (uint64_t index = 0; index < 16; ++index) {
+    bad_slots.insert(find_slot(0, 1) + index);
+  }
+  run_load(10s, /*is_overwriting=*/true);
+  EXPECT_TRUE(failures.empty());
 }
 
 TEST_F(UnreadableDeviceTest, CorruptionOfOlderDataIsNoFailure) {

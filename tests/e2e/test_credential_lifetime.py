@@ -13,6 +13,7 @@ from grpc.experimental import session_cache
 from support.api import ApiClient
 from support.api_cluster import ApiCluster
 from support.cluster import run_steadydisk, wait_until
+from support.tls import TlsCluster
 
 
 def test_concurrent_revocations_all_take_effect(tmp_path):
@@ -139,3 +140,14 @@ def test_authority_that_is_replaced_in_its_directory_revokes_older_certificates(
     run_steadydisk("tls", "revoke", authority, "--role", "admin", "--name", "a")
     certificates = json.loads(run_steadydisk("tls", "list", authority, "--json").stdout)
     assert [certificate["state"] for certificate in certificates] == ["revoked"] * 3
+
+
+def test_renewal_keeps_the_connection_to_an_etcd_whose_certificate_has_expired(make_cluster):
+    with contextlib.ExitStack() as stack:
+        secure = TlsCluster(stack, make_cluster(), capacity="64MiB")
+        run_steadydisk("tls", "issue", secure.authority, secure.tls_directory / "etcd-0", "--role",
+                       "etcd", "--name", "etcd-0", "--address", secure.host, "--validity", "1s")
+        time.sleep(2)
+        run_steadydisk("tls", "renew", secure.authority, secure.tls_directory / "manager-0")
+        time.sleep(3)  # Three reloads.
+        secure.cluster.run_command("volume", "create", "disk", "--size", "4MiB")

@@ -55,7 +55,7 @@ class AdminTask {
       : context_(context), state_(context.state), subject_(std::move(subject)) {}
   virtual ~AdminTask() = default;
 
-  // Must return an outcome if `is_expired`.
+  // Must return an outcome if `is_expired`, unless its wait has a bound of its own.
   virtual Outcome advance_task(bool is_expired) = 0;
   // Called after a success.
   virtual void fill_reply(proto::AdminReply& /*reply*/) const {}

@@ -89,7 +89,7 @@ class FinalizeTask final : public AdminTask {
  public:
   explicit FinalizeTask(const AdminContext& context) : AdminTask(context, "upgrade") {}
 
-  Outcome advance_task(bool is_expired) override {
+  Outcome advance_task(bool /*is_expired*/) override {
     const proto::UpgradeStatus status = assess_upgrade(context_);
     if (!status.blockers().empty()) {
       return make_error(ErrorCode::kFailedPrecondition, "cluster_version={} cannot rise to {}: {}",
@@ -98,7 +98,8 @@ class FinalizeTask final : public AdminTask {
     }
     if (status.cluster_version() != status.target_version() &&
         !context_.control_hosts.have_standbys_written_since(check_count_)) {
-      return wait_or_fail(is_expired, [] { return "a standby manager has not written to etcd"; });
+      // Those checks bound the wait. With a long leader_timeout they outlast request_timeout.
+      return std::nullopt;
     }
     raise_cluster_version(context_, static_cast<FormatVersion>(status.target_version()));
     return Result<>{};

@@ -7,7 +7,7 @@ namespace steadydisk {
 namespace {
 
 // Both must be reached, so that neither a few bad slots nor a brief fault ends the store.
-constexpr int kMinFailureCount = 16;
+constexpr size_t kMinFailedSlotCount = 32;
 constexpr Duration kMinFailureDuration = 3s;
 
 Checksum compute_block_checksum(const Buffer& buffer) {
@@ -25,29 +25,30 @@ Callback<> ReadBackCheck::sample_write(uint64_t first_block, const BufferList& b
           on_done = std::move(on_done)]() mutable {
     const Buffer data = Buffer::allocate(Device::kDeviceBlockSize);
     device_.read_blocks(first_block, data, IoClass::kBackground,
-                        [this, data, checksum](const Result<>& result) {
-                          record_result(result && compute_block_checksum(data) == checksum);
+                        [this, first_block, data, checksum](const Result<>& result) {
+                          record_result(first_block, result && compute_block_checksum(data) == checksum);
                         });
     on_done();
   };
 }
 
-void ReadBackCheck::record_result(bool is_intact) {
+void ReadBackCheck::record_result(uint64_t slot, bool is_intact) {
   has_sample_ = false;
   if (is_intact) {
     first_slot_.reset();
-    failure_count_ = 0;
+    failed_slots_.clear();
     return;
   }
-  if (failure_count_++ == 0) {
+  if (failed_slots_.empty()) {
     first_failure_time_ = loop_.get_time();
   }
-  if (failure_count_ >= kMinFailureCount &&
+  failed_slots_.insert(slot);
+  if (failed_slots_.size() >= kMinFailedSlotCount &&
       loop_.get_time() - first_failure_time_ >= kMinFailureDuration) {
     device_.report_failure(
         {ErrorCode::kIoError,
-         fmt::format("the device has failed to return {} blocks in a row just after writing them",
-                     failure_count_)});
+         fmt::format("the device has failed to return {} different blocks just after writing them",
+                     failed_slots_.size())});
   }
 }
 

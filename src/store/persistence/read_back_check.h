@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "io/device.h"
 #include "io/event_loop.h"
@@ -23,13 +24,14 @@ class ReadBackCheck {
   Callback<> sample_write(uint64_t first_block, const BufferList& buffers, Callback<> on_done);
 
  private:
-  void record_result(bool is_intact);
+  void record_result(uint64_t slot, bool is_intact);
 
   EventLoop& loop_;
   StoreDevice& device_;
   std::optional<uint64_t> first_slot_;  // Set during a check.
   bool has_sample_ = false;
-  int failure_count_ = 0;  // Consecutive.
+  // Since the last intact sample. Overwrites reuse freed slots, and so can cycle among a few.
+  std::set<uint64_t> failed_slots_;
   Instant first_failure_time_;
 };
 
