@@ -12,6 +12,7 @@ commands also took exports from live clients, and 32,768 records refused every T
 | A pid is reused while the gateway is down | The new process was refused | A record has the process's start time. |
 | Another TCP client writes | It was taken for the reconnection | Only a client with the same IP address is. |
 | A QEMU opens a second, read-only node of the export | It was taken for the reconnection of the first | Only a write is. A process that only reads and closes is no user, but stays recorded. |
+| One process cannot save, and the next cannot reach a manager | The first one's copy had the higher sequence, and replaced the file's | A copy removes only the records of a file that the same process has written. |
 | Two containers have the same socket path | The other gateway's copy replaced this one's | It only adds records. |
 | The manager fails over while the gateway is silent | The catalog got the copy only when a connection closed | It gets each change within 250 ms. A snapshot's detach waits for the first report, as its deletion does. |
 | The copy exceeds 256 KiB, or the ledger its limit | Each ended snapshot had a record | They shrink to a hash of 4 bytes. Beyond that the catalog stores the ended exports first, and `status` warns. |
@@ -31,7 +32,7 @@ the first execution, and admitted in the second, which is ordinary use.
 
 Only a name that is unique to each attachment separates them, and that breaks every `export=NAME`.
 
-**Test.** `ClientRecoveryTest`, `ClientCopyTest`, `EndedClientLimitTest`, the last eight of `FormerClientTest`, and
+**Test.** `ClientRecoveryTest`, `ClientCopyTest`, `EndedClientLimitTest`, the last nine of `FormerClientTest`, and
 `tests/e2e/test_reconnecting_clients.py`.
 
 **Cost.** Two catalog writes for each detach or migration, and up to four a second for a gateway whose clients change.

@@ -7,6 +7,9 @@
 namespace steadydisk {
 namespace {
 
+// A sequence has the count of changes, and then the tag of the process that has made the copy.
+constexpr int kTagBits = 16;
+
 // An earlier release has recorded no clients, so each attachment may have had one.
 proto::ExportClients presume_clients(const proto::GatewayState& state) {
   proto::ExportClients presumed;
@@ -68,7 +71,7 @@ void ClientRecovery::load_own_copy(proto::ExportClients copy, ClientLedger& ledg
              std::ranges::count(presumed_->clients(), client.export_name(),
                                 &proto::ExportClient::export_name) > 0;
     });
-  } else {
+  } else if (static_cast<uint16_t>(copy.sequence()) == static_cast<uint16_t>(file_sequence_)) {
     ledger.forget_loaded_clients();
   }
   load_copy(std::move(copy), ledger);
@@ -76,7 +79,7 @@ void ClientRecovery::load_own_copy(proto::ExportClients copy, ClientLedger& ledg
 
 proto::ExportClients ClientRecovery::make_copy(const ClientLedger& ledger) const {
   proto::ExportClients copy;
-  copy.set_sequence(sequence_);
+  copy.set_sequence(change_count_ == 0 ? 0 : change_count_ << kTagBits | process_tag_);
   copy.set_boot_id(options_.boot_id);
   copy.set_socket_path(options_.socket_path);
   copy.set_process_namespace_id(options_.process_namespace_id);
@@ -85,7 +88,7 @@ proto::ExportClients ClientRecovery::make_copy(const ClientLedger& ledger) const
 }
 
 void ClientRecovery::load_copy(proto::ExportClients copy, ClientLedger& ledger) {
-  sequence_ = std::max(sequence_, copy.sequence());
+  change_count_ = std::max(change_count_, copy.sequence() >> kTagBits);
   const bool has_rebooted = copy.boot_id() != options_.boot_id;
   if (has_rebooted) {
     erase_clients(copy, is_known_process);

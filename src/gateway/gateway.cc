@@ -500,7 +500,7 @@ class ManagedGateway final : public Gateway {
   Callback<const Error&> on_fatal_error_;
   uint64_t session_id_ = runtime_.random.draw_bits() | 1;
   GatewayMetrics metrics_{runtime_.loop};
-  ClientRecovery client_recovery_{options_};
+  ClientRecovery client_recovery_{options_, static_cast<uint16_t>(session_id_ >> 1)};
   Instant reconnection_deadline_ = runtime_.loop.get_time() + kReconnectionTimeout;
 
   ClusterId cluster_id_ = 0;

@@ -331,6 +331,22 @@ TEST_F(FormerClientTest, SecondNodeOfAProcessIsNotTakenForItsReconnection) {
   expect_only_old_process_refused();
 }
 
+TEST_F(FormerClientTest, LongerHistoryOfAnEarlierProcessErasesNoSavedClient) {
+  state_file.get_options().save_error_probability = 1;
+  for (int count = 0; count < 20; ++count) {
+    ASSERT_TRUE(can_connect(kNewProcessId));
+  }
+  kill_gateway();
+  state_file.get_options().save_error_probability = 0;
+  world.get_network().set_partitioned("gateway0", "manager0", true);
+  start_gateway();
+  kill_gateway_with_client(kOldProcessId);
+  world.get_network().heal_partitions();
+  ASSERT_TRUE(execute_request(kFenceRequest));
+  start_gateway();
+  expect_only_old_process_refused();
+}
+
 TEST_F(FormerClientTest, ClientThatBothCopiesLackIsRefused) {
   cluster.get_managers().front()->crash(CrashKind::kKill);
   kill_gateway_with_client(kOldProcessId);
