@@ -15,9 +15,8 @@ snapshot in which the member had a gap.
 has arrived. A reply also acknowledges earlier requests, so later ones are appended during the read, but not
 answered. The read is not needed if no later write can exist: the member remembers applying that sequence number at the
 index of the blocks, or it is the last number, or the request's watermark is of the new term. The first version always read, and a code
-review found that it then acknowledged a resend whose block was corrupt without storing it. That remains only if the primary has restarted
-since it applied the write, or has applied a control entry and further writes after it. It equals a corruption just after the
-acknowledgement. Refusing such a resend would stall the group until a silent holder returns. An entry is restored only
+review found that it then acknowledged a resend whose block was corrupt without storing it. [Another fix](bug-corrupt-resend.md)
+covers the remaining cases. An entry is restored only
 from the request with its attachment and sequence number, and not from a snapshot with a gap.
 
 Not appending the resend at all would again acknowledge it with one real copy. A window of sequence numbers

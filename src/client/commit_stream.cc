@@ -218,6 +218,13 @@ void CommitStream::handle_rejection(const Rejection& rejection, size_t index) {
         ErrorCode::kNoSpace, "{} of group_id={} is full ({})",
         rejection.full_node_id != 0 ? fmt::format("node_id={}", rejection.full_node_id) : "a node",
         group_id_, get_resource_name(rejection.full_resource));
+  } else if (rejection.reason == Rejection::Reason::kCorrupt) {
+    // The primary stores the resend once its watermark covers the corrupt version. The commit of
+    // any earlier operation raises the watermark that far.
+    if (index == 0) {
+      count_rare_path<"client.barrier_before_resend">();
+      operations_.push_front({Barrier{}, [](const CommitReply&, const Result<>&) {}});
+    }
   } else if (rejection.reason == Rejection::Reason::kBusy) {
     window_size_ = 1;
     if (leave_slow_primary()) {

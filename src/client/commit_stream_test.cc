@@ -39,6 +39,39 @@ TEST(CommitStreamTest, ReplyToADuplicateDoesNotAcknowledgeARejectedPredecessor) 
   EXPECT_EQ(commit_count, 2);
 }
 
+TEST(CommitStreamTest, ResendOfACorruptBlockIsRepeatedAfterABarrier) {
+  constexpr LogPosition kCommitted{3, 9};
+  SimulatedWorld world;
+  size_t barrier_count = 0;
+  const FakeServer node(world, "node", [&](Channel& channel, Message&& message) {
+    const auto* request = std::get_if<CommitRequest>(&message);
+    if (request == nullptr) {
+      return;
+    }
+    const auto* mutation = std::get_if<Mutation>(&request->operation);
+    barrier_count += mutation == nullptr ? 1 : 0;
+    if (mutation != nullptr && mutation->sequence == 1 && request->header.watermark < kCommitted) {
+      channel.send(Rejection{.request_id = request->header.request_id,
+                             .reason = Rejection::Reason::kCorrupt});
+    } else {
+      channel.send(CommitReply{.request_id = request->header.request_id, .position = kCommitted});
+    }
+  });
+  SimulatedProcess process(world, "client");
+  NodePool pool(process.get_runtime(), 1);
+  pool.set_node_address(1, "node:1");
+  IgnoringObserver observer;
+  CommitStream stream(pool, 1, {{1, 1}}, 100ms, observer);
+  std::vector<size_t> barrier_counts;
+  for (uint64_t sequence = 1; sequence <= 2; ++sequence) {
+    stream.submit(Mutation{.sequence = sequence}, [&](const CommitReply&, const Result<>&) {
+      barrier_counts.push_back(barrier_count);
+    });
+  }
+  world.run_for(5ms);
+  EXPECT_EQ(barrier_counts, (std::vector<size_t>{1, 1}));
+}
+
 // Otherwise a member whose rollback is undetected could lead without the acknowledged write.
 TEST(CommitStreamTest, RequestsNameASecuredPositionButTheWatermarkStaysCommitted) {
   constexpr LogPosition kCommitted{2, 5};

@@ -37,6 +37,14 @@ class ChecksumCollisionTest : public GroupFixture {
     const Buffer data = std::get<ReadReply>(read_block(id, 0).value()).data;
     return {reinterpret_cast<const char*>(data.data()), kFirstText.size()};
   }
+  void corrupt_colliding_write() {
+    SimulatedDisk& disk = get_member(2).get_disk();
+    for (const auto& [slot, contents] : SimulatedDisk::Image(disk.get_image())) {
+      if (std::ranges::equal(contents.get_bytes(), colliding_write.data.get_bytes())) {
+        disk.corrupt_block(slot * kBlockSize);
+      }
+    }
+  }
   // Member 2 restarts with `colliding_write` unreadable, and member 1 stays down.
   void suspend_colliding_write() {
     ASSERT_TRUE(commit_operation(1, first_write));
@@ -45,12 +53,7 @@ class ChecksumCollisionTest : public GroupFixture {
     ASSERT_TRUE(commit_operation(1, colliding_write));
     get_member(1).lose_power();
     get_member(2).lose_power();
-    SimulatedDisk& disk = get_member(2).get_disk();
-    for (const auto& [slot, contents] : SimulatedDisk::Image(disk.get_image())) {
-      if (std::ranges::equal(contents.get_bytes(), colliding_write.data.get_bytes())) {
-        disk.corrupt_block(slot * kBlockSize);
-      }
-    }
+    corrupt_colliding_write();
     deliver_all_messages();
     get_member(2).restart();
     ASSERT_FALSE(is_suspended_write_restored());
@@ -69,6 +72,18 @@ TEST_F(ChecksumCollisionTest, DelayedDuplicateDoesNotReplaceANewerWrite) {
   ASSERT_TRUE(commit_operation(1, colliding_write));
   elect_member_2_unnoticed();
   ASSERT_TRUE(commit_operation(2, first_write));
+  EXPECT_EQ(read_text(2), kCollidingText);
+}
+
+TEST_F(ChecksumCollisionTest, DelayedDuplicateDoesNotReplaceANewerWriteThatIsCorrupt) {
+  ASSERT_TRUE(commit_operation(1, first_write));
+  const LogPosition first_position = watermark;
+  ASSERT_TRUE(commit_operation(1, colliding_write));
+  elect_member_2_unnoticed();
+  corrupt_colliding_write();
+  watermark = first_position;  // The highest that any request for the first write can have.
+  EXPECT_EQ(get_reason(wait_for_reply(send_operation(2, first_write))), Reason::kCorrupt);
+  world.run_for(1s);
   EXPECT_EQ(read_text(2), kCollidingText);
 }
 

@@ -1,5 +1,4 @@
 #include "replication/unreadable_copies_fixture.h"
-#include "simio/expected_failure.h"
 
 namespace steadydisk {
 namespace {
@@ -24,9 +23,14 @@ class CorruptResendTest : public UnreadableCopiesTest {
     ASSERT_TRUE(elect_primary(2));
     world.run_for(1s);
   }
-  bool resend_first_write() {
+  uint64_t resend_first_write() {
     watermark = old_watermark_;
-    return commit_operation(2, first_write_);
+    return send_operation(2, first_write_);
+  }
+  void expect_resend_stored_after_a_barrier() {
+    ASSERT_EQ(get_reason(wait_for_reply(resend_first_write())), Reason::kCorrupt);
+    ASSERT_TRUE(commit_operation(2, Barrier{}) && commit_operation(2, first_write_));
+    EXPECT_TRUE(has_two_intact_copies());
   }
   bool has_two_intact_copies() {
     world.run_for(1s);
@@ -40,7 +44,7 @@ class CorruptResendTest : public UnreadableCopiesTest {
 
 TEST_F(CorruptResendTest, ResendIsStoredAgain) {
   ASSERT_NO_FATAL_FAILURE(elect_member_2_with_a_corrupt_copy());
-  ASSERT_TRUE(resend_first_write());
+  ASSERT_TRUE(wait_for_commit(resend_first_write()));
   EXPECT_TRUE(has_two_intact_copies());
 }
 
@@ -49,16 +53,25 @@ TEST_F(CorruptResendTest, ResendAfterARestartIsAcknowledgedOnlyWithTwoIntactCopi
   get_member(2).lose_power();
   restart_members({2}, 1s);
   ASSERT_NO_FATAL_FAILURE(elect_member_2_with_a_corrupt_copy());
-  const bool is_acknowledged = resend_first_write();
-  run_expected_failure([&] { EXPECT_TRUE(!is_acknowledged || has_two_intact_copies()); });
+  expect_resend_stored_after_a_barrier();
 }
 
 TEST_F(CorruptResendTest, ResendAfterASnapshotIsAcknowledgedOnlyWithTwoIntactCopies) {
   ASSERT_TRUE(commit_operation(1, SnapshotUpdate{1, {{1, 2}}}) && write_block(1, 6, 4));
   world.run_for(1s);
   ASSERT_NO_FATAL_FAILURE(elect_member_2_with_a_corrupt_copy());
-  const bool is_acknowledged = resend_first_write();
-  run_expected_failure([&] { EXPECT_TRUE(!is_acknowledged || has_two_intact_copies()); });
+  expect_resend_stored_after_a_barrier();
+}
+
+// A gateway of release 0.2.0 sends no barrier.
+TEST_F(CorruptResendTest, RefusedResendSucceedsOnceTheOtherHolderReturns) {
+  get_member(2).lose_power();
+  restart_members({2}, 1s);
+  ASSERT_NO_FATAL_FAILURE(elect_member_2_with_a_corrupt_copy());
+  ASSERT_EQ(get_reason(wait_for_reply(resend_first_write())), Reason::kCorrupt);
+  restart_members({1});
+  ASSERT_TRUE(wait_for_commit(resend_first_write()));
+  EXPECT_TRUE(has_two_intact_copies());
 }
 
 }  // namespace

@@ -189,7 +189,9 @@ struct Rejection {
     kNoSnapshot,       // The snapshot has been deleted.
     kBehind,           // The member has not yet received the watermark or applied the snapshot.
     kIncomplete,       // The blocks may have versions in the member's gaps.
-    kCorrupt,          // The member's copy is damaged, and it has started a repair.
+    // The member's copy is damaged, and it has started a repair. It also answers a resent Mutation,
+    // which the client repeats with the watermark of a later commit.
+    kCorrupt,
   };
 
   GroupId group_id = 0;

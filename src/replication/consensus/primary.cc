@@ -125,7 +125,7 @@ std::optional<Reason> Primary::admit_mutation(AttachmentEpoch attachment, LogPos
     if (!may_need_rewrite(context_, mutation, first_index_)) {
       return std::nullopt;
     }
-    if (!is_newest_write(context_, mutation, watermark, term_)) {
+    if (!is_newest_write(context_, mutation, watermark)) {
       resend = std::move(mutation);
       return std::nullopt;
     }
@@ -150,26 +150,37 @@ void Primary::compare_resend(Waiter& waiter, Mutation resend) {
       blocks, context_.log.get_applied_index(),
       lifetime_.bind([this, &waiter, attachment = context_.log.get_head().fence.attachment,
                       resend = std::move(resend)](const BlockData& stored) mutable {
-        if (attachment == context_.log.get_head().fence.attachment &&
+        if (!stored.corrupt_versions.empty()) {
+          // The resend is either the only intact copy, or a delayed duplicate that would replace a
+          // newer write. A gateway that still awaits it proves that with a higher watermark.
+          count_rare_path<"replication.resend_of_corrupt_block">();
+          context_.unrepaired.add_versions(stored.corrupt_versions);
+          refuse_resend(waiter, Reason::kCorrupt);
+        } else if (attachment == context_.log.get_head().fence.attachment &&
             needs_rewrite(context_, resend, first_index_, stored)) {
           rewrite_resend(waiter, std::move(resend));
         }
         waiter.is_comparing = false;
         answer_waiters();
+        context_.on_change();
       }));
 }
 
 void Primary::rewrite_resend(Waiter& waiter, Mutation resend) {
   const size_t size = resend.data.size();
   if (const std::optional<Reason> refusal = append_mutation(std::move(resend))) {
-    waiter.is_answered = true;
-    context_.reject_request(waiter.channel, waiter.request_id, *refusal);
+    refuse_resend(waiter, *refusal);
     return;
   }
   count_rare_path<"replication.resend_rewritten">();
   waiter.threshold = context_.log.get_last_index();
   waiter.appended_bytes = size;
   space_credit_.charge_bytes(size);
+}
+
+void Primary::refuse_resend(Waiter& waiter, Reason reason) {
+  waiter.is_answered = true;
+  context_.reject_request(waiter.channel, waiter.request_id, reason);
 }
 
 std::optional<Reason> Primary::append_mutation(Mutation&& mutation) {

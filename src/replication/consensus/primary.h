@@ -53,9 +53,11 @@ class Primary {
   std::optional<Rejection::Reason> append_mutation(Mutation&& mutation);
   std::optional<Rejection::Reason> admit_control_operation(Operation&& operation);
   Rejection::Reason get_busy_reason(const Mutation& mutation) const;
-  // Appends `resend` again if the stored blocks equal its data. `waiter` is in `waiters_`.
+  // Appends `resend` again if the stored blocks equal its data, and refuses it if they are corrupt.
+  // `waiter` is in `waiters_`.
   void compare_resend(Waiter& waiter, Mutation resend);
   void rewrite_resend(Waiter& waiter, Mutation resend);
+  void refuse_resend(Waiter& waiter, Rejection::Reason reason);
   bool has_space_credit(size_t size) const;
   SpaceLevel find_highest_space_level() const;
 

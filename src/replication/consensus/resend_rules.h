@@ -19,12 +19,11 @@ std::vector<Mutation> list_doubt_notices(const GroupHead& head);
 bool may_need_rewrite(const MemberContext& context, const Mutation& mutation, LogIndex first_index);
 
 // True if no later write can have replaced the blocks of `mutation`, so that a rewrite needs no
-// comparison. Its request has `watermark`, and may_need_rewrite() is true in the primary's `term`.
-bool is_newest_write(const MemberContext& context, const Mutation& mutation, LogPosition watermark,
-                     Term term);
+// comparison. The log contains `watermark`, that of its request, and may_need_rewrite() is true.
+bool is_newest_write(const MemberContext& context, const Mutation& mutation, LogPosition watermark);
 
-// `stored` was read for `mutation` while may_need_rewrite() was true. A newer write can have the
-// same checksums, so only equal bytes prove that a rewrite changes no block.
+// `stored` is intact, and was read for `mutation` while may_need_rewrite() was true. A newer write
+// can have the same checksums, so only equal bytes prove that a rewrite changes no block.
 bool needs_rewrite(const MemberContext& context, const Mutation& mutation, LogIndex first_index,
                    const BlockData& stored);
 
