@@ -102,12 +102,10 @@ faults (545,465 states). It has no terms, no spare and no membership change.
 
 - A device that ignores flushes, while the write's other holder is down. The store is then byte for byte one that lost power
   before the write, and a group must serve after that. Only a manager's record that is newer than the write detects it.
-- If both copies are corrupt in different blocks, all blocks of the write are lost, although each has an intact copy.
-- A member that installs a state drops its suspended entries, also intact ones. Their blocks are lost if the other copy is corrupt.
-- If only the spare has an unacknowledged write, corrupt, and the manager starts late, 3 of about 500 random runs lose its blocks. This
-  is not diagnosed.
 - While a named spare is damaged, reads of the blocks wait instead of failing.
 - A corrupt holder whose suspended entries a primary has removed, and that restarts before it has them again, no longer
   keeps up the floor of a second corrupt holder.
-- Members of 0.2.0 keep their old rules, and so do the unreadable entries that such a release has written. But a hedged write that it
-  has torn without proof on both the voter and the spare now gives `EIO`.
+- Members of 0.2.0 keep their old rules, and so do the unreadable entries that such a release has written.
+
+Later fixes cover [intact blocks of unreadable entries](bug-partial-copies.md), [the spare's sole copy](bug-spare-sole-copy.md) and
+[a write that 0.2.0 has torn twice](bug-write-torn-twice.md).

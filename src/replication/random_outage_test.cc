@@ -1,12 +1,16 @@
+#include <cstdlib>
 #include <random>
 
 #include "replication/unreadable_copies_fixture.h"
-#include "simio/expected_failure.h"
 
 namespace steadydisk {
 namespace {
 
-constexpr std::tuple<bool, int> kKnownIssueParameters{true, 248};
+// The environment can raise it for a longer search.
+int get_seed_count() {
+  const char* count = std::getenv("STEADYDISK_OUTAGE_SEED_COUNT");
+  return count != nullptr ? std::stoi(count) : 40;
+}
 
 // After a power loss has damaged the copies of a write, members start and stop, links fail and the
 // manager starts, in a random order. The parameters are whether the group has a spare, and a seed.
@@ -16,12 +20,12 @@ class RandomOutageTest : public UnreadableCopiesTest,
   Member get_spare() const override { return std::get<0>(GetParam()) ? Member{5, 5} : Member{}; }
   static int get_seed() { return std::get<1>(GetParam()); }
 
-  // Leaves seed 2 in block 0 on the disks of `holder_ids` only. Returns whether it is acknowledged.
-  bool write_and_lose_power(const std::set<NodeId>& holder_ids) {
+  // Leaves seed 2 in `blocks` on the disks of `holder_ids` only. Returns whether it is acknowledged.
+  bool write_and_lose_power(const std::set<NodeId>& holder_ids, BlockRange blocks = {0, 1}) {
     for (const NodeId id : list_member_ids()) {
       get_member(id).get_disk().set_hanging(!holder_ids.contains(id));
     }
-    const bool is_acknowledged = write_block(1, 0, 2);
+    const bool is_acknowledged = commit_operation(1, make_next_write(blocks, 2));
     lose_all_power();
     return is_acknowledged;
   }
@@ -80,6 +84,7 @@ class RandomOutageTest : public UnreadableCopiesTest,
 
   std::mt19937 random{static_cast<uint32_t>(get_seed())};
   std::string trace;
+  bool may_stop_members = true;
 
  private:
   void run_random_event() {
@@ -89,7 +94,7 @@ class RandomOutageTest : public UnreadableCopiesTest,
     const uint32_t kind = random() % 10;
     if (kind < 6 && !running_ids_.contains(id)) {
       start_member(id);
-    } else if (kind == 0) {
+    } else if (kind == 0 && may_stop_members) {
       trace += fmt::format(" stop{}", id);
       get_member(id).lose_power(has_manager_);
       running_ids_.erase(id);
@@ -172,15 +177,46 @@ TEST_P(RandomOutageTest, CorruptSoleCopyOfAnUnacknowledgedWriteLosesNoBlock) {
   ASSERT_FALSE(write_and_lose_power({holder_id}));
   corrupt_write(holder_id, 2);
   for (const NodeId id : run_outages()) {
-    const auto check = [&] { EXPECT_TRUE(has_data(id, 0, 1)) << trace; };
-    // With a late manager, about one seed in 200 loses the spare's write.
-    GetParam() == kKnownIssueParameters ? run_expected_failure(check) : check();
+    EXPECT_TRUE(has_data(id, 0, 1)) << trace;
+  }
+}
+
+TEST_P(RandomOutageTest, WriteThatAnOlderReleaseHasTornTwiceLosesNoBlock) {
+  const NodeId second_holder_id = get_spare().id != 0 ? 5 : 2;
+  is_dropped = [&](NodeId source, NodeId, const Message&) { return source == second_holder_id; };
+  ASSERT_FALSE(write_and_lose_power({1, second_holder_id}));
+  tear_write_under_older_release(1);
+  tear_write_under_older_release(second_holder_id);
+  for (const NodeId id : run_outages()) {
+    EXPECT_TRUE(has_data(id, 0, 1)) << trace;
+  }
+}
+
+TEST_P(RandomOutageTest, CopiesThatAreCorruptInDifferentBlocksLoseNoBlock) {
+  const NodeId second_holder_id = get_spare().id != 0 ? 5 : 2;
+  ASSERT_TRUE(write_and_lose_power({1, second_holder_id}, {2, 2}));
+  ASSERT_EQ(corrupt_test_data(get_member(1).get_disk(), 2, 2), 1);
+  ASSERT_EQ(corrupt_test_data(get_member(second_holder_id).get_disk(), 3, 2), 1);
+  // The intact blocks of a substituted entry are only in memory.
+  may_stop_members = false;
+  for (const NodeId id : run_outages()) {
+    EXPECT_TRUE(has_data(id, 2, 2) && has_data(id, 3, 2)) << trace;
+  }
+}
+
+TEST_P(RandomOutageTest, PartlyCorruptSoleCopyOfAnUnacknowledgedWriteChangesNoBlock) {
+  const NodeId holder_id = get_spare().id != 0 && random() % 2 == 0 ? 5 : 1;
+  ASSERT_FALSE(write_and_lose_power({holder_id}, {0, 2}));
+  corrupt_write(holder_id, 2);
+  for (const NodeId id : run_outages()) {
+    EXPECT_TRUE(has_data(id, 0, 1)) << trace;
   }
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomOutageTest,
-                         testing::Combine(testing::Bool(), testing::Range(0, 40)));
-INSTANTIATE_TEST_SUITE_P(KnownIssue, RandomOutageTest, testing::Values(kKnownIssueParameters));
+                         testing::Combine(testing::Bool(), testing::Range(0, get_seed_count())));
+INSTANTIATE_TEST_SUITE_P(Regressions, RandomOutageTest,
+ testing::Combine(testing::Values(true), testing::Values(248)));
 
 }  // namespace
 }  // namespace steadydisk

@@ -224,6 +224,10 @@ void Replica::handle_message(ChannelId channel, const ProbeRequest& request) {
     primary_->handle_backup_restart(request.header.sender.id, request.nonce);
   } else if (request.purpose == Purpose::kFill) {
     log.learn_history(request.term_starts, request.applied_index);
+    context_.partial_copies.send_own_copies(request.header.sender, request.applied_index);
+  }
+  if (request.purpose == Purpose::kRestart) {
+    context_.partial_copies.send_own_copies(request.header.sender);
   }
   if (restart_check_) {
     restart_check_->add_contact(request.header.sender);
@@ -358,6 +362,13 @@ void Replica::handle_message(ChannelId /*channel*/, const SealReply& reply) {
 }
 
 void Replica::handle_message(ChannelId /*channel*/, SpareOffer&& offer) {
+  if (offer.is_partial_copy()) {
+    context_.partial_copies.add_copy(std::move(offer));
+    if (tail_restorer_) {
+      tail_restorer_->restore_from_partial_copies();
+    }
+    return;
+  }
   if (!may_adopt_entry(context_.log, offer)) {
     return;
   }
@@ -373,7 +384,7 @@ void Replica::handle_message(ChannelId /*channel*/, SpareOffer&& offer) {
     std::ignore = context_.log.append_entry(std::move(offer.entry));
   } else if (tail_restorer_) {
     count_rare_path<"replication.spare_entry_unreadable">();
-    tail_restorer_->add_unreadable_entry(offer.previous, std::move(offer.entry));
+    tail_restorer_->add_unreadable_entry(std::move(offer));
   }
 }
 
@@ -432,6 +443,7 @@ void Replica::update_roles() {
   update_gap_filler();
   update_reverter();
   update_repair_retrier();
+  context_.partial_copies.release_copies();
   history_trimmer_.schedule_probes();
   update_status();
   check_invariants();

@@ -18,19 +18,20 @@ class UnreadableCopiesTest : public GroupFixture {
     world.run_for(3s);
     for (const NodeId id : list_member_ids()) {
       old_images_[id] = get_member(id).get_disk().get_image();
+      old_journal_ends_[id] = get_member(id).get_store().get_journal_sequence();
     }
   }
 
   std::vector<NodeId> list_member_ids() const {
     return get_spare().id == 0 ? std::vector<NodeId>{1, 2, 3} : std::vector<NodeId>{1, 2, 3, 5};
   }
-  // Members 1 and 2 acknowledge seed 2 in block 0. Only member 1 learns of the commit.
-  void commit_write_and_lose_power(Duration idle_duration = {}) {
+  // Members 1 and 2 acknowledge seed 2 in `blocks`. Only member 1 learns of the commit.
+  void commit_write_and_lose_power(Duration idle_duration = {}, BlockRange blocks = {0, 1}) {
     is_dropped = [](NodeId, NodeId destination, const Message& message) {
       const auto* append = std::get_if<AppendRequest>(&message);
       return destination == 3 || (append != nullptr && !append->entry);
     };
-    ASSERT_TRUE(write_block(1, 0, 2));
+    ASSERT_TRUE(commit_operation(1, make_next_write(blocks, 2)));
     world.run_for(idle_duration);
     lose_all_power();
   }
@@ -56,6 +57,11 @@ class UnreadableCopiesTest : public GroupFixture {
       disk.restore_image(std::move(image));
       get_member(id).clear_recorded_mark();
     }
+  }
+  // Release 0.2.0 has written the store, and has left the write of seed 2 torn.
+  void tear_write_under_older_release(NodeId id) {
+    corrupt_write(id, 2);
+    convert_to_older_release(get_member(id).get_disk(), old_journal_ends_.at(id));
   }
   void restart_members(const std::vector<NodeId>& ids, Duration duration = 20s) {
     for (const NodeId id : ids) {
@@ -97,6 +103,7 @@ class UnreadableCopiesTest : public GroupFixture {
 
  private:
   std::map<NodeId, SimulatedDisk::Image> old_images_;
+  std::map<NodeId, uint64_t> old_journal_ends_;
   std::map<NodeId, uint64_t> journal_ends_;
 };
 

@@ -73,6 +73,39 @@ TEST_F(UnreadableCopiesTest, WriteThatAnOlderReleaseHasTornOnTwoVotersIsDropped)
   EXPECT_TRUE(has_data(1, 0, 1));
 }
 
+TEST_F(UnreadableCopiesTest, WriteOfAnOlderReleaseThatLaterRecordsConfirmIsNotDropped) {
+  isolated_ids = {3};
+  drop_messages<AppendReply>();
+  ASSERT_FALSE(wait_for_commit(send_operation(1, make_next_write({0, 1}, 2)), 5ms));
+  ASSERT_FALSE(write_block(1, 5, 3));
+  lose_all_power();
+  for (NodeId id = 1; id <= 2; ++id) {
+    corrupt_write(id, 2);
+    convert_to_older_release(get_member(id).get_disk());
+  }
+  restart_members({1, 2, 3});
+  expect_only_block_0_lost(elect_any_primary());
+}
+
+TEST_F(UnreadableCopiesTest, EarlierTearByAnOlderReleaseDoesNotDropALaterWrite) {
+  isolated_ids = {3};
+  drop_messages<AppendReply>();
+  ASSERT_FALSE(write_block(1, 0, 2));
+  lose_all_power();
+  tear_write_under_older_release(1);
+  tear_write_under_older_release(2);
+  restart_members({1, 2, 3}, 1s);
+  ASSERT_TRUE(elect_primary(1));
+  world.run_for(1s);
+
+  --last_sequence;
+  commit_write_and_lose_power();
+  corrupt_write(1, 2);
+  corrupt_write(2, 2);
+  restart_members({1, 2, 3});
+  expect_only_block_0_lost(elect_any_primary());
+}
+
 TEST_F(UnreadableCopiesTest, TwoDamagedJournalsElectNoPrimary) {
   commit_write_and_lose_power();
   damage_copy(1, Fault::kDamagedJournal);
@@ -234,6 +267,16 @@ TEST_F(SecuredCopiesFixture, SpareThatDropsItsUnreadableCopyDoesNotUndoTheWrite)
   deliver_all_messages();
   world.run_for(40s);
   expect_only_block_0_lost(primary_id);
+}
+
+// The voter's hedged position follows its entry, and so proves that the entry was durable.
+TEST_F(SecuredCopiesFixture, CorruptCopiesOfAnOlderReleaseDoNotUndoTheWrite) {
+  for (const NodeId id : {1, 5}) {
+    corrupt_write(id, 2);
+    convert_to_older_release(get_member(id).get_disk());
+  }
+  restart_members({1, 2, 3, 5}, 40s);
+  expect_only_block_0_lost(elect_any_primary());
 }
 
 TEST_F(SecuredCopiesFixture, OldDiskDoesNotUndoTheWriteAfterTheSpareHasDroppedIt) {

@@ -17,11 +17,9 @@ class UnreadableSpareEntryTest : public UnreadableCopiesTest {
     is_dropped = [](NodeId source, NodeId, const Message&) { return source == 5; };
     ASSERT_FALSE(write_block(1, 0, 2));
     lose_all_power();
-    for (const NodeId id : torn_ids) {
-      ASSERT_NO_FATAL_FAILURE(corrupt_write(id, 2));
-    }
     for (const NodeId id : list_member_ids()) {
-      convert_to_older_release(get_member(id).get_disk());
+      torn_ids.contains(id) ? tear_write_under_older_release(id)
+                            : convert_to_older_release(get_member(id).get_disk());
     }
     restart_members(list_member_ids(), 40s);
     ASSERT_NE(elect_any_primary(), 0);
@@ -56,9 +54,7 @@ TEST_F(UnreadableSpareEntryTest, WriteThatAnOlderReleaseHasTornOnTheSpareIsDropp
 
 TEST_F(UnreadableSpareEntryTest, WriteThatAnOlderReleaseHasTornOnAVoterAndTheSpareIsDropped) {
   ASSERT_NO_FATAL_FAILURE(tear_write_and_upgrade({1, 5}));
-  const std::optional<Reason> reason = get_reason(read_block(2, 0));
-  ASSERT_TRUE(reason == Reason::kCorrupt || has_data(2, 0, 1));
-  run_expected_failure([&] { EXPECT_NE(reason, Reason::kCorrupt); });
+  EXPECT_TRUE(has_data(2, 0, 1));
 }
 
 TEST_F(UnreadableSpareEntryTest, GroupServesWithoutItsSilentVoterIfThePredecessorsHolderRestarts) {

@@ -93,10 +93,13 @@ Result<> DeviceReplica::store_entry(LogEntry entry, bool is_replacement) {
   return {};
 }
 
-void DeviceReplica::read_entry_data(LogIndex index, Callback<Buffer> on_done) {
+void DeviceReplica::read_entry_data(LogIndex index, BlockRange blocks, Callback<Buffer> on_done) {
   const size_t tail_offset = index - get_applied_state().head.position.index - 1;
+  const DataArea::VersionList versions = state_.list_tail_versions(tail_offset);
+  const auto* first_version =
+      versions.begin() + (blocks.first - get_log_tail()[tail_offset].get_mutation()->blocks.first);
   core_.data_area->read_slots(
-      state_.list_tail_versions(tail_offset), IoClass::kBackground,
+      {first_version, first_version + blocks.count}, IoClass::kBackground,
       lifetime_.bind([on_done = std::move(on_done)](SlotData result) mutable {
         on_done(result.is_corrupt.none() ? std::move(result.data) : Buffer{});
       }));

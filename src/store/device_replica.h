@@ -27,7 +27,7 @@ class DeviceReplica final : public StoredReplica {
   Result<> replace_entry(LogEntry entry) override {
     return store_entry(std::move(entry), /*is_replacement=*/true);
   }
-  void read_entry_data(LogIndex index, Callback<Buffer> on_done) override;
+  void read_entry_data(LogIndex index, BlockRange blocks, Callback<Buffer> on_done) override;
   void truncate_log(LogIndex first_index) override;
   LogEntry apply_next_entry() override;
   void install_state(GroupState state, ReplicaMetadata metadata) override;

@@ -197,6 +197,17 @@ class Recovery {
     }
   }
 
+  bool is_possibly_torn(const ReplicaState& replica, const LogEntry& entry) const {
+    if (entry.is_readable() || (superblock_.generation & kTornGenerationBits) == 0) {
+      return false;
+    }
+    // The checkpoint of an earlier recovery has erased the evidence for the entries that it found.
+    const std::optional<RestartRecord>& restart = replica.get_metadata().restart;
+    return (restart && entry.position <= restart->damaged_position) ||
+           ((superblock_.generation & kParallelWriteGenerationBit) != 0 &&
+            torn_write_detector_->may_be_torn(replica.get_member_id(), entry.position));
+  }
+
   // One frame holds the truncations, the damaged positions and the new generation.
   void record_damage() {
     if (is_journal_damaged_) {
@@ -221,7 +232,9 @@ class Recovery {
       }
       if (!std::ranges::all_of(tail.begin(), torn, &LogEntry::is_readable)) {
         count_rare_path<"store.unreadable_tail">();
-        core_->may_have_torn_entries = (superblock_.generation & kTornGenerationBits) != 0;
+        core_->may_have_torn_entries |= std::any_of(tail.begin(), torn, [&](const LogEntry& entry) {
+          return is_possibly_torn(replica, entry);
+        });
       } else if (!is_journal_damaged_) {
         continue;
       }

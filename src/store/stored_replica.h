@@ -58,8 +58,9 @@ class StoredReplica {
   // slots that append_entry() leaves, and releases as many, so a kNoSpace is temporary. Needs
   // cluster version 2.
   virtual Result<> replace_entry(LogEntry entry) = 0;
-  // Reads the tail's write at `index` from the device. The result is empty if it is unreadable.
-  virtual void read_entry_data(LogIndex index, Callback<Buffer> on_done) = 0;
+  // Reads `blocks` of the tail's write at `index` from the device. The result is empty if any of
+  // them is unreadable.
+  virtual void read_entry_data(LogIndex index, BlockRange blocks, Callback<Buffer> on_done) = 0;
   // Removes the tail's entries from `first_index` on.
   virtual void truncate_log(LogIndex first_index) = 0;
   // Applies the tail's first entry, which must be committed and locally durable, and returns it.

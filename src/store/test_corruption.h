@@ -18,8 +18,10 @@ inline int corrupt_test_data(SimulatedDisk& disk, BlockNumber block, uint64_t se
   return slot_count;
 }
 
-// Rewrites the superblocks and the journal with kParallelWriteGenerationBit.
-inline void convert_to_older_release(SimulatedDisk& disk) {
+// Rewrites the superblocks and the journal with kParallelWriteGenerationBit. The records from
+// `first_in_flight_position` on were all in flight at the power loss, so none confirms another.
+inline void convert_to_older_release(
+    SimulatedDisk& disk, uint64_t first_in_flight_position = std::numeric_limits<uint64_t>::max()) {
   SimulatedDisk::Image image = disk.get_image();
   Superblock superblock = decode_superblock(image.at(0).get_bytes()).value();
   const Geometry geometry(superblock.block_count);
@@ -33,7 +35,7 @@ inline void convert_to_older_release(SimulatedDisk& disk) {
   superblock.generation |= kParallelWriteGenerationBit;
   while (const std::optional<JournalRecord> record = reader.read_record()) {
     const Buffer blocks = encode_journal_record({superblock.store_id, superblock.generation},
-                                                record->position, record->durable_position,
+                                                record->position, std::min(record->durable_position, first_in_flight_position),
                                                 record->payload, record->inline_data.get_bytes());
     for (size_t offset = 0; offset < blocks.size(); offset += kBlockSize) {
       image[geometry.journal.get_block(record->position + offset / kBlockSize)] =

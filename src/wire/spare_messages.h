@@ -83,6 +83,9 @@ struct SealReply {
 
 // From a sealed spare to a voter whose log ends below `last_position`, the spare's. `entry` has no
 // data if it is unreadable.
+//
+// With a zero `last_position`, which older peers ignore, it is from any member that has restarted
+// with `entry` suspended. Only the blocks that match their checksums are then intact.
 struct SpareOffer {
   PeerHeader header;
   LogPosition last_position;
@@ -91,6 +94,8 @@ struct SpareOffer {
 
   STEADYDISK_FIELDS(header, last_position, previous, entry)
   static FormatVersion get_min_version() { return 2; }
+
+  bool is_partial_copy() const { return last_position == LogPosition{}; }
 };
 
 }  // namespace steadydisk

@@ -1,13 +1,12 @@
 """Acknowledged writes that are lost."""
 
-import os
 import shutil
 import signal
 
 from known_issues.expectations import STALL_SECONDS, expect_true, fails_usually, poll_until
 from known_issues.steps import (
-    BLOCK_BYTES, EXTENT_BYTES, NEW_BLOCK, OLD_BLOCK, corrupt_data, create_disk, find_primary,
-    get_store_path, try_read, wait_until_stored)
+    BLOCK_BYTES, EXTENT_BYTES, NEW_BLOCK, OLD_BLOCK, create_disk, find_primary, get_store_path,
+    try_read, wait_until_stored)
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
 from support.relay import Relay
@@ -63,24 +62,3 @@ def test_rollback_that_the_manager_has_missed_yields_no_old_data(
 
     data = try_read(NbdClient(cluster, "disk"), BLOCK_BYTES)
     expect_true(data in (None, NEW_BLOCK), "the read returns older data")
-
-
-@fails_usually
-def test_unapplied_write_with_an_intact_copy_of_each_block_survives(
-        process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_cluster(nodes=3)
-    old_data, new_data = os.urandom(8 * BLOCK_BYTES), os.urandom(8 * BLOCK_BYTES)
-    client = create_disk(cluster, EXTENT_BYTES, old_data)
-    wait_until_stored(cluster, len(old_data))
-    primary, (holder, lagging_node) = find_primary(cluster)
-    cluster.kill_processes(lagging_node)
-    client.write_range(new_data)
-    cluster.kill_processes(primary, holder, "gateway-0")
-    assert corrupt_data(cluster, primary, new_data[:64]) > 0
-    assert corrupt_data(cluster, holder, new_data[BLOCK_BYTES:][:64]) > 0
-    for name in (holder, lagging_node, primary, "gateway-0"):
-        cluster.start_process(name)
-
-    data = try_read(NbdClient(cluster, "disk"), len(new_data), timeout_seconds=2 * STALL_SECONDS)
-    expect_true(data == new_data, "the write is lost")

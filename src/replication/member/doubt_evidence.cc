@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/rare_path.h"
+#include "replication/member/restart_record.h"
 
 namespace steadydisk {
 namespace {
@@ -16,7 +17,9 @@ WriteEvidence find_evidence(const MemberContext& context, LogIndex index, bool i
   }
   // The record stays until the log has every entry that another voter may have stored too.
   const std::optional<RestartRecord>& restart = context.get_metadata().restart;
-  if (restart && (restart->is_rolled_back || index <= restart->damaged_position.index)) {
+  if (restart &&
+      (may_have_lost_records(*restart) ||
+       (index <= restart->damaged_position.index && !context.node.store.may_have_torn_entries()))) {
     return WriteEvidence::kMaybeStored;
   }
   return restart && restart->mark != StoreMark{} ? WriteEvidence::kUnverified

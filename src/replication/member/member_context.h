@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "replication/member/node_context.h"
+#include "replication/member/partial_copies.h"
 #include "replication/member/replica_log.h"
 
 namespace steadydisk {
@@ -15,6 +16,7 @@ struct MemberContext {
   StoredReplica& stored;
   UnrepairedBlocks unrepaired;
   ReplicaLog log;
+  PartialCopies partial_copies;
   const GroupId group_id;
   const Member self;
   // The primary or candidate of the promised term, if known.

@@ -33,7 +33,10 @@ SpareIntegrity Spare::get_integrity() const {
   if (!restart) {
     return SpareIntegrity::kIntact;
   }
-  return may_have_lost_records(*restart) ? SpareIntegrity::kDamaged : SpareIntegrity::kUnverified;
+  if (may_have_lost_records(*restart)) {
+    return SpareIntegrity::kDamaged;
+  }
+  return restart->mark == StoreMark{} ? SpareIntegrity::kIntact : SpareIntegrity::kUnverified;
 }
 
 void Spare::compare_with_record(StoreMark recorded_mark) {
@@ -44,7 +47,8 @@ void Spare::compare_with_record(StoreMark recorded_mark) {
   compare_restart_mark(*metadata.restart, recorded_mark);
   if (may_have_lost_records(*metadata.restart)) {
     count_rare_path<"replication.spare_damaged">();
-  } else {
+  } else if (!node_.store.may_have_torn_entries()) {
+    // Otherwise the next recovery needs the damaged position to recognize the same entries.
     metadata.restart.reset();
   }
   stored_.set_metadata(std::move(metadata));
@@ -93,6 +97,7 @@ void Spare::handle_message(ChannelId channel, const SealRequest& request) {
       lifetime_.bind([this, channel, reply] { node_.transport.send_reply(channel, reply); }));
   if (!get_entries().empty()) {
     is_sealed_ = true;
+    partial_copies_.send_own_copies(request.header.sender);
     probe_voters();
   }
 }
@@ -110,6 +115,7 @@ void Spare::handle_message(ChannelId channel, const ProbeRequest& request) {
   if (request.purpose != ProbeRequest::Purpose::kFill) {
     return;
   }
+  partial_copies_.send_own_copies(request.header.sender, request.applied_index);
   const auto conflict = std::ranges::find_if(get_entries(), [&](const LogEntry& entry) {
     const Term term = find_term(request.term_starts, entry.position.index).value_or(0);
     return entry.position.index <= request.applied_index && term != 0 &&
@@ -140,7 +146,9 @@ void Spare::handle_message(ChannelId channel, const FetchRequest& request) {
       continue;
     }
     if (!entry.is_readable()) {
-      reply.set_former_holder();
+      if (!node_.store.may_have_torn_entries()) {
+        reply.set_former_holder();
+      }
       continue;
     }
     const size_t offset = block - write->blocks.first;
@@ -263,6 +271,7 @@ void Spare::offer_entries(const ProbeReply& voter_state) {
 }
 
 void Spare::update_account_and_timer() {
+  partial_copies_.release_copies();
   const size_t log_bytes = stored_.get_used_bytes() + get_entries().size() * sizeof(LogEntry);
   node_.spare_log_bytes += log_bytes - std::exchange(log_bytes_, log_bytes);
   if (get_entries().empty()) {

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "replication/member/node_context.h"
+#include "replication/member/partial_copies.h"
 
 namespace steadydisk {
 
@@ -63,6 +64,7 @@ class Spare {
 
   NodeContext& node_;
   StoredReplica& stored_;
+  PartialCopies partial_copies_{node_, stored_};
   size_t log_bytes_ = 0;    // This spare's part of NodeContext::spare_log_bytes.
   bool is_sealed_ = false;  // A SealRequest has arrived since the log was last empty.
   uint32_t probe_count_ = 0;

@@ -173,6 +173,10 @@ void RepairRetrier::verify_own_copy() {
 }
 
 void RepairRetrier::judge_version(const BlockVersion& version) {
+  if (Buffer block = context_.partial_copies.find_original_block(version); !block.empty()) {
+    restore_original_block(version, std::move(block));
+    return;
+  }
   const GroupHead& head = context_.log.get_head();
   const bool has_asked_all = membership_version_ == head.membership.get_version();
   const bool has_no_copy = has_asked_all && !may_have_intact_copy_;
@@ -200,29 +204,26 @@ bool RepairRetrier::have_silent_voters_answered(const Doubt& doubt) const {
          (doubt.silent_spare.id == 0 || has_answered(doubt.silent_spare.id));
 }
 
+void RepairRetrier::restore_original_block(const BlockVersion& version, Buffer block) {
+  count_rare_path<"replication.block_restored_from_partial_copy">();
+  context_.node.scheduler.submit_step(
+      WorkClass::kRebuild, kBlockSize + 2 * BackgroundScheduler::kOperationCostBytes,
+      lifetime_.bind(
+          [this, version, block = std::move(block)](const std::shared_ptr<Permit>& permit) {
+            merge_block(version, block, permit);
+          }));
+}
+
 // No voter has the write, so it never committed. A member that received the version by a fill has
 // only a placeholder, and is repaired from another member in a later pass.
 void RepairRetrier::restore_previous_data(const BlockVersion& version) {
-  const auto finish_version = [this, version](bool is_restored) {
-    if (!is_restored) {
-      context_.unrepaired.record_unrepaired_version(version, /*is_lost_now=*/false,
-                                                    /*is_doubtful=*/true);
-    }
-    start_next_version();
-  };
-  const auto merge_data = [this, version, finish_version](BlockData stored,
-                                                          const std::shared_ptr<Permit>& permit) {
+  const auto merge_data = [this, version](BlockData stored, const std::shared_ptr<Permit>& permit) {
     if (stored.data.empty() || !is_previous_data(context_, version, stored.data.get_bytes())) {
-      finish_version(false);
+      finish_restoration(version, /*is_restored=*/false);
       return;
     }
     count_rare_path<"replication.doubtful_write_undone">();
-    context_.stored.merge_versions(
-        {.versions = {{version.blocks, version.index, false, ~version.checksum}},
-         .data = std::move(stored.data)},
-        /*is_repair=*/true, lifetime_.bind([permit, finish_version](const Result<>& result) {
-          finish_version(result.has_value());
-        }));
+    merge_block(version, std::move(stored.data), permit);
   };
   context_.node.scheduler.submit_step(
       WorkClass::kRebuild, 2 * (kBlockSize + BackgroundScheduler::kOperationCostBytes),
@@ -232,6 +233,25 @@ void RepairRetrier::restore_previous_data(const BlockVersion& version) {
               merge_data(std::move(stored), permit);
             }));
       }));
+}
+
+void RepairRetrier::merge_block(const BlockVersion& version, Buffer block,
+                                const std::shared_ptr<Permit>& permit) {
+  const Checksum checksum = compute_checksum(block.get_bytes());
+  context_.stored.merge_versions(
+      {.versions = {{version.blocks, version.index, false, checksum}}, .data = std::move(block)},
+      /*is_repair=*/true, lifetime_.bind([this, version, permit](const Result<>& result) {
+        finish_restoration(version, result.has_value());
+      }));
+}
+
+void RepairRetrier::finish_restoration(const BlockVersion& version, bool is_restored) {
+  if (!is_restored) {
+    context_.unrepaired.record_unrepaired_version(
+        version, /*is_lost_now=*/false,
+        /*is_doubtful=*/context_.log.get_head().find_doubt(version.index) != nullptr);
+  }
+  start_next_version();
 }
 
 void RepairRetrier::finish_pass() {

@@ -38,7 +38,11 @@ class RepairRetrier {
   void verify_own_copy();
   void judge_version(const BlockVersion& version);
   bool have_silent_voters_answered(const Doubt& doubt) const;
+  void restore_original_block(const BlockVersion& version, Buffer block);
   void restore_previous_data(const BlockVersion& version);
+  void merge_block(const BlockVersion& version, Buffer block,
+                   const std::shared_ptr<BackgroundScheduler::Permit>& permit);
+  void finish_restoration(const BlockVersion& version, bool is_restored);
   void finish_pass();
 
   MemberContext& context_;

@@ -17,8 +17,8 @@ const LogEntry* TailRestorer::find_unreadable_entry() const {
   if (may_replace_entries()) {
     return &context_.log.get_suspended_entries().front();
   }
-  return spare_entry_ && spare_entry_->previous == context_.log.get_last_position()
-             ? &spare_entry_->entry
+  return spare_offer_ && spare_offer_->previous == context_.log.get_last_position()
+             ? &spare_offer_->entry
              : nullptr;
 }
 
@@ -45,6 +45,25 @@ void TailRestorer::restore_from_request(AttachmentEpoch attachment, const Mutati
   }
 }
 
+void TailRestorer::restore_from_partial_copies() {
+  if (!may_replace_entries()) {
+    return;
+  }
+  for (const LogEntry& entry : context_.log.get_suspended_entries()) {
+    if (entry.is_readable() || entry.is_doubtful()) {
+      continue;
+    }
+    LogEntry restored = entry;
+    std::get<Mutation>(restored.operation).data =
+        context_.partial_copies.assemble_data(entry.position);
+    if (is_valid_operation(restored.operation)) {
+      count_rare_path<"replication.entry_restored_from_partial_copies">();
+      // After kNoSpace, the next probe's copies repeat this.
+      std::ignore = context_.log.replace_entry(std::move(restored));
+    }
+  }
+}
+
 void TailRestorer::substitute_entries(LogPosition vote_floor, Doubt doubt,
                                       std::vector<Member> answering_voters,
                                       bool are_silent_members_lost) {
@@ -66,7 +85,7 @@ void TailRestorer::substitute_next_entry() {
     return;
   }
   // A read error may have outlasted the recovery, and the substitute would free the intact data.
-  context_.stored.read_entry_data(entry.position.index,
+  context_.stored.read_entry_data(entry.position.index, entry.get_mutation()->blocks,
                                   lifetime_.bind([this, restored = entry](Buffer data) mutable {
                                     if (data.empty()) {
                                       start_substitution(restored);
@@ -177,12 +196,17 @@ LogEntry TailRestorer::make_substitute(LogEntry entry, std::optional<Buffer> pre
     }
   }
   // The spare's entry is the first copy, so this member's answer counts like that of any other.
-  if (!may_replace_entries()) {
-    const WriteEvidence evidence = find_write_evidence(context_, entry.position);
-    doubt.silent_voter_ids.push_back(evidence == WriteEvidence::kNeverStored ? context_.self.id
-                                                                             : kLostCopyMemberId);
+  // A holder denies the write only if an older release may have torn its entry.
+  if (find_write_evidence(context_, entry.position) == WriteEvidence::kNeverStored &&
+      !entry.is_doubtful()) {
+    doubt.silent_voter_ids.push_back(context_.self.id);
+  } else if (!may_replace_entries()) {
+    doubt.silent_voter_ids.push_back(kLostCopyMemberId);
   }
-  if (doubt.silent_spare.id == 0) {
+  // A doubt names only possible second copies. It could never be undone if it named the first.
+  const bool is_spare_first_copy =
+      !may_replace_entries() && spare_offer_->header.sender == doubt_.silent_spare;
+  if (doubt.silent_spare.id == 0 && !is_spare_first_copy) {
     doubt.silent_spare = doubt_.silent_spare;
   }
   doubt.has_previous_data = previous_data.has_value();

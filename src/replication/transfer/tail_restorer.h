@@ -7,7 +7,7 @@
 
 namespace steadydisk {
 
-// Returns a restarted member's suspended entries to its log without the help of another member, so
+// Returns a restarted member's suspended entries to its log without the help of a primary, so
 // that the log reaches the member's vote floor. It does nothing below cluster version 2.
 class TailRestorer {
  public:
@@ -16,11 +16,11 @@ class TailRestorer {
   // Gives the data of `mutation`, which is valid, to the unreadable entries that stored this
   // request. A gateway resends its unanswered writes to every member.
   void restore_from_request(AttachmentEpoch attachment, const Mutation& mutation);
-  // The spare holds `entry`, which follows `previous`, but cannot read its data. It counts as
-  // suspended while the log ends at `previous`.
-  void add_unreadable_entry(LogPosition previous, LogEntry entry) {
-    spare_entry_ = {previous, std::move(entry)};
-  }
+  // Restores each unreadable entry whose blocks all have an intact copy on some member.
+  void restore_from_partial_copies();
+  // The spare cannot read the data of `offer.entry`. It counts as suspended while the log ends at
+  // its predecessor.
+  void add_unreadable_entry(SpareOffer offer) { spare_offer_ = std::move(offer); }
   // Replaces each unreadable entry through `vote_floor` with a doubtful write. It stops if the
   // store is full, and a later call continues. It calls MemberContext::on_change, but never inside
   // this call. Unless `are_silent_members_lost`, it also stops at an entry whose previous data is
@@ -30,11 +30,6 @@ class TailRestorer {
   void handle_fetch_reply(FetchReply& reply) { transfer_.handle_reply(reply); }
 
  private:
-  struct SpareEntry {
-    LogPosition previous;
-    LogEntry entry;
-  };
-
   bool may_replace_entries() const;
   // The unreadable entry that follows the log, or null.
   const LogEntry* find_unreadable_entry() const;
@@ -53,7 +48,7 @@ class TailRestorer {
   LogPosition vote_floor_;
   Doubt doubt_;  // Names the other members that may have stored the entries.
   std::vector<Member> answering_voters_;
-  std::optional<SpareEntry> spare_entry_;
+  std::optional<SpareOffer> spare_offer_;
   VersionTransfer transfer_;
   bool are_silent_members_lost_ = false;
   bool is_reading_ = false;

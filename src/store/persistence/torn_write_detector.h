@@ -28,6 +28,10 @@ class TornWriteDetector {
   void record_mismatch(MemberId member_id, LogPosition position, Slot slot,
                        std::span<const std::byte> block);
   bool is_torn(MemberId member_id, LogPosition position) const;
+  // False if a later record or a checkpoint shows that the entry was durable.
+  bool may_be_torn(MemberId member_id, LogPosition position) const {
+    return appends_.contains({member_id, position});
+  }
 
  private:
   struct Append {

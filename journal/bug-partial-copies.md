@@ -1,0 +1,38 @@
+# Two copies that were corrupt in different blocks lost the whole write
+
+Found by an independent tester (a model) of device faults.
+
+**Symptom.** After a power loss, each holder of an acknowledged write had one corrupt block, and not the same one. Every block of
+the write gave `EIO`. So did an intact write behind a corrupt one on a late holder, if the other copy was corrupt.
+
+**Cause.** One corrupt block makes the whole entry unreadable. Repairs use only applied versions, and a substitute or an installed state
+then frees the suspended entry with its intact blocks.
+
+**Fix.** A restarted member reads its suspended writes block by block, and keeps them in memory until those blocks are applied and intact.
+It sends them to each member that probes or seals it.
+
+| Use | Why it is safe |
+| --- | --- |
+| An unreadable entry is restored once each block has a copy | The result is the entry that the member had stored, as after a transient read error. The position identifies the write, and substitutes are never sent. |
+| A corrupt version of the original is repaired | The version has that position and checksum. |
+| A block of a doubtful write is repaired, if two members have sent a copy | [No member undoes](bug-unreadable-copies.md) a write that two have stored. So the write cannot end up partly undone, and the voters cannot diverge. |
+
+A member whose entries [an older release may have torn](bug-write-torn-twice.md) denies them, so it sends none. The copy travels as a
+`SpareOffer` with a zero last position, which 0.2.0 ignores. No format changes.
+
+| Option that was not built | Why not |
+| --- | --- |
+| Fetch from the suspended tail before the substitution | Misses a late holder, and a holder that has applied the write. A fetch names no term. |
+| Keep the intact blocks in the substitute | It needs the previous contents for the undo, and a block has one version at an index. |
+| Wait for a silent holder if any block is intact | One flipped bit and one dead host would stall the group. |
+| Use a copy whenever the version would be declared lost | A member that was reported as lost can return and deny the write. Other voters would then undo it. |
+
+**Tests.** The 11 of `PartialCopiesTest` and `DifferentCorruptBlocksTest` fail without it. So did 80 of 80 runs of `RandomOutageTest` with
+different corrupt blocks, of which 5,000 now pass. `test_corrupt_tail_blocks.py` uses real processes. `tails.pml` has a counterexample
+without the second holder.
+
+**Cost.** Only after a restart with an unreadable entry: one read for each of its blocks, and the suspended writes in memory and in the
+answers to probes.
+
+**What remains.** A holder is silent for 15 s, so the other stores a substitute. If that one restarts again before the first returns, its intact
+blocks are gone, and those that the first has corrupt give `EIO`. Keeping them on the device needs a new record, and so format version 3.
