@@ -3,7 +3,8 @@
  * the vote floors that later answers lower, its substitutes, and the undo of those. log.pml covers
  * terms and the order of probes. Here a member may copy its entry to another at any time.
  *
- * Parameter: MAX_FAULT_COUNT.
+ * Parameters: MAX_FAULT_COUNT, and WITH_SPARE. The spare has the write unreadable. Voter 0 has it
+ * too, or lacks it, or an older release has torn both copies.
  */
 
 #include "quorum.pml"
@@ -16,6 +17,10 @@
 #define OLD_DISK_PREVENTS_DENIAL 6
 #define INSTALL_KEEPS_OWN_EVIDENCE 7
 #define UNDO_NEEDS_DENIALS 8
+#define PARTIAL_COPY_NEEDS_SECOND_HOLDER 9
+#define SPARE_IS_A_SECOND_COPY 10
+#define DOUBT_OMITS_FIRST_COPY 11
+#define TORN_COPY_IS_DENIED 12
 
 /* What a member's log has at the write's position. */
 #define NO_ENTRY 0
@@ -29,6 +34,12 @@
 #define COVERS_WRITE 2
 
 #define LOST_COPY_BIT BIT(MEMBER_COUNT)
+#define SPARE_BIT BIT(MEMBER_COUNT + 1)
+#ifdef WITH_SPARE
+#define HAS_SPARE true
+#else
+#define HAS_SPARE false
+#endif
 
 /* Durable state. */
 byte entry[MEMBER_COUNT];
@@ -38,6 +49,7 @@ byte suspended_mask;
 /* The restart records. A damaged journal is like an old disk. */
 byte damaged_mask;
 byte rolled_back_mask;
+bool is_torn; /* The damaged entries are an older release's, and were never durable. */
 
 /* Volatile state. */
 byte vote_floor[MEMBER_COUNT] = BELOW_WRITE;
@@ -48,18 +60,25 @@ byte denial_mask[MEMBER_COUNT];
 /* History variables. A write that two members have stored may have been acknowledged. */
 byte holder_mask;
 byte fault_count;
+byte partial_copy_mask; /* The members whose partial copies can be delivered, at any later time. */
+bool has_used_partial_copy;
 
-hidden byte committed_entries_survive, no_stale_read;
+hidden byte committed_entries_survive, no_stale_read, writes_are_atomic, sole_copy_is_undone;
 
 #define OTHER_VOTERS (OLD_VOTERS & ~BIT(_pid))
 #define IS_CHECKING(member) HAS_BIT(damaged_mask | rolled_back_mask, member)
 #define MAY_VOTE_WITHOUT_WRITE(member) \
   (entry[member] == NO_ENTRY && vote_floor[member] == BELOW_WRITE)
 
+#define DENIES_TORN_COPY (is_torn && !IS_REMOVED(TORN_COPY_IS_DENIED))
+#define MAY_UNDO \
+  (entry[_pid] == SUBSTITUTE && has_doubt[_pid] && \
+   (denial_mask[_pid] | (DENIES_TORN_COPY -> named_mask[_pid] & SPARE_BIT : 0)) == named_mask[_pid])
+
 /* find_write_evidence(). */
 #define DENIES_WRITE(member) \
   (entry[member] != NO_ENTRY -> HAS_BIT(named_mask[member], member) : \
-   RULE(DAMAGE_PREVENTS_DENIAL, !HAS_BIT(damaged_mask, member)) && \
+   RULE(DAMAGE_PREVENTS_DENIAL, !HAS_BIT(damaged_mask, member) || DENIES_TORN_COPY) && \
    RULE(OLD_DISK_PREVENTS_DENIAL, !HAS_BIT(rolled_back_mask, member)))
 
 inline reset_volatile_state(floor) {
@@ -90,7 +109,8 @@ inline corrupt_tail() {
     printf("member=%d restarts with the write unreadable\n", _pid);
     remove_entry();
     suspended_mask = suspended_mask | BIT(_pid);
-    damaged_mask = damaged_mask | BIT(_pid)
+    damaged_mask = damaged_mask | BIT(_pid);
+    partial_copy_mask = partial_copy_mask | BIT(_pid)
   }
 }
 
@@ -131,7 +151,7 @@ inline waive_silent_voters() {
 /* The last answer sets the floor, which can only fall afterwards. */
 inline probe_voter(voter) {
   d_step {
-    IS_CHECKING(_pid) && voter != _pid &&
+    (IS_CHECKING(_pid) || (HAS_SPARE && entry[_pid] == NO_ENTRY)) && voter != _pid &&
     RULE(FLOOR_AWAITS_OTHER_FLOORS, vote_floor[voter] != NO_FLOOR) ->
     printf("member=%d probes voter=%d\n", _pid, voter);
     answer_mask[_pid] = answer_mask[_pid] | BIT(voter);
@@ -141,27 +161,62 @@ inline probe_voter(voter) {
     :: else -> covering_answer_mask[_pid] = covering_answer_mask[_pid] & ~BIT(voter)
     fi;
     if
-    :: answer_mask[_pid] == OTHER_VOTERS && covering_answer_mask[_pid] == 0 ->
+    /* The spare's entry keeps every floor up. */
+    :: answer_mask[_pid] == OTHER_VOTERS && covering_answer_mask[_pid] == 0 && !HAS_SPARE ->
        printf("member=%d drops the write\n", _pid);
        end_restart_check()
-    :: answer_mask[_pid] == OTHER_VOTERS && covering_answer_mask[_pid] != 0 ->
+    :: answer_mask[_pid] == OTHER_VOTERS && (covering_answer_mask[_pid] != 0 || HAS_SPARE) ->
        vote_floor[_pid] = COVERS_WRITE
     :: else
     fi
   }
 }
 
-/* Any voter may count as silent, but one must have answered. */
+/*
+ * Any voter may count as silent, but one must have answered. A voter without a suspended entry
+ * substitutes the spare's. The spare counts as silent, which is the worst case for an undo.
+ */
 inline substitute_entry() {
   d_step {
-    HAS_BIT(suspended_mask, _pid) && vote_floor[_pid] == COVERS_WRITE && answer_mask[_pid] != 0 ->
-    entry[_pid] = SUBSTITUTE;
-    has_doubt[_pid] = true;
+    (HAS_BIT(suspended_mask, _pid) ||
+     (HAS_SPARE && entry[_pid] == NO_ENTRY && !HAS_BIT(rolled_back_mask, _pid))) &&
+    vote_floor[_pid] == COVERS_WRITE && answer_mask[_pid] != 0 ->
     named_mask[_pid] =
       (OTHER_VOTERS & ~answer_mask[_pid]) |
-      (IS_REMOVED(DOUBT_NAMES_POSSIBLE_HOLDERS) -> 0 : covering_answer_mask[_pid]);
+      (IS_REMOVED(DOUBT_NAMES_POSSIBLE_HOLDERS) -> 0 : covering_answer_mask[_pid]) |
+      (DENIES_WRITE(_pid) -> BIT(_pid) : 0);
+    if
+    :: HAS_SPARE && (HAS_BIT(suspended_mask, _pid) -> !IS_REMOVED(SPARE_IS_A_SECOND_COPY) :
+                     IS_REMOVED(DOUBT_OMITS_FIRST_COPY)) ->
+       named_mask[_pid] = named_mask[_pid] | SPARE_BIT
+    :: else
+    fi;
+    sole_copy_is_undone = HAS_TWO_BITS(holder_mask) || DENIES_TORN_COPY ||
+                          (named_mask[_pid] & (SPARE_BIT | damaged_mask)) == 0;
+    assert(sole_copy_is_undone);
+    entry[_pid] = SUBSTITUTE;
+    has_doubt[_pid] = true;
     printf("member=%d stores a substitute with named_mask=%d\n", _pid, named_mask[_pid]);
     end_restart_check()
+  }
+}
+
+/* The copies that the member has received, or its own, have each block intact. */
+inline restore_entry() {
+  d_step {
+    HAS_BIT(suspended_mask & partial_copy_mask, _pid) ->
+    printf("member=%d restores its entry from partial copies\n", _pid);
+    entry[_pid] = ORIGINAL;
+    end_restart_check()
+  }
+}
+
+inline repair_block() {
+  d_step {
+    entry[_pid] == SUBSTITUTE && partial_copy_mask != 0 &&
+    RULE(PARTIAL_COPY_NEEDS_SECOND_HOLDER, HAS_TWO_BITS(partial_copy_mask)) ->
+    printf("member=%d repairs one block from a partial copy\n", _pid);
+    has_used_partial_copy = true
   }
 }
 
@@ -201,9 +256,10 @@ inline collect_denial(voter) {
 
 inline check_write() {
   d_step {
-    no_stale_read = !(HAS_TWO_BITS(holder_mask) && entry[_pid] == SUBSTITUTE && has_doubt[_pid] &&
-                      denial_mask[_pid] == named_mask[_pid]);
+    no_stale_read = !(HAS_TWO_BITS(holder_mask) && MAY_UNDO);
     assert(no_stale_read);
+    writes_are_atomic = !(has_used_partial_copy && MAY_UNDO);
+    assert(writes_are_atomic);
     committed_entries_survive =
       !(HAS_TWO_BITS(holder_mask) && MAY_VOTE_WITHOUT_WRITE(_pid) &&
         MAY_VOTE_WITHOUT_WRITE((_pid + 1) % MEMBER_COUNT));
@@ -220,6 +276,8 @@ end:
   :: restart_member()
   :: waive_silent_voters()
   :: substitute_entry()
+  :: restore_entry()
+  :: repair_block()
   :: check_write()
   FOR_EACH_MEMBER(probe_voter)
   FOR_EACH_MEMBER(copy_entry)
@@ -228,8 +286,27 @@ end:
 }
 
 init {
+#ifdef WITH_SPARE
+  atomic {
+    vote_floor[0] = COVERS_WRITE;
+    vote_floor[1] = COVERS_WRITE;
+    vote_floor[2] = COVERS_WRITE;
+    if
+    :: partial_copy_mask = SPARE_BIT;
+       holder_mask = SPARE_BIT
+    :: entry[0] = ORIGINAL;
+       partial_copy_mask = SPARE_BIT;
+       holder_mask = SPARE_BIT | BIT(0)
+    :: is_torn = true;
+       suspended_mask = BIT(0);
+       damaged_mask = BIT(0);
+       holder_mask = SPARE_BIT
+    fi
+  }
+#else
   d_step {
     entry[0] = ORIGINAL;
     holder_mask = BIT(0)
   }
+#endif
 }

@@ -24,6 +24,8 @@ CONFIGURATIONS = {
     ),
     "damaged_tail": "log.pml MAX_TERM=2 MAX_INDEX=3 WITH_DAMAGED_TAIL",
     "damaged_copies": "tails.pml MAX_FAULT_COUNT=3",
+    "damaged_spare_copy": "tails.pml MAX_FAULT_COUNT=2 WITH_SPARE",
+    "resend": "resend.pml MAX_INDEX=6",
     "gaps": "blocks.pml MAX_INDEX=4 BLOCK_COUNT=2 MAX_SKIP_COUNT=2",
     "deletion": "blocks.pml MAX_INDEX=3 BLOCK_COUNT=1 MAX_SKIP_COUNT=2 REPLACED_MEMBER=2",
     "term_drops": "blocks.pml MAX_INDEX=3 BLOCK_COUNT=1 MAX_SKIP_COUNT=3 WITH_TERM_DROPS",
@@ -101,6 +103,13 @@ RULE_CONFIGURATIONS = {
     "OLD_DISK_PREVENTS_DENIAL": "damaged_copies",
     "INSTALL_KEEPS_OWN_EVIDENCE": "damaged_copies",
     "UNDO_NEEDS_DENIALS": "damaged_copies",
+    "PARTIAL_COPY_NEEDS_SECOND_HOLDER": "damaged_copies",
+    "SPARE_IS_A_SECOND_COPY": "damaged_spare_copy",
+    "DOUBT_OMITS_FIRST_COPY": "damaged_spare_copy",
+    "TORN_COPY_IS_DENIED": "damaged_spare_copy",
+    "REWRITE_COMPARES_BYTES": "resend",
+    "CORRUPT_RESEND_IS_REFUSED": "resend",
+    "REWRITE_NEEDS_COVERING_WATERMARK": "resend",
     "SECURING_NEEDS_SPARE": "spare",
     "SECURING_NEEDS_DURABLE_VOTER": "spare",
     "SECURING_NEEDS_BACKUP_RECEIPT": "spare",
@@ -169,7 +178,8 @@ RULE_CONFIGURATIONS = {
 PROPERTY_VIOLATION = re.compile(
     r"assertion violated "
     r"(committed_entries_survive|one_primary_per_term|two_copies|no_stale_read|logs_match"
-    r"|writers_do_not_interleave|fenced_writer_is_silent|successor_is_not_fenced|one_writer)\b"
+    r"|writers_do_not_interleave|fenced_writer_is_silent|successor_is_not_fenced|one_writer"
+    r"|writes_are_atomic|sole_copy_is_undone)\b"
 )
 
 
