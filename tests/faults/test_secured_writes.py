@@ -90,8 +90,32 @@ def kill_members_after_secured_writes(cluster):
     return roles, b"".join(blocks)
 
 
-@pytest.mark.parametrize("lost_role, is_emptied",
-                         [("primary", False), ("primary", True), ("spare", False)])
+def test_write_that_is_acknowledged_while_two_devices_hang_is_on_two_hosts(cluster):
+    pids = cluster.get_pids()
+    connection = open_connection(cluster)
+
+    def is_any_second_copy_only_on_the_spare():
+        for _ in range(8 * BLOCK_COUNT):  # Refills the hedge budget.
+            connection.write_bytes(0, bytes(BLOCK_SIZE))
+        primary, backups, spare = get_roles(cluster)
+        send_signal(pids, backups, signal.SIGUSR1)
+        for index in range(BLOCK_COUNT):
+            block = encode_block(0, index, next(WRITE_IDS))
+            wait_for_reply = connection.submit_request("write", index * BLOCK_SIZE, block)
+            if not connection.handle.poll(REPLY_TIMEOUT_MILLISECONDS):
+                send_signal(pids, backups, signal.SIGUSR2)
+            wait_for_reply()
+            holders = list_holders(cluster, block)
+            assert len(holders) >= 2
+            if holders == {primary, spare}:
+                break
+        send_signal(pids, backups, signal.SIGUSR2)
+        return holders == {primary, spare}
+    wait_until(is_any_second_copy_only_on_the_spare, "the spare secures a write")
+
+
+@pytest.mark.parametrize("lost_role", ["primary", "spare"])
+@pytest.mark.parametrize("is_emptied", [False, True])
 def test_write_on_only_the_primary_and_the_spare_survives(cluster, lost_role, is_emptied):
     (primary, backups, spare), data = kill_members_after_secured_writes(cluster)
     names = [primary, *backups, spare, "gateway-0"]

@@ -4,11 +4,10 @@ import os
 
 from known_issues.expectations import expect_true, fails_usually, poll_until
 from known_issues.steps import (
-    BLOCK_BYTES, EXTENT_BYTES, NEW_BLOCK, STRIPE_BYTES, corrupt_data, create_disk,
-    create_disk_with_spare, find_primary, list_statistics, restart_daemon, wait_until_stored)
+    BLOCK_BYTES, EXTENT_BYTES, STRIPE_BYTES, corrupt_data, create_disk, list_statistics,
+    restart_daemon, wait_until_stored)
 from support.cluster import MIB
 from support.process_cluster import ProcessCluster, make_clock_environment
-from support.spares import write_while_devices_hang
 
 
 @fails_usually
@@ -44,14 +43,3 @@ def test_maintenance_outlasts_a_failover_to_a_clock_that_is_ahead(
     expect_true(not poll_until(
         lambda: cluster.get_status()["nodes"][0]["maintenance_remaining_seconds"] == 0, 5),
         "the maintenance has ended")
-
-
-@fails_usually
-def test_no_write_is_acknowledged_while_only_one_voter_can_store_it(
-        process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    client = create_disk_with_spare(cluster)
-    backups = find_primary(cluster)[1]
-
-    expect_true(not write_while_devices_hang(cluster, client.handle, backups, NEW_BLOCK),
-                "the write is acknowledged with one full copy and the spare's log")

@@ -35,21 +35,6 @@ def test_stuck_checkpoint_write_stalls_no_group(process_cluster: ProcessCluster)
 
 
 @fails_usually
-def test_spare_keeps_securing_writes_while_two_devices_hang(
-        process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    client = create_disk_with_spare(cluster)
-    primary, backups = find_primary(cluster)
-    for name in (primary, backups[0]):
-        cluster.signal_process(name, signal.SIGUSR1)
-
-    with expect_replies():
-        for _ in range(60):
-            client.write_range(NEW_BLOCK, 0, STALL_SECONDS)
-            time.sleep(0.1)
-
-
-@fails_usually
 def test_voter_restarts_without_a_manager_and_another_voter(
         process_cluster: ProcessCluster) -> None:
     cluster = process_cluster

@@ -20,8 +20,20 @@ constexpr size_t kTransfersPerLeavingNode = 32;
 constexpr size_t kGroupsSampledPerTransfer = 32;
 // Two nodes are balanced if their primary fractions differ by less than 8% of the even one.
 constexpr double kTolerance = 0.08 / kReplicaCount;
+// Well below the delay at which a hung device makes its node slow.
+constexpr uint64_t kMaxElectionDeviceDelayUs = 100'000;
 
 bool should_lead_no_group(const NodeState& node) { return node.is_leaving() || node.is_slow; }
+
+// A transfer ends the primary's term at once, but the election needs the durable promises of two
+// voters. The primary needs only one voter's device, and the spare's.
+bool can_finish_election(const ClusterState& state, const proto::GroupRecord& group) {
+  return std::ranges::count_if(group.voters(), [&](const proto::MemberRecord& voter) {
+           const NodeState& node = state.get_node(voter.node_id());
+           return node.is_up() && !node.is_late &&
+                  node.statistics.device_delay_us() < kMaxElectionDeviceDelayUs;
+         }) > kReplicaCount / 2;
+}
 
 }  // namespace
 
@@ -86,7 +98,8 @@ const proto::MemberRecord* PrimaryBalancer::choose_successor(const GroupEntry& e
                                                              const NodeState& source) const {
   const proto::GroupRecord& group = entry.record;
   const GroupHealth health = assess_group(context_.state, entry);
-  if (!health.has_primary() || health.primary_index != find_voter_index(group, source)) {
+  if (!health.has_primary() || health.primary_index != find_voter_index(group, source) ||
+      !can_finish_election(context_.state, group)) {
     return nullptr;
   }
   const proto::MemberRecord* successor = nullptr;

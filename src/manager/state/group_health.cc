@@ -195,20 +195,38 @@ const proto::MemberRecord* find_interrupted_move(const proto::GroupRecord& group
 std::string describe_missing_quorum(const ClusterState& state, const GroupEntry& group,
                                     const GroupHealth& health) {
   std::vector<std::string> names;
+  std::vector<std::string> absent_names;
+  const auto add_absent_node = [&](const proto::MemberRecord& member) {
+    const NodeState& node = state.get_node(member.node_id());
+    if (!node.is_up() && !node.record.is_replaced()) {
+      absent_names.push_back(node.record.name());
+    }
+  };
   for (int index = 0; index < group.record.voters_size(); ++index) {
     if (!health.voters[index].is_voting()) {
       names.push_back(state.get_node(group.record.voters(index).node_id()).record.name());
+      add_absent_node(group.record.voters(index));
     }
   }
+  visit_spares(group.record, add_absent_node);
   // With every voter running, no start or restart of a node ends this.
   const bool are_voters_unverified = std::ranges::all_of(
       health.voters,
       [](const MemberHealth& voter) { return voter.condition >= MemberCondition::kUnverified; });
-  return fmt::format("group {} has no quorum: its copies on {} {}", group.record.id(),
-                     format_name_list(names),
-                     are_voters_unverified ? "cannot vote, as after damaged journals or old disks; "
-                                             "if that lasts for minutes, run `volume salvage`"
-                                           : "are unavailable");
+  std::string cause = fmt::format(
+      "group {} has no quorum: its copies on {} {}", group.record.id(), format_name_list(names),
+      are_voters_unverified ? "cannot vote, as after damaged journals or old disks"
+                            : "are unavailable");
+  if (health.count_voters(MemberCondition::kUnverified) == 0) {
+    return cause;
+  }
+  if (absent_names.empty()) {
+    return cause + "; if that lasts for minutes, run `volume salvage`";
+  }
+  return fmt::format(
+      "{}; the restarted ones wait for one of {}, which may have later writes: start it, or run "
+      "`volume salvage` if those disks are lost",
+      cause, format_name_list(absent_names));
 }
 
 std::string describe_stalled_volume(const ClusterState& state, const VolumeState& volume) {

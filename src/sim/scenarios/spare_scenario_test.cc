@@ -265,6 +265,72 @@ TEST_F(SpareScenarioTest, WritesStallAtTheBacklogLimitWithOneVoterDeadAndAnother
   EXPECT_TRUE(verify_volume());
 }
 
+// An election needs two working devices, so the manager must leave the primary where it is.
+class HungPrimaryTest : public SpareScenarioTest {
+ protected:
+  void expect_writes_to_continue() {
+    for (uint32_t count = 0; count < 60; ++count) {
+      start_write(count % kChunkCount, 2 + count);
+      ASSERT_TRUE(wait_for_requests(1s)) << "count=" << count;
+      world.run_for(100ms);
+    }
+    std::ranges::for_each(voters, [&](NodeHost* voter) { resume_disk(*voter); });
+    EXPECT_TRUE(verify_volume());
+  }
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(SpareScenarioTest::SetUp());
+    stall_disk(*voters[0]);
+  }
+};
+
+TEST_F(HungPrimaryTest, WritesContinueWhileABackupsDeviceHangsToo) {
+  stall_disk(*voters[1]);
+  expect_writes_to_continue();
+}
+
+TEST_F(HungPrimaryTest, WritesContinueWhileABackupIsDown) {
+  voters[1]->crash(CrashKind::kKill);
+  expect_writes_to_continue();
+}
+
+TEST_F(HungPrimaryTest, PrimaryMovesOnceTwoDevicesWork) {
+  stall_disk(*voters[1]);
+  start_write(0, 2);
+  world.run_for(3s);
+  resume_disk(*voters[1]);
+  world.run_for(5s);
+  EXPECT_NE(get_group().primary(), voters[0]->get_name());
+  resume_disk(*voters[0]);
+}
+
+TEST_F(SpareScenarioTest, WritesStallWhileOnlyOneOfTheFourDevicesWorks) {
+  stall_disk(*spare);
+  ASSERT_FALSE(secure_write(*voters[0]) || wait_for_requests(20s));
+  resume_disk(*voters[1]);
+  EXPECT_TRUE(wait_for_requests());
+}
+
+// The parameter is true if the spare returns, and false if the missing voter does.
+class MissingHoldersTest : public SpareScenarioTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(MissingHoldersTest, StatusNamesBothAndEitherEndsTheWait) {
+  ASSERT_TRUE(secure_write(*voters[0]));
+  power_off_site();
+  for (Host* host : cluster.get_hosts()) {
+    if (host != voters[0] && host != spare) {
+      host->start();
+    }
+  }
+  world.run_for(30s);
+  EXPECT_THAT(get_status().causes(),
+              testing::Contains(testing::HasSubstr(fmt::format(
+                  "wait for one of {}, {}", voters[0]->get_name(), spare->get_name()))));
+  start_site(GetParam() ? voters[0] : spare);
+  EXPECT_TRUE(verify_volume());
+}
+
+INSTANTIATE_TEST_SUITE_P(Holders, MissingHoldersTest, testing::Bool());
+
 TEST_F(SpareScenarioTest, NextAttachmentAndSnapshotContainASecuredWrite) {
   ASSERT_TRUE(secure_write(*voters[0]));
   std::ranges::for_each(voters, [&](NodeHost* voter) { power_off(*voter); });
