@@ -20,7 +20,8 @@ class RandomOutageTest : public UnreadableCopiesTest,
   Member get_spare() const override { return std::get<0>(GetParam()) ? Member{5, 5} : Member{}; }
   static int get_seed() { return std::get<1>(GetParam()); }
 
-  // Leaves seed 2 in `blocks` on the disks of `holder_ids` only. Returns whether it is acknowledged.
+  // Leaves seed 2 in `blocks` on the disks of `holder_ids` only. Returns whether it is
+  // acknowledged.
   bool write_and_lose_power(const std::set<NodeId>& holder_ids, BlockRange blocks = {0, 1}) {
     for (const NodeId id : list_member_ids()) {
       get_member(id).get_disk().set_hanging(!holder_ids.contains(id));
@@ -216,7 +217,7 @@ TEST_P(RandomOutageTest, PartlyCorruptSoleCopyOfAnUnacknowledgedWriteChangesNoBl
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomOutageTest,
                          testing::Combine(testing::Bool(), testing::Range(0, get_seed_count())));
 INSTANTIATE_TEST_SUITE_P(Regressions, RandomOutageTest,
- testing::Combine(testing::Values(true), testing::Values(248)));
+                         testing::Combine(testing::Values(true), testing::Values(248)));
 
 }  // namespace
 }  // namespace steadydisk

@@ -18,6 +18,8 @@ constexpr BlockNumber kBlocksPerRevertReport = 4 * kBlocksPerExtent;
 // A client names the terms that it has seen, and members adopt them. Without this bound, one false
 // request could take a group to the last term, where it can never elect another primary.
 constexpr Term kMaxTermLead = Term{1} << 24;
+// An election that includes the entry's other holder takes much less.
+constexpr Duration kUnreadableOfferTimeout = 5s;
 // No connection has this id, so the transport drops the replies.
 constexpr ChannelId kLocalChannel = 0;
 
@@ -46,14 +48,18 @@ Replica::Replica(NodeContext& node, StoredReplica& stored, std::optional<StoreMa
       durable_term_(context_.get_promised_term()) {
   context_.on_change = [this] { update_roles(); };
   if (restart_mark) {
-    restart_check_ = std::make_unique<RestartCheck>(context_, *restart_mark);
-    tail_restorer_ = std::make_unique<TailRestorer>(context_);
+    start_restart_check(*restart_mark);
   }
   // Also after a restart, which may have preserved the member's creation but not this promise.
   if (context_.log.get_last_position().term > context_.get_promised_term()) {
     promise_term(context_.log.get_last_position().term, {});
   }
   update_roles();
+}
+
+void Replica::start_restart_check(StoreMark mark) {
+  restart_check_ = std::make_unique<RestartCheck>(context_, mark);
+  tail_restorer_ = std::make_unique<TailRestorer>(context_);
 }
 
 void Replica::prefetch_state() const {
@@ -382,10 +388,31 @@ void Replica::handle_message(ChannelId /*channel*/, SpareOffer&& offer) {
     count_rare_path<"replication.spare_entry_adopted">();
     // After kNoSpace, the spare repeats its offer.
     std::ignore = context_.log.append_entry(std::move(offer.entry));
-  } else if (tail_restorer_) {
-    count_rare_path<"replication.spare_entry_unreadable">();
-    tail_restorer_->add_unreadable_entry(std::move(offer));
+  } else {
+    handle_unreadable_offer(std::move(offer));
   }
+}
+
+// A restarted voter's floor covers the entry, but that voter may lack its predecessor. Only this
+// member can then substitute it, and only a restart check collects the evidence for that.
+void Replica::handle_unreadable_offer(SpareOffer&& offer) {
+  if (!restart_check_) {
+    const Instant now = context_.node.get_time();
+    if (std::exchange(unreadable_offer_position_, offer.entry.position) != offer.entry.position) {
+      unreadable_offer_time_ = now;
+    }
+    if (now - unreadable_offer_time_ < kUnreadableOfferTimeout) {
+      return;
+    }
+    count_rare_path<"replication.restart_check_for_spare_entry">();
+    unreadable_offer_position_ = {};
+    context_.primary_hint = {};
+    // The member has lost nothing since its last check, which equal marks express.
+    start_restart_check({});
+    restart_check_->compare_with_record({});
+  }
+  count_rare_path<"replication.spare_entry_unreadable">();
+  tail_restorer_->add_unreadable_entry(std::move(offer));
 }
 
 void Replica::promise_term(Term term, Member primary_hint) {

@@ -101,6 +101,8 @@ class Replica {
   void promise_term(Term term, Member primary_hint);
   void end_current_role();
 
+  void start_restart_check(StoreMark mark);
+  void handle_unreadable_offer(SpareOffer&& offer);
   bool may_participate() const;
   bool is_promise_durable() const { return durable_term_ == context_.get_promised_term(); }
   LogPosition get_vote_floor() const;
@@ -130,6 +132,9 @@ class Replica {
   std::unique_ptr<Reverter> reverter_;
   std::unique_ptr<RepairRetrier> repair_retrier_;
   Timer fill_delay_timer_{context_.node.runtime.loop};
+  // The spare's unreadable entry that was last offered outside a restart check, and since when.
+  LogPosition unreadable_offer_position_;
+  Instant unreadable_offer_time_;
   Term durable_term_;
   ReplicaStatus status_;
   Lifetime lifetime_;

@@ -1,5 +1,4 @@
 #include "replication/unreadable_copies_fixture.h"
-#include "simio/expected_failure.h"
 
 namespace steadydisk {
 namespace {
@@ -70,8 +69,9 @@ TEST_F(UnreadableSpareEntryTest,
   ASSERT_NO_FATAL_FAILURE(secure_write_and_isolate_primary());
   corrupt_write(5, 2);
   restart_members({2, 5}, 60s);
-  const NodeId primary_id = elect_any_primary({3, 2});
-  run_expected_failure([&] { EXPECT_NE(primary_id, 0); });
+  ASSERT_NE(elect_any_primary({3, 2}), 0);
+  EXPECT_TRUE(has_data(2, 1, 9));
+  EXPECT_EQ(get_reason(read_block(2, 0)), Reason::kIncomplete);
 
   deliver_all_messages();
   world.run_for(20s);

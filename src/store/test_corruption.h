@@ -34,9 +34,10 @@ inline void convert_to_older_release(
                        superblock.journal_start);
   superblock.generation |= kParallelWriteGenerationBit;
   while (const std::optional<JournalRecord> record = reader.read_record()) {
-    const Buffer blocks = encode_journal_record({superblock.store_id, superblock.generation},
-                                                record->position, std::min(record->durable_position, first_in_flight_position),
-                                                record->payload, record->inline_data.get_bytes());
+    const Buffer blocks =
+        encode_journal_record({superblock.store_id, superblock.generation}, record->position,
+                              std::min(record->durable_position, first_in_flight_position),
+                              record->payload, record->inline_data.get_bytes());
     for (size_t offset = 0; offset < blocks.size(); offset += kBlockSize) {
       image[geometry.journal.get_block(record->position + offset / kBlockSize)] =
           blocks.get_slice(offset, kBlockSize);

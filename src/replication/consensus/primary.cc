@@ -157,7 +157,7 @@ void Primary::compare_resend(Waiter& waiter, Mutation resend) {
           context_.unrepaired.add_versions(stored.corrupt_versions);
           refuse_resend(waiter, Reason::kCorrupt);
         } else if (attachment == context_.log.get_head().fence.attachment &&
-            needs_rewrite(context_, resend, first_index_, stored)) {
+                   needs_rewrite(context_, resend, first_index_, stored)) {
           rewrite_resend(waiter, std::move(resend));
         }
         waiter.is_comparing = false;

@@ -52,7 +52,9 @@ RestartCheck::RestartCheck(MemberContext& context, StoreMark mark)
 }
 
 void RestartCheck::compare_with_record(StoreMark recorded_mark) {
-  has_manager_record_ = true;
+  if (std::exchange(has_manager_record_, true)) {
+    return;
+  }
   manager_record_time_ = context_.node.get_time();
   context_.update_metadata(
       [&](ReplicaMetadata& metadata) { compare_restart_mark(*metadata.restart, recorded_mark); });

@@ -21,7 +21,7 @@ class RestartCheck {
   // Records `mark`, the store's mark at this start, unless an earlier restart is still unverified.
   RestartCheck(MemberContext& context, StoreMark mark);
 
-  // Call once, with the manager's record, before the node reports a new mark.
+  // Call with the manager's record, before the node reports a new mark. Only the first call counts.
   void compare_with_record(StoreMark recorded_mark);
   // A member with an outdated membership learns of the current voters when they contact it.
   void add_contact(const Member& member);

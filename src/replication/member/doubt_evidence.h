@@ -4,8 +4,8 @@
 
 // A doubtful write is undone only if each member that its Doubt names never stored the original.
 // A member's own record of the doubt is its durable answer: the record names the member only if
-// that is certain. An entry that a release up to 0.2.0 may have torn counts as never stored, since a
-// power loss alone can leave it on two members.
+// that is certain. An entry that a release up to 0.2.0 may have torn counts as never stored, since
+// a power loss alone can leave it on two members.
 namespace steadydisk {
 
 // Stands in a Doubt for a member that may have lost its copy of the original. No member has this
