@@ -7,13 +7,22 @@ Found by [a check of the spare](spare-check.md) (by a model).
 **Cause.** The manager found the primary's node slow, and asked the healthy voter to take over. That ended the old term at once, but an
 election needs the durable promises of two voters.
 
-**Fix.** The manager moves a primary only if two voters are up and report a device delay below 100 ms. That also covers a hung primary beside a
-dead backup, a drain and rebalancing.
+**Fix.** The first attempt changed only the manager's moves. The simulator then showed that any command of the manager, such as a snapshot or a
+replacement, requests a takeover after a second without a commit. Three rules now keep the primary:
 
-**Tests.** Two of `HungPrimaryTest` fail without it, and the third shows that the move follows.
+| Who | Rule | Covers |
+| --- | --- | --- |
+| A voter | Takes no part in a pre-vote while a hedged entry is not yet durable, and its device delay is 100 ms or more | Every client, also of an older release, while the spare secures writes |
+| The manager | Moves a primary only if two voters are up and report a device delay below 100 ms | An idle group |
+| A gateway | Hands no group off while two of its voters report such a delay | The first write to an idle group |
 
-**Cost.** A primary stays on a slow or draining node while fewer than two of its group's devices answer within 100 ms. Writes still stall after
-256 entries, or if the primary's process fails.
+A pre-vote changes nothing durable, and the models let any member start an election at any time, so safety is unaffected. The first rule cannot
+prevent an election for good: it ends when the voter's log is durable, and its promise would have waited for that too.
+
+**Tests.** Four of `HungPrimaryTest` fail without it, and the fifth shows that the move follows.
+
+**Cost.** A primary stays on a slow or draining node while fewer than two of its group's devices answer within 100 ms. A takeover that needs such a device
+takes one more of its writes. Writes still stall after 256 entries or the space credit, or if the primary's process fails.
 
 ## Is such a write saved?
 

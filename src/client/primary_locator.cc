@@ -52,16 +52,19 @@ bool PrimaryLocator::has_alternative() {
 
 bool PrimaryLocator::has_faster_successor(const NodeHealth& target) {
   bool has_successor = false;
+  size_t hung_device_count = 0;
   for (const Member& voter : membership_.voters) {
     const NodeHealth health = pool_.poll_health(voter.node_id);
     if (health.is_suspect) {
       return false;  // The election would wait for the slow node's vote.
     }
+    hung_device_count += health.device_delay >= kSlowPeriod ? 1 : 0;
     has_successor |=
         !health.is_slow ||
         target.round_trip > compute_late_threshold(kMinLateResponseDelay, health.round_trip);
   }
-  return has_successor;
+  // An election needs the devices of two voters, and the primary only one and the spare's.
+  return has_successor && hung_device_count < 2;
 }
 
 bool PrimaryLocator::leave_slow_target() {

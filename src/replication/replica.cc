@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/prefetch.h"
 #include "base/rare_path.h"
+#include "health/delay_signal.h"
 #include "replication/spare/adoption.h"
 #include "replication/spare/hedged_position.h"
 
@@ -27,6 +28,16 @@ namespace {
 
 bool may_store_doubt(const MemberContext& context) {
   return context.node.runtime.versions.get_cluster_version() >= 2;
+}
+
+// The spare is securing writes while this member's device hangs. Its promise would wait behind
+// them, and a takeover that needs it would only end the term of the primary that still serves. This
+// ends once the entries are durable, so a device that is merely slow prevents no election.
+bool is_hedge_stalled(const MemberContext& context) {
+  const LogIndex hedged_index =
+      std::min(context.get_metadata().hedged_position.index, context.log.get_last_index());
+  return hedged_index > context.log.get_durable_index() &&
+         context.node.store.get_device_delay() >= kSlowPeriod;
 }
 
 }  // namespace
@@ -153,9 +164,8 @@ void Replica::dispatch_request(ChannelId channel, CommitRequest&& request) {
     return;
   }
   if (!candidate_ || !candidate_->is_attempt_running()) {
-    // Waiting for the last promise paces elections by the device, however slow it is.
     if (request.replaced_term == 0 || request.replaced_term < context_.get_promised_term() ||
-        (!is_promise_durable() && context_.primary_hint.id != 0)) {
+        must_defer_election()) {
       reject(Reason::kNotPrimary);
       return;
     }
@@ -239,8 +249,7 @@ void Replica::handle_message(ChannelId channel, const ProbeRequest& request) {
     restart_check_->add_contact(request.header.sender);
   }
   const ReplicaMetadata& metadata = context_.get_metadata();
-  const bool awaits_election = request.purpose == Purpose::kPreVote && !is_promise_durable() &&
-                               context_.primary_hint.id != 0;
+  const bool awaits_election = request.purpose == Purpose::kPreVote && must_defer_election();
   ProbeReply reply{.header = context_.make_header(request.header.sender.id),
                    .purpose = request.purpose,
                    .nonce = request.nonce,
@@ -434,6 +443,11 @@ void Replica::end_current_role() {
   if (const std::unique_ptr<Candidate> candidate = std::move(candidate_)) {
     candidate->end_attempt(context_.primary_hint);
   }
+}
+
+// Waiting for the last promise paces elections by the device, however slow it is.
+bool Replica::must_defer_election() const {
+  return (!is_promise_durable() && context_.primary_hint.id != 0) || is_hedge_stalled(context_);
 }
 
 bool Replica::may_participate() const {

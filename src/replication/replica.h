@@ -103,6 +103,7 @@ class Replica {
 
   void start_restart_check(StoreMark mark);
   void handle_unreadable_offer(SpareOffer&& offer);
+  bool must_defer_election() const;
   bool may_participate() const;
   bool is_promise_durable() const { return durable_term_ == context_.get_promised_term(); }
   LogPosition get_vote_floor() const;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/rare_path.h"
+#include "health/delay_signal.h"
 #include "manager/repair/group_sample.h"
 #include "manager/state/group_health.h"
 
@@ -20,8 +21,6 @@ constexpr size_t kTransfersPerLeavingNode = 32;
 constexpr size_t kGroupsSampledPerTransfer = 32;
 // Two nodes are balanced if their primary fractions differ by less than 8% of the even one.
 constexpr double kTolerance = 0.08 / kReplicaCount;
-// Well below the delay at which a hung device makes its node slow.
-constexpr uint64_t kMaxElectionDeviceDelayUs = 100'000;
 
 bool should_lead_no_group(const NodeState& node) { return node.is_leaving() || node.is_slow; }
 
@@ -31,7 +30,7 @@ bool can_finish_election(const ClusterState& state, const proto::GroupRecord& gr
   return std::ranges::count_if(group.voters(), [&](const proto::MemberRecord& voter) {
            const NodeState& node = state.get_node(voter.node_id());
            return node.is_up() && !node.is_late &&
-                  node.statistics.device_delay_us() < kMaxElectionDeviceDelayUs;
+                  std::cmp_less(node.statistics.device_delay_us(), kSlowPeriod / 1us);
          }) > kReplicaCount / 2;
 }
 

@@ -9,7 +9,8 @@ namespace {
 
 class SpareScenarioTest : public ClusterFixture {
  protected:
-  explicit SpareScenarioTest(size_t node_count = 5) : ClusterFixture(node_count) {}
+  explicit SpareScenarioTest(size_t node_count = 5, uint64_t device_size = 32 << 20)
+      : ClusterFixture(node_count, device_size) {}
 
   void create_volume() { ClusterFixture::SetUp(); }
   void SetUp() override {
@@ -265,9 +266,12 @@ TEST_F(SpareScenarioTest, WritesStallAtTheBacklogLimitWithOneVoterDeadAndAnother
   EXPECT_TRUE(verify_volume());
 }
 
-// An election needs two working devices, so the manager must leave the primary where it is.
+// An election needs two working devices, so the primary must stay where it is.
 class HungPrimaryTest : public SpareScenarioTest {
  protected:
+  // The credit for uncommitted data grows with the device.
+  HungPrimaryTest() : SpareScenarioTest(5, /*device_size=*/uint64_t{4} << 30) {}
+
   void expect_writes_to_continue() {
     for (uint32_t count = 0; count < 60; ++count) {
       start_write(count % kChunkCount, 2 + count);
@@ -290,6 +294,24 @@ TEST_F(HungPrimaryTest, WritesContinueWhileABackupsDeviceHangsToo) {
 
 TEST_F(HungPrimaryTest, WritesContinueWhileABackupIsDown) {
   voters[1]->crash(CrashKind::kKill);
+  expect_writes_to_continue();
+}
+
+TEST_F(HungPrimaryTest, WritesContinueWhileASnapshotWaitsForItsCommit) {
+  stall_disk(*voters[1]);
+  proto::AdminRequest request;
+  request.mutable_create_snapshots()->set_snapshot("s");
+  cluster.send_admin_request(request, [](const auto&) {});
+  expect_writes_to_continue();
+}
+
+TEST_F(HungPrimaryTest, WritesResumeInAGroupThatWasIdleWhenTheDevicesHung) {
+  stall_disk(*voters[1]);
+  for (NodeHost* node : {voters[0], voters[1]}) {
+    // Stands in for the writes of the node's other groups.
+    find_member(*node)->set_metadata(find_member(*node)->get_metadata());
+  }
+  world.run_for(3s);
   expect_writes_to_continue();
 }
 
