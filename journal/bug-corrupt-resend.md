@@ -27,7 +27,8 @@ it. This test replaces the narrower one that the watermark is of the primary's t
 duplicate. `resend.pml` has a counterexample for the refusal, the watermark and the comparison.
 
 **Cost.** One barrier, only after that refusal. A gateway of 0.2.0 sends none, so the group's writes wait until one of its reads or
-barriers has raised the watermark, the block is repaired, or a member that has not yet read it leads.
+barriers has raised the watermark, the block is repaired, or a member that has not yet read it leads. By reading, such a gateway also
+requests takeovers meanwhile.
 
 **Limit.** A primary that has a gap at the write does not read the other members' copies. The write was durable on two hosts
 when it committed, so a corruption there equals one just after the acknowledgement.

@@ -13,11 +13,14 @@ It sends them to each member that probes or seals it.
 
 | Use | Why it is safe |
 | --- | --- |
-| An unreadable entry is restored once each block has a copy | The result is the entry that the member had stored, as after a transient read error. The position identifies the write, and substitutes are never sent. |
+| An unreadable entry is restored once each block has a copy, on the last row's condition | The result is the entry that the member had stored, as after a transient read error. The position identifies the write, and substitutes are never sent. |
 | A corrupt version of the original is repaired | The version has that position and checksum. |
-| A block of a doubtful write is repaired, if two members have sent a copy | [No member undoes](bug-unreadable-copies.md) a write that two have stored. So the write cannot end up partly undone, and the voters cannot diverge. |
+| A block of a doubtful write is repaired, if two voters have sent a copy, or the spare and a voter whose hedged position covers it | Such a write may have been acknowledged, so [no member undoes it](bug-unreadable-copies.md). It cannot end up partly undone, and the voters cannot diverge. |
 
-A member whose entries [an older release may have torn](bug-write-torn-twice.md) denies them, so it sends none. The copy travels as a
+The first version accepted any two holders. An independent reading (by a model) found that voters then diverged: a write on the spare and on a
+voter without a hedged position was never secured, so one voter undid it while another restored it. Its random test is now in `RandomOutageTest`.
+
+A member denies an entry that [an older release may have torn](bug-write-torn-twice.md), so it does not send that. The copy travels as a
 `SpareOffer` with a zero last position, which 0.2.0 ignores. No format changes.
 
 | Option that was not built | Why not |
@@ -29,10 +32,10 @@ A member whose entries [an older release may have torn](bug-write-torn-twice.md)
 
 **Tests.** The 11 of `PartialCopiesTest` and `DifferentCorruptBlocksTest` fail without it. So did 80 of 80 runs of `RandomOutageTest` with
 different corrupt blocks, of which 5,000 now pass. `test_corrupt_tail_blocks.py` uses real processes. `tails.pml` has a counterexample
-without the second holder.
+without the second holder, and one without the hedged position.
 
 **Cost.** Only after a restart with an unreadable entry: one read for each of its blocks, and the suspended writes in memory and in the
 answers to probes.
 
-**What remains.** A holder is silent for 15 s, so the other stores a substitute. If that one restarts again before the first returns, its intact
+**What remains.** A holder is silent for 15 s, so the other stores a substitute. If that one and the third voter restart before the first returns, its intact
 blocks are gone, and those that the first has corrupt give `EIO`. Keeping them on the device needs a new record, and so format version 3.

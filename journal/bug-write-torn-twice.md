@@ -13,8 +13,12 @@ count the spare's unreadable entry against the undo. A readable copy still wins,
 
 That exception can return older data if both copies were in fact durable and then corrupted, as 0.2.0 itself does. So it is now as
 narrow as the evidence permits. Before, it covered every unreadable entry of an older release. It even covered entries of this release, until the
-first restart without an unreadable entry. Now a store has it only if no later journal record shows that such an entry was durable, or if
-an earlier recovery has already found that entry. A voter's hedged position usually is such a record.
+first restart without an unreadable entry. Now an entry has it only if it is unreadable, and no later journal record shows that it was durable.
+A voter's hedged position usually is such a record. The recovery erases that evidence, so the exception survives another restart only if it
+applied to every unreadable entry of the store.
+
+The first version decided for a whole store. An independent reading (by a model) found three executions in which that gave older data: a
+torn entry of another group, a torn successor of a durable entry, and an intact successor of a torn one. `OlderReleaseTearTest` has them.
 
 What is left cannot be decided. The last record of a journal of 0.2.0 with mismatching data is, byte for byte, both a tear and a
 later corruption. A tear takes only the power loss, and a wrong undo takes two corruptions as well.
@@ -31,4 +35,7 @@ later corruption. A tear takes only the power loss, and a wrong undo takes two c
 `UnreadableSpareEntryTest` used to corrupt an entry that its journal proved durable. It now also removes that proof, as a tear does.
 `tails.pml` has a counterexample without the denial.
 
-**Cost.** None. The exception applies to a whole store, since one bit of the journal's generation records it.
+**Cost.** None.
+
+**What remains.** The undecidable case, which is a known issue. Some tears still give `EIO` if a holder returns late: those of a store that has
+restarted twice and also has a corrupt entry, and an entry that is torn on one member and intact behind another tear on the other.

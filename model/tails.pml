@@ -4,7 +4,7 @@
  * terms and the order of probes. Here a member may copy its entry to another at any time.
  *
  * Parameters: MAX_FAULT_COUNT, and WITH_SPARE. The spare has the write unreadable. Voter 0 has it
- * too, or lacks it, or an older release has torn both copies.
+ * too, with or without a hedged position, or lacks it, or an older release has torn both copies.
  */
 
 #include "quorum.pml"
@@ -21,6 +21,7 @@
 #define SPARE_IS_A_SECOND_COPY 10
 #define DOUBT_OMITS_FIRST_COPY 11
 #define TORN_COPY_IS_DENIED 12
+#define PARTIAL_COPY_NEEDS_HEDGED_POSITION 13
 
 /* What a member's log has at the write's position. */
 #define NO_ENTRY 0
@@ -49,6 +50,7 @@ byte suspended_mask;
 /* The restart records. A damaged journal is like an old disk. */
 byte damaged_mask;
 byte rolled_back_mask;
+bool is_unhedged; /* Voter 0 has no hedged position, so the write was never secured. */
 bool is_torn; /* The damaged entries are an older release's, and were never durable. */
 
 /* Volatile state. */
@@ -74,6 +76,12 @@ hidden byte committed_entries_survive, no_stale_read, writes_are_atomic, sole_co
 #define MAY_UNDO \
   (entry[_pid] == SUBSTITUTE && has_doubt[_pid] && \
    (denial_mask[_pid] | (DENIES_TORN_COPY -> named_mask[_pid] & SPARE_BIT : 0)) == named_mask[_pid])
+
+/* PartialCopies::may_be_acknowledged(). */
+#define MAY_USE_PARTIAL_COPIES \
+  (partial_copy_mask != 0 && \
+   RULE(PARTIAL_COPY_NEEDS_SECOND_HOLDER, HAS_TWO_BITS(partial_copy_mask)) && \
+   RULE(PARTIAL_COPY_NEEDS_HEDGED_POSITION, !is_unhedged))
 
 /* find_write_evidence(). */
 #define DENIES_WRITE(member) \
@@ -183,15 +191,17 @@ inline substitute_entry() {
     vote_floor[_pid] == COVERS_WRITE && answer_mask[_pid] != 0 ->
     named_mask[_pid] =
       (OTHER_VOTERS & ~answer_mask[_pid]) |
-      (IS_REMOVED(DOUBT_NAMES_POSSIBLE_HOLDERS) -> 0 : covering_answer_mask[_pid]) |
+      (IS_REMOVED(DOUBT_NAMES_POSSIBLE_HOLDERS) -> 0 :
+       covering_answer_mask[_pid] & ~(is_unhedged && entry[0] == NO_ENTRY -> BIT(0) : 0)) |
       (DENIES_WRITE(_pid) -> BIT(_pid) : 0);
     if
-    :: HAS_SPARE && (HAS_BIT(suspended_mask, _pid) -> !IS_REMOVED(SPARE_IS_A_SECOND_COPY) :
-                     IS_REMOVED(DOUBT_OMITS_FIRST_COPY)) ->
+    :: HAS_SPARE && !is_unhedged &&
+       (HAS_BIT(suspended_mask, _pid) -> !IS_REMOVED(SPARE_IS_A_SECOND_COPY) :
+        IS_REMOVED(DOUBT_OMITS_FIRST_COPY)) ->
        named_mask[_pid] = named_mask[_pid] | SPARE_BIT
     :: else
     fi;
-    sole_copy_is_undone = HAS_TWO_BITS(holder_mask) || DENIES_TORN_COPY ||
+    sole_copy_is_undone = HAS_TWO_BITS(holder_mask) || DENIES_TORN_COPY || is_unhedged ||
                           (named_mask[_pid] & (SPARE_BIT | damaged_mask)) == 0;
     assert(sole_copy_is_undone);
     entry[_pid] = SUBSTITUTE;
@@ -201,10 +211,10 @@ inline substitute_entry() {
   }
 }
 
-/* The copies that the member has received, or its own, have each block intact. */
+/* Its own copy and those that the member has received have each block intact. */
 inline restore_entry() {
   d_step {
-    HAS_BIT(suspended_mask & partial_copy_mask, _pid) ->
+    HAS_BIT(suspended_mask & partial_copy_mask, _pid) && MAY_USE_PARTIAL_COPIES ->
     printf("member=%d restores its entry from partial copies\n", _pid);
     entry[_pid] = ORIGINAL;
     end_restart_check()
@@ -213,8 +223,7 @@ inline restore_entry() {
 
 inline repair_block() {
   d_step {
-    entry[_pid] == SUBSTITUTE && partial_copy_mask != 0 &&
-    RULE(PARTIAL_COPY_NEEDS_SECOND_HOLDER, HAS_TWO_BITS(partial_copy_mask)) ->
+    entry[_pid] == SUBSTITUTE && MAY_USE_PARTIAL_COPIES ->
     printf("member=%d repairs one block from a partial copy\n", _pid);
     has_used_partial_copy = true
   }
@@ -297,6 +306,11 @@ init {
     :: entry[0] = ORIGINAL;
        partial_copy_mask = SPARE_BIT;
        holder_mask = SPARE_BIT | BIT(0)
+    :: is_unhedged = true;
+       suspended_mask = BIT(0);
+       damaged_mask = BIT(0);
+       partial_copy_mask = SPARE_BIT | BIT(0);
+       holder_mask = SPARE_BIT
     :: is_torn = true;
        suspended_mask = BIT(0);
        damaged_mask = BIT(0);

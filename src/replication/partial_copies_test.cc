@@ -65,7 +65,8 @@ TEST_F(PartialCopiesTest, IntactBlocksOfASubstitutedEntrySurviveASecondPowerLoss
   corrupt_block(2, 1);
   restart_members({2, 3});
   get_member(2).lose_power();
-  restart_members({2}, 1s);
+  get_member(3).lose_power();
+  restart_members({2, 3}, 1s);
   ASSERT_NE(elect_any_primary({2, 3}), 0);
   restart_members({1});
   ASSERT_FALSE(has_data(2, 0, 1));

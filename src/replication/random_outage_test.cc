@@ -83,11 +83,88 @@ class RandomOutageTest : public UnreadableCopiesTest,
     return voter_ids;
   }
 
+  // Two pipelined writes reach the disks of `holder_ids`, and a third of their blocks are
+  // corrupted.
+  void check_pipelined_writes(const std::vector<NodeId>& holder_ids, bool drops_hedge_requests,
+                              bool is_older_release) {
+    ASSERT_TRUE(commit_operation(1, make_next_write(kPipelinedBlocks, 1)));
+    world.run_for(3s);
+    std::map<NodeId, uint64_t> journal_ends;
+    for (const NodeId id : list_member_ids()) {
+      journal_ends[id] = get_member(id).get_store().get_journal_sequence();
+      get_member(id).get_disk().set_hanging(std::ranges::count(holder_ids, id) == 0);
+    }
+    is_dropped = [=](NodeId, NodeId, const Message& message) {
+      const auto* append = std::get_if<AppendRequest>(&message);
+      return (append != nullptr && !append->entry) ||
+             (drops_hedge_requests && std::holds_alternative<HedgeRequest>(message));
+    };
+    const uint64_t first_id = send_operation(1, make_next_write({2, 2}, 2));
+    const uint64_t second_id = send_operation(1, make_next_write({4, 2}, 2));
+    if (wait_for_commit(second_id, 500ms)) {
+      observed_seeds_[4] = observed_seeds_[5] = 2;
+    }
+    if (wait_for_commit(first_id, 1ms)) {
+      observed_seeds_[2] = observed_seeds_[3] = 2;
+    }
+    lose_all_power();
+    const int corrupt_count = corrupt_random_blocks(holder_ids);
+    for (const NodeId id : list_member_ids()) {
+      if (is_older_release && random() % 3 != 0) {
+        convert_to_older_release(get_member(id).get_disk(), journal_ends[id]);
+      }
+    }
+    if (is_older_release && corrupt_count > 1) {
+      observed_seeds_.clear();  // Two corruptions of its last records look like two tears.
+    }
+    replaced_id_ = random() % 4 == 0 ? 1 + random() % 3 : 0;
+    checks_stable_reads_ = true;
+    check_stable_reads(run_outages());
+  }
+  std::vector<NodeId> draw_holder_ids() {
+    std::vector<NodeId> ids = list_member_ids();
+    std::ranges::shuffle(ids, random);
+    ids.resize(1 + random() % 3);
+    return ids;
+  }
+
   std::mt19937 random{static_cast<uint32_t>(get_seed())};
   std::string trace;
   bool may_stop_members = true;
 
  private:
+  static constexpr BlockRange kPipelinedBlocks{2, 4};
+
+  int corrupt_random_blocks(const std::vector<NodeId>& ids) {
+    int count = 0;
+    for (const NodeId id : ids) {
+      for (BlockNumber block = kPipelinedBlocks.first; block < kPipelinedBlocks.get_end();
+           ++block) {
+        if (random() % 3 == 0 && corrupt_test_data(get_member(id).get_disk(), block, 2) > 0) {
+          trace += fmt::format(" corrupt{}:{}", id, block);
+          ++count;
+        }
+      }
+    }
+    return count;
+  }
+  // Once a block has been acknowledged or read, no member may return other data for it.
+  void check_stable_reads(const std::vector<NodeId>& ids) {
+    for (const NodeId id : ids) {
+      for (BlockNumber block = kPipelinedBlocks.first; block < kPipelinedBlocks.get_end();
+           ++block) {
+        const Reply reply = read_block(id, block);
+        if (const auto* read = reply ? std::get_if<ReadReply>(&*reply) : nullptr) {
+          const auto has_seed = [&](uint64_t seed) {
+            return std::ranges::equal(read->data.get_bytes(),
+                                      make_test_data({block, 1}, seed).get_bytes());
+          };
+          EXPECT_TRUE(has_seed(observed_seeds_.emplace(block, has_seed(1) ? 1 : 2).first->second))
+              << "member_id=" << id << " block=" << block << trace;
+        }
+      }
+    }
+  }
   void run_random_event() {
     const std::vector<NodeId> ids = list_member_ids();
     const NodeId id = ids[random() % ids.size()];
@@ -146,6 +223,9 @@ class RandomOutageTest : public UnreadableCopiesTest,
   void elect_primary_and_replace_member() {
     const NodeId primary_id = elect_any_primary(list_candidates(), 0s);
     trace += fmt::format(" elected{}", primary_id);
+    if (primary_id != 0 && checks_stable_reads_) {
+      check_stable_reads(list_candidates());
+    }
     if (primary_id == 0 || replaced_id_ == 0) {
       return;
     }
@@ -163,6 +243,8 @@ class RandomOutageTest : public UnreadableCopiesTest,
   std::set<std::pair<NodeId, NodeId>> failed_links_;
   bool has_manager_ = false;
   NodeId replaced_id_ = 0;
+  bool checks_stable_reads_ = false;
+  std::map<BlockNumber, uint64_t> observed_seeds_;
 };
 
 TEST_P(RandomOutageTest, AcknowledgedWriteNeverYieldsThePreviousData) {
@@ -212,6 +294,17 @@ TEST_P(RandomOutageTest, PartlyCorruptSoleCopyOfAnUnacknowledgedWriteChangesNoBl
   for (const NodeId id : run_outages()) {
     EXPECT_TRUE(has_data(id, 0, 1)) << trace;
   }
+}
+
+TEST_P(RandomOutageTest, VotersAgreeOnPartlyCorruptWrites) {
+  const std::vector<NodeId> holder_ids = draw_holder_ids();
+  check_pipelined_writes(holder_ids, /*drops_hedge_requests=*/random() % 3 == 0,
+                         /*is_older_release=*/get_seed() % 2 == 1);
+}
+
+TEST_P(RandomOutageTest, VotersAgreeOnPartlyCorruptWritesThatNoVoterHasHedged) {
+  check_pipelined_writes({2, get_spare().id != 0 ? 5U : 3U}, /*drops_hedge_requests=*/true,
+                         /*is_older_release=*/false);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomOutageTest,

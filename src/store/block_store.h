@@ -49,8 +49,9 @@ class BlockStore {
   // unless the device has lost durable writes.
   virtual uint64_t get_journal_sequence() const = 0;
 
-  // True if an unreadable tail entry may be a write that a release up to 0.2.0 has left torn.
-  virtual bool may_have_torn_entries() const = 0;
+  // True if the recovery found that member's tail entry at `index` unreadable, and a release up to
+  // 0.2.0 may have left it torn.
+  virtual bool may_be_torn(MemberId member_id, LogIndex index) const = 0;
 
   // Up to 1 MiB of the node's own state, which the store does not interpret.
   virtual const std::string& get_node_metadata() const = 0;

@@ -14,7 +14,9 @@ class DeviceBlockStore final : public BlockStore {
 
   uint64_t get_store_id() const override { return core_->checkpointer->get_superblock().store_id; }
   uint64_t get_journal_sequence() const override { return core_->journal->get_durable_position(); }
-  bool may_have_torn_entries() const override { return core_->may_have_torn_entries; }
+  bool may_be_torn(MemberId member_id, LogIndex index) const override {
+    return core_->possibly_torn_entries.contains({member_id, index});
+  }
   const std::string& get_node_metadata() const override { return core_->state.get_node_metadata(); }
   void set_node_metadata(std::string metadata) override;
 

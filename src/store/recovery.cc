@@ -197,15 +197,14 @@ class Recovery {
     }
   }
 
-  bool is_possibly_torn(const ReplicaState& replica, const LogEntry& entry) const {
-    if (entry.is_readable() || (superblock_.generation & kTornGenerationBits) == 0) {
-      return false;
+  bool is_possibly_torn(const ReplicaState& replica, LogPosition position) const {
+    if ((superblock_.generation & kParallelWriteGenerationBit) != 0) {
+      return torn_write_detector_->may_be_torn(replica.get_member_id(), position);
     }
-    // The checkpoint of an earlier recovery has erased the evidence for the entries that it found.
+    // The checkpoint of the last recovery has erased the evidence for the entries that it found.
     const std::optional<RestartRecord>& restart = replica.get_metadata().restart;
-    return (restart && entry.position <= restart->damaged_position) ||
-           ((superblock_.generation & kParallelWriteGenerationBit) != 0 &&
-            torn_write_detector_->may_be_torn(replica.get_member_id(), entry.position));
+    return (superblock_.generation & kTornEntriesGenerationBit) != 0 && restart &&
+           restart->damaged_position != kUnknownPosition && position <= restart->damaged_position;
   }
 
   // One frame holds the truncations, the damaged positions and the new generation.
@@ -217,6 +216,7 @@ class Recovery {
     }
     std::vector<std::byte> payload;
     Encoder encoder(payload);
+    size_t unreadable_count = 0;
     for (const auto& [member_id, replica] : core_->state.get_replicas()) {
       const std::deque<LogEntry>& tail = replica.get_tail();
       const auto torn = std::ranges::find_if(tail, [&, id = member_id](const LogEntry& entry) {
@@ -232,9 +232,12 @@ class Recovery {
       }
       if (!std::ranges::all_of(tail.begin(), torn, &LogEntry::is_readable)) {
         count_rare_path<"store.unreadable_tail">();
-        core_->may_have_torn_entries |= std::any_of(tail.begin(), torn, [&](const LogEntry& entry) {
-          return is_possibly_torn(replica, entry);
-        });
+        for (const LogEntry& entry : std::ranges::subrange(tail.begin(), torn)) {
+          unreadable_count += entry.is_readable() ? 0 : 1;
+          if (!entry.is_readable() && is_possibly_torn(replica, entry.position)) {
+            core_->possibly_torn_entries.emplace(member_id, entry.position.index);
+          }
+        }
       } else if (!is_journal_damaged_) {
         continue;
       }
@@ -247,11 +250,12 @@ class Recovery {
     }
     STEADYDISK_CHECK(core_->state.replay_changes(payload));
     core_->checkpointer->add_payload(payload, journal_end_);
+    const bool are_all_possibly_torn =
+        unreadable_count > 0 && unreadable_count == core_->possibly_torn_entries.size();
     // Random, because a lost superblock write would make a counter repeat, and revive the records
     // of the forgotten generation.
-    core_->checkpointer->start_generation(
-        ((random_.draw_bits() | 8) & ~kTornGenerationBits) |
-        (core_->may_have_torn_entries ? kTornEntriesGenerationBit : 0));
+    core_->checkpointer->start_generation(((random_.draw_bits() | 8) & ~kTornGenerationBits) |
+                                          (are_all_possibly_torn ? kTornEntriesGenerationBit : 0));
   }
 
   void claim_slots() {

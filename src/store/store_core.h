@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "store/block_store.h"
 #include "store/metadata_scrubber.h"
@@ -32,8 +33,8 @@ struct StoreCore {
   StoreState state;
   std::optional<Geometry> geometry;
   MemoryBudget memory_budget;
-  uint64_t excess_memory_bytes = 0;    // See BlockStore::record_resident_bytes().
-  bool may_have_torn_entries = false;  // As in BlockStore.
+  uint64_t excess_memory_bytes = 0;  // See BlockStore::record_resident_bytes().
+  std::set<std::pair<MemberId, LogIndex>> possibly_torn_entries;  // See BlockStore::may_be_torn().
   std::optional<DataArea> data_area;
   std::optional<CheckpointSpace> checkpoint_space;
   std::optional<Checkpointer> checkpointer;

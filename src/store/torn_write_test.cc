@@ -60,7 +60,7 @@ TEST_F(TornWriteTest, UnprovenTearIsReportedUntilItsEntryIsRemoved) {
   overwrite_sector(find_slot(0, 1), 3);
   expect_recovery(1, /*is_damaged=*/true);
   ASSERT_TRUE(restart_store());
-  EXPECT_TRUE(store->may_have_torn_entries());
+  EXPECT_TRUE(store->may_be_torn(/*member_id=*/1, /*index=*/1));
 
   get_replica().truncate_log(1);
   sync_store();
@@ -69,7 +69,7 @@ TEST_F(TornWriteTest, UnprovenTearIsReportedUntilItsEntryIsRemoved) {
   sync_store();
   overwrite_sector(find_slot(0, 2), 3);
   ASSERT_TRUE(restart_store());
-  EXPECT_FALSE(store->may_have_torn_entries());
+  EXPECT_FALSE(store->may_be_torn(/*member_id=*/1, /*index=*/1));
 }
 
 TEST_F(TornWriteTest, ZerosAreDamageEvenIfTheSlotHeldZeros) {

@@ -85,7 +85,8 @@ struct SealReply {
 // data if it is unreadable.
 //
 // With a zero `last_position`, which older peers ignore, it is from any member that has restarted
-// with `entry` suspended. Only the blocks that match their checksums are then intact.
+// with `entry` suspended. Only the blocks that match their checksums are then intact, and
+// `previous` is the sender's hedged position, or kUnknownPosition for a spare.
 struct SpareOffer {
   PeerHeader header;
   LogPosition last_position;

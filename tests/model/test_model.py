@@ -104,6 +104,7 @@ RULE_CONFIGURATIONS = {
     "INSTALL_KEEPS_OWN_EVIDENCE": "damaged_copies",
     "UNDO_NEEDS_DENIALS": "damaged_copies",
     "PARTIAL_COPY_NEEDS_SECOND_HOLDER": "damaged_copies",
+    "PARTIAL_COPY_NEEDS_HEDGED_POSITION": "damaged_spare_copy",
     "SPARE_IS_A_SECOND_COPY": "damaged_spare_copy",
     "DOUBT_OMITS_FIRST_COPY": "damaged_spare_copy",
     "TORN_COPY_IS_DENIED": "damaged_spare_copy",

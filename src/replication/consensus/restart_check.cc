@@ -24,14 +24,22 @@ constexpr Duration kMaxProbeInterval = 500ms;
 constexpr Duration kLossReportLifetime = 1s;
 constexpr size_t kMaxContactCount = 32;
 
-// Releases up to 0.2.0 cannot prove every tear. 0.1.0 also removes the entries, and keeps only
-// their damaged position.
-bool is_tail_torn_by_older_release(const MemberContext& context) {
-  const LogPosition position =
+// The position before the first entry that a release up to 0.2.0 may have torn without proof.
+// 0.1.0 also removes such entries, and keeps only their damaged position.
+std::optional<LogPosition> find_position_before_tear(const MemberContext& context) {
+  const LogPosition damaged_position =
       context.get_metadata().restart.value_or(RestartRecord{}).damaged_position;
-  return position != kUnknownPosition && position > context.log.get_last_position() &&
-         (context.log.get_suspended_entries().empty() ||
-          context.node.store.may_have_torn_entries());
+  LogPosition position = context.log.get_last_position();
+  if (damaged_position == kUnknownPosition || damaged_position <= position) {
+    return std::nullopt;
+  }
+  for (const LogEntry& entry : context.log.get_suspended_entries()) {
+    if (context.node.store.may_be_torn(context.self.id, entry.position.index)) {
+      return position;
+    }
+    position = entry.position;
+  }
+  return context.log.get_suspended_entries().empty() ? std::optional(position) : std::nullopt;
 }
 
 }  // namespace
@@ -40,7 +48,7 @@ RestartCheck::RestartCheck(MemberContext& context, StoreMark mark)
     : context_(context),
       nonce_(context.node.runtime.random.draw_bits()),
       start_time_(context.node.get_time()),
-      is_tail_torn_by_older_release_(is_tail_torn_by_older_release(context)),
+      position_before_tear_(find_position_before_tear(context)),
       best_membership_(context.log.get_head().membership),
       best_position_(context.log.get_last_position()),
       probe_timer_(context.node.runtime.loop) {
@@ -111,13 +119,15 @@ bool RestartCheck::is_store_intact() const {
 }
 
 LogPosition RestartCheck::find_reported_floor() const {
-  // A power loss alone leaves such a tail on two voters, which must not keep each other's floors
+  const LogPosition floor = vote_floor_.value_or(
+      get_record().is_rolled_back ? kUnknownPosition : get_record().damaged_position);
+  // A power loss alone leaves such a tear on two voters, which must not keep each other's floors
   // up.
-  if (is_tail_torn_by_older_release_ && matches_recorded_mark()) {
-    return hedge_floor_.get_floor().value_or(LogPosition{});
+  if (position_before_tear_ && matches_recorded_mark()) {
+    return std::max(std::min(floor, *position_before_tear_),
+                    hedge_floor_.get_floor().value_or(LogPosition{}));
   }
-  return vote_floor_.value_or(get_record().is_rolled_back ? kUnknownPosition
-                                                          : get_record().damaged_position);
+  return floor;
 }
 
 // The vote floor replaces a hedged position that the store may have lost.

@@ -69,7 +69,7 @@ class RestartCheck {
   MemberContext& context_;
   uint64_t nonce_;  // Of the current round of probes.
   const Instant start_time_;
-  const bool is_tail_torn_by_older_release_;
+  const std::optional<LogPosition> position_before_tear_;
   bool has_manager_record_ = false;
   Instant manager_record_time_;
   Instant last_return_time_;  // When a silent voter or the spare last began to answer.

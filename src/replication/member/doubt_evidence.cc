@@ -17,9 +17,9 @@ WriteEvidence find_evidence(const MemberContext& context, LogIndex index, bool i
   }
   // The record stays until the log has every entry that another voter may have stored too.
   const std::optional<RestartRecord>& restart = context.get_metadata().restart;
-  if (restart &&
-      (may_have_lost_records(*restart) ||
-       (index <= restart->damaged_position.index && !context.node.store.may_have_torn_entries()))) {
+  if (restart && (may_have_lost_records(*restart) ||
+                  (index <= restart->damaged_position.index &&
+                   !context.node.store.may_be_torn(context.self.id, index)))) {
     return WriteEvidence::kMaybeStored;
   }
   return restart && restart->mark != StoreMark{} ? WriteEvidence::kUnverified

@@ -20,14 +20,15 @@ bool is_original_write(const Mutation* write) {
 }  // namespace
 
 PartialCopies::PartialCopies(NodeContext& node, StoredReplica& stored)
-    : node_(node), stored_(stored) {
-  // A member denies a write that it may have torn, so its copy must not count as a second one.
-  if (node.store.may_have_torn_entries()) {
-    return;
-  }
+    : node_(node),
+      stored_(stored),
+      hedged_position_(stored.get_metadata().is_spare ? kUnknownPosition
+                                                      : stored.get_metadata().hedged_position) {
   for (const LogEntry& entry :
        std::views::drop_while(stored.get_log_tail(), &LogEntry::is_readable)) {
-    if (is_original_write(entry.get_mutation())) {
+    // A member denies a write that it may have torn, so its copy must not count as a second one.
+    if (is_original_write(entry.get_mutation()) &&
+        !node.store.may_be_torn(stored.get_member_id(), entry.position.index)) {
       read_own_copy(entry);
     }
   }
@@ -36,7 +37,7 @@ PartialCopies::PartialCopies(NodeContext& node, StoredReplica& stored)
 // A failed device read says nothing about its single blocks.
 void PartialCopies::read_own_copy(const LogEntry& entry) {
   if (entry.is_readable()) {
-    store_copy(stored_.get_member_id(), entry.position, *entry.get_mutation());
+    store_own_copy(entry.position, *entry.get_mutation());
     return;
   }
   Mutation write = *entry.get_mutation();
@@ -45,23 +46,32 @@ void PartialCopies::read_own_copy(const LogEntry& entry) {
   for (uint32_t offset = 0; offset < write.blocks.count; ++offset) {
     stored_.read_entry_data(
         entry.position.index, {write.blocks.first + offset, 1},
-        lifetime_.bind(
-            [this, position = entry.position, write, offset, pending_count](const Buffer& block) {
-              std::ranges::copy(block.get_bytes(), write.data.data() + size_t{offset} * kBlockSize);
-              if (--*pending_count == 0) {
-                store_copy(stored_.get_member_id(), position, write);
-              }
-            }));
+        lifetime_.bind([this, position = entry.position, write, offset,
+                        pending_count](const Buffer& block) {
+          const Buffer target = write.data.get_slice(size_t{offset} * kBlockSize, kBlockSize);
+          std::ranges::copy(block.get_bytes(), target.data());
+          if (block.empty() && compute_checksum(target.get_bytes()) == write.checksums[offset]) {
+            target.data()[0] = std::byte{1};  // An unreadable block must fail its checksum.
+          }
+          if (--*pending_count == 0) {
+            store_own_copy(position, write);
+          }
+        }));
   }
 }
 
-void PartialCopies::store_copy(MemberId holder_id, LogPosition position, Mutation write) {
+void PartialCopies::store_own_copy(LogPosition position, Mutation write) {
+  store_copy(stored_.get_member_id(), position, std::move(write), hedged_position_);
+}
+
+void PartialCopies::store_copy(MemberId holder_id, LogPosition position, Mutation write,
+                               LogPosition hedged_position) {
   const ChecksumList checksums = compute_block_checksums(write.data);
   uint32_t intact_mask = 0;
   for (uint32_t offset = 0; offset < write.blocks.count; ++offset) {
     intact_mask |= checksums[offset] == write.checksums[offset] ? 1U << offset : 0;
   }
-  copies_[position][holder_id] = {std::move(write), intact_mask};
+  copies_[position][holder_id] = {std::move(write), intact_mask, hedged_position};
 }
 
 void PartialCopies::send_own_copies(const Member& receiver, LogIndex last_index) const {
@@ -72,6 +82,7 @@ void PartialCopies::send_own_copies(const Member& receiver, LogIndex last_index)
         node_.transport.has_send_capacity(receiver.node_id)) {
       node_.transport.send_to_peer(receiver.node_id,
                                    SpareOffer{.header = {stored_.get_group_id(), receiver.id, self},
+                                              .previous = hedged_position_,
                                               .entry = {position, copy->second.write}});
     }
   }
@@ -85,7 +96,7 @@ void PartialCopies::add_copy(SpareOffer offer) {
       (copies_.size() < kMaxWriteCount || copies_.contains(offer.entry.position))) {
     // The received buffer can share its memory with many other messages.
     write->data = Buffer::copy_from(write->data.get_bytes());
-    store_copy(offer.header.sender.id, offer.entry.position, std::move(*write));
+    store_copy(offer.header.sender.id, offer.entry.position, std::move(*write), offer.previous);
   }
 }
 
@@ -100,8 +111,24 @@ void PartialCopies::release_copies() {
   });
 }
 
+// No member undoes such a write. One that only the spare and a voter without that hedged position
+// have stored was never secured, so a doubt need not name either.
+bool PartialCopies::may_be_acknowledged(LogPosition position) const {
+  size_t voter_count = 0;
+  bool has_spare_copy = false;
+  bool is_hedged = false;
+  for (const Copy& copy : std::views::values(copies_.at(position))) {
+    const bool is_spare = copy.hedged_position == kUnknownPosition;
+    has_spare_copy |= is_spare;
+    voter_count += is_spare ? 0 : 1;
+    is_hedged |= !is_spare && copy.hedged_position >= position;
+  }
+  return voter_count >= 2 || (has_spare_copy && is_hedged);
+}
+
 Buffer PartialCopies::find_block(LogPosition position, BlockNumber block) const {
-  for (const auto& [write, intact_mask] : std::views::values(copies_.at(position))) {
+  for (const auto& [write, intact_mask, hedged_position] :
+       std::views::values(copies_.at(position))) {
     const size_t offset = block - write.blocks.first;
     if (write.blocks.overlaps({block, 1}) && (intact_mask >> offset & 1) != 0) {
       return write.data.get_slice(offset * kBlockSize, kBlockSize);
@@ -112,7 +139,7 @@ Buffer PartialCopies::find_block(LogPosition position, BlockNumber block) const 
 
 Buffer PartialCopies::assemble_data(LogPosition position) const {
   const auto copies = copies_.find(position);
-  if (copies == copies_.end()) {
+  if (copies == copies_.end() || !may_be_acknowledged(position)) {
     return {};
   }
   const BlockRange blocks = copies->second.begin()->second.write.blocks;
@@ -134,8 +161,7 @@ Buffer PartialCopies::find_original_block(const BlockVersion& version) const {
   const GroupState& state = stored_.get_applied_state();
   const LogPosition position{find_term(state.list_known_terms(), version.index).value_or(0),
                              version.index};
-  const auto copies = copies_.find(position);
-  if (copies == copies_.end()) {
+  if (!copies_.contains(position)) {
     return {};
   }
   Buffer block = find_block(position, version.blocks.first);
@@ -144,8 +170,7 @@ Buffer PartialCopies::find_original_block(const BlockVersion& version) const {
   const bool has_applied_original =
       compute_checksum(block.get_bytes()) == version.checksum &&
       (doubt == nullptr || std::ranges::count(doubt->silent_voter_ids, kLostCopyMemberId) > 0);
-  // No member undoes a write that two have stored.
-  return has_applied_original || copies->second.size() >= 2 ? block : Buffer{};
+  return has_applied_original || may_be_acknowledged(position) ? block : Buffer{};
 }
 
 }  // namespace steadydisk

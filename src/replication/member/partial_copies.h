@@ -24,7 +24,8 @@ class PartialCopies {
   // Drops the copies that the applied versions can no longer need.
   void release_copies();
 
-  // The data of the write at `position`. Empty unless each block has an intact copy.
+  // The data of the write at `position`. Empty unless each block has an intact copy, and the write
+  // cannot be undone.
   Buffer assemble_data(LogPosition position) const;
   // The original of the corrupt, applied `version`. Empty if there is none, or if `version` is a
   // doubtful write that may yet be undone.
@@ -34,14 +35,19 @@ class PartialCopies {
   struct Copy {
     Mutation write;  // A block of its data is intact if it matches its checksum.
     uint32_t intact_mask = 0;
+    LogPosition hedged_position;  // As in SpareOffer::previous.
   };
 
   void read_own_copy(const LogEntry& entry);
-  void store_copy(MemberId holder_id, LogPosition position, Mutation write);
+  void store_own_copy(LogPosition position, Mutation write);
+  void store_copy(MemberId holder_id, LogPosition position, Mutation write,
+                  LogPosition hedged_position);
+  bool may_be_acknowledged(LogPosition position) const;
   Buffer find_block(LogPosition position, BlockNumber block) const;
 
   NodeContext& node_;
   StoredReplica& stored_;
+  const LogPosition hedged_position_;  // At the restart, as in SpareOffer::previous.
   std::map<LogPosition, std::map<MemberId, Copy>> copies_;  // By the member that stored the write.
   Lifetime lifetime_;
 };

@@ -40,7 +40,8 @@ bool HedgeFloor::may_spare_have_lost_second_copy() const {
   const LogPosition last_position = context_.log.get_last_position();
   return floor_ > last_position && seal_ && !context_.log.get_suspended_entries().empty() &&
          (seal_->integrity == SpareIntegrity::kDamaged ||
-          (seal_->last_position > last_position && !context_.node.store.may_have_torn_entries()));
+          (seal_->last_position > last_position &&
+           !context_.node.store.may_be_torn(context_.self.id, last_position.index + 1)));
 }
 
 void HedgeFloor::update_floor(const Evidence& evidence) {

@@ -47,7 +47,7 @@ void Spare::compare_with_record(StoreMark recorded_mark) {
   compare_restart_mark(*metadata.restart, recorded_mark);
   if (may_have_lost_records(*metadata.restart)) {
     count_rare_path<"replication.spare_damaged">();
-  } else if (!node_.store.may_have_torn_entries()) {
+  } else if (std::ranges::none_of(get_entries(), std::bind_front(&Spare::may_be_torn, this))) {
     // Otherwise the next recovery needs the damaged position to recognize the same entries.
     metadata.restart.reset();
   }
@@ -146,7 +146,7 @@ void Spare::handle_message(ChannelId channel, const FetchRequest& request) {
       continue;
     }
     if (!entry.is_readable()) {
-      if (!node_.store.may_have_torn_entries()) {
+      if (!may_be_torn(entry)) {
         reply.set_former_holder();
       }
       continue;
@@ -205,6 +205,11 @@ LogPosition Spare::get_last_position() const {
 LogPosition Spare::find_readable_position() const {
   const auto end = std::ranges::find_if_not(get_entries(), &LogEntry::is_readable);
   return end == get_entries().begin() ? LogPosition{} : std::prev(end)->position;
+}
+
+bool Spare::may_be_torn(const LogEntry& entry) const {
+  return !entry.is_readable() &&
+         node_.store.may_be_torn(stored_.get_member_id(), entry.position.index);
 }
 
 void Spare::promise_term(Term term) {

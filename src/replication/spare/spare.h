@@ -53,6 +53,7 @@ class Spare {
   // These two are as in SealReply.
   LogPosition get_last_position() const;
   LogPosition find_readable_position() const;
+  bool may_be_torn(const LogEntry& entry) const;
 
   void promise_term(Term term);
   void release_entries(LogPosition commit_position, const std::vector<Member>& voters);

@@ -16,7 +16,8 @@ namespace steadydisk {
 // Set in each generation of releases 0.1.0 and 0.2.0, which wrote a record in parallel with its
 // data. Later releases clear it.
 inline constexpr uint64_t kParallelWriteGenerationBit = 2;
-// Otherwise, set while the store still has an unreadable entry from such a generation.
+// Otherwise, set if the last recovery found unreadable entries, and such a generation may have torn
+// each of them.
 inline constexpr uint64_t kTornEntriesGenerationBit = 4;
 
 struct JournalIdentity {
