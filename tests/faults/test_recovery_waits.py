@@ -20,7 +20,7 @@ def test_start_of_a_manager_ends_the_wait_beside_a_silent_voter(
     cluster.kill_processes("manager-0", primary, backups[0])
     cluster.start_process(backups[0])
     assert try_read(client, BLOCK_BYTES) is None
-    assert_failure(cluster.run_command("--timeout", "1s", "status", check=False), "manager")
+    assert_failure(cluster.run_command("status", check=False), "manager")
 
     cluster.start_process("manager-0")
     assert NbdClient(cluster, "disk").read_range(BLOCK_BYTES, 0, TIMEOUT_SECONDS) == OLD_BLOCK
