@@ -11,7 +11,9 @@ other had the predecessor, and had not restarted. The group elected no primary u
 store a substitute, and only during its restart check. A restart of the second voter ended the wait.
 
 **Fix.** A voter that is still offered the same unreadable entry after 5 s starts a restart check, as for an intact store. The protocol
-tolerates a restart at any time, and this one loses nothing. The delay lets an election with the holder come first.
+tolerates a restart at any time, and this one loses nothing. The delay lets an election with the holder come first. It does so only while
+another voter is still in its restart check. The first version lacked that condition, and an independent reading (by a model) found that it then
+made an entry doubtful that all voters had already ruled out.
 
 **Test.** `UnreadableSpareEntryTest`, in which the predecessor's holder keeps running, fails without it.
 

@@ -38,4 +38,5 @@ later corruption. A tear takes only the power loss, and a wrong undo takes two c
 **Cost.** None.
 
 **What remains.** The undecidable case, which is a known issue. Some tears still give `EIO` if a holder returns late: those of a store that has
-restarted twice and also has a corrupt entry, and an entry that is torn on one member and intact behind another tear on the other.
+restarted twice and also has a corrupt entry, and an entry that is torn on one member and intact behind another tear on the other. So do two tears
+that a recovery of 0.2.0 has already found, if the upgrade comes before they are resolved.

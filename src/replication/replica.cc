@@ -21,6 +21,8 @@ constexpr BlockNumber kBlocksPerRevertReport = 4 * kBlocksPerExtent;
 constexpr Term kMaxTermLead = Term{1} << 24;
 // An election that includes the entry's other holder takes much less.
 constexpr Duration kUnreadableOfferTimeout = 5s;
+// A voter repeats its probes at least twice in this period, until its restart check ends.
+constexpr Duration kRestartProbeLifetime = 1s;
 // No connection has this id, so the transport drops the replies.
 constexpr ChannelId kLocalChannel = 0;
 
@@ -243,6 +245,7 @@ void Replica::handle_message(ChannelId channel, const ProbeRequest& request) {
     context_.partial_copies.send_own_copies(request.header.sender, request.applied_index);
   }
   if (request.purpose == Purpose::kRestart) {
+    restart_probe_deadline_ = context_.node.get_time() + kRestartProbeLifetime;
     context_.partial_copies.send_own_copies(request.header.sender);
   }
   if (restart_check_) {
@@ -410,7 +413,7 @@ void Replica::handle_unreadable_offer(SpareOffer&& offer) {
     if (std::exchange(unreadable_offer_position_, offer.entry.position) != offer.entry.position) {
       unreadable_offer_time_ = now;
     }
-    if (now - unreadable_offer_time_ < kUnreadableOfferTimeout) {
+    if (now - unreadable_offer_time_ < kUnreadableOfferTimeout || now >= restart_probe_deadline_) {
       return;
     }
     count_rare_path<"replication.restart_check_for_spare_entry">();

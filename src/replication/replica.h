@@ -136,6 +136,7 @@ class Replica {
   // The spare's unreadable entry that was last offered outside a restart check, and since when.
   LogPosition unreadable_offer_position_;
   Instant unreadable_offer_time_;
+  Instant restart_probe_deadline_;  // Until then, another voter is in its restart check.
   Term durable_term_;
   ReplicaStatus status_;
   Lifetime lifetime_;

@@ -25,6 +25,22 @@ class UnreadableSpareEntryTest : public UnreadableCopiesTest {
     ASSERT_TRUE(has_data(2, 1, 1));
   }
 
+  // Only the spare has the unacknowledged write, corrupt. Member 1 starts late, so the spare is
+  // sealed. All three voters then complete their restart checks without the entry.
+  void seal_spare_and_complete_restart_checks() {
+    for (const NodeId id : list_member_ids()) {
+      get_member(id).get_disk().set_hanging(id != 5);
+    }
+    ASSERT_FALSE(write_block(1, 0, 2));
+    lose_all_power();
+    corrupt_write(5, 2);
+    restart_members({2, 3, 5}, 1s);
+    restart_members({1}, 1s);
+    for (NodeId id = 1; id <= 3; ++id) {
+      ASSERT_FALSE(get_member(id).get_stored().get_metadata().restart) << "member_id=" << id;
+    }
+  }
+
   // Only member 1, which becomes silent, and the spare store seed 2 in block 0. Member 2 restarts
   // without that entry's predecessor. The log of member 3 ends at the predecessor.
   void secure_write_and_isolate_primary() {
@@ -77,6 +93,23 @@ TEST_F(UnreadableSpareEntryTest,
   world.run_for(20s);
   ASSERT_NE(elect_any_primary(), 0);
   EXPECT_TRUE(has_data(2, 0, 2));
+}
+
+TEST_F(UnreadableSpareEntryTest, EntryThatAllVotersHaveRuledOutDoesNotBecomeDoubtful) {
+  ASSERT_NO_FATAL_FAILURE(seal_spare_and_complete_restart_checks());
+  get_member(1).lose_power();
+  world.run_for(90s);
+  ASSERT_NE(elect_any_primary({2, 3}), 0);
+  EXPECT_TRUE(has_data(2, 0, 1));
+}
+
+TEST_F(UnreadableSpareEntryTest, RunningVotersServeAfterTheSpareAndAVoterFail) {
+  ASSERT_NO_FATAL_FAILURE(seal_spare_and_complete_restart_checks());
+  get_member(1).lose_power();
+  world.run_until([&] { return !get_status(2).can_vote; }, 90s);
+  get_member(5).lose_power();
+  world.run_for(60s);
+  EXPECT_NE(elect_any_primary({2, 3}), 0);
 }
 
 }  // namespace
