@@ -179,8 +179,12 @@ class CreateSnapshotsTask final : public AdminTask {
   // The result is as if each deletion, of a volume or a pending snapshot, had followed the request.
   void omit_deleted_targets() {
     for (size_t index = targets_.size(); index-- > 0;) {
-      if (revisions_.empty() ? state_.find_volume(targets_[index].volume_id) == nullptr
-                             : targets_[index].find_by_name(state_) == nullptr) {
+      const SnapshotTarget& target = targets_[index];
+      const VolumeState* volume = state_.find_volume(target.volume_id);
+      // A snapshot that another creation has replaced and abandoned was not deleted.
+      if (volume == nullptr ||
+          (!revisions_.empty() && target.find_by_name(state_) == nullptr &&
+           volume->record.newest_deleted_snapshot().id() >= target.snapshot_id)) {
         targets_.erase(targets_.begin() + static_cast<ptrdiff_t>(index));
         if (!revisions_.empty()) {
           revisions_.erase(revisions_.begin() + static_cast<ptrdiff_t>(index));
