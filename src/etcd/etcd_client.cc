@@ -136,7 +136,8 @@ void EtcdClient::start_attempt(Call& call, size_t endpoint_index) {
   grpc::ClientContext& context = call.context.emplace();
   if (call.method.fetches_certificate) {
     const EtcdAddress& address = endpoints_[endpoint_index].address;
-    call.own_channel = create_channel({address.host_and_port, credential_ ? credential_ : address.credential});
+    call.own_channel =
+        create_channel({address.host_and_port, credential_ ? credential_ : address.credential});
   }
   const Duration timeout = call.own_channel ? kCertificateRefreshInterval : timeout_;
   context.set_deadline(gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC),

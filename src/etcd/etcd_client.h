@@ -90,7 +90,8 @@ class EtcdClient {
   UringEventLoop& loop_;
   Duration timeout_;
   tls::CredentialReloader reloader_;  // For the completion thread, which may block.
-  tls::Credential::Pointer credential_;  // Its latest result. An open channel may have an older one.
+  tls::Credential::Pointer
+      credential_;  // Its latest result. An open channel may have an older one.
   grpc::CompletionQueue completion_queue_;
   std::vector<Endpoint> endpoints_;
   size_t endpoint_index_ = 0;

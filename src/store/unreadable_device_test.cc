@@ -10,9 +10,9 @@ class UnreadableDeviceTest : public StoreFixture {
  protected:
   void SetUp() override {
     wrap_device = [this](std::unique_ptr<Device> device) {
-      return std::make_unique<ReadErrorDevice>(std::move(device),
-                                               [this](uint64_t offset) {
- return is_unreadable || bad_slots.contains(offset / kBlockSize); });
+      return std::make_unique<ReadErrorDevice>(std::move(device), [this](uint64_t offset) {
+        return is_unreadable || bad_slots.contains(offset / kBlockSize);
+      });
     };
     ASSERT_TRUE(restart_store());
     commit_operation(make_write({0, 8}, 1));

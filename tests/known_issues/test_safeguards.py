@@ -5,9 +5,9 @@ import os
 from known_issues.expectations import expect_true, fails_usually, poll_until
 from known_issues.steps import (
     BLOCK_BYTES, EXTENT_BYTES, STRIPE_BYTES, corrupt_data, create_disk, list_statistics,
-    restart_daemon, wait_until_stored)
+    wait_until_stored)
 from support.cluster import MIB
-from support.process_cluster import ProcessCluster, make_clock_environment
+from support.process_cluster import ProcessCluster
 
 
 @fails_usually
@@ -28,18 +28,3 @@ def test_scrub_pass_repairs_a_large_corrupt_region(process_cluster: ProcessClust
                            or list_statistics(cluster, "repaired_block_count")[0]
                            >= size_bytes // BLOCK_BYTES, 5),
                 "health=ok, and a scrub pass has left corrupt blocks")
-
-
-@fails_usually
-def test_maintenance_outlasts_a_failover_to_a_clock_that_is_ahead(
-        process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_cluster()
-    create_disk(cluster, STRIPE_BYTES, os.urandom(STRIPE_BYTES))
-    cluster.run_command("node", "maintenance", "node-0", "--duration", "30m")
-    cluster.environments["manager-0"] = make_clock_environment(40 * 60)
-    restart_daemon(cluster, "manager-0")
-
-    expect_true(not poll_until(
-        lambda: cluster.get_status()["nodes"][0]["maintenance_remaining_seconds"] == 0, 5),
-        "the maintenance has ended")

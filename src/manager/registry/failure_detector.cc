@@ -96,6 +96,15 @@ void set_liveness(const LeaderContext& context, NodeState& node, NodeState::Live
   }
 }
 
+void set_maintenance_end(const LeaderContext& context, NodeState& node, Instant end_time) {
+  const int64_t remaining_seconds =
+      std::chrono::ceil<std::chrono::seconds>(end_time - context.get_time()).count();
+  node.maintenance_end_time = end_time;
+  node.record.set_maintenance_remaining_seconds(remaining_seconds);
+  node.record.set_maintenance_end_unix_seconds(context.get_unix_seconds() + remaining_seconds);
+  node.record.set_saved_maintenance_end_unix_seconds(node.record.maintenance_end_unix_seconds());
+}
+
 void record_heartbeat_delay(const LeaderContext& context, NodeState& node) {
   const Duration delay = context.get_time() - node.presence.last_message_time - kHeartbeatInterval;
   node.heartbeat_jitter =
@@ -111,6 +120,13 @@ void FailureDetector::start_detection() {
   for (NodeState& node : context_.state.get_nodes()) {
     context_.pool.set_node_address(node.record.id(), node.record.address());
     node.deadline = context_.get_time() + kMaxGracePeriod;
+    if (const int64_t end_seconds = node.record.maintenance_end_unix_seconds(); end_seconds != 0) {
+      const int64_t remaining_seconds =
+          end_seconds == node.record.saved_maintenance_end_unix_seconds()
+              ? node.record.maintenance_remaining_seconds()
+              : end_seconds - context_.get_unix_seconds();
+      set_maintenance_end(context_, node, context_.get_time() + 1s * remaining_seconds);
+    }
     if (node.record.is_replaced()) {
       node.liveness = NodeState::Liveness::kDown;
       context_.pool.set_node_down(node.record.id(), true);
@@ -299,8 +315,10 @@ void FailureDetector::sample_statistics() {
 
 void FailureDetector::end_expired_maintenance() {
   for (NodeState& node : context_.state.get_nodes()) {
-    if (node.is_in_maintenance() &&
-        context_.get_unix_seconds() >= node.record.maintenance_end_unix_seconds()) {
+    if (node.is_in_maintenance() && context_.get_time() < node.maintenance_end_time) {
+      set_maintenance_end(context_, node, node.maintenance_end_time);
+      node.is_mark_dirty = true;
+    } else if (node.is_in_maintenance()) {
       spdlog::warn("the maintenance of node '{}' has expired", node.record.name());
       node.record.clear_maintenance_end_unix_seconds();
       context_.state.get_writer().put_record(node.record);

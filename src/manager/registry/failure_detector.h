@@ -12,6 +12,8 @@ namespace steadydisk {
 // Records a change of liveness, and has the node's groups reconciled.
 void set_liveness(const LeaderContext& context, NodeState& node, NodeState::Liveness liveness);
 
+// Also updates the node's record, without saving it.
+void set_maintenance_end(const LeaderContext& context, NodeState& node, Instant end_time);
 // Call when a heartbeat arrives, before its time is recorded.
 void record_heartbeat_delay(const LeaderContext& context, NodeState& node);
 

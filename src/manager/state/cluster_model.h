@@ -67,6 +67,7 @@ struct NodeState {
   Duration slow_delay{};  // The measurement that shows slow_cause.
   Instant slow_start_time;
   Instant probation_end_time;  // A node that has been slow gets no primary or copy until then.
+  Instant maintenance_end_time;
   bool is_mark_dirty = false;
   bool has_full_report = false;  // On the current connection.
   std::string failure;

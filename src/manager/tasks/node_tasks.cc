@@ -6,6 +6,7 @@
 #include <set>
 #include <span>
 
+#include "manager/registry/failure_detector.h"
 #include "manager/state/group_links.h"
 #include "manager/state/names.h"
 
@@ -250,7 +251,7 @@ class ChangeNodeTask final : public AdminTask {
       record.set_is_draining(true);
       record.clear_is_drained_for_id();
     } else if (action_ == proto::ChangeNodes::START_MAINTENANCE) {
-      record.set_maintenance_end_unix_seconds(context_.get_unix_seconds() + maintenance_seconds_);
+      set_maintenance_end(context_, node_, context_.get_time() + 1s * maintenance_seconds_);
     } else {
       record.clear_is_draining();
       record.clear_maintenance_end_unix_seconds();

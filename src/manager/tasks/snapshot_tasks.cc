@@ -97,6 +97,17 @@ Result<SnapshotTargets> select_targets(ClusterState& state,
   return validate_name("snapshot", request.snapshot()).map([&] { return std::move(targets); });
 }
 
+// After a catalog restore, a gateway that has not registered may be alone in knowing the epochs of
+// failed snapshots. Its writes have then cut the groups at those epochs already.
+SnapshotEpoch choose_next_epoch(ClusterState& state, const std::vector<VolumeState*>& peers) {
+  constexpr SnapshotEpoch kEpochMargin = 1'000'000;
+  const bool has_unregistered_gateway = std::ranges::any_of(peers, [&](const VolumeState* peer) {
+    const GatewayState* gateway = state.find_gateway(peer->record.gateway());
+    return gateway != nullptr && gateway->presence.session_id == 0;
+  });
+  return peers.front()->record.snapshot_epoch() + (has_unregistered_gateway ? kEpochMargin : 1);
+}
+
 // Snapshots volumes of one consistency group with one epoch. They become pending together and ready
 // together, so a failover leaves all or none.
 class CreateSnapshotsTask final : public AdminTask {
@@ -277,7 +288,7 @@ class CreateSnapshotsTask final : public AdminTask {
     // Peers without a snapshot get the update too: the gateway stamps their writes with the epoch,
     // and their groups retain it until they are told that it is not live.
     const std::vector<VolumeState*> peers = state_.list_epoch_peers(get_volume(targets_.front()));
-    const SnapshotEpoch epoch = peers.front()->record.snapshot_epoch() + 1;
+    const SnapshotEpoch epoch = choose_next_epoch(state_, peers);
     state_.get_writer().reserve_changes(peers.size() + targets_.size());
     for (VolumeState* peer : peers) {
       peer->record.set_snapshot_epoch(epoch);

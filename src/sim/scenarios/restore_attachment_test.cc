@@ -55,6 +55,25 @@ TEST_F(RestoreAttachmentTest, AttachedCloneOfAnUnlistedOriginKeepsServing) {
   EXPECT_TRUE(verify_volume());
 }
 
+TEST_F(RestoreAttachmentTest, SnapshotDoesNotReuseAnEpochThatOnlyASilentGatewayKnows) {
+  take_backup();
+  for (const auto& node : cluster.get_nodes()) {
+    world.get_network().set_partitioned(node->get_name(), "manager0", true);
+  }
+  ASSERT_FALSE(create_snapshot("failed"));
+  world.get_network().set_partitioned("gateway0", "manager0", true);
+  start_restore();
+  for (const auto& node : cluster.get_nodes()) {
+    world.get_network().reset_connections(node->get_name(), "manager0");
+    world.get_network().set_partitioned(node->get_name(), "manager0", false);
+  }
+  wait_for_merge();
+  ASSERT_TRUE(write_all_chunks(2));
+  ASSERT_TRUE(create_snapshot("nightly"));
+  ASSERT_TRUE(execute_request("attach_volumes { names: 'v@nightly' gateway: 'gateway1' }"));
+  EXPECT_TRUE(verify_export("v@nightly", 2, 1));
+}
+
 TEST_F(RestoreAttachmentTest, FinishFailsForAMigrationThatWasAbortedSinceTheBackup) {
   take_backup();
   ASSERT_TRUE(execute_request("migrate_volumes { names: 'v' gateway: 'gateway1' }"));

@@ -26,7 +26,8 @@ Callback<> ReadBackCheck::sample_write(uint64_t first_block, const BufferList& b
     const Buffer data = Buffer::allocate(Device::kDeviceBlockSize);
     device_.read_blocks(first_block, data, IoClass::kBackground,
                         [this, first_block, data, checksum](const Result<>& result) {
-                          record_result(first_block, result && compute_block_checksum(data) == checksum);
+                          record_result(first_block,
+                                        result && compute_block_checksum(data) == checksum);
                         });
     on_done();
   };
