@@ -289,7 +289,9 @@ Violation Workload::check_export_usable(const VolumeModel& volume, const std::st
 
 Violation Workload::check_groups_serving(const std::set<std::string>& waiting_volumes) {
   for (const VolumeSetDriver& driver : drivers_) {
+    // A `gateway fence` ends only with a waiting volume, and the driver attaches anew after it.
     if (&driver == filler_ || !driver.is_attached() ||
+        (!waiting_volumes.empty() && driver.awaits_gateway_fence()) ||
         std::ranges::any_of(driver.get_volumes(), [&](const VolumeModel* volume) {
           return waiting_volumes.contains(volume->name);
         })) {
