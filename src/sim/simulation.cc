@@ -292,12 +292,22 @@ class Simulation {
     }
     const proto::ClusterStatus& status = *reply;
     violations_.report(check_no_spurious_corruption(cluster_, status));
-    if (status.duplicate_processes_size() > 0 && !scenario_.has_feature(Feature::kClonedDaemons)) {
-      violations_.report("duplicate: the status invents " +
-                         status.duplicate_processes(0).ShortDebugString());
-    }
+    violations_.report(check_duplicates(status));
     if (status.health() != "ok") {
       return fmt::format("{}: {}", status.health(), fmt::join(status.causes(), "; "));
+    }
+    return std::nullopt;
+  }
+
+  // The delayed query of a node's or gateway's dead predecessor is a known issue.
+  Violation check_duplicates(const proto::ClusterStatus& status) {
+    for (const proto::DuplicateProcess& duplicate : status.duplicate_processes()) {
+      const bool is_running_process =
+          std::ranges::count(cluster_.get_hosts(), duplicate.location(), &Host::get_location) > 0;
+      if (is_running_process ||
+          (duplicate.role() == "manager" && !scenario_.has_feature(Feature::kClonedDaemons))) {
+        return "duplicate: the status invents " + duplicate.ShortDebugString();
+      }
     }
     return std::nullopt;
   }

@@ -42,6 +42,7 @@ class Host {
   FrameTap& get_frame_tap() { return frame_tap_; }
   void set_network_profile(const NetworkProfile& profile) { link_.set_profile(profile); }
   bool is_running() const { return !process_.is_crashed(); }
+  std::string get_location() const;  // Differs for each process.
 
   // Does nothing if the daemon is running.
   void start();
@@ -63,7 +64,6 @@ class Host {
   }
   Callback<const Error&> make_fatal_error_handler();
   Environment& get_environment() { return environment_; }
-  std::string get_location() const;  // Differs for each process.
 
  private:
   Environment& environment_;
