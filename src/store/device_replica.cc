@@ -114,7 +114,12 @@ LogEntry DeviceReplica::apply_next_entry() {
       !get_log_tail().empty() && (get_log_tail().front().is_readable() || get_metadata().is_spare),
       "member_id={}", get_member_id());
   LogEntry entry = get_log_tail().front();
-  core_.commit_change(change::ApplyEntry{get_member_id()}, Journal::Commit::kLazy);
+  // After a restart, a member without peers cannot learn of a commit, and so serves only the
+  // snapshots that it has durably applied.
+  core_.commit_change(change::ApplyEntry{get_member_id()},
+                      std::holds_alternative<SnapshotUpdate>(entry.operation)
+                          ? Journal::Commit::kAtOnce
+                          : Journal::Commit::kLazy);
   return entry;
 }
 

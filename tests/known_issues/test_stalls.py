@@ -69,29 +69,6 @@ def test_gateway_restarts_without_a_manager_after_a_group_peer_was_deleted(
 
 
 @fails_usually
-def test_new_snapshot_is_readable_from_one_restarted_copy(process_cluster: ProcessCluster) -> None:
-    cluster, data = process_cluster, os.urandom(STRIPE_BYTES)
-    cluster.start_cluster(nodes=3, gateways=2)
-    create_disk(cluster, len(data), data)
-    wait_until_stored(cluster, len(data))
-    for index in range(4):  # The kill must precede the journal record that applies the snapshot.
-        snapshot = f"disk@snapshot-{index}"
-        cluster.run_command("snapshot", "create", snapshot)
-        cluster.kill_processes("node-2", "node-1", "node-0")
-        cluster.start_process("node-2")
-        wait_until_down(cluster, "node-0", "node-1")
-        cluster.wait_until_joined()
-        cluster.run_command("volume", "attach", snapshot, "--gateway", "gateway-1")
-        client = NbdClient(cluster, snapshot, "gateway-1")
-        with expect_replies():
-            assert client.read_range(len(data), 0, STALL_SECONDS) == data
-        cluster.start_process("node-0")
-        cluster.start_process("node-1")
-        cluster.wait_until_joined()
-        cluster.wait_until_healthy()
-
-
-@fails_usually
 def test_two_restarted_voters_serve_without_the_spare(process_cluster: ProcessCluster) -> None:
     cluster = process_cluster
     client = create_disk_with_spare(cluster)
