@@ -115,8 +115,9 @@ const proto::MemberRecord* PrimaryBalancer::choose_successor(const GroupEntry& e
     // A transfer that would reverse the order of the two nodes could be undone by the next. That of
     // a node's first primary cannot, since none takes a stable node's last.
     const double remaining_fraction = get_primary_fraction(source, -1);
+    // RevertMonitor may have moved the primary away from `node`.
     const bool improves_balance =
-        is_stable(node) && health.is_complete() &&
+        is_stable(node) && health.is_complete() && !entry.volume->record.has_revert() &&
         get_primary_fraction(source) > get_primary_fraction(node) + kTolerance &&
         (remaining_fraction >= get_primary_fraction(node, 1) ||
          (remaining_fraction > 0 && get_primary_fraction(node) == 0));
