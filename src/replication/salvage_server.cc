@@ -1,6 +1,7 @@
 #include "replication/salvage_server.h"
 
 #include "replication/member/log_reader.h"
+#include "replication/transfer/base_copier.h"
 
 namespace steadydisk {
 namespace {
@@ -12,6 +13,19 @@ std::optional<LogPosition> find_lost_position(const std::optional<RestartRecord>
   // The mark is cleared once the manager's record has been compared with it.
   const bool may_be_rolled_back = restart->is_rolled_back || restart->mark != StoreMark{};
   return may_be_rolled_back ? kUnknownPosition : restart->damaged_position;
+}
+
+// The blocks of a clone that certainly still have the contents of its origin.
+IntervalSet list_origin_blocks(const MemberContext& context, BlockRange blocks) {
+  if (!context.get_metadata().gaps.empty()) {
+    return {};
+  }
+  IntervalSet uncopied = list_uncopied_blocks(context, blocks, context.log.get_applied_index());
+  for (const Mutation& mutation :
+       list_unapplied_mutations(context.log, blocks, context.log.get_last_index())) {
+    uncopied.erase({mutation.blocks.first, mutation.blocks.get_end()});
+  }
+  return uncopied;
 }
 
 }  // namespace
@@ -31,6 +45,9 @@ void SalvageServer::handle_request(ChannelId channel, const ReadRequest& request
       request.kind == ReadRequest::Kind::kSalvageGaps
           ? list_uncertain_log_blocks(context_, request.blocks, context_.get_metadata().gaps)
           : list_allocated_log_blocks(context_, request.blocks);
+  if (request.kind == ReadRequest::Kind::kSalvageGaps) {
+    reply.uncopied_blocks = list_origin_blocks(context_, request.blocks);
+  }
   context_.node.transport.send_reply(channel, std::move(reply));
 }
 

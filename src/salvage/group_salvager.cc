@@ -39,7 +39,8 @@ Result<LogPosition> GroupSalvager::probe_member(Member member) {
   return reply.lost_position.value_or(LogPosition{});
 }
 
-Result<IntervalSet> GroupSalvager::salvage_extent(BlockRange extent, Sink sink) {
+Result<IntervalSet> GroupSalvager::salvage_extent(BlockRange extent, GroupSalvager& origin,
+                                                  Sink sink) {
   IntervalSet missing{{extent.first, extent.get_end()}};  // No source has had the current version.
   IntervalSet filled;  // Of those, given a possibly stale version.
   IntervalSet uncertain = missing;
@@ -47,31 +48,31 @@ Result<IntervalSet> GroupSalvager::salvage_extent(BlockRange extent, Sink sink) 
     if (missing.empty()) {
       break;
     }
-    const Result<IntervalSet> gaps = query_blocks(member, Kind::kSalvageGaps, extent);
-    const Result<IntervalSet> allocated = query_blocks(member, Kind::kSalvageAllocation, extent);
-    if (!gaps || !allocated) {
-      return gaps ? allocated : gaps;
+    const auto gap_reply = query_blocks(member, Kind::kSalvageGaps, extent);
+    const auto allocation_reply = query_blocks(member, Kind::kSalvageAllocation, extent);
+    if (!gap_reply || !allocation_reply) {
+      return tl::unexpected((gap_reply ? allocation_reply : gap_reply).error());
     }
-    const IntervalSet selected = subtract_blocks(missing, filled.get_intersection(*gaps));
-    const IntervalSet data_blocks = selected.get_intersection(*allocated);
-    Result<IntervalSet> corrupt = copy_blocks(member, data_blocks, kMaxTransferBlocks, sink)
-                                      .and_then([&](const IntervalSet& blocks) {
-                                        return copy_blocks(member, blocks, 1, sink);
-                                      });
+    const ReadReply gap_lists = gap_reply->value_or(ReadReply{});
+    const IntervalSet& gaps = gap_lists.allocated_blocks;  // They include the uncopied blocks.
+    const IntervalSet allocated = allocation_reply->value_or(ReadReply{}).allocated_blocks;
+    const IntervalSet selected = subtract_blocks(missing, filled.get_intersection(gaps));
+    Result<IntervalSet> corrupt = transfer_blocks(member, selected, allocated, filled, sink);
     if (!corrupt) {
       return corrupt;
     }
-    const IntervalSet zeroed = subtract_blocks(selected.get_intersection(filled), *allocated);
-    for (const BlockRange range : split_blocks(zeroed, kBlocksPerExtent)) {
-      if (Result<> written = sink(range, {}); !written) {
-        return tl::unexpected(written.error());
-      }
-    }
-    const IntervalSet copied = subtract_blocks(data_blocks, *corrupt);
+    const IntervalSet copied = subtract_blocks(selected.get_intersection(allocated), *corrupt);
     for (const Interval interval : copied.get_intervals()) {
       filled.insert(interval);
     }
-    missing.erase_all(subtract_blocks(subtract_blocks(selected, *gaps), *corrupt));
+    // After the member's own blocks, which its running copy may have extended since `gap_reply`.
+    Result<IntervalSet> inherited = origin.salvage_snapshot_blocks(
+        extent, missing.get_intersection(gap_lists.uncopied_blocks), filled, sink);
+    if (!inherited) {
+      return inherited;
+    }
+    missing.erase_all(*inherited);
+    missing.erase_all(subtract_blocks(subtract_blocks(selected, gaps), *corrupt));
     if (last_position == sources_.front().last_position) {
       uncertain = missing;
     }
@@ -79,11 +80,48 @@ Result<IntervalSet> GroupSalvager::salvage_extent(BlockRange extent, Sink sink) 
   return uncertain;
 }
 
-Result<IntervalSet> GroupSalvager::query_blocks(Member member, Kind kind, BlockRange extent) {
-  return reader_.read_ranges(group_id_, member, kind, std::array{extent})
-      .map([](const auto& replies) {
-        return replies.front().value_or(ReadReply{}).allocated_blocks;
-      });
+Result<IntervalSet> GroupSalvager::salvage_snapshot_blocks(BlockRange extent,
+                                                           const IntervalSet& blocks,
+                                                           const IntervalSet& filled, Sink sink) {
+  IntervalSet missing = blocks;
+  for (const Source& source : sources_) {
+    if (missing.empty()) {
+      break;
+    }
+    const auto reply = query_blocks(source.member, Kind::kAllocation, extent);
+    if (!reply) {
+      return tl::unexpected(reply.error());
+    }
+    if (const std::optional<ReadReply>& lists = *reply) {
+      const IntervalSet selected = subtract_blocks(missing, lists->uncopied_blocks);
+      Result<IntervalSet> corrupt =
+          transfer_blocks(source.member, selected, lists->allocated_blocks, filled, sink);
+      if (!corrupt) {
+        return corrupt;
+      }
+      missing.erase_all(subtract_blocks(selected, *corrupt));
+    }
+  }
+  return subtract_blocks(blocks, missing);
+}
+
+Result<IntervalSet> GroupSalvager::transfer_blocks(Member member, const IntervalSet& blocks,
+                                                   const IntervalSet& allocated,
+                                                   const IntervalSet& filled, Sink sink) {
+  const IntervalSet zeroed = subtract_blocks(blocks.get_intersection(filled), allocated);
+  for (const BlockRange range : split_blocks(zeroed, kBlocksPerExtent)) {
+    if (Result<> written = sink(range, {}); !written) {
+      return tl::unexpected(written.error());
+    }
+  }
+  return copy_blocks(member, blocks.get_intersection(allocated), kMaxTransferBlocks, sink)
+      .and_then([&](const IntervalSet& corrupt) { return copy_blocks(member, corrupt, 1, sink); });
+}
+
+Result<std::optional<ReadReply>> GroupSalvager::query_blocks(Member member, Kind kind,
+                                                             BlockRange extent) {
+  return reader_.read_ranges(group_id_, member, kind, std::array{extent}, snapshot_epoch_)
+      .map([](const auto& replies) { return replies.front(); });
 }
 
 Result<IntervalSet> GroupSalvager::copy_blocks(Member member, const IntervalSet& blocks,
@@ -94,7 +132,9 @@ Result<IntervalSet> GroupSalvager::copy_blocks(Member member, const IntervalSet&
   for (size_t first = 0; first < ranges.size(); first += kBatchSize) {
     const auto batch =
         std::span(ranges).subspan(first, std::min(kBatchSize, ranges.size() - first));
-    const auto replies = reader_.read_ranges(group_id_, member, Kind::kSalvageData, batch);
+    const auto replies = reader_.read_ranges(
+        group_id_, member, snapshot_epoch_ != 0 ? Kind::kData : Kind::kSalvageData, batch,
+        snapshot_epoch_);
     if (!replies) {
       return tl::unexpected(replies.error());
     }

@@ -10,14 +10,19 @@ constexpr Duration kBatchTimeout = 5s;
 }  // namespace
 
 Result<std::vector<std::optional<ReadReply>>> MemberReader::read_ranges(
-    GroupId group_id, Member member, ReadRequest::Kind kind, std::span<const BlockRange> ranges) {
+    GroupId group_id, Member member, ReadRequest::Kind kind, std::span<const BlockRange> ranges,
+    SnapshotEpoch snapshot_epoch) {
   replies_.assign(ranges.size(), std::nullopt);
   pending_count_ = ranges.size();
+  is_snapshot_ = snapshot_epoch != 0;
   failure_.clear();
   exchange_.open(member.node_id);
   for (size_t index = 0; index < ranges.size() && failure_.empty(); ++index) {
     const RequestHeader header{group_id, member.id, exchange_.make_request_id(index)};
-    if (!exchange_.send(ReadRequest{.header = header, .kind = kind, .blocks = ranges[index]})) {
+    if (!exchange_.send(ReadRequest{.header = header,
+                                    .kind = kind,
+                                    .blocks = ranges[index],
+                                    .snapshot_epoch = snapshot_epoch})) {
       failure_ = "its node is unreachable";
     }
   }
@@ -42,7 +47,8 @@ void MemberReader::handle_reply(uint16_t tag, Message&& message) {
     }
     replies_.at(tag) = std::move(*reply);
   } else if (const Rejection::Reason reason = std::get<Rejection>(message).reason;
-             reason != Rejection::Reason::kCorrupt) {
+             is_snapshot_ ? reason == Rejection::Reason::kBusy
+                          : reason != Rejection::Reason::kCorrupt) {
     finish_batch(fmt::format("it refused with reason={}", static_cast<int>(reason)));
     return;
   }

@@ -16,11 +16,12 @@ class MemberReader final : Exchange::Observer {
   MemberReader(UringEventLoop& loop, NodePool& pool) : loop_(loop), exchange_(pool, *this) {}
   virtual ~MemberReader() = default;
 
-  // Returns one reply for each range, or none for a range whose data is corrupt. Fails if the
-  // member does not answer them all.
+  // Returns one reply for each range, or none for a range whose data is corrupt, or that the member
+  // lacks of the snapshot `snapshot_epoch`. Fails if the member does not answer them all.
   Result<std::vector<std::optional<ReadReply>>> read_ranges(GroupId group_id, Member member,
                                                             ReadRequest::Kind kind,
-                                                            std::span<const BlockRange> ranges);
+                                                            std::span<const BlockRange> ranges,
+                                                            SnapshotEpoch snapshot_epoch = 0);
 
  private:
   void handle_reply(uint16_t tag, Message&& message) override;
@@ -31,6 +32,7 @@ class MemberReader final : Exchange::Observer {
   Exchange exchange_;
   std::vector<std::optional<ReadReply>> replies_;
   size_t pending_count_ = 0;
+  bool is_snapshot_ = false;
   std::string failure_;
 };
 

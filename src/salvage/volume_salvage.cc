@@ -2,6 +2,7 @@
 
 #include <cerrno>
 #include <map>
+#include <tuple>
 
 #include "group/layout.h"
 #include "posix/partial_file.h"
@@ -26,11 +27,12 @@ class VolumeSalvager {
     GroupSalvager salvager(reader_, group.id());
     const uint64_t size_bytes = get_group_size(location_.size_bytes(), group_index);
     probe_members(group, salvager, get_offset({group_index, 0}), size_bytes);
+    GroupSalvager origin = probe_origin(group.origin());
     const auto block_count = static_cast<BlockNumber>((size_bytes + kBlockSize - 1) / kBlockSize);
     for (BlockNumber first = 0; first < block_count; first += kBlocksPerExtent) {
       const BlockRange extent{first, std::min(kBlocksPerExtent, block_count - first)};
       const Result<IntervalSet> uncertain =
-          salvager.salvage_extent(extent, [&](BlockRange blocks, const Buffer& data) {
+          salvager.salvage_extent(extent, origin, [&](BlockRange blocks, const Buffer& data) {
             return write_data(
                 get_offset({group_index, blocks.first}),
                 data.empty() ? Buffer::allocate_zeroed(size_t{blocks.count} * kBlockSize) : data);
@@ -85,6 +87,18 @@ class VolumeSalvager {
     if (inexact.silent_nodes.size() + inexact.damaged_nodes.size() >= 2) {
       report_.inexact_groups.push_back(std::move(inexact));
     }
+  }
+
+  // Any one member's snapshot is exact, so the silent ones do not matter.
+  GroupSalvager probe_origin(const proto::VolumeLocation::Group& group) {
+    GroupSalvager origin(reader_, group.id(), location_.origin_snapshot_epoch());
+    for (const proto::VolumeLocation::Member& member : group.members()) {
+      pool_.set_node_address(member.node_id(), member.address());
+      if (!member.is_down()) {
+        std::ignore = origin.probe_member({member.id(), member.node_id()});
+      }
+    }
+    return origin;
   }
 
   Result<> write_data(uint64_t offset, const Buffer& data) const {

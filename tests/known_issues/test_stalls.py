@@ -9,8 +9,7 @@ from known_issues.expectations import (
     STALL_SECONDS, expect_replies, expect_true, fails_always, fails_usually)
 from known_issues.steps import (
     BLOCK_BYTES, EXTENT_BYTES, NEW_BLOCK, OLD_BLOCK, STRIPE_BYTES, create_disk,
-    create_disk_with_spare, find_busiest_primary, find_primary, wait_until_down,
-    wait_until_stored)
+    create_disk_with_spare, find_busiest_primary, find_primary)
 from support.cluster import MIB, wait_until
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster

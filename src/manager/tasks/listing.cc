@@ -121,6 +121,28 @@ class ListVolumesTask final : public AdminTask {
   bool with_groups_;  // The request names one volume.
 };
 
+void locate_member(const ClusterState& state, const proto::MemberRecord& record,
+                   proto::VolumeLocation::Group& entry) {
+  const NodeState& node = state.get_node(record.node_id());
+  proto::VolumeLocation::Member& member = *entry.add_members();
+  member.set_id(record.id());
+  member.set_node_id(record.node_id());
+  member.set_node_name(node.record.name());
+  member.set_address(node.record.address());
+  member.set_is_down(node.is_down());
+}
+
+// Adds the voters and the retired members.
+void locate_group(const ClusterState& state, const proto::GroupRecord& group,
+                  proto::VolumeLocation::Group& entry) {
+  entry.set_id(group.id());
+  for (const auto* members : {&group.voters(), &group.retired()}) {
+    for (const proto::MemberRecord& member : *members) {
+      locate_member(state, member, entry);
+    }
+  }
+}
+
 }  // namespace
 
 Result<VolumeState*> find_ready_volume(ClusterState& state, const std::string& name) {
@@ -263,20 +285,14 @@ Result<> locate_volume(ClusterState& state, const proto::LocateVolume& request,
     for (size_t index = 0; index < volume->get_ready_group_count(); ++index) {
       const GroupEntry& group = volume->groups[index];
       proto::VolumeLocation::Group& entry = *location.add_groups();
-      entry.set_id(group.record.id());
-      const auto add_member = [&](const proto::MemberRecord& record) {
-        const NodeState& node = state.get_node(record.node_id());
-        proto::VolumeLocation::Member& member = *entry.add_members();
-        member.set_id(record.id());
-        member.set_node_id(record.node_id());
-        member.set_node_name(node.record.name());
-        member.set_address(node.record.address());
-        member.set_is_down(node.is_down());
-      };
-      std::ranges::for_each(group.record.voters(), add_member);
-      std::ranges::for_each(group.record.retired(), add_member);
+      locate_group(state, group.record, entry);
       // A spare and one voter may hold the only copies of a write.
-      visit_spares(group.record, add_member);
+      visit_spares(group.record, [&](const auto& spare) { locate_member(state, spare, entry); });
+      if (const GroupEntry* origin = find_origin_group(state, group)) {
+        locate_group(state, origin->record, *entry.mutable_origin());
+        location.set_origin_snapshot_epoch(
+            get_referenced_snapshot(state, volume->record.origin()).epoch());
+      }
     }
   });
 }
