@@ -18,6 +18,10 @@ commands also took exports from live clients, and 32,768 records refused every T
 | The copy exceeds 256 KiB, or the ledger its limit | Each ended snapshot had a record | They shrink to a hash of 4 bytes. Beyond that the catalog stores the ended exports first, and `status` warns. |
 | A client without a pid waits for a restarted gateway | It did not count as a user | It counts for 24 hours, or until it has a successor. Without that bound, one interrupted backup would block a retention for good. |
 
+A third tester found two needless refusals. A client that had reconnected and closed became a user again at the next restart,
+which is fixed. And a process outside the PID namespace has no start time, so a lost state file refuses every new one until a reboot.
+Comparing its pidfd's inode with the gateway's failed: the numbers do not rise with time on Linux 7.3, and the system test admitted a former client.
+
 **What cannot be fixed.** NBD gives a server only the export's name and the peer's address. In each pair below, the
 gateway and the manager receive the same input and have the same stored state. Yet the last client must be refused in
 the first execution, and admitted in the second, which is ordinary use.

@@ -14,6 +14,10 @@ a request when a connection opens, the new one's first write waits until that in
 writes then keep their order. An old client that stalls this for 10 s is disconnected. A multi-connection client opens
 its connections before it writes, and never waits.
 
+An independent tester (a model) then showed that a reader which stays at its limit blocked the new connection without a bound,
+because only 16 MiB of input ended the wait. Now 1,024 requests do too, and a connection that has only read is not awaited
+(`FirstWriteWaitsForABoundedNumberOfReads`). A waiting write also counted as a stalled client (`WaitingFirstWriteIsNoStalledClient`).
+
 **What cannot be fixed.** Take a write of which no byte has arrived when the other connection's writes are acknowledged.
 Either a proxy or the client's library has delayed it, or a multi-connection client has just issued it. The server
 receives the same bytes at the same times, since a cookie is valid only within its connection, and must apply the second. For
@@ -22,4 +26,4 @@ connection at its limit would stop them all.
 
 **Test.** `NbdServerTest.UnreadWriteOfOpenConnectionNeverFollowsItsResend` and `IncompleteWriteOfOpenConnectionNeverFollowsItsResend`.
 
-**Cost.** The first write of a connection that opens beside a busy one waits 10 ms or more.
+**Cost.** The first write of a connection that opens beside a busy writer waits 10 ms or more.

@@ -95,7 +95,7 @@ void ClientRecovery::load_copy(proto::ExportClients copy, ClientLedger& ledger) 
   }
   for (proto::ExportClient& client : *copy.mutable_clients()) {
     if (has_rebooted && is_unreported_client(client)) {
-      client.set_max_start_time(1);  // Only a TCP client can remain.
+      client.set_max_start_time(kBootTime);  // Only a TCP client can remain.
     } else if (copy.process_namespace_id() != options_.process_namespace_id &&
                client.process_id() != 0) {
       // The process may have exited with its namespace. An inode, or else the start time, still

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "simio/expected_failure.h"
+
 namespace steadydisk {
 namespace {
 
@@ -64,6 +66,20 @@ TEST_F(ClientRecoveryTest, LostStateFileRefusesOnlyProcessesThatAreOlderThanTheG
   recovery.load_manager_copy(registered, ledger);
   EXPECT_FALSE(can_connect(make_client(kProcessId, kGatewayStartTime)));
   EXPECT_TRUE(can_connect(make_client(kProcessId, kGatewayStartTime + 1)));
+}
+
+TEST_F(ClientRecoveryTest, OnlyAnUnreportedTcpClientSurvivesAReboot) {
+  options.boot_id = "second";
+  load_former_client(make_client(0, kGatewayStartTime));
+  EXPECT_FALSE(can_connect(make_client(0, 0)));
+  EXPECT_TRUE(can_connect(make_client(0, 0, 7)));
+}
+
+TEST_F(ClientRecoveryTest, LostStateFileAdmitsANewProcessOutsideTheNamespace) {
+  proto::GatewayRegistered registered;
+  (*registered.add_unreported_clients() = make_client(0, 0)).set_has_export_ended(true);
+  recovery.load_manager_copy(registered, ledger);
+  run_expected_failure([&] { EXPECT_TRUE(can_connect(make_client(0, 0, 7))); });
 }
 
 TEST_F(ClientRecoveryTest, CopyOfAnotherGatewayRemovesNoRecord) {

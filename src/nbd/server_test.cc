@@ -271,6 +271,40 @@ TEST_F(NbdServerTest, IncompleteWriteOfOpenConnectionNeverFollowsItsResend) {
   }
 }
 
+TEST_F(NbdServerTest, FirstWriteWaitsForABoundedNumberOfReads) {
+  disk.latency = 1ms;
+  for (const bool has_written : {false, true}) {
+    restart_server({.max_connection_request_count = 1});
+    auto reader = open_client();
+    if (has_written) {
+      reader->execute_request(make_request(Command::kWrite, 0, 512));
+    }
+    for (int index = 0; index < 5000; ++index) {
+      reader->send_request(make_request(Command::kRead, 0, 512));
+    }
+    auto client = open_client();
+    const char fill = has_written ? 'b' : 'a';
+    client->send_request(make_request(Command::kWrite, 512, 512), fill);
+    world.run_for(has_written ? 2s : 100ms);
+    EXPECT_EQ(disk.bytes[512], static_cast<std::byte>(fill));
+  }
+}
+
+TEST_F(NbdServerTest, WaitingFirstWriteIsNoStalledClient) {
+  restart_server({.max_connection_request_count = 1, .max_server_bytes = 2 * kMebibyte});
+  disk.latency = 20s;
+  auto old_client = open_client();
+  for (const uint64_t offset : {0, 512}) {
+    old_client->send_request(make_request(Command::kWrite, offset, 512));
+  }
+  auto writer = open_client();
+  writer->send_request(make_request(Command::kWrite, 0, kMebibyte));
+  auto reader = open_client();
+  reader->send_request(make_request(Command::kRead, 0, 2 * kMebibyte));
+  world.run_for(100s);
+  EXPECT_EQ(server->get_connection_count(), 3);
+}
+
 TEST_F(NbdServerTest, LongStalledClientLosesExhaustedServerMemoryPromptly) {
   restart_server({.max_server_bytes = 2 * kMebibyte});
   auto stalled_client = open_stalled_client(1);

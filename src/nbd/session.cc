@@ -14,9 +14,11 @@ namespace steadydisk::nbd {
 namespace {
 
 constexpr Duration kLingerTimeout = 1s;
-// The contents of a socket have been read after this time without a pause, or else these bytes.
+// The contents of a socket have been read after this time without a pause, or else these bytes or
+// requests. A connection at its limit pauses again after each reply.
 constexpr Duration kSocketDrainTime = 10ms;
 constexpr uint64_t kMaxSocketBytes = 16 << 20;
+constexpr uint64_t kMaxSocketRequestCount = 1024;
 
 bool is_mutation(const Request& request) {
   return request.command == Command::kWrite || request.command == Command::kTrim ||
@@ -69,7 +71,7 @@ Session::~Session() {
 bool Session::is_stalled() const {
   const Instant threshold = context_.loop.get_time() - context_.limits.stall_timeout;
   return account_.exceeds_reservation() &&
-         ((state_ == State::kRequestPayload && payload_start_time_ <= threshold) ||
+         ((state_ == State::kRequestPayload && !is_blocked_ && payload_start_time_ <= threshold) ||
           (unsent_count_ > 0 && first_unsent_time_ <= threshold));
 }
 
@@ -83,12 +85,17 @@ bool Session::has_partial_request() const {
 }
 
 std::optional<Session::UnreadInput> Session::find_unread_input() const {
-  UnreadInput input{.max_end_byte = received_bytes_ + kMaxSocketBytes};
+  if (handlers_.on_first_mutation && !is_mutation(request_)) {
+    return std::nullopt;
+  }
+  UnreadInput input{.max_end_byte = received_bytes_ + kMaxSocketBytes,
+                    .max_request_count = submitted_count_ + kMaxSocketRequestCount};
   return poll_input_submitted(input) ? std::nullopt : std::optional(input);
 }
 
 bool Session::poll_input_submitted(UnreadInput& input) const {
-  if (!input.end_request_count && (is_socket_drained() || received_bytes_ >= input.max_end_byte)) {
+  if (!input.end_request_count && (is_socket_drained() || received_bytes_ >= input.max_end_byte ||
+                                   submitted_count_ >= input.max_request_count)) {
     input.end_request_count = submitted_count_ + (has_partial_request() ? 1 : 0);
   }
   return state_ == State::kDisconnecting ||
@@ -96,8 +103,7 @@ bool Session::poll_input_submitted(UnreadInput& input) const {
 }
 
 bool Session::is_waiting_for_client() const {
-  return executing_count_ == 0 &&
-         (!is_blocked_ || (state_ == State::kAdmission && unsent_count_ > 0)) &&
+  return executing_count_ == 0 && (!is_blocked_ || state_ == State::kAdmission) &&
          progress_time_ <= context_.loop.get_time() - context_.limits.stall_timeout;
 }
 

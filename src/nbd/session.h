@@ -58,11 +58,14 @@ class Session {
   // Stands for the requests that the client has begun to send, and that have not been submitted.
   struct UnreadInput {
     uint64_t max_end_byte = 0;
+    uint64_t max_request_count = 0;
     std::optional<uint64_t> end_request_count;  // Once the socket's contents have been read.
   };
+  // Nothing if the client has only read so far.
   std::optional<UnreadInput> find_unread_input() const;
   bool poll_input_submitted(UnreadInput& input) const;
-  // True if it has submitted no request for stall_timeout, and only the client can change that.
+  // True if it has submitted no request for stall_timeout, and waits for the client or for memory,
+  // which the writes that wait for it may hold.
   bool is_waiting_for_client() const;
   // May destroy the session.
   void resume_input();

@@ -31,6 +31,9 @@ bool may_be_same_client(const proto::ExportClient& known, const proto::ExportCli
     return is_same_address(known, client) ||
            (known.process_id() == 0 && !is_known_process(client) && client.host().empty());
   }
+  if (known.max_start_time() == kBootTime && is_known_process(client)) {
+    return false;
+  }
   // A TCP client can change its address, and a process can have been outside the PID namespace.
   return !is_known_process(client) ||
          (known.host().empty() &&
@@ -155,6 +158,10 @@ ClientLedger::RecordPointer ClientLedger::add_client(const proto::ExportClient& 
   ++record->connection_count;
   record->is_from_predecessor = false;
   record->may_have_reconnected = is_known_process(client);
+  if (record->may_have_reconnected && record->client.is_connection_lost()) {
+    record->client.set_is_connection_lost(false);
+    on_change_();
+  }
   if (client.snapshot_epoch() != 0) {
     record_reconnection(*record);
     record_successor(*record);
@@ -196,12 +203,14 @@ void ClientLedger::stop_expecting_client(Record& record) {
 void ClientLedger::remove_connection(const RecordPointer& record, bool has_client_ended) {
   record->may_have_reconnected &= has_client_ended;
   if (!has_client_ended && !std::exchange(record->is_disconnected, true)) {
-    record->client.set_is_connection_lost(true);
+    record->client.set_is_connection_lost(record->client.process_id() == 0);
   }
   if (--record->connection_count > 0) {
     return;
   }
   if (record->is_disconnected) {
+    record->client.set_is_connection_lost(record->client.is_connection_lost() ||
+                                          record->may_have_reconnected);
     on_change_();
   } else {
     erase_records([&](const Record& other) { return &other == record.get(); });
@@ -300,12 +309,8 @@ void ClientLedger::visit_disconnected_clients(
     absl::FunctionRef<void(const proto::ExportClient&)> visit) const {
   for (const auto& [volume_id, record] : records_) {
     const proto::ExportClient& client = record->client;
-    // Without a process id an exit is invisible, so only the gateway's restart counts.
-    const bool is_expected =
-        client.process_id() != 0 ||
-        !(client.is_connection_lost() || client.is_presumed() || is_unreported_client(client));
-    if (record->is_disconnected && !record->may_have_reconnected && is_expected &&
-        !client.has_export_ended()) {
+    if (record->is_disconnected && !record->may_have_reconnected && !client.has_export_ended() &&
+        !client.is_connection_lost() && !client.is_presumed() && !is_unreported_client(client)) {
       visit(client);
     }
   }

@@ -16,6 +16,9 @@
 
 namespace steadydisk {
 
+// As a `max_start_time`, it excludes every process.
+inline constexpr uint64_t kBootTime = 2;  // 1 stands for an unknown start of the gateway.
+
 // The clients that have opened an export, and have not been seen to end. A client that loses its
 // connection opens the same name again, at any later time, and repeats its requests. The ledger
 // refuses it if the name has come to mean another attachment or snapshot since.

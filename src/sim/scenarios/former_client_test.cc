@@ -327,6 +327,8 @@ TEST_F(FormerClientTest, SecondNodeOfAProcessIsNotTakenForItsReconnection) {
   kill_gateway_with_client(kOldProcessId);
   start_gateway();
   EXPECT_TRUE(can_connect(kOldProcessId));
+  kill_gateway();
+  start_gateway();
   ASSERT_TRUE(execute_request(kDetachRequest));
   expect_only_old_process_refused();
 }
