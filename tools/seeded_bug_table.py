@@ -50,10 +50,8 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
              "unwritten_blocks_[slot] = buffer.get_slice(offset, kBlockSize);", ""),
     ],
     "reuse_slot_during_write_back": [
-        Edit("store/persistence/data_area.cc", "operations_.finish_operation(operation_id);", ""),
-        Edit("store/persistence/data_area.cc",
-             "device_.write_volatile_blocks(",
-             "operations_.finish_operation(operation_id); device_.write_volatile_blocks("),
+        Edit("store/persistence/data_area.cc", "++pins_[slot].operation_count;", ""),
+        Edit("store/persistence/data_area.cc", "unpin_slot(slot);", ""),
     ],
     "skip_inline_replay": [
         Edit("store/recovery.cc", "inline_replay_.take_writes();", "{};"),
@@ -108,8 +106,8 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
     ],
     "reuse_slot_during_read": [
         Edit("store/persistence/data_area.cc",
-             "pending_frees_.push_back({operations_.get_next_id(),",
-             "pending_frees_.push_back({0,"),
+             "++pins_[read->versions[block].slot].operation_count;", ""),
+        Edit("store/persistence/data_area.cc", "unpin_slot(read->versions[block].slot);", ""),
     ],
     "reuse_snapshot_slot": [
         Edit("group/group_state.cc",

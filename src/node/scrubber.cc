@@ -11,6 +11,7 @@ constexpr Duration kStepTimeout = 5s;
 constexpr Duration kEmptyStoreInterval = 5s;
 // A pause is computed from the store's present size, which may grow much during it.
 constexpr Duration kMaxPause = 1min;
+constexpr Duration kRepairPollInterval = 20ms;
 
 }  // namespace
 
@@ -45,6 +46,10 @@ void Scrubber::run_step() {
   if (replica->get_member_id() != member_id_) {
     member_id_ = replica->get_member_id();
     cursor_ = {};
+  }
+  if (replica->get_version_source().is_repair_backlogged()) {
+    timer_.start(kRepairPollInterval, [this] { run_step(); });
+    return;
   }
   timer_.start(kStepTimeout, [this] { run_step(); });
   replica->get_version_source().scrub_versions(

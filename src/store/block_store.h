@@ -77,8 +77,8 @@ class BlockStore {
 
   // The bytes of changes that are not yet durable, which callers use for backpressure.
   virtual size_t get_pending_bytes() const = 0;
-  // What a foreground operation would wait now: the larger of the recent typical latency and the
-  // age of the oldest operation in flight.
+  // What a foreground operation would wait now: the largest of the recent typical latency, the age
+  // of the oldest foreground operation in flight, and the time for which the journal has been full.
   virtual Duration get_device_delay() const = 0;
   // For the only store of a process. Until the next call, its block maps are also charged for the
   // unused parts of their pool's spans, and for what the rest of the process uses beyond its share.

@@ -66,6 +66,16 @@ void DeviceBlockStore::delete_replica(MemberId member_id) {
   }
 }
 
+void DeviceBlockStore::record_resident_bytes(uint64_t resident_bytes) {
+  constexpr uint64_t kCompactionThresholdDivisor = 256;
+  const PoolUsage pool = get_pool_usage();
+  core_->excess_memory_bytes = core_->memory_budget.count_excess_bytes(
+      core_->state.get_memory_bytes(), pool, resident_bytes);
+  if (pool.compactable_bytes > core_->memory_budget.map_bytes / kCompactionThresholdDivisor) {
+    core_->memory_compactor.start_pass();
+  }
+}
+
 StoreStatistics DeviceBlockStore::get_statistics() const {
   const SlotAllocator& allocator = core_->data_area->get_allocator();
   const SpaceAccount account = core_->get_account();

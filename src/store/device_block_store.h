@@ -29,11 +29,10 @@ class DeviceBlockStore final : public BlockStore {
   void scrub_metadata() override { core_->metadata_scrubber->start_scrub(); }
 
   size_t get_pending_bytes() const override { return core_->journal->get_pending_bytes(); }
-  Duration get_device_delay() const override { return core_->device.get_delay(); }
-  void record_resident_bytes(uint64_t resident_bytes) override {
-    core_->excess_memory_bytes = core_->memory_budget.count_excess_bytes(
-        core_->state.get_memory_bytes(), get_pool_usage(), resident_bytes);
+  Duration get_device_delay() const override {
+    return std::max(core_->device.get_delay(), core_->journal->get_blocked_duration());
   }
+  void record_resident_bytes(uint64_t resident_bytes) override;
   SpaceLevel get_space_level() const override { return core_->get_account().get_level(); }
   SpaceResource get_scarcest_resource() const override {
     return core_->get_account().get_scarcest_resource();

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "store/block_store.h"
+#include "store/memory_compactor.h"
 #include "store/metadata_scrubber.h"
 #include "store/reclaimer.h"
 #include "store/space_account.h"
@@ -41,6 +42,7 @@ struct StoreCore {
   std::optional<Journal> journal;
   std::optional<Reclaimer> reclaimer;
   std::optional<MetadataScrubber> metadata_scrubber;
+  MemoryCompactor memory_compactor{loop, device, scheduler, state};
   // The slots of merges whose data is being written, by the first slot of each merge.
   std::map<Slot, SlotList> merging_slots;
 };

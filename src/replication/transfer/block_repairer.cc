@@ -33,6 +33,10 @@ void BlockRepairer::repair_versions(std::span<const BlockVersion> versions) {
   }
 }
 
+bool BlockRepairer::is_backlogged() const {
+  return corrupt_versions_.size() >= kMaxQueuedVersionCount / 2;
+}
+
 void BlockRepairer::repair_next_version() {
   const std::vector<Member> sources = context_.list_version_sources();
   if (sources.empty()) {
@@ -42,12 +46,43 @@ void BlockRepairer::repair_next_version() {
     return;
   }
   const VersionCursor version = *corrupt_versions_.begin();
+  VersionQuery query = VersionQuery::make_single(version);
+  while (single_fetch_count_ == 0 && query.end_block - version.block < kMaxTransferBlocks &&
+         corrupt_versions_.contains({query.end_block, version.index})) {
+    ++query.end_block;
+  }
   transfer_.start_step({.source = sources[source_index_ % sources.size()],
-                        .query = VersionQuery::make_single(version),
+                        .query = query,
                         .work_class = WorkClass::kCriticalRebuild,
                         .is_repair = true,
                         .timeout = kFetchTimeout},
-                       [this, version](const auto& outcome) { record_fetch(version, outcome); });
+                       [this, query](const auto& outcome) {
+                         query.end_block - query.start.block > 1
+                             ? record_run(query, outcome)
+                             : record_fetch(query.start, outcome);
+                       });
+}
+
+void BlockRepairer::record_run(const VersionQuery& query,
+                               const std::optional<VersionTransfer::Outcome>& outcome) {
+  VersionCursor version = query.start;
+  if (outcome && !outcome->is_corrupt && !outcome->is_missing) {
+    for (; version.block < query.end_block && version < outcome->next; ++version.block) {
+      corrupt_versions_.erase(version);
+    }
+    failure_count_ = 0;
+    count_repaired_blocks(outcome->data_bytes);
+  } else {
+    single_fetch_count_ = query.end_block - version.block;
+  }
+  repair_next_version();
+}
+
+void BlockRepairer::count_repaired_blocks(size_t data_bytes) {
+  if (data_bytes > 0) {
+    count_rare_path<"replication.block_repaired">();
+    context_.node.statistics.repaired_block_count += data_bytes / kBlockSize;
+  }
 }
 
 void BlockRepairer::record_fetch(VersionCursor version,
@@ -61,10 +96,10 @@ void BlockRepairer::record_fetch(VersionCursor version,
       return;
     }
     context_.unrepaired.add_versions(std::array{BlockVersion{{version.block, 1}, version.index}});
-  } else if (outcome->data_bytes > 0) {
-    count_rare_path<"replication.block_repaired">();
-    ++context_.node.statistics.repaired_block_count;
+  } else {
+    count_repaired_blocks(outcome->data_bytes);
   }
+  single_fetch_count_ -= std::min<size_t>(single_fetch_count_, 1);
   failure_count_ = 0;
   corrupt_versions_.erase(version);
   repair_next_version();

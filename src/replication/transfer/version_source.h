@@ -18,6 +18,8 @@ class VersionSource {
   // Verifies one step of versions from `start` on. `on_done` receives the next cursor and the bytes
   // read. It does not run if the replica is deleted first.
   void scrub_versions(VersionCursor start, Callback<VersionCursor, size_t> on_done);
+  // The scrub must wait meanwhile, or what it finds would not be repaired.
+  bool is_repair_backlogged() const { return repairer_.is_backlogged(); }
 
  private:
   // Turns a clone's query into one for the versions of the snapshot `origin`. Returns false if the

@@ -13,7 +13,6 @@ static_assert(kMaxWriteBlocks <= Device::kMaxBuffersPerWrite);
 }  // namespace
 
 struct DataArea::Read {
-  uint64_t id = 0;
   VersionList versions;
   SlotData result;
   size_t pending_count = 0;
@@ -44,8 +43,7 @@ void append_slot_writes(std::span<const Slot> slots, Buffer data, std::vector<Bl
 
 void DataArea::read_slots(VersionList versions, IoClass io_class, Callback<SlotData> on_done) {
   const size_t count = versions.size();
-  const auto read = std::make_shared<Read>(Read{.id = operations_.start_operation({}),
-                                                .versions = std::move(versions),
+  const auto read = std::make_shared<Read>(Read{.versions = std::move(versions),
                                                 .result = {Buffer::allocate(count * kBlockSize)},
                                                 .on_done = std::move(on_done)});
   for (size_t first = 0, end = 1; first < count; first = end++) {
@@ -64,6 +62,9 @@ void DataArea::read_slots(VersionList versions, IoClass io_class, Callback<SlotD
            !unwritten_blocks_.contains(read->versions[end].slot)) {
       ++end;
     }
+    for (size_t block = first; block < end; ++block) {
+      ++pins_[read->versions[block].slot].operation_count;
+    }
     ++read->pending_count;
     device_.read_blocks(
         slot, read->result.data.get_slice(first * kBlockSize, (end - first) * kBlockSize), io_class,
@@ -71,6 +72,7 @@ void DataArea::read_slots(VersionList versions, IoClass io_class, Callback<SlotD
           read->result.has_read_error |= !result;
           for (size_t block = first; block < end; ++block) {
             read->result.is_corrupt[block] = !result || !read->has_expected_checksum(block);
+            unpin_slot(read->versions[block].slot);
           }
           if (--read->pending_count == 0) {
             finish_read(*read);
@@ -90,38 +92,41 @@ void DataArea::write_back_slots(std::vector<BlockWrite> writes, Callback<> on_do
       for (size_t offset = 0; offset < buffer.size(); offset += kBlockSize, ++slot) {
         unwritten_blocks_[slot] = buffer.get_slice(offset, kBlockSize);
         slots.push_back(slot);
+        // A slot that was reused meanwhile could be overwritten by this older data.
+        ++pins_[slot].operation_count;
       }
     }
   }
-  // A slot that was reused meanwhile could be overwritten by this older data.
-  const uint64_t operation_id = operations_.start_operation({});
-  device_.write_volatile_blocks(
-      std::move(writes), [this, slots, operation_id, on_done = std::move(on_done)]() mutable {
-        for (const Slot slot : slots) {
-          unwritten_blocks_.erase(slot);
-        }
-        operations_.finish_operation(operation_id);
-        free_unused_slots();
-        on_done();
-      });
+  device_.write_volatile_blocks(std::move(writes),
+                                [this, slots, on_done = std::move(on_done)]() mutable {
+                                  for (const Slot slot : slots) {
+                                    unwritten_blocks_.erase(slot);
+                                    unpin_slot(slot);
+                                  }
+                                  on_done();
+                                });
 }
 
 void DataArea::free_slots(std::vector<Slot> slots) {
-  if (!slots.empty()) {
-    pending_frees_.push_back({operations_.get_next_id(), std::move(slots)});
-    free_unused_slots();
-  }
+  std::erase_if(slots, [&](Slot slot) {
+    const auto pin = pins_.find(slot);
+    if (pin != pins_.end()) {
+      pin->second.is_freed = true;
+    }
+    return pin != pins_.end();
+  });
+  allocator_.free_slots(slots);
 }
 
 void DataArea::collect_pending_slots(std::vector<Slot>& slots) const {
-  for (const PendingFree& pending : pending_frees_) {
-    slots.insert(slots.end(), pending.slots.begin(), pending.slots.end());
+  for (const auto& [slot, pin] : pins_) {
+    if (pin.is_freed) {
+      slots.push_back(slot);
+    }
   }
 }
 
 void DataArea::finish_read(Read& read) {
-  operations_.finish_operation(read.id);
-  free_unused_slots();
   if (read.result.is_corrupt.any()) {
     count_rare_path<"store.corrupt_slot">();
     device_.get_read_back_check().start_check(first_slot_);
@@ -129,12 +134,15 @@ void DataArea::finish_read(Read& read) {
   read.on_done(std::move(read.result));
 }
 
-void DataArea::free_unused_slots() {
-  while (!pending_frees_.empty() &&
-         pending_frees_.front().next_operation_id <= operations_.get_oldest_id()) {
-    allocator_.free_slots(pending_frees_.front().slots);
-    pending_frees_.pop_front();
+void DataArea::unpin_slot(Slot slot) {
+  const auto pin = pins_.find(slot);
+  if (--pin->second.operation_count > 0) {
+    return;
   }
+  if (pin->second.is_freed) {
+    allocator_.free_slots({&slot, 1});
+  }
+  pins_.erase(pin);
 }
 
 }  // namespace steadydisk

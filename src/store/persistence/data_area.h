@@ -1,7 +1,8 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <bitset>
-#include <deque>
 #include <map>
 #include <span>
 #include <vector>
@@ -37,26 +38,26 @@ class DataArea {
   // Writes data that is already durable in the journal, without a flush. Until `on_done`, reads of
   // its slots are served from memory.
   void write_back_slots(std::vector<BlockWrite> writes, Callback<> on_done);
-  // Frees `slots` once the reads and write-backs now in flight have finished.
+  // Frees each of `slots` once no read or write-back of that slot is in flight.
   void free_slots(std::vector<Slot> slots);
   void collect_pending_slots(std::vector<Slot>& slots) const;
 
  private:
   struct Read;
-  struct PendingFree {
-    uint64_t next_operation_id;
-    std::vector<Slot> slots;
+  // Keeps a slot from being reused during device operations.
+  struct Pin {
+    uint32_t operation_count = 0;
+    bool is_freed = false;
   };
 
   void finish_read(Read& read);
-  void free_unused_slots();
+  void unpin_slot(Slot slot);
 
   StoreDevice& device_;
   Slot first_slot_;
   SlotAllocator allocator_;
-  InFlightQueue operations_;
   std::map<Slot, Buffer> unwritten_blocks_;
-  std::deque<PendingFree> pending_frees_;
+  absl::flat_hash_map<Slot, Pin> pins_;
 };
 
 }  // namespace steadydisk

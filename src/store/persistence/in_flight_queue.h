@@ -14,7 +14,7 @@ class InFlightQueue {
   // Returns the operation's id. Ids ascend.
   uint64_t start_operation(Instant now) {
     start_times_.emplace_back(now);
-    return get_next_id() - 1;
+    return oldest_id_ + start_times_.size() - 1;
   }
   // Returns the operation's start time.
   Instant finish_operation(uint64_t id) {
@@ -25,9 +25,6 @@ class InFlightQueue {
     return start_time;
   }
 
-  // Every operation with a lower id has finished.
-  uint64_t get_oldest_id() const { return oldest_id_; }
-  uint64_t get_next_id() const { return oldest_id_ + start_times_.size(); }
   Duration get_oldest_age(Instant now) const {
     return start_times_.empty() ? Duration::zero() : now - *start_times_.front();
   }

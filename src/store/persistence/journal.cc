@@ -195,7 +195,9 @@ void Journal::submit_batches() {
     is_blocked = sealed_batches_[submitted_count_].end_position > position_limit;
     if (is_blocked) {
       count_rare_path<"store.journal_full">();
+      blocked_time_ = blocked_time_.value_or(loop_.get_time());
     } else {
+      blocked_time_.reset();
       write_batch(sealed_batches_[submitted_count_++]);
     }
   }

@@ -41,6 +41,10 @@ class Journal {
   // No record has been written at or above it.
   uint64_t get_end_position() const { return open_batch_.position; }
   size_t get_pending_bytes() const { return pending_bytes_; }
+  // How long the next batch has been waiting for a checkpoint, without any progress.
+  Duration get_blocked_duration() const {
+    return blocked_time_ ? loop_.get_time() - *blocked_time_ : 0ns;
+  }
   void collect_pending_slots(std::vector<Slot>& slots) const;
 
  private:
@@ -88,6 +92,7 @@ class Journal {
   size_t previous_slot_count_ = 0;  // Of the last sealed batch with data.
   std::deque<Batch> sealed_batches_;
   size_t submitted_count_ = 0;  // A prefix of `sealed_batches_`. The others wait for space.
+  std::optional<Instant> blocked_time_;
   uint64_t durable_position_;
   InlinePolicy inline_policy_;
   // Of the inline batches whose slots are being written. No checkpoint may release those records.

@@ -19,17 +19,22 @@ class SuperblockLoader : public std::enable_shared_from_this<SuperblockLoader> {
         format_if_blank_(format_if_blank),
         on_done_(std::move(on_done)) {}
 
-  void read_copy(uint64_t copy) {
+  // Only the test for a blank device needs more than the first block of a copy's area.
+  void read_copy(uint64_t copy, uint64_t block_count = kBlocksPerSuperblockCopy) {
     if (copy == kSuperblockCopyCount) {
       is_blank_ ? format_device() : choose_copy();
       return;
     }
-    const Buffer area = Buffer::allocate(kBlocksPerSuperblockCopy * kBlockSize);
+    const Buffer area = Buffer::allocate(block_count * kBlockSize);
     device_.read_blocks(
         copy * kBlocksPerSuperblockCopy, area, IoClass::kBackground,
         [this, self = shared_from_this(), copy, area](const Result<>& result) {
           is_blank_ = is_blank_ && result && area.data()[0] == std::byte{0} &&
                       std::memcmp(area.data(), area.data() + 1, area.size() - 1) == 0;
+          if (!result && area.size() > kBlockSize) {
+            read_copy(copy, 1);
+            return;
+          }
           copies_[copy] = result.and_then([&] { return decode_superblock(area.get_bytes()); });
           read_copy(copy + 1);
         });

@@ -50,6 +50,14 @@ class ExtentTable {
   ExtentRun& create_run(uint32_t first, uint32_t end);
   // A run must start at `first`.
   void erase_run(uint32_t first);
+  // Of the table, and of the run of the existing extent `number`. See compact_object().
+  ExtentRun& compact_run(uint32_t number) {
+    compact_vector(words_);
+    compact_vector(runs_);
+    std::unique_ptr<ExtentRun>& run = runs_[find_run_index(number)];
+    compact_object(run);
+    return *run;
+  }
 
  private:
   static constexpr uint32_t kExtentsPerWord = 32;

@@ -275,6 +275,16 @@ void ExtentVersions::erase_versions(uint32_t first, uint32_t end) {
   reclaim_retained_trims(first, end, GroupState{});
 }
 
+void ExtentVersions::compact_memory(uint32_t first, uint32_t end) {
+  newest_.compact_memory();
+  whole_trims_.compact_memory();
+  retained_.compact_memory(retained_.find_offset(first), retained_.find_offset(end));
+  compact_object(retained_trims_);
+  if (retained_trims_) {
+    retained_trims_->compact_memory(first, end);
+  }
+}
+
 ExtentImage ExtentVersions::make_image(uint32_t first, uint32_t end) const {
   ExtentImage image;
   if (first == 0) {

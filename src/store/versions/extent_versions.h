@@ -108,6 +108,8 @@ class ExtentVersions {
   void reclaim_versions(uint32_t first, uint32_t end, const RetentionContext& context);
   // Drops the versions in [first, end) without releasing slots.
   void erase_versions(uint32_t first, uint32_t end);
+  // Of the versions in [first, end). See compact_object().
+  void compact_memory(uint32_t first, uint32_t end);
 
   ExtentImage make_image(uint32_t first, uint32_t end) const;
   // Replaces the versions in [first, end) without releasing slots. Retained trims stay, since they

@@ -37,6 +37,9 @@ struct alignas(kSlabBytes) Slab {
   static Slab& find_slab(void* address) {
     return *reinterpret_cast<Slab*>(static_cast<std::byte*>(address) - get_offset(address));
   }
+  static SpanHeader& find_header(void* object) {
+    return find_slab(object).headers[get_offset(object) / kPoolSpanBytes];
+  }
   static std::byte* get_span_memory(SpanHeader& header) {
     Slab& slab = find_slab(&header);
     return slab.spans[&header - slab.headers.data()].data();
@@ -74,7 +77,7 @@ class MemoryPool {
   void free_object(void* object, size_t object_bytes) {
     const std::lock_guard lock(mutex_);
     SpanHeader*& list = partial_spans_[object_bytes / kMinObjectBytes];
-    SpanHeader& span = Slab::find_slab(object).headers[Slab::get_offset(object) / kPoolSpanBytes];
+    SpanHeader& span = Slab::find_header(object);
     *static_cast<void**>(object) = std::exchange(span.first_free_object, object);
     ASAN_POISON_MEMORY_REGION(object, object_bytes);
     if (span.used_bytes == kPoolSpanBytes) {
@@ -89,6 +92,13 @@ class MemoryPool {
     }
   }
 
+  bool should_move_object(void* object, size_t object_bytes) {
+    const std::lock_guard lock(mutex_);
+    const SpanHeader& span = Slab::find_header(object);
+    return span.used_bytes < kPoolSpanBytes &&
+           &span != partial_spans_[object_bytes / kMinObjectBytes];
+  }
+
   size_t get_peak_bytes() {
     const std::lock_guard lock(mutex_);
     return span_count_ * kPoolSpanBytes;
@@ -96,8 +106,14 @@ class MemoryPool {
 
   PoolUsage get_usage() {
     const std::lock_guard lock(mutex_);
-    return {.fragmented_bytes = used_span_count_ * kPoolSpanBytes - object_bytes_,
-            .empty_span_bytes = (span_count_ - used_span_count_) * kPoolSpanBytes};
+    const size_t fragmented_bytes = used_span_count_ * kPoolSpanBytes - object_bytes_;
+    size_t compactable_bytes = fragmented_bytes;
+    for (const SpanHeader* span : partial_spans_) {
+      compactable_bytes -= span != nullptr ? kPoolSpanBytes - span->used_bytes : 0;
+    }
+    return {.fragmented_bytes = fragmented_bytes,
+            .empty_span_bytes = (span_count_ - used_span_count_) * kPoolSpanBytes,
+            .compactable_bytes = compactable_bytes};
   }
 
  private:
@@ -159,6 +175,11 @@ void free_pooled_bytes(void* object, size_t size_bytes) {
   const size_t object_bytes = round_to_size_class(size_bytes);
   object_bytes > kPoolSpanBytes ? operator delete(object)
                                 : get_pool().free_object(object, object_bytes);
+}
+
+bool should_move_pooled_object(void* object, size_t size_bytes) {
+  const size_t object_bytes = round_to_size_class(size_bytes);
+  return object_bytes < kPoolSpanBytes && get_pool().should_move_object(object, object_bytes);
 }
 
 size_t get_peak_pooled_bytes() { return get_pool().get_peak_bytes(); }

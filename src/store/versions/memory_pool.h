@@ -4,6 +4,8 @@
 #include <bit>
 #include <cstddef>
 #include <cstdint>
+#include <iterator>
+#include <memory>
 #include <vector>
 
 // The allocator of the block maps, which have millions of objects: malloc takes milliseconds to
@@ -32,6 +34,9 @@ constexpr size_t round_to_size_class(size_t size_bytes) {
 void* allocate_pooled_bytes(size_t size_bytes);
 // `size_bytes` is in the size class of the allocation.
 void free_pooled_bytes(void* object, size_t size_bytes);
+// True if a new allocation would fill a hole of another span. Moving every such object leaves each
+// size class with one partly used span.
+bool should_move_pooled_object(void* object, size_t size_bytes);
 // The largest size that the spans in use have had in this process.
 size_t get_peak_pooled_bytes();
 
@@ -39,6 +44,7 @@ size_t get_peak_pooled_bytes();
 struct PoolUsage {
   uint64_t fragmented_bytes = 0;  // In spans that are in use, so it serves only their size classes.
   uint64_t empty_span_bytes = 0;
+  uint64_t compactable_bytes = 0;  // The part of fragmented_bytes that moving objects removes.
 };
 PoolUsage get_pool_usage();
 
@@ -71,6 +77,25 @@ using PooledVector = std::vector<T, PoolAllocator<T>>;
 template <typename T>
 size_t count_allocated_bytes(const PooledVector<T>& values) {
   return round_to_size_class(values.capacity() * sizeof(T));
+}
+
+// These move an object if should_move_pooled_object() says so. Its size class stays.
+template <typename T>
+void compact_object(std::unique_ptr<T>& object) {
+  if (object && should_move_pooled_object(object.get(), sizeof(T))) {
+    object = std::make_unique<T>(std::move(*object));
+  }
+}
+
+template <typename T>
+void compact_vector(PooledVector<T>& values) {
+  if (values.capacity() > 0 &&
+      should_move_pooled_object(values.data(), values.capacity() * sizeof(T))) {
+    PooledVector<T> moved;
+    moved.reserve(values.capacity());
+    std::ranges::move(values, std::back_inserter(moved));
+    values = std::move(moved);
+  }
 }
 
 }  // namespace steadydisk

@@ -58,6 +58,10 @@ class NewestVersions {
   // malformed.
   [[nodiscard]] bool load_image(uint32_t first, uint32_t end, const ExtentImage& image,
                                 LogIndex& highest_index);
+  void compact_memory() {
+    compact_object(high_indexes_);
+    runs_.compact_memory();
+  }
 
  private:
   struct Entry {

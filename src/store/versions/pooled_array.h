@@ -62,6 +62,12 @@ class PooledArray {
     std::ranges::copy(values, data_ + first_index);
     resize(new_size);
   }
+  // See compact_object().
+  void compact_memory() {
+    if (data_ != nullptr && should_move_pooled_object(data_, get_memory_bytes())) {
+      set_capacity(capacity_);
+    }
+  }
   // The cache lines of a cold array then arrive together, not one for each step of a search.
   void prefetch_values() const {
     for (size_t index = 0; index < size_; index += 64 / sizeof(T)) {

@@ -51,6 +51,7 @@ class ReplicaState {
   bool apply_change(change::AddRetainedTrims& change, Effects& effects);
 
   void drop_term(LogIndex start_index) { applied_state_.drop_term(start_index); }
+  void compact_memory(BlockRange blocks) { versions_.compact_memory(blocks); }
   // Recovery attaches the data that it has read to the write at `tail_offset`.
   void set_tail_data(size_t tail_offset, Buffer data);
   // For deletion: releases the tail's slots and returns the versions.

@@ -64,6 +64,9 @@ class RetainedTrims : public PooledObject<RetainedTrims> {
   std::vector<uint64_t> make_image(uint32_t first, uint32_t end) const;
   // Adds the trims of `words`. False if they are malformed.
   [[nodiscard]] bool load_image(std::span<const uint64_t> words);
+  void compact_memory(uint32_t first, uint32_t end) {
+    trims_.compact_memory(find_range_start(first), find_range_start(end));
+  }
 
  private:
   void visit_crossing_spans(uint32_t offset,

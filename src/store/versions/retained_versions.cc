@@ -89,6 +89,14 @@ RetainedVersions::Iterator RetainedVersions::erase_version(Iterator entry) {
   return entry.entry_index_ < chunk.entries.size() ? entry : Iterator(&chunk + 1, 0);
 }
 
+void RetainedVersions::compact_memory(Iterator first, Iterator last) {
+  const size_t end_index = std::min<size_t>(last.chunk_ - chunks_.data() + 1, chunks_.size());
+  for (size_t index = first.chunk_ - chunks_.data(); index < end_index; ++index) {
+    chunks_[index].entries.compact_memory();
+  }
+  compact_vector(chunks_);
+}
+
 size_t RetainedVersions::Chunk::find_lower_bound(uint64_t key) const {
   entries.prefetch_values();
   return std::ranges::lower_bound(entries, key, {}, &KeyedVersion::key) - entries.begin();

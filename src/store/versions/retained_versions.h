@@ -91,6 +91,8 @@ class RetainedVersions {
   void insert_versions(std::span<const KeyedVersion> versions);
   // Returns the next version.
   Iterator erase_version(Iterator entry);
+  // Of the chunks from that of `first` through that of `last`. See compact_object().
+  void compact_memory(Iterator first, Iterator last);
 
  private:
   static size_t count_versions(std::span<const Chunk> chunks);

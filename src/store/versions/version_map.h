@@ -85,6 +85,11 @@ class VersionMap {
   }
   // Removes all versions of a range from find_step_range(), and the extent after its last range.
   void erase_range(BlockRange blocks);
+  // For a range from find_step_range(). It changes only addresses.
+  void compact_memory(BlockRange blocks) {
+    const auto [first, end] = get_extent_offsets(blocks);
+    extents_.compact_run(blocks.first / kBlocksPerExtent).versions.compact_memory(first, end);
+  }
 
  private:
   // Returns a run that starts at `first` and ends at or before `max_end`.
