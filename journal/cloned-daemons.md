@@ -52,6 +52,8 @@ cluster found two faults:
 
 ### Why the last case stays open
 
+[Copied stores](bug-copied-store.md) closes it for a copied file at a new address.
+
 Let A be the original, A' its clone, B a current voter and C a lagging one. A write is lost only if all of
 these hold: A was unreachable when A' started, C has missed the write, A returns and reaches no manager, the
 gateway has restarted since the write, and it or C has missed the address of A'. A gateway that has not
@@ -64,7 +66,7 @@ restarted names its watermark, which no candidate without the write can meet.
 | A, C and the gateway | B and the managers are dead | A gateway restarts without a manager |
 
 So only a lease could stop A, and safety would then depend on clocks, and serving on a manager. A stricter
-restart rule for a changed address does not help either: a cloned machine has its original's host name.
+restart rule for a changed address does not help a cloned machine, which has its original's host name.
 
 ## The window after a connection reset
 

@@ -10,6 +10,7 @@
 #include "daemon/huge_page_heap.h"
 #include "io/profiled_device.h"
 #include "node/node.h"
+#include "posix/files.h"
 #include "posix/process_memory.h"
 #include "uring/file_device.h"
 
@@ -71,12 +72,17 @@ Result<FileDescriptor> lock_storage(const NodeDaemon& config) {
   return has_device ? FileDescriptor() : lock_data_directory(config.data_directory);
 }
 
+std::string get_store_path(const NodeDaemon& config) {
+  return config.device_path.empty() ? config.data_directory / "store.data"
+                                    : std::filesystem::path(config.device_path);
+}
+
 // Creates the data file if it is missing.
 Result<std::unique_ptr<FileDevice>> open_data_file(UringEventLoop& loop, const NodeDaemon& config) {
+  const std::string path = get_store_path(config);
   if (!config.device_path.empty()) {
-    return FileDevice::open(loop, config.device_path);
+    return FileDevice::open(loop, path);
   }
-  const std::string path = config.data_directory / "store.data";
   const uint64_t size = config.capacity_bytes - config.capacity_bytes % Device::kDeviceBlockSize;
   auto device = FileDevice::open(loop, path);
   if (device && size != 0 && (*device)->get_size() != size) {
@@ -190,6 +196,7 @@ Result<> NodeDaemon::run_daemon() {
       .and_then([&](std::unique_ptr<DaemonProcess> process) {
         return open_data_file(process->get_loop(), *this)
             .and_then([&](std::unique_ptr<Device> device) {
+              node.file_identity = read_file_identity(get_store_path(*this));
               return run_node(*process, std::move(device), {*profile, is_device_slow},
                               *scheduler_options, node);
             });

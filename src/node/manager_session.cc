@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "control/heartbeat_timing.h"
+#include "discovery/discovery_link.h"
 #include "node/inventory.h"
 #include "node/statistics.h"
 #include "wire/microseconds.h"
@@ -37,6 +38,7 @@ void fill_report(const Replica& replica, proto::ReplicaReport& report) {
   report.set_group_id(replica.get_group_id());
   report.set_is_complete(status.is_complete);
   report.set_is_verified(status.can_vote);
+  report.set_is_waiting_as_copy(status.is_waiting_as_copy);
   report.set_is_primary(status.is_primary);
   report.set_term(status.term);
   report.set_membership_version(status.membership_version);
@@ -61,6 +63,22 @@ void fill_report(const Spare& spare, proto::ReplicaReport& report) {
   report.set_is_complete(spare.get_integrity() != SpareIntegrity::kDamaged);
   report.set_is_verified(spare.get_integrity() == SpareIntegrity::kIntact);
   report.set_term(spare.get_promised_term());
+}
+
+bool can_vote(const std::pair<const MemberId, Replica>& entry) {
+  return entry.second.get_status().can_vote;
+}
+
+// Starts that no manager has admitted advance the journal, but not the members' restart records.
+StoreMark find_restart_mark(BlockStore& store, const NodeIdentity& identity) {
+  StoreMark mark{identity.start_count, store.get_journal_sequence()};
+  for (const StoredReplica* replica : store.list_replicas()) {
+    if (const auto& restart = replica->get_metadata().restart;
+        restart && restart->mark != StoreMark{}) {
+      mark = std::min(mark, restart->mark);
+    }
+  }
+  return mark;
 }
 
 GroupState make_group_state(const proto::CreateReplica& creation) {
@@ -109,6 +127,10 @@ ManagerSession::ManagerSession(Parts parts, const NodeOptions& options,
   registration_.set_store_id(store.get_store_id());
   registration_.set_capacity_bytes(store.get_statistics().capacity_bytes);
   registration_.set_session_id(parts.context.runtime.random.draw_bits() | 1);
+  registration_.set_file_identity(options.file_identity);
+  const StoreMark mark = find_restart_mark(parts.context.store, parts.identity);
+  registration_.mutable_restart_mark()->set_start_count(mark.start_count);
+  registration_.mutable_restart_mark()->set_journal_sequence(mark.journal_sequence);
 }
 
 void ManagerSession::report_replica(MemberId member_id) {
@@ -143,6 +165,10 @@ void ManagerSession::send_registration() {
   registration_.set_start_count(parts_.identity.start_count);
   registration_.set_cluster_version(parts_.identity.cluster_version);
   registration_.set_highest_node_id(parts_.identity.get_highest_peer_id());
+  // At cluster version 1, peers also answer a process whose address they have never learned.
+  registration_.set_may_have_voted(has_compared_record_ ||
+                                   (is_discovery_supported(parts_.context.runtime) &&
+                                    std::ranges::any_of(parts_.replicas.get_replicas(), can_vote)));
   proto::ToManager message;
   *message.mutable_register_node() = registration_;
   link_.send(message);
@@ -188,6 +214,7 @@ void ManagerSession::handle_registered(const proto::NodeRegistered& registered) 
                                                 identity.start_count, recorded_mark.start_count)});
     return;
   }
+  parts_.context.is_store_copy = registered.is_store_copy();
   if (!std::exchange(has_compared_record_, true)) {
     // The verdict precedes the new start count in the journal, so a crash cannot hide a rollback.
     parts_.replicas.compare_with_record(recorded_mark);
@@ -274,18 +301,23 @@ void ManagerSession::handle_commands(const proto::NodeCommands& commands) {
 }
 
 void ManagerSession::handle_directory(const proto::DirectoryUpdate& update) {
-  bool is_changed = false;
+  std::vector<PeerAddress> changed_peers;
   for (const proto::NodeAddress& peer : update.nodes()) {
     parts_.link_monitor.set_monitored(
         peer.node_id(), !peer.is_replaced() && peer.node_id() != parts_.identity.node_id);
     if (parts_.identity.set_peer_address(peer.node_id(), peer.address())) {
       parts_.transport.set_peer_address(peer.node_id(), peer.address());
-      is_changed = true;
+      changed_peers.push_back({peer.node_id(), peer.address()});
     }
   }
-  if (is_changed) {
+  if (!changed_peers.empty()) {
     parts_.announcer.schedule_announcement();
     parts_.identity.save_to(parts_.context.store);
+    parts_.context.store.sync(lifetime_.bind([this, peers = std::move(changed_peers)] {
+      for (const PeerAddress& peer : peers) {
+        parts_.transport.confirm_peer_address(peer.node_id, peer.address);
+      }
+    }));
   }
 }
 
@@ -375,6 +407,11 @@ void ManagerSession::send_heartbeat(proto::NodeHeartbeat heartbeat) {
   heartbeat.mutable_mark()->set_start_count(durable_start_count_);
   heartbeat.mutable_mark()->set_journal_sequence(store.get_journal_sequence());
   heartbeat.set_failure(failure_);
+  if (parts_.context.is_store_copy && failure_.empty() &&
+      std::ranges::all_of(parts_.replicas.get_replicas(), can_vote)) {
+    parts_.context.is_store_copy = false;
+  }
+  heartbeat.set_is_copy_verified(!parts_.context.is_store_copy);
   *heartbeat.mutable_links() = parts_.link_monitor.make_report();
   for (auto& [name, relayed] : std::exchange(relayed_heartbeats_, {})) {
     *heartbeat.add_relayed_heartbeats() = std::move(relayed);

@@ -73,6 +73,7 @@ class ManagerSession {
   PeerProber prober_{parts_.context.runtime, parts_.identity};
   bool is_slow_ = false;  // By the manager's last notice.
   Lifetime restart_lifetime_;
+  Lifetime lifetime_;
   Lifetime connection_lifetime_;
   ManagerLink link_;
 };

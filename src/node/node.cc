@@ -38,6 +38,7 @@ struct Node::Services {
                       replicas.dispatch_message(channel, std::move(message));
                     }
                   }),
+        address(start_listening(node.options_)),
         context{.runtime = node.runtime_,
                 .store = *node.store_,
                 .scheduler = node.scheduler_,
@@ -55,9 +56,21 @@ struct Node::Services {
     }
   }
 
+  // It precedes the members, whose first probes must name the address.
+  Result<std::string> start_listening(NodeOptions& options) {
+    return transport.start_listening(options.listen_address).map([&](const std::string& bound) {
+      if (options.advertised_address.empty()) {
+        options.advertised_address = bound;
+      }
+      transport.set_advertised_address(options.advertised_address);
+      return bound;
+    });
+  }
+
   NodeIdentity identity;
   std::shared_ptr<void> version_subscription;
   NodeTransport transport;
+  Result<std::string> address;
   NodeContext context;
   ReplicaSet replicas;
   Scrubber scrubber;
@@ -136,12 +149,8 @@ Result<> Node::start_identity_check() {
 
 Result<> Node::start_services(NodeIdentity identity) {
   auto services = std::make_unique<Services>(*this, std::move(identity));
-  const Result<std::string> address = services->transport.start_listening(options_.listen_address);
-  if (!address) {
-    return tl::unexpected(address.error());
-  }
-  if (options_.advertised_address.empty()) {
-    options_.advertised_address = *address;
+  if (!services->address) {
+    return tl::unexpected(services->address.error());
   }
   services_ = std::move(services);
   services_->session.emplace(

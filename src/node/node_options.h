@@ -29,6 +29,7 @@ struct NodeOptions {
   // Turn it on only to show that the benchmark detects this. See journal/replication.md.
   bool wait_for_all_copies = false;
   std::string location = "an unknown host";  // Names this process if it is refused as a duplicate.
+  uint64_t file_identity = 0;                // See read_file_identity().
 };
 
 }  // namespace steadydisk

@@ -1,6 +1,8 @@
 #include "node/node_transport.h"
 
 #include "base/rare_path.h"
+#include "control/control_frame.h"
+#include "discovery/discovery.pb.h"
 
 namespace steadydisk {
 namespace {
@@ -46,7 +48,22 @@ Result<std::string> NodeTransport::start_listening(const std::string& address) {
 }
 
 void NodeTransport::set_peer_address(NodeId node_id, const std::string& address) {
-  peers_[node_id] = std::make_unique<Peer>(Peer{.address = address});
+  const bool is_new_peer = !peers_.contains(node_id);
+  peers_[node_id] =
+      std::make_unique<Peer>(Peer{.address = address, .is_address_confirmed = is_new_peer});
+  if (is_new_peer) {
+    return;
+  }
+  for (const ChannelId channel : std::set(peer_channels_)) {
+    if (channels_.at(channel).peer_node_id == node_id) {
+      close_channel(channel);
+    }
+  }
+}
+
+void NodeTransport::confirm_peer_address(NodeId node_id, const std::string& address) {
+  Peer& peer = *peers_.at(node_id);
+  peer.is_address_confirmed |= peer.address == address;
 }
 
 void NodeTransport::deliver_message(ChannelId channel, Message&& message) {
@@ -250,6 +267,11 @@ void NodeTransport::create_dialer(Link& link, const std::string& address) {
   link.dialer = std::make_unique<Dialer>(runtime_, Hello{identity_.cluster_id, identity_.node_id},
                                          Channel::Handlers{handle_message, handle_close});
   link.dialer->set_address(address);
+  if (!advertised_address_.empty()) {
+    proto::DiscoveryMessage introduction;
+    introduction.set_sender_address(advertised_address_);
+    link.dialer->set_introduction(make_control_frame(introduction));
+  }
   link.notices =
       std::make_unique<CommitNoticeQueue>(runtime_.loop, [&link](const AppendRequest& notice) {
         return link.dialer->get_queued_bytes() < kMaxQueuedPeerBytes && link.dialer->send(notice);
@@ -289,6 +311,11 @@ void NodeTransport::handle_accepted_message(ChannelId channel, Message&& message
     }
   }
   if (!accepted.hello_timer) {
+    if (is_from_other_address(accepted.peer_node_id, message)) {
+      count_rare_path<"node.other_address_refused">();
+      close_channel(channel);
+      return;
+    }
     // The rise precedes the message, so the store never receives a record above its version.
     if (!accepted.policy || accepted.policy->may_raise_cluster_version()) {
       runtime_.versions.raise_cluster_version(accepted.channel->get_peer_cluster_version());
@@ -321,6 +348,16 @@ void NodeTransport::handle_accepted_message(ChannelId channel, Message&& message
     peer_channels_.insert(channel);
     accepted.channel->send(announced_space_);
   }
+}
+
+bool NodeTransport::is_from_other_address(NodeId node_id, const Message& message) const {
+  if (!std::holds_alternative<ControlFrame>(message)) {
+    return false;
+  }
+  const auto introduction = parse_control_frame<proto::DiscoveryMessage>(message);
+  const Peer* peer = find_peer(node_id);
+  return introduction && introduction->has_sender_address() && peer != nullptr &&
+         (!peer->is_address_confirmed || peer->address != introduction->sender_address());
 }
 
 // A refused request or ticket leaves the connection open for the gateway's other volumes.

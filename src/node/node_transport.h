@@ -27,7 +27,13 @@ class NodeTransport final : public Transport {
 
   // Returns the bound address.
   Result<std::string> start_listening(const std::string& address);
+  // Each connection that this node dials from now on names `address` as its sender.
+  void set_advertised_address(const std::string& address) { advertised_address_ = address; }
+  // Connections from `node_id` that name another address are refused. A changed address also closes
+  // the existing ones, and is itself refused until confirm_peer_address().
   void set_peer_address(NodeId node_id, const std::string& address);
+  // Call once `address` is durable. An answer then proves that the previous process is shut out.
+  void confirm_peer_address(NodeId node_id, const std::string& address);
   // Tells the peers if the store's level has changed.
   void announce_space_level();
   void close_accepted_channels();
@@ -55,6 +61,7 @@ class NodeTransport final : public Transport {
   };
   struct Peer {
     std::string address;
+    bool is_address_confirmed = false;
     Link foreground;
     Link bulk;
     std::unique_ptr<Timer> bulk_open_timer;
@@ -83,6 +90,7 @@ class NodeTransport final : public Transport {
   Rejection add_full_node(Rejection rejection) const;
   void accept_connection(std::unique_ptr<Connection> connection);
   void handle_accepted_message(ChannelId channel, Message&& message);
+  bool is_from_other_address(NodeId node_id, const Message& message) const;
   void refuse_message(ChannelId channel, const Message& message, const Error& error);
   void close_channel(ChannelId channel);
 
@@ -93,6 +101,7 @@ class NodeTransport final : public Transport {
   ThrottledWarning denial_warning_;
   Callback<ChannelId, Message&&> on_message_;
   std::map<NodeId, std::unique_ptr<Peer>> peers_;
+  std::string advertised_address_;
   std::map<ChannelId, AcceptedChannel> channels_;
   std::set<ChannelId> peer_channels_;
   ChannelId last_channel_id_ = 0;

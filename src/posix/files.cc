@@ -7,6 +7,8 @@
 #include <array>
 #include <cstdlib>
 
+#include "base/checksum.h"
+
 namespace steadydisk {
 
 Result<std::string> read_file(const std::filesystem::path& path, size_t max_bytes) {
@@ -47,6 +49,20 @@ Result<> replace_file(const std::filesystem::path& path, std::string_view conten
     unlink(temporary_path.c_str());
   }
   return result;
+}
+
+uint64_t read_file_identity(const std::filesystem::path& path) {
+  struct statx status {};
+  if (statx(AT_FDCWD, path.c_str(), 0, STATX_TYPE | STATX_INO | STATX_BTIME, &status) != 0 ||
+      !S_ISREG(status.stx_mode)) {
+    return 0;
+  }
+  // The device number can change at a reboot.
+  const bool has_birth_time = (status.stx_mask & STATX_BTIME) != 0;
+  const std::array<uint64_t, 3> values{
+      status.stx_ino, has_birth_time ? static_cast<uint64_t>(status.stx_btime.tv_sec) : 0,
+      has_birth_time ? status.stx_btime.tv_nsec : 0};
+  return compute_hash(std::as_bytes(std::span(values))) | 1;
 }
 
 Result<FileDescriptor> lock_directory(const std::filesystem::path& path) {

@@ -21,6 +21,10 @@ Result<std::string> read_file(const std::filesystem::path& path, size_t max_byte
 Result<> replace_file(const std::filesystem::path& path, std::string_view contents,
                       mode_t mode = kPrivateFileMode);
 
+// A value that survives a rename, an overwrite and a reboot, and that a copy of the file lacks.
+// Zero for anything but a regular file.
+uint64_t read_file_identity(const std::filesystem::path& path);
+
 // Waits for other holders. The lock lasts as long as the descriptor.
 Result<FileDescriptor> lock_directory(const std::filesystem::path& path);
 

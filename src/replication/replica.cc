@@ -587,6 +587,7 @@ void Replica::update_status() {
       .is_complete = version != 0 && metadata.gaps.empty() &&
                      !(metadata.restart && metadata.restart->is_rolled_back),
       .can_vote = may_participate(),
+      .is_waiting_as_copy = restart_check_ && restart_check_->is_waiting_as_copy(),
       .is_primary = primary_ != nullptr,
       .term = metadata.promised_term,
       .membership_version = version,

@@ -24,6 +24,7 @@ namespace steadydisk {
 struct ReplicaStatus {
   bool is_complete = false;
   bool can_vote = false;
+  bool is_waiting_as_copy = false;  // As in RestartCheck.
   bool is_primary = false;
   Term term = 0;
   uint64_t membership_version = 0;

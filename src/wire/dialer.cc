@@ -69,6 +69,9 @@ void Dialer::open_channel() {
           .on_close = [this](const Error& error) { handle_close(error); }},
       runtime_.versions);
   channel_->send(hello_);
+  if (introduction_ && runtime_.versions.get_cluster_version() >= 2) {
+    channel_->send(*introduction_);
+  }
 }
 
 // A node answers only after it has checked the cluster_id in `hello_`.

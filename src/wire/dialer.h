@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "io/runtime.h"
@@ -19,6 +20,8 @@ class Dialer {
          const TicketTable* tickets = nullptr);
   ~Dialer();
 
+  // Each later connection carries `message` directly after the hello, from cluster version 2 on.
+  void set_introduction(Message message) { introduction_ = std::move(message); }
   // A different address closes the connection and clears the delay.
   void set_address(const std::string& address);
 
@@ -44,6 +47,7 @@ class Dialer {
 
   Runtime runtime_;
   Hello hello_;
+  std::optional<Message> introduction_;
   Channel::Handlers handlers_;
   const TicketTable* tickets_;
   absl::flat_hash_map<GroupId, uint64_t> presented_revisions_;  // On this connection.

@@ -1,47 +1,12 @@
 """Acknowledged writes that are lost."""
 
-import shutil
-import signal
 
-from known_issues.expectations import STALL_SECONDS, expect_true, fails_usually, poll_until
+from known_issues.expectations import expect_true, fails_usually
 from known_issues.steps import (
     BLOCK_BYTES, EXTENT_BYTES, NEW_BLOCK, OLD_BLOCK, create_disk, find_primary, get_store_path,
     try_read, wait_until_stored)
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
-from support.relay import Relay
-
-
-@fails_usually
-def test_original_of_a_cloned_node_serves_no_old_data(process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_cluster(nodes=0, gateways=0)
-    manager_relay = Relay(cluster.stack, cluster.manager_addresses[0])
-    original = cluster.add_node(managers=manager_relay.address)
-    lagging_node = cluster.add_node(managers=manager_relay.address, has_relay=True)
-    third_node = cluster.add_node()
-    cluster.add_gateway(managers=manager_relay.address)
-    cluster.wait_until_joined()
-    client = create_disk(cluster, EXTENT_BYTES, OLD_BLOCK)
-    wait_until_stored(cluster, BLOCK_BYTES)
-
-    cluster.signal_process(original, signal.SIGSTOP)
-    manager_relay.start_partition()
-    cluster.relays[lagging_node].start_partition()
-    shutil.copytree(cluster.directory / original, cluster.directory / "copy")
-    cluster.settings["node-copy"] = {
-        **cluster.settings[original], "name": original, "managers": cluster.manager_addresses,
-        "listen": f"{cluster.host}:7200", "data_directory": cluster.directory / "copy"}
-    cluster.start_process("node-copy")
-    poll_until(lambda: cluster.get_status()["nodes"][0]["address"].endswith(":7200"))
-    is_acknowledged = client.poll_reply(client.start_write(NEW_BLOCK, 0), 2 * STALL_SECONDS)
-    cluster.kill_processes("manager-0", "node-copy", third_node, "gateway-0")
-    cluster.relays[lagging_node].resume_forwarding()
-    cluster.signal_process(original, signal.SIGCONT)
-    cluster.start_process("gateway-0")
-
-    data = try_read(NbdClient(cluster, "disk"), BLOCK_BYTES)
-    expect_true(not is_acknowledged or data in (None, NEW_BLOCK), "the read returns older data")
 
 
 @fails_usually

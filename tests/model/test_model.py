@@ -32,6 +32,7 @@ CONFIGURATIONS = {
     "migration": "migration.pml",
     "attachment": "attachment.pml",
     "clone": "clone.pml MAX_GENERATION=4",
+    "store_copy": "store_copy.pml",
     "spare": "log.pml WITH_SPARE MAX_TERM=2 MAX_INDEX=2",
     "spare_three_terms": f"{SPARE} MAX_TERM=3 MAX_INDEX=1",
     "spare_second_term": f"{SPARE} MAX_TERM=3 MAX_INDEX=2 HEDGED_TERM=2 MAX_RESTART_COUNT=1",
@@ -174,6 +175,11 @@ RULE_CONFIGURATIONS = {
     "MISSING_BASE_BECOMES_GAP": "clone",
     "BASE_SORTS_BELOW_WRITES": "clone",
     "READ_LISTS_UNCOPIED_BLOCKS": "clone",
+    "COPY_AWAITS_ALL_VOTERS": "store_copy",
+    "PEER_ACCEPTS_ONE_ADDRESS": "store_copy",
+    "ACCEPTED_ADDRESS_IS_DURABLE": "store_copy",
+    "REPLACED_PROCESS_MUST_RESTART": "store_copy",
+    "COPY_DISCARDS_EARLIER_ANSWERS": "store_copy",
 }
 
 PROPERTY_VIOLATION = re.compile(

@@ -20,6 +20,8 @@ constexpr int kMaxRecentStarts = 4;
 constexpr Duration kMinDirectoryInterval = 200ms;
 // A node does not answer a creation that its store refuses, and ignores a repeated one.
 constexpr Duration kCreationRetryInterval = 2s;
+// An original that has been absent for this long counts as gone. It covers a reboot.
+constexpr std::chrono::minutes kOriginalTimeout = 10min;
 
 // A session keeps its count even if a delayed registration of its predecessor has intervened. A
 // restored catalog may have a lower count than the session has got since.
@@ -48,10 +50,20 @@ void add_address(const NodeState& node, proto::FromManager& message) {
   entry.set_is_replaced(node.record.is_replaced());
 }
 
+bool is_mark_lower(const proto::StoreMark& left, const proto::StoreMark& right) {
+  return std::pair(left.start_count(), left.journal_sequence()) <
+         std::pair(right.start_count(), right.journal_sequence());
+}
+
+// A moved disk and a renumbered host keep the file. Peers can shut out only a process with another
+// address.
+bool is_other_copy(const proto::NodeRecord& record, const proto::RegisterNode& request) {
+  return record.file_identity() != 0 && request.file_identity() != 0 &&
+         record.file_identity() != request.file_identity() && record.address() != request.address();
+}
+
 void raise_mark(NodeState& node, const proto::StoreMark& mark) {
-  const proto::StoreMark& recorded = node.record.mark();
-  if (std::pair(mark.start_count(), mark.journal_sequence()) >
-      std::pair(recorded.start_count(), recorded.journal_sequence())) {
+  if (is_mark_lower(node.record.mark(), mark)) {
     *node.record.mutable_mark() = mark;
     node.is_mark_dirty = true;
   }
@@ -79,6 +91,7 @@ bool store_report(GroupEntry& group, Member member, const proto::ReplicaReport& 
                       .is_primary = report.is_primary(),
                       .needs_origin = report.needs_origin(),
                       .is_committed_voter = report.is_committed_voter(),
+                      .is_waiting_as_copy = report.is_waiting_as_copy(),
                       .term = report.term(),
                       .membership_version = report.membership_version(),
                       .used_bytes = report.used_bytes(),
@@ -173,6 +186,31 @@ Result<> NodeRegistry::validate_host_change(const NodeState& node, const std::st
   return {};
 }
 
+Result<> NodeRegistry::validate_store_copy(const NodeState& node,
+                                           const proto::RegisterNode& request) const {
+  const proto::NodeRecord& record = node.record;
+  // Its members would not repeat their restart check, so no peer may accept its address again.
+  if (request.may_have_voted() && record.address() != request.address() &&
+      request.start_count() < record.start_count()) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "a copy of the store of node '{}' has replaced this process, at address {}",
+                      record.name(), record.address());
+  }
+  const Duration absence =
+      context_.get_time() - std::max(node.presence.last_message_time, start_time_);
+  if (is_other_copy(record, request) && record.has_duplicate() &&
+      is_mark_lower(request.restart_mark(), record.mark()) &&
+      (absence < kOriginalTimeout || node.is_in_maintenance())) {
+    count_rare_path<"manager.outdated_copy_refused">();
+    return make_error(
+        ErrorCode::kAlreadyExists,
+        "node '{}' has a newer copy of this store at address {}; this one is admitted "
+        "once that has been absent for {} minutes, outside maintenance",
+        record.name(), record.address(), kOriginalTimeout.count());
+  }
+  return {};
+}
+
 Result<Admission> NodeRegistry::register_node(ConnectionId id, const proto::RegisterNode& request,
                                               Instant arrival_time) {
   if (Result<> valid = validate_registration(request); !valid) {
@@ -187,6 +225,9 @@ Result<Admission> NodeRegistry::register_node(ConnectionId id, const proto::Regi
             ErrorCode::kNotFound,
             "node '{}' was removed from the cluster; erase its store to join it again",
             candidate.record.name());
+      }
+      if (Result<> valid = validate_store_copy(candidate, request); !valid) {
+        return tl::unexpected(valid.error());
       }
       node = &candidate;
     } else if (candidate.record.name() == request.name() && !candidate.record.is_replaced()) {
@@ -296,6 +337,14 @@ void NodeRegistry::admit_node(NodeState& node, ConnectionId id,
   proto::NodeRecord& record = node.record;
   const bool is_address_changed = record.address() != request.address() || record.is_replaced() ||
                                   record.id() != request.node_id();
+  if (is_other_copy(record, request)) {
+    count_rare_path<"manager.store_copy_admitted">();
+    spdlog::warn(
+        "node '{}' has started with a copy of its store, whose members wait for all voters",
+        request.name());
+    record.set_is_store_copy(true);
+  }
+  record.set_file_identity(request.file_identity());
   record.set_name(request.name());
   record.set_host(request.host());
   record.set_rack(request.rack());
@@ -316,6 +365,7 @@ void NodeRegistry::admit_node(NodeState& node, ConnectionId id,
   reply.set_node_id(record.id());
   reply.set_start_count(record.start_count());
   *reply.mutable_recorded_mark() = record.mark();
+  reply.set_is_store_copy(record.is_store_copy());
   context_.send_when_durable(id, std::move(message));
   if (is_address_changed) {
     directory_frame_.reset();
@@ -385,6 +435,7 @@ void NodeRegistry::handle_heartbeat(ConnectionId id, const proto::NodeHeartbeat&
   raise_mark(*node, heartbeat.mark());
   node->failure = heartbeat.failure();
   node->presence.record_duplicate_report(heartbeat.duplicate_location());
+  record_copy_state(*node, heartbeat);
   node->statistics = heartbeat.statistics();
   if (heartbeat.has_links()) {
     node->presence.links = heartbeat.links();
@@ -414,6 +465,17 @@ void NodeRegistry::handle_heartbeat(ConnectionId id, const proto::NodeHeartbeat&
     set_liveness(context_, *node, NodeState::Liveness::kFailed);
   } else if (node->has_full_report) {
     set_liveness(context_, *node, NodeState::Liveness::kUp);
+  }
+}
+
+void NodeRegistry::record_copy_state(NodeState& node, const proto::NodeHeartbeat& heartbeat) {
+  proto::NodeRecord& record = node.record;
+  const bool is_store_copy = record.is_store_copy() && !heartbeat.is_copy_verified();
+  const bool has_duplicate = !node.presence.duplicate.get_location(context_.get_time()).empty();
+  if (is_store_copy != record.is_store_copy() || has_duplicate != record.has_duplicate()) {
+    record.set_is_store_copy(is_store_copy);
+    record.set_has_duplicate(has_duplicate);
+    context_.state.get_writer().put_record(record);
   }
 }
 

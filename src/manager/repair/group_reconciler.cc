@@ -230,7 +230,8 @@ void GroupReconciler::reconcile_group(GroupEntry& group) {
   settle_inherited_snapshots(state_, *group.volume);
   commit_volume_operations(group);
   advance_copy(group, health);
-  if (!health.has_primary()) {
+  if (!health.has_primary() ||
+      std::ranges::any_of(group.reports, &MemberReport::is_waiting_as_copy)) {
     announce_lost_members(group);
   }
 

@@ -169,6 +169,7 @@ struct MemberReport {
   bool is_primary = false;
   bool needs_origin = false;
   bool is_committed_voter = false;
+  bool is_waiting_as_copy = false;
   Term term = 0;
   uint64_t membership_version = 0;
   uint64_t used_bytes = 0;

@@ -118,7 +118,7 @@ Result<> check_forced_removal(const ClusterState& state, const NodeState& node) 
     // committed one, to which a replacement does not belong.
     const auto is_current = [&](const MemberHealth& voter) {
       const MemberReport* report = voter.report;
-      return report != nullptr && report->is_verified &&
+      return report != nullptr && (report->is_verified || report->is_waiting_as_copy) &&
              (has_applied_voters(group.record, *report) ||
               (report->is_committed_voter &&
                (report->membership_version + 1) / 2 == (health.membership_version + 1) / 2));

@@ -63,6 +63,12 @@ void RestartCheck::compare_with_record(StoreMark recorded_mark) {
   if (std::exchange(has_manager_record_, true)) {
     return;
   }
+  // A voter that answered before may have accepted another copy's address since.
+  if (context_.node.is_store_copy && !vote_floor_) {
+    ++nonce_;
+    answers_.clear();
+    commit_floor_.reset();
+  }
   manager_record_time_ = context_.node.get_time();
   context_.update_metadata(
       [&](ReplicaMetadata& metadata) { compare_restart_mark(*metadata.restart, recorded_mark); });
@@ -116,6 +122,11 @@ void RestartCheck::handle_seal_reply(const SealReply& reply) {
 
 bool RestartCheck::is_store_intact() const {
   return has_manager_record_ && !may_have_lost_records(get_record());
+}
+
+bool RestartCheck::is_waiting_as_copy() const {
+  return context_.node.is_store_copy && !vote_floor_ && is_store_intact() &&
+         hedge_floor_.get_floor();
 }
 
 LogPosition RestartCheck::find_reported_floor() const {
@@ -218,6 +229,26 @@ bool RestartCheck::can_all_voters_vote() const {
   });
 }
 
+// A silent voter could form a quorum with the original of a copied store.
+bool RestartCheck::may_waive_silent_voters() const {
+  return !context_.node.is_store_copy ||
+         std::ranges::all_of(best_membership_.list_all_voters(), [&](const Member& voter) {
+           return voter == context_.self || answers_.contains(voter.id) ||
+                  is_reported_lost(voter.id);
+         });
+}
+
+// The original of a copied store may have committed entries that the manager's record omits.
+LogPosition RestartCheck::find_vouched_floor() const {
+  LogPosition floor = best_commit_position_;
+  for (const auto& [member_id, answer] : answers_) {
+    if (context_.node.is_store_copy && !is_reported_lost(member_id)) {
+      floor = std::max(floor, answer.last_position);
+    }
+  }
+  return floor;
+}
+
 // Another voter has acknowledged each committed entry that this member may have lost. That copy may
 // be unreadable or rolled back too, but the voter's own floor then covers the entry.
 std::optional<LogPosition> RestartCheck::compute_floor_from_all_answers() const {
@@ -237,7 +268,7 @@ std::optional<LogPosition> RestartCheck::compute_floor_from_all_answers() const 
       get_record().damaged_position, can_all_voters_vote() ? answered_position : kUnknownPosition);
   // A store without the manager's record may be rolled back, so it covers every reported floor.
   const LogPosition floor = matches_recorded_mark()
-                                ? std::max(damaged_position, best_commit_position_)
+                                ? std::max(damaged_position, find_vouched_floor())
                                 : std::max({damaged_position, best_position_, answered_position});
   return floor == kUnknownPosition ? std::nullopt : std::optional(floor);
 }
@@ -264,18 +295,18 @@ std::optional<LogPosition> RestartCheck::compute_vote_floor() const {
   }
   const RestartRecord& record = get_record();
   if (matches_recorded_mark() && record.damaged_position != kUnknownPosition &&
-      context_.node.get_time() - start_time_ >= kSilentVoterTimeout) {
+      context_.node.get_time() - start_time_ >= kSilentVoterTimeout && may_waive_silent_voters()) {
     count_rare_path<"replication.silent_voter_waived">();
     // A committed position never blocks an election among intact logs, and still protects against a
     // rollback that is newer than the manager's record.
-    return std::max(best_commit_position_, record.damaged_position);
+    return std::max(find_vouched_floor(), record.damaged_position);
   }
   return std::nullopt;
 }
 
 void RestartCheck::update_vote_floor() {
-  const bool may_have_lost_entries =
-      !matches_recorded_mark() || get_record().damaged_position != LogPosition{};
+  const bool may_have_lost_entries = !matches_recorded_mark() || context_.node.is_store_copy ||
+                                     get_record().damaged_position != LogPosition{};
   if (!is_second_round_ && may_have_lost_entries && have_all_voters_answered()) {
     start_second_round();
   }

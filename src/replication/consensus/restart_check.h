@@ -32,6 +32,8 @@ class RestartCheck {
 
   // None until the member may vote and acknowledge. It can only fall afterwards.
   std::optional<LogPosition> get_vote_floor() const { return vote_floor_; }
+  // True if the member would have a vote floor, were its store not a copy.
+  bool is_waiting_as_copy() const;
   // What another voter's restart check must cover. It also exists before the vote floor does.
   LogPosition find_reported_floor() const;
   Term get_highest_term() const { return highest_term_; }
@@ -61,6 +63,8 @@ class RestartCheck {
   bool is_ignored(MemberId member_id) const;
   bool have_all_voters_answered() const;
   bool can_all_voters_vote() const;
+  bool may_waive_silent_voters() const;
+  LogPosition find_vouched_floor() const;
   std::optional<LogPosition> compute_floor_from_all_answers() const;
   std::optional<LogPosition> compute_vote_floor() const;
   void update_vote_floor();

@@ -12,7 +12,6 @@ namespace steadydisk::sim {
 namespace {
 
 constexpr Duration kOperatorDelay = 200ms;
-constexpr const char* kTicketKey = "the simulated cluster's ticket key";
 
 }  // namespace
 
@@ -102,7 +101,8 @@ void NodeHost::create_daemon() {
                                          .ticket_keys = {kTicketKey},
                                          .scrub_interval = environment.scenario.scrub_interval,
                                          .log_cache_bytes = environment.scenario.log_cache_bytes,
-                                         .location = get_location()},
+                                         .location = get_location(),
+                                         .file_identity = 1},
                              make_fatal_error_handler());
 }
 

@@ -31,6 +31,8 @@ struct Environment {
   Callback<Host&, MessageType> on_message;
 };
 
+inline constexpr const char* kTicketKey = "the simulated cluster's ticket key";
+
 // A machine that runs one daemon, and the operator who restarts the daemon if it exits.
 class Host {
  public:

@@ -60,6 +60,7 @@ class ClonedDaemonTest : public ClusterFixture {
                              .host = original.get_name(),
                              .listen_address = "clone:7100",
                              .manager_addresses = {manager.get_address()},
+                             .ticket_keys = {kTicketKey},
                              .location = "host clone"},
                  make_exit_handler());
   }

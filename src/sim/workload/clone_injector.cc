@@ -83,7 +83,8 @@ void CloneInjector::clone_node() {
                                              .host = original.get_name(),
                                              .listen_address = process_.get_name() + ":7100",
                                              .manager_addresses = manager_addresses_,
-                                             .location = kLocation},
+                                             .location = kLocation,
+                                             .file_identity = 2},
                                  make_exit_handler());
 }
 
