@@ -49,6 +49,9 @@ Two parts of recovery assumed that only journaled changes use slots. Inline data
 that the log uses. And the slots of a torn entry stay allocated until its truncation is durable, because a repeated
 recovery reads them again.
 
+An independent tester (a model) found two gaps, which are fixed. Such a store refused repairs, although replacing a version
+adds no metadata. And if the record that released a slot was damaged after the log had taken that slot, it had two owners.
+
 ## Test
 
 `CheckpointOverflowTest` and `OverflowPowerLossTest` in `src/store`, `tests/faults/test_exhausted_store.py` and

@@ -75,6 +75,29 @@ class CheckpointOverflowTest : public StoreFixture {
     STEADYDISK_CHECK(Decoder(disk.get_image().at(0).get_bytes().subspan(8)).decode(version));
     return version;
   }
+  // Crashes the store, and adds a record that names the slot of an overflow page. Returns its
+  // position.
+  uint64_t journal_write_to_page(MemberId member_id, bool is_inline) {
+    crash_store();
+    SimulatedDisk::Image image = disk.get_image();
+    const Superblock superblock = decode_superblock(image.at(0).get_bytes()).value();
+    OverflowIndexBlock index;
+    STEADYDISK_CHECK(Decoder(image.at(superblock.overflow_index.block).get_bytes()).decode(index));
+    const Mutation write = make_write({0, 1}, 1);
+    std::vector<std::byte> payload;
+    Encoder(payload).encode(
+        Change(change::AppendEntry{member_id, {{1, 1}, write}, {index.runs.back().first_block}}));
+    const uint64_t position = superblock.journal_start;
+    const Buffer record =
+        encode_journal_record({superblock.store_id, superblock.generation}, position, position,
+                              payload, write.data.get_bytes().first(is_inline ? kBlockSize : 0));
+    for (size_t offset = 0; offset < record.size(); offset += kBlockSize) {
+      image[geometry.journal.get_block(position + offset / kBlockSize)] =
+          record.get_slice(offset, kBlockSize);
+    }
+    disk.restore_image(std::move(image));
+    return position;
+  }
   void expect_restart() {
     const Result<> result = restart_store();
     ASSERT_TRUE(result) << result.error().message;
@@ -186,28 +209,42 @@ TEST_F(CheckpointOverflowTest, InlineDataIsNotReplayedIntoAPage) {
   split_snapshots();
   sync_store();
   ASSERT_NO_FATAL_FAILURE(expect_restart());
-  crash_store();
-  SimulatedDisk::Image image = disk.get_image();
-  const Superblock superblock = decode_superblock(image.at(0).get_bytes()).value();
-  OverflowIndexBlock index;
-  ASSERT_TRUE(Decoder(image.at(superblock.overflow_index.block).get_bytes()).decode(index));
   constexpr MemberId kDeletedMemberId = 1000;
-  const Mutation write = make_write({0, 1}, 1);
-  std::vector<std::byte> payload;
-  Encoder(payload).encode(Change(
-      change::AppendEntry{kDeletedMemberId, {{1, 1}, write}, {index.runs.back().first_block}}));
-  const uint64_t position = superblock.journal_start;
-  const Buffer record = encode_journal_record({superblock.store_id, superblock.generation},
-                                              position, position, payload, write.data.get_bytes());
-  for (size_t offset = 0; offset < record.size(); offset += kBlockSize) {
-    image[geometry.journal.get_block(position + offset / kBlockSize)] =
-        record.get_slice(offset, kBlockSize);
-  }
-  disk.restore_image(std::move(image));
+  const uint64_t position = journal_write_to_page(kDeletedMemberId, /*is_inline=*/true);
 
   ASSERT_NO_FATAL_FAILURE(expect_restart());
   EXPECT_GT(store->get_journal_sequence(), position);
   ASSERT_NO_FATAL_FAILURE(expect_restart());
+}
+
+// The replay gives that state if the record that released the slot is damaged.
+TEST_F(CheckpointOverflowTest, EntryWhoseSlotThePageHasTakenIsUnreadable) {
+  create_replicas(60);
+  split_snapshots();
+  sync_store();
+  ASSERT_NO_FATAL_FAILURE(expect_restart());
+  journal_write_to_page(1, /*is_inline=*/false);
+  ASSERT_NO_FATAL_FAILURE(expect_restart());
+  ASSERT_EQ(get_replica().get_log_tail().size(), 1);
+  EXPECT_FALSE(get_replica().get_log_tail().front().is_readable());
+  get_replica().truncate_log(1);
+  sync_store();
+  EXPECT_TRUE(store->check_consistency());
+  delete_snapshots();
+  world.run_for(10s);
+  EXPECT_EQ(count_used_slots(), 0);
+}
+
+TEST_F(CheckpointOverflowTest, StoreAboveItsMetadataCapacityAcceptsARepair) {
+  create_replicas(60);
+  commit_operation(make_write({0, 1}, 1));
+  const VersionBatch batch = read_versions(get_replica(), {.indexes = {{1, kMaxLogIndex}}}).batch;
+  split_snapshots();
+  sync_store();
+  overwrite_sector(find_slot(0, 1), 0);
+  ASSERT_FALSE(has_data({0, 1}, 1));
+  ASSERT_TRUE(merge_versions(get_replica(), batch, /*is_repair=*/true));
+  EXPECT_TRUE(has_data({0, 1}, 1));
 }
 
 TEST_F(CheckpointOverflowTest, StateAboveTheFreeSlotsOpensOnAnEnlargedDevice) {

@@ -215,9 +215,18 @@ void DeviceReplica::merge_versions(VersionBatch batch, bool is_repair, Callback<
   const auto is_written = [&](const BlockVersion& version) {
     return !version.is_tombstone && is_data_needed(version, is_repair);
   };
+  const auto is_held = [&](const BlockVersion& version) {
+    const ExtentVersions* extent = state_.get_versions().find_extent(version.blocks.first);
+    return !version.is_tombstone && extent != nullptr &&
+           extent->contains_version(version.blocks.first % kBlocksPerExtent, version.index);
+  };
   const size_t slot_count = std::ranges::count_if(batch.versions, is_written);
   if (Result<> result = check_merge(batch, is_repair).and_then([&] {
-        return core_.check_space(slot_count, ResourceUsage::Threshold::kCapacity);
+        // Replacing a version adds no metadata.
+        const bool only_replaces = is_repair && std::ranges::all_of(batch.versions, is_held);
+        return core_.check_space(
+            slot_count,
+            only_replaces ? std::nullopt : std::optional(ResourceUsage::Threshold::kCapacity));
       });
       !result) {
     core_.device.defer_callback(

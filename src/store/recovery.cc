@@ -264,8 +264,7 @@ class Recovery {
       replicas.push_back(&replica);
     }
     SlotAllocator& allocator = core_->data_area->get_allocator();
-    invalid_slot_ = core_->checkpoint_space->claim_blocks().value_or(
-        allocator.claim_slots_concurrently(truncated_slots_).value_or(kNoSlot));
+    invalid_slot_ = allocator.claim_slots_concurrently(truncated_slots_).value_or(kNoSlot);
     const auto claim_replica_slots = [this, replicas, &allocator](size_t index) {
       replicas[index]->visit_slots([&](std::span<const Slot> slots) {
         if (const std::optional<Slot> slot = allocator.claim_slots_concurrently(slots)) {
@@ -275,6 +274,7 @@ class Recovery {
     };
     claim_tasks_ =
         core_->loop.start_tasks(replicas.size(), claim_replica_slots, [this, &allocator] {
+          invalid_slot_ = core_->checkpoint_space->claim_blocks().value_or(invalid_slot_);
           allocator.finish_concurrent_claims();
           if (check_slot(invalid_slot_ == kNoSlot, invalid_slot_)) {
             core_->checkpointer->set_checkpoint_handler([this] { write_checkpoints(); });

@@ -77,8 +77,9 @@ Result<> StoreCore::check_consistency() const {
   for (const auto& [first_slot, merge_slots] : merging_slots) {
     slots.insert(slots.end(), merge_slots.begin(), merge_slots.end());
   }
-  std::ranges::copy_if(checkpoint_space->list_blocks(), std::back_inserter(slots),
-                       [&](Slot block) { return block < geometry->get_block_count(); });
+  std::ranges::copy_if(checkpoint_space->list_blocks(), std::back_inserter(slots), [&](Slot block) {
+    return block < geometry->get_block_count() && !checkpoint_space->is_pinned(block);
+  });
   journal->collect_pending_slots(slots);
   data_area->collect_pending_slots(slots);
   const SlotAllocator& allocator = data_area->get_allocator();

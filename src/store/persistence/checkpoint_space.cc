@@ -56,9 +56,14 @@ std::optional<Slot> CheckpointSpace::claim_blocks() {
   for (const Slot block : list_blocks()) {
     SlotAllocator& allocator =
         block < geometry_.get_block_count() ? data_area_.get_allocator() : get_extension();
-    if (allocator.claim_slots_concurrently({&block, 1})) {
+    if (!allocator.claim_slots_concurrently({&block, 1})) {
+      continue;
+    }
+    if (block < geometry_.first_slot || block >= geometry_.get_block_count() ||
+        !pinned_slots_.insert(block).second) {
       return block;
     }
+    data_area_.pin_slot(block);
   }
   if (extension_) {
     extension_->finish_concurrent_claims();
@@ -132,13 +137,17 @@ void CheckpointSpace::release_blocks(const Superblock& superblock) {
        runs_.pop_front()) {
     append_run_blocks(runs_.front(), blocks);
   }
+  std::vector<Slot> slots;
   for (const Slot block : blocks) {
     if (block >= geometry_.get_block_count()) {
       get_extension().free_slots({&block, 1});
+    } else if (pinned_slots_.erase(block) > 0) {
+      data_area_.unpin_slot(block);
+    } else {
+      slots.push_back(block);
     }
   }
-  std::erase_if(blocks, [&](Slot block) { return block >= geometry_.get_block_count(); });
-  data_area_.free_slots(std::move(blocks));
+  data_area_.free_slots(std::move(slots));
 }
 
 std::deque<PageRun>::const_iterator CheckpointSpace::find_run(uint64_t position) const {

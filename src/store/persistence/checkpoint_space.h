@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "store/persistence/data_area.h"
@@ -39,8 +40,11 @@ class CheckpointSpace {
   void load_index(BlockReference reference, Callback<> on_done);
   // The overflow pages and the index blocks.
   std::vector<Slot> list_blocks() const;
-  // As SlotAllocator::claim_slots_concurrently(), for the blocks that load_index() has found.
+  // As SlotAllocator::claim_slots_concurrently(), for the blocks that load_index() has found. Call
+  // it after the replicas' claims: if the record that released a slot is lost, a version still
+  // names it. That version is corrupt and keeps the slot, which the log then only pins.
   std::optional<Slot> claim_blocks();
+  bool is_pinned(Slot block) const { return pinned_slots_.contains(block); }
 
   // The longest run of at most `max_count` pages from `position`.
   PageRun locate_pages(uint64_t position, uint64_t max_count) const;
@@ -67,6 +71,7 @@ class CheckpointSpace {
   const Geometry geometry_;
   std::optional<SlotAllocator> extension_;  // Of the blocks beyond the formatted size.
   std::deque<PageRun> runs_;                // The overflow pages, ascending by position.
+  std::set<Slot> pinned_slots_;
   std::vector<Slot> index_blocks_;
   std::vector<Slot> next_index_blocks_;  // Of the checkpoint in progress.
 };

@@ -40,6 +40,9 @@ class DataArea {
   void write_back_slots(std::vector<BlockWrite> writes, Callback<> on_done);
   // Frees each of `slots` once no read or write-back of that slot is in flight.
   void free_slots(std::vector<Slot> slots);
+  // Until unpin_slot(), free_slots() does not make the allocated `slot` available.
+  void pin_slot(Slot slot) { ++pins_[slot].operation_count; }
+  void unpin_slot(Slot slot);
   void collect_pending_slots(std::vector<Slot>& slots) const;
 
  private:
@@ -51,7 +54,6 @@ class DataArea {
   };
 
   void finish_read(Read& read);
-  void unpin_slot(Slot slot);
 
   StoreDevice& device_;
   Slot first_slot_;
