@@ -48,10 +48,12 @@ Result<std::string> NodeTransport::start_listening(const std::string& address) {
 }
 
 void NodeTransport::set_peer_address(NodeId node_id, const std::string& address) {
-  const bool is_new_peer = !peers_.contains(node_id);
+  const Peer* previous = find_peer(node_id);
+  const bool is_changed = previous != nullptr && previous->address != address;
+  const bool is_confirmed = previous == nullptr || (!is_changed && previous->is_address_confirmed);
   peers_[node_id] =
-      std::make_unique<Peer>(Peer{.address = address, .is_address_confirmed = is_new_peer});
-  if (is_new_peer) {
+      std::make_unique<Peer>(Peer{.address = address, .is_address_confirmed = is_confirmed});
+  if (!is_changed) {
     return;
   }
   for (const ChannelId channel : std::set(peer_channels_)) {
