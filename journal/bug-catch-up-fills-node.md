@@ -16,11 +16,12 @@ store refused every merge, so the scan never reached the tombstones. A later gap
 
 ## Fix
 
-From 85% of any resource on, a fill first scans its gaps for tombstones alone, which pass `kCritical`. A merged
+Within 1% of any resource's limit, or 4 MiB of the write limit, a fill first scans its gaps for tombstones alone, which pass `kCritical`. A merged
 data version replaces at most one stale one, so the member then holds no more than a complete one. The node's other
 fills wait meanwhile, unless they restore a second copy or that scan has failed. Each gap is scanned once in a run of the
 node. A store whose metadata or memory is full takes only the tombstones that free some.
 
+A first version started at 85%. A tester showed that it doubled an ordinary catch-up of overwrites at 88%.
 Starting only at `kCritical` would end the stall too, but guests would get `ENOSPC` until then. A query for tombstones
 alone would need a new wire version, so the scan receives the data and discards it.
 
@@ -30,5 +31,5 @@ alone would need a new wire version, so the scan receives the data and discards 
 
 ## Cost
 
-A catch-up on a node that is over 85% full transfers its data up to twice. The first gap of a new member is exempt
+A catch-up that comes that near the limit transfers its remaining data twice. The first gap of a new member is exempt
 below `kCritical`. A write can still be refused briefly if the node learns of the gap with the trims last.

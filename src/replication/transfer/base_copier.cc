@@ -16,12 +16,6 @@ constexpr Duration kFetchTimeout = 3s;
 constexpr uint32_t kMaxBackoffFactor = 8;
 constexpr size_t kStepsPerSave = 64;
 
-BaseState get_base_state(const MemberContext& context) {
-  return context.log.get_applied_state().head.base_state;
-}
-
-}  // namespace
-
 bool has_space_for_copy(const BlockStore& store) {
   const auto statistics = store.get_statistics();
   const auto has_space = [](uint64_t used_bytes, uint64_t limit_bytes) {
@@ -33,6 +27,12 @@ bool has_space_for_copy(const BlockStore& store) {
          has_space(statistics.metadata_bytes, statistics.metadata_limit_bytes) &&
          has_space(statistics.memory_bytes, statistics.memory_limit_bytes);
 }
+
+BaseState get_base_state(const MemberContext& context) {
+  return context.log.get_applied_state().head.base_state;
+}
+
+}  // namespace
 
 BlockNumber get_base_end(const MemberContext& context) {
   return get_base_state(context) == BaseState::kNone

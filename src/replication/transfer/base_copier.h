@@ -7,9 +7,6 @@
 
 namespace steadydisk {
 
-// False once kMaxUsedFractionForCopy of any of the store's resources is in use.
-bool has_space_for_copy(const BlockStore& store);
-
 // Where a clone's group copies from: a snapshot of the origin volume's group with the same index.
 struct OriginLocation {
   GroupId group_id = 0;

@@ -4,7 +4,6 @@
 #include <tuple>
 
 #include "base/rare_path.h"
-#include "replication/transfer/base_copier.h"
 
 namespace steadydisk {
 namespace {
@@ -12,6 +11,20 @@ namespace {
 constexpr Duration kMinRetryDelay = 10ms;
 constexpr Duration kMaxRetryDelay = 500ms;
 constexpr Duration kReviewInterval = 500ms;
+// Covers the steps that a node has in flight.
+constexpr uint64_t kMinSpaceMarginBytes = 4 << 20;
+
+// A trim scan discards the data that it receives, so it starts only just before writes are refused.
+bool is_nearly_full(const BlockStore& store) {
+  const StoreStatistics statistics = store.get_statistics();
+  const auto is_near_limit = [](uint64_t used_bytes, uint64_t limit_bytes, uint64_t min_margin) {
+    return used_bytes + std::max(limit_bytes / 100, min_margin) >= limit_bytes;
+  };
+  return store.get_space_level() != SpaceLevel::kAvailable ||
+         is_near_limit(statistics.used_bytes, statistics.write_limit_bytes, kMinSpaceMarginBytes) ||
+         is_near_limit(statistics.metadata_bytes, statistics.metadata_limit_bytes, 0) ||
+         is_near_limit(statistics.memory_bytes, statistics.memory_limit_bytes, 0);
+}
 
 }  // namespace
 
@@ -157,9 +170,12 @@ void GapFiller::plan_trim_scan() {
   }
   IntervalSet indexes = list_trim_indexes();
   set_trims_pending(!indexes.empty());
-  if (has_pending_trims_ && !trim_scan_ && !has_space_for_copy(context_.node.store)) {
+  if (has_pending_trims_ && !trim_scan_ && is_nearly_full(context_.node.store)) {
     count_rare_path<"replication.trim_scan">();
-    trim_scan_.emplace(context_, FillProgress{.indexes = std::move(indexes)},
+    const FillProgress& progress = scan_->get_progress();
+    const VersionCursor start =
+        progress.indexes.contains_all(indexes) ? progress.cursor : VersionCursor{};
+    trim_scan_.emplace(context_, FillProgress{.indexes = std::move(indexes), .cursor = start},
                        ParallelScan::Options{.is_trim_only = true},
                        [this] { handle_idle_trim_scan(); });
   }
@@ -168,7 +184,7 @@ void GapFiller::plan_trim_scan() {
 // The trims of the node's other members free space too, but a second copy does not wait for them.
 bool GapFiller::should_wait_for_trims() const {
   return (has_pending_trims_ || (!is_critical_ && context_.node.fill_queue.has_pending_trims())) &&
-         !has_space_for_copy(context_.node.store);
+         is_nearly_full(context_.node.store);
 }
 
 void GapFiller::handle_idle_trim_scan() {

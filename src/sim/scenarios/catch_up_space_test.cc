@@ -73,5 +73,25 @@ TEST_F(CatchUpSpaceTest, TrimsOfAnotherVolumeFreeSpaceFirst) {
   expect_catch_up_without_refused_write();
 }
 
+TEST_F(CatchUpSpaceTest, OverwritesAreTransferredOnceAt87Percent) {
+  constexpr uint64_t kMissedBytes = 2 * kExtentSize;
+  const std::unique_ptr<Volume> target = open_export("a");
+  const uint64_t limit_bytes = get_status().nodes(0).statistics().write_limit_bytes();
+  const uint64_t size_bytes = (limit_bytes * 87 / 95 - kExtentSize) / kChunkBytes * kChunkBytes;
+  write_data(*target, 0, size_bytes, /*is_trim=*/false);
+  world.run_for(2s);
+  returning_node.crash(CrashKind::kKill);
+  write_data(*target, 0, kMissedBytes, /*is_trim=*/false);
+  world.run_for(3s);
+  returning_node.start();
+  ASSERT_EQ(wait_until_healthy(), std::nullopt);
+  world.run_for(1s);
+  uint64_t received_bytes = 0;
+  for (const auto status = get_status(); const proto::NodeInfo& node : status.nodes()) {
+    received_bytes += node.statistics().rebuild_received_bytes();
+  }
+  EXPECT_EQ(received_bytes, kMissedBytes);
+}
+
 }  // namespace
 }  // namespace steadydisk::sim
