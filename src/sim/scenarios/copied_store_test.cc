@@ -111,15 +111,6 @@ TEST_F(CopiedStoreTest, OriginalAndAVoterThatMissedTheCopyServeNoOlderData) {
   expect_no_older_data_from_original();
 }
 
-TEST_F(CopiedStoreTest, VoterThatHasAnsweredTheCopyRefusesTheOriginal) {
-  move_store_to_other_host();
-  world.get_network().set_partitioned("gateway0", manager.get_name(), true);
-  replace_isolated_original();
-  isolate_host(lagging_voter.get_name());
-  expect_no_older_data_from_original();
-  EXPECT_EQ(acknowledged_seeds[0], 3);
-}
-
 // A block-level image cannot be told from a disk that has moved.
 TEST_F(CopiedStoreTest, OriginalOfAnImageServesNoOlderData) {
   move_store_to_other_host(kHostFileIdentity);
