@@ -6,7 +6,7 @@ A benchmark of `1cd4f67` with 400 nodes and 12,000 volumes of eight groups.
 
 ## How it showed
 
-`snapshot create --all` took 10 s, in which write p99 was 3.6 to 3.9 times idle. The brief allows three times,
+`snapshot create --all` took 10 s, in which write p99 was 3.6 to 3.9 times idle. The promise allows three times,
 and ten minutes.
 
 ## Cause

@@ -21,7 +21,8 @@ intact. Failures of 32 different slots in a row over at least 3 s fail the store
 stop voting, count nowhere, and are rebuilt.
 
 The first version counted 16 samples. A tester of the fix then failed a store with four bad slots, which a
-guest's overwrites kept reusing.
+guest's overwrites kept reusing. The second sampled the first slot of each write. Once repairs wrote whole
+runs, those slots repeated, and the store never failed; it now samples a slot that has not failed yet.
 
 A threshold on failed reads alone would also end a store with a large corrupt region, which repairs cure. A
 mark that only the manager honors would leave the device in the write quorum. Reading back one write a second
@@ -30,7 +31,7 @@ failure starts the check.
 
 ## Test
 
-`UnreadableDeviceTest`. The two scripts of the tester pass: the stop is refused, and the revert ends in 8 s.
+`UnreadableDeviceTest`. `tests/faults/test_device_faults.py` has the stop and the revert.
 
 ## Cost
 

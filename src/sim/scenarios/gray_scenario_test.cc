@@ -184,7 +184,7 @@ TEST_F(GrayTest, SlowNodeThatAlsoPausesLosesTheCopiesThatItCannotKeepCurrent) {
   run_load(400ms);
   victim.get_process().set_paused(false);
   run_load(25s);
-  expect_no_lasting_degradation(1s);
+  EXPECT_EQ(get_status().degraded_group_count(), 0);
 }
 
 }  // namespace

@@ -237,8 +237,13 @@ TEST_F(SlowHostTest, HeartbeatDelaysOfAllNodesLengthenTheNodeTimeout) {
   world.run_for(2s);
   EXPECT_EQ(sum_rebuilt_bytes(), 0);
   EXPECT_TRUE(std::ranges::is_permutation(list_voters(), voters));
-  // The same jitter on every link can make one node look slow, which then loses its primaries.
-  run_intermittent_failure([&] { EXPECT_EQ(list_voters(), voters); });
+  // With some seeds, the same jitter on every link makes one node look slow, and lose primaries.
+  const auto check = [&] { EXPECT_EQ(list_voters(), voters); };
+  if (GTEST_FLAG_GET(random_seed) == 0) {
+    check();
+  } else {
+    run_intermittent_failure(check);
+  }
 }
 
 TEST_F(SlowHostTest, NodeInMaintenanceIsReplacedWithoutABackfill) {

@@ -21,13 +21,23 @@ Callback<> ReadBackCheck::sample_write(uint64_t first_block, const BufferList& b
   if (!first_slot_ || first_block < *first_slot_ || std::exchange(has_sample_, true)) {
     return on_done;
   }
-  return [this, first_block, checksum = compute_block_checksum(buffers.front()),
+  // Repairs of runs keep starting at the same few slots, so it prefers one that has not failed.
+  uint64_t slot = first_block;
+  Buffer block = buffers.front();
+  uint64_t next_slot = first_block;
+  for (const Buffer& buffer : buffers) {
+    for (size_t offset = 0; offset < buffer.size() && failed_slots_.contains(slot);
+         offset += Device::kDeviceBlockSize) {
+      slot = next_slot++;
+      block = buffer.get_slice(offset, Device::kDeviceBlockSize);
+    }
+  }
+  return [this, slot, checksum = compute_block_checksum(block),
           on_done = std::move(on_done)]() mutable {
     const Buffer data = Buffer::allocate(Device::kDeviceBlockSize);
-    device_.read_blocks(first_block, data, IoClass::kBackground,
-                        [this, first_block, data, checksum](const Result<>& result) {
-                          record_result(first_block,
-                                        result && compute_block_checksum(data) == checksum);
+    device_.read_blocks(slot, data, IoClass::kBackground,
+                        [this, slot, data, checksum](const Result<>& result) {
+                          record_result(slot, result && compute_block_checksum(data) == checksum);
                         });
     on_done();
   };
