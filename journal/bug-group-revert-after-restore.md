@@ -20,6 +20,9 @@ rejected: a revert of one volume looks the same, and reverting the other would d
 A waiting command also took a restore for another revert, because the merge kept the backup's record of the latest one, and can rename its snapshot. The
 merge now records the epoch, which the command compares. It fails, instead of succeeding, if the catalog has no record of its revert.
 
-**Tests.** `ConsistencyGroupIsRevertedAsAWholeOrNotAtAll` and `RestoreJointRevertTest` in `restore_evidence_test.cc`.
+Two reverts of partly overlapping volumes then replaced each other's prepared grant at every poll, and both timed out (found by an independent tester, a model).
+The request with the lower grant now waits until the other has started or failed.
+
+**Tests.** `JointRevertsOfOverlappingVolumesBothSucceed`, `ConsistencyGroupIsRevertedAsAWholeOrNotAtAll` and `RestoreJointRevertTest` in `restore_evidence_test.cc`.
 
 **Cost.** Two more commits in each group. A revert of several volumes is refused while one of them is unavailable. A volume's grants suffice for 2^23 such reverts.

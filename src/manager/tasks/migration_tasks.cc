@@ -14,6 +14,12 @@ namespace {
 
 using Request = proto::MigrateVolumes;
 
+// After a handover, the request may concern that migration, whose destination is never fenced.
+bool can_abort_lost_migration(const VolumeState& volume) {
+  return may_have_lost_standby(volume) &&
+         volume.record.handover_grant() <= volume.record.first_grant();
+}
+
 Result<> check_migration(ClusterState& state, VolumeState& volume, const Request& request) {
   const proto::VolumeRecord& record = volume.record;
   if (record.gateway().empty()) {
@@ -22,10 +28,11 @@ Result<> check_migration(ClusterState& state, VolumeState& volume, const Request
   if (request.action() != Request::START) {
     // After a success the caller ends the guest on one side, so the migration must have ended as
     // the request asks.
-    const bool has_ended_as_requested = request.action() == Request::ABORT
-                                            ? record.abort_grant() == record.grant() ||
-                                                  (request.force() && may_have_lost_standby(volume))
-                                            : record.grant_without_handover() != record.grant();
+    const bool has_ended_as_requested =
+        request.action() == Request::ABORT
+            ? record.abort_grant() == record.grant() ||
+                  (request.force() && can_abort_lost_migration(volume))
+            : record.grant_without_handover() != record.grant();
     if (!is_migrating(volume) && !has_ended_as_requested) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "volume '{}' is not migrating; it is attached to gateway '{}'",
@@ -227,6 +234,10 @@ class MigrationTask final : public AdminTask {
         }
       }
       start_migration(state_, volume, standby.name);
+      // A backup from the wait above has the first evidence, and lacks the migration.
+      for (VolumeState* peer : peers) {
+        add_rollback_evidence(state_, *peer);
+      }
     }
     if (request_.forget_clients()) {
       for (VolumeState* peer : peers) {
@@ -306,9 +317,11 @@ class FenceGatewayTask final : public AdminTask {
       for (const VolumeId id : volume_ids_) {
         detach_from_gateway(*state_.find_volume(id));
       }
+      // A registration with a lost grant would have caused a merge, which records that grant.
+      const bool has_registered = gateway_.presence.session_id != 0;
       // An earlier request has taken these from the gateway, which may still be writing to them.
       for (const auto& [name, volume] : state_.get_volumes()) {
-        if (!gateway_.is_up() && may_have_lost_standby(*volume)) {
+        if (!gateway_.is_up() && !has_registered && may_have_lost_standby(*volume)) {
           volume->record.add_former_gateways(gateway_.name);
           start_renewal(state_, *volume);
         }

@@ -163,6 +163,16 @@ class RevertTask final : public AdminTask {
       are_all_started &= record.revert().name() == snapshot.name();
       highest_grant = std::max(highest_grant, record.grant());
     }
+    const bool are_grants_equal = std::ranges::all_of(
+        volumes, [&](const auto* volume) { return volume->record.grant() == highest_grant; });
+    // A request for some of the volumes has issued a higher prepared grant. It must start or fail
+    // first, or each request would replace the other's grant before a fence commits.
+    if (prepared_grant_ != 0 && highest_grant > prepared_grant_ &&
+        is_prepared_grant(highest_grant) && !are_grants_equal) {
+      return wait_or_fail(is_expired, [] {
+        return std::string("no volume was reverted, because a concurrent revert has not started");
+      });
+    }
     prepared_grant_ = 0;
     if (volumes.size() == 1 || are_all_started ||
         std::ranges::count(snapshots_, snapshots_.front().epoch(), &proto::SnapshotRecord::epoch) !=
@@ -170,9 +180,7 @@ class RevertTask final : public AdminTask {
       return Result<>{};
     }
     prepared_grant_ = highest_grant;  // That of an equal request, or of an earlier attempt.
-    if (!is_prepared_grant(highest_grant) || std::ranges::any_of(volumes, [&](const auto* volume) {
-          return volume->record.grant() != highest_grant;
-        })) {
+    if (!is_prepared_grant(highest_grant) || !are_grants_equal) {
       prepared_grant_ = make_prepared_grant(highest_grant, hash_id(request_id_));
       state_.get_writer().reserve_changes(volumes.size());
       for (VolumeState* volume : volumes) {

@@ -4,6 +4,7 @@
 #include "catalog/catalog_keys.h"
 #include "catalog/id_ranges.h"
 #include "sim/scenarios/restore_fixture.h"
+#include "simio/expected_failure.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -715,6 +716,109 @@ TEST_P(RestoreStandbyTest, SilentDestinationIsFenced) {
   EXPECT_FALSE(write_chunk(0, 2));
   volume = std::move(source);
   EXPECT_TRUE(write_chunk(0, 3));
+}
+
+class RestoreMigrationTest : public RestoreEvidenceTest {
+ protected:
+  bool start_migration(const std::string& gateway) {
+    return run_request("migrate_volumes {{ names: 'v' gateway: '{}' }}", gateway);
+  }
+  bool finish_migration() { return run_request("migrate_volumes {{ names: 'v' action: FINISH }}"); }
+  proto::VolumeRecord get_record() { return list_records<proto::VolumeRecord>("volume").at(0); }
+};
+
+TEST_F(RestoreMigrationTest, ForcedAbortOfAFinishedMigrationIsRefused) {
+  take_backup();
+  ASSERT_TRUE(start_migration("gateway1"));
+  ASSERT_TRUE(finish_migration());
+  restore_backup();
+  EXPECT_FALSE(execute_request("migrate_volumes { names: 'v' action: ABORT force: true }"));
+}
+
+TEST_F(RestoreMigrationTest, FenceOfAGatewayThatHasReportedWaitsForNoOtherGateway) {
+  detach_volume("v");
+  take_backup();
+  ASSERT_TRUE(attach_volume("v"));
+  restore_backup();
+  get_gateway(0).crash(CrashKind::kKill);
+  get_gateway(1).crash(CrashKind::kKill);
+  world.run_for(10s);
+  EXPECT_TRUE(execute_request("fence_gateway { name: 'gateway1' }"));
+}
+
+TEST_F(RestoreMigrationTest, BackupDuringTheEvidenceCommit) {
+  take_backup_once([version = get_record().import_version()](const auto& record) {
+    return record.import_version() > version;
+  });
+  ASSERT_TRUE(start_migration("gateway1"));
+  volume = open_export("v", 1);
+  world.run_for(1s);
+  world.get_network().set_partitioned("gateway1", "manager0", true);
+  start_restore();
+  wait_for_merge();
+  ASSERT_TRUE(get_record().standby_gateway().empty());
+  ASSERT_TRUE(execute_request("fence_gateway { name: 'gateway1' }"));
+  EXPECT_FALSE(write_chunk(0, 2));
+}
+
+TEST_F(RestoreMigrationTest, BackupDuringThePreviousMigration) {
+  volume.reset();
+  ASSERT_TRUE(start_migration("gateway1"));
+  take_backup();
+  ASSERT_TRUE(finish_migration());
+  ASSERT_TRUE(start_migration("gateway0"));
+  const uint64_t lost_grant = get_record().grant() + 1;
+  get_gateway(0).crash(CrashKind::kKill);
+  // The nodes reach the new leader before the owner does.
+  world.get_network().set_partitioned("gateway1", "manager0", true);
+  start_restore();
+  wait_for_merge();
+  world.get_network().heal_partitions();
+  world.run_for(20s);
+  ASSERT_EQ(get_record().gateway(), "gateway1");
+  ASSERT_TRUE(execute_request("fence_gateway { name: 'gateway0' }"));
+  EXPECT_GT(get_record().grant(), lost_grant);
+}
+
+TEST_F(RestoreMigrationTest, BackupDuringTheEvidenceCommitOfAnAttach) {
+  detach_volume("v");
+  take_backup_once([version = get_record().import_version()](const auto& record) {
+    return record.import_version() > version;
+  });
+  for (NodeHost* node : list_nodes()) {
+    world.get_network().set_partitioned("gateway1", node->get_name(), true);
+  }
+  ASSERT_FALSE(execute_request("attach_volumes { names: 'v' gateway: 'gateway1' }"));
+  const uint64_t lost_grant = get_record().grant();
+  get_gateway(1).crash(CrashKind::kKill);
+  start_restore();
+  wait_for_merge();
+  ASSERT_TRUE(attach_volume("v"));
+  run_expected_failure([&] { EXPECT_GT(get_record().grant(), lost_grant); });
+}
+
+TEST_F(RestoreEvidenceTest, JointRevertsOfOverlappingVolumesBothSucceed) {
+  ASSERT_TRUE(execute_request(
+      "create_volumes { names: ['a', 'b', 'c'] size_bytes: 4194304 consistency_group: 'g' }"));
+  ASSERT_TRUE(execute_request("create_snapshots { consistency_group: 'g' snapshot: 's' }"));
+  for (NodeHost* node : list_nodes()) {
+    world.get_network().set_host_delay(node->get_name(), 30ms);
+  }
+  const auto results = std::make_shared<std::vector<std::string>>();
+  for (const char* other_name : {"a", "c"}) {
+    proto::AdminRequest request;
+    for (const char* volume_name : {"b", other_name}) {
+      proto::SnapshotName& name = *request.mutable_revert_volumes()->add_names();
+      name.set_volume(volume_name);
+      name.set_snapshot("s");
+    }
+    cluster.send_admin_request(request, [results](const auto& reply) {
+      results->push_back(reply ? "" : reply.error().message);
+    });
+    world.run_for(20ms);  // The manager refuses a request that a later one has overtaken.
+  }
+  ASSERT_TRUE(world.run_until([&] { return results->size() == 2; }, 60s));
+  EXPECT_THAT(*results, ElementsAre("", ""));
 }
 
 TEST_F(RestoreEvidenceTest, GrantOfALostAttachIsNotIssuedAgain) {
