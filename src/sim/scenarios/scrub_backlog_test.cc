@@ -22,6 +22,7 @@ TEST_F(ScrubBacklogTest, OnePassRepairsMoreBlocksThanTheRepairQueueHolds) {
   const Geometry geometry(cluster.get_scenario().device_size / kBlockSize);
   image.erase(image.lower_bound(geometry.first_slot), image.end());
   node.get_disk().restore_image(std::move(image));
+  world.get_network().set_host_delay(node.get_name(), 10ms);
   node.start();
   world.run_for(60s);
 
