@@ -35,6 +35,11 @@ it got before its registration. A code review found three more faults, which are
 - The manager reported that removal only to groups without a primary.
 
 `node remove --force` counts a member that waits only because it is a copy. Otherwise nothing could end that wait.
+At first it counted only the catalog's voters. An independent tester (a model) stopped a node, and killed a second one while
+the manager replaced the first. The copy was then a retired member whose vote the change needed, and the removal was refused for good.
+Now a retired copy counts too, if it votes in the last committed membership and every remaining member can vote. The second
+condition is conservative: no report shows whether a log holds a joint membership that needs an absent member.
+`status` names the waiting copy and the command.
 
 | Rejected | Because |
 | --- | --- |
@@ -62,7 +67,7 @@ These cases are open, although a protocol could cover them:
 
 ## Test
 
-`CopiedStoreTest` in `src/sim/scenarios`, `CopiedMemberTest` in `src/replication`, `tests/faults/test_copied_store.py` and `model/store_copy.pml`.
+`CopiedStoreTest` and `RetiredCopiedStoreTest` in `src/sim/scenarios`, `CopiedMemberTest` in `src/replication`, `tests/faults/test_copied_store.py` and `model/store_copy.pml`.
 `OriginalOfAnImageServesNoOlderData` is the expected failure.
 
 ## Cost

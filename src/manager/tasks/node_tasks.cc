@@ -1,5 +1,6 @@
 #include "manager/tasks/node_tasks.h"
 
+#include <iterator>
 #include <map>
 #include <numeric>
 #include <ranges>
@@ -107,6 +108,40 @@ bool may_lack_secured_writes(const ClusterState& state, const GroupEntry& group,
           std::ranges::any_of(group.record.retired(), is_unusable));
 }
 
+bool may_vote_after_removal(const MemberHealth& member) {
+  return member.report != nullptr &&
+         (member.report->is_verified || member.report->is_waiting_as_copy);
+}
+
+// The retired members that vote in the last committed membership, and wait as copies. Any other
+// retired member that can vote is reinstated. A joint membership that no report shows may need the
+// vote of any member, so the list is empty unless all that are not on `removed_node` may vote.
+std::vector<MemberHealth> list_retired_waiting_copies(const ClusterState& state,
+                                                      const GroupEntry& group,
+                                                      const GroupHealth& health,
+                                                      const NodeState& removed_node) {
+  const auto is_available = [&](const proto::MemberRecord& member) {
+    return member.node_id() == removed_node.record.id() ||
+           may_vote_after_removal(assess_member(state, group, member));
+  };
+  std::vector<MemberHealth> copies;
+  if (!std::ranges::all_of(group.record.voters(), is_available) ||
+      !std::ranges::all_of(group.record.retired(), is_available)) {
+    return copies;
+  }
+  for (const proto::MemberRecord& retired : group.record.retired()) {
+    const MemberHealth member = assess_member(state, group, retired);
+    // The voters of a final membership also vote in the joint one, which has the next version.
+    if (member.report != nullptr && member.report->is_waiting_as_copy &&
+        member.report->is_committed_voter &&
+        (member.report->membership_version + 1) / 2 >= health.membership_version / 2 &&
+        member.report->membership_version <= health.membership_version) {
+      copies.push_back(member);
+    }
+  }
+  return copies;
+}
+
 // A removed store can never return, so each of its groups must be able to recover without it.
 Result<> check_forced_removal(const ClusterState& state, const NodeState& node) {
   absl::btree_set<GroupId> group_ids = node.group_ids;
@@ -118,14 +153,15 @@ Result<> check_forced_removal(const ClusterState& state, const NodeState& node) 
     // committed one, to which a replacement does not belong.
     const auto is_current = [&](const MemberHealth& voter) {
       const MemberReport* report = voter.report;
-      return report != nullptr && (report->is_verified || report->is_waiting_as_copy) &&
+      return may_vote_after_removal(voter) &&
              (has_applied_voters(group.record, *report) ||
               (report->is_committed_voter &&
                (report->membership_version + 1) / 2 == (health.membership_version + 1) / 2));
     };
-    if (std::ranges::count_if(health.voters, is_current) < 2 ||
-        std::ranges::none_of(health.voters, [&](const MemberHealth& voter) {
-          return is_current(voter) && voter.report->is_complete;
+    std::vector<MemberHealth> survivors = list_retired_waiting_copies(state, group, health, node);
+    std::ranges::copy_if(health.voters, std::back_inserter(survivors), is_current);
+    if (survivors.size() < 2 || std::ranges::none_of(survivors, [](const MemberHealth& member) {
+          return member.report->is_complete;
         })) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "without node '{}', group {} of volume '{}' has fewer than two reachable "

@@ -13,7 +13,7 @@ class CopiedStoreTest : public ClusterFixture {
   static constexpr uint64_t kHostFileIdentity = 1;
   static constexpr uint64_t kOtherFileIdentity = 2;
 
-  CopiedStoreTest() : ClusterFixture(3) {}
+  explicit CopiedStoreTest(size_t node_count = 3) : ClusterFixture(node_count) {}
 
   void start_other_process(uint64_t file_identity = kOtherFileIdentity) {
     process.crash(CrashKind::kKill);
@@ -22,11 +22,11 @@ class CopiedStoreTest : public ClusterFixture {
     device.reset();
     process.restart();
     exit_error.reset();
-    process.set_identity({PeerRole::kNode, first.get_name()});
+    process.set_identity({PeerRole::kNode, copied_node_name});
     device = disk.open_device(process);
     node.emplace(process.get_runtime(), *device, scheduler.emplace(process),
-                 NodeOptions{.name = first.get_name(),
-                             .host = first.get_name(),
+                 NodeOptions{.name = copied_node_name,
+                             .host = copied_node_name,
                              .listen_address = "other:7100",
                              .manager_addresses = {manager.get_address()},
                              .ticket_keys = {kTicketKey},
@@ -90,11 +90,23 @@ class CopiedStoreTest : public ClusterFixture {
     }
     return "";
   }
+  Result<proto::AdminReply> force_node_removal(const NodeHost& host) {
+    return execute_request(
+        fmt::format("change_nodes {{ names: '{}' action: REMOVE force: true }}", host.get_name()));
+  }
+  void expect_cause_to_name_removal(const NodeHost& silent_voter) {
+    EXPECT_THAT(get_status().causes(),
+                testing::Contains(testing::AllOf(
+                    testing::HasSubstr(fmt::format("the copied store of {} waits for {}",
+                                                   copied_node_name, silent_voter.get_name())),
+                    testing::HasSubstr("`node remove --force"))));
+  }
 
   ManagerHost& manager = *cluster.get_managers()[0];
   NodeHost& first = *cluster.get_nodes()[0];
   NodeHost& current_voter = *cluster.get_nodes()[1];
   NodeHost& lagging_voter = *cluster.get_nodes()[2];
+  std::string copied_node_name = first.get_name();
   SimulatedProcess process{world, "other"};
   std::optional<Error> exit_error;
   SimulatedDisk disk{world, cluster.get_scenario().device_size};
@@ -143,8 +155,8 @@ TEST_F(CopiedStoreTest, CopyWaitsAcrossRestartsUntilTheSilentVoterIsRemoved) {
   start_other_process();
   start_write(0, 2);
   EXPECT_FALSE(wait_for_requests(30s));
-  const auto removal = execute_request(fmt::format(
-      "change_nodes {{ names: '{}' action: REMOVE force: true }}", lagging_voter.get_name()));
+  expect_cause_to_name_removal(lagging_voter);
+  const auto removal = force_node_removal(lagging_voter);
   EXPECT_TRUE(wait_for_requests()) << (removal ? "" : removal.error().message);
   EXPECT_TRUE(verify_volume());
 }
@@ -160,8 +172,7 @@ TEST_F(CopiedStoreTest, CopyLearnsOfARemovalWhileAPrimaryRuns) {
   start_other_process();
   world.run_for(5s);
   ASSERT_EQ(get_group().primary(), primary_name);
-  ASSERT_TRUE(execute_request(
-      fmt::format("change_nodes {{ names: '{}' action: REMOVE force: true }}", backup.get_name())));
+  ASSERT_TRUE(force_node_removal(backup));
   world.run_for(5s);
   EXPECT_EQ(get_status().health(), "degraded");
   EXPECT_TRUE(write_chunk(0, 3));
@@ -202,6 +213,67 @@ TEST_F(CopiedStoreTest, OutdatedCopyReplacesOnlyAnOriginalThatStaysAbsent) {
   EXPECT_EQ(get_registered_address(), "other:7100");
   EXPECT_TRUE(verify_volume());
 }
+
+// The catalog has retired the copied store's member, but that change cannot commit without its
+// vote. The parameters are the node count, and the index of the silent voter in list_voters().
+class RetiredCopiedStoreTest : public CopiedStoreTest,
+                               public testing::WithParamInterface<std::tuple<size_t, size_t>> {
+ protected:
+  RetiredCopiedStoreTest() : CopiedStoreTest(std::get<0>(GetParam())) {}
+
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(CopiedStoreTest::SetUp());
+    const std::vector<NodeHost*> voters = list_voters();
+    NodeHost& original = *voters[2];
+    copied_node_name = original.get_name();
+    silent_voter = voters[std::get<1>(GetParam())];
+    original.crash(CrashKind::kKill);
+    // The hanging disk keeps the change of membership from committing.
+    silent_voter->get_disk().set_hanging(true);
+    for (int attempt = 0; attempt < 500 && replacement == nullptr; ++attempt) {
+      world.run_for(10ms);
+      for (NodeHost* voter : list_voters()) {
+        replacement = std::ranges::count(voters, voter) == 0 ? voter : replacement;
+      }
+    }
+    ASSERT_NE(replacement, nullptr);
+    world.run_for(50ms);
+    silent_voter->crash(CrashKind::kPowerLoss);
+    world.run_for(2s);
+    disk.restore_image(original.get_disk().get_image());
+    start_other_process();
+    start_write(0, 2);
+    ASSERT_FALSE(wait_for_requests(30s));
+  }
+  void expect_recovery_after_removal() {
+    const auto removal = force_node_removal(*silent_voter);
+    ASSERT_TRUE(removal) << removal.error().message;
+    EXPECT_TRUE(wait_for_requests());
+    EXPECT_TRUE(verify_volume());
+  }
+
+  NodeHost* silent_voter = nullptr;
+  NodeHost* replacement = nullptr;
+};
+
+TEST_P(RetiredCopiedStoreTest, RemovalOfTheSilentVoterEndsTheWait) {
+  expect_cause_to_name_removal(*silent_voter);
+  expect_recovery_after_removal();
+}
+
+// The joint membership has no quorum without both the silent voter and the replacement.
+TEST_P(RetiredCopiedStoreTest, RemovalIsRefusedWhileTheReplacementIsDown) {
+  replacement->crash(CrashKind::kKill);
+  world.run_for(30s);
+  ASSERT_FALSE(force_node_removal(*silent_voter));
+  replacement->start();
+  world.run_for(30s);
+  expect_recovery_after_removal();
+}
+
+INSTANTIATE_TEST_SUITE_P(Clusters, RetiredCopiedStoreTest,
+                         testing::Combine(testing::Values<size_t>(4, 5),
+                                          testing::Values<size_t>(0, 1)));
 
 }  // namespace
 }  // namespace steadydisk::sim
