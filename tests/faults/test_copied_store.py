@@ -53,4 +53,5 @@ def test_original_of_a_cloned_node_serves_no_old_data(
     cluster.start_process("gateway-0")
 
     data = try_read(NbdClient(cluster, "disk"), BLOCK_BYTES)
-    assert data in (None, NEW_BLOCK if is_acknowledged else OLD_BLOCK)
+    # An unacknowledged write may commit when the original resumes.
+    assert data in ((None, NEW_BLOCK) if is_acknowledged else (None, OLD_BLOCK, NEW_BLOCK))
