@@ -203,8 +203,10 @@ class CreateVolumeTask final : public AdminTask {
       record_.set_snapshot_epoch(peers.front()->record.snapshot_epoch());
       record_.set_initial_snapshot_epoch(record_.snapshot_epoch());
     }
-    if (record_.has_origin()) {
-      add_rollback_evidence(state_, *state_.find_volume(record_.origin().volume_id()));
+    // Raising the version of an old record would hide the evidence that the groups have.
+    if (VolumeState* origin = state_.find_volume(record_.origin().volume_id());
+        origin != nullptr && is_record_confirmed(*origin)) {
+      add_rollback_evidence(state_, *origin);
     }
     state_.add_volume(record_, [&] { return context_.planner.plan_new_group().value(); });
     return {};

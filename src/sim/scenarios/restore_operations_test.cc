@@ -90,6 +90,34 @@ TEST_F(RestoreImportTest, ImportSinceTheBackupStaysUnfinishedUntilItIsAborted) {
   EXPECT_TRUE(verify_export("copy@a", 1));
 }
 
+TEST_F(RestoreImportTest, CloneOfTheSilentVolumeDoesNotHideItsImport) {
+  take_backup();
+  const proto::GroupInfo group = get_volume("copy").groups(0);
+  std::vector<NodeHost*> holders;
+  for (const auto& node : cluster.get_nodes()) {
+    if (std::ranges::count(group.nodes(), node->get_name()) > 0) {
+      holders.push_back(node.get());
+    }
+  }
+  EXPECT_FALSE(import_with_interruption([&] {
+    process.set_paused(true);
+    crash_nodes(holders);
+    start_restore();
+    wait_for_merge();
+    // One of them returns with an empty disk, so that a clone has three hosts.
+    holders.front()->get_disk().wipe();
+    holders.front()->start();
+    world.run_for(25s);
+    EXPECT_TRUE(execute_request(
+        "create_volumes { names: 'clone' origin { volume: 'copy' snapshot: 'a' } }"));
+    std::ranges::for_each(std::span(holders).subspan(1), &Host::start);
+    wait_for_merge();
+    world.run_for(10s);
+    EXPECT_EQ(get_volume("copy").state(), "importing");
+    process.set_paused(false);
+  }));
+}
+
 TEST_F(RestoreImportTest, AbortRestoresTheBaseIfTheBackupPrecedesTheFirstWrite) {
   take_backup_once_import_is_recorded();
   SimulatedProcess other_process(world, "other");
