@@ -186,7 +186,7 @@ class Simulation {
     std::set<GroupId> ids = list_groups_with_lost_source();
     ids.merge(std::set(tear_monitor_.get_groups_without_previous_data()));
     std::set<std::string> waiting_names;
-    if (ids.empty()) {
+    if (ids.empty() || scenario_.has_feature(Feature::kNoWaivers)) {
       return waiting_names;
     }
     const std::map<uint64_t, std::string> names = list_volume_names();
@@ -315,7 +315,8 @@ class Simulation {
   // A snapshot can keep a lost block, so the cluster may never be healthy again.
   Violation check_health_or_loss() {
     const Violation violation = check_health();
-    has_lost_blocks_ = violation && tear_monitor_.may_have_lost_blocks() && is_loss_only_cause();
+    has_lost_blocks_ = violation && tear_monitor_.may_have_lost_blocks() &&
+                       absl::StrContains(*violation, "have no intact copy") && is_loss_only_cause();
     return has_lost_blocks_ ? std::nullopt : violation;
   }
 

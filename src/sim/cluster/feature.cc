@@ -43,7 +43,8 @@ FeatureSet draw_features(Random& random, FeatureSet required_features) {
 }
 
 std::map<std::string, Feature> list_features_by_name() {
-  std::map<std::string, Feature> features{{"catalog_restores", Feature::kCatalogRestores}};
+  std::map<std::string, Feature> features{{"catalog_restores", Feature::kCatalogRestores},
+                                          {"no_waivers", Feature::kNoWaivers}};
   for (const FeatureDefinition& definition : kDefinitions) {
     features.emplace(definition.name, definition.feature);
   }

@@ -48,6 +48,9 @@ void RequestDelayer::send_request(const proto::AdminRequest& request,
 // A manager of version 1 has no catalog clock, and runs any request whenever it arrives. That is a
 // documented limit of the released program, which no client can repair.
 void RequestDelayer::drop_requests_to_old_managers() {
+  if (cluster_.get_scenario().has_feature(Feature::kNoWaivers)) {
+    return;
+  }
   for (const auto& manager : cluster_.get_managers()) {
     if (manager->get_installed_version() < 2) {
       cluster_.get_world().get_network().reset_connections(manager->get_name(),

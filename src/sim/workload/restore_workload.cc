@@ -301,12 +301,31 @@ void RestoreWorkload::delete_obsolete_objects() {
       // As in docs/disasters.md: without a quorum, the manager cannot rule out newer snapshots.
       if (const auto reply =
               execute_request(fmt::format("delete_volumes {{ names: '{}' }}", record.name()));
-          !reply && reply.error().message.find("too few copies") != std::string::npos) {
+          !reply && reply.error().message.find("too few copies") != std::string::npos &&
+          has_group_without_quorum(record.id())) {
         std::ignore = execute_request(
             fmt::format("delete_volumes {{ names: '{}' force: true }}", record.name()));
       }
     }
   }
+}
+
+// Reads the stores, so that a manager which overlooks a quorum does not excuse itself.
+bool RestoreWorkload::has_group_without_quorum(uint64_t volume_id) const {
+  for (const auto& stripe : list_records<proto::StripeRecord>("stripe")) {
+    for (const proto::GroupRecord& group : stripe.groups()) {
+      const auto stores_voter = [&](const std::unique_ptr<NodeHost>& node) {
+        const StoredReplica* replica = node->find_replica(group.id());
+        return replica != nullptr && std::ranges::count(group.voters(), replica->get_member_id(),
+                                                        &proto::MemberRecord::id) > 0;
+      };
+      if (stripe.volume_id() == volume_id &&
+          std::ranges::count_if(cluster_.get_nodes(), stores_voter) < 2) {
+        return true;
+      }
+    }
+  }
+  return false;
 }
 
 Violation RestoreWorkload::check_volumes_listed() {

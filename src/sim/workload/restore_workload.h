@@ -47,6 +47,8 @@ class RestoreWorkload {
   std::string get_volume_name(uint64_t id) const;
   // Empty if there is no such record.
   std::string get_snapshot_name(uint64_t id, SnapshotEpoch epoch) const;
+  // True if the nodes store fewer than two of the catalog's voters of one of the volume's groups.
+  bool has_group_without_quorum(uint64_t volume_id) const;
   Result<proto::AdminReply> execute_request(const std::string& text);
   // Repeats the request for a while, and reports a violation unless it succeeds.
   bool require_request(const std::string& text);
