@@ -1,0 +1,100 @@
+#include <gtest/gtest.h>
+
+#include "nbd/memory_directory.h"
+#include "nbd/scripted_client.h"
+#include "nbd/server.h"
+#include "simio/expected_failure.h"
+#include "simio/simulated_network.h"
+
+namespace steadydisk::nbd {
+namespace {
+
+constexpr uint32_t kMebibyte = 1 << 20;
+constexpr Request kWrite{.command = Command::kWrite, .offset = 0, .size = 512};
+
+// A client leaves its old connection open with an unanswered write. On another connection it
+// resends that write, and then writes newer data.
+class UndetectedResendTest : public testing::Test {
+ protected:
+  UndetectedResendTest() { disk.latency = 1ms; }
+
+  std::unique_ptr<ScriptedClient> open_client() {
+    auto client = std::make_unique<ScriptedClient>(hypervisor, server->get_address());
+    client->start_handshake();
+    EXPECT_TRUE(client->open_export("disk"));
+    return client;
+  }
+  // Sends `count` requests, which do not overlap kWrite, and then the old write.
+  void send_old_write_behind(Command command, int count, uint32_t size = 512) {
+    for (int index = 0; index < count; ++index) {
+      old_client->send_request({.command = command, .offset = kMebibyte, .size = size});
+    }
+    old_client->send_request(kWrite, 'o');
+    world.run_for(1ms);
+  }
+  static void resend_and_overwrite(ScriptedClient& client) {
+    EXPECT_EQ(client.execute_request(kWrite, 'o').status, Status::kOk);
+    EXPECT_EQ(client.execute_request(kWrite, 'n').status, Status::kOk);
+  }
+  bool has_newer_data() {
+    world.run_for(60s);
+    return disk.bytes[0] == std::byte{'n'};
+  }
+  void expect_newer_data() {
+    const bool is_newer = has_newer_data();
+    run_expected_failure([&] { EXPECT_TRUE(is_newer); });
+  }
+
+  SimulatedWorld world;
+  SimulatedProcess gateway{world, "gateway"};
+  SimulatedProcess hypervisor{world, "hypervisor"};
+  MemoryDirectory directory{gateway, size_t{2} * kMebibyte};
+  MemoryDirectory::State& disk = directory.get_state();
+  std::unique_ptr<NbdServer> server =
+      NbdServer::start_server(gateway, gateway, directory, "unix:nbd",
+                              {.max_connection_request_count = 1})
+          .value();
+  std::unique_ptr<ScriptedClient> old_client = open_client();
+};
+
+TEST_F(UndetectedResendTest, OldWriteIsBehindFewRequests) {
+  send_old_write_behind(Command::kWrite, 100);
+  resend_and_overwrite(*open_client());
+  EXPECT_TRUE(has_newer_data());
+}
+
+TEST_F(UndetectedResendTest, ResendUsesAConnectionThatWasAlreadyOpen) {
+  const auto client = open_client();
+  send_old_write_behind(Command::kWrite, 100);
+  resend_and_overwrite(*client);
+  expect_newer_data();
+}
+
+TEST_F(UndetectedResendTest, NothingOfTheOldWriteHasArrived) {
+  ASSERT_EQ(old_client->execute_request(kWrite, 'a').status, Status::kOk);
+  resend_and_overwrite(*open_client());
+  old_client->send_request(kWrite, 'o');  // A proxy has delayed all of it.
+  expect_newer_data();
+}
+
+TEST_F(UndetectedResendTest, OldWriteIsBehindManyRequests) {
+  send_old_write_behind(Command::kWrite, 1500);
+  resend_and_overwrite(*open_client());
+  expect_newer_data();
+}
+
+TEST_F(UndetectedResendTest, OldWriteIsBehindManyBytes) {
+  disk.latency = 100ms;
+  send_old_write_behind(Command::kWrite, 32, kMebibyte);
+  resend_and_overwrite(*open_client());
+  expect_newer_data();
+}
+
+TEST_F(UndetectedResendTest, OldConnectionHasOnlyRead) {
+  send_old_write_behind(Command::kRead, 100);
+  resend_and_overwrite(*open_client());
+  expect_newer_data();
+}
+
+}  // namespace
+}  // namespace steadydisk::nbd

@@ -1,0 +1,207 @@
+// The waits that README.md and "Limits of recovery" in docs/guarantees.md list. Each test then ends
+// its wait as documented, which shows that nothing else has stalled the request.
+
+#include "sim/scenarios/cluster_fixture.h"
+#include "simio/expected_failure.h"
+#include "store/test_corruption.h"
+
+namespace steadydisk::sim {
+namespace {
+
+class RecoveryWaitTest : public ClusterFixture {
+ protected:
+  explicit RecoveryWaitTest(size_t node_count = 4) : ClusterFixture(node_count) {}
+
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(ClusterFixture::SetUp());
+    voters = list_voters();
+    for (const auto& node : cluster.get_nodes()) {
+      spare = node->get_name() == get_group().spare() ? node.get() : spare;
+    }
+  }
+  void power_off_site() {
+    volume.reset();
+    for (Host* host : cluster.get_hosts()) {
+      host->crash(CrashKind::kPowerLoss);
+    }
+  }
+  void start_site(const std::vector<Host*>& silent_hosts) {
+    for (Host* host : cluster.get_hosts()) {
+      if (std::ranges::count(silent_hosts, host) == 0) {
+        host->start();
+      }
+    }
+    volume = open_export("v");
+  }
+  // The read of `chunk` should not need `awaited_host`.
+  void expect_read_without(Host& awaited_host, uint32_t chunk = 1) {
+    start_read(*volume, chunk, acknowledged_seeds[chunk]);
+    wait_for_requests(60s);
+    run_expected_failure([&] { EXPECT_EQ(pending_count, 0); });
+    awaited_host.start();
+    EXPECT_TRUE(wait_for_requests());
+  }
+
+  ManagerHost& manager = *cluster.get_managers().front();
+  std::vector<NodeHost*> voters;  // The primary first.
+  NodeHost* spare = nullptr;
+};
+
+TEST_F(RecoveryWaitTest, VoterRestartsWithoutAManagerAndAnotherVoter) {
+  for (Host* host : std::array<Host*, 3>{&manager, voters[2], voters[1]}) {
+    host->crash(CrashKind::kKill);
+  }
+  voters[1]->start();
+  expect_read_without(manager);
+}
+
+TEST_F(RecoveryWaitTest, VotersRestartWithoutAManagerAndTheSpare) {
+  ASSERT_NE(spare, nullptr);
+  power_off_site();
+  start_site({&manager, spare});
+  expect_read_without(*spare);
+}
+
+TEST_F(RecoveryWaitTest, VotersRestartWithoutTheThirdVoterAndTheSpare) {
+  ASSERT_NE(spare, nullptr);
+  power_off_site();
+  start_site({voters[0], spare});
+  expect_read_without(*spare);
+}
+
+TEST_F(RecoveryWaitTest, VotersRestartWithoutTheThirdVoterAndWithAnEmptySpare) {
+  ASSERT_NE(spare, nullptr);
+  power_off_site();
+  spare->get_disk().wipe();
+  start_site({voters[0]});
+  expect_read_without(*voters[0]);
+}
+
+// "v" and "peer" form a consistency group, and "peer" is detached while their gateway is down.
+class DetachedPeerTest : public RecoveryWaitTest {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(RecoveryWaitTest::SetUp());
+    for (const char* request :
+         {"create_volumes { names: 'peer' size_bytes: 4194304 }",
+          "set_consistency_group { names: 'v' names: 'peer' consistency_group: 'group' }",
+          "attach_volumes { names: 'peer' gateway: 'gateway0' }"}) {
+      ASSERT_NO_FATAL_FAILURE(require_success(request));
+    }
+    volume.reset();
+    get_gateway(0).crash(CrashKind::kKill);
+    require_success("detach_volumes { names: 'peer' force: true }");
+  }
+  void require_success(const char* request) {
+    const Result<proto::AdminReply> reply = execute_request(request);
+    ASSERT_TRUE(reply) << request << ": " << reply.error().message;
+    world.run_for(2s);
+  }
+  void restart_gateway_without_manager() {
+    manager.crash(CrashKind::kKill);
+    start_site({&manager});
+  }
+};
+
+TEST_F(DetachedPeerTest, GatewayRestartsWithoutAManager) {
+  restart_gateway_without_manager();
+  EXPECT_TRUE(verify_volume());
+}
+
+TEST_F(DetachedPeerTest, GatewayRestartsWithoutAManagerAfterThePeersDeletion) {
+  ASSERT_NO_FATAL_FAILURE(require_success("delete_volumes { names: 'peer' }"));
+  restart_gateway_without_manager();
+  expect_read_without(manager);
+}
+
+TEST_F(DetachedPeerTest, GatewayRestartsWithoutAManagerAfterThePeersSnapshot) {
+  // Within the group, the snapshot would raise the epoch of "v" too.
+  ASSERT_NO_FATAL_FAILURE(require_success("set_consistency_group { names: 'peer' }"));
+  ASSERT_NO_FATAL_FAILURE(
+      require_success("create_snapshots { names { volume: 'peer' snapshot: 's' } }"));
+  restart_gateway_without_manager();
+  expect_read_without(manager);
+}
+
+// Only voters[1] has stored an unanswered write to chunk 0, and that copy is corrupt after a power
+// loss of all hosts.
+class CorruptWriteWaitTest : public RecoveryWaitTest {
+ protected:
+  CorruptWriteWaitTest() : RecoveryWaitTest(3) {}
+
+  void corrupt_unanswered_write() {
+    const SimulatedDisk::Image primary_image = voters[0]->get_disk().get_image();
+    voters[0]->get_disk().set_hanging(true);
+    voters[2]->crash(CrashKind::kPowerLoss);
+    volume->write(0, make_chunk(0, 2), [](const Result<>&) { ADD_FAILURE(); });
+    world.run_for(2ms);
+    power_off_site();
+    voters[0]->get_disk().restore_image(primary_image);
+    voters[0]->get_disk().set_hanging(false);
+    ASSERT_EQ(corrupt_test_data(voters[1]->get_disk(), /*block=*/0, /*seed=*/2), 1);
+  }
+};
+
+TEST_F(CorruptWriteWaitTest, BlocksOfTheWriteAreReadWithoutTheSilentVoter) {
+  ASSERT_NO_FATAL_FAILURE(corrupt_unanswered_write());
+  start_site({voters[0]});
+  ASSERT_TRUE(write_chunk(1, 3));
+  expect_read_without(*voters[0], /*chunk=*/0);
+}
+
+TEST_F(CorruptWriteWaitTest, OtherBlocksAreReadWithoutAManager) {
+  ASSERT_NO_FATAL_FAILURE(corrupt_unanswered_write());
+  start_site({&manager});
+  expect_read_without(manager);
+}
+
+TEST_F(CorruptWriteWaitTest, OtherBlocksAreReadAfterTwoCorruptWritesToOneBlock) {
+  voters[2]->crash(CrashKind::kPowerLoss);
+  ASSERT_TRUE(write_chunk(0, 3));
+  ASSERT_NO_FATAL_FAILURE(corrupt_unanswered_write());
+  ASSERT_EQ(corrupt_test_data(voters[1]->get_disk(), /*block=*/0, /*seed=*/3), 1);
+  start_site({voters[0]});
+  expect_read_without(*voters[0]);
+}
+
+TEST_F(CorruptWriteWaitTest, SavedBlocksAreReadAfterTheLossOfAVotersDisk) {
+  ASSERT_NO_FATAL_FAILURE(corrupt_unanswered_write());
+  voters[0]->get_disk().wipe();
+  start_site({});
+  ASSERT_TRUE(write_chunk(1, 3));
+  start_read(*volume, 0, /*seed=*/1);
+  const bool has_succeeded = wait_for_requests();
+  EXPECT_EQ(pending_count, 0);
+  run_expected_failure([&] { EXPECT_TRUE(has_succeeded); });
+}
+
+class UnfinalizedCorruptWriteWaitTest : public CorruptWriteWaitTest {
+ protected:
+  void SetUp() override {
+    install_on_all_hosts(kOldestVersion);
+    ASSERT_NO_FATAL_FAILURE(CorruptWriteWaitTest::SetUp());
+    volume.reset();
+    install_on_all_hosts(kNewestVersion);
+    volume = open_export("v");
+    ASSERT_TRUE(write_chunk(1, 1));
+    ASSERT_EQ(wait_until_healthy(), std::nullopt);
+    ASSERT_EQ(get_status().upgrade().cluster_version(), kOldestVersion);
+    voters = list_voters();
+  }
+  void install_on_all_hosts(FormatVersion version) {
+    for (Host* host : cluster.get_hosts()) {
+      host->crash(CrashKind::kKill);
+      host->install_version(version);
+      host->start();
+    }
+  }
+};
+
+TEST_F(UnfinalizedCorruptWriteWaitTest, OtherBlocksAreReadWithoutTheSilentVoter) {
+  ASSERT_NO_FATAL_FAILURE(corrupt_unanswered_write());
+  start_site({voters[0]});
+  expect_read_without(*voters[0]);
+}
+
+}  // namespace
+}  // namespace steadydisk::sim

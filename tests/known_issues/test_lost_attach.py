@@ -1,0 +1,46 @@
+"""An etcd restore that loses an attachment."""
+
+import contextlib
+import subprocess
+
+import nbd
+
+from known_issues.expectations import STALL_SECONDS, expect_true, fails_always
+from known_issues.steps import EXTENT_BYTES, NEW_BLOCK, OLD_BLOCK
+from support.catalog_backup import back_up_catalog, restore_catalog
+from support.cluster import BINARY, RELEASE_0_2_0_BINARY, wait_until
+from support.nbd_client import NbdClient
+from support.process_cluster import ProcessCluster
+
+
+@fails_always
+def test_fence_covers_a_lost_attach_of_an_older_manager(process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.binaries["manager-0"] = RELEASE_0_2_0_BINARY
+    cluster.start_cluster(nodes=3, gateways=2)
+    cluster.create_attached_volume("database", EXTENT_BYTES)
+    cluster.write_export("database", OLD_BLOCK)
+    cluster.run_command("volume", "detach", "database")
+    backup_path = back_up_catalog(cluster)
+    # The gateway saves its grant, and no node receives its fence.
+    cluster.kill_processes(*cluster.list_names("node"))
+    state_path = cluster.directory / "gateway-1/gateway.state"
+    with subprocess.Popen([BINARY, "--config", cluster.config_path, "volume", "attach", "database",
+                           "--gateway", "gateway-1"]) as command:
+        wait_until(lambda: b"database" in state_path.read_bytes(), "the grant is saved")
+        cluster.kill_processes("gateway-1", "manager-0")
+        command.kill()
+    cluster.binaries["manager-0"] = BINARY
+    restore_catalog(cluster, backup_path)
+    for name in cluster.list_names("node"):
+        cluster.start_process(name)
+    cluster.wait_until_joined()
+    wait_until(lambda: cluster.run_command("gateway", "fence", "gateway-1",
+                                           check=False).returncode == 0, "the gateway is fenced")
+    cluster.kill_processes("manager-0")
+    cluster.start_process("gateway-1")
+    client = NbdClient(cluster, "database", "gateway-1")
+
+    with contextlib.suppress(nbd.Error, TimeoutError):
+        client.write_range(NEW_BLOCK, 0, STALL_SECONDS)
+        expect_true(False, "the fenced gateway has written")
