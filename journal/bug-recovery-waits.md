@@ -46,10 +46,3 @@ the wait, and otherwise the salvage.
 
 **Tests.** `MissingHoldersTest` fails without that. `test_recovery_waits.py` ends the first wait with a manager, and the fifth with a salvage.
 `UnreadableCopiesTest` ends the third, and `test_current_disks_are_salvaged_after_old_images_have_run` the sixth.
-
-## Not fixed: a vacant voter that was never created
-
-A full cluster evicts a rebuilt copy in favor of the failed node's former member. If that node failed before it had created the member,
-it returns without one, and has no space for a new copy. After a second failure one copy is left, and the group waits for that second node,
-as `status` says. An empty voter could keep the group writable, but the manager creates a member only in the node start for which it was
-planned, because an old disk could have lost one that has voted. `VacantVoterTest` remains an expected failure.

@@ -1,5 +1,4 @@
 #include "manager/manager_fixture.h"
-#include "simio/expected_failure.h"
 
 namespace steadydisk {
 namespace {
@@ -58,8 +57,18 @@ TEST_F(VacantVoterTest, ReturnedNodeVotesAlsoIfItNeverCreatedItsMember) {
   hosts_[3].store.replicas.clear();  // The creation is not durable when the node fails.
   ASSERT_NO_FATAL_FAILURE(kill_node_3_and_evict_its_successor());
   ASSERT_NO_FATAL_FAILURE(restart_node_3_and_kill_node_1());
-  const proto::ClusterStatus status = get_status();
-  run_expected_failure([&] { EXPECT_EQ(status.unavailable_group_count(), 0); });
+  EXPECT_EQ(get_status().unavailable_group_count(), 0);
+}
+
+// A copy above the write limit would stop the writes of all groups on that node.
+TEST_F(VacantVoterTest, ReturnedNodeGetsNoNewCopyThatWouldFillIt) {
+  hosts_[3].store.replicas.clear();
+  ASSERT_NO_FATAL_FAILURE(kill_node_3_and_evict_its_successor());
+  hosts_[3].store.capacity_bytes = FakeStore().capacity_bytes / 1000 * 995;
+  start_node(3);
+  world_.run_for(60s);
+  EXPECT_TRUE(hosts_[3].store.replicas.empty());
+  EXPECT_EQ(get_status().degraded_group_count(), 1);
 }
 
 }  // namespace

@@ -184,7 +184,7 @@ std::optional<proto::GroupRecord> MembershipPlanner::plan_repair(const GroupEntr
       continue;
     }
     // A member on a late node would be replaced at once, so two late nodes would alternate.
-    if (const NodeId node_id = placement_.choose_node(make_placement_request(group, health, index));
+    if (const NodeId node_id = choose_successor_node(group, health, index);
         node_id != 0 && (voter.is_gone() || !state_.get_node(node_id).is_late)) {
       return swap_voter(group, index, mark_successor(group.voters(index), make_new_member(node_id)),
                         returnable_id);
@@ -213,6 +213,19 @@ std::optional<proto::GroupRecord> MembershipPlanner::plan_repair(const GroupEntr
   }
   return count_colocated_voters(state_, group) > 0 ? plan_host_separation(entry, health)
                                                    : plan_move_resumption(entry, health);
+}
+
+// A vacancy's node can return without the member, if it failed before creating it. That member
+// would have filled the margin of a rebuild, so its successor on the same node may too.
+NodeId MembershipPlanner::choose_successor_node(const proto::GroupRecord& group,
+                                                const GroupHealth& health, int voter_index) {
+  PlacementRequest request = make_placement_request(group, health, voter_index);
+  const proto::MemberRecord& voter = group.voters(voter_index);
+  if (const NodeId node_id = placement_.choose_node(request); node_id != 0 || !voter.is_vacant()) {
+    return node_id;
+  }
+  request.may_use_margin = true;
+  return placement_.is_eligible(state_.get_node(voter.node_id()), request) ? voter.node_id() : 0;
 }
 
 // The voter is retired like the original of a move, so the group keeps its copy until the successor

@@ -51,6 +51,9 @@ class MembershipPlanner {
   const Placement& get_placement() const { return placement_; }
 
  private:
+  // Zero if no node can take the position of the voter at `voter_index`.
+  NodeId choose_successor_node(const proto::GroupRecord& group, const GroupHealth& health,
+                               int voter_index);
   proto::MemberRecord make_new_member(NodeId node_id);
   void replace_spare(proto::GroupRecord& group, NodeId node_id);
   std::optional<proto::GroupRecord> plan_host_separation(const GroupEntry& entry,

@@ -93,7 +93,8 @@ bool has_capacity_for_copy(const NodeState& node, const PlacementRequest& reques
   }
   return !statistics.is_full() &&
          count_free_copies(node, metadata_bytes, kMaxAccountFractionForRebuild) > 0 &&
-         (request.copy_bytes == 0 || final_bytes + margin_bytes <= statistics.write_limit_bytes());
+         (request.copy_bytes == 0 || final_bytes + (request.may_use_margin ? 0 : margin_bytes) <=
+                                         statistics.write_limit_bytes());
 }
 
 }  // namespace
