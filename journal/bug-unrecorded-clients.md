@@ -21,6 +21,7 @@ commands also took exports from live clients, and 32,768 records refused every T
 A third tester found two needless refusals. A client that had reconnected and closed became a user again at the next restart,
 which is fixed. And a process outside the PID namespace has no start time, so a lost state file refuses every new one until a reboot.
 Comparing its pidfd's inode with the gateway's failed: the numbers do not rise with time on Linux 7.3, and the system test admitted a former client.
+[bug-unsaved-client.md](bug-unsaved-client.md) has the fix.
 
 **What cannot be fixed.** NBD gives a server only the export's name and the peer's address. In each pair below, the
 gateway and the manager receive the same input and have the same stored state. Yet the last client must be refused in
@@ -30,11 +31,14 @@ the first execution, and admitted in the second, which is ordinary use.
   ends, and then a new process.
 - A TCP client is paused, a second one at its address writes and sends `DISC`, and the first wakes after a new attach.
   Or: the first reconnects, writes, sends `DISC`, and is started again after the attach.
-- A client connects while no manager runs and no save succeeds, and the gateway crashes. Or: it connects for the first
-  time after the next attach. Refusing the unrecordable client would close this, but a gateway must serve without a manager and
-  on a full file system.
+  The same holds for two clients in one process.
 
 Only a name that is unique to each attachment separates them, and that breaks every `export=NAME`.
+
+A fourth tester's load generator met the other side of this. Its one process was connected at a gateway's crash, closed its client
+without another write, and was refused after a forced detach, a revert and an attach. To the gateway that process is an idle QEMU,
+which reconnects only for its next request, or one with a second, read-only node. So the refusal stays. A real power loss ends the
+process, and its record with the boot id.
 
 **Test.** `ClientRecoveryTest`, `ClientCopyTest`, `EndedClientLimitTest`, the last nine of `FormerClientTest`, and
 `tests/e2e/test_reconnecting_clients.py`.

@@ -108,7 +108,8 @@ void AdminClient::send_or_refuse(PendingRequest& pending, const proto::CatalogCl
              (request.attach_volumes().forget_clients() ||
               request.migrate_volumes().forget_clients())) {
     refuse_request(ErrorCode::kUnsupportedVersion,
-                   "--forget-clients needs a leading manager of release 0.2.1 or later");
+                   "--forget-clients needs a leading manager of release 0.2.1 or later; omit it, "
+                   "and then run `gateway forget-clients` on the gateway's machine");
   } else if (pending.was_sent && is_destructive(request) &&
              (clock == nullptr || pending.order_epoch != clock->order_epoch())) {
     refuse_request(ErrorCode::kUnavailable,

@@ -2,6 +2,7 @@
 
 #include "cli/command.h"
 #include "cli/output.h"
+#include "cluster/socket_probe.h"
 
 namespace steadydisk {
 namespace {
@@ -12,6 +13,7 @@ struct HandoverArguments {
   std::vector<std::string> names;
   std::string name;
   std::string gateway;
+  std::string socket_path;
   bool is_aborted = false;
   bool is_forced = false;
   bool forgets_clients = false;
@@ -55,6 +57,14 @@ Result<> run_fence(const CommandContext& context, const HandoverArguments& argum
   });
 }
 
+Result<> run_forget_clients(const CommandContext& context, const HandoverArguments& arguments) {
+  return forget_nbd_clients(arguments.socket_path, arguments.name).map([&] {
+    if (context.is_json) {
+      print_json({{"forgotten", arguments.name}});
+    }
+  });
+}
+
 }  // namespace
 
 void add_handover_commands(CLI::App& volume_group, CLI::App& gateway_group,
@@ -65,7 +75,15 @@ void add_handover_commands(CLI::App& volume_group, CLI::App& gateway_group,
       "migrate", "Prepare a live migration", run_migrate);
   CLI::App& fence = context.bind_command_group(gateway_group, arguments)(
       "fence", "Take every volume from a gateway by force", run_fence);
+  CLI::App& forget = context.bind_command_group(gateway_group, arguments)(
+      "forget-clients", "Confirm that an export's former clients have ended, without a manager",
+      run_forget_clients);
 
+  forget.footer("");
+  forget.add_option("NAME", arguments->name, "VOLUME or VOLUME@SNAPSHOT")->required();
+  forget.add_option("--socket", arguments->socket_path, "The gateway's NBD socket")
+      ->type_name("PATH")
+      ->required();
   migrate.add_option("NAME", arguments->names)->required()->check(name_validator);
   fence.add_option("NAME", arguments->name)->required()->check(name_validator);
   CLI::App& action = *migrate.add_option_group("Action")->require_option(1);

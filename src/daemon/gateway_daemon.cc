@@ -125,6 +125,9 @@ Result<> GatewayDaemon::run_daemon() {
   gateway.socket_path = std::filesystem::absolute(nbd_socket);
   const Runtime runtime = (*process)->get_runtime();
   AtomicStateFile state_file((*process)->get_loop(), data_directory / "gateway.state");
+  AtomicStateFile client_file((*process)->get_loop(), gateway.socket_path + ".clients",
+                              /*is_volatile=*/true);
+  gateway.client_file = &client_file;
   const auto service =
       start_gateway(runtime, state_file, gateway, (*process)->make_fatal_error_handler());
   nbd::StartTlsNetwork start_tls_network((*process)->get_transport());

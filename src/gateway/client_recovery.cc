@@ -34,11 +34,25 @@ void erase_clients(proto::ExportClients& copy,
 }  // namespace
 
 void ClientRecovery::load_state(const proto::GatewayState& state, ClientLedger& ledger) {
-  file_sequence_ = state.clients().sequence();
+  set_loaded_file(state);
   if (!state.has_clients()) {
     presumed_ = presume_clients(state);
   }
   load_copy(presumed_ ? *presumed_ : state.clients(), ledger);
+}
+
+void ClientRecovery::load_client_file(const proto::GatewayState& state, ClientLedger& ledger) {
+  has_client_file_ = true;
+  if (state.clients().sequence() > file_sequence_) {
+    load_own_copy(state.clients(), ledger);
+    set_loaded_file(state);
+  }
+}
+
+void ClientRecovery::set_loaded_file(const proto::GatewayState& state) {
+  file_sequence_ = state.clients().sequence();
+  min_unmerged_sequence_ =
+      state.min_unmerged_sequence() != 0 ? state.min_unmerged_sequence() : file_sequence_ + 1;
 }
 
 void ClientRecovery::load_manager_copy(const proto::GatewayRegistered& registered,
@@ -46,12 +60,15 @@ void ClientRecovery::load_manager_copy(const proto::GatewayRegistered& registere
   if (!std::exchange(accepts_manager_copy_, false)) {
     return;
   }
-  if (registered.clients().sequence() > file_sequence_) {
+  if (registered.clients().sequence() >= min_unmerged_sequence_) {
     load_own_copy(registered.clients(), ledger);
   }
   // That may be a predecessor with another name, or a gateway in another container.
   if (registered.neighbor_clients().sequence() > file_sequence_) {
     load_copy(registered.neighbor_clients(), ledger);
+  }
+  if (has_client_file_ && !registered.clients().is_outdated()) {
+    return;
   }
   // A client of an earlier process of this gateway has started before this one.
   proto::ExportClients unreported;
@@ -77,9 +94,18 @@ void ClientRecovery::load_own_copy(proto::ExportClients copy, ClientLedger& ledg
   load_copy(std::move(copy), ledger);
 }
 
+uint64_t ClientRecovery::get_sequence() const {
+  return change_count_ == 0 ? 0 : change_count_ << kTagBits | process_tag_;
+}
+
+void ClientRecovery::fill_state(const ClientLedger& ledger, proto::GatewayState& state) const {
+  *state.mutable_clients() = make_copy(ledger);
+  state.set_min_unmerged_sequence(accepts_manager_copy_ ? min_unmerged_sequence_ : 0);
+}
+
 proto::ExportClients ClientRecovery::make_copy(const ClientLedger& ledger) const {
   proto::ExportClients copy;
-  copy.set_sequence(change_count_ == 0 ? 0 : change_count_ << kTagBits | process_tag_);
+  copy.set_sequence(get_sequence());
   copy.set_boot_id(options_.boot_id);
   copy.set_socket_path(options_.socket_path);
   copy.set_process_namespace_id(options_.process_namespace_id);

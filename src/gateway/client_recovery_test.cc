@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "simio/expected_failure.h"
-
 namespace steadydisk {
 namespace {
 
@@ -76,10 +74,38 @@ TEST_F(ClientRecoveryTest, OnlyAnUnreportedTcpClientSurvivesAReboot) {
 }
 
 TEST_F(ClientRecoveryTest, LostStateFileAdmitsANewProcessOutsideTheNamespace) {
+  proto::GatewayState client_file;
+  client_file.mutable_clients()->set_sequence(5);
+  (*client_file.mutable_clients()->add_clients() = make_client(0, 0, 6)).set_has_export_ended(true);
+  recovery.load_client_file(client_file, ledger);
   proto::GatewayRegistered registered;
   (*registered.add_unreported_clients() = make_client(0, 0)).set_has_export_ended(true);
   recovery.load_manager_copy(registered, ledger);
-  run_expected_failure([&] { EXPECT_TRUE(can_connect(make_client(0, 0, 7))); });
+  EXPECT_FALSE(can_connect(make_client(0, 0, 6)));
+  EXPECT_TRUE(can_connect(make_client(0, 0, 7)));
+}
+
+TEST_F(ClientRecoveryTest, LossOfBothFilesRefusesEveryProcessOutsideTheNamespace) {
+  proto::GatewayRegistered registered;
+  (*registered.add_unreported_clients() = make_client(0, 0)).set_has_export_ended(true);
+  recovery.load_manager_copy(registered, ledger);
+  EXPECT_FALSE(can_connect(make_client(0, 0, 7)));
+}
+
+TEST_F(ClientRecoveryTest, ProcessThatReachesNoManagerDoesNotOutdateTheManagersCopy) {
+  ClientRecovery predecessor(options, /*process_tag=*/1);
+  ClientLedger predecessor_ledger([&] { predecessor.record_change(); });
+  proto::GatewayState state;
+  state.mutable_clients()->set_sequence(5);
+  predecessor.load_state(state, predecessor_ledger);
+  predecessor.fill_state(predecessor_ledger, state);
+
+  recovery.load_state(state, ledger);
+  proto::GatewayRegistered registered;
+  registered.mutable_clients()->set_sequence(6);
+  (*registered.mutable_clients()->add_clients() = make_client(0, 0, 6)).set_has_export_ended(true);
+  recovery.load_manager_copy(registered, ledger);
+  EXPECT_FALSE(can_connect(make_client(0, 0, 6)));
 }
 
 TEST_F(ClientRecoveryTest, CopyOfAnotherGatewayRemovesNoRecord) {

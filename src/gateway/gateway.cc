@@ -12,6 +12,7 @@
 #include "discovery/discovery_link.h"
 #include "discovery/identity_announcer.h"
 #include "discovery/identity_check.h"
+#include "gateway/client_file.h"
 #include "gateway/client_recovery.h"
 #include "gateway/export/export_table.h"
 #include "gateway/export/gateway_state.pb.h"
@@ -85,6 +86,7 @@ class ManagedGateway final : public Gateway {
       *update.mutable_volumes() = state->volumes();
       exports_->apply_update(update);
       client_recovery_.load_state(*state, exports_->get_clients());
+      load_client_file();
       StateFile::Parts saved_parts;
       exports_->set_saved_grants(exports_->append_assignments(saved_parts));
     }
@@ -103,6 +105,10 @@ class ManagedGateway final : public Gateway {
     return exports_ ? exports_->open_volume(name)
                     : make_error(ErrorCode::kNotFound,
                                  "cannot open {}: no manager has answered yet", name);
+  }
+  Result<> forget_clients(const std::string& name) override {
+    return open_volume(name).map(
+        [&](const auto&) { exports_->get_clients().forget_ended_clients(name); });
   }
   proto::GatewayStatistics get_statistics() const override { return metrics_.get_statistics(); }
 
@@ -127,8 +133,39 @@ class ManagedGateway final : public Gateway {
       mark_state_changed();
     });
     exports_->get_clients().get_start_time = options_.get_start_time;
+    exports_->get_clients().get_sequence = [this] { return client_recovery_.get_sequence(); };
     version_subscription_ = runtime_.versions.subscribe_to_rise([this] { mark_state_changed(); });
     mark_state_changed();
+  }
+
+  // All that the ClientFile has, and the start of the state file.
+  proto::GatewayState make_client_state() const {
+    proto::GatewayState state;
+    state.set_name(options_.name);
+    state.set_cluster_id(cluster_id_);
+    client_recovery_.fill_state(exports_->get_clients(), state);
+    return state;
+  }
+
+  void load_client_file() {
+    if (const auto state = client_file_.load_state(make_client_state())) {
+      client_recovery_.load_client_file(*state, exports_->get_clients());
+    } else if (options_.client_file != nullptr) {
+      client_recovery_
+          .record_change();  // Creates the file. An empty one shows that no client exists.
+    }
+  }
+
+  // A client is answered only once a successor of this process would know it.
+  void advance_client_saves() {
+    if (client_file_.is_save_due(client_recovery_.get_sequence())) {
+      client_file_.save_state(make_client_state());
+    }
+    // A manager of an earlier release stores no copy, and a full file system must not stop clients.
+    exports_->get_clients().set_saved_sequences(client_file_.get_saved_sequences(
+        state_file_client_sequence_, is_registered_ && !does_manager_store_clients_ && has_manager()
+                                         ? client_recovery_.get_sequence()
+                                         : catalog_client_sequence_));
   }
 
   void send_registration() {
@@ -183,6 +220,9 @@ class ManagedGateway final : public Gateway {
     } else if (message.has_release_request()) {
       release_requests_[message.release_request().volume_id()] = message.release_request();
       schedule_advance();
+    } else if (message.has_saved_client_sequence()) {
+      catalog_client_sequence_ = message.saved_client_sequence();
+      schedule_advance();
     }
   }
 
@@ -220,13 +260,15 @@ class ManagedGateway final : public Gateway {
     const ClusterId cluster_id = registered.cluster_id();
     if (!exports_) {
       join_cluster(cluster_id);
+      load_client_file();
     } else if (cluster_id != cluster_id_) {
       report_fatal_error({ErrorCode::kFailedPrecondition,
                           fmt::format("the manager has cluster_id={}, but the state file has {}",
                                       cluster_id, cluster_id_)});
       return;
     }
-    exports_->get_clients().set_presumed_clients_ignored(!registered.has_clients());
+    does_manager_store_clients_ = registered.has_clients();
+    exports_->get_clients().set_presumed_clients_ignored(!does_manager_store_clients_);
     client_recovery_.load_manager_copy(registered, exports_->get_clients());
     is_registered_ = true;
     schedule_advance();
@@ -378,21 +420,19 @@ class ManagedGateway final : public Gateway {
       const proto::GatewayHeartbeat previous = std::exchange(faults_, exports_->detect_faults());
       *faults_.mutable_links() = previous.links();
     }
+    advance_client_saves();
     send_heartbeat();
   }
 
   void save_state() {
-    proto::GatewayState state;
+    proto::GatewayState state = make_client_state();
     state.set_version(runtime_.versions.get_cluster_version());
-    state.set_name(options_.name);
-    state.set_cluster_id(cluster_id_);
     state.set_restart_count(restart_count_);
     for (const auto& [node_id, address] : node_addresses_) {
       proto::NodeAddress& node = *state.add_nodes();
       node.set_node_id(node_id);
       node.set_address(address);
     }
-    *state.mutable_clients() = client_recovery_.make_copy(exports_->get_clients());
     StateFile::Parts contents = {std::make_shared<const std::string>(state.SerializeAsString())};
     ExportTable::Grants grants = exports_->append_assignments(contents);
     state_size_bytes_ = 0;
@@ -404,6 +444,7 @@ class ManagedGateway final : public Gateway {
     is_state_changed_ = false;
     is_saving_ = true;
     saving_revision_ = received_revision_;
+    saving_client_sequence_ = state.clients().sequence();
     state_file_.save_parts(
         std::move(contents),
         lifetime_.bind([this, grants = std::move(grants)](const Result<>& result) mutable {
@@ -417,6 +458,7 @@ class ManagedGateway final : public Gateway {
     applied_revision_ = saving_revision_;
     if (result) {
       save_error_.reset();
+      state_file_client_sequence_ = saving_client_sequence_;
       exports_->set_saved_grants(std::move(grants));
       save_timer_.start(kSavePausePerVolume * exports_->get_volume_count(),
                         [this] { schedule_advance(); });
@@ -442,6 +484,8 @@ class ManagedGateway final : public Gateway {
                          options_.name)});
       }
       exports_->get_clients().forget_exited_processes();
+      client_file_.allow_retry();
+      advance_client_saves();
       if (runtime_.loop.get_time() >= reconnection_deadline_) {
         reconnection_deadline_ = Instant::max();
         exports_->get_clients().stop_expecting_clients();
@@ -474,6 +518,7 @@ class ManagedGateway final : public Gateway {
     // A duplicate process must not replace the manager's copy.
     if (announcer_ && std::exchange(are_clients_due_, false)) {
       *heartbeat.mutable_clients() = client_recovery_.make_copy(exports_->get_clients());
+      heartbeat.set_is_client_waiting(exports_->get_clients().has_waiting_client());
     }
     if (save_error_) {
       heartbeat.add_alarms("cannot save the state file: " + save_error_->message);
@@ -501,6 +546,10 @@ class ManagedGateway final : public Gateway {
   uint64_t session_id_ = runtime_.random.draw_bits() | 1;
   GatewayMetrics metrics_{runtime_.loop};
   ClientRecovery client_recovery_{options_, static_cast<uint16_t>(session_id_ >> 1)};
+  ClientFile client_file_{options_.client_file, [this] { schedule_advance(); }};
+  uint64_t saving_client_sequence_ = 0;
+  uint64_t state_file_client_sequence_ = 0;
+  uint64_t catalog_client_sequence_ = 0;
   Instant reconnection_deadline_ = runtime_.loop.get_time() + kReconnectionTimeout;
 
   ClusterId cluster_id_ = 0;
@@ -526,6 +575,7 @@ class ManagedGateway final : public Gateway {
 
   std::optional<ManagerLink> manager_link_;
   bool is_registered_ = false;
+  bool does_manager_store_clients_ = false;
   proto::GatewayHeartbeat faults_;
   // Of the current connection.
   uint64_t received_revision_ = 0;

@@ -20,6 +20,7 @@ struct GatewayOptions {
   // A client's process id is valid only within one boot of the machine.
   std::string boot_id;
   std::string socket_path;
+  StateFile* client_file = nullptr;  // Beside the socket. It must outlive the gateway.
   uint64_t process_namespace_id = 0;
   uint64_t start_time = 1;  // Of this process.
   // See ClientLedger::get_start_time.

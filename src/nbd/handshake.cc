@@ -64,6 +64,9 @@ Result<Handshake::Progress> Handshake::handle_option(Option option,
     case Option::kSetMetaContext:
       handle_meta_context(option, PacketReader(payload));
       break;
+    case Option::kForgetClients:
+      handle_forget_clients({reinterpret_cast<const char*>(payload.data()), payload.size()});
+      break;
     default:
       send_error(option, OptionReply::kUnsupported,
                  fmt::format("option={} is not supported", static_cast<uint32_t>(option)));
@@ -91,12 +94,31 @@ Result<Handshake::Progress> Handshake::handle_export_name(std::string_view name)
   if (!selected) {
     return tl::unexpected(std::move(selected.error()));
   }
-  connection_.send(
-      Packet(export_.volume->get_size(), get_export_flags(*export_.volume)).get_bytes());
+  last_replies_.append(export_.volume->get_size(), get_export_flags(*export_.volume));
   if (!omits_padding_) {
-    connection_.send(kExportNamePadding);
+    last_replies_.append(std::span<const std::byte>(kExportNamePadding));
   }
   return Progress::kComplete;
+}
+
+bool Handshake::try_send_last_replies(Callback<> on_progress) {
+  if (!export_.volume->poll_client_saved(std::move(on_progress))) {
+    return false;
+  }
+  connection_.send(last_replies_.get_bytes());
+  return true;
+}
+
+// A former TCP client must not be able to admit itself.
+void Handshake::handle_forget_clients(std::string_view name) {
+  if (connection_.get_peer_identity() != nullptr) {
+    send_error(Option::kForgetClients, OptionReply::kUnsupported,
+               "clients are forgotten only through the Unix socket");
+  } else if (const Result<> result = directory_.forget_clients(std::string(name)); !result) {
+    send_error(Option::kForgetClients, OptionReply::kUnknownExport, result.error().message);
+  } else {
+    send_reply(Option::kForgetClients, OptionReply::kAck);
+  }
 }
 
 void Handshake::handle_list() {
@@ -131,14 +153,20 @@ Handshake::Progress Handshake::handle_info(Option option, PacketReader reader) {
       return Progress::kNegotiating;
     }
   }
-  send_reply(option, OptionReply::kInfo, description);
-  send_reply(option, OptionReply::kInfo,
-             Packet(InfoType::kBlockSize, kSectorSize, kPreferredBlockSize, kMaxRequestBytes));
+  const Packet block_sizes(InfoType::kBlockSize, kSectorSize, kPreferredBlockSize,
+                           kMaxRequestBytes);
+  Packet replies(encode_option_reply(option, OptionReply::kInfo, description),
+                 encode_option_reply(option, OptionReply::kInfo, block_sizes));
   if (is_name_requested) {
-    send_reply(option, OptionReply::kInfo, Packet(InfoType::kName, name));
+    replies.append(encode_option_reply(option, OptionReply::kInfo, Packet(InfoType::kName, name)));
   }
-  send_reply(option, OptionReply::kAck);
-  return option == Option::kGo ? Progress::kComplete : Progress::kNegotiating;
+  replies.append(encode_option_reply(option, OptionReply::kAck, Packet()));
+  if (option == Option::kGo) {
+    last_replies_ = std::move(replies);
+    return Progress::kComplete;
+  }
+  connection_.send(replies.get_bytes());
+  return Progress::kNegotiating;
 }
 
 void Handshake::handle_meta_context(Option option, PacketReader reader) {

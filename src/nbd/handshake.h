@@ -32,12 +32,15 @@ class Handshake {
   // For an option above kMaxOptionSize, whose payload the caller has discarded.
   Result<Progress> reject_oversized_option(Option option, uint32_t size);
 
-  // Call once, after kComplete.
+  // Call after kComplete. Sends the last replies and returns true, or as Volume::poll_client_saved.
+  bool try_send_last_replies(Callback<> on_progress);
+  // Call once, after that.
   Export take_export() { return std::move(export_); }
 
  private:
   Result<Progress> handle_export_name(std::string_view name);
   void handle_list();
+  void handle_forget_clients(std::string_view name);
   Progress handle_info(Option option, PacketReader reader);
   void handle_meta_context(Option option, PacketReader reader);
 
@@ -56,6 +59,7 @@ class Handshake {
   std::string context_export_name_;
   std::vector<std::string> selected_contexts_;
   Export export_;
+  Packet last_replies_;
 };
 
 }  // namespace steadydisk::nbd

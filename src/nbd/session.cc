@@ -53,7 +53,9 @@ Session::Session(const Context& context, std::unique_ptr<Connection> connection,
                       .on_drain = [this] { handle_drain(); }});
   handshake_ = std::make_unique<Handshake>(*connection_, context.directory);
   handshake_timer_.start(context.limits.handshake_timeout, [this] {
-    fail_connection("the handshake timed out");
+    fail_connection(state_ == State::kClientSave
+                        ? "neither a file nor a manager has recorded the new client"
+                        : "the handshake timed out");
     finish_event();
   });
   is_remote() ? expect_input(State::kOptionHeader, header_.data(), kOptionHeaderSize)
@@ -209,6 +211,8 @@ void Session::run_step() {
       return process_option_header();
     case State::kOptionPayload:
       return process_option_payload();
+    case State::kClientSave:
+      return finish_handshake();
     case State::kRequestHeader:
       return process_request_header();
     case State::kAdmission:
@@ -259,12 +263,20 @@ void Session::process_option_payload() {
     case Handshake::Progress::kAborted:
       return expect_input(State::kDisconnecting, nullptr, 0);
     case Handshake::Progress::kComplete:
-      export_ = handshake_->take_export();
-      handshake_.reset();
-      handshake_timer_.cancel();
-      handlers_.on_export_opened();
-      return expect_input(State::kRequestHeader, header_.data(), kRequestHeaderSize);
+      return expect_input(State::kClientSave, nullptr, 0);
   }
+}
+
+void Session::finish_handshake() {
+  if (!handshake_->try_send_last_replies([this] { resume_input(); })) {
+    is_blocked_ = true;
+    return;
+  }
+  export_ = handshake_->take_export();
+  handshake_.reset();
+  handshake_timer_.cancel();
+  handlers_.on_export_opened();
+  expect_input(State::kRequestHeader, header_.data(), kRequestHeaderSize);
 }
 
 void Session::process_request_header() {

@@ -76,6 +76,7 @@ class Session {
     kClientFlags,
     kOptionHeader,
     kOptionPayload,
+    kClientSave,
     kRequestHeader,
     kAdmission,
     kRequestPayload,
@@ -101,6 +102,7 @@ class Session {
   void process_client_flags();
   void process_option_header();
   void process_option_payload();
+  void finish_handshake();
   void process_request_header();
   void admit_request();
   void execute_request();

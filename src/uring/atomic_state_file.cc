@@ -63,8 +63,9 @@ void AtomicStateFile::start_save() {
   running_callbacks_ = std::exchange(queued_callbacks_, {});
   auto on_done = lifetime_.bind([this](const Result<>& result) { finish_save(result); });
   writer_ = std::jthread([this, contents = std::move(queued_contents_), on_done] {
-    loop_.post([on_done = on_done,
-                result = replace_file(path_, prepend_header(join_parts(contents)))]() mutable {
+    const std::string text = prepend_header(join_parts(contents));
+    loop_.post([on_done = on_done, result = is_volatile_ ? replace_volatile_file(path_, text)
+                                                         : replace_file(path_, text)]() mutable {
       on_done(result);
     });
   });

@@ -13,7 +13,9 @@ namespace steadydisk {
 // Saves that wait for the same earlier save are merged. The parent directory must exist.
 class AtomicStateFile final : public StateFile {
  public:
-  AtomicStateFile(UringEventLoop& loop, std::string path) : loop_(loop), path_(std::move(path)) {}
+  // The saves of a volatile file survive the process, but not a crash of the machine.
+  AtomicStateFile(UringEventLoop& loop, std::string path, bool is_volatile = false)
+      : loop_(loop), path_(std::move(path)), is_volatile_(is_volatile) {}
 
   Result<std::string> load() override;
   void save_parts(Parts contents, Callback<Result<>> on_done) override;
@@ -24,6 +26,7 @@ class AtomicStateFile final : public StateFile {
 
   UringEventLoop& loop_;
   std::string path_;
+  bool is_volatile_;
   Parts queued_contents_;
   std::vector<Callback<Result<>>> queued_callbacks_;
   std::vector<Callback<Result<>>> running_callbacks_;

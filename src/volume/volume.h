@@ -37,6 +37,9 @@ class Volume {
   // handle. Fails if it may be the client of an earlier attachment or snapshot with the same name,
   // and the handle must then be destroyed.
   virtual Result<> register_client(const ClientAddress& /*address*/) { return {}; }
+  // Call after register_client(), and answer the client only once it returns true: a successor of
+  // this process then knows the client. After false, repeat the call from `on_progress`.
+  virtual bool poll_client_saved(Callback<> /*on_progress*/) { return true; }
   // The client has ended the connection itself, so it will not reconnect.
   virtual void record_client_end() {}
 
@@ -86,6 +89,10 @@ class VolumeDirectory {
   virtual std::vector<std::string> list_names() const = 0;
   // Fails with kNotFound. The handle must not outlive the directory.
   virtual Result<std::unique_ptr<Volume>> open_volume(const std::string& name) = 0;
+  // Admits the former clients of the export, and of a volume's snapshots. Fails with kNotFound.
+  virtual Result<> forget_clients(const std::string& name) {
+    return open_volume(name).map([](const auto&) {});
+  }
 };
 
 }  // namespace steadydisk

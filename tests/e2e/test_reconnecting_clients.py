@@ -96,6 +96,7 @@ def test_lost_state_file_refuses_only_older_processes(cluster: Cluster) -> None:
     with cluster.open_export("disk"):
         cluster.kill_processes("gateway-0")
     (directory / "gateway.state").unlink()
+    Path(cluster.get_nbd_socket() + ".clients").unlink()
     cluster.start_process("manager-0")
     cluster.run_command("gateway", "fence", "gateway-0")
     start_gateway(cluster)

@@ -39,6 +39,7 @@ class ProcessCluster(Cluster):
         self.settings: dict[str, dict[str, Any]] = {"etcd-0": {}}
         self.binaries: dict[str, str] = {}
         self.environments: dict[str, dict[str, str]] = {}
+        self.command_prefixes: dict[str, list[str]] = {}  # Such as `unshare`.
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.devices: dict[str, FaultDevice] = {}
         self.relays: dict[str, Relay] = {}
@@ -117,7 +118,8 @@ class ProcessCluster(Cluster):
             self.devices[name].set_power(True)
         with (self.directory / f"logs/{name}.log").open("ab") as log:
             self.processes[name] = subprocess.Popen(
-                self.prepare_command(name), stdin=subprocess.DEVNULL, stdout=log, stderr=log,
+                self.command_prefixes.get(name, []) + self.prepare_command(name),
+                stdin=subprocess.DEVNULL, stdout=log, stderr=log,
                 env={**os.environ, **self.environments.get(name, {})})
 
     def is_running(self, name: str) -> bool:

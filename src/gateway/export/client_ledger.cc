@@ -80,6 +80,24 @@ Result<std::vector<ClientLedger::RecordPointer>> ClientLedger::add_connection(
   return records;
 }
 
+bool ClientLedger::poll_saved(std::span<const RecordPointer> records, Callback<> on_progress) {
+  const bool is_saved = std::ranges::all_of(records, [this](const RecordPointer& record) {
+    return record->sequence <=
+           (record->client.host().empty() ? saved_sequences_.local : saved_sequences_.remote);
+  });
+  if (!is_saved) {
+    save_waiters_.push_back(std::move(on_progress));
+  }
+  return is_saved;
+}
+
+void ClientLedger::set_saved_sequences(SavedSequences sequences) {
+  saved_sequences_ = sequences;
+  for (Callback<>& on_progress : std::exchange(save_waiters_, {})) {
+    on_progress();
+  }
+}
+
 Result<> ClientLedger::check_client(const proto::ExportClient& client) const {
   for (const auto& [volume_id, record] : records_) {
     if (record->client.is_presumed() && ignores_presumed_clients_) {
@@ -154,6 +172,7 @@ ClientLedger::RecordPointer ClientLedger::add_client(const proto::ExportClient& 
   if (!record) {
     record = records_.emplace(client.volume_id(), std::make_shared<Record>(Record{client}))->second;
     on_change_();
+    record->sequence = get_sequence();
   }
   ++record->connection_count;
   record->is_from_predecessor = false;

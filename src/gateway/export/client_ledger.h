@@ -32,6 +32,12 @@ class ClientLedger {
     // Its process has connected since. Until that writes, it may be a second client in the process.
     bool may_have_reconnected = false;
     bool is_from_predecessor = false;  // No connection to this process has used the record.
+    uint64_t sequence = 0;             // Of the first copy that has it. Zero if it was loaded.
+  };
+  // Of the newest copies that survive this process, and for TCP clients also a reboot.
+  struct SavedSequences {
+    uint64_t local = 0;
+    uint64_t remote = 0;
   };
   using RecordPointer = std::shared_ptr<Record>;
   // A record that names no process never expires, and cannot be dropped safely. At this number of
@@ -47,10 +53,16 @@ class ClientLedger {
   std::function<std::optional<uint64_t>(uint32_t process_id)> get_start_time = [](uint32_t) {
     return 0;
   };
+  // Of a copy that is made now.
+  std::function<uint64_t()> get_sequence = [] { return 0; };
 
   // `uses` has the export, and then the bases of its dirty bitmaps. Fails, and changes nothing, if
   // the client may have used one of their names for an export that has ended.
   Result<std::vector<RecordPointer>> add_connection(std::span<const proto::ExportClient> uses);
+  // If it returns false, the next set_saved_sequences() calls `on_progress`.
+  bool poll_saved(std::span<const RecordPointer> records, Callback<> on_progress);
+  void set_saved_sequences(SavedSequences sequences);
+  bool has_waiting_client() const { return !save_waiters_.empty(); }
   // `has_client_ended` means that the client has closed the connection, and will not reconnect.
   void remove_connection(const RecordPointer& record, bool has_client_ended);
   // Call for each write. It shows that the connection is not just an inspection of the volume.
@@ -99,6 +111,8 @@ class ClientLedger {
   Callback<> on_change_;
   bool ignores_presumed_clients_ = false;
   std::multimap<uint64_t, RecordPointer> records_;  // By volume_id.
+  SavedSequences saved_sequences_;
+  std::vector<Callback<>> save_waiters_;
 };
 
 }  // namespace steadydisk

@@ -34,7 +34,7 @@ class VolumeSession::Handle final : public Volume {
       session_->context_.on_change();
     }
     for (const ClientLedger::RecordPointer& record : client_records_) {
-      clients_.remove_connection(record, has_client_ended_);
+      clients_.remove_connection(record, has_client_ended_ || is_client_unanswered_);
     }
   }
 
@@ -63,6 +63,11 @@ class VolumeSession::Handle final : public Volume {
     }
     return clients_.add_connection(uses).map(
         [this](auto records) { client_records_ = std::move(records); });
+  }
+  bool poll_client_saved(Callback<> on_progress) override {
+    is_client_unanswered_ =
+        !clients_.poll_saved(client_records_, lifetime_.bind(std::move(on_progress)));
+    return !is_client_unanswered_;
   }
   void record_client_end() override { has_client_ended_ = true; }
 
@@ -184,6 +189,7 @@ class VolumeSession::Handle final : public Volume {
   ClientLedger& clients_;
   std::vector<ClientLedger::RecordPointer> client_records_;  // The export's is the first.
   bool has_client_ended_ = false;
+  bool is_client_unanswered_ = false;
   bool has_written_ = false;
   NameChecker name_checker_{session_->context_, *session_->assignment_, session_->requests_};
   uint64_t size_;  // NBD cannot announce a resize.

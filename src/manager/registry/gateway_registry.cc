@@ -147,21 +147,36 @@ void GatewayRegistry::record_clients(Session& session, GatewayState& gateway) {
     gateway.is_record_outdated |= heartbeat.clients().sequence() != gateway.clients.sequence();
     gateway.clients.Swap(heartbeat.mutable_clients());
     session.has_reported_clients = true;
+    session.is_client_waiting |= heartbeat.is_client_waiting();
   }
   // The empty field tells that this process records clients, unlike one that was rolled back.
   if (session.has_reported_clients) {
     heartbeat.mutable_clients()->Clear();
+  } else if (!heartbeat.is_starting() && !gateway.clients.is_outdated() &&
+             gateway.clients.sequence() != 0) {
+    gateway.clients.set_is_outdated(true);
+    gateway.is_record_outdated = true;
   }
   const auto is_reported = [&](const auto& entry) {
     return !heartbeat.is_starting() && entry.second.revision <= heartbeat.applied_revision();
   };
   gateway.is_record_outdated |= absl::erase_if(gateway.unreported_clients, is_reported) > 0;
-  if (gateway.is_record_outdated && !save_timer_.is_pending()) {
-    save_timer_.start(kClientSaveDelay, [this] {
-      for (const auto& [name, unused] : context_.state.get_gateways()) {
-        save_clients(*context_.state.find_gateway(name));
-      }
-    });
+  if ((gateway.is_record_outdated || session.is_client_waiting) && !save_timer_.is_pending()) {
+    save_timer_.start(kClientSaveDelay, [this] { save_all_clients(); });
+  }
+}
+
+void GatewayRegistry::save_all_clients() {
+  for (const auto& [name, unused] : context_.state.get_gateways()) {
+    GatewayState& gateway = *context_.state.find_gateway(name);
+    save_clients(gateway);
+    const ConnectionId id = gateway.presence.connection_id;
+    if (id != 0 && !gateway.is_removed &&
+        std::exchange(sessions_.at(id).is_client_waiting, false)) {
+      proto::FromManager message;
+      message.set_saved_client_sequence(gateway.clients.sequence());
+      context_.send_when_durable(id, std::move(message));
+    }
   }
 }
 

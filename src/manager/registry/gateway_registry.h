@@ -31,6 +31,7 @@ class GatewayRegistry {
     AssignmentStream assignments;
     bool is_update_scheduled = false;
     bool has_reported_clients = false;
+    bool is_client_waiting = false;  // For the next save of the clients.
     bool has_applied_limits = false;
     Timer timer;
     Lifetime lifetime;
@@ -40,6 +41,7 @@ class GatewayRegistry {
   void send_update(ConnectionId id);
   void record_clients(Session& session, GatewayState& gateway);
   void record_applied_limits(const GatewayState& gateway);
+  void save_all_clients();
   void save_clients(GatewayState& gateway);
   void record_attachment_progress(GatewayState& gateway);
 

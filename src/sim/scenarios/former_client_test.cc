@@ -398,6 +398,35 @@ TEST_F(FormerClientTest, WriterOfAnotherHostIsNotTakenForAReconnection) {
   EXPECT_THAT(get_failure(kAttachRequest), HasSubstr("--forget-clients"));
 }
 
+TEST_F(FormerClientTest, NewClientWaitsUntilTheStateFileOrTheCatalogHasIt) {
+  state_file.get_options().save_error_probability = 1;
+  cluster.get_managers().front()->crash(CrashKind::kKill);
+  volume = open_export("v");
+  ASSERT_TRUE(volume->register_client({.host = "192.0.2.1"}));
+  world.run_for(5s);
+  EXPECT_FALSE(volume->poll_client_saved([] {}));
+
+  cluster.get_managers().front()->start();
+  bool is_saved = false;
+  std::function<void()> poll_client = [&] { is_saved = volume->poll_client_saved(poll_client); };
+  poll_client();
+  ASSERT_TRUE(world.run_until([&] { return is_saved; }));
+  volume.reset();
+  get_gateway(0).crash(CrashKind::kKill);
+  restart_manager();
+  ASSERT_TRUE(execute_request(kFenceRequest));
+  start_gateway();
+  EXPECT_THAT(get_failure(kAttachRequest), HasSubstr("--forget-clients"));
+}
+
+TEST_F(FormerClientTest, ClientThatWasNeverAnsweredLeavesNoRecord) {
+  volume = connect_client(kUnidentified);
+  EXPECT_FALSE(volume->poll_client_saved([] {}));
+  volume.reset();
+  ASSERT_TRUE(execute_request(kDetachRequest));
+  EXPECT_EQ(get_failure(kAttachRequest), "");
+}
+
 TEST_F(FormerClientTest, ProcessOutsideTheNamespaceIsKnownByItsInode) {
   volume = open_export("v");
   ASSERT_TRUE(volume->register_client({.process_inode = 1}));
