@@ -25,6 +25,9 @@ A first version started at 85%. A tester showed that it doubled an ordinary catc
 Starting only at `kCritical` would end the stall too, but guests would get `ENOSPC` until then. A query for tombstones
 alone would need a new wire version, so the scan receives the data and discards it.
 
+A later tester (a model) showed that a slow scan spent its time on new data in other extents, while new writes used up the margin
+and got `ENOSPC`. It now skips the extents in which no trim can free space.
+
 ## Test
 
 `CatchUpSpaceTest`, in which no write may be refused, and `TrimScanTest`.

@@ -50,6 +50,23 @@ TEST_F(TrimScanTest, FullMemberMergesTheTrimsOfALaterGap) {
   }
 }
 
+TEST_F(TrimScanTest, ScanOmitsExtentsInWhichTheMemberHoldsNothing) {
+  const uint64_t& received_bytes = get_member(3).get_context().statistics.rebuild_received_bytes;
+  const uint64_t initial_bytes = received_bytes;
+  const uint64_t used_bytes = get_store().get_statistics().used_bytes;
+  isolated_ids = {3};
+  write_blocks(kUpperBlock / 2, 4 * kBlocksPerExtent);
+  Mutation trim = make_trim({kUpperBlock + kBlocksPerExtent, kMaxTransferBlocks});
+  trim.sequence = ++last_sequence;
+  ASSERT_TRUE(commit_operation(1, std::move(trim)));
+  world.run_for(3s);
+  isolated_ids.clear();
+
+  ASSERT_TRUE(
+      world.run_until([&] { return get_store().get_statistics().used_bytes < used_bytes; }, 20s));
+  EXPECT_LT(received_bytes - initial_bytes, kExtentSize);
+}
+
 TEST_F(TrimScanTest, FullMemberScansEachGapForTrimsOnce) {
   const uint64_t& received_bytes = get_member(3).get_context().statistics.rebuild_received_bytes;
   const uint64_t initial_bytes = received_bytes;

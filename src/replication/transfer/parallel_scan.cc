@@ -10,6 +10,28 @@ namespace {
 // The last step of a range is half empty on average, and a restart repeats all but the first range.
 constexpr uint64_t kStepsPerRange = 16;
 constexpr size_t kStepsPerSave = 64;
+// Bounds the time to prepare one step of a trim scan.
+constexpr uint32_t kMaxExtentsPerTrimQuery = 64;
+
+// A trim scan discards the data that it receives, so it queries only the next run of extents in
+// which a trim can free space. If there is none, the query is for the last block.
+void narrow_trim_query(const StoredReplica& stored, VersionQuery& query) {
+  const auto can_free_space = [&](BlockNumber block) {
+    return stored.can_trim_free_space({block, kBlocksPerExtent});
+  };
+  BlockNumber first = query.start.block - query.start.block % kBlocksPerExtent;
+  while (first < query.end_block && !can_free_space(first)) {
+    first += kBlocksPerExtent;
+  }
+  const BlockNumber max_end =
+      std::min(query.end_block, first + kMaxExtentsPerTrimQuery * kBlocksPerExtent);
+  BlockNumber end = first + kBlocksPerExtent;
+  while (end < max_end && can_free_space(end)) {
+    end += kBlocksPerExtent;
+  }
+  query.end_block = std::min(end, max_end);
+  query.start = std::max(query.start, {std::min(first, query.end_block - 1), 0});
+}
 
 }  // namespace
 
@@ -74,9 +96,14 @@ void ParallelScan::start_step(RangeIterator range) {
   });
   const auto step_blocks =
       static_cast<uint32_t>(context_.node.scheduler.get_step_bytes() / kBlockSize);
+  VersionQuery query{progress_.indexes, range->cursor, range->end_block, step_blocks};
+  if (options_.is_trim_only) {
+    narrow_trim_query(context_.stored, query);
+    range->cursor = query.start;
+  }
   range->transfer.start_step(
       {.source = *range->source,
-       .query = {progress_.indexes, range->cursor, range->end_block, step_blocks},
+       .query = std::move(query),
        .work_class = work_class_,
        .accepts_placeholders = range->has_step_failed || sources_.size() == 1,
        .is_trim_only = options_.is_trim_only},
