@@ -7,19 +7,30 @@ gateway, and a migration, resize or attach issued the same grant. The old gatewa
 
 **Cause.** No group showed the grant, so no merge ran.
 
-**Fix.** A gateway gets a new attachment's or a standby's grant only after a group has committed evidence, the same that protects retention. The merge then records that the
-next grant may be taken. An attach skips it. A migration, a forced abort and the fence of a silent gateway first renew the attachment, and a renewal always skips it.
-Renewing in the merge itself was rejected, because it would end a live migration whose destination is merely slow to answer.
+**First attempt.** Each attach and migration first committed evidence in a group, and the merge then recorded that the next grant might be taken. Testers found case after case: a
+backup during that commit equaled the groups, a backup during one migration hid the next, release 0.2.0 left no evidence, and imports ignored the record. Lost renewals and aborts
+were never covered: `gateway fence` of an owner used the very grant of its lost resize. The evidence named no gateway, so one gateway's fence waited for the volumes of others.
 
-An independent tester (a model) found four faults in that fix:
+**Fix.** One invariant, which needs no evidence and which the earlier releases also keep: no gateway gets a grant that is two margins, of 1,000 each, above the last committed one.
+A leader notes the grant that it inherits. Once two voters of each group have reported, a fence two margins above it excludes every lost grant.
 
-- A forced abort succeeded for a finished migration. The merge cannot tell whether another one followed, so the abort is refused once the attachment has had a handover.
-- The fence of a dead gateway waited for unrelated volumes. A gateway that has registered with this leader holds no lost grant, so its fence renews nothing.
-- A backup during one migration hid the next. If a group has the standby's grant, the merge now records the grant after it.
-- A backup during the evidence commit equaled the groups. A migration now adds evidence again with its grant. It does not wait for that commit, and an attach
-  has none, so the README lists the rest.
+- The manager's own fence goes there in one step, because no gateway gets a later grant until it has committed. An attach, an import and a revert begin with it.
+- A renewal reaches its gateway before it commits, so it advances by one margin, and two are needed. With one large step, the lost leader and the restored one would choose the same grant.
+- A fence that excludes a gateway continues until it has reached that limit (`finish_fence()`). That covers a detach, an abort, a finished migration and `gateway fence`.
+- A migration begins with those renewals, since every release takes the standby's grant to be the next. If its source is down, they follow its end.
 
-**Tests.** `RestoreStandbyTest`, `RestoreMigrationTest`, `GrantOfALostAttachIsNotIssuedAgain`.
+Evidence now only tells `gateway fence`, a forced detach and a forced abort which volumes to fence. It has the grant and a hash of the gateway's name, in the bits of `import_version` below a
+counter, which every release stores and merges. The record has it before the groups, so a backup from any instant has it or is merged. A gateway that has not registered since an
+older release led may hold any grant, so its fence covers every volume. A forced abort of a lost migration is refused once the attachment has had a handover, because it may concern that one.
 
-**Cost.** One catalog transaction, and one commit in each group, for each attach and migration, and a second commit for a migration. Neither starts while no group of the volume has a quorum. A grant that an
-older manager has issued leaves no evidence.
+**Rejected.** A floor from the wall clock: safety would depend on it. A leader generation that nodes acknowledge: it needs a new stored record, and
+a majority of all nodes for any attach. Renewing every volume in each `gateway fence` after a failover: the fence of a dead hypervisor must be quick. Renewing in the merge: it would end a live migration
+whose destination is merely slow.
+
+**What remains.** `gateway fence` misses a lost grant of release 0.2.0 if the managers were rolled back after the backup, and returns before it is fenced if the volume's own gateway is down too.
+It cannot see evidence in groups that have no quorum at the time. The volume's next change of writer fences the grant in each case. The bound assumes fewer than 500 renewals in a row of which none commits.
+
+**Tests.** `RestoreGrantTest`, `RestoreStandbyTest`, `RestoreMigrationTest`, and `tests/faults/test_lost_grants.py` with a manager of 0.2.0.
+
+**Cost.** One catalog transaction, and one commit in each group, for each attach and migration. Under each leader, a volume's first attach or import takes one more fence, and its first migration two
+renewals, each a short pause of the guest. A migration that spans a failover then needs its destination to finish. Grants grow by 2,000 each time.

@@ -417,19 +417,8 @@ bool merge_volume(VolumeRecords& records, const VolumeEvidence& evidence, int64_
     volume.mutable_incomplete_merge()->set_lacks_groups(lacks_groups);
   }
   merge_snapshots(records, evidence, recorded_epoch, unix_seconds);
-  const uint64_t recorded_import_version = volume.import_version();
   merge_import(records, evidence, was_incomplete);
   merge_attachment(records, evidence, was_incomplete);
-  // An attach or a migration raises that version before a gateway gets the next grant.
-  const bool has_new_evidence = volume.import_version() != recorded_import_version;
-  if (has_new_evidence && volume.standby_gateway().empty()) {
-    volume.set_lost_standby_grant(volume.grant() + 1);
-  } else if (has_new_evidence && std::ranges::any_of(evidence.replicas, [&](const auto* replica) {
-               return replica->grant() > volume.grant();
-             })) {
-    // The recorded standby has taken over, so the next migration may have begun.
-    volume.set_lost_standby_grant(volume.grant() + 2);
-  }
   merge_limits(volume, evidence);
   record_superseded_logs(volume, evidence);
   return true;

@@ -89,6 +89,10 @@ Result<Admission> GatewayRegistry::register_gateway(ConnectionId id,
     gateway.short_run_count = was_short_run ? gateway.short_run_count + 1 : 0;
     gateway.start_time = context_.get_time();
   }
+  if (const uint64_t epoch = state.get_writer().get_order_epoch();
+      std::exchange(gateway.order_epoch, epoch) != epoch) {
+    state.save_gateway(gateway);
+  }
   sessions_.try_emplace(id, context_, gateway, request.accepts_group_changes());
   gateway.presence = {id, request.session_id(), context_.get_time()};
   gateway.is_down = false;
@@ -215,7 +219,7 @@ void GatewayRegistry::record_attachment_progress(GatewayState& gateway) {
     }
     // A dirty volume may have a newer grant than the gateway has seen.
     if (heartbeat.applied_revision() < revision || gateway.dirty_volume_ids.contains(id) ||
-        std::ranges::count(heartbeat.fencing_volume_ids(), id) > 0) {
+        std::ranges::count(heartbeat.fencing_volume_ids(), id) > 0 || !can_finish_fence(*volume)) {
       return false;
     }
     const uint64_t abort_grant = volume->record.abort_grant();
@@ -224,7 +228,7 @@ void GatewayRegistry::record_attachment_progress(GatewayState& gateway) {
         volume->record.set_late_abort_grant(abort_grant);
       }
     }
-    finish_renewal(state, *volume);
+    finish_fence(state, *volume);
     return true;
   });
 }

@@ -87,9 +87,9 @@ void GroupReconciler::finish_volume_operations(VolumeState& volume) {
     return;
   }
   if (record.is_fence_pending() &&
-      volume.have_groups_committed(GroupEntry::kFence, record.grant())) {
+      volume.have_groups_committed(GroupEntry::kFence, record.grant()) && can_finish_fence(volume)) {
     record.set_is_fence_pending(false);
-    finish_renewal(state_, volume);
+    finish_fence(state_, volume);
   }
   if (record.has_origin() && volume.have_groups_committed(GroupEntry::kBaseCopyEnd, 1, 0,
                                                           count_origin_groups(state_, volume))) {

@@ -4,6 +4,7 @@
 #include "base/rare_path.h"
 #include "manager/state/client_copy.h"
 #include "manager/state/group_health.h"
+#include "manager/state/rollback_evidence.h"
 
 namespace steadydisk {
 namespace {
@@ -13,6 +14,22 @@ std::vector<VolumeState*> reserve_attached_peers(ClusterState& state, VolumeStat
   std::erase_if(peers, [](const VolumeState* peer) { return peer->record.gateway().empty(); });
   state.get_writer().reserve_changes(peers.size());
   return peers;
+}
+
+bool must_fence_lost_grants(const VolumeState& volume) {
+  return !volume.record.former_gateways().empty() && may_have_lost_grant(volume) &&
+         !is_grant_in_use(volume);
+}
+
+void renew_with_grant(ClusterState& state, VolumeState& volume, uint64_t grant) {
+  const bool lacks_handover =
+      is_migrating(volume) || volume.record.grant_without_handover() == volume.record.grant();
+  volume.record.set_grant(grant);
+  volume.record.set_grant_without_handover(lacks_handover ? grant : 0);
+  volume.record.clear_standby_gateway();
+  volume.record.set_is_renewal_pending(true);
+  state.save_volume(volume);
+  state.publish_volume(volume);
 }
 
 }  // namespace
@@ -65,10 +82,11 @@ std::optional<uint64_t> find_consistency_group_id(const std::vector<VolumeState*
 
 void start_attachment(ClusterState& state, VolumeState& volume, const std::string& gateway_name) {
   proto::VolumeRecord& record = volume.record;
-  STEADYDISK_CHECK(record.gateway().empty() && !record.is_fence_pending(), "volume={} gateway={}",
-                   record.name(), record.gateway());
+  STEADYDISK_CHECK(
+      record.gateway().empty() && !record.is_fence_pending() && !may_have_lost_grant(volume),
+      "volume={} gateway={}", record.name(), record.gateway());
   record.set_gateway(gateway_name);
-  record.set_grant(get_unused_grant(volume));
+  record.set_grant(record.grant() + 1);
   record.set_first_grant(record.grant());
   record.set_grant_without_handover(record.grant());
   state.save_volume(volume);
@@ -91,20 +109,14 @@ void revoke_attachment(ClusterState& state, VolumeState& volume) {
   volume.record.add_former_gateways(gateway_name);
   volume.record.clear_gateway();
   // A migration that a catalog restore has lost may have given out the standby's grant.
-  volume.record.set_grant(get_standby_grant(volume) + 1);
+  volume.record.set_grant(std::max(get_standby_grant(volume) + 1,
+                                   is_record_confirmed(volume) ? get_unused_grant(volume) : 0));
   request_fence(state, volume);
   record_unreported_clients(state, gateway_name, volume);
 }
 
 void start_renewal(ClusterState& state, VolumeState& volume) {
-  const bool lacks_handover =
-      is_migrating(volume) || volume.record.grant_without_handover() == volume.record.grant();
-  volume.record.set_grant(get_standby_grant(volume) + 1);  // As in revoke_attachment().
-  volume.record.set_grant_without_handover(lacks_handover ? volume.record.grant() : 0);
-  volume.record.clear_standby_gateway();
-  volume.record.set_is_renewal_pending(true);
-  state.save_volume(volume);
-  state.publish_volume(volume);
+  renew_with_grant(state, volume, get_standby_grant(volume) + 1);  // As in revoke_attachment().
 }
 
 void finish_renewal(ClusterState& state, VolumeState& volume) {
@@ -115,6 +127,26 @@ void finish_renewal(ClusterState& state, VolumeState& volume) {
   volume.record.set_is_renewal_pending(false);
   volume.record.clear_former_gateways();
   state.save_volume(volume);
+}
+
+bool can_finish_fence(const VolumeState& volume) {
+  return !must_fence_lost_grants(volume) || is_record_confirmed(volume);
+}
+
+void finish_fence(ClusterState& state, VolumeState& volume) {
+  must_fence_lost_grants(volume) ? fence_lost_grants(state, volume) : finish_renewal(state, volume);
+}
+
+// The gateway gets its grant before that commits, so a renewal advances by one margin at most.
+void fence_lost_grants(ClusterState& state, VolumeState& volume) {
+  count_rare_path<"manager.lost_grants_fenced">();
+  const uint64_t grant = std::max(get_standby_grant(volume) + 1, get_unused_grant(volume));
+  if (volume.record.gateway().empty()) {
+    volume.record.set_grant(grant);
+    request_fence(state, volume);
+  } else {
+    renew_with_grant(state, volume, std::min(grant, volume.record.grant() + kLostGrantMargin));
+  }
 }
 
 void start_migration(ClusterState& state, VolumeState& volume, const std::string& gateway_name) {

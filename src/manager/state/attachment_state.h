@@ -1,6 +1,7 @@
 #pragma once
 
 #include "manager/state/cluster_state.h"
+#include "manager/state/lost_grants.h"
 
 // The transitions of a volume's attachment. Each saves the records and publishes them.
 namespace steadydisk {
@@ -9,14 +10,8 @@ inline bool is_migrating(const VolumeState& volume) {
   return !volume.record.standby_gateway().empty();
 }
 inline uint64_t get_standby_grant(const VolumeState& volume) { return volume.record.grant() + 1; }
-// For a detached volume. It skips the grant of an attach that a catalog restore may have lost.
-inline uint64_t get_unused_grant(const VolumeState& volume) {
-  return std::max(volume.record.grant(), volume.record.lost_standby_grant()) + 1;
-}
-// True if a catalog restore may have lost a migration. A renewal fences its destination.
-inline bool may_have_lost_standby(const VolumeState& volume) {
-  return !volume.record.gateway().empty() && !is_migrating(volume) &&
-         volume.record.lost_standby_grant() == get_standby_grant(volume);
+inline uint64_t get_highest_grant(const VolumeState& volume) {
+  return is_migrating(volume) ? get_standby_grant(volume) : volume.record.grant();
 }
 
 Result<> check_not_migrating(const VolumeState& volume);
@@ -41,6 +36,13 @@ void revoke_attachment(ClusterState& state, VolumeState& volume);
 void start_renewal(ClusterState& state, VolumeState& volume);
 // Call once every group has a fence with the current grant.
 void finish_renewal(ClusterState& state, VolumeState& volume);
+// The same for the end of a pending fence or renewal. One that excludes a gateway continues until
+// no lost grant remains, and so must wait for a confirmed record.
+bool can_finish_fence(const VolumeState& volume);
+void finish_fence(ClusterState& state, VolumeState& volume);
+// Starts the next fence or renewal towards VolumeState::lost_grant_limit. The record must be
+// confirmed, and have no migration and no pending fence or renewal.
+void fence_lost_grants(ClusterState& state, VolumeState& volume);
 
 // These apply to all attached volumes of the volume's consistency group, in one transaction.
 void start_migration(ClusterState& state, VolumeState& volume, const std::string& gateway_name);

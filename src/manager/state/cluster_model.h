@@ -144,6 +144,7 @@ struct GatewayState {
   absl::btree_map<std::string, uint64_t> forgotten_client_names;
   bool is_removed = false;             // It has no record, and is listed again once it registers.
   uint64_t unknown_volume_digest = 0;  // See GatewayRecord.
+  uint64_t order_epoch = 0;            // Likewise.
 
   bool is_up() const { return presence.connection_id != 0 && !is_down; }
   // The revision that will include every change so far, also after a reconnection.
@@ -246,6 +247,10 @@ struct VolumeState {
   std::vector<std::string> gateway_names;  // Those that list it in GatewayState::volume_ids.
   uint64_t reported_grant = 0;             // The highest that a member has reported.
   uint64_t assignment_bytes = 0;  // The result of estimate_assignment_bytes() when last published.
+  // Above every grant, and epoch, that a gateway may hold from a former leader. See lost_grants.h.
+  uint64_t lost_grant_limit = 0;
+  SnapshotEpoch lost_epoch_limit = 0;
+  std::vector<std::string> inherited_gateway_names;  // That were not fenced at this leader's start.
   VolumeLateWrites late_writes;
 
   // The size that `groups` covers.

@@ -7,6 +7,7 @@
 
 #include "base/rare_path.h"
 #include "manager/state/cluster_state.h"
+#include "manager/state/lost_grants.h"
 
 namespace steadydisk {
 namespace {
@@ -66,6 +67,7 @@ Result<> ClusterState::load_processes(CatalogContents& contents) {
       gateways_[record.name()].unreported_clients[client.volume_id()] = {client, /*revision=*/1};
     }
     gateways_[record.name()].unknown_volume_digest = record.unknown_volume_digest();
+    gateways_[record.name()].order_epoch = record.order_epoch();
   }
   std::ranges::sort(contents.deletions, {}, &proto::DeletionRecord::sequence);
   deletions_.assign(contents.deletions.begin(), contents.deletions.end());
@@ -149,6 +151,7 @@ Result<> ClusterState::finish_loading_volume(VolumeState& volume) {
       volume.inherited_snapshot_names[snapshot.epoch()] = name;
     }
   }
+  set_lost_number_limits(volume);
   account_snapshots(volume);
   tenants_.account_volume(volume);
   publish_volume(volume);

@@ -10,10 +10,6 @@
 namespace steadydisk {
 namespace {
 
-uint64_t get_highest_grant(const VolumeState& volume) {
-  return is_migrating(volume) ? get_standby_grant(volume) : volume.record.grant();
-}
-
 // A store that has lost its node id to another is no evidence, since no merge resolves that.
 bool is_unknown_node(const ClusterState& state, const proto::RegisterNode& request) {
   return request.cluster_id() == state.get_cluster_id() && request.node_id() != 0 &&
@@ -124,9 +120,9 @@ bool is_record_confirmed(const VolumeState& volume) {
   return !volume.record.has_incomplete_merge() && has_reported_quorum(volume);
 }
 
-// Every release stores this version and compares it with its catalog. The parity is kept.
+// Every release stores this version and compares it with its catalog. The low bits are kept.
 void add_rollback_evidence(ClusterState& state, VolumeState& volume) {
-  volume.record.set_import_version(volume.record.import_version() + 2);
+  volume.record.set_import_version(volume.record.import_version() + kEvidenceVersionStep);
   state.request_snapshot_update(volume);
 }
 
@@ -135,9 +131,13 @@ bool commit_rollback_evidence(ClusterState& state, VolumeState& volume, uint64_t
     add_rollback_evidence(state, volume);
     revision = volume.snapshot_revision;
   }
-  return revision != 0 && std::ranges::any_of(volume.groups, [&](const GroupEntry& group) {
-           return group.commits[GroupEntry::kSnapshots].committed >= revision;
-         });
+  return revision != 0 && has_committed_revision(volume, revision);
+}
+
+bool has_committed_revision(const VolumeState& volume, uint64_t revision) {
+  return std::ranges::any_of(volume.groups, [&](const GroupEntry& group) {
+    return group.commits[GroupEntry::kSnapshots].committed >= revision;
+  });
 }
 
 Result<> check_merge_is_complete(const ClusterState& state) {

@@ -8,6 +8,7 @@
 
 #include "manager/placement/membership_planner.h"
 #include "manager/registry/node_registry.h"
+#include "manager/state/attachment_state.h"
 #include "manager/state/rollback_evidence.h"
 
 namespace steadydisk {
@@ -97,10 +98,35 @@ class AdminTask {
                          volume.record.name(), describe_stalled_volume(state_, volume));
     });
   }
-  // Precedes a grant to a gateway that has none. If that gateway stays silent, the groups would not
-  // show the grant, and a restored catalog would issue it again.
-  Outcome wait_for_grant_evidence(VolumeState& volume, bool is_expired) {
-    if (commit_rollback_evidence(state_, volume, evidence_revisions_[volume.record.id()])) {
+  // Waits until no grant of a former leader is valid. The volume must have no migration, and no
+  // revert or import.
+  Outcome wait_for_lost_grant_fence(VolumeState& volume, bool is_expired) const {
+    const auto is_pending = [&] {
+      return volume.record.is_fence_pending() || volume.record.is_renewal_pending();
+    };
+    if (!is_pending() && may_have_lost_grant(volume)) {
+      if (Outcome confirmed = wait_for_confirmation(volume, is_expired);
+          !confirmed || !*confirmed) {
+        return confirmed;
+      }
+      fence_lost_grants(state_, volume);
+    }
+    if (!is_pending()) {
+      return Result<>{};
+    }
+    return wait_or_fail(is_expired, [&] { return describe_pending_fence(state_, volume); });
+  }
+  // Precedes a grant to a gateway that has none, for a confirmed record. After a restore,
+  // `gateway fence` finds the volume by this evidence. One group suffices, because
+  // is_record_confirmed() waits for all.
+  Outcome wait_for_grant_evidence(VolumeState& volume, const std::string& gateway_name,
+                                  bool is_expired) {
+    GrantEvidence& evidence = grant_evidence_[volume.record.id()];
+    if (evidence.revision == 0 || evidence.grant != volume.record.grant()) {
+      add_grant_evidence(state_, volume, gateway_name);
+      evidence = {volume.record.grant(), volume.snapshot_revision};
+    }
+    if (has_committed_revision(volume, evidence.revision)) {
       return Result<>{};
     }
     return wait_or_fail(is_expired, [&] {
@@ -126,8 +152,13 @@ class AdminTask {
   ClusterState& state_;
 
  private:
+  struct GrantEvidence {
+    uint64_t grant = 0;
+    uint64_t revision = 0;
+  };
+
   std::string subject_;
-  absl::btree_map<VolumeId, uint64_t> evidence_revisions_;
+  absl::btree_map<VolumeId, GrantEvidence> grant_evidence_;
 };
 
 using AdminTasks = std::vector<std::unique_ptr<AdminTask>>;

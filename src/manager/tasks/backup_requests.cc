@@ -167,8 +167,13 @@ Result<> apply_import_action(ClusterState& state, VolumeState& volume,
     import_state.set_checked_offset(is_checked ? request.applied_offset() : 0);
   };
   const auto issue_grant = [&] {
-    record.set_grant(record.grant() + 1);
+    // The client gets the grant once the manager's fence with it has committed.
+    const bool needs_fence = may_have_lost_grant(volume);
+    record.set_grant(get_unused_grant(volume));
     record.mutable_import_state()->set_grant(record.grant());
+    if (needs_fence) {
+      request_fence(state, volume);
+    }
   };
   switch (request.action()) {
     case proto::ChangeImport::BEGIN:
@@ -218,8 +223,10 @@ class ImportTask final : public AdminTask {
         volume->record.grant() == request_.grant()) {
       return Result<>{};
     }
+    const bool issues_grant =
+        action == proto::ChangeImport::BEGIN || action == proto::ChangeImport::TAKE_OVER;
     if (!is_applied_) {
-      if (action == proto::ChangeImport::BEGIN || action == proto::ChangeImport::TAKE_OVER) {
+      if (issues_grant) {
         if (Outcome confirmed = wait_for_confirmation(*volume, is_expired);
             !confirmed || !*confirmed) {
           return confirmed;
@@ -242,6 +249,14 @@ class ImportTask final : public AdminTask {
       }
       is_applied_ = true;
       import_version_ = volume->record.import_version();
+      grant_ = volume->record.grant();
+    }
+    if (issues_grant && volume->record.is_fence_pending()) {
+      return wait_or_fail(is_expired, [&] { return describe_stalled_volume(state_, *volume); });
+    }
+    // The reply would name the grant of a request that has followed during that wait.
+    if (issues_grant) {
+      return check_import_grant(*volume, grant_);
     }
     if (action != proto::ChangeImport::START_WRITES && action != proto::ChangeImport::CANCEL) {
       return Result<>{};
@@ -288,6 +303,7 @@ class ImportTask final : public AdminTask {
   bool has_volume_id_;
   bool is_applied_ = false;
   uint64_t import_version_ = 0;
+  uint64_t grant_ = 0;
 };
 
 }  // namespace

@@ -20,6 +20,13 @@ bool can_abort_lost_migration(const VolumeState& volume) {
          volume.record.handover_grant() <= volume.record.first_grant();
 }
 
+// Renewals can follow an abort. Only the first condition holds under releases before 0.2.1.
+bool was_last_migration_aborted(const proto::VolumeRecord& record) {
+  return record.abort_grant() == record.grant() ||
+         (record.grant_without_handover() == record.grant() &&
+          record.abort_grant() > std::max(record.first_grant(), record.handover_grant()));
+}
+
 Result<> check_migration(ClusterState& state, VolumeState& volume, const Request& request) {
   const proto::VolumeRecord& record = volume.record;
   if (record.gateway().empty()) {
@@ -30,7 +37,7 @@ Result<> check_migration(ClusterState& state, VolumeState& volume, const Request
     // the request asks.
     const bool has_ended_as_requested =
         request.action() == Request::ABORT
-            ? record.abort_grant() == record.grant() ||
+            ? was_last_migration_aborted(record) ||
                   (request.force() && can_abort_lost_migration(volume))
             : record.grant_without_handover() != record.grant();
     if (!is_migrating(volume) && !has_ended_as_requested) {
@@ -219,25 +226,28 @@ class MigrationTask final : public AdminTask {
           return ended;
         }
       }
-      fence_lost_standby(volume);
+      for (VolumeState* peer : peers) {
+        // A source that is down renews nothing, so the migration's end fences the lost grants.
+        if (!state_.find_gateway(peer->record.gateway())->is_down || may_have_lost_standby(*peer)) {
+          if (Outcome fenced = wait_for_lost_grant_fence(*peer, is_expired); !fenced || !*fenced) {
+            return fenced;
+          }
+        }
+      }
       if (Outcome fenced = wait_for_fences(volume, is_expired); !fenced || !*fenced) {
         return fenced;
       }
-      if (Outcome confirmed = wait_for_confirmation(volume, is_expired);
-          !confirmed || !*confirmed) {
-        return confirmed;
-      }
       for (VolumeState* peer : peers) {
-        if (Outcome recorded = wait_for_grant_evidence(*peer, is_expired);
+        if (Outcome confirmed = wait_for_confirmation(*peer, is_expired);
+            !confirmed || !*confirmed) {
+          return confirmed;
+        }
+        if (Outcome recorded = wait_for_grant_evidence(*peer, standby.name, is_expired);
             !recorded || !*recorded) {
           return recorded;
         }
       }
       start_migration(state_, volume, standby.name);
-      // A backup from the wait above has the first evidence, and lacks the migration.
-      for (VolumeState* peer : peers) {
-        add_rollback_evidence(state_, *peer);
-      }
     }
     if (request_.forget_clients()) {
       for (VolumeState* peer : peers) {
@@ -309,6 +319,7 @@ class FenceGatewayTask final : public AdminTask {
   FenceGatewayTask(const AdminContext& context, const std::string& name)
       : AdminTask(context, name), gateway_(removed_gateway_), is_removal_(false) {
     removed_gateway_.name = name;
+    removed_gateway_.is_removed = true;
   }
 
   Outcome advance_task(bool is_expired) override {
@@ -317,24 +328,34 @@ class FenceGatewayTask final : public AdminTask {
       for (const VolumeId id : volume_ids_) {
         detach_from_gateway(*state_.find_volume(id));
       }
-      // A registration with a lost grant would have caused a merge, which records that grant.
-      const bool has_registered = gateway_.presence.session_id != 0;
       // An earlier request has taken these from the gateway, which may still be writing to them.
       for (const auto& [name, volume] : state_.get_volumes()) {
-        if (!gateway_.is_up() && !has_registered && may_have_lost_standby(*volume)) {
-          volume->record.add_former_gateways(gateway_.name);
-          start_renewal(state_, *volume);
-        }
-        if (std::ranges::count(volume->record.former_gateways(), gateway_.name) > 0 &&
+        if (is_former_gateway(*volume) &&
             std::ranges::count(volume_ids_, volume->record.id()) == 0) {
           volume_ids_.push_back(volume->record.id());
         }
       }
-      if (is_removal_) {
+      awaited_volume_ids_ = volume_ids_;
+    }
+    if (!are_lost_grants_fenced_) {
+      // A registration with a lost grant would have caused a merge.
+      if (gateway_.presence.session_id == 0) {
+        if (!is_expired && may_hold_any_grant() && has_unreported_gateway()) {
+          return std::nullopt;
+        }
+        for (const auto& [name, volume] : state_.get_volumes()) {
+          fence_lost_grant(*volume);
+        }
+      }
+      are_lost_grants_fenced_ = true;
+      if (is_removal_ && gateway_.volume_ids.empty() && !gateway_.is_up()) {
         state_.remove_gateway(gateway_);
+      } else if (is_removal_) {
+        return make_error(ErrorCode::kFailedPrecondition,
+                          "gateway '{}' has started; stop it before removing it", gateway_.name);
       }
     }
-    for (const VolumeId id : volume_ids_) {
+    for (const VolumeId id : awaited_volume_ids_) {
       const VolumeState* volume = state_.find_volume(id);
       if (volume != nullptr &&
           (volume->record.is_fence_pending() || volume->record.is_renewal_pending())) {
@@ -353,6 +374,53 @@ class FenceGatewayTask final : public AdminTask {
   }
 
  private:
+  bool is_former_gateway(const VolumeState& volume) const {
+    return std::ranges::count(volume.record.former_gateways(), gateway_.name) > 0;
+  }
+  // A release before 0.2.1 leaves no evidence, so the gateway may then hold a grant of any volume.
+  bool may_hold_any_grant() const {
+    return !gateway_.is_removed && gateway_.order_epoch != state_.get_writer().get_order_epoch();
+  }
+
+  // A new leader does not know at once which gateways can renew.
+  bool has_unreported_gateway() const {
+    return std::ranges::any_of(state_.get_gateways(), [&](const auto& entry) {
+      const GatewayState& other = entry.second;
+      return &other != &gateway_ && !other.is_up() && !other.is_down;
+    });
+  }
+
+  // Without evidence, the request waits for no volume that is unavailable.
+  void fence_lost_grant(VolumeState& volume) {
+    proto::VolumeRecord& record = volume.record;
+    const bool has_evidence = has_lost_grant_evidence(volume, gateway_.name);
+    if (!(has_evidence || may_hold_any_grant()) || !may_have_lost_grant(volume) ||
+        !record.is_ready() || is_grant_in_use(volume) || is_former_gateway(volume) ||
+        (!has_evidence && !is_record_confirmed(volume))) {
+      return;
+    }
+    if (is_migrating(volume)) {
+      // Only a migration that has finished can have had a successor.
+      if (volume.reported_grant != get_standby_grant(volume)) {
+        return;
+      }
+      finish_migration(state_, volume);
+    }
+    const bool is_pending = record.is_fence_pending() || record.is_renewal_pending();
+    if (has_evidence || record.gateway().empty() ||
+        state_.find_gateway(record.gateway())->is_up()) {
+      record.add_former_gateways(gateway_.name);
+      state_.save_volume(volume);
+      awaited_volume_ids_.push_back(record.id());
+    }
+    // finish_fence() continues from this fence.
+    if (!is_pending && record.gateway().empty()) {
+      request_fence(state_, volume);
+    } else if (!is_pending) {
+      start_renewal(state_, volume);
+    }
+  }
+
   void detach_from_gateway(VolumeState& volume) {
     if (volume.record.standby_gateway() == gateway_.name) {
       abort_migration(state_, volume);
@@ -378,7 +446,9 @@ class FenceGatewayTask final : public AdminTask {
   GatewayState& gateway_;
   bool is_removal_;
   bool is_started_ = false;
-  std::vector<VolumeId> volume_ids_;
+  bool are_lost_grants_fenced_ = false;
+  std::vector<VolumeId> volume_ids_;          // That the gateway had.
+  std::vector<VolumeId> awaited_volume_ids_;  // Also those of which it may hold a lost grant.
 };
 
 }  // namespace

@@ -97,17 +97,6 @@ Result<SnapshotTargets> select_targets(ClusterState& state,
   return validate_name("snapshot", request.snapshot()).map([&] { return std::move(targets); });
 }
 
-// After a catalog restore, a gateway that has not registered may be alone in knowing the epochs of
-// failed snapshots. Its writes have then cut the groups at those epochs already.
-SnapshotEpoch choose_next_epoch(ClusterState& state, const std::vector<VolumeState*>& peers) {
-  constexpr SnapshotEpoch kEpochMargin = 1'000'000;
-  const bool has_unregistered_gateway = std::ranges::any_of(peers, [&](const VolumeState* peer) {
-    const GatewayState* gateway = state.find_gateway(peer->record.gateway());
-    return gateway != nullptr && gateway->presence.session_id == 0;
-  });
-  return peers.front()->record.snapshot_epoch() + (has_unregistered_gateway ? kEpochMargin : 1);
-}
-
 // Snapshots volumes of one consistency group with one epoch. They become pending together and ready
 // together, so a failover leaves all or none.
 class CreateSnapshotsTask final : public AdminTask {
@@ -152,6 +141,9 @@ class CreateSnapshotsTask final : public AdminTask {
             return "the consistency group is changing: " + describe_pending_fence(state_, *peer);
           });
         }
+      }
+      if (Outcome skipped = skip_lost_epochs(is_expired); !skipped || !*skipped) {
+        return skipped;
       }
       record_pending_snapshots();
     }
@@ -276,6 +268,29 @@ class CreateSnapshotsTask final : public AdminTask {
     return fmt::format("{:016x}{:016x}", high_bits, context_.runtime.random.draw_bits());
   }
 
+  // A gateway can learn of an epoch before it commits, so each commit advances by one margin at
+  // most. See lost_grants.h.
+  Outcome skip_lost_epochs(bool is_expired) {
+    VolumeState& volume = get_volume(targets_.front());
+    const std::vector<VolumeState*> peers = state_.list_epoch_peers(volume);
+    const SnapshotEpoch epoch = volume.record.snapshot_epoch();
+    const SnapshotEpoch next_epoch = get_unused_epoch(state_, volume);
+    if (next_epoch > epoch + kLostEpochMargin && !volume.record.is_snapshot_update_pending()) {
+      state_.get_writer().reserve_changes(peers.size());
+      for (VolumeState* peer : peers) {
+        peer->record.set_snapshot_epoch(epoch + kLostEpochMargin);
+        state_.request_snapshot_update(*peer);
+      }
+    }
+    if (next_epoch == epoch + 1 || !volume.record.is_snapshot_update_pending()) {
+      return Result<>{};
+    }
+    return wait_or_fail(is_expired, [&] {
+      return fmt::format("volume '{}' was not snapshotted: {}", volume.record.name(),
+                         describe_stalled_volume(state_, volume));
+    });
+  }
+
   void record_pending_snapshots() {
     for (SnapshotTarget& target : targets_) {
       // A pending epoch may have been cut before this request began, so it cannot be reused.
@@ -288,7 +303,7 @@ class CreateSnapshotsTask final : public AdminTask {
     // Peers without a snapshot get the update too: the gateway stamps their writes with the epoch,
     // and their groups retain it until they are told that it is not live.
     const std::vector<VolumeState*> peers = state_.list_epoch_peers(get_volume(targets_.front()));
-    const SnapshotEpoch epoch = choose_next_epoch(state_, peers);
+    const SnapshotEpoch epoch = get_unused_epoch(state_, get_volume(targets_.front()));
     state_.get_writer().reserve_changes(peers.size() + targets_.size());
     for (VolumeState* peer : peers) {
       peer->record.set_snapshot_epoch(epoch);

@@ -1,0 +1,98 @@
+#include "manager/state/lost_grants.h"
+
+#include "base/checksum.h"
+#include "catalog/revert_grants.h"
+#include "manager/state/attachment_state.h"
+#include "manager/state/rollback_evidence.h"
+
+namespace steadydisk {
+namespace {
+
+// From the lowest bit up, an import_version has the import's parity, the low bits of the grant and
+// a hash of its gateway's name. Each piece of evidence raises the counter above those.
+constexpr int kGrantShift = 1;
+constexpr int kGatewayShift = 16;
+constexpr uint64_t kGrantModulus = uint64_t{1} << (kGatewayShift - kGrantShift);
+constexpr uint16_t kNoGateway = 0;
+constexpr uint16_t kAnyGateway = 0xffff;
+
+uint16_t hash_gateway_name(const std::string& name) {
+  return compute_hash(std::as_bytes(std::span(name))) % (kAnyGateway - 1) + 1;
+}
+
+uint16_t get_evidence_gateway(const VolumeState& volume) {
+  return static_cast<uint16_t>(volume.record.import_version() >> kGatewayShift);
+}
+
+// How far the grant in the evidence is above the highest in the record. Zero if it is not.
+uint64_t get_evidence_distance(const VolumeState& volume) {
+  const uint64_t distance =
+      ((volume.record.import_version() >> kGrantShift) - get_highest_grant(volume)) % kGrantModulus;
+  return get_evidence_gateway(volume) != kNoGateway && distance < kLostGrantMargin ? distance : 0;
+}
+
+}  // namespace
+
+void set_lost_number_limits(VolumeState& volume) {
+  volume.lost_grant_limit = get_highest_grant(volume) + 2 * kLostGrantMargin;
+  volume.lost_epoch_limit = volume.record.snapshot_epoch() + 2 * kLostEpochMargin;
+  std::vector<std::string>& names = volume.inherited_gateway_names;
+  names = {volume.record.gateway(), volume.record.standby_gateway()};
+  std::ranges::copy(volume.record.former_gateways(), std::back_inserter(names));
+  std::erase(names, "");
+}
+
+// A registration with a lost epoch would have caused a merge.
+SnapshotEpoch get_unused_epoch(ClusterState& state, VolumeState& volume) {
+  const auto is_unregistered = [&](const std::string& name) {
+    const GatewayState* gateway = state.find_gateway(name);
+    return gateway == nullptr || gateway->presence.session_id == 0;
+  };
+  SnapshotEpoch epoch = volume.record.snapshot_epoch() + 1;
+  for (const VolumeState* peer : state.list_epoch_peers(volume)) {
+    if (std::ranges::any_of(peer->inherited_gateway_names, is_unregistered)) {
+      epoch = std::max(epoch, peer->lost_epoch_limit);
+    }
+  }
+  return epoch;
+}
+
+bool is_grant_in_use(const VolumeState& volume) {
+  const proto::VolumeRecord& record = volume.record;
+  return record.has_revert() || record.has_import_state() || is_prepared_grant(record.grant());
+}
+
+void add_grant_evidence(ClusterState& state, VolumeState& volume, const std::string& gateway_name) {
+  uint64_t gateway = hash_gateway_name(gateway_name);
+  // A concurrent request may still give the grant to the gateway that it has named.
+  if (get_evidence_distance(volume) == 1 && get_evidence_gateway(volume) != gateway) {
+    gateway = kAnyGateway;
+  }
+  const uint64_t version = volume.record.import_version();
+  volume.record.set_import_version(
+      version - version % kEvidenceVersionStep + (gateway << kGatewayShift) +
+      ((volume.record.grant() + 1) % kGrantModulus << kGrantShift) + version % 2);
+  add_rollback_evidence(state, volume);
+}
+
+bool may_have_lost_standby(const VolumeState& volume) {
+  return !volume.record.gateway().empty() && !is_migrating(volume) &&
+         has_lost_grant_evidence(volume);
+}
+
+bool has_lost_grant_evidence(const VolumeState& volume, const std::string& gateway_name) {
+  const uint16_t gateway = get_evidence_gateway(volume);
+  const bool is_named = gateway == kAnyGateway || gateway == hash_gateway_name(gateway_name);
+  if (!volume.record.gateway().empty()) {
+    return is_named && has_lost_grant_evidence(volume);
+  }
+  // A migration replaces the evidence of an attach, and a merge's fence may exceed either.
+  return (has_lost_grant_evidence(volume) && (is_named || get_evidence_distance(volume) > 1)) ||
+         (is_named && volume.record.is_fence_pending() && may_have_lost_grant(volume));
+}
+
+bool has_lost_grant_evidence(const VolumeState& volume) {
+  return may_have_lost_grant(volume) && get_evidence_distance(volume) != 0;
+}
+
+}  // namespace steadydisk
