@@ -100,7 +100,9 @@ class AttachTask final : public AdminTask {
       : AdminTask(context, target.name),
         export_(std::move(target)),
         gateway_(gateway),
-        forgets_clients_(forgets_clients) {}
+        forgets_clients_(forgets_clients),
+        pending_grant_(export_.find_volume(state_)->pending_grants.add_grant(
+            {PendingGrant::kAttach, gateway.name})) {}
 
   Outcome advance_task(bool is_expired) override {
     VolumeState* volume = export_.find_volume(state_);
@@ -147,6 +149,9 @@ class AttachTask final : public AdminTask {
       return attachable;
     }
     if (volume.record.gateway().empty()) {
+      if (Result<> current = pending_grant_->check_not_cancelled(export_.name); !current) {
+        return current;
+      }
       if (Result<> ended = check_former_clients(gateway_, volume); !ended && !forgets_clients_) {
         return ended;
       }
@@ -194,6 +199,7 @@ class AttachTask final : public AdminTask {
   Export export_;
   GatewayState& gateway_;
   bool forgets_clients_;
+  std::shared_ptr<const PendingGrant> pending_grant_;
   uint64_t revision_ = 0;
   uint64_t grant_ = 0;
 };

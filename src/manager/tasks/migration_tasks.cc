@@ -27,6 +27,12 @@ bool was_last_migration_aborted(const proto::VolumeRecord& record) {
           record.abort_grant() > std::max(record.first_grant(), record.handover_grant()));
 }
 
+bool has_pending_migration(ClusterState& state, VolumeState& volume) {
+  return std::ranges::any_of(state.list_epoch_peers(volume), [](const VolumeState* peer) {
+    return peer->pending_grants.has_grant(PendingGrant::kMigration);
+  });
+}
+
 Result<> check_migration(ClusterState& state, VolumeState& volume, const Request& request) {
   const proto::VolumeRecord& record = volume.record;
   if (record.gateway().empty()) {
@@ -37,7 +43,7 @@ Result<> check_migration(ClusterState& state, VolumeState& volume, const Request
     // the request asks.
     const bool has_ended_as_requested =
         request.action() == Request::ABORT
-            ? was_last_migration_aborted(record) ||
+            ? was_last_migration_aborted(record) || has_pending_migration(state, volume) ||
                   (request.force() && can_abort_lost_migration(volume))
             : record.grant_without_handover() != record.grant();
     if (!is_migrating(volume) && !has_ended_as_requested) {
@@ -132,6 +138,10 @@ class MigrationTask final : public AdminTask {
     request_.set_gateway(request.gateway());
     request_.set_force(request.force());
     request_.set_forget_clients(request.forget_clients());
+    if (request.action() == Request::START) {
+      pending_grant_ = state_.find_volume(volume_id_)->pending_grants.add_grant(
+          {PendingGrant::kMigration, request.gateway()});
+    }
   }
 
   Outcome advance_task(bool is_expired) override {
@@ -151,6 +161,7 @@ class MigrationTask final : public AdminTask {
         return changed;
       }
       is_changed_ = true;
+      pending_grant_.reset();
     }
     if (request_.action() == Request::START) {
       return wait_for_standby(*volume, is_expired);
@@ -178,6 +189,11 @@ class MigrationTask final : public AdminTask {
       const Result<> allowed = check_new_exports(context_, *state_.find_gateway(request_.gateway()),
                                                  state_.list_epoch_peers(volume));
       return allowed ? start_after_fences(volume, is_expired) : allowed;
+    }
+    if (request_.action() == Request::ABORT) {
+      for (VolumeState* peer : state_.list_epoch_peers(volume)) {
+        peer->pending_grants.cancel_grants(&PendingGrant::kind, PendingGrant::kMigration);
+      }
     }
     if (!is_migrating(volume)) {
       if (request_.action() == Request::ABORT) {
@@ -220,6 +236,9 @@ class MigrationTask final : public AdminTask {
     std::vector<VolumeState*> peers = state_.list_epoch_peers(volume);
     std::erase_if(peers, [](const VolumeState* peer) { return peer->record.gateway().empty(); });
     if (!is_migrating(volume)) {
+      if (Result<> current = pending_grant_->check_not_cancelled(get_subject()); !current) {
+        return current;
+      }
       for (const VolumeState* peer : peers) {
         if (Result<> ended = check_former_clients(standby, *peer);
             !ended && !request_.forget_clients()) {
@@ -306,6 +325,7 @@ class MigrationTask final : public AdminTask {
   std::shared_ptr<UnanimousCheck<AbortCheck>> abort_checks_;
   AbortCheck& abort_check_;
   Request request_;
+  std::shared_ptr<const PendingGrant> pending_grant_;  // Until the migration has started.
   bool is_changed_ = false;
   uint64_t standby_revision_ = 0;
   GatewayWait gateway_wait_;
@@ -330,6 +350,7 @@ class FenceGatewayTask final : public AdminTask {
       }
       // An earlier request has taken these from the gateway, which may still be writing to them.
       for (const auto& [name, volume] : state_.get_volumes()) {
+        volume->pending_grants.cancel_grants(&PendingGrant::gateway_name, gateway_.name);
         if (is_former_gateway(*volume) &&
             std::ranges::count(volume_ids_, volume->record.id()) == 0) {
           volume_ids_.push_back(volume->record.id());

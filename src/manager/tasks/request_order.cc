@@ -317,6 +317,12 @@ void stamp_subjects(ClusterState& state, const Request& request) {
   for (const Subject& subject : SubjectCollector(state, request).take_subjects()) {
     if (subject.stamp != nullptr) {
       id = id != 0 ? id : state.allocate_id();
+      // A delayed detach has preceded the attach.
+      if (VolumeState* volume = state.find_volume(subject.name);
+          request.has_detach_volumes() && volume != nullptr &&
+          !is_stamp_later(request, *subject.stamp)) {
+        volume->pending_grants.cancel_grants(&PendingGrant::kind, PendingGrant::kAttach);
+      }
       update_stamp(request, id, *subject.stamp);
       if (subject.save_record) {
         subject.save_record(state.get_writer());
