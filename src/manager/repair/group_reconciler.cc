@@ -455,7 +455,8 @@ void GroupReconciler::commit_volume_operations(GroupEntry& group) {
   if (volume.record.is_fence_pending() && is_due(GroupEntry::kFence, volume.record.grant())) {
     start_commit(group, GroupEntry::kFence, volume.record.grant(),
                  make_manager_fence(state_, group));
-  } else if (volume.record.is_fence_pending() && !group.commits[GroupEntry::kFence].is_in_flight()) {
+  } else if (volume.record.is_fence_pending() &&
+             !group.commits[GroupEntry::kFence].is_in_flight()) {
     finish_volume_operations(*group.volume);  // It may have waited for reports.
   }
   if (volume.record.is_snapshot_update_pending() && may_update_snapshots &&

@@ -87,7 +87,8 @@ void GroupReconciler::finish_volume_operations(VolumeState& volume) {
     return;
   }
   if (record.is_fence_pending() &&
-      volume.have_groups_committed(GroupEntry::kFence, record.grant()) && can_finish_fence(volume)) {
+      volume.have_groups_committed(GroupEntry::kFence, record.grant()) &&
+      can_finish_fence(volume)) {
     record.set_is_fence_pending(false);
     finish_fence(state_, volume);
   }

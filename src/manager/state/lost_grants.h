@@ -31,8 +31,9 @@ SnapshotEpoch get_unused_epoch(ClusterState& state, VolumeState& volume);
 // True while a revert or an import depends on the record's grant.
 bool is_grant_in_use(const VolumeState& volume);
 
-// Evidence of the next grant, which `gateway_name` is about to get. It is in the record at once, and
-// in the groups after their next snapshot update, so a backup from any time shows it after a merge.
+// Evidence of the next grant, which `gateway_name` is about to get. It is in the record at once,
+// and in the groups after their next snapshot update, so a backup from any time shows it after a
+// merge.
 void add_grant_evidence(ClusterState& state, VolumeState& volume, const std::string& gateway_name);
 // True if the evidence shows that a former leader may have begun a migration that the record lacks.
 bool may_have_lost_standby(const VolumeState& volume);

@@ -168,7 +168,8 @@ class AttachTask final : public AdminTask {
           return wait_or_fail(is_expired, [&] { return describe_pending_fence(state_, *peer); });
         }
       }
-      if (Outcome recorded = wait_for_grant_evidence(volume, gateway_.name, is_expired); !recorded || !*recorded) {
+      if (Outcome recorded = wait_for_grant_evidence(volume, gateway_.name, is_expired);
+          !recorded || !*recorded) {
         return recorded;
       }
       start_attachment(state_, volume, gateway_.name);
@@ -311,8 +312,8 @@ class DetachTask final : public AdminTask {
       revoke_attachment(state_, *volume);
       check_.end_query();
       gateway_wait_.add_gateways(context_, gateway_names);
-    } else if (is_forced_ && volume->record.gateway().empty() &&
-               has_lost_grant_evidence(*volume) && !is_grant_in_use(*volume)) {
+    } else if (is_forced_ && volume->record.gateway().empty() && has_lost_grant_evidence(*volume) &&
+               !is_grant_in_use(*volume)) {
       return wait_for_lost_grant_fence(*volume, is_expired);
     }
     if (export_.snapshot_id == 0 && volume->record.is_fence_pending()) {

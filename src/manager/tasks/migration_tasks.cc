@@ -139,8 +139,9 @@ class MigrationTask final : public AdminTask {
     request_.set_force(request.force());
     request_.set_forget_clients(request.forget_clients());
     if (request.action() == Request::START) {
-      pending_grant_ = state_.find_volume(volume_id_)->pending_grants.add_grant(
-          {PendingGrant::kMigration, request.gateway()});
+      pending_grant_ =
+          state_.find_volume(volume_id_)
+              ->pending_grants.add_grant({PendingGrant::kMigration, request.gateway()});
     }
   }
 
