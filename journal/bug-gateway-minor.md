@@ -7,6 +7,6 @@
 | A restore brought back a limit that had been set in the gateway's absence | Its precedence never ended, and so was in every later backup | It ends when the gateway has applied the limit | `RestoreEvidenceTest.LimitThatTheGatewayHasReceivedLateYieldsToANewerOne` |
 | No write repaired the lost last block of a volume whose size is no multiple of 4 KiB | The write needed the block's bytes outside the volume | They count as zeros once the block is known to be lost | `DamagedBlockTest.OverwriteRepairsALastBlockThatIsPartlyOutsideTheVolume` |
 | Forty stalled connections delayed another's large write by 19 s | The server looked for them only every 10 s | It looks every second. The delay can still be 11 s for each 1 GiB of requests that stall | `NbdServerTest.LongStalledClientLosesExhaustedServerMemoryPromptly` |
-| A timed-out attach could name other tenants' volumes | It quoted all of the gateway's alarms | It omits those of other exports | None |
+| A timed-out attach could name other tenants' volumes | It quoted all of the gateway's alarms | It omits those of other exports | `GatewayAlarmTest` |
 
 **Cost.** None.

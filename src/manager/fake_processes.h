@@ -262,6 +262,7 @@ class FakeGateway {
 
   std::map<uint64_t, proto::VolumeAssignment> volumes;
   bool is_busy = false;
+  proto::GatewayHeartbeat heartbeat;  // Without the revision.
 
  private:
   void send_registration() {
@@ -296,6 +297,7 @@ class FakeGateway {
 
   void send_heartbeat() {
     proto::ToManager message;
+    *message.mutable_gateway_heartbeat() = heartbeat;
     message.mutable_gateway_heartbeat()->set_applied_revision(revision_);
     link_.send(message);
     timer_.start(500ms, [this] { send_heartbeat(); });

@@ -56,17 +56,25 @@ std::string describe_pending_fence(ClusterState& state, const VolumeState& volum
                                      : "it is down; start it, or use `gateway fence`");
 }
 
+std::vector<std::string> list_gateway_alarms(const GatewayState& gateway,
+                                             std::span<const VolumeState* const> volumes) {
+  const auto is_visible = [&](const std::string& alarm) {
+    return std::ranges::none_of(std::array{"export ", "volume "}, [&](auto kind) {
+      return alarm.starts_with(kind) &&
+             std::ranges::none_of(volumes, [&](const VolumeState* volume) {
+               return alarm.starts_with(kind + volume->record.name() + " ");
+             });
+    });
+  };
+  std::vector<std::string> alarms;
+  std::ranges::copy_if(gateway.heartbeat.alarms(), std::back_inserter(alarms), is_visible);
+  return alarms;
+}
+
 std::string describe_unfenced_export(const ClusterState& state, const GatewayState& gateway,
                                      const VolumeState& volume) {
   const std::string cause = describe_stalled_volume(state, volume);
-  // The caller may be a tenant, who must not learn the names of other volumes.
-  std::vector<std::string> alarms;
-  std::ranges::copy_if(
-      gateway.heartbeat.alarms(), std::back_inserter(alarms), [&](const std::string& alarm) {
-        return std::ranges::none_of(std::array{"export ", "volume "}, [&](auto kind) {
-          return alarm.starts_with(kind) && !alarm.starts_with(kind + volume.record.name() + " ");
-        });
-      });
+  const std::vector<std::string> alarms = list_gateway_alarms(gateway, std::array{&volume});
   return alarms.empty() ? cause
                         : fmt::format("it reports \"{}\", or {}", fmt::join(alarms, "; "), cause);
 }

@@ -17,6 +17,9 @@ inline uint64_t get_highest_grant(const VolumeState& volume) {
 Result<> check_not_migrating(const VolumeState& volume);
 // Says what a pending fence or renewal waits for, for an error message.
 std::string describe_pending_fence(ClusterState& state, const VolumeState& volume);
+// Omits the alarms about other volumes, whose names a tenant must not learn.
+std::vector<std::string> list_gateway_alarms(const GatewayState& gateway,
+                                             std::span<const VolumeState* const> volumes);
 // Says why the gateway does not yet hold the volume's grant.
 std::string describe_unfenced_export(const ClusterState& state, const GatewayState& gateway,
                                      const VolumeState& volume);

@@ -296,7 +296,8 @@ class MigrationTask final : public AdminTask {
   }
 
   Outcome wait_for_standby(VolumeState& volume, bool is_expired) const {
-    const proto::GatewayHeartbeat& heartbeat = state_.find_gateway(request_.gateway())->heartbeat;
+    const GatewayState& standby = *state_.find_gateway(request_.gateway());
+    const proto::GatewayHeartbeat& heartbeat = standby.heartbeat;
     const auto is_preparing = [&](const VolumeState* peer) {
       return std::ranges::count(heartbeat.fencing_volume_ids(), peer->record.id()) > 0;
     };
@@ -305,10 +306,11 @@ class MigrationTask final : public AdminTask {
       return Result<>{};
     }
     return wait_or_fail(is_expired, [&] {
-      return fmt::format("'{}' is migrating to gateway '{}', which {}{}", get_subject(),
-                         request_.gateway(),
-                         heartbeat.alarms().empty() ? "has not answered" : "reports: ",
-                         fmt::join(heartbeat.alarms(), "; "));
+      const std::vector<std::string> alarms =
+          list_gateway_alarms(standby, state_.list_epoch_peers(volume));
+      return fmt::format(
+          "'{}' is migrating to gateway '{}', which {}{}", get_subject(), request_.gateway(),
+          alarms.empty() ? "has not answered" : "reports: ", fmt::join(alarms, "; "));
     });
   }
 
