@@ -21,16 +21,18 @@ A group without a reachable complete copy for 3 s makes its volume, and each clo
 unavailable with the new reason `no_complete_copy`. A volume of a disconnected gateway is `export_opening`
 until a group has seen the attachment's grant.
 
-Two cases remain. A sweep of all 64 combinations of broken links among the manager and three voters found a
-false `unavailable` in 10. In each the manager heard neither of the two voters that served, so it had no
-report of their link, and it cannot tell that from an idle volume without a quorum. Hung devices show only
-with their first request.
+A sweep of all 64 combinations of broken links among the manager and three voters then found a false
+`unavailable` in 10. In each the manager heard neither of the two voters that served, so it had no report of
+their link. Such a node now sends its links through its five relays, as a gateway does. Trusting the gateway's
+silence instead would have hidden an idle volume without a quorum.
+
+One case remains: a manager that hears neither those voters nor any of their relays has no source for that link.
 
 ## Test
 
-`HealthTest`, whose three cases failed before the fix, and `OneUnheardVoterTest`. `PartitionHealthTest` is an
-expected failure.
+`HealthTest`, whose three cases failed before the fix, `UnheardVotersTest` and `PartitionHealthTest`, whose last
+case is an expected failure.
 
 ## Cost
 
-One more reason in `status`.
+One more reason in `status`. A node without a manager sends five small messages a second.

@@ -36,4 +36,4 @@ failure starts the check.
 ## Cost
 
 None while all reads succeed. A device whose reads fail for over 3 s under writes now needs a restart of its
-node, where it used to recover by itself. For those first seconds `ok-to-stop` still relies on it.
+node, where it used to recover by itself. [A probe](bug-idle-device-fault.md) covers `ok-to-stop` until then.

@@ -49,18 +49,23 @@ void IdentityAnnouncer::announce_identity() {
   }
 }
 
-void IdentityAnnouncer::relay_heartbeat(const std::string& gateway_name,
-                                        const proto::GatewayHeartbeat& heartbeat) {
+void IdentityAnnouncer::relay_heartbeat(const proto::RelayedHeartbeat& heartbeat) {
   proto::DiscoveryMessage message;
   message.mutable_identity()->set_kind(proto::IdentityMessage::HEARTBEAT);
   message.mutable_identity()->set_identity(identity_.key);
-  proto::RelayedHeartbeat& relayed = *message.mutable_identity()->mutable_heartbeat();
-  relayed.set_gateway_name(gateway_name);
-  *relayed.mutable_links() = heartbeat.links();
-  *relayed.mutable_volume_faults() = heartbeat.volume_faults();
+  *message.mutable_identity()->mutable_heartbeat() = heartbeat;
   for (const auto& [address, link] : links_) {
     link->send(message);
   }
+}
+
+void IdentityAnnouncer::relay_heartbeat(const std::string& gateway_name,
+                                        const proto::GatewayHeartbeat& heartbeat) {
+  proto::RelayedHeartbeat relayed;
+  relayed.set_gateway_name(gateway_name);
+  *relayed.mutable_links() = heartbeat.links();
+  *relayed.mutable_volume_faults() = heartbeat.volume_faults();
+  relay_heartbeat(relayed);
 }
 
 std::unique_ptr<DiscoveryLink> IdentityAnnouncer::create_link(const std::string& address) {

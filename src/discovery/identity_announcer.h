@@ -24,7 +24,9 @@ class IdentityAnnouncer {
   void set_cluster_id(ClusterId cluster_id) { identity_.cluster_id = cluster_id; }
   // Call when the list of nodes has changed.
   void schedule_announcement();
-  // For a gateway: sends the links and faults of `heartbeat` to the manager through each relay.
+  // Sends `heartbeat` to the manager through each relay.
+  void relay_heartbeat(const proto::RelayedHeartbeat& heartbeat);
+  // The same for the links and faults of a gateway.
   void relay_heartbeat(const std::string& gateway_name, const proto::GatewayHeartbeat& heartbeat);
   // Of the last process that was told that this one is running. Empty if that was long ago.
   std::string get_duplicate_location() const {

@@ -1,3 +1,4 @@
+#include "catalog/catalog_keys.h"
 #include "manager/manager_fixture.h"
 
 namespace steadydisk {
@@ -36,6 +37,27 @@ TEST_P(MaintenanceTest, KeepsItsDurationUnderALeaderWithAnotherClock) {
 TEST_P(MaintenanceTest, KeepsItsDurationIfTheClockSteps) { expect_end_on_time(); }
 
 INSTANTIATE_TEST_SUITE_P(Offsets, MaintenanceTest, testing::Values(-40min, 40min));
+
+using OlderLeaderMaintenanceTest = MaintenanceTest;
+
+TEST_P(OlderLeaderMaintenanceTest, IncludesTheTimeUnderThatLeader) {
+  manager_process_.crash();
+  world_.run_for(30s);
+  // Such a leader leaves no order_epoch, and does not lower the remaining seconds.
+  SimulatedEtcd::Items items = etcd_.get_items();
+  proto::LeaderRecord leader;
+  ASSERT_TRUE(leader.ParseFromString(items.at(kLeaderKey).value));
+  leader.clear_order_epoch();
+  items.at(kLeaderKey).value = leader.SerializeAsString();
+  etcd_.set_items(std::move(items));
+  restart_manager();
+  world_.run_for(10s);
+  EXPECT_EQ(get_node_mode(), "maintenance");
+  world_.run_for(15s);
+  EXPECT_EQ(get_node_mode(), "active");
+}
+
+INSTANTIATE_TEST_SUITE_P(Offsets, OlderLeaderMaintenanceTest, testing::Values(0s));
 
 }  // namespace
 }  // namespace steadydisk

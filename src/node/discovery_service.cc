@@ -28,9 +28,13 @@ void DiscoveryService::relay_identity_message(ChannelId channel, proto::Discover
   } else if (body.kind() == proto::IdentityMessage::RUNNING) {
     transport_.send_reply(body.query_channel_id(), make_control_frame(message));
   } else if (body.kind() == proto::IdentityMessage::HEARTBEAT) {
-    // NodePolicy has checked only the identity against the sender's certificate.
-    if (body.identity() == DaemonIdentity::make_gateway_key(body.heartbeat().gateway_name())) {
-      on_heartbeat_(body.heartbeat());
+    // NodePolicy has checked only the identity against the sender's certificate. Only a node may
+    // use another identity than a gateway's.
+    const proto::RelayedHeartbeat& heartbeat = body.heartbeat();
+    if (heartbeat.node_id() != 0
+            ? !body.identity().starts_with(DaemonIdentity::make_gateway_key(""))
+            : body.identity() == DaemonIdentity::make_gateway_key(heartbeat.gateway_name())) {
+      on_heartbeat_(heartbeat);
     }
   } else if (body.kind() == proto::IdentityMessage::QUERY) {
     body.set_query_channel_id(channel);

@@ -11,6 +11,7 @@
 namespace steadydisk {
 namespace {
 
+constexpr Duration kCheckInterval = 1s;
 constexpr size_t kHeartbeatsPerRefresh = 20;
 constexpr uint64_t kLargeChangeDivisor = 16;
 
@@ -131,6 +132,7 @@ ManagerSession::ManagerSession(Parts parts, const NodeOptions& options,
   const StoreMark mark = find_restart_mark(parts.context.store, parts.identity);
   registration_.mutable_restart_mark()->set_start_count(mark.start_count);
   registration_.mutable_restart_mark()->set_journal_sequence(mark.journal_sequence);
+  check_timer_.start(kCheckInterval, [this] { run_checks(); });
 }
 
 void ManagerSession::report_replica(MemberId member_id) {
@@ -150,7 +152,7 @@ void ManagerSession::report_store_failure(const Error& error) {
 
 void ManagerSession::relay_heartbeat(const proto::RelayedHeartbeat& heartbeat) {
   if (heartbeat_timer_.is_pending()) {
-    relayed_heartbeats_[heartbeat.gateway_name()] = heartbeat;
+    relayed_heartbeats_[{heartbeat.gateway_name(), heartbeat.node_id()}] = heartbeat;
   }
 }
 
@@ -326,6 +328,19 @@ void ManagerSession::handle_health_notice(const proto::HealthNotice& notice) {
   is_slow_ = std::ranges::count(notice.slow_node_ids(), parts_.identity.node_id) > 0;
 }
 
+void ManagerSession::run_checks() {
+  check_timer_.start(kCheckInterval, [this] { run_checks(); });
+  parts_.context.store.probe_device();
+  // The manager's last reports of the members are those of this process only if it has registered.
+  if (has_compared_record_ && failure_.empty() &&
+      link_.get_last_leader_time() <= parts_.context.get_time() - kCheckInterval / 2) {
+    proto::RelayedHeartbeat heartbeat;
+    heartbeat.set_node_id(parts_.identity.node_id);
+    *heartbeat.mutable_links() = parts_.link_monitor.make_report();
+    parts_.announcer.relay_heartbeat(heartbeat);
+  }
+}
+
 void ManagerSession::handle_heartbeat_timer() {
   // An idle device reports no delay. A journal write measures whether it is still slow.
   if (BlockStore& store = parts_.context.store;
@@ -413,7 +428,7 @@ void ManagerSession::send_heartbeat(proto::NodeHeartbeat heartbeat) {
   }
   heartbeat.set_is_copy_verified(!parts_.context.is_store_copy);
   *heartbeat.mutable_links() = parts_.link_monitor.make_report();
-  for (auto& [name, relayed] : std::exchange(relayed_heartbeats_, {})) {
+  for (auto& [sender, relayed] : std::exchange(relayed_heartbeats_, {})) {
     *heartbeat.add_relayed_heartbeats() = std::move(relayed);
   }
   heartbeat.set_duplicate_location(parts_.announcer.get_duplicate_location());

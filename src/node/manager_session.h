@@ -50,6 +50,8 @@ class ManagerSession {
   void handle_health_notice(const proto::HealthNotice& notice);
   void handle_directory(const proto::DirectoryUpdate& update);
 
+  // Runs once a second, also without a manager.
+  void run_checks();
   void handle_heartbeat_timer();
   void refresh_used_bytes();
   void send_reports(bool is_full_report);
@@ -62,7 +64,8 @@ class ManagerSession {
   bool has_compared_record_ = false;
   uint64_t durable_start_count_ = 0;
   std::string failure_;
-  std::map<std::string, proto::RelayedHeartbeat> relayed_heartbeats_;  // By gateway.
+  // By gateway name and node id.
+  std::map<std::pair<std::string, NodeId>, proto::RelayedHeartbeat> relayed_heartbeats_;
   std::set<MemberId> changed_member_ids_;
   std::map<MemberId, ReportedSizes> reported_sizes_;
   MemberId next_refreshed_member_id_ = 0;
@@ -70,6 +73,7 @@ class ManagerSession {
   uint64_t heartbeat_journal_sequence_ = 0;  // At the last periodic heartbeat.
   Timer heartbeat_timer_;  // Pending once the full report has been sent on this connection.
   Timer report_timer_;
+  Timer check_timer_{parts_.context.runtime.loop};
   PeerProber prober_{parts_.context.runtime, parts_.identity};
   bool is_slow_ = false;  // By the manager's last notice.
   Lifetime restart_lifetime_;

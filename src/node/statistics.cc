@@ -56,6 +56,7 @@ proto::NodeStatistics collect_statistics(const NodeContext& context) {
   statistics.set_memory_budget_bytes(store.memory_budget_bytes);
   statistics.set_is_full(context.store.get_space_level() != SpaceLevel::kAvailable);
   statistics.set_device_delay_us(context.get_device_delay_us());
+  statistics.set_is_device_unreadable(store.is_device_unreadable);
   statistics.set_device_read_bytes(store.device_read_bytes);
   statistics.set_device_written_bytes(store.device_written_bytes);
   statistics.set_checkpoint_count(store.checkpoint_count);

@@ -36,6 +36,7 @@ struct StoreStatistics {
   uint64_t damaged_metadata_block_count = 0;  // Found by scrub_metadata().
   uint64_t metadata_capacity_bytes = 0;
   uint64_t history_bytes = 0;  // The part of metadata_bytes that get_max_history_bytes() bounds.
+  bool is_device_unreadable = false;  // See probe_device().
 };
 
 // All replicas on one device. Call it on the device's event loop. Destroying it is a crash.
@@ -74,6 +75,8 @@ class BlockStore {
   // Verifies the superblocks, the journal and the checkpoint log in background steps, and rewrites
   // what is damaged. Does nothing while that is in progress.
   virtual void scrub_metadata() = 0;
+  // Call once a second, to learn whether the device hangs or fails every read.
+  virtual void probe_device() = 0;
 
   // The bytes of changes that are not yet durable, which callers use for backpressure.
   virtual size_t get_pending_bytes() const = 0;

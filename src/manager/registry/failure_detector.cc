@@ -10,6 +10,7 @@
 
 #include "base/rare_path.h"
 #include "control/heartbeat_timing.h"
+#include "control/volume_availability.h"
 
 namespace steadydisk {
 namespace {
@@ -102,7 +103,7 @@ void set_maintenance_end(const LeaderContext& context, NodeState& node, Instant 
   node.maintenance_end_time = end_time;
   node.record.set_maintenance_remaining_seconds(remaining_seconds);
   node.record.set_maintenance_end_unix_seconds(context.get_unix_seconds() + remaining_seconds);
-  node.record.set_saved_maintenance_end_unix_seconds(node.record.maintenance_end_unix_seconds());
+  node.record.set_maintenance_order_epoch(context.state.get_writer().get_order_epoch());
 }
 
 void record_heartbeat_delay(const LeaderContext& context, NodeState& node) {
@@ -122,7 +123,7 @@ void FailureDetector::start_detection() {
     node.deadline = context_.get_time() + kMaxGracePeriod;
     if (const int64_t end_seconds = node.record.maintenance_end_unix_seconds(); end_seconds != 0) {
       const int64_t remaining_seconds =
-          end_seconds == node.record.saved_maintenance_end_unix_seconds()
+          node.record.maintenance_order_epoch() == context_.state.get_writer().get_order_epoch()
               ? node.record.maintenance_remaining_seconds()
               : end_seconds - context_.get_unix_seconds();
       set_maintenance_end(context_, node, context_.get_time() + 1s * remaining_seconds);
@@ -239,6 +240,9 @@ void FailureDetector::detect_silence() {
     }
     if (now >= get_down_time(node)) {
       set_liveness(context_, node, NodeState::Liveness::kDown);
+    }
+    if (node.relay_time && (!node.is_down() || now - *node.relay_time >= kUnavailabilityDelay)) {
+      node.relay_time.reset();
     }
   }
   for (auto& [name, gateway] : context_.state.get_gateways()) {

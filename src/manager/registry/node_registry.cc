@@ -446,6 +446,11 @@ void NodeRegistry::handle_heartbeat(ConnectionId id, const proto::NodeHeartbeat&
       gateway->relay_time = context_.get_time();
       gateway->presence.links = relayed.links();
       *gateway->heartbeat.mutable_volume_faults() = relayed.volume_faults();
+    } else if (relayed.node_id() > 0 && relayed.node_id() <= context_.state.get_nodes().size()) {
+      if (NodeState& sender = context_.state.get_node(relayed.node_id()); sender.is_down()) {
+        sender.relay_time = context_.get_time();
+        sender.presence.links = relayed.links();
+      }
     }
   }
 

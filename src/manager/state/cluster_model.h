@@ -63,6 +63,8 @@ struct NodeState {
   Instant last_absence_time;    // When it was last late, or changed its liveness.
   Duration heartbeat_jitter{};  // A decaying peak of the delay of its heartbeats.
   bool is_late = false;         // Silent for a third of the timeout, or longer after jitter.
+  // Of the last RelayedHeartbeat, while it is down and that is recent.
+  std::optional<Instant> relay_time;
   bool is_slow = false;
   SlowCause slow_cause = SlowCause::kNone;
   Duration slow_delay{};  // The measurement that shows slow_cause.

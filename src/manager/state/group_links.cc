@@ -16,11 +16,12 @@ bool is_reachable(const ProcessPresence& observer, const NodeState& node) {
       node.record.id());
 }
 
-// The last report of a node that is down is outdated.
+bool has_outdated_links(const NodeState& node) { return node.is_down() && !node.relay_time; }
+
 bool are_connected(const NodeState& first, const NodeState& second) {
-  return !(first.is_down() && second.is_down()) &&
-         (first.is_down() || is_reachable(first.presence, second)) &&
-         (second.is_down() || is_reachable(second.presence, first));
+  return !(has_outdated_links(first) && has_outdated_links(second)) &&
+         (has_outdated_links(first) || is_reachable(first.presence, second)) &&
+         (has_outdated_links(second) || is_reachable(second.presence, first));
 }
 
 bool may_vote(const ClusterState& state, const GroupEntry& group,
@@ -61,11 +62,13 @@ bool has_reachable_complete_copy(const ClusterState& state, const GroupEntry& gr
     const MemberReport* report = group.find_report(member);
     const auto reaches_node = [&](const proto::MemberRecord& voter) {
       const NodeState& observer = state.get_node(voter.node_id());
-      return observer.is_up() && is_reachable(observer.presence, node);
+      return (observer.is_up() || observer.relay_time) && is_reachable(observer.presence, node);
     };
     return node.liveness == NodeState::Liveness::kUnknown ||
            (report != nullptr && report->is_complete && node.failure.empty() &&
-            (node.is_up() || std::ranges::any_of(group.record.voters(), reaches_node)));
+            !node.statistics.is_device_unreadable() &&
+            (node.is_up() || node.relay_time ||
+             std::ranges::any_of(group.record.voters(), reaches_node)));
   };
   return std::ranges::any_of(group.record.voters(), is_source) ||
          std::ranges::any_of(group.record.retired(), is_source);

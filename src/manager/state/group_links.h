@@ -7,8 +7,8 @@
 namespace steadydisk {
 
 // True if two usable voters reach each other, and `gateway` reaches both. A voter that the manager
-// cannot hear is usable while both others report that it answers them. Only the voters whose index
-// passes `is_included` count.
+// cannot hear is usable while the gateway and a voter report that it answers them. Only the voters
+// whose index passes `is_included` count.
 bool has_connected_quorum(
     const ClusterState& state, const GroupEntry& group, const GatewayState* gateway,
     absl::FunctionRef<bool(int)> is_included = [](int) { return true; });

@@ -128,13 +128,17 @@ bool AvailabilityAssessment::add_next_processes(size_t work_limit, Instant now) 
 
 size_t AvailabilityAssessment::add_node(const NodeState& node) {
   const bool is_partitioned = has_broken_link(state_, node.presence);
-  if (!node.is_up() || !(node.statistics.is_full() || is_partitioned)) {
+  const bool is_unreadable = node.statistics.is_device_unreadable();
+  if (!node.is_up() || !(node.statistics.is_full() || is_partitioned || is_unreadable)) {
     return 0;
   }
   for (const GroupId id : node.group_ids) {
     const GroupEntry& group = *state_.find_group(id);
     if (is_partitioned) {
       add_group_if_partitioned(group);
+    }
+    if (is_unreadable && group.is_ready() && !has_reachable_complete_copy(state_, group)) {
+      add_incomplete_group(group);
     }
     // A hypervisor pauses its guest after ENOSPC, so the gateway sees no further request fail.
     if (node.statistics.is_full() && group.is_ready() &&

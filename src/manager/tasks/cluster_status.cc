@@ -303,6 +303,10 @@ class StatusService::StatusBuilder {
       add_cause("node {} is full ({}), so its groups refuse writes", name,
                 find_scarcest_resource(node).name);
     }
+    if (node.statistics.is_device_unreadable()) {
+      is_degraded_ = true;
+      add_cause("the device of node {} hangs, or fails every read", name);
+    }
     if (!node.unknown_member_ids.empty()) {
       add_cause("node {} holds {} replicas that the catalog does not know; they are kept", name,
                 node.unknown_member_ids.size());

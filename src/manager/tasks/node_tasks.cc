@@ -308,7 +308,7 @@ bool survives_stop(ClusterState& state, const GroupEntry& group, const Nodes& no
   const auto is_remaining = [&](int index) {
     const NodeState& node = state.get_node(group.record.voters(index).node_id());
     return health.voters[index].condition == MemberCondition::kComplete && !node.is_late &&
-           std::ranges::count(nodes, &node) == 0;
+           !node.statistics.is_device_unreadable() && std::ranges::count(nodes, &node) == 0;
   };
   const GatewayState* gateway = state.find_gateway(group.volume->record.gateway());
   return health.has_primary() && count_colocated_voters(state, group.record) == 0 &&

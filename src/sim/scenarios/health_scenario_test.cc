@@ -1,5 +1,7 @@
 // What `health` says about volumes whose gateway reports no fault.
 
+#include <gmock/gmock.h>
+
 #include "sim/scenarios/cluster_fixture.h"
 #include "simio/expected_failure.h"
 
@@ -70,6 +72,56 @@ TEST_F(HealthTest, VolumeThatItsGatewayHasNeverReceivedIsUnavailable) {
   EXPECT_EQ(wait_until_healthy(), std::nullopt);
 }
 
+// The parameter selects a device that hangs, or one that fails every read.
+class IdleDeviceTest : public HealthTest, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    HealthTest::SetUp();
+    world.run_for(30s);
+    voters = list_voters();
+  }
+
+  static void set_faulty(NodeHost* node, bool is_faulty) {
+    if (GetParam()) {
+      node->get_disk().set_hanging(is_faulty);
+    } else {
+      node->get_disk().get_options().read_error_probability = is_faulty ? 1 : 0;
+    }
+  }
+  bool is_stop_allowed(const NodeHost* node) {
+    return execute_request("check_node_stop { names: '" + node->get_name() + "' }").has_value();
+  }
+
+  std::vector<NodeHost*> voters;
+};
+
+TEST_P(IdleDeviceTest, IsNoCopyForStatusOrAStop) {
+  set_faulty(voters[2], true);
+  world.run_for(GetParam() ? 4500ms : 1500ms);
+  EXPECT_FALSE(is_stop_allowed(voters[1]));
+  EXPECT_TRUE(is_stop_allowed(voters[2]));
+  const proto::ClusterStatus status = get_status();
+  EXPECT_EQ(status.health(), "degraded");
+  EXPECT_THAT(status.causes(),
+              testing::Contains(testing::HasSubstr("the device of node " + voters[2]->get_name())));
+  set_faulty(voters[2], false);
+  world.run_for(1500ms);
+  EXPECT_TRUE(is_stop_allowed(voters[1]));
+  EXPECT_EQ(get_status().health(), "ok");
+}
+
+TEST_P(IdleDeviceTest, VolumeWithoutAReadableDeviceIsUnavailable) {
+  for (NodeHost* voter : voters) {
+    set_faulty(voter, true);
+  }
+  expect_unavailable("v", "no_complete_copy");
+  set_faulty(voters[0], false);
+  world.run_for(1500ms);
+  EXPECT_EQ(get_status().health(), "degraded");
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, IdleDeviceTest, testing::Bool());
+
 class PartitionHealthTest : public ClusterFixture {
  protected:
   PartitionHealthTest() : ClusterFixture(5) {}
@@ -104,17 +156,46 @@ class PartitionHealthTest : public ClusterFixture {
   }
 };
 
-class OneUnheardVoterTest : public PartitionHealthTest,
-                            public testing::WithParamInterface<std::tuple<int, int>> {};
+class UnheardVotersTest : public PartitionHealthTest,
+                          public testing::WithParamInterface<std::tuple<int, int>> {};
 
-TEST_P(OneUnheardVoterTest, VolumeThatServesIsNotUnavailable) {
+TEST_P(UnheardVotersTest, VolumeThatServesIsNotUnavailable) {
   EXPECT_EQ(find_false_alarm(std::get<0>(GetParam()), std::get<1>(GetParam())), std::nullopt);
 }
 
-INSTANTIATE_TEST_SUITE_P(Links, OneUnheardVoterTest,
-                         testing::Combine(testing::Values(0, 1, 2, 4), testing::Range(0, 8)));
+INSTANTIATE_TEST_SUITE_P(Links, UnheardVotersTest,
+                         testing::Combine(testing::Range(0, 8), testing::Range(0, 8)));
 
-TEST_F(PartitionHealthTest, VolumeWhoseQuorumTheManagerCannotHearIsNotUnavailable) {
+TEST_F(PartitionHealthTest, IdleVolumeWhoseUnheardVotersAreCutOffIsUnavailable) {
+  const std::vector<NodeHost*> voters = list_voters();
+  for (size_t index = 0; index < voters.size(); ++index) {
+    const std::string& name = voters[index]->get_name();
+    world.get_network().set_partitioned(name, "manager0", true);
+    world.get_network().set_partitioned(name, voters[(index + 1) % voters.size()]->get_name(),
+                                        true);
+  }
+  world.run_for(10s);
+  EXPECT_EQ(get_status().unavailable_volume_count(), 1);
+}
+
+TEST_F(PartitionHealthTest, IdleVolumeWhoseUnheardVotersStopIsUnavailable) {
+  const std::vector<NodeHost*> voters = list_voters();
+  for (NodeHost* voter : voters) {
+    world.get_network().set_partitioned(voter->get_name(), "manager0", true);
+  }
+  world.run_for(10s);
+  ASSERT_EQ(get_status().unavailable_volume_count(), 0);
+  for (NodeHost* voter : voters) {
+    voter->crash(CrashKind::kPowerLoss);
+  }
+  world.run_for(5s);
+  EXPECT_EQ(get_status().unavailable_volume_count(), 1);
+}
+
+TEST_F(PartitionHealthTest, VolumeIsNotUnavailableWhileTheManagerHearsNoNode) {
+  for (const auto& node : cluster.get_nodes()) {
+    world.get_network().set_partitioned(node->get_name(), "manager0", true);
+  }
   const std::optional<std::string> cause = find_false_alarm(7, 0);
   run_expected_failure([&] { EXPECT_EQ(cause, std::nullopt); });
 }

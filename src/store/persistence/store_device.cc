@@ -56,6 +56,9 @@ void StoreDevice::start_read(uint64_t first_block, Buffer destination, IoClass i
                bind_callback([this, io_class, id = start_operation(io_class),
                               on_done = std::move(on_done)](Result<> result) mutable {
                  finish_operation(id, io_class, DeviceOperation::kRead);
+                 if (result) {
+                   probe_.record_successful_read();
+                 }
                  on_done(std::move(result));
                }));
 }

@@ -7,6 +7,7 @@
 #include "io/device.h"
 #include "io/event_loop.h"
 #include "sched/background_scheduler.h"
+#include "store/persistence/device_probe.h"
 #include "store/persistence/in_flight_queue.h"
 #include "store/persistence/read_back_check.h"
 
@@ -40,6 +41,7 @@ class StoreDevice {
   void report_failure(Error error);
   bool has_failed() const { return has_failed_; }
   ReadBackCheck& get_read_back_check() { return read_back_check_; }
+  DeviceProbe& get_probe() { return probe_; }
 
   // Each later read fails only after `count` further attempts. The initial value is 0.
   void set_read_retry_count(size_t count) { read_retry_count_ = count; }
@@ -89,6 +91,7 @@ class StoreDevice {
   Callback<const Error&> on_failure_;
   bool has_failed_ = false;
   ReadBackCheck read_back_check_{loop_, *this};
+  DeviceProbe probe_{*this};
   size_t read_retry_count_ = 0;
   InFlightQueue foreground_operations_;
   std::array<Duration, 7> recent_latencies_{};
