@@ -1,4 +1,3 @@
-#include <absl/strings/str_split.h>
 #include <absl/time/time.h>
 
 #include <memory>
@@ -52,16 +51,6 @@ Result<> send_change(const CommandContext& context, const proto::ChangeSchedules
   return context.send_request(std::move(request)).map([&](const proto::AdminReply& reply) {
     print_schedules(context, reply);
   });
-}
-
-// Durations ignore case, but in systemd's timers "M" is a month.
-std::string check_interval_unit(const std::string& interval) {
-  const std::vector<std::string> units =
-      absl::StrSplit(interval, absl::ByAnyChar("0123456789. \t"));
-  return std::ranges::count(units, "M") > 0
-             ? fmt::format("ambiguous interval \"{}\": write minutes as m, and a month as 30d",
-                           interval)
-             : "";
 }
 
 Result<> run_set(const CommandContext& context, const ScheduleArguments& arguments) {

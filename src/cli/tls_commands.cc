@@ -1,3 +1,5 @@
+#include <absl/strings/match.h>
+
 #include <memory>
 
 #include "cli/command.h"
@@ -49,23 +51,34 @@ Result<> run_init(const CommandContext& context, const TlsArguments& arguments) 
   });
 }
 
-// Issues to each directory the credential that `make_request` returns for it.
+// Issues to each directory the credential that `make_request` returns for it. A failure omits only
+// its directory, because the other credentials would otherwise expire.
 Result<> issue_credentials(
     const CommandContext& context, const TlsArguments& arguments,
     const std::function<Result<tls::CredentialRequest>(const std::string&)>& make_request) {
   std::vector<tls::IssuedCertificate> certificates;
+  std::optional<Error> failure;
   for (const std::string& directory : arguments.directories) {
     const auto info = make_request(directory).and_then([&](tls::CredentialRequest request) {
       request.validity = arguments.validity;
       return tls::issue_credential(arguments.authority_directory, request, directory);
     });
-    if (!info) {
-      return tl::unexpected(info.error());
+    if (info) {
+      certificates.push_back({*info});
+    } else if (!failure) {
+      failure = info.error();
+    } else if (!absl::StrContains(failure->message, info.error().message)) {
+      failure->message += "; " + info.error().message;
     }
-    certificates.push_back({*info});
   }
-  print_certificates(context, certificates);
-  return {};
+  if (!failure) {
+    print_certificates(context, certificates);
+    return {};
+  }
+  if (!certificates.empty()) {
+    failure->message += fmt::format("; the other {} credentials were renewed", certificates.size());
+  }
+  return tl::unexpected(*failure);
 }
 
 Result<> run_issue(const CommandContext& context, const TlsArguments& arguments) {
@@ -83,10 +96,10 @@ Result<> run_renew(const CommandContext& context, const TlsArguments& arguments)
           return tls::inspect_credential(directory).and_then([&](const tls::CertificateInfo& info)
                                                                  -> Result<tls::CredentialRequest> {
             if (std::ranges::count(revoked, info.identity.serial_number) > 0) {
-              return make_error(
-                  ErrorCode::kFailedPrecondition,
-                  "the certificate in {} is revoked; `steadydisk tls issue` can replace it",
-                  directory);
+              return make_error(ErrorCode::kFailedPrecondition,
+                                "the certificate in {} is revoked; delete the directory if its "
+                                "holder is retired, or replace it with `steadydisk tls issue`",
+                                directory);
             }
             return tls::CredentialRequest{info.identity.role, info.identity.name, info.addresses};
           });
@@ -145,7 +158,8 @@ void add_tls_commands(CLI::App& app, CommandContext& context) {
         ->check(make_name_validator())
         ->expected(1, command == issue ? 1 : -1)
         ->allow_extra_args(command == renew);
-    add_duration_option(*command, "--validity", arguments->validity, "Default: 365d");
+    add_duration_option(*command, "--validity", arguments->validity, "Default: 365d")
+        ->check(check_interval_unit);
   }
   revoke->add_option("DIR", arguments->directories, "Credentials that get the new revocation file");
   for (CLI::App* command : {issue, revoke}) {

@@ -1,8 +1,11 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <absl/strings/str_split.h>
 
+#include <algorithm>
 #include <string>
+#include <vector>
 
 #include "config/units.h"
 
@@ -42,6 +45,17 @@ inline CLI::Validator make_count_transformer() {
             return count ? std::string() : count.error().message;
           },
           ""};
+}
+
+// For a duration that can be months long. Durations ignore case, but in systemd's timers "M" is a
+// month.
+inline std::string check_interval_unit(const std::string& interval) {
+  const std::vector<std::string> units =
+      absl::StrSplit(interval, absl::ByAnyChar("0123456789. \t"));
+  return std::ranges::count(units, "M") > 0
+             ? fmt::format("ambiguous interval \"{}\": write minutes as m, and a month as 30d",
+                           interval)
+             : "";
 }
 
 inline CLI::Option* add_duration_option(CLI::App& command, const std::string& name,
