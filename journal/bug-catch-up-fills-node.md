@@ -21,7 +21,10 @@ data version replaces at most one stale one, so the member then holds no more th
 fills wait meanwhile, unless they restore a second copy or that scan has failed. Each gap is scanned once in a run of the
 node. A store whose metadata or memory is full takes only the tombstones that free some.
 
-A first version started at 85%. A tester showed that it doubled an ordinary catch-up of overwrites at 88%.
+It also starts at 85% if the store has grown by that margin since the gap was found. Without that, a tester (a
+model) saw snapshots refused above 90%, and writes once they had used the margin.
+
+A first version always started at 85%. A tester showed that it doubled an ordinary catch-up of overwrites at 88%.
 Starting only at `kCritical` would end the stall too, but guests would get `ENOSPC` until then. A query for tombstones
 alone would need a new wire version, so the scan receives the data and discards it.
 

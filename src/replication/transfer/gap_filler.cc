@@ -14,22 +14,11 @@ constexpr Duration kReviewInterval = 500ms;
 // Covers the steps that a node has in flight.
 constexpr uint64_t kMinSpaceMarginBytes = 4 << 20;
 
-// A trim scan discards the data that it receives, so it starts only just before writes are refused.
-bool is_nearly_full(const BlockStore& store) {
-  const StoreStatistics statistics = store.get_statistics();
-  const auto is_near_limit = [](uint64_t used_bytes, uint64_t limit_bytes, uint64_t min_margin) {
-    return used_bytes + std::max(limit_bytes / 100, min_margin) >= limit_bytes;
-  };
-  return store.get_space_level() != SpaceLevel::kAvailable ||
-         is_near_limit(statistics.used_bytes, statistics.write_limit_bytes, kMinSpaceMarginBytes) ||
-         is_near_limit(statistics.metadata_bytes, statistics.metadata_limit_bytes, 0) ||
-         is_near_limit(statistics.memory_bytes, statistics.memory_limit_bytes, 0);
-}
-
 }  // namespace
 
 GapFiller::GapFiller(MemberContext& context)
     : context_(context),
+      initial_used_bytes_(context.node.store.get_statistics().used_bytes),
       retry_delay_(kMinRetryDelay),
       timer_(context.node.runtime.loop),
       review_timer_(context.node.runtime.loop) {
@@ -164,13 +153,31 @@ IntervalSet GapFiller::list_trim_indexes() const {
   return {};
 }
 
+// A trim scan discards the data that it receives. So it starts only just before writes are refused,
+// or before snapshots are if the store has grown, which overwrites do not cause.
+bool GapFiller::is_space_scarce() const {
+  const BlockStore& store = context_.node.store;
+  const StoreStatistics statistics = store.get_statistics();
+  const uint64_t margin_bytes = std::max(statistics.write_limit_bytes / 100, kMinSpaceMarginBytes);
+  const auto is_near_limit = [](uint64_t used_bytes, uint64_t limit_bytes) {
+    return used_bytes + limit_bytes / 100 >= limit_bytes;
+  };
+  return store.get_space_level() != SpaceLevel::kAvailable ||
+         statistics.used_bytes + margin_bytes >= statistics.write_limit_bytes ||
+         is_near_limit(statistics.metadata_bytes, statistics.metadata_limit_bytes) ||
+         is_near_limit(statistics.memory_bytes, statistics.memory_limit_bytes) ||
+         (statistics.used_bytes >= initial_used_bytes_ + margin_bytes &&
+          static_cast<double>(statistics.used_bytes) >=
+              kMaxUsedFractionForCopy * static_cast<double>(statistics.capacity_bytes));
+}
+
 void GapFiller::plan_trim_scan() {
   if (trim_scan_ && list_usable_sources(*trim_scan_).empty()) {
     trim_scan_.reset();
   }
   IntervalSet indexes = list_trim_indexes();
   set_trims_pending(!indexes.empty());
-  if (has_pending_trims_ && !trim_scan_ && is_nearly_full(context_.node.store)) {
+  if (has_pending_trims_ && !trim_scan_ && is_space_scarce()) {
     count_rare_path<"replication.trim_scan">();
     const FillProgress& progress = scan_->get_progress();
     const VersionCursor start =
@@ -184,7 +191,7 @@ void GapFiller::plan_trim_scan() {
 // The trims of the node's other members free space too, but a second copy does not wait for them.
 bool GapFiller::should_wait_for_trims() const {
   return (has_pending_trims_ || (!is_critical_ && context_.node.fill_queue.has_pending_trims())) &&
-         is_nearly_full(context_.node.store);
+         is_space_scarce();
 }
 
 void GapFiller::handle_idle_trim_scan() {

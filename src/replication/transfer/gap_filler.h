@@ -41,6 +41,7 @@ class GapFiller {
   // The indexes that one source holds, and that no trim scan has covered.
   IntervalSet list_trim_indexes() const;
   void plan_trim_scan();
+  bool is_space_scarce() const;
   bool should_wait_for_trims() const;
   void handle_idle_trim_scan();
   void set_trims_pending(bool is_pending);
@@ -52,6 +53,7 @@ class GapFiller {
   void retry_later();
 
   MemberContext& context_;
+  const uint64_t initial_used_bytes_;  // Of the store.
   std::optional<ParallelScan> scan_;
   std::optional<ParallelScan> trim_scan_;  // While it exists, scan_ has no step in flight.
   IntervalSet trim_scanned_indexes_;

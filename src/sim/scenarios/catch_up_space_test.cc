@@ -73,6 +73,22 @@ TEST_F(CatchUpSpaceTest, TrimsOfAnotherVolumeFreeSpaceFirst) {
   expect_catch_up_without_refused_write();
 }
 
+TEST_F(CatchUpSpaceTest, NodeStaysBelowTheLimitForSnapshots) {
+  move_data_without_node(0);
+  returning_node.start();
+  double max_fraction = 0;
+  for (int count = 0; count < 2000; ++count) {
+    world.run_for(1ms);
+    if (returning_node.get_store() != nullptr) {
+      const StoreStatistics store = returning_node.get_store()->get_statistics();
+      max_fraction = std::max(max_fraction, static_cast<double>(store.used_bytes) /
+                                                static_cast<double>(store.capacity_bytes));
+    }
+  }
+  EXPECT_EQ(get_status().health(), "ok");
+  EXPECT_LT(max_fraction, 0.9);
+}
+
 TEST_F(CatchUpSpaceTest, OverwritesAreTransferredOnceAt87Percent) {
   constexpr uint64_t kMissedBytes = 2 * kExtentSize;
   const std::unique_ptr<Volume> target = open_export("a");
