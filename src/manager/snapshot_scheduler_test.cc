@@ -105,6 +105,28 @@ TEST_F(SnapshotSchedulerTest, FailedRunsAreReportedAndDeleteNothing) {
   EXPECT_THAT(list_snapshots("v1"), AllOf(SizeIs(1), Not(Contains(names.front()))));
 }
 
+TEST_F(SnapshotSchedulerTest, RetryDoesNotTakeADeletedSnapshotAgain) {
+  limits_.snapshots_per_volume = 2;
+  restart_manager();
+  ASSERT_EQ(get_failure("create_snapshots { names { volume: 'v1' snapshot: 'a' } }"), "");
+  ASSERT_EQ(get_failure("create_snapshots { names { volume: 'v1' snapshot: 'b' } }"), "");
+  set_schedule("interval_seconds: 600 keep_count: 5");
+  for (int count = 0; get_schedule().last_error().empty(); ++count) {
+    ASSERT_LT(count, 70);
+    world_.run_for(10s);
+  }
+  const std::vector<std::string> names = list_snapshots("v0");
+  ASSERT_THAT(names, SizeIs(1));
+  ASSERT_EQ(get_failure("delete_snapshots { names { volume: 'v0' snapshot: '" + names[0] + "' } }"),
+            "");
+  restart_manager();
+  world_.run_for(100s);
+  EXPECT_THAT(list_snapshots("v0"), SizeIs(0));
+  EXPECT_THAT(get_schedule().last_error(), HasSubstr("v1"));
+  world_.run_for(600s);
+  EXPECT_THAT(list_snapshots("v0"), AllOf(SizeIs(1), Not(Contains(names[0]))));
+}
+
 TEST_F(SnapshotSchedulerTest, RunWithoutAnyOfItsVolumesFails) {
   set_schedule("volumes: 'v1' interval_seconds: 100 keep_count: 1");
   ASSERT_EQ(get_failure("delete_volumes { names: 'v1' }"), "");

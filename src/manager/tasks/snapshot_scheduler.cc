@@ -6,6 +6,7 @@
 #include "base/utf8.h"
 #include "manager/state/names.h"
 #include "manager/state/rollback_evidence.h"
+#include "manager/tasks/deleted_runs.h"
 #include "manager/tasks/listing.h"
 #include "manager/tasks/request_ledger.h"
 #include "manager/tasks/request_order.h"
@@ -297,7 +298,8 @@ Result<> SnapshotScheduler::select_missing_snapshots(const proto::Schedule& sche
   std::vector<std::string> omitted_names;
   for (const VolumeState* volume : volumes) {
     const proto::VolumeRecord& record = volume->record;
-    if (!record.is_ready() || find_snapshot_if_ready(*volume, name) != nullptr) {
+    if (!record.is_ready() || find_snapshot_if_ready(*volume, name) != nullptr ||
+        is_run_deleted(record, schedule, name)) {
       continue;
     }
     if (const auto taken = snapshot_ids.find(record.consistency_group_id());

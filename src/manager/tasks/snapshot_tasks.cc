@@ -7,6 +7,7 @@
 #include "manager/state/names.h"
 #include "manager/state/volume_guards.h"
 #include "manager/tasks/backup_requests.h"
+#include "manager/tasks/deleted_runs.h"
 #include "manager/tasks/growth_checks.h"
 #include "manager/tasks/listing.h"
 #include "manager/tasks/request_ledger.h"
@@ -486,6 +487,7 @@ class DeleteSnapshotTask final : public AdminTask {
         volume.record.mutable_newest_deleted_snapshot()->set_create_request_id(
             snapshot->create_request_id());
       }
+      record_deleted_run(volume.record, *snapshot);
       state_.erase_snapshot(volume, target_.name);
       gateway_wait_.add_gateways(context_, volume.gateway_names);
     }
