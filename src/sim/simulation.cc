@@ -183,8 +183,7 @@ class Simulation {
   // docs/guarantees.md lets some groups wait for the lost host. A gateway that has restarted cannot
   // fence them, and so serves no volume of their consistency groups.
   std::set<std::string> list_waiting_volumes() {
-    std::set<GroupId> ids = list_groups_with_lost_source();
-    ids.merge(std::set(tear_monitor_.get_groups_without_previous_data()));
+    const std::set<GroupId>& ids = tear_monitor_.get_groups_without_previous_data();
     std::set<std::string> waiting_names;
     if (ids.empty() || scenario_.has_feature(Feature::kNoWaivers)) {
       return waiting_names;

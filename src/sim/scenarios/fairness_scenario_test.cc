@@ -261,5 +261,25 @@ INSTANTIATE_TEST_SUITE_P(Traffic, FairnessTest,
                                          BulkTraffic{false, 1 << 20, 6},
                                          BulkTraffic{false, 8 << 10, 256}));
 
+using LargeWriteFairnessTest = FairnessTest;
+
+// The tests above meet this miss only with some seeds.
+TEST_P(LargeWriteFairnessTest, DelayOfAnotherGatewayIsBoundedInEveryWindow) {
+  ASSERT_NO_FATAL_FAILURE(attach_volumes(0));
+  set_round_trip(500us);
+  world.run_for(6s);  // The base latencies expire.
+  const Duration bound =
+      measure_traffic(kBusyIops, 0s).mean_quiet_latency * 5 / 4 + get_queue_time();
+  start_bulk_requests();
+  Duration latency = measure_traffic(kBusyIops, 600ms).mean_quiet_latency;
+  for (int count = 0; count < 50 && latency < bound; ++count) {
+    latency = measure_traffic(kBusyIops, 0s).mean_quiet_latency;
+  }
+  run_expected_failure([&] { EXPECT_LT(latency, bound); });
+}
+
+INSTANTIATE_TEST_SUITE_P(Traffic, LargeWriteFairnessTest,
+                         testing::Values(BulkTraffic{true, 1 << 20, 6}));
+
 }  // namespace
 }  // namespace steadydisk::sim
