@@ -9,7 +9,10 @@ using FinalizationTest = ManagerTest;
 TEST_F(FinalizationTest, WaitsForTheStandbyBeyondTheRequestTimeout) {
   manager_process_.get_runtime().versions = VersionState(kOldestVersion);
   start_cluster(3);
+  manager_process_.crash();
   manager_.reset();
+  manager_process_.restart();
+  store_ = etcd_.create_client(manager_process_);
   manager_process_.get_runtime().versions = VersionState(kNewestVersion);
   ManagerOptions options{.name = "manager", .listen_address = addresses_.front()};
   options.leader_timeout = 2 * options.request_timeout;
@@ -21,7 +24,7 @@ TEST_F(FinalizationTest, WaitsForTheStandbyBeyondTheRequestTimeout) {
   const std::unique_ptr<KeyValueStore> standby_store = etcd_.create_client(standby_process);
   options.name = "standby";
   options.listen_address = addresses_.back();
-  const Manager standby(standby_process.get_runtime(), *standby_store, options, report_error);
+  Manager standby(standby_process.get_runtime(), *standby_store, options, report_error);
   world_.run_for(3 * options.leader_timeout);
   ASSERT_EQ(get_status().managers_size(), 2);
   ASSERT_EQ(get_status().upgrade().cluster_version(), kOldestVersion);

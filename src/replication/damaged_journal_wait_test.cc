@@ -25,6 +25,19 @@ TEST_F(DamagedJournalWaitTest, VotersRestartWithoutAManager) {
   EXPECT_TRUE(has_data(1, 0, 2));
 }
 
+TEST_F(DamagedJournalWaitTest, OtherBlocksAreReadAfterTheLossOfTheOtherHolder) {
+  commit_write_and_lose_power();
+  damage_copy(2, Fault::kDamagedJournal);
+  restart_members({2, 3});
+  for (Duration elapsed{}; elapsed < 20s; elapsed += 250ms) {
+    get_member(2).report_loss(1);
+    get_member(3).report_loss(1);
+    world.run_for(250ms);
+  }
+  const NodeId primary_id = elect_any_primary({2, 3});
+  run_expected_failure([&] { EXPECT_TRUE(primary_id != 0 && has_data(primary_id, 1, 1)); });
+}
+
 // The parameter is the fault of the write's other holder.
 class DamagedJournalAndSecondFaultTest : public UnreadableCopiesTest,
                                          public testing::WithParamInterface<Fault> {};

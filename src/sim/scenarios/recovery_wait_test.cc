@@ -77,6 +77,20 @@ TEST_F(RecoveryWaitTest, VotersRestartWithoutTheThirdVoterAndWithAnEmptySpare) {
   expect_read_without(*voters[0]);
 }
 
+TEST_F(RecoveryWaitTest, VotersRestartWithoutTheThirdVoterAndWithAnOldSpare) {
+  ASSERT_NE(spare, nullptr);
+  // The restart makes the image older than the manager's record of the store.
+  const SimulatedDisk::Image old_image = spare->get_disk().get_image();
+  spare->crash(CrashKind::kKill);
+  spare->start();
+  world.run_for(5s);
+  ASSERT_EQ(wait_until_healthy(), std::nullopt);
+  power_off_site();
+  spare->get_disk().restore_image(old_image);
+  start_site({voters[0]});
+  expect_read_without(*voters[0]);
+}
+
 // "v" and "peer" form a consistency group, and "peer" is detached while their gateway is down.
 class DetachedPeerTest : public RecoveryWaitTest {
  protected:
