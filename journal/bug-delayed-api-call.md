@@ -23,7 +23,17 @@ announces a stream window of 5 bytes, gRPC's minimum and the size of a message's
 catalog's clock, and only then the message, which opens the window. So the client has sent the message after that clock was read. Keep-alive pings were rejected: they
 only bound the delay, and would close idle clients.
 
-**Tests.** `tests/e2e/test_api_callers.py` and `RequestOrderTest`.
+**A call before `SETTINGS`.** A tester (a model) showed that the window applies only once the client has the daemon's `SETTINGS`. HTTP/2 lets it send
+65,535 bytes before that. No fix was built, because each design fails on paper:
+
+| Design | Failure |
+| --- | --- |
+| A `PING` after the clock | gRPC 1.51 lets a handler neither send one nor see its answer. |
+| Order a connection's first call from its start | A handler cannot tell an early call from the first of an idle connection, which would be refused for conflicts that it has seen. |
+| A short handshake timeout | It bounds only a delay that begins before the client's first frame, and fails clients under load. |
+| End TLS and HTTP/2 in the daemon | It would work, and means a proxy of its own in front of gRPC. |
+
+**Tests.** `tests/e2e/test_api_callers.py` and `RequestOrderTest`. `test_api_calls.py` and `test_early_calls.py` in `tests/known_issues` show what remains.
 
 **Cost and limits.** Clients that sent these calls without an id must add one. A change takes two more round trips, and a query one. A proxy that
 buffers whole calls completes the round trip in its client's place. What it delivers later equals a new call byte for byte, so no server can refuse one and accept the other.

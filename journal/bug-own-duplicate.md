@@ -23,7 +23,7 @@ still exits, and is named at its next start.
 
 The simulator fails a seed in which `status` names a daemon as its own duplicate, or invents that of a manager.
 
-The delayed query of a killed node or gateway still counts as a duplicate's, in about one of 10,000 seeds. The
+The delayed query of a killed node or gateway still counts as a duplicate's, in about one of 10,000 seeds (`KilledPredecessorTest`). The
 successor cannot tell it from that of a duplicate which has exited.
 
 ## Cost

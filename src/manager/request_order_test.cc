@@ -335,6 +335,21 @@ TEST_F(RequestOrderTest, ImportMeetsTheSnapshotQuotaAtItsStart) {
             ErrorCode::kNoSpace);
 }
 
+// After kNotFound, the command would create the volume.
+TEST_F(RequestOrderTest, ImportMeetsTheSnapshotLimitsBeforeItsVolumeIsCreated) {
+  const std::string import =
+      "change_import { volume: 't/new' snapshot: 'i' identity: 'i' size_bytes: 4096 }";
+  require_success("change_tenant { name: 't' quota { snapshot_count: 1 } }");
+  require_success("create_volumes { names: 't/v' size_bytes: 4096 }");
+  EXPECT_EQ(get_error_code(import), ErrorCode::kNotFound);
+  require_success("create_snapshots { names { volume: 't/v' snapshot: 's' } }");
+  EXPECT_EQ(get_error_code(import), ErrorCode::kNoSpace);
+  require_success("change_tenant { name: 't' quota { snapshot_count: 2 } }");
+  limits_.snapshot_count = 1;
+  restart_manager();
+  EXPECT_EQ(get_error_code(import), ErrorCode::kFailedPrecondition);
+}
+
 TEST_F(RequestOrderTest, RequestIdLastsADayUnderAnyPermittedClockOffset) {
   const std::string deletion = std::string("retry_key: 'a' ") + kDelete;
   manager_process_.shift_wall_clock(-1h);

@@ -330,12 +330,22 @@ Result<> access_snapshots(const LeaderContext& context, const proto::AccessSnaps
 
 Result<AdminTasks> plan_import_change(const AdminContext& context,
                                       const proto::AdminRequest& request) {
-  return find_ready_volume(context.state, request.change_import().volume())
-      .map([&](const VolumeState* volume) {
-        AdminTasks tasks;
-        tasks.push_back(std::make_unique<ImportTask>(context, *volume, request));
-        return tasks;
-      });
+  const proto::ChangeImport& change = request.change_import();
+  // After kNotFound the command creates the volume, which a later refusal would leave behind.
+  if (change.action() == proto::ChangeImport::BEGIN && change.base_snapshot().empty() &&
+      request.subject_id() == 0 && context.state.find_volume(change.volume()) == nullptr) {
+    if (Result<> allowed = check_snapshot_count(context).and_then([&] {
+          return context.state.get_tenants().check_quota(change.volume(), {.snapshot_count = 1});
+        });
+        !allowed) {
+      return tl::unexpected(allowed.error());
+    }
+  }
+  return find_ready_volume(context.state, change.volume()).map([&](const VolumeState* volume) {
+    AdminTasks tasks;
+    tasks.push_back(std::make_unique<ImportTask>(context, *volume, request));
+    return tasks;
+  });
 }
 
 void set_import_mark(ClusterState& state, VolumeState& volume, bool is_unfinished) {

@@ -136,6 +136,7 @@ class StatusService::StatusBuilder {
     std::set<std::string_view> up_hosts;
     std::vector<std::string> unreported_names;
     std::vector<std::string> down_names;
+    std::vector<std::string> maintained_names;
     for (const NodeState& node : state_.get_nodes()) {
       if (node.record.is_replaced()) {
         continue;
@@ -153,10 +154,17 @@ class StatusService::StatusBuilder {
         add_cause("the store of node {} has failed: {}", node.record.name(), node.failure);
       } else {
         (node.is_down() ? down_names : unreported_names).push_back(node.record.name());
+        if (node.is_down() && node.is_in_maintenance()) {
+          maintained_names.push_back(node.record.name());
+        }
       }
     }
     if (!down_names.empty()) {
       add_cause("nodes are down: {}", format_name_list(down_names));
+    }
+    if (!maintained_names.empty()) {
+      add_cause("nodes are down in maintenance, so their copies are not being rebuilt: {}",
+                format_name_list(maintained_names));
     }
     if (!unreported_names.empty()) {
       is_degraded_ = true;

@@ -60,6 +60,11 @@ Result<> check_new_groups(const AdminContext& context, const VolumeState& volume
       .and_then([&] { return check_group_capacity(context, group_count); });
 }
 
+Result<> check_snapshot_count(const LeaderContext& context) {
+  return check_cluster_count("snapshots", context.state.get_snapshot_count() + 1,
+                             context.options.limits.snapshot_count);
+}
+
 Result<> check_new_snapshot(const LeaderContext& context, const VolumeState& volume) {
   const ClusterLimits& limits = context.options.limits;
   if (volume.snapshots.size() >= limits.snapshots_per_volume) {
@@ -67,10 +72,8 @@ Result<> check_new_snapshot(const LeaderContext& context, const VolumeState& vol
                       "volume '{}' has {} snapshots, and the limit is {}; delete some first",
                       volume.record.name(), volume.snapshots.size(), limits.snapshots_per_volume);
   }
-  return check_cluster_count("snapshots", context.state.get_snapshot_count() + 1,
-                             limits.snapshot_count)
-      .and_then(
-          [&] { return check_assignment_growth(context, volume, kAssignmentBytesPerSnapshot); });
+  return check_snapshot_count(context).and_then(
+      [&] { return check_assignment_growth(context, volume, kAssignmentBytesPerSnapshot); });
 }
 
 Result<> check_new_exports(const LeaderContext& context, const GatewayState& gateway,

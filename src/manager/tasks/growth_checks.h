@@ -10,6 +10,7 @@ Result<> check_new_volume(const AdminContext& context, uint64_t size_bytes);
 Result<> check_new_groups(const AdminContext& context, const VolumeState& volume,
                           uint32_t group_count);
 
+Result<> check_snapshot_count(const LeaderContext& context);
 Result<> check_new_snapshot(const LeaderContext& context, const VolumeState& volume);
 // Precedes the export of `volumes`, or of one snapshot of each, by `gateway`.
 Result<> check_new_exports(const LeaderContext& context, const GatewayState& gateway,

@@ -286,6 +286,7 @@ class ChangeNodeTask final : public AdminTask {
     if (action_ == proto::ChangeNodes::DRAIN) {
       record.set_is_draining(true);
       record.clear_is_drained_for_id();
+      record.clear_maintenance_end_unix_seconds();  // It would defer the moves.
     } else if (action_ == proto::ChangeNodes::START_MAINTENANCE) {
       set_maintenance_end(context_, node_, context_.get_time() + 1s * maintenance_seconds_);
     } else {

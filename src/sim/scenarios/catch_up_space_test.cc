@@ -9,7 +9,7 @@ class CatchUpSpaceTest : public ClusterFixture {
  protected:
   static constexpr uint64_t kUpperOffset = kGroupsPerStripe * kExtentSize * 16;
 
-  CatchUpSpaceTest() : ClusterFixture(3, /*device_size=*/128 << 20) {}
+  explicit CatchUpSpaceTest(uint64_t device_size = 128 << 20) : ClusterFixture(3, device_size) {}
 
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(ClusterFixture::SetUp());
@@ -73,7 +73,13 @@ TEST_F(CatchUpSpaceTest, TrimsOfAnotherVolumeFreeSpaceFirst) {
   expect_catch_up_without_refused_write();
 }
 
-TEST_F(CatchUpSpaceTest, NodeStaysBelowTheLimitForSnapshots) {
+// On this device, the margin below the write limit starts above 90%.
+class LargeCatchUpSpaceTest : public CatchUpSpaceTest {
+ protected:
+  LargeCatchUpSpaceTest() : CatchUpSpaceTest(/*device_size=*/256 << 20) {}
+};
+
+TEST_F(LargeCatchUpSpaceTest, NodeStaysBelowTheLimitForSnapshots) {
   move_data_without_node(0);
   returning_node.start();
   double max_fraction = 0;
