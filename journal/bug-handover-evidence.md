@@ -22,6 +22,10 @@ Rejected: saving the verdict between the opening's reads and its fence. The stat
 manager absent. The first version also counted the manager's fences as handovers. The new test failed, because a resize
 starts each new group with one.
 
+Another tester (a model) found that both symptoms returned after a revert of a consistency group, which raises grants to 2^40. The
+record held only grants below 2^23. It is now an offset from a base that follows the fence's own grant, so any grant works. A
+handover more than 2^23 grants back is rounded up, which can only refuse a client that has been away for that many renewals.
+
 **Test.** `FormerClientTest.ClientContinuesAfterARestartDuringTwoRenewals`,
 `SourceThatDiesAfterItsOpeningFenceStillFindsTheHandover` and `AttachmentIdChangesInAMigrationAwayAndBack`;
 `HandoverRecordTest`.

@@ -14,6 +14,22 @@ TEST(HandoverRecordTest, SurvivesTheRestartsOfAnyRelease) {
   EXPECT_LT(restart_count + 1000, encode_handover_grant(kVolumeId, 5, 3));
 }
 
+TEST(HandoverRecordTest, WorksForAnyGrant) {
+  for (const uint64_t grant : {uint64_t{1} << 23, (uint64_t{5} << 40) + 9, UINT64_MAX - 1}) {
+    const auto decode = [&](uint64_t handover_grant) {
+      return decode_handover_grant(
+          kVolumeId, {grant, encode_handover_grant(kVolumeId, grant, handover_grant)}, grant + 1);
+    };
+    for (const uint64_t distance : {0, 2, 1000000}) {
+      EXPECT_EQ(decode(grant - distance), grant - distance);
+      EXPECT_LT(encode_handover_grant(kVolumeId, grant, grant - distance - 1) + 1000,
+                encode_handover_grant(kVolumeId, grant, grant - distance));
+    }
+    EXPECT_GE(decode(1), 1);
+    EXPECT_LT(decode(1), grant - 1000000);
+  }
+}
+
 TEST(HandoverRecordTest, FenceWithoutARecordIsAHandoverOnlyIfItMayBeAnotherGateways) {
   EXPECT_EQ(decode_handover_grant(kVolumeId, {5, 1}, 6), 5);
   EXPECT_EQ(decode_handover_grant(kVolumeId, {5, 0}, 6), 0);
