@@ -17,6 +17,7 @@ commands also took exports from live clients, and 32,768 records refused every T
 | The manager fails over while the gateway is silent | The catalog got the copy only when a connection closed | It gets each change within 250 ms. A snapshot's detach waits for the first report, as its deletion does. |
 | The copy exceeds 256 KiB, or the ledger its limit | Each ended snapshot had a record | They shrink to a hash of 4 bytes. Beyond that the catalog stores the ended exports first, and `status` warns. |
 | A client without a pid waits for a restarted gateway | It did not count as a user | It counts for 24 hours, or until it has a successor. Without that bound, one interrupted backup would block a retention for good. |
+| A QEMU keeps a second, read-only node open | An open connection exempted its process | Not if that has lost another connection. |
 
 A third tester found two needless refusals. A client that had reconnected and closed became a user again at the next restart,
 which is fixed. And a process outside the PID namespace has no start time, so a lost state file refuses every new one until a reboot.
@@ -39,6 +40,10 @@ A fourth tester's load generator met the other side of this. Its one process was
 without another write, and was refused after a forced detach, a revert and an attach. To the gateway that process is an idle QEMU,
 which reconnects only for its next request, or one with a second, read-only node. So the refusal stays. A real power loss ends the
 process, and its record with the boot id.
+
+A fifth tester showed the same for a TCP guest that reconnects, only reads, and sends `DISC`. It no longer counts as a user, and a refused
+command changes no other volume. The next attach on that gateway still needs `--forget-clients`: the input equals that of an idle guest beside
+a `qemu-img info` on its host. Ending the record of a client that has never written was rejected, because that guest may write later.
 
 **Test.** `ClientRecoveryTest`, `ClientCopyTest`, `EndedClientLimitTest`, the last nine of `FormerClientTest`, and
 `tests/e2e/test_reconnecting_clients.py`.

@@ -103,9 +103,9 @@ Result<> ClientLedger::check_client(const proto::ExportClient& client) const {
     if (record->client.is_presumed() && ignores_presumed_clients_) {
       continue;
     }
-    // A process does not reconnect while its connection is open. Over TCP, a close can be lost.
+    // A process that has lost no connection does not reconnect. Over TCP, a close can be lost.
     if (may_be_same_client(record->client, client) && !is_same_export(record->client, client) &&
-        (record->connection_count == 0 || !is_known_process(record->client))) {
+        (record->is_disconnected || !is_known_process(record->client))) {
       return make_error(
           ErrorCode::kFailedPrecondition,
           "this client (process_id={}) may have used an earlier attachment or snapshot named {}; "
@@ -194,6 +194,10 @@ void ClientLedger::record_reconnection(Record& record) {
     record.client.set_is_connection_lost(false);
     on_change_();
   }
+}
+
+void ClientLedger::record_read(Record& record) {
+  record.may_have_reconnected |= !record.client.host().empty();
 }
 
 void ClientLedger::record_successor(const Record& successor) {

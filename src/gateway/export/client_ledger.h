@@ -29,7 +29,8 @@ class ClientLedger {
     size_t connection_count = 0;
     // A connection was lost, and none is known to have replaced it.
     bool is_disconnected = false;
-    // Its process has connected since. Until that writes, it may be a second client in the process.
+    // Its process has connected since, or its IP address has read. Until that writes, it may be a
+    // second client.
     bool may_have_reconnected = false;
     bool is_from_predecessor = false;  // No connection to this process has used the record.
     uint64_t sequence = 0;             // Of the first copy that has it. Zero if it was loaded.
@@ -67,6 +68,8 @@ class ClientLedger {
   void remove_connection(const RecordPointer& record, bool has_client_ended);
   // Call for each write. It shows that the connection is not just an inspection of the volume.
   void record_reconnection(Record& record);
+  // Call for each other request. Over TCP, it tells a reconnection from a query of the size.
+  void record_read(Record& record);
   // The exit of a client without a process id is invisible. After these calls it no longer counts
   // as a user: another client has taken its export over, or it has had time to reconnect.
   void record_successor(const Record& successor);

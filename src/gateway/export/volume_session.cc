@@ -176,6 +176,8 @@ class VolumeSession::Handle final : public Volume {
       if (!std::exchange(has_written_, true)) {
         clients_.record_successor(*client_records_.front());
       }
+    } else if (!client_records_.empty()) {
+      clients_.record_read(*client_records_.front());
     }
     if (session_->context_.checks_snapshot_names && !request.error &&
         (session_->is_snapshot() || request.base_epoch != 0)) {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "manager/state/attachment_state.h"
+#include "manager/state/client_copy.h"
 #include "manager/state/volume_copy.h"
 
 namespace steadydisk {
@@ -81,8 +82,13 @@ void AssignmentStream::start_revision(bool is_full) {
   revision_.emplace().set_revision(++gateway_.sent_revision);
   revision_->set_is_full(is_full);
   revision_->set_name_check_id(sent_name_check_id_ = name_check_id_);
-  for (const auto& [name, revision] : gateway_.forgotten_client_names) {
-    revision_->add_forgotten_client_names(name);
+  auto& forgotten = gateway_.forgotten_client_names;
+  for (auto entry = forgotten.begin(); entry != forgotten.end();) {
+    if (update_forgotten_exports(context_.state, gateway_, entry->second)) {
+      revision_->add_forgotten_client_names(entry++->first);
+    } else {
+      entry = forgotten.erase(entry);
+    }
   }
   for (const VolumeId id : is_full ? gateway_.volume_ids : dirty_ids) {
     if (gateway_.volume_ids.contains(id)) {

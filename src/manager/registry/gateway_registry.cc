@@ -126,8 +126,9 @@ void GatewayRegistry::handle_heartbeat(ConnectionId id, const proto::GatewayHear
         !std::exchange(sessions_.at(id).has_applied_limits, true)) {
       record_applied_limits(*gateway);
     }
-    absl::erase_if(gateway->forgotten_client_names,
-                   [&](const auto& entry) { return entry.second <= heartbeat.applied_revision(); });
+    absl::erase_if(gateway->forgotten_client_names, [&](const auto& entry) {
+      return entry.second.revision <= heartbeat.applied_revision();
+    });
     if (gateway->is_removed) {
       context_.state.add_gateway(gateway->name);
     }

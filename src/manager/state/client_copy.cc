@@ -65,6 +65,26 @@ void record_unreported_clients(ClusterState& state, const std::string& gateway_n
   gateway.is_record_outdated = true;
 }
 
+bool update_forgotten_exports(const ClusterState& state, const GatewayState& gateway,
+                              ForgottenClients& forgotten) {
+  if (!gateway.volume_ids.contains(forgotten.volume_id)) {
+    return false;
+  }
+  const VolumeState& volume = state.get_volume(forgotten.volume_id);
+  const bool is_attached = volume.record.gateway() == gateway.name;
+  const auto previous = std::exchange(forgotten.exports, {});
+  if (is_attached || volume.record.standby_gateway() == gateway.name) {
+    forgotten.exports.emplace(0, is_attached ? volume.record.grant() : get_standby_grant(volume));
+  }
+  for (const auto& [name, snapshot] : volume.snapshots) {
+    if (snapshot.is_ready() &&
+        (is_attached || std::ranges::count(snapshot.gateways(), gateway.name) > 0)) {
+      forgotten.exports.emplace(snapshot.epoch(), 0);
+    }
+  }
+  return std::ranges::includes(forgotten.exports, previous);
+}
+
 void fill_previous_clients(ClusterState& state, const GatewayState& gateway,
                            const proto::RegisterGateway& request, proto::GatewayRegistered& reply) {
   *reply.mutable_clients() = gateway.clients;

@@ -122,6 +122,13 @@ struct UnreportedClient {
   uint64_t revision = 0;
 };
 
+struct ForgottenClients {
+  uint64_t revision = 0;
+  VolumeId volume_id = 0;
+  // The volume's exports on the gateway since the request, as {snapshot epoch, grant}.
+  absl::btree_set<std::pair<uint64_t, uint64_t>> exports;
+};
+
 struct GatewayState {
   std::string name;
   ProcessPresence presence;
@@ -144,7 +151,7 @@ struct GatewayState {
   absl::btree_map<VolumeId, UnreportedClient> unreported_clients;
   bool is_record_outdated = false;  // The catalog lacks a change of these two.
   // AssignmentUpdate::forgotten_client_names, each until the gateway has applied this revision.
-  absl::btree_map<std::string, uint64_t> forgotten_client_names;
+  absl::btree_map<std::string, ForgottenClients> forgotten_client_names;
   bool is_removed = false;             // It has no record, and is listed again once it registers.
   uint64_t unknown_volume_digest = 0;  // See GatewayRecord.
   uint64_t order_epoch = 0;            // Likewise.

@@ -366,6 +366,12 @@ Result<AdminTasks> plan_attachment(const AdminContext& context,
           !attachable) {
         return tl::unexpected(attachable.error());
       }
+      if (const VolumeState& volume = *target.find_volume(state);
+          !request.forget_clients() && gateway->is_up() && volume.record.gateway().empty()) {
+        if (Result<> ended = check_former_clients(*gateway, volume); !ended) {
+          return tl::unexpected(ended.error());
+        }
+      }
     }
     tasks.push_back(std::make_unique<AttachTask>(context, std::move(target), *gateway,
                                                  request.forget_clients()));

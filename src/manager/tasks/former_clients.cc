@@ -1,6 +1,8 @@
 #include "manager/tasks/former_clients.h"
 
 #include "control/export_clients.h"
+#include "manager/state/attachment_state.h"
+#include "manager/state/client_copy.h"
 
 namespace steadydisk {
 
@@ -22,10 +24,28 @@ Result<> check_former_clients(const GatewayState& gateway, const VolumeState& vo
   return {};
 }
 
+Result<> check_migration_clients(ClusterState& state, VolumeState& volume,
+                                 const proto::MigrateVolumes& request) {
+  const GatewayState* gateway = state.find_gateway(request.gateway());
+  if (request.action() != proto::MigrateVolumes::START || request.forget_clients() ||
+      gateway == nullptr || !gateway->is_up() || is_migrating(volume)) {
+    return {};
+  }
+  for (const VolumeState* peer : state.list_epoch_peers(volume)) {
+    if (Result<> ended = check_former_clients(*gateway, *peer);
+        !ended && !peer->record.gateway().empty()) {
+      return ended;
+    }
+  }
+  return {};
+}
+
 void forget_former_clients(ClusterState& state, GatewayState& gateway, VolumeState& volume,
                            const std::string& name) {
   state.publish_volume(volume);
-  gateway.forgotten_client_names[name] = gateway.get_pending_revision();
+  update_forgotten_exports(
+      state, gateway,
+      gateway.forgotten_client_names[name] = {gateway.get_pending_revision(), volume.record.id()});
 }
 
 }  // namespace steadydisk

@@ -9,6 +9,10 @@ namespace steadydisk {
 // Precedes a new attachment of `volume`. Fails if the gateway cannot tell such a client from a new
 // one, and so would refuse both.
 Result<> check_former_clients(const GatewayState& gateway, const VolumeState& volume);
+// The same for the destination of `request`, and the attached volumes of the consistency group. It
+// passes until that gateway is up, and for a migration that has already started.
+Result<> check_migration_clients(ClusterState& state, VolumeState& volume,
+                                 const proto::MigrateVolumes& request);
 // Has the gateway forget those of `name`, which is the name of `volume` or of one of its snapshots,
 // with its pending revision. The gateway must export one of them.
 void forget_former_clients(ClusterState& state, GatewayState& gateway, VolumeState& volume,

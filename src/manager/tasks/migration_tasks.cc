@@ -240,11 +240,8 @@ class MigrationTask final : public AdminTask {
       if (Result<> current = pending_grant_->check_not_cancelled(get_subject()); !current) {
         return current;
       }
-      for (const VolumeState* peer : peers) {
-        if (Result<> ended = check_former_clients(standby, *peer);
-            !ended && !request_.forget_clients()) {
-          return ended;
-        }
+      if (Result<> ended = check_migration_clients(state_, volume, request_); !ended) {
+        return ended;
       }
       for (VolumeState* peer : peers) {
         // A source that is down renews nothing, so the migration's end fences the lost grants.
@@ -492,7 +489,10 @@ Result<AdminTasks> plan_migration(const AdminContext& context, const Request& re
   const auto abort_checks = std::make_shared<UnanimousCheck<AbortCheck>>();
   std::set<const VolumeState*> first_peers;
   for (VolumeState* volume : *volumes) {
-    if (Result<> allowed = check_migration(state, *volume, request); !allowed) {
+    if (Result<> allowed = check_migration(state, *volume, request).and_then([&] {
+          return check_migration_clients(state, *volume, request);
+        });
+        !allowed) {
       return tl::unexpected(allowed.error());
     }
     if (first_peers.insert(state.list_epoch_peers(*volume).front()).second) {

@@ -398,6 +398,76 @@ TEST_F(FormerClientTest, WriterOfAnotherHostIsNotTakenForAReconnection) {
   EXPECT_THAT(get_failure(kAttachRequest), HasSubstr("--forget-clients"));
 }
 
+TEST_F(FormerClientTest, DelayedConfirmationCoversNoClientOfALaterFence) {
+  volume = connect_client(kOldProcessId);
+  world.get_network().set_link_blocked("gateway0", "manager0", true);
+  (void)execute_request(kForgetRequest);
+  ASSERT_TRUE(execute_request(kFenceRequest));
+  world.get_network().set_link_blocked("gateway0", "manager0", false);
+  world.run_for(5s);
+  kill_gateway();
+  start_gateway();
+  expect_only_old_process_refused();
+}
+
+TEST_F(FormerClientTest, DelayedConfirmationCoversNoReaderOfALaterDeletion) {
+  ASSERT_TRUE(execute_request(kCreateSnapshotRequest));
+  volume = connect_client(kOldProcessId, "v@s");
+  world.get_network().set_link_blocked("gateway0", "manager0", true);
+  (void)execute_request(kForgetRequest);
+  ASSERT_TRUE(execute_request("delete_snapshots { snapshot: 's' force: true }"));
+  world.get_network().set_link_blocked("gateway0", "manager0", false);
+  world.run_for(5s);
+  kill_gateway();
+  start_gateway();
+  ASSERT_TRUE(execute_request(kCreateSnapshotRequest));
+  EXPECT_FALSE(can_connect(kOldProcessId, "v@s"));
+}
+
+TEST_F(FormerClientTest, OpenReaderDoesNotAdmitTheDisconnectedClientOfItsProcess) {
+  kill_gateway_with_client(kOldProcessId);
+  start_gateway();
+  const std::unique_ptr<Volume> reader = connect_client(kOldProcessId);
+  ASSERT_TRUE(execute_request("detach_volumes { names: 'v' force: true }"));
+  expect_only_old_process_refused();
+}
+
+TEST_F(FormerClientTest, TcpClientThatReconnectsReadsAndEndsIsNoUser) {
+  const auto connect_tcp_client = [this] {
+    volume = open_export("v");
+    ASSERT_TRUE(volume->register_client({.host = "192.0.2.1"}));
+  };
+  connect_tcp_client();
+  kill_gateway();
+  start_gateway();
+  for (const bool does_read : {false, true}) {
+    connect_tcp_client();
+    if (does_read) {
+      volume->read(0, kSectorSize, [](const auto& /*result*/) {});
+    }
+    volume->record_client_end();
+    volume.reset();
+    EXPECT_EQ(execute_request(kDetachRequest).has_value(), does_read);
+  }
+  EXPECT_THAT(get_failure(kAttachRequest), HasSubstr("--forget-clients"));
+}
+
+TEST_F(FormerClientTest, RefusedRequestChangesNoOtherVolume) {
+  kill_gateway_with_client(kUnidentified);
+  start_gateway();
+  migrate_volume("gateway1");
+  ASSERT_TRUE(execute_request("create_volumes { names: ['a', 'b'] size_bytes: 4194304 }"));
+  ASSERT_TRUE(execute_request("attach_volumes { names: 'a' gateway: 'gateway1' }"));
+  EXPECT_THAT(get_failure("migrate_volumes { names: ['a', 'v'] gateway: 'gateway0' }"),
+              HasSubstr("--forget-clients"));
+  ASSERT_TRUE(execute_request(kDetachRequest));
+  EXPECT_THAT(get_failure("attach_volumes { names: ['b', 'v'] gateway: 'gateway0' }"),
+              HasSubstr("--forget-clients"));
+  const proto::AdminReply listing = execute_request("list_volumes {}").value();
+  EXPECT_EQ(listing.volumes(0).standby_gateway(), "");
+  EXPECT_EQ(listing.volumes(1).gateway(), "");
+}
+
 TEST_F(FormerClientTest, NewClientWaitsUntilTheStateFileOrTheCatalogHasIt) {
   state_file.get_options().save_error_probability = 1;
   cluster.get_managers().front()->crash(CrashKind::kKill);
