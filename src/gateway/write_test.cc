@@ -150,6 +150,18 @@ TEST_F(WriteTest, ARefusedWriteConsumesItsSequenceNumber) {
   EXPECT_EQ(read_sectors(0, 4608), "a.b......");
 }
 
+TEST_F(WriteTest, UnalignedTrimFreesItsWholeBlocksOnAFullStore) {
+  constexpr uint64_t kSize = uint64_t{16} << 30;
+  add_volume(2, kSize);
+  publish_assignments();
+  volume = open_volume("v2");
+  ASSERT_TRUE(write_bytes(0, 4096, 'a'));
+  ASSERT_TRUE(write_bytes(kSize - 8192, 8192, 'a'));
+  refuse_requests<CommitRequest>(Reason::kNoSpace, is_data_write);
+  EXPECT_EQ(write_zeroes(512, kSize - 1024).error().code, ErrorCode::kNoSpace);
+  EXPECT_EQ(read_sectors(kSize - 8192, 4608), "........a");
+}
+
 TEST_F(WriteTest, ZeroesATebibyteAndReportsAllocation) {
   add_volume(2, uint64_t{1} << 40);
   publish_assignments();

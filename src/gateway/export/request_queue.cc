@@ -398,8 +398,11 @@ void RequestQueue::finish_piece(std::list<Piece>::iterator piece, Result<> resul
       on_fenced_(result.error());
       return;
     }
+    // A full store refuses the partial blocks of a trim, but its whole blocks free space.
+    if (result.error().code != ErrorCode::kNoSpace || request->transfers_data()) {
+      stop_splitting(request);
+    }
     request->error = std::move(result.error());
-    stop_splitting(request);
   }
   Flow& flow = *request->flow;
   GroupClient& group = *piece->group;
