@@ -11,8 +11,10 @@ stays open for 2 s while a process with the same boot id and another socket path
 
 A paused machine cannot be told from a crashed one, whose successor must start. A paused process on another machine could
 be, by the acknowledgements of its kernel (`TCP_INFO`). That was not built: a proxy acknowledges too, and would then
-keep a crashed gateway's successor out.
+keep a crashed gateway's successor out. A container with the same socket path looks like a restart whose predecessor's close was lost in a
+partition, or is held by a proxy. Without a manager, the nodes see only silence. In each case a refusal would block a crashed gateway's
+successor, which is the far more common event.
 
-**Test.** `tests/e2e/test_paused_gateway.py`.
+**Test.** `tests/e2e/test_paused_gateway.py`. `tests/known_issues/test_duplicate_gateways.py` has the open cases.
 
 **Cost.** None.

@@ -18,12 +18,17 @@ An independent tester (a model) then showed that a reader which stays at its lim
 because only 16 MiB of input ended the wait. Now 1,024 requests do too, and a connection that has only read is not awaited
 (`FirstWriteWaitsForABoundedNumberOfReads`). A waiting write also counted as a stalled client (`WaitingFirstWriteIsNoStalledClient`).
 
+Those two bounds let an old write slip through that had already arrived. So the server now also inspects the old socket with `MSG_PEEK`, and
+waits exactly until its last write has been submitted. A pure reader still delays nobody. Reading ahead into memory was rejected: it would
+reach the end of the stream early, and cancel the requests before a `DISC`.
+
 **What cannot be fixed.** Take a write of which no byte has arrived when the other connection's writes are acknowledged.
 Either a proxy or the client's library has delayed it, or a multi-connection client has just issued it. The server
 receives the same bytes at the same times, since a cookie is valid only within its connection, and must apply the second. For
 a resend on a connection that was already open, every write would have to wait for the input of all others, so one
 connection at its limit would stop them all.
 
-**Test.** `NbdServerTest.UnreadWriteOfOpenConnectionNeverFollowsItsResend` and `IncompleteWriteOfOpenConnectionNeverFollowsItsResend`.
+**Test.** `NbdServerTest.UnreadWriteOfOpenConnectionNeverFollowsItsResend` and `IncompleteWriteOfOpenConnectionNeverFollowsItsResend`;
+`UndetectedResendTest`, which also has the open cases.
 
 **Cost.** The first write of a connection that opens beside a busy writer waits 10 ms or more.

@@ -2,8 +2,10 @@
 
 #include <cstddef>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/buffer.h"
 #include "base/callback.h"
@@ -48,6 +50,10 @@ class Connection {
   // Tells, from inside on_data, that the next bytes belong in `destination`. The next on_data may
   // then pass a prefix of that memory, filled without holding up the loop's other connections.
   virtual void set_receive_destination(const Buffer& /*destination*/) {}
+
+  // A copy of the bytes that have arrived, and that on_data has yet to get. Nothing if they are
+  // unknown, as while a receive is in flight.
+  virtual std::optional<std::vector<std::byte>> peek_input() const { return std::nullopt; }
 
   // Whether the peer has closed both directions, even if bytes before its close are still unread.
   // On a Unix socket this is true as soon as the peer's close() or shutdown() has returned.

@@ -1,5 +1,6 @@
 #include "nbd/memory_budget.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/rare_path.h"
@@ -8,7 +9,28 @@ namespace steadydisk::nbd {
 
 MemoryBudget::Account::~Account() {
   budget_.remove_waiter(*this);
-  release_requests(request_count_, bytes_);
+  if (volume_ != budget_.volumes_.end()) {
+    release_requests(request_count_, bytes_);
+    if (--volume_->second.account_count == 0) {
+      budget_.volumes_.erase(volume_);
+    }
+  }
+}
+
+void MemoryBudget::Account::set_export_name(const std::string& name) {
+  const size_t separator = name.find('@');
+  const std::string key = separator == std::string::npos ? name : name.substr(0, separator + 1);
+  volume_ = budget_.volumes_.try_emplace(key).first;
+  ++volume_->second.account_count;
+}
+
+void MemoryBudget::Account::set_bytes(size_t bytes) {
+  const bool had_exceeded = exceeds_reservation();
+  budget_.used_bytes_ = budget_.used_bytes_ - bytes_ + bytes;
+  bytes_ = bytes;
+  if (had_exceeded != exceeds_reservation()) {
+    had_exceeded ? --volume_->second.exceeding_count : ++volume_->second.exceeding_count;
+  }
 }
 
 bool MemoryBudget::Account::try_charge_request(size_t bytes) {
@@ -20,15 +42,13 @@ bool MemoryBudget::Account::try_charge_request(size_t bytes) {
   }
   budget_.remove_waiter(*this);
   ++request_count_;
-  bytes_ += bytes;
-  budget_.used_bytes_ += bytes;
+  set_bytes(bytes_ + bytes);
   return true;
 }
 
 void MemoryBudget::Account::release_requests(size_t request_count, size_t bytes) {
   request_count_ -= request_count;
-  bytes_ -= bytes;
-  budget_.used_bytes_ -= bytes;
+  set_bytes(bytes_ - bytes);
   budget_.schedule_wakeup();
 }
 
@@ -48,11 +68,24 @@ bool MemoryBudget::has_capacity(const Account& account, size_t bytes) const {
   if (account_bytes <= limits_.reserved_connection_bytes) {
     return true;
   }
-  if (!waiters_.empty() && waiters_.begin()->second != &account) {
+  if ((waiters_.empty() || waiters_.begin()->second == &account) &&
+      (used_bytes_ == 0 ||
+       used_bytes_ + bytes <= limits_.max_server_bytes / (is_first_request ? 1 : 2))) {
+    return true;
+  }
+  if (!is_first_request || account.volume_->second.exceeding_count > 0 ||
+      used_bytes_ + bytes > limits_.max_server_bytes + limits_.volume_reserve_bytes) {
     return false;
   }
-  return used_bytes_ == 0 ||
-         used_bytes_ + bytes <= limits_.max_server_bytes / (is_first_request ? 1 : 2);
+  const Account* first = find_first_reserve_waiter();
+  return first == nullptr || first == &account;
+}
+
+MemoryBudget::Account* MemoryBudget::find_first_reserve_waiter() const {
+  const auto waiter = std::ranges::find_if(waiters_, [](const auto& entry) {
+    return entry.second->volume_->second.exceeding_count == 0;
+  });
+  return waiter == waiters_.end() ? nullptr : waiter->second;
 }
 
 void MemoryBudget::add_waiter(Account& account) {
@@ -77,6 +110,9 @@ void MemoryBudget::schedule_wakeup() {
     wakeup_timer_.start(0s, [this] {
       if (!waiters_.empty()) {
         waiters_.begin()->second->on_available();
+      }
+      if (Account* account = find_first_reserve_waiter()) {
+        account->on_available();
       }
     });
   }

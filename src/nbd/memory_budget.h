@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <map>
+#include <string>
 
 #include "base/callback.h"
 #include "io/event_loop.h"
@@ -12,8 +13,15 @@ namespace steadydisk::nbd {
 
 // Divides the server's request memory among its connections. A connection that already has a
 // request may use only the first half of max_server_bytes, so that a few deep queues cannot take
-// all of it. A connection with none waits in FIFO order.
+// all of it. A connection with none waits in FIFO order. If no connection of its volume is above
+// its reservation, it may also use volume_reserve_bytes, in FIFO order among such connections.
 class MemoryBudget {
+  struct VolumeUsage {
+    size_t account_count = 0;
+    size_t exceeding_count = 0;  // The accounts that exceed their reservation.
+  };
+  using Volumes = std::map<std::string, VolumeUsage>;
+
  public:
   // The requests of one connection. Destruction releases them.
   class Account {
@@ -23,6 +31,8 @@ class MemoryBudget {
     Account& operator=(const Account&) = delete;
     ~Account();
 
+    // Call once, before the first request. The snapshots of a volume count as one further volume.
+    void set_export_name(const std::string& name);
     // Charges one request, or returns false. After false, retry with the same size, after the next
     // release_requests() or when `on_available` is called.
     bool try_charge_request(size_t bytes);
@@ -35,7 +45,10 @@ class MemoryBudget {
    private:
     friend class MemoryBudget;
 
+    void set_bytes(size_t bytes);
+
     MemoryBudget& budget_;
+    Volumes::iterator volume_ = budget_.volumes_.end();
     size_t request_count_ = 0;
     size_t bytes_ = 0;
     uint64_t ticket_ = 0;  // The key in waiters_, or zero.
@@ -46,6 +59,7 @@ class MemoryBudget {
 
  private:
   bool has_capacity(const Account& account, size_t bytes) const;
+  Account* find_first_reserve_waiter() const;
   void add_waiter(Account& account);
   void remove_waiter(Account& account);
   void schedule_wakeup();
@@ -56,6 +70,7 @@ class MemoryBudget {
   size_t used_bytes_ = 0;
   uint64_t next_ticket_ = 1;
   std::map<uint64_t, Account*> waiters_;
+  Volumes volumes_;
   Timer wakeup_timer_;
   Timer exhaustion_timer_;
 };

@@ -5,6 +5,7 @@
 
 #include "nbd/memory_directory.h"
 #include "nbd/scripted_client.h"
+#include "simio/expected_failure.h"
 #include "simio/simulated_network.h"
 
 namespace steadydisk::nbd {
@@ -341,6 +342,30 @@ TEST_F(NbdServerTest, StalledClientsLoseExhaustedServerMemory) {
   EXPECT_EQ(disk.request_count, 2);
   EXPECT_EQ(client->receive_reply().payload.size(), 2 * kMebibyte);
   EXPECT_EQ(server->get_connection_count(), 1);
+}
+
+TEST_F(NbdServerTest, StalledClientsDelayNoOtherVolume) {
+  restart_server({.max_server_bytes = 2 * kMebibyte});
+  std::vector<std::unique_ptr<ScriptedClient>> stalled_clients(8);
+  std::ranges::generate(stalled_clients, [&] { return open_stalled_client(1); });
+  ASSERT_EQ(disk.request_count, 2);
+  std::vector<std::unique_ptr<ScriptedClient>> clients(2);
+  std::ranges::generate(clients, [&] { return open_client("disk@snapshot"); });
+  for (size_t index = 0; index < 6; ++index) {
+    clients[index % 2]->send_request(make_request(Command::kRead, 0, kMebibyte));
+  }
+  world.run_for(1s);
+  EXPECT_EQ(disk.request_count, 8);
+}
+
+TEST_F(NbdServerTest, StalledClientsOfManyVolumesDelayNoOtherVolume) {
+  // Those of other volumes have taken the reserve.
+  restart_server({.max_server_bytes = 2 * kMebibyte, .volume_reserve_bytes = 0});
+  const std::array stalled_clients{open_stalled_client(1), open_stalled_client(1)};
+  auto client = open_client("disk@snapshot");
+  client->send_request(make_request(Command::kRead, 0, kMebibyte));
+  world.run_for(1s);
+  run_expected_failure([&] { EXPECT_EQ(disk.request_count, 3); });
 }
 
 TEST_F(NbdServerTest, CompetingClientsAllFinishUnderTheServerLimit) {

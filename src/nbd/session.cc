@@ -19,10 +19,18 @@ constexpr Duration kLingerTimeout = 1s;
 constexpr Duration kSocketDrainTime = 10ms;
 constexpr uint64_t kMaxSocketBytes = 16 << 20;
 constexpr uint64_t kMaxSocketRequestCount = 1024;
+// A connection that always has a receive in flight cannot be inspected, but is fast. No socket
+// buffer below 1.7 MiB holds this many requests.
+constexpr uint64_t kMaxUninspectedRequestCount = 65536;
 
 bool is_mutation(const Request& request) {
   return request.command == Command::kWrite || request.command == Command::kTrim ||
          request.command == Command::kWriteZeroes;
+}
+
+// An invalid write still has a payload, which is discarded.
+size_t get_payload_size(const Request& request) {
+  return request.command == Command::kWrite ? request.size : 0;
 }
 
 // The memory that a valid request holds, apart from a constant.
@@ -86,22 +94,68 @@ bool Session::has_partial_request() const {
          (state_ == State::kRequestHeader && missing_size_ < kRequestHeaderSize);
 }
 
-std::optional<Session::UnreadInput> Session::find_unread_input() const {
-  if (handlers_.on_first_mutation && !is_mutation(request_)) {
+// The value of submitted_count_ after the last mutation that has begun to arrive.
+std::optional<uint64_t> Session::find_mutation_end_count() const {
+  // A drained socket has a receive in flight, and no input.
+  const auto socket_bytes =
+      is_socket_drained() ? std::vector<std::byte>() : connection_->peek_input();
+  if (!socket_bytes) {
     return std::nullopt;
   }
+  uint64_t count = submitted_count_;
+  uint64_t end_count = 0;
+  std::vector<std::byte> bytes;
+  size_t offset = 0;
+  if (state_ == State::kRequestHeader) {
+    bytes.assign(header_.begin(), header_.end() - missing_size_);
+  } else if (has_partial_request()) {
+    end_count = is_mutation(request_) ? count + 1 : 0;
+    ++count;
+    offset = state_ == State::kAdmission ? get_payload_size(request_) : missing_size_;
+  }
+  bytes.insert(bytes.end(), backlog_.begin() + backlog_offset_, backlog_.end());
+  bytes.insert(bytes.end(), socket_bytes->begin(), socket_bytes->end());
+  while (offset < bytes.size()) {
+    // The missing fields of an incomplete header count as zero, which is the command READ.
+    const Result<Request> request = decode_request(std::span(bytes).subspan(offset));
+    if (!request || request->command == Command::kDisconnect) {
+      break;
+    }
+    ++count;
+    end_count = is_mutation(*request) ? count : end_count;
+    offset += kRequestHeaderSize + get_payload_size(*request);
+  }
+  return end_count;
+}
+
+// A writer's further requests may be queued in its library, so its input is awaited in any case.
+std::optional<Session::UnreadInput> Session::find_unread_input() const {
   UnreadInput input{.max_end_byte = received_bytes_ + kMaxSocketBytes,
-                    .max_request_count = submitted_count_ + kMaxSocketRequestCount};
+                    .first_request_count = submitted_count_};
+  if (handlers_.on_first_mutation && !is_mutation(request_)) {
+    input.end_request_count = 0;
+  }
   return poll_input_submitted(input) ? std::nullopt : std::optional(input);
 }
 
 bool Session::poll_input_submitted(UnreadInput& input) const {
-  if (!input.end_request_count && (is_socket_drained() || received_bytes_ >= input.max_end_byte ||
-                                   submitted_count_ >= input.max_request_count)) {
-    input.end_request_count = submitted_count_ + (has_partial_request() ? 1 : 0);
+  const uint64_t request_count = submitted_count_ - input.first_request_count;
+  const bool has_read_socket = received_bytes_ >= input.max_end_byte;
+  const uint64_t current_end_count = submitted_count_ + (has_partial_request() ? 1 : 0);
+  if (!input.end_request_count &&
+      (is_socket_drained() || has_read_socket || request_count >= kMaxSocketRequestCount)) {
+    input.end_request_count = current_end_count;
+  }
+  if (!input.mutation_end_count) {
+    input.mutation_end_count = find_mutation_end_count();
+  }
+  if (!input.mutation_end_count &&
+      (has_read_socket || request_count >= kMaxUninspectedRequestCount)) {
+    input.mutation_end_count = current_end_count;
   }
   return state_ == State::kDisconnecting ||
-         (input.end_request_count && submitted_count_ >= *input.end_request_count);
+         (input.end_request_count && input.mutation_end_count &&
+          submitted_count_ >= std::max(*input.end_request_count, *input.mutation_end_count));
 }
 
 bool Session::is_waiting_for_client() const {
@@ -166,7 +220,10 @@ void Session::finish_event() {
     std::exchange(handlers_.on_finished, nullptr)();
   } else if (is_paused_ != is_blocked_) {
     is_paused_ = is_blocked_;
-    resume_time_ = context_.loop.get_time();
+    // A client sends no request during its handshake.
+    if (submitted_count_ > 0 || has_partial_request()) {
+      resume_time_ = context_.loop.get_time();
+    }
     connection_->set_receiving_paused(is_paused_);
   }
 }
@@ -273,6 +330,7 @@ void Session::finish_handshake() {
     return;
   }
   export_ = handshake_->take_export();
+  account_.set_export_name(export_.name);
   handshake_.reset();
   handshake_timer_.cancel();
   handlers_.on_export_opened();
@@ -298,8 +356,7 @@ void Session::admit_request() {
     is_blocked_ = true;
     return;
   }
-  // An invalid write still has a payload, which is discarded.
-  const size_t payload_size = request_.command == Command::kWrite ? request_.size : 0;
+  const size_t payload_size = get_payload_size(request_);
   payload_ = Buffer::allocate(request_failure_ ? 0 : payload_size);
   progress_time_ = payload_start_time_ = context_.loop.get_time();
   expect_input(State::kRequestPayload, payload_.data(), payload_size);

@@ -58,10 +58,12 @@ class Session {
   // Stands for the requests that the client has begun to send, and that have not been submitted.
   struct UnreadInput {
     uint64_t max_end_byte = 0;
-    uint64_t max_request_count = 0;
+    uint64_t first_request_count = 0;
     std::optional<uint64_t> end_request_count;  // Once the socket's contents have been read.
+    // Includes the last mutation in the socket, once its contents have been inspected.
+    std::optional<uint64_t> mutation_end_count;
   };
-  // Nothing if the client has only read so far.
+  // Nothing if there is none to wait for.
   std::optional<UnreadInput> find_unread_input() const;
   bool poll_input_submitted(UnreadInput& input) const;
   // True if it has submitted no request for stall_timeout, and waits for the client or for memory,
@@ -93,6 +95,7 @@ class Session {
   void start_lingering();
   bool is_socket_drained() const;
   bool has_partial_request() const;
+  std::optional<uint64_t> find_mutation_end_count() const;
   // Returns the bytes that must wait.
   std::span<const std::byte> consume_input(std::span<const std::byte> bytes);
   // A null `destination` discards the bytes.

@@ -77,6 +77,7 @@ TEST_F(UndetectedResendTest, NothingOfTheOldWriteHasArrived) {
   expect_newer_data();
 }
 
+// In this test and the next, the socket is full, so the old write is still in its client's queue.
 TEST_F(UndetectedResendTest, OldWriteIsBehindManyRequests) {
   send_old_write_behind(Command::kWrite, 1500);
   resend_and_overwrite(*open_client());
@@ -93,7 +94,13 @@ TEST_F(UndetectedResendTest, OldWriteIsBehindManyBytes) {
 TEST_F(UndetectedResendTest, OldConnectionHasOnlyRead) {
   send_old_write_behind(Command::kRead, 100);
   resend_and_overwrite(*open_client());
-  expect_newer_data();
+  EXPECT_TRUE(has_newer_data());
+}
+
+TEST_F(UndetectedResendTest, OldWriteHasArrivedBehindManyRequests) {
+  send_old_write_behind(Command::kTrim, 5000);
+  resend_and_overwrite(*open_client());
+  EXPECT_TRUE(has_newer_data());
 }
 
 }  // namespace

@@ -36,6 +36,7 @@ class SimulatedSocket::Handle final : public Connection {
     socket_->is_receiving_paused_ = is_paused;
     socket_->schedule_delivery();
   }
+  std::optional<Bytes> peek_input() const override { return socket_->received_; }
   bool is_closed_by_peer() const override {
     const auto peer = socket_->peer_.lock();
     return socket_->error_ || (peer != nullptr && peer->is_closed());

@@ -4,6 +4,7 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/vfs.h>
@@ -302,6 +303,24 @@ void Socket::set_receive_destination(const Buffer& destination) {
       receive_operation_) {
     loop_.get_ring().cancel_operation(*receive_operation_);
   }
+}
+
+std::optional<std::vector<std::byte>> Socket::peek_input() const {
+  int queued_size = 0;
+  if (receive_operation_ || ioctl(descriptor_.get(), FIONREAD, &queued_size) != 0) {
+    return std::nullopt;
+  }
+  std::vector<std::byte> bytes;
+  for (const Buffer& buffer : backlog_) {
+    bytes.insert(bytes.end(), buffer.get_bytes().begin(), buffer.get_bytes().end());
+  }
+  const size_t offset = bytes.size();
+  bytes.resize(offset + queued_size);
+  if (queued_size > 0 && recv(descriptor_.get(), bytes.data() + offset, queued_size,
+                              MSG_PEEK | MSG_DONTWAIT) != queued_size) {
+    return std::nullopt;
+  }
+  return bytes;
 }
 
 bool Socket::is_closed_by_peer() const {

@@ -33,6 +33,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   size_t get_queued_bytes() const { return state_ == State::kClosed ? 0 : send_queue_.get_size(); }
   void set_receiving_paused(bool is_paused);
   void set_receive_destination(const Buffer& destination);
+  std::optional<std::vector<std::byte>> peek_input() const;
   bool is_closed_by_peer() const;
   ClientAddress get_client_address() const;
   // No handler is called afterwards.

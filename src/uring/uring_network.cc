@@ -37,6 +37,9 @@ class UringConnection final : public Connection {
   void set_receive_destination(const Buffer& destination) override {
     socket_->set_receive_destination(destination);
   }
+  std::optional<std::vector<std::byte>> peek_input() const override {
+    return socket_->peek_input();
+  }
   bool is_closed_by_peer() const override { return socket_->is_closed_by_peer(); }
   ClientAddress get_client_address() const override { return socket_->get_client_address(); }
 

@@ -214,6 +214,23 @@ TEST_P(UringTest, DeliversStreamInOrderAcrossPauses) {
   }
 }
 
+TEST_P(UringTest, PeeksAtAllUndeliveredBytesWhilePaused) {
+  should_pause_ = true;
+  const auto listener = listen_and_record("unix:" + get_path()).value();
+  const auto client = connect_client(listener->get_address());
+  const Buffer data = make_pattern(4000);
+  for (size_t offset = 0; offset < data.size(); offset += 1000) {
+    client->send(data.get_bytes().subspan(offset, 1000));
+    ASSERT_TRUE(run_until([&] { return !received_.empty() && client->get_queued_bytes() == 0; }));
+  }
+  ASSERT_TRUE(run_until([&] { return server_->peek_input().has_value(); }));
+  EXPECT_TRUE(std::ranges::equal(server_->peek_input().value_or(received_),
+                                 data.get_bytes().subspan(received_.size())));
+  should_pause_ = false;
+  server_->set_receiving_paused(false);
+  EXPECT_TRUE(run_until([&] { return std::ranges::equal(received_, data.get_bytes()); }));
+}
+
 TEST_P(UringTest, ResolvesHostNameAndReportsErrorsThroughOnClose) {
   const auto listener = listen_and_record("127.0.0.1:0").value();
   const std::string address = listener->get_address();
