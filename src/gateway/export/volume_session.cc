@@ -50,6 +50,10 @@ class VolumeSession::Handle final : public Volume {
       uses[0].set_grant(session_->attachment_->get_grant().number);
     }
     for (const auto& [base_name, snapshot] : held_snapshots_) {
+      // That base was deleted during the handshake. Its record would pass for one of the volume.
+      if (snapshot->second == 0) {
+        continue;
+      }
       uses.emplace_back().set_export_name(base_name.empty() ? session_->name_
                                                             : header.name() + "@" + base_name);
       uses.back().set_snapshot_epoch(snapshot->second);

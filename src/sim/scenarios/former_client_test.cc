@@ -468,6 +468,15 @@ TEST_F(FormerClientTest, RefusedRequestChangesNoOtherVolume) {
   EXPECT_EQ(listing.volumes(1).gateway(), "");
 }
 
+TEST_F(FormerClientTest, BaseThatWasDeletedDuringAHandshakeEndsNoClientAtARestart) {
+  ASSERT_TRUE(connect_client(kNewProcessId, "v", "deleted"));
+  kill_gateway_with_client(kOldProcessId);
+  start_gateway();
+  volume = connect_client(kOldProcessId);
+  ASSERT_TRUE(volume);
+  EXPECT_TRUE(write_chunk(0, 2));
+}
+
 TEST_F(FormerClientTest, NewClientWaitsUntilTheStateFileOrTheCatalogHasIt) {
   state_file.get_options().save_error_probability = 1;
   cluster.get_managers().front()->crash(CrashKind::kKill);
