@@ -23,8 +23,9 @@ The invariant showed two more gaps, which are closed:
 
 - A process that never reached a manager could raise the files' sequence above that of the manager's copy, which a successor then ignored.
   The files now keep the sequence from which that copy is still unmerged.
-- Release 0.2.0 leaves the client file as it is. The manager marks its copy as outdated when such a process reports, and the successor then
-  presumes clients again.
+- Release 0.2.0 leaves the client file as it is. So a successor presumes clients again unless the manager has a copy, and has seen neither
+  such a gateway nor such a leader since. The first version checked only for the gateway, and an independent tester (a model) got a fenced
+  QEMU admitted after a rollback under a leader of 0.2.0.
 
 `gateway forget-clients` reaches the gateway through its Unix socket. The request cannot pass through a manager of 0.2.0, which copies
 only the fields that it knows. Ignoring the record under such a leader would admit the former client.

@@ -67,7 +67,9 @@ void ClientRecovery::load_manager_copy(const proto::GatewayRegistered& registere
   if (registered.neighbor_clients().sequence() > file_sequence_) {
     load_copy(registered.neighbor_clients(), ledger);
   }
-  if (has_client_file_ && !registered.clients().is_outdated()) {
+  // An earlier release leaves the client file as it is, and only the manager can exclude that.
+  if (has_client_file_ && registered.clients().sequence() != 0 &&
+      !registered.clients().is_outdated()) {
     return;
   }
   // A client of an earlier process of this gateway has started before this one.

@@ -79,6 +79,7 @@ TEST_F(ClientRecoveryTest, LostStateFileAdmitsANewProcessOutsideTheNamespace) {
   (*client_file.mutable_clients()->add_clients() = make_client(0, 0, 6)).set_has_export_ended(true);
   recovery.load_client_file(client_file, ledger);
   proto::GatewayRegistered registered;
+  registered.mutable_clients()->set_sequence(4);
   (*registered.add_unreported_clients() = make_client(0, 0)).set_has_export_ended(true);
   recovery.load_manager_copy(registered, ledger);
   EXPECT_FALSE(can_connect(make_client(0, 0, 6)));

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import signal
 import socket
 import struct
 import subprocess
@@ -11,8 +12,8 @@ from pathlib import Path
 import nbd
 import pytest
 
-from support.cluster import (MIB, RELEASE_0_2_0_BINARY, Cluster, assert_failure, run_program,
-                             run_steadydisk, wait_until)
+from support.cluster import (BINARY, MIB, RELEASE_0_2_0_BINARY, Cluster, assert_failure,
+                             run_program, run_steadydisk, wait_until)
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
 from support.tls import TlsCluster, receive_exactly
@@ -77,6 +78,7 @@ def test_container_without_its_state_file_refuses_only_former_clients(
     cluster.command_prefixes["gateway-0"] = CONTAINER_PREFIX
     cluster.start_cluster(nodes=3)
     cluster.create_attached_volume("disk", MIB)
+    attach_again(cluster)  # A detach stores the gateway's first report in the catalog.
     cluster.kill_processes("manager-0")
     with cluster.open_export("disk"):
         kill_gateway(cluster)
@@ -87,18 +89,32 @@ def test_container_without_its_state_file_refuses_only_former_clients(
     assert_only_this_process_refused(cluster)
 
 
+def restart_manager(cluster: ProcessCluster, binary: str) -> None:
+    if cluster.binaries["manager-0"] != binary:
+        cluster.kill_processes("manager-0", signal_number=signal.SIGTERM)
+        cluster.binaries["manager-0"] = binary
+        cluster.start_process("manager-0")
+
+
+@pytest.mark.parametrize("manager_binaries", [
+    (BINARY, BINARY), (BINARY, RELEASE_0_2_0_BINARY), (RELEASE_0_2_0_BINARY, RELEASE_0_2_0_BINARY)],
+    ids=["new_leader", "rolled_back_leader", "old_leader"])
 def test_client_of_an_older_release_is_refused_despite_the_client_file(
-        process_cluster: ProcessCluster) -> None:
+        process_cluster: ProcessCluster, manager_binaries: tuple[str, str]) -> None:
     cluster = process_cluster
+    cluster.binaries["manager-0"] = manager_binaries[0]
     cluster.start_cluster(nodes=3)
     cluster.create_attached_volume("disk", MIB)
     cluster.write_export("disk", BLOCK)
+    attach_again(cluster)
     kill_gateway(cluster)
+    restart_manager(cluster, manager_binaries[1])
     cluster.binaries["gateway-0"] = RELEASE_0_2_0_BINARY
     start_gateway(cluster, [])
     attach_again(cluster)
     with cluster.open_export("disk"):
         kill_gateway(cluster)
+    restart_manager(cluster, BINARY)
     cluster.erase_disk("gateway-0")
     del cluster.binaries["gateway-0"]
     start_gateway(cluster, [])

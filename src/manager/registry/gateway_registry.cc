@@ -91,6 +91,7 @@ Result<Admission> GatewayRegistry::register_gateway(ConnectionId id,
   }
   if (const uint64_t epoch = state.get_writer().get_order_epoch();
       std::exchange(gateway.order_epoch, epoch) != epoch) {
+    gateway.clients.set_is_outdated(true);  // An earlier release has led since the last report.
     state.save_gateway(gateway);
   }
   sessions_.try_emplace(id, context_, gateway, request.accepts_group_changes());

@@ -469,6 +469,7 @@ TEST_F(FormerClientTest, RefusedRequestChangesNoOtherVolume) {
 }
 
 TEST_F(FormerClientTest, BaseThatWasDeletedDuringAHandshakeEndsNoClientAtARestart) {
+  cluster.get_managers().front()->crash(CrashKind::kKill);
   ASSERT_TRUE(connect_client(kNewProcessId, "v", "deleted"));
   kill_gateway_with_client(kOldProcessId);
   start_gateway();
