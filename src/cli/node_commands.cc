@@ -99,6 +99,12 @@ Result<> run_remove(const CommandContext& context, const NodeArguments& argument
   });
 }
 
+Result<> run_confirm_move(const CommandContext& context, const NodeArguments& arguments) {
+  return change_nodes(context, arguments, proto::ChangeNodes::CONFIRM_MOVE).map([&] {
+    print_changed_names(context.is_json, "confirmed", arguments.names, "node");
+  });
+}
+
 Result<> run_ok_to_stop(const CommandContext& context, const NodeArguments& arguments) {
   proto::AdminRequest request;
   request.mutable_check_node_stop()->mutable_names()->Add(arguments.names.begin(),
@@ -124,10 +130,13 @@ void add_node_commands(CLI::App& group, CommandContext& context) {
       "maintenance", "Prepare nodes for a short stop that starts no rebuild", run_maintenance);
   CLI::App& resume = add_command("resume", "End a drain or maintenance", run_resume);
   CLI::App& remove = add_command("remove", "Remove nodes that hold no copy", run_remove);
+  CLI::App& confirm_move = add_command(
+      "confirm-move", "Declare that a copied store's original has not run since the copy",
+      run_confirm_move);
   CLI::App& ok_to_stop = add_command(
       "ok-to-stop", "Fail unless every group keeps two copies without these nodes", run_ok_to_stop);
 
-  for (CLI::App* command : {&drain, &maintenance, &resume, &remove, &ok_to_stop}) {
+  for (CLI::App* command : {&drain, &maintenance, &resume, &remove, &confirm_move, &ok_to_stop}) {
     command->footer("");
     command->add_option("NAME", arguments->names)->required()->check(make_name_validator());
   }

@@ -40,6 +40,7 @@ void fill_report(const Replica& replica, proto::ReplicaReport& report) {
   report.set_is_complete(status.is_complete);
   report.set_is_verified(status.can_vote);
   report.set_is_waiting_as_copy(status.is_waiting_as_copy);
+  report.set_awaited_node_id(status.awaited_node_id);
   report.set_is_primary(status.is_primary);
   report.set_term(status.term);
   report.set_membership_version(status.membership_version);
@@ -423,10 +424,11 @@ void ManagerSession::send_heartbeat(proto::NodeHeartbeat heartbeat) {
   heartbeat.mutable_mark()->set_journal_sequence(store.get_journal_sequence());
   heartbeat.set_failure(failure_);
   if (parts_.context.is_store_copy && failure_.empty() &&
-      std::ranges::all_of(parts_.replicas.get_replicas(), can_vote)) {
+      std::ranges::none_of(parts_.replicas.get_replicas(),
+                           [](const auto& entry) { return entry.second.needs_copy_flag(); })) {
     parts_.context.is_store_copy = false;
   }
-  heartbeat.set_is_copy_verified(!parts_.context.is_store_copy);
+  heartbeat.set_is_store_copy(parts_.context.is_store_copy);
   *heartbeat.mutable_links() = parts_.link_monitor.make_report();
   for (auto& [sender, relayed] : std::exchange(relayed_heartbeats_, {})) {
     *heartbeat.add_relayed_heartbeats() = std::move(relayed);

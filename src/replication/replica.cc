@@ -597,6 +597,9 @@ void Replica::update_status() {
   status.is_committed_voter = contains_member(head.membership.voters, context_.self.id) &&
                               (!head.membership.is_joint() ||
                                contains_member(head.membership.outgoing_voters, context_.self.id));
+  if (status.is_waiting_as_copy) {
+    status.awaited_node_id = restart_check_->find_awaited_voter().value_or(Member{}).node_id;
+  }
   status.grant = head.fence.attachment.grant;
   if (head.base_state != BaseState::kNone) {
     status.base_cursor = get_base_end(context_);

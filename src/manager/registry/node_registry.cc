@@ -92,6 +92,7 @@ bool store_report(GroupEntry& group, Member member, const proto::ReplicaReport& 
                       .needs_origin = report.needs_origin(),
                       .is_committed_voter = report.is_committed_voter(),
                       .is_waiting_as_copy = report.is_waiting_as_copy(),
+                      .awaited_node_id = report.awaited_node_id(),
                       .term = report.term(),
                       .membership_version = report.membership_version(),
                       .used_bytes = report.used_bytes(),
@@ -275,6 +276,16 @@ Result<Admission> NodeRegistry::register_node(ConnectionId id, const proto::Regi
 void NodeRegistry::remove_node(NodeState& node) {
   node.record.set_is_removed(true);
   retire_node(node);
+}
+
+// The node learns of it when it registers again.
+void NodeRegistry::confirm_move(NodeState& node) {
+  if (node.record.is_store_copy()) {
+    spdlog::warn("the copied store of node '{}' now counts as moved", node.record.name());
+    node.record.clear_is_store_copy();
+    context_.state.get_writer().put_record(node.record);
+    disconnect_node(node);
+  }
 }
 
 void NodeRegistry::retire_node(NodeState& node) {
@@ -475,7 +486,7 @@ void NodeRegistry::handle_heartbeat(ConnectionId id, const proto::NodeHeartbeat&
 
 void NodeRegistry::record_copy_state(NodeState& node, const proto::NodeHeartbeat& heartbeat) {
   proto::NodeRecord& record = node.record;
-  const bool is_store_copy = record.is_store_copy() && !heartbeat.is_copy_verified();
+  const bool is_store_copy = record.is_store_copy() && heartbeat.is_store_copy();
   const bool has_duplicate = !node.presence.duplicate.get_location(context_.get_time()).empty();
   if (is_store_copy != record.is_store_copy() || has_duplicate != record.has_duplicate()) {
     record.set_is_store_copy(is_store_copy);

@@ -26,6 +26,8 @@ class NodeRegistry {
   void handle_close(ConnectionId id);
   // Refuses the store of `node` from now on. No group may have a member there.
   void remove_node(NodeState& node);
+  // Treats a copied store like a moved disk, whose members do not wait for silent voters.
+  void confirm_move(NodeState& node);
 
   // Sends the address of every node to a node or gateway.
   void send_directory(ConnectionId id);

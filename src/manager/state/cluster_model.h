@@ -181,6 +181,7 @@ struct MemberReport {
   bool needs_origin = false;
   bool is_committed_voter = false;
   bool is_waiting_as_copy = false;
+  NodeId awaited_node_id = 0;
   Term term = 0;
   uint64_t membership_version = 0;
   uint64_t used_bytes = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "manager/state/names.h"
+#include "manager/state/waiting_copies.h"
 
 namespace steadydisk {
 
@@ -194,6 +195,9 @@ const proto::MemberRecord* find_interrupted_move(const proto::GroupRecord& group
 
 std::string describe_missing_quorum(const ClusterState& state, const GroupEntry& group,
                                     const GroupHealth& health) {
+  if (std::optional<std::string> cause = describe_waiting_copy(state, group, health)) {
+    return *std::move(cause);
+  }
   std::vector<std::string> names;
   std::vector<std::string> absent_names;
   const auto add_absent_node = [&](const proto::MemberRecord& member) {

@@ -4,9 +4,9 @@
 #include "manager/state/attachment_state.h"
 #include "manager/state/group_links.h"
 #include "manager/state/group_stall.h"
-#include "manager/state/names.h"
 #include "manager/state/node_space.h"
 #include "manager/state/volume_copy.h"
+#include "manager/state/waiting_copies.h"
 
 namespace steadydisk {
 namespace {
@@ -30,40 +30,13 @@ bool is_restarting(const GatewayState& gateway) {
              kMinStableRunTime;
 }
 
-// Retired members count, because they vote until the change of membership has committed.
-std::optional<std::string> describe_waiting_copy(const ClusterState& state,
-                                                 const GroupEntry& group) {
-  if (std::ranges::none_of(group.reports, &MemberReport::is_waiting_as_copy)) {
-    return std::nullopt;
-  }
-  std::vector<std::string> copy_names;
-  std::vector<std::string> absent_names;
-  for (const auto* members : {&group.record.voters(), &group.record.retired()}) {
-    for (const proto::MemberRecord& member : *members) {
-      const MemberHealth health = assess_member(state, group, member);
-      const std::string& name = state.get_node(member.node_id()).record.name();
-      if (health.condition == MemberCondition::kDown) {
-        absent_names.push_back(name);
-      } else if (health.report != nullptr && health.report->is_waiting_as_copy) {
-        copy_names.push_back(name);
-      }
-    }
-  }
-  if (copy_names.empty() || absent_names.empty()) {
-    return std::nullopt;
-  }
-  return fmt::format(
-      "in group {}, the copied store of {} waits for {}; start each such node, or run "
-      "`node remove --force NODE` if its disk is lost",
-      group.record.id(), format_name_list(copy_names), format_name_list(absent_names));
-}
-
 // Only the gateway notices a primary whose change of membership waits for a copied store's vote.
 std::string describe_volume_fault(const ClusterState& state, const GatewayState& gateway,
                                   const proto::VolumeFault& fault) {
   std::string cause = fmt::format("gateway {} reports: {}", gateway.name, fault.cause());
   for (const GroupEntry& group : state.get_volume(fault.volume_id()).groups) {
-    if (const std::optional<std::string> description = describe_waiting_copy(state, group)) {
+    if (const std::optional<std::string> description =
+            describe_waiting_copy(state, group, assess_group(state, group))) {
       return fmt::format("{}; {}", cause, *description);
     }
   }
@@ -79,14 +52,12 @@ void AvailabilityAssessment::add_group(const GroupEntry& group, const GroupHealt
   }
   if (!health.may_have_quorum()) {
     if (!has_connected_quorum(state_, group, find_gateway(*group.volume))) {
-      add_volume(*group.volume, unavailability::kNoQuorum, [&] {
-        return describe_waiting_copy(state_, group)
-            .value_or(describe_missing_quorum(state_, group, health));
-      });
+      add_volume(*group.volume, unavailability::kNoQuorum,
+                 [&] { return describe_missing_quorum(state_, group, health); });
     }
   } else if (const std::optional<std::string> cause = describe_group_stall(state_, group, now)) {
     add_volume(*group.volume, unavailability::kNoPrimary,
-               [&] { return describe_waiting_copy(state_, group).value_or(*cause); });
+               [&] { return describe_waiting_copy(state_, group, health).value_or(*cause); });
   }
   if (lacks_complete_copy(state_, group, now)) {
     add_incomplete_group(group);

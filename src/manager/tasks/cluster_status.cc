@@ -12,6 +12,7 @@
 #include "manager/state/names.h"
 #include "manager/state/node_space.h"
 #include "manager/state/unrepaired_groups.h"
+#include "manager/state/waiting_copies.h"
 #include "manager/tasks/availability_assessment.h"
 #include "manager/tasks/node_tasks.h"
 #include "manager/tasks/redundancy_risks.h"
@@ -314,6 +315,10 @@ class StatusService::StatusBuilder {
     if (node.statistics.is_device_unreadable()) {
       is_degraded_ = true;
       add_cause("the device of node {} hangs, or fails every read", name);
+    }
+    if (node.record.is_store_copy()) {
+      add_cause("node {} runs a copy of its store, whose members wait for every voter; {}", name,
+                describe_move_confirmation({name}));
     }
     if (!node.unknown_member_ids.empty()) {
       add_cause("node {} holds {} replicas that the catalog does not know; they are kept", name,

@@ -10,6 +10,7 @@
 #include "manager/registry/failure_detector.h"
 #include "manager/state/group_links.h"
 #include "manager/state/names.h"
+#include "manager/state/waiting_copies.h"
 
 namespace steadydisk {
 namespace {
@@ -165,8 +166,10 @@ Result<> check_forced_removal(const ClusterState& state, const NodeState& node) 
         })) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "without node '{}', group {} of volume '{}' has fewer than two reachable "
-                        "copies or no complete one; salvage and delete the volume first",
-                        node.record.name(), id, group.volume->record.name());
+                        "copies or no complete one; {}",
+                        node.record.name(), id, group.volume->record.name(),
+                        describe_waiting_copy(state, group, health)
+                            .value_or("salvage and delete the volume first"));
     }
     if (may_lack_secured_writes(state, group, health)) {
       return make_error(ErrorCode::kFailedPrecondition,
@@ -227,6 +230,7 @@ Result<> check_change(const ClusterState& state, const Nodes& nodes,
                       const proto::ChangeNodes& request) {
   switch (request.action()) {
     case proto::ChangeNodes::RESUME:
+    case proto::ChangeNodes::CONFIRM_MOVE:
       return {};
     case proto::ChangeNodes::DRAIN:
       return check_drain(state, nodes);
@@ -264,6 +268,10 @@ class ChangeNodeTask final : public AdminTask {
       return check_removal(state_, node_, is_forced_).map([&] {
         context_.nodes.remove_node(node_);
       });
+    }
+    if (action_ == proto::ChangeNodes::CONFIRM_MOVE) {
+      context_.nodes.confirm_move(node_);
+      return Result<>{};
     }
     if (!std::exchange(is_recorded_, true)) {
       record_mode();

@@ -229,13 +229,19 @@ bool RestartCheck::can_all_voters_vote() const {
   });
 }
 
-// A silent voter could form a quorum with the original of a copied store.
-bool RestartCheck::may_waive_silent_voters() const {
-  return !context_.node.is_store_copy ||
-         std::ranges::all_of(best_membership_.list_all_voters(), [&](const Member& voter) {
-           return voter == context_.self || answers_.contains(voter.id) ||
-                  is_reported_lost(voter.id);
-         });
+std::optional<Member> RestartCheck::find_awaited_voter() const {
+  for (const Member& voter : best_membership_.list_all_voters()) {
+    if (voter != context_.self && !answers_.contains(voter.id) && !is_reported_lost(voter.id)) {
+      return voter;
+    }
+  }
+  return std::nullopt;
+}
+
+// Only the flag keeps the floor above the commit position. A retired member's log never reaches it.
+bool RestartCheck::needs_copy_flag() const {
+  return !vote_floor_ || (matches_recorded_mark() &&
+                          contains_member(best_membership_.list_all_voters(), context_.self.id));
 }
 
 // The original of a copied store may have committed entries that the manager's record omits.
@@ -293,9 +299,13 @@ std::optional<LogPosition> RestartCheck::compute_vote_floor() const {
   if (have_all_voters_answered()) {
     return compute_floor_from_all_answers();
   }
+  // A silent voter could form a quorum with the original of a copied store.
+  if (context_.node.is_store_copy && find_awaited_voter()) {
+    return std::nullopt;
+  }
   const RestartRecord& record = get_record();
   if (matches_recorded_mark() && record.damaged_position != kUnknownPosition &&
-      context_.node.get_time() - start_time_ >= kSilentVoterTimeout && may_waive_silent_voters()) {
+      context_.node.get_time() - start_time_ >= kSilentVoterTimeout) {
     count_rare_path<"replication.silent_voter_waived">();
     // A committed position never blocks an election among intact logs, and still protects against a
     // rollback that is newer than the manager's record.

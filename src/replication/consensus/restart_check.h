@@ -34,6 +34,10 @@ class RestartCheck {
   std::optional<LogPosition> get_vote_floor() const { return vote_floor_; }
   // True if the member would have a vote floor, were its store not a copy.
   bool is_waiting_as_copy() const;
+  // A voter that has not answered the current round, and is not reported as lost.
+  std::optional<Member> find_awaited_voter() const;
+  // True while a later restart, or a later update of the vote floor, must know of a copied store.
+  bool needs_copy_flag() const;
   // What another voter's restart check must cover. It also exists before the vote floor does.
   LogPosition find_reported_floor() const;
   Term get_highest_term() const { return highest_term_; }
@@ -63,7 +67,6 @@ class RestartCheck {
   bool is_ignored(MemberId member_id) const;
   bool have_all_voters_answered() const;
   bool can_all_voters_vote() const;
-  bool may_waive_silent_voters() const;
   LogPosition find_vouched_floor() const;
   std::optional<LogPosition> compute_floor_from_all_answers() const;
   std::optional<LogPosition> compute_vote_floor() const;
