@@ -69,7 +69,7 @@ void Dialer::open_channel() {
           .on_close = [this](const Error& error) { handle_close(error); }},
       runtime_.versions);
   channel_->send(hello_);
-  if (introduction_ && runtime_.versions.get_cluster_version() >= 2) {
+  if (introduction_) {
     channel_->send(*introduction_);
   }
 }

@@ -20,7 +20,7 @@ class Dialer {
          const TicketTable* tickets = nullptr);
   ~Dialer();
 
-  // Each later connection carries `message` directly after the hello, from cluster version 2 on.
+  // Each later connection carries `message` directly after the hello.
   void set_introduction(Message message) { introduction_ = std::move(message); }
   // A different address closes the connection and clears the delay.
   void set_address(const std::string& address);
