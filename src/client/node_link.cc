@@ -2,6 +2,8 @@
 
 #include "base/backoff.h"
 #include "base/rare_path.h"
+#include "control/control_frame.h"
+#include "discovery/discovery.pb.h"
 
 namespace steadydisk {
 namespace {
@@ -130,7 +132,9 @@ void NodeLink::handle_message(Message&& message) {
     if constexpr (std::same_as<Body, Pong>) {
       pool_.contention_.record_node_report(body.sensitive_request_rate, now);
     }
-    if constexpr (requires { body.token; }) {
+    if constexpr (std::same_as<Body, ControlFrame>) {
+      record_directory_digest(message);
+    } else if constexpr (requires { body.token; }) {
       handle_probe_reply(body.token);
     } else if constexpr (requires { body.request_id; }) {
       if (const auto entry = observers_.find(body.request_id >> Exchange::kTagBits);
@@ -140,6 +144,15 @@ void NodeLink::handle_message(Message&& message) {
     }
   };
   std::visit(handle_body, message);
+}
+
+void NodeLink::record_directory_digest(const Message& message) {
+  const auto parsed = parse_control_frame<proto::DiscoveryMessage>(message);
+  if (parsed && parsed->has_directory_digest()) {
+    const auto& hashes = parsed->directory_digest().address_hashes();
+    pool_.address_conflicts_.set_reported_addresses(estimate_.node_id,
+                                                    {hashes.begin(), hashes.end()});
+  }
 }
 
 void NodeLink::handle_probe_reply(uint64_t token) {

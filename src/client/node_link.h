@@ -34,6 +34,7 @@ class NodeLink {
   bool send_request(const Message& message);
   bool send_message(const Message& message);
   void handle_message(Message&& message);
+  void record_directory_digest(const Message& message);
   void handle_probe_reply(uint64_t token);
   void handle_close();
   void notify_exchanges(bool is_connection_lost);

@@ -16,6 +16,7 @@ NodePool::~NodePool() {
 
 void NodePool::set_node_address(NodeId node_id, const std::string& address) {
   addresses_[node_id] = address;
+  address_conflicts_.set_own_address(node_id, address);
   if (links_.contains(node_id)) {
     get_link(node_id).set_address(address);
   }

@@ -2,6 +2,7 @@
 
 #include "base/rare_path.h"
 #include "control/control_frame.h"
+#include "discovery/address_hash.h"
 #include "discovery/discovery.pb.h"
 
 namespace steadydisk {
@@ -53,6 +54,7 @@ void NodeTransport::set_peer_address(NodeId node_id, const std::string& address)
   const bool is_confirmed = previous == nullptr || (!is_changed && previous->is_address_confirmed);
   peers_[node_id] =
       std::make_unique<Peer>(Peer{.address = address, .is_address_confirmed = is_confirmed});
+  ++directory_revision_;
   if (!is_changed) {
     return;
   }
@@ -334,6 +336,10 @@ void NodeTransport::handle_accepted_message(ChannelId channel, Message&& message
                                                                   : nullptr) {
       record_reply(peer->foreground);
     }
+    if (const auto* read = std::get_if<ReadRequest>(&message);
+        read != nullptr && read->snapshot_epoch == 0) {
+      send_directory_digest(accepted);
+    }
     deliver_message(channel, std::move(message));
     return;
   }
@@ -350,6 +356,20 @@ void NodeTransport::handle_accepted_message(ChannelId channel, Message&& message
     peer_channels_.insert(channel);
     accepted.channel->send(announced_space_);
   }
+}
+
+// A client could otherwise combine this node's confirmation with that of a process that it refuses.
+void NodeTransport::send_directory_digest(AcceptedChannel& accepted) const {
+  if (std::exchange(accepted.directory_revision, directory_revision_) == directory_revision_) {
+    return;
+  }
+  proto::DiscoveryMessage message;
+  auto& hashes = *message.mutable_directory_digest()->mutable_address_hashes();
+  for (const auto& [node_id, peer] : peers_) {
+    hashes.Resize(static_cast<int>(node_id), 0);
+    hashes.Add(hash_address(peer->address));
+  }
+  accepted.channel->send(make_control_frame(message));
 }
 
 bool NodeTransport::is_from_other_address(NodeId node_id, const Message& message) const {

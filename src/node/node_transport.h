@@ -72,6 +72,7 @@ class NodeTransport final : public Transport {
     std::unique_ptr<NodePolicy> policy;  // Null without TLS.
     NodeId peer_node_id = 0;             // Zero for a client.
     size_t checked_queued_bytes = 0;     // At the last close_stalled_channel().
+    uint64_t directory_revision = 0;     // Of the last digest that it has carried.
   };
 
   Peer* find_peer(NodeId node_id) const;
@@ -90,6 +91,7 @@ class NodeTransport final : public Transport {
   Rejection add_full_node(Rejection rejection) const;
   void accept_connection(std::unique_ptr<Connection> connection);
   void handle_accepted_message(ChannelId channel, Message&& message);
+  void send_directory_digest(AcceptedChannel& accepted) const;
   bool is_from_other_address(NodeId node_id, const Message& message) const;
   void refuse_message(ChannelId channel, const Message& message, const Error& error);
   void close_channel(ChannelId channel);
@@ -101,6 +103,7 @@ class NodeTransport final : public Transport {
   ThrottledWarning denial_warning_;
   Callback<ChannelId, Message&&> on_message_;
   std::map<NodeId, std::unique_ptr<Peer>> peers_;
+  uint64_t directory_revision_ = 0;  // Rises with each new or changed address in `peers_`.
   std::string advertised_address_;
   std::map<ChannelId, AcceptedChannel> channels_;
   std::set<ChannelId> peer_channels_;

@@ -101,6 +101,7 @@ void GroupRead::start_round() {
     source.is_suspect = source.has_confirmed = source.is_corrupt = false;
   }
   membership_version_ = group_.get_stream().get_locator().get_membership().get_version();
+  address_replacement_count_ = pool_.get_address_conflicts().get_replacement_count();
   round_start_time_ = pool_.get_time();
   data_reply_.reset();
   needs_barrier_ = is_round_ended_ = false;
@@ -118,7 +119,7 @@ void GroupRead::end_round() {
     }
     corruption_->latest_time = now;
   }
-  needs_barrier_ |= std::ranges::count(sources_, true, &Source::has_confirmed) < 2;
+  needs_barrier_ |= !is_confirmed();
   if (needs_barrier_ && now - start_time_ >= kBarrierDelay) {
     group_.request_barrier();
   }
@@ -324,15 +325,31 @@ bool GroupRead::is_data_source_stalled(const Source& alternative) const {
          pool_.poll_health(alternative.member.node_id).device_delay + get_hedge_delay().get_delay();
 }
 
+// The original of a copied store is no quorum with a voter that has accepted the copy.
+bool GroupRead::is_confirmed() const {
+  for (size_t index = 0; index < sources_.size(); ++index) {
+    const Source& first = sources_[index];
+    const Source& second = sources_[(index + 1) % sources_.size()];
+    if (first.has_confirmed && second.has_confirmed &&
+        !pool_.get_address_conflicts().has_conflict(first.member.node_id, second.member.node_id)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 void GroupRead::advance_round() {
-  if (!data_reply_ ||
-      (!is_snapshot() && std::ranges::count(sources_, true, &Source::has_confirmed) < 2)) {
+  if (!data_reply_ || (!is_snapshot() && !is_confirmed())) {
     if (!is_round_ended_) {
       send_missing_requests();
     }
     return;
   }
   if (!is_snapshot()) {
+    if (address_replacement_count_ != pool_.get_address_conflicts().get_replacement_count()) {
+      start_round();
+      return;
+    }
     group_.get_stream().raise_watermark(data_reply_->position);
     group_.raise_snapshot_clock(data_reply_->snapshot_epoch);
   }

@@ -64,6 +64,7 @@ class GroupRead {
   void handle_rejection(Source& source, const Rejection& rejection);
   bool is_reply_valid(const ReadReply& reply) const;
   bool is_data_source_stalled(const Source& alternative) const;
+  bool is_confirmed() const;
   void advance_round();
   void read_blocks_separately();
   void handle_block_reply(uint32_t index, Result<ReadReply> reply);
@@ -95,6 +96,7 @@ class GroupRead {
 
   bool is_round_ended_ = false;
   uint64_t membership_version_ = 0;
+  uint64_t address_replacement_count_ = 0;
   std::array<Source, kReplicaCount> sources_;
   std::optional<ReadReply> data_reply_;
   MemberId data_member_id_ = 0;
