@@ -130,9 +130,9 @@ void add_node_commands(CLI::App& group, CommandContext& context) {
       "maintenance", "Prepare nodes for a short stop that starts no rebuild", run_maintenance);
   CLI::App& resume = add_command("resume", "End a drain or maintenance", run_resume);
   CLI::App& remove = add_command("remove", "Remove nodes that hold no copy", run_remove);
-  CLI::App& confirm_move = add_command(
-      "confirm-move", "Declare that a copied store's original has not run since the copy",
-      run_confirm_move);
+  CLI::App& confirm_move =
+      add_command("confirm-move", "Declare that a store stopped for good before it was copied",
+                  run_confirm_move);
   CLI::App& ok_to_stop = add_command(
       "ok-to-stop", "Fail unless every group keeps two copies without these nodes", run_ok_to_stop);
 

@@ -62,7 +62,7 @@ void fill_report(const Replica& replica, proto::ReplicaReport& report) {
 void fill_report(const Spare& spare, proto::ReplicaReport& report) {
   report.set_group_id(spare.get_group_id());
   report.set_is_spare(true);
-  report.set_is_complete(spare.get_integrity() != SpareIntegrity::kDamaged);
+  report.set_is_complete(spare.get_integrity() != SpareIntegrity::kDamaged && !spare.is_copied());
   report.set_is_verified(spare.get_integrity() == SpareIntegrity::kIntact);
   report.set_term(spare.get_promised_term());
 }
@@ -168,10 +168,13 @@ void ManagerSession::send_registration() {
   registration_.set_start_count(parts_.identity.start_count);
   registration_.set_cluster_version(parts_.identity.cluster_version);
   registration_.set_highest_node_id(parts_.identity.get_highest_peer_id());
-  // At cluster version 1, peers also answer a process whose address they have never learned.
-  registration_.set_may_have_voted(has_compared_record_ ||
-                                   (is_discovery_supported(parts_.context.runtime) &&
-                                    std::ranges::any_of(parts_.replicas.get_replicas(), can_vote)));
+  // Peers of version 1 also verify a new process, whose address they have never learned.
+  const bool was_accepted =
+      is_discovery_supported(parts_.context.runtime) ||
+      std::ranges::count(parts_.identity.peers, registration_.address(), &PeerAddress::address) > 0;
+  registration_.set_may_have_voted(
+      has_compared_record_ ||
+      (was_accepted && std::ranges::any_of(parts_.replicas.get_replicas(), can_vote)));
   proto::ToManager message;
   *message.mutable_register_node() = registration_;
   link_.send(message);
@@ -423,9 +426,7 @@ void ManagerSession::send_heartbeat(proto::NodeHeartbeat heartbeat) {
   heartbeat.mutable_mark()->set_start_count(durable_start_count_);
   heartbeat.mutable_mark()->set_journal_sequence(store.get_journal_sequence());
   heartbeat.set_failure(failure_);
-  if (parts_.context.is_store_copy && failure_.empty() &&
-      std::ranges::none_of(parts_.replicas.get_replicas(),
-                           [](const auto& entry) { return entry.second.needs_copy_flag(); })) {
+  if (parts_.context.is_store_copy && failure_.empty() && !parts_.replicas.needs_copy_flag()) {
     parts_.context.is_store_copy = false;
   }
   heartbeat.set_is_store_copy(parts_.context.is_store_copy);

@@ -1,5 +1,6 @@
 #include "node/replica_set.h"
 
+#include <algorithm>
 #include <limits>
 
 #include "base/check.h"
@@ -81,6 +82,12 @@ void ReplicaSet::compare_with_record(StoreMark recorded_mark) {
   for (auto& [member_id, spare] : spares_) {
     spare.compare_with_record(recorded_mark);
   }
+}
+
+bool ReplicaSet::needs_copy_flag() const {
+  return std::ranges::any_of(replicas_,
+                             [](const auto& entry) { return entry.second.needs_copy_flag(); }) ||
+         std::ranges::any_of(spares_, [](const auto& entry) { return entry.second.is_copied(); });
 }
 
 void ReplicaSet::stop_replicas() {

@@ -29,6 +29,8 @@ class ReplicaSet {
                           ReplicaMetadata metadata);
   void delete_replica(MemberId member_id);
   void compare_with_record(StoreMark recorded_mark);
+  // True while any member depends on NodeContext::is_store_copy.
+  bool needs_copy_flag() const;
   // After a store failure: every member falls silent, and clients are refused.
   void stop_replicas();
 

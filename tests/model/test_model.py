@@ -180,6 +180,11 @@ RULE_CONFIGURATIONS = {
     "ACCEPTED_ADDRESS_IS_DURABLE": "store_copy",
     "REPLACED_PROCESS_MUST_RESTART": "store_copy",
     "COPY_DISCARDS_EARLIER_ANSWERS": "store_copy",
+    "COPY_FLAG_LASTS_UNTIL_FLOOR": "store_copy",
+    "READ_NEEDS_AGREED_ADDRESS": "store_copy",
+    "COPIED_SPARE_IS_UNVERIFIED": "store_copy",
+    "COPY_FLAG_OUTLASTS_SPARE": "store_copy",
+    "CONFIRMED_ORIGINAL_HAS_STOPPED": "store_copy",
 }
 
 PROPERTY_VIOLATION = re.compile(
@@ -202,7 +207,8 @@ def run_search(configuration, output_directory, optimization="-O1"):
     ):
         subprocess.run(command, cwd=output_directory, check=True)
     report = subprocess.run(
-        ["./pan", "-n"], cwd=output_directory, check=True, stdout=subprocess.PIPE, text=True
+        ["./pan", "-n", "-m1000000"], cwd=output_directory, check=True, stdout=subprocess.PIPE,
+        text=True
     ).stdout
     print(report)
     return report

@@ -172,11 +172,13 @@ Result<> check_forced_removal(const ClusterState& state, const NodeState& node) 
                             .value_or("salvage and delete the volume first"));
     }
     if (may_lack_secured_writes(state, group, health)) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "group {} of volume '{}' lacks a voter and its spare, so node '{}' may "
-                        "have the last copy of acknowledged writes; start either of them, or "
-                        "salvage and delete the volume first",
-                        id, group.volume->record.name(), node.record.name());
+      return make_error(
+          ErrorCode::kFailedPrecondition,
+          "group {} of volume '{}' lacks a voter and its spare, so node '{}' may "
+          "have the last copy of acknowledged writes; {}",
+          id, group.volume->record.name(), node.record.name(),
+          describe_waiting_copy(state, group, health)
+              .value_or("start either of them, or salvage and delete the volume first"));
     }
   }
   return {};

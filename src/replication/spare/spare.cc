@@ -19,7 +19,10 @@ constexpr Duration kMaxProbeInterval = 30s;
 }  // namespace
 
 Spare::Spare(NodeContext& node, StoredReplica& stored, std::optional<StoreMark> restart_mark)
-    : node_(node), stored_(stored), probe_timer_(node.runtime.loop) {
+    : node_(node),
+      stored_(stored),
+      is_restarted_(restart_mark.has_value()),
+      probe_timer_(node.runtime.loop) {
   if (restart_mark) {
     ReplicaMetadata metadata = stored.get_metadata();
     record_restart(metadata, *restart_mark);
@@ -30,13 +33,11 @@ Spare::Spare(NodeContext& node, StoredReplica& stored, std::optional<StoreMark> 
 
 SpareIntegrity Spare::get_integrity() const {
   const std::optional<RestartRecord>& restart = stored_.get_metadata().restart;
-  if (!restart) {
-    return SpareIntegrity::kIntact;
-  }
-  if (may_have_lost_records(*restart)) {
+  if (restart && may_have_lost_records(*restart)) {
     return SpareIntegrity::kDamaged;
   }
-  return restart->mark == StoreMark{} ? SpareIntegrity::kIntact : SpareIntegrity::kUnverified;
+  return is_copied() || (restart && restart->mark != StoreMark{}) ? SpareIntegrity::kUnverified
+                                                                  : SpareIntegrity::kIntact;
 }
 
 void Spare::compare_with_record(StoreMark recorded_mark) {

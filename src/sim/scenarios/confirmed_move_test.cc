@@ -68,7 +68,7 @@ TEST_F(ConfirmedMoveTest, DoesNotCoverALaterCopy) {
   expect_recovery_after_confirmation();
 }
 
-// The original may start again after the confirmation.
+// The original starts again by mistake, after a voter has learned the copy's address.
 TEST_F(ConfirmedMoveTest, RestartedOriginalServesNoOlderData) {
   move_store_to_other_host();
   isolate_host(lagging_voter.get_name());

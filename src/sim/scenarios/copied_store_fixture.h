@@ -85,7 +85,7 @@ class CopiedStoreTest : public ClusterFixture {
   std::string get_registered_address() {
     const proto::ClusterStatus status = get_status();
     for (const proto::NodeInfo& info : status.nodes()) {
-      if (info.name() == first.get_name()) {
+      if (info.name() == copied_node_name) {
         return info.address();
       }
     }
