@@ -9,7 +9,10 @@ namespace steadydisk {
 void AddressConflicts::set_own_address(NodeId node_id, std::string_view address) {
   const uint32_t hash = hash_address(address);
   const uint32_t previous_hash = std::exchange(own_hashes_[node_id], hash);
-  replacement_count_ += previous_hash != 0 && previous_hash != hash ? 1 : 0;
+  if (previous_hash != 0 && previous_hash != hash) {
+    ++revision_;
+    forget_reported_addresses(node_id);
+  }
   for (const auto& [reporter_id, address_hashes] : reported_hashes_) {
     compare_address(reporter_id, address_hashes, node_id, hash);
   }
@@ -21,6 +24,12 @@ void AddressConflicts::set_reported_addresses(NodeId reporter_id,
     compare_address(reporter_id, address_hashes, node_id, own_hash);
   }
   reported_hashes_[reporter_id] = std::move(address_hashes);
+}
+
+void AddressConflicts::forget_reported_addresses(NodeId reporter_id) {
+  reported_hashes_.erase(reporter_id);
+  revision_ += std::erase_if(conflicts_,
+                             [&](const auto& conflict) { return conflict.first == reporter_id; });
 }
 
 void AddressConflicts::compare_address(NodeId reporter_id,

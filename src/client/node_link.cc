@@ -178,6 +178,7 @@ void NodeLink::handle_probe_reply(uint64_t token) {
 }
 
 void NodeLink::handle_close() {
+  pool_.address_conflicts_.forget_reported_addresses(estimate_.node_id);
   pool_.estimator_.set_reachable(estimate_.node_id, false);
   is_reply_due_ = is_probe_pending_ = false;
   notify_exchanges(/*is_connection_lost=*/true);

@@ -101,7 +101,7 @@ void GroupRead::start_round() {
     source.is_suspect = source.has_confirmed = source.is_corrupt = false;
   }
   membership_version_ = group_.get_stream().get_locator().get_membership().get_version();
-  address_replacement_count_ = pool_.get_address_conflicts().get_replacement_count();
+  address_revision_ = pool_.get_address_conflicts().get_revision();
   round_start_time_ = pool_.get_time();
   data_reply_.reset();
   needs_barrier_ = is_round_ended_ = false;
@@ -346,7 +346,7 @@ void GroupRead::advance_round() {
     return;
   }
   if (!is_snapshot()) {
-    if (address_replacement_count_ != pool_.get_address_conflicts().get_replacement_count()) {
+    if (address_revision_ != pool_.get_address_conflicts().get_revision()) {
       start_round();
       return;
     }

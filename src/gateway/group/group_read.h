@@ -96,7 +96,7 @@ class GroupRead {
 
   bool is_round_ended_ = false;
   uint64_t membership_version_ = 0;
-  uint64_t address_replacement_count_ = 0;
+  uint64_t address_revision_ = 0;
   std::array<Source, kReplicaCount> sources_;
   std::optional<ReadReply> data_reply_;
   MemberId data_member_id_ = 0;
