@@ -97,7 +97,7 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
     ],
     "read_without_confirmation": [
         Edit("gateway/group/group_read.cc",
-             "(!is_snapshot() && std::ranges::count(sources_, true, &Source::has_confirmed) < 2)",
+             "(!is_snapshot() && !is_confirmed())",
              "false"),
     ],
     "no_epoch_stamp": [
