@@ -24,5 +24,4 @@ A clone raises the version only if a quorum of each of the origin's groups has r
 
 ## Cost
 
-A clone whose origin is silent leaves no evidence in it, so a later restore with the clone's nodes down does
-not protect that origin.
+A clone whose origin is silent [waits for that evidence](bug-unlisted-clone.md).

@@ -14,5 +14,5 @@ leader has never heard also needs `--force`. Counting silent nodes without a mer
 
 **Tests.** `DeletionsWaitForTheCopiesOfTheirVolume`, `SilentNodesKeepWhatAnUnlistedVolumeMayNeed`.
 
-**Cost.** After a failover, deleting a volume without a quorum, or its snapshots, needs `--force`, which the API lacks. A clone costs one commit in each group of its origin. It is not
-awaited, so a restore can still miss a clone whose origin has had no quorum since, if all the clone's copies are silent too.
+**Cost.** After a failover, deleting a volume without a quorum, or its snapshots, needs `--force`, which the API lacks. A clone costs one commit in each group of its origin.
+[bug-unlisted-clone.md](bug-unlisted-clone.md) has the cases in which that commit was missing.

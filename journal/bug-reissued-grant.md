@@ -17,7 +17,8 @@ A leader notes the grant that it inherits. Once two voters of each group have re
 - The manager's own fence goes there in one step, because no gateway gets a later grant until it has committed. An attach, an import and a revert begin with it.
 - A renewal reaches its gateway before it commits, so it advances by one margin, and two are needed. With one large step, the lost leader and the restored one would choose the same grant.
 - A fence that excludes a gateway continues until it has reached that limit (`finish_fence()`). That covers a detach, an abort, a finished migration and `gateway fence`.
-- A migration begins with those renewals, since every release takes the standby's grant to be the next. If its source is down, they follow its end.
+- Every release takes the standby's grant to be the next, so a migration begins with those renewals if another gateway may hold that. A code review found that always doing so kept a guest on a host whose
+  state file was unwritable, and that the merge's own fence had kept a single margin.
 
 Evidence now only tells `gateway fence`, a forced detach and a forced abort which volumes to fence. It has the grant and a hash of the gateway's name, in the bits of `import_version` below a
 counter, which every release stores and merges. The record has it before the groups, so a backup from any instant has it or is merged. A gateway that has not registered since an
@@ -33,4 +34,4 @@ It cannot see evidence in groups that have no quorum at the time. The volume's n
 **Tests.** `RestoreGrantTest`, `RestoreStandbyTest`, `RestoreMigrationTest`, and `tests/faults/test_lost_grants.py` with a manager of 0.2.0.
 
 **Cost.** One catalog transaction, and one commit in each group, for each attach and migration. Under each leader, a volume's first attach or import takes one more fence, and its first migration two
-renewals, each a short pause of the guest. A migration that spans a failover then needs its destination to finish. Grants grow by 2,000 each time.
+renewals, each a short pause of the guest. Finishing it needs the destination, if the leader has never heard the source. Grants grow by 2,000 each time.

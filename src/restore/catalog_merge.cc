@@ -10,6 +10,7 @@
 #include "catalog/id_ranges.h"
 #include "catalog/record_checker.h"
 #include "group/layout.h"
+#include "restore/failure_marks.h"
 #include "restore/process_merge.h"
 #include "restore/unique_name.h"
 #include "restore/volume_merge.h"
@@ -28,8 +29,10 @@ class CatalogMerge {
     collect_evidence();
     for (auto entry = volumes_.begin(); entry != volumes_.end();) {
       const VolumeEvidence& evidence = evidence_[entry->first];
+      const std::vector<proto::GroupRecord> old_groups = entry->second.groups;
       const bool is_kept = !was_deleted(entry->second, evidence) &&
                            merge_volume(entry->second, evidence, unix_seconds);
+      restore_failure_marks(catalog_, old_groups, entry->second.groups);
       entry = is_kept ? std::next(entry) : volumes_.erase(entry);
     }
     complete_joint_reverts(volumes_);
@@ -141,15 +144,13 @@ class CatalogMerge {
   }
 
   // Only if no copy remains. Its groups may have moved to any silent node. A gateway that was down
-  // may still list the volume.
+  // may still list the volume, and so may one to which this catalog has assigned it again.
   bool was_deleted(const VolumeRecords& records, const VolumeEvidence& evidence) const {
     const auto has_answered = [&](const proto::MemberRecord& voter) {
       return voter.node_id() - 1 < catalog_.nodes.size() &&
              inventory_.nodes.contains(catalog_.nodes[voter.node_id() - 1].store_id());
     };
-    return evidence.replicas.empty() &&
-           (evidence.assignments.empty() || records.volume.name().empty()) &&
-           catalog_.cluster->silent_node_ids().empty() &&
+    return evidence.replicas.empty() && catalog_.cluster->silent_node_ids().empty() &&
            std::ranges::all_of(records.groups, [&](const proto::GroupRecord& group) {
              return std::ranges::all_of(group.voters(), has_answered);
            });

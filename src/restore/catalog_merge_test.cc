@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "base/check.h"
+#include "catalog/grant_margin.h"
 #include "catalog/record_checker.h"
 
 namespace steadydisk {
@@ -86,6 +87,57 @@ TEST_F(CatalogMergeTest, VolumeCountsAsDeletedOnlyOnceEveryNodeHasAnswered) {
     add_answer(node_id);
   }
   EXPECT_EQ(merge_volumes().size(), 0);
+}
+
+TEST_F(CatalogMergeTest, RebuiltCopyStillMakesUpForItsSilentNode) {
+  get_catalog().cluster->set_format_version(2);
+  get_catalog().nodes[2].set_start_count(7);
+  for (const uint32_t node_id : {1, 2, 4}) {
+    add_answer(node_id, fmt::format("replicas {{ group_id: 20 member_id: {} generation: 3 "
+                                    "voters {{ id: 21 node_id: 1 }} voters {{ id: 24 node_id: 4 }} "
+                                    "voters {{ id: 22 node_id: 2 }} label {{ volume_id: 10 }} }}",
+                                    20 + node_id));
+  }
+  apply_merge();
+  const auto& voters = get_catalog().stripes.at(0).groups(0).voters();
+  EXPECT_EQ(voters[1].ShortDebugString(),
+            "id: 24 node_id: 4 failed_node_id: 3 failed_start_count: 7 failed_member_id: 23");
+  EXPECT_EQ(voters[0].failed_node_id() + voters[2].failed_node_id(), 0);
+}
+
+TEST_F(CatalogMergeTest, FenceOfASilentOwnerExceedsItsLargestRenewal) {
+  for (const uint32_t node_id : {1, 2}) {
+    add_answer(node_id, fmt::format("replicas {{ group_id: 20 member_id: {} grant: 5 "
+                                    "voters {{ id: 21 node_id: 1 }} label {{ volume_id: 10 }} }}",
+                                    20 + node_id));
+  }
+  EXPECT_GT(merge_volumes().at(0).grant(), 5 + kLostGrantMargin);
+}
+
+TEST_F(CatalogMergeTest, VacantVoterStaysVacant) {
+  get_catalog().stripes[0].mutable_groups(0)->mutable_voters(2)->set_is_vacant(true);
+  add_answer(1,
+             "replicas { group_id: 20 member_id: 21 generation: 3 voters { id: 21 node_id: 1 } "
+             "voters { id: 22 node_id: 2 } voters { id: 23 node_id: 3 } label { volume_id: 10 } }");
+  apply_merge();
+  EXPECT_TRUE(get_catalog().stripes.at(0).groups(0).voters(2).is_vacant());
+}
+
+// An earlier restore has lost the version in the older log, and the two catalogs have diverged.
+TEST_F(CatalogMergeTest, ImportMarkOfASupersededLogDecidesNothing) {
+  for (const uint64_t version : {1, 2}) {
+    get_catalog().volumes[0].clear_import_version();
+    for (const uint32_t node_id : {1, 2, 3}) {
+      add_answer(node_id, fmt::format("replicas {{ group_id: 20 member_id: {} last_term: {} "
+                                      "import_version: {} voters {{ id: 21 node_id: 1 }} "
+                                      "label {{ volume_id: 10 }} }}",
+                                      20 + node_id, node_id == 3 ? 1 : 2,
+                                      node_id == 3 ? version + 1 : version));
+    }
+    const proto::VolumeRecord volume = merge_volumes().at(0);
+    EXPECT_EQ(volume.import_state().is_started(), version == 1);
+    EXPECT_EQ(volume.import_version(), version + 2);
+  }
 }
 
 TEST_F(CatalogMergeTest, ConsistencyGroupKeepsItsNameAndItsLimit) {

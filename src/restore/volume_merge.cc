@@ -4,6 +4,7 @@
 #include <ranges>
 #include <set>
 
+#include "catalog/grant_margin.h"
 #include "catalog/id_ranges.h"
 #include "catalog/revert_grants.h"
 #include "group/layout.h"
@@ -12,9 +13,6 @@
 
 namespace steadydisk {
 namespace {
-
-// Exceeds the grants that a gateway which did not answer may hold.
-constexpr uint64_t kGrantMargin = 1000;
 
 // True if the creation or resize that the catalog has as unfinished has made its groups ready.
 bool have_pending_groups_served(const VolumeRecords& records, const VolumeEvidence& evidence) {
@@ -215,12 +213,16 @@ void end_operations(proto::VolumeRecord& volume) {
 // volume equals the stream's snapshot or its base.
 void merge_import(VolumeRecords& records, const VolumeEvidence& evidence, bool was_incomplete) {
   proto::VolumeRecord& volume = records.volume;
-  const auto newest =
-      std::ranges::max_element(evidence.replicas, {}, &proto::ReplicaInventory::import_version);
-  if (newest != evidence.replicas.end()) {
-    const bool is_newer = (*newest)->import_version() > volume.import_version();
+  const proto::ReplicaInventory* newest = nullptr;
+  for (const auto& [index, group] : evidence.groups) {
+    if (newest == nullptr || group.newest->import_version() > newest->import_version()) {
+      newest = group.newest;
+    }
+  }
+  if (newest != nullptr) {
+    const bool is_newer = newest->import_version() > volume.import_version();
     if (is_newer) {
-      volume.set_import_version((*newest)->import_version());
+      volume.set_import_version(newest->import_version());
       volume.set_is_snapshot_update_pending(true);
       // The catalog's import may have been for another stream.
       volume.clear_import_state();
@@ -229,9 +231,17 @@ void merge_import(VolumeRecords& records, const VolumeEvidence& evidence, bool w
     // An incomplete merge may have adopted the import before its base had a record.
     const bool lacks_base = was_incomplete && volume.import_state().is_started() &&
                             volume.import_state().base_snapshot().empty();
-    if (const auto base = records.snapshots.find((*newest)->import_base_epoch());
+    if (const auto base = records.snapshots.find(newest->import_base_epoch());
         (is_newer || lacks_base) && base != records.snapshots.end()) {
       volume.mutable_import_state()->set_base_snapshot(base->second.name());
+    }
+  }
+  // A mark that only an older log has was never committed, and may stem from another catalog. The
+  // record's version must cover it all the same.
+  for (const proto::ReplicaInventory* replica : evidence.replicas) {
+    if (const uint64_t version = replica->import_version(); version > volume.import_version()) {
+      volume.set_import_version(version + (version - volume.import_version()) % 2);
+      volume.set_is_snapshot_update_pending(true);
     }
   }
   if (volume.import_state().is_started() && !ImportMark::is_unfinished(volume.import_version())) {
@@ -350,7 +360,7 @@ void merge_attachment(VolumeRecords& records, const VolumeEvidence& evidence, bo
     const proto::SnapshotRecord* revert = find_unfinished_revert(records, evidence, highest_grant);
     const bool keeps_grant =
         revert != nullptr || volume.has_incomplete_merge() || is_prepared_grant(highest_grant);
-    volume.set_grant(highest_grant + (keeps_grant ? 0 : kGrantMargin));
+    volume.set_grant(highest_grant + (keeps_grant ? 0 : kLostGrantReach));
     volume.set_is_fence_pending(true);
     if (revert != nullptr) {
       volume.mutable_revert()->set_volume_id(volume.id());

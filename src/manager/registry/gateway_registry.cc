@@ -221,7 +221,8 @@ void GatewayRegistry::record_attachment_progress(GatewayState& gateway) {
     }
     // A dirty volume may have a newer grant than the gateway has seen.
     if (heartbeat.applied_revision() < revision || gateway.dirty_volume_ids.contains(id) ||
-        std::ranges::count(heartbeat.fencing_volume_ids(), id) > 0 || !can_finish_fence(*volume)) {
+        std::ranges::count(heartbeat.fencing_volume_ids(), id) > 0 ||
+        !can_finish_fence(state, *volume)) {
       return false;
     }
     const uint64_t abort_grant = volume->record.abort_grant();

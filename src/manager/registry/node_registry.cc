@@ -364,6 +364,7 @@ void NodeRegistry::admit_node(NodeState& node, ConnectionId id,
   record.set_capacity_bytes(request.capacity_bytes());
   record.set_start_count(issue_start_count(record, request));
   record.set_is_replaced(false);
+  record.set_order_epoch(context_.state.get_writer().get_order_epoch());
   context_.state.get_writer().put_record(record);
   context_.pool.set_node_address(record.id(), record.address());
   if (record.is_drained_for_id()) {

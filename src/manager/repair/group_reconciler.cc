@@ -227,6 +227,9 @@ void GroupReconciler::reconcile_group(GroupEntry& group) {
   create_members(group, health);
   defer_backfills(group, health);
   commit_membership(group, health);
+  if (group.index == 0 && !health.has_primary()) {
+    detach_if_missing(state_, *group.volume);
+  }
   settle_inherited_snapshots(state_, *group.volume);
   commit_volume_operations(group);
   advance_copy(group, health);

@@ -16,9 +16,15 @@ std::vector<VolumeState*> reserve_attached_peers(ClusterState& state, VolumeStat
   return peers;
 }
 
-bool must_fence_lost_grants(const VolumeState& volume) {
-  return !volume.record.former_gateways().empty() && may_have_lost_grant(volume) &&
-         !is_grant_in_use(volume);
+// An owner that is down cannot renew. That is awaited only for a former gateway that may hold more.
+bool must_fence_lost_grants(const ClusterState& state, const VolumeState& volume) {
+  const proto::VolumeRecord& record = volume.record;
+  return !record.former_gateways().empty() && may_have_lost_grant(volume) &&
+         !is_grant_in_use(volume) &&
+         (record.gateway().empty() || !state.get_gateways().at(record.gateway()).is_down ||
+          std::ranges::any_of(record.former_gateways(), [&](const std::string& name) {
+            return is_gateway_unregistered(state, name);
+          }));
 }
 
 void renew_with_grant(ClusterState& state, VolumeState& volume, uint64_t grant) {
@@ -123,6 +129,18 @@ void revoke_attachment(ClusterState& state, VolumeState& volume) {
   record_unreported_clients(state, gateway_name, volume);
 }
 
+void detach_if_missing(ClusterState& state, VolumeState& volume) {
+  const GatewayState* gateway = state.find_gateway(volume.record.gateway());
+  if (gateway != nullptr && gateway->is_up() && is_volume_missing(state, volume)) {
+    volume.record.set_grant(get_standby_grant(volume) + 1);
+    volume.record.clear_gateway();
+    volume.record.clear_standby_gateway();
+    volume.record.clear_is_fence_pending();
+    finish_renewal(state, volume);
+    state.publish_volume(volume);
+  }
+}
+
 void start_renewal(ClusterState& state, VolumeState& volume) {
   renew_with_grant(state, volume, get_standby_grant(volume) + 1);  // As in revoke_attachment().
 }
@@ -137,12 +155,13 @@ void finish_renewal(ClusterState& state, VolumeState& volume) {
   state.save_volume(volume);
 }
 
-bool can_finish_fence(const VolumeState& volume) {
-  return !must_fence_lost_grants(volume) || is_record_confirmed(volume);
+bool can_finish_fence(const ClusterState& state, const VolumeState& volume) {
+  return !must_fence_lost_grants(state, volume) || is_record_confirmed(volume);
 }
 
 void finish_fence(ClusterState& state, VolumeState& volume) {
-  must_fence_lost_grants(volume) ? fence_lost_grants(state, volume) : finish_renewal(state, volume);
+  must_fence_lost_grants(state, volume) ? fence_lost_grants(state, volume)
+                                        : finish_renewal(state, volume);
 }
 
 // The gateway gets its grant before that commits, so a renewal advances by one margin at most.

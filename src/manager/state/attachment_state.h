@@ -33,6 +33,10 @@ void request_fence(ClusterState& state, VolumeState& volume);
 // Detaches the volume by force. A migration of its consistency group is aborted.
 void revoke_attachment(ClusterState& state, VolumeState& volume);
 
+// Detaches a volume that a restored catalog lists although it was deleted. Its opening could not
+// end, and would block its consistency group. No group remains that could commit a fence.
+void detach_if_missing(ClusterState& state, VolumeState& volume);
+
 // Gives the volume's gateway a higher grant, with which it fences the groups again and keeps its
 // clients. After that no earlier assignment can serve, not even from a state file. The manager's
 // own fence must not be pending, because it would take the new grant first.
@@ -41,7 +45,7 @@ void start_renewal(ClusterState& state, VolumeState& volume);
 void finish_renewal(ClusterState& state, VolumeState& volume);
 // The same for the end of a pending fence or renewal. One that excludes a gateway continues until
 // no lost grant remains, and so must wait for a confirmed record.
-bool can_finish_fence(const VolumeState& volume);
+bool can_finish_fence(const ClusterState& state, const VolumeState& volume);
 void finish_fence(ClusterState& state, VolumeState& volume);
 // Starts the next fence or renewal towards VolumeState::lost_grant_limit. The record must be
 // confirmed, and have no migration and no pending fence or renewal.

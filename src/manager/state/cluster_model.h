@@ -19,7 +19,7 @@
 #include "client/group_command.h"
 #include "control/duplicate_sighting.h"
 #include "group/layout.h"
-#include "manager/state/pending_grants.h"
+#include "manager/state/pending_changes.h"
 #include "manager/state/volume_late_writes.h"
 
 // The leader's view of the cluster. Each `record` mirrors the catalog. Everything else is derived,
@@ -262,7 +262,8 @@ struct VolumeState {
   uint64_t lost_grant_limit = 0;
   SnapshotEpoch lost_epoch_limit = 0;
   std::vector<std::string> inherited_gateway_names;  // That were not fenced at this leader's start.
-  PendingGrants pending_grants;
+  bool is_grant_evidence_own = false;                // This leader has written it.
+  PendingChanges pending_changes;
   VolumeLateWrites late_writes;
 
   // The size that `groups` covers.

@@ -34,7 +34,7 @@ uint64_t get_evidence_distance(const VolumeState& volume) {
 }  // namespace
 
 void set_lost_number_limits(VolumeState& volume) {
-  volume.lost_grant_limit = get_highest_grant(volume) + 2 * kLostGrantMargin;
+  volume.lost_grant_limit = get_highest_grant(volume) + kLostGrantReach;
   volume.lost_epoch_limit = volume.record.snapshot_epoch() + 2 * kLostEpochMargin;
   std::vector<std::string>& names = volume.inherited_gateway_names;
   names = {volume.record.gateway(), volume.record.standby_gateway()};
@@ -42,15 +42,17 @@ void set_lost_number_limits(VolumeState& volume) {
   std::erase(names, "");
 }
 
-// A registration with a lost epoch would have caused a merge.
+bool is_gateway_unregistered(const ClusterState& state, const std::string& name) {
+  const auto gateway = state.get_gateways().find(name);
+  return gateway == state.get_gateways().end() || gateway->second.presence.session_id == 0;
+}
+
 SnapshotEpoch get_unused_epoch(ClusterState& state, VolumeState& volume) {
-  const auto is_unregistered = [&](const std::string& name) {
-    const GatewayState* gateway = state.find_gateway(name);
-    return gateway == nullptr || gateway->presence.session_id == 0;
-  };
   SnapshotEpoch epoch = volume.record.snapshot_epoch() + 1;
   for (const VolumeState* peer : state.list_epoch_peers(volume)) {
-    if (std::ranges::any_of(peer->inherited_gateway_names, is_unregistered)) {
+    if (std::ranges::any_of(peer->inherited_gateway_names, [&](const std::string& name) {
+          return is_gateway_unregistered(state, name);
+        })) {
       epoch = std::max(epoch, peer->lost_epoch_limit);
     }
   }
@@ -72,6 +74,7 @@ void add_grant_evidence(ClusterState& state, VolumeState& volume, const std::str
   volume.record.set_import_version(
       version - version % kEvidenceVersionStep + (gateway << kGatewayShift) +
       ((volume.record.grant() + 1) % kGrantModulus << kGrantShift) + version % 2);
+  volume.is_grant_evidence_own = true;
   add_rollback_evidence(state, volume);
 }
 
@@ -92,7 +95,8 @@ bool has_lost_grant_evidence(const VolumeState& volume, const std::string& gatew
 }
 
 bool has_lost_grant_evidence(const VolumeState& volume) {
-  return may_have_lost_grant(volume) && get_evidence_distance(volume) != 0;
+  return may_have_lost_grant(volume) && !volume.is_grant_evidence_own &&
+         get_evidence_distance(volume) != 0;
 }
 
 }  // namespace steadydisk

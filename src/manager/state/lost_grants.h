@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "catalog/grant_margin.h"
 #include "manager/state/cluster_state.h"
 
 // A leader cannot know whether its catalog was restored from a backup, so a silent gateway may hold
@@ -10,7 +11,6 @@
 // Snapshot epochs follow the same rule. See journal/bug-reissued-grant.md.
 namespace steadydisk {
 
-inline constexpr uint64_t kLostGrantMargin = 1000;
 inline constexpr SnapshotEpoch kLostEpochMargin = 1'000'000;
 
 // Call when a leader loads the volume.
@@ -28,6 +28,13 @@ inline uint64_t get_unused_grant(const VolumeState& volume) {
 // A silent gateway may be alone in knowing the epoch of a failed snapshot, at which its writes then
 // cut the groups. The result exceeds it.
 SnapshotEpoch get_unused_epoch(ClusterState& state, VolumeState& volume);
+// A release before 0.2.1 leaves no evidence, so a gateway that has not registered since one has led
+// may hold a grant of any volume.
+inline bool may_hold_any_grant(const ClusterState& state, const GatewayState& gateway) {
+  return !gateway.is_removed && gateway.order_epoch != state.get_writer().get_order_epoch();
+}
+// A registration with a lost grant or epoch would have caused a merge.
+bool is_gateway_unregistered(const ClusterState& state, const std::string& name);
 // True while a revert or an import depends on the record's grant.
 bool is_grant_in_use(const VolumeState& volume);
 

@@ -1,5 +1,6 @@
 #include "manager/state/rollback_evidence.h"
 
+#include <set>
 #include <utility>
 
 #include "catalog/revert_grants.h"
@@ -156,6 +157,28 @@ Result<> check_merge_is_complete(const ClusterState& state) {
   return {};
 }
 
+Result<> check_no_clone_is_unlisted(const ClusterState& state) {
+  std::set<std::string_view> hosts;
+  std::vector<std::string> names;
+  for (const NodeState& node : state.get_nodes()) {
+    if (node.record.order_epoch() != state.get_writer().get_order_epoch() &&
+        !node.record.is_replaced()) {
+      hosts.insert(node.record.host());
+      names.push_back(node.record.name());
+    }
+  }
+  return check_merge_is_complete(state).and_then([&]() -> Result<> {
+    if (hosts.size() >= kReplicaCount) {
+      return make_error(ErrorCode::kUnavailable,
+                        "nodes {} have not reported since the managers' upgrade, and may hold a "
+                        "clone that a catalog restore has lost; start them, or use `node remove "
+                        "--force`",
+                        format_name_list(names));
+    }
+    return {};
+  });
+}
+
 bool is_revert_in_doubt(const ClusterState& state, const VolumeState& volume) {
   return is_prepared_grant(volume.record.grant()) && count_silent_nodes(state) >= 2;
 }
@@ -165,6 +188,22 @@ bool is_quorum_lost(const ClusterState& state, const VolumeState& volume) {
   return std::ranges::any_of(volume.groups, [&](const GroupEntry& group) {
     return group.is_ready() && group.reports.size() + silent_count < 2;
   });
+}
+
+bool is_volume_missing(const ClusterState& state, const VolumeState& volume) {
+  // A store that has been given another node id holds its members under that one.
+  const auto is_missing = [&](const proto::MemberRecord& voter) {
+    return state.get_node(voter.node_id()).is_up() &&
+           std::ranges::none_of(state.get_nodes(), [&](const NodeState& node) {
+             return node.replicas.contains(voter.id());
+           });
+  };
+  return volume.record.is_ready() && std::ranges::all_of(volume.groups, [&](const auto& group) {
+           return !group.is_ready() ||
+                  (group.is_inherited && group.reports.size() < 2 &&
+                   group.reports.size() + count_silent_nodes(state) < 2 &&
+                   std::ranges::count_if(group.record.voters(), is_missing) >= 2);
+         });
 }
 
 bool is_group_unused(const ClusterState& state, const GroupEntry& group) {

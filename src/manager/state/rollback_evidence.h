@@ -35,6 +35,10 @@ bool has_committed_revision(const VolumeState& volume, uint64_t revision);
 // lacks may then depend on them, or be a clone of any snapshot.
 Result<> check_merge_is_complete(const ClusterState& state);
 
+// The same, and fails while three hosts have not reported since a release before 0.2.1 has led.
+// Its clones leave no evidence, so a restore may have lost one without any merge.
+Result<> check_no_clone_is_unlisted(const ClusterState& state);
+
 // True if the volume is prepared for a joint revert, whose start in another volume a restore may
 // have lost, and only silent nodes would report.
 bool is_revert_in_doubt(const ClusterState& state, const VolumeState& volume);
@@ -42,6 +46,10 @@ bool is_revert_in_doubt(const ClusterState& state, const VolumeState& volume);
 // True if some group has fewer than two members, even if each silent node has one. The record then
 // cannot be confirmed, as for a volume that was deleted after the catalog's backup.
 bool is_quorum_lost(const ClusterState& state, const VolumeState& volume);
+
+// True if that holds for every group, and their voters' own stores have reported without them. The
+// volume was then deleted after the catalog's backup.
+bool is_volume_missing(const ClusterState& state, const VolumeState& volume);
 
 // True if `group` is not ready, and cannot have become ready under a newer catalog that a restore
 // has lost. Only then may the manager discard it unasked.

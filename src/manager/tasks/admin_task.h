@@ -134,6 +134,25 @@ class AdminTask {
                          describe_stalled_volume(state_, volume));
     });
   }
+  // Precedes a clone's use. A restore that loses the clone, while its copies are silent, would
+  // otherwise run no merge, and allow the deletion of its origin.
+  Outcome wait_for_clone_evidence(VolumeState& volume, bool is_expired) {
+    if (!volume.record.lacks_origin_evidence()) {
+      return Result<>{};
+    }
+    VolumeState* origin = state_.find_volume(volume.record.origin().volume_id());
+    if (origin == nullptr || commit_rollback_evidence(state_, *origin, origin_revision_)) {
+      volume.record.clear_lacks_origin_evidence();
+      state_.save_volume(volume);
+      return Result<>{};
+    }
+    return wait_or_fail(is_expired, [&] {
+      return fmt::format(
+          "volume '{0}' is usable once its origin has a quorum, or `steadydisk volume wait {0}` "
+          "has returned: {1}",
+          volume.record.name(), describe_stalled_volume(state_, *origin));
+    });
+  }
   // Precedes an unforced deletion. A restored catalog may lack what would refuse it.
   Outcome wait_for_deletion_evidence(const VolumeState& volume, bool is_expired) const {
     if (is_quorum_lost(state_, volume)) {
@@ -159,6 +178,7 @@ class AdminTask {
 
   std::string subject_;
   absl::btree_map<VolumeId, GrantEvidence> grant_evidence_;
+  uint64_t origin_revision_ = 0;
 };
 
 using AdminTasks = std::vector<std::unique_ptr<AdminTask>>;

@@ -101,8 +101,8 @@ class AttachTask final : public AdminTask {
         export_(std::move(target)),
         gateway_(gateway),
         forgets_clients_(forgets_clients),
-        pending_grant_(export_.find_volume(state_)->pending_grants.add_grant(
-            {PendingGrant::kAttach, gateway.name})) {}
+        pending_change_(export_.find_volume(state_)->pending_changes.add_change(
+            {PendingChange::kAttach, gateway.name})) {}
 
   Outcome advance_task(bool is_expired) override {
     VolumeState* volume = export_.find_volume(state_);
@@ -149,7 +149,7 @@ class AttachTask final : public AdminTask {
       return attachable;
     }
     if (volume.record.gateway().empty()) {
-      if (Result<> current = pending_grant_->check_not_cancelled(export_.name); !current) {
+      if (Result<> current = pending_change_->check_not_cancelled(export_.name); !current) {
         return current;
       }
       if (Result<> ended = check_former_clients(gateway_, volume); !ended && !forgets_clients_) {
@@ -158,6 +158,9 @@ class AttachTask final : public AdminTask {
       if (Outcome confirmed = wait_for_confirmation(volume, is_expired);
           !confirmed || !*confirmed) {
         return confirmed;
+      }
+      if (Outcome recorded = wait_for_clone_evidence(volume, is_expired); !recorded || !*recorded) {
+        return recorded;
       }
       if (Outcome fenced = wait_for_lost_grant_fence(volume, is_expired); !fenced || !*fenced) {
         return fenced;
@@ -173,6 +176,10 @@ class AttachTask final : public AdminTask {
         return recorded;
       }
       start_attachment(state_, volume, gateway_.name);
+    }
+    // Until the cancelled detach has ended its query, the gateway may refuse new clients.
+    if (gateway_.releases.contains(export_.volume_id) && !is_expired) {
+      return std::nullopt;
     }
     grant_ = volume.record.first_grant();
     return Result<>{};
@@ -200,7 +207,7 @@ class AttachTask final : public AdminTask {
   Export export_;
   GatewayState& gateway_;
   bool forgets_clients_;
-  std::shared_ptr<const PendingGrant> pending_grant_;
+  std::shared_ptr<const PendingChange> pending_change_;
   uint64_t revision_ = 0;
   uint64_t grant_ = 0;
 };
@@ -209,9 +216,24 @@ class AttachTask final : public AdminTask {
 class DetachCheck {
  public:
   DetachCheck(const AdminContext& context, Export target)
-      : context_(context), state_(context.state), export_(std::move(target)) {}
+      : context_(context),
+        state_(context.state),
+        export_(std::move(target)),
+        pending_change_(export_.snapshot_id != 0
+                            ? nullptr
+                            : export_.find_volume(state_)->pending_changes.add_change(
+                                  {PendingChange::kDetach})) {}
+
+  Result<> check_not_cancelled() {
+    const Result<> current =
+        pending_change_ ? pending_change_->check_not_cancelled(export_.name) : Result<>{};
+    return current.or_else([&](const Error&) { end_query(); });
+  }
 
   AdminTask::Outcome poll_check(bool is_expired) {
+    if (Result<> current = check_not_cancelled(); !current) {
+      return current;
+    }
     VolumeState* volume = export_.find_volume(state_);
     if (volume != nullptr && export_.snapshot_id != 0) {
       if (!has_unreported_gateway(state_, export_.volume_id)) {
@@ -276,6 +298,7 @@ class DetachCheck {
   const AdminContext& context_;
   ClusterState& state_;
   Export export_;
+  std::shared_ptr<const PendingChange> pending_change_;  // Null for a snapshot.
   std::optional<ReleaseQuery> release_query_;
 };
 
@@ -303,6 +326,9 @@ class DetachTask final : public AdminTask {
       }
       detach_snapshot(*volume);
     } else if (!volume->record.gateway().empty() && volume->record.first_grant() == first_grant_) {
+      if (Result<> current = check_.check_not_cancelled(); !current) {
+        return current;
+      }
       if (!is_forced_) {
         if (Outcome released = checks_->poll_checks(check_, is_expired); !released || !*released) {
           return released;

@@ -29,7 +29,7 @@ bool was_last_migration_aborted(const proto::VolumeRecord& record) {
 
 bool has_pending_migration(ClusterState& state, VolumeState& volume) {
   return std::ranges::any_of(state.list_epoch_peers(volume), [](const VolumeState* peer) {
-    return peer->pending_grants.has_grant(PendingGrant::kMigration);
+    return peer->pending_changes.has_migration_from(peer->record.gateway());
   });
 }
 
@@ -78,15 +78,27 @@ class AbortCheck {
       : context_(context), volume_id_(volume_id) {
     request_.set_action(request.action());
     request_.set_force(request.force());
+    if (request.action() == Request::ABORT) {
+      pending_change_ =
+          context.state.find_volume(volume_id)->pending_changes.add_change({PendingChange::kAbort});
+    }
   }
 
   void end_query() { query_.reset(); }
+  Result<> check_not_cancelled(const VolumeState& volume) {
+    return pending_change_->check_not_cancelled(volume.record.name()).or_else([&](const Error&) {
+      end_query();
+    });
+  }
 
   // A standby that has written runs the guest, and so may one that does not answer.
   AdminTask::Outcome poll_check(bool is_expired) {
     VolumeState* volume = context_.state.find_volume(volume_id_);
     if (volume == nullptr) {
       return Result<>{};
+    }
+    if (Result<> current = check_not_cancelled(*volume); !current) {
+      return current;
     }
     if (!is_migrating(*volume)) {
       return check_migration(context_.state, *volume, request_);
@@ -121,6 +133,7 @@ class AbortCheck {
   const AdminContext& context_;
   VolumeId volume_id_;
   Request request_;
+  std::shared_ptr<const PendingChange> pending_change_;
   std::optional<ReleaseQuery> query_;
 };
 
@@ -139,9 +152,9 @@ class MigrationTask final : public AdminTask {
     request_.set_force(request.force());
     request_.set_forget_clients(request.forget_clients());
     if (request.action() == Request::START) {
-      pending_grant_ =
+      pending_change_ =
           state_.find_volume(volume_id_)
-              ->pending_grants.add_grant({PendingGrant::kMigration, request.gateway()});
+              ->pending_changes.add_change({PendingChange::kMigration, request.gateway()});
     }
   }
 
@@ -162,7 +175,7 @@ class MigrationTask final : public AdminTask {
         return changed;
       }
       is_changed_ = true;
-      pending_grant_.reset();
+      pending_change_.reset();
     }
     if (request_.action() == Request::START) {
       return wait_for_standby(*volume, is_expired);
@@ -192,8 +205,11 @@ class MigrationTask final : public AdminTask {
       return allowed ? start_after_fences(volume, is_expired) : allowed;
     }
     if (request_.action() == Request::ABORT) {
+      if (Result<> current = abort_check_.check_not_cancelled(volume); !current) {
+        return current;
+      }
       for (VolumeState* peer : state_.list_epoch_peers(volume)) {
-        peer->pending_grants.cancel_grants(&PendingGrant::kind, PendingGrant::kMigration);
+        peer->pending_changes.cancel_changes(PendingChange::kMigration);
       }
     }
     if (!is_migrating(volume)) {
@@ -237,15 +253,21 @@ class MigrationTask final : public AdminTask {
     std::vector<VolumeState*> peers = state_.list_epoch_peers(volume);
     std::erase_if(peers, [](const VolumeState* peer) { return peer->record.gateway().empty(); });
     if (!is_migrating(volume)) {
-      if (Result<> current = pending_grant_->check_not_cancelled(get_subject()); !current) {
+      if (Result<> current = pending_change_->check_not_cancelled(get_subject()); !current) {
         return current;
       }
       if (Result<> ended = check_migration_clients(state_, volume, request_); !ended) {
         return ended;
       }
+      // The source may be unable to renew, so as a rule the migration's end fences lost grants.
+      const bool has_suspect_gateway =
+          std::ranges::any_of(state_.get_gateways(), [&](const auto& entry) {
+            return entry.first != volume.record.gateway() &&
+                   may_hold_any_grant(state_, entry.second);
+          });
       for (VolumeState* peer : peers) {
-        // A source that is down renews nothing, so the migration's end fences the lost grants.
-        if (!state_.find_gateway(peer->record.gateway())->is_down || may_have_lost_standby(*peer)) {
+        if (may_have_lost_standby(*peer) ||
+            (has_suspect_gateway && state_.find_gateway(peer->record.gateway())->is_up())) {
           if (Outcome fenced = wait_for_lost_grant_fence(*peer, is_expired); !fenced || !*fenced) {
             return fenced;
           }
@@ -265,6 +287,12 @@ class MigrationTask final : public AdminTask {
         }
       }
       start_migration(state_, volume, standby.name);
+    }
+    // Until the cancelled abort has ended its query, the standby may refuse a promotion.
+    if (!is_expired && std::ranges::any_of(peers, [&](const VolumeState* peer) {
+          return standby.releases.contains(peer->record.id());
+        })) {
+      return std::nullopt;
     }
     if (request_.forget_clients()) {
       for (VolumeState* peer : peers) {
@@ -325,7 +353,7 @@ class MigrationTask final : public AdminTask {
   std::shared_ptr<UnanimousCheck<AbortCheck>> abort_checks_;
   AbortCheck& abort_check_;
   Request request_;
-  std::shared_ptr<const PendingGrant> pending_grant_;  // Until the migration has started.
+  std::shared_ptr<const PendingChange> pending_change_;  // Until the migration has started.
   bool is_changed_ = false;
   uint64_t standby_revision_ = 0;
   GatewayWait gateway_wait_;
@@ -350,7 +378,7 @@ class FenceGatewayTask final : public AdminTask {
       }
       // An earlier request has taken these from the gateway, which may still be writing to them.
       for (const auto& [name, volume] : state_.get_volumes()) {
-        volume->pending_grants.cancel_grants(&PendingGrant::gateway_name, gateway_.name);
+        volume->pending_changes.cancel_grants(gateway_.name);
         if (is_former_gateway(*volume) &&
             std::ranges::count(volume_ids_, volume->record.id()) == 0) {
           volume_ids_.push_back(volume->record.id());
@@ -361,7 +389,7 @@ class FenceGatewayTask final : public AdminTask {
     if (!are_lost_grants_fenced_) {
       // A registration with a lost grant would have caused a merge.
       if (gateway_.presence.session_id == 0) {
-        if (!is_expired && may_hold_any_grant() && has_unreported_gateway()) {
+        if (!is_expired && may_hold_any_grant(state_, gateway_) && has_unreported_gateway()) {
           return std::nullopt;
         }
         for (const auto& [name, volume] : state_.get_volumes()) {
@@ -398,11 +426,6 @@ class FenceGatewayTask final : public AdminTask {
   bool is_former_gateway(const VolumeState& volume) const {
     return std::ranges::count(volume.record.former_gateways(), gateway_.name) > 0;
   }
-  // A release before 0.2.1 leaves no evidence, so the gateway may then hold a grant of any volume.
-  bool may_hold_any_grant() const {
-    return !gateway_.is_removed && gateway_.order_epoch != state_.get_writer().get_order_epoch();
-  }
-
   // A new leader does not know at once which gateways can renew.
   bool has_unreported_gateway() const {
     return std::ranges::any_of(state_.get_gateways(), [&](const auto& entry) {
@@ -415,7 +438,7 @@ class FenceGatewayTask final : public AdminTask {
   void fence_lost_grant(VolumeState& volume) {
     proto::VolumeRecord& record = volume.record;
     const bool has_evidence = has_lost_grant_evidence(volume, gateway_.name);
-    if (!(has_evidence || may_hold_any_grant()) || !may_have_lost_grant(volume) ||
+    if (!(has_evidence || may_hold_any_grant(state_, gateway_)) || !may_have_lost_grant(volume) ||
         !record.is_ready() || is_grant_in_use(volume) || is_former_gateway(volume) ||
         (!has_evidence && !is_record_confirmed(volume))) {
       return;

@@ -191,6 +191,18 @@ bool is_stamp_later(const Request& request, const proto::RequestStamp& stamp) {
          stamp.request_id() != request.request_id();
 }
 
+// An abort and a gateway's fence do this in their tasks.
+void cancel_opposite_changes(const Request& request, PendingChanges& changes) {
+  if (request.has_attach_volumes()) {
+    changes.cancel_changes(PendingChange::kDetach);
+  } else if (request.has_detach_volumes()) {
+    changes.cancel_changes(PendingChange::kAttach);
+  } else if (request.has_migrate_volumes() &&
+             request.migrate_volumes().action() == proto::MigrateVolumes::START) {
+    changes.cancel_changes(PendingChange::kAbort);
+  }
+}
+
 // Another request's later stamp stays, or a repetition of this one would pass for the latest.
 void update_stamp(const Request& request, uint64_t id, proto::RequestStamp& stamp) {
   if (is_stamp_later(request, stamp)) {
@@ -317,11 +329,10 @@ void stamp_subjects(ClusterState& state, const Request& request) {
   for (const Subject& subject : SubjectCollector(state, request).take_subjects()) {
     if (subject.stamp != nullptr) {
       id = id != 0 ? id : state.allocate_id();
-      // A delayed detach has preceded the attach.
-      if (VolumeState* volume = state.find_volume(subject.name);
-          request.has_detach_volumes() && volume != nullptr &&
-          !is_stamp_later(request, *subject.stamp)) {
-        volume->pending_grants.cancel_grants(&PendingGrant::kind, PendingGrant::kAttach);
+      // A delayed detach is admitted for a detached volume, but has preceded a pending attach.
+      if (VolumeState* volume = state.find_volume(subject.id);
+          volume != nullptr && !is_stamp_later(request, *subject.stamp)) {
+        cancel_opposite_changes(request, volume->pending_changes);
       }
       update_stamp(request, id, *subject.stamp);
       if (subject.save_record) {

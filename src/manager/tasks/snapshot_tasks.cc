@@ -133,6 +133,9 @@ class CreateSnapshotsTask final : public AdminTask {
         return allowed;
       }
       for (const VolumeState* peer : state_.list_epoch_peers(get_volume(targets_.front()))) {
+        if (peer->record.id() != targets_.front().volume_id && is_volume_missing(state_, *peer)) {
+          continue;
+        }
         if (Outcome confirmed = wait_for_confirmation(*peer, is_expired);
             !confirmed || !*confirmed) {
           return confirmed;
@@ -466,7 +469,7 @@ class DeleteSnapshotTask final : public AdminTask {
         return std::nullopt;
       }
       if (!is_forced_) {
-        if (Result<> complete = check_merge_is_complete(state_); !complete) {
+        if (Result<> complete = check_no_clone_is_unlisted(state_); !complete) {
           return complete;
         }
         if (Outcome confirmed = wait_for_deletion_evidence(volume, is_expired);

@@ -136,8 +136,9 @@ class CreateVolumeTask final : public AdminTask {
     if (volume == nullptr) {
       return fail_as_deleted();
     }
-    if (volume->record.is_ready()) {
-      return Result<>{};
+    if (Outcome recorded = wait_for_clone_evidence(*volume, is_expired);
+        volume->record.is_ready()) {
+      return recorded;
     }
     return wait_or_fail(is_expired, [&] {
       const Result<> capacity = context_.planner.check_capacity(1);
@@ -169,6 +170,11 @@ class CreateVolumeTask final : public AdminTask {
     if (origin == nullptr || !origin->snapshots.contains(name) ||
         origin->snapshots.at(name).id() != origin_id_) {
       return make_error(ErrorCode::kNotFound, "snapshot '{}' was deleted by another request", name);
+    }
+    if (is_volume_missing(state_, *origin)) {
+      return make_error(ErrorCode::kNotFound,
+                        "volume '{}' has no copies; it was deleted after the catalog's backup",
+                        origin->record.name());
     }
     if (!origin->record.has_origin()) {
       return Result<>{};
@@ -203,11 +209,7 @@ class CreateVolumeTask final : public AdminTask {
       record_.set_snapshot_epoch(peers.front()->record.snapshot_epoch());
       record_.set_initial_snapshot_epoch(record_.snapshot_epoch());
     }
-    // Raising the version of an old record would hide the evidence that the groups have.
-    if (VolumeState* origin = state_.find_volume(record_.origin().volume_id());
-        origin != nullptr && is_record_confirmed(*origin)) {
-      add_rollback_evidence(state_, *origin);
-    }
+    record_.set_lacks_origin_evidence(record_.has_origin());
     state_.add_volume(record_, [&] { return context_.planner.plan_new_group().value(); });
     return {};
   }

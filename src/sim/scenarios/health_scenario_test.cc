@@ -54,9 +54,22 @@ TEST_F(HealthTest, IdleCloneWhoseOriginHasNoCopyIsUnavailable) {
     voter->crash(CrashKind::kPowerLoss);
   }
   world.run_for(2s);
-  ASSERT_TRUE(
+  // The clone gets the other nodes. Its attach needs a commit in the origin, but copies nothing.
+  ASSERT_FALSE(
       execute_request("create_volumes { names: 'clone' origin { volume: 'v' snapshot: 's' } }"));
+  for (NodeHost* voter : voters) {
+    for (const auto& node : cluster.get_nodes()) {
+      world.get_network().set_partitioned(voter->get_name(), node->get_name(),
+                                          std::ranges::count(voters, node.get()) == 0);
+    }
+    voter->start();
+  }
   ASSERT_TRUE(execute_request("attach_volumes { names: 'clone' gateway: 'gateway0' }"));
+  for (NodeHost* voter : voters) {
+    voter->crash(CrashKind::kPowerLoss);
+  }
+  world.get_network().heal_partitions();
+  world.run_for(2s);
   expect_unavailable("clone", "no_complete_copy");
   voters.front()->start();
   world.run_for(5s);

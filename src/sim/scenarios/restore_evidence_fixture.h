@@ -8,6 +8,8 @@ namespace steadydisk::sim {
 // Adds control of the nodes, and access to the catalog's records.
 class RestoreEvidenceFixture : public RestoreFixture {
  protected:
+  using RestoreFixture::RestoreFixture;
+
   template <typename... Arguments>
   bool run_request(fmt::format_string<Arguments...> text, Arguments&&... arguments) {
     return execute_request(fmt::format(text, std::forward<Arguments>(arguments)...)).has_value();
@@ -100,6 +102,15 @@ class RestoreEvidenceFixture : public RestoreFixture {
   void put_record(const Record& record) {
     SimulatedEtcd::Items items = cluster.get_etcd().get_items();
     items.at(make_key(record)).value = record.SerializeAsString();
+    cluster.get_etcd().set_items(std::move(items));
+  }
+  // As if release 0.2.0 had led last.
+  void clear_order_epoch() {
+    SimulatedEtcd::Items items = cluster.get_etcd().get_items();
+    proto::LeaderRecord leader;
+    ASSERT_TRUE(leader.ParseFromString(items.at(kLeaderKey).value));
+    leader.clear_order_epoch();
+    items.at(kLeaderKey).value = leader.SerializeAsString();
     cluster.get_etcd().set_items(std::move(items));
   }
   void take_backup_once(const std::function<bool(const proto::VolumeRecord&)>& is_reached) {

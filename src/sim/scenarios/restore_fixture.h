@@ -7,7 +7,7 @@ namespace steadydisk::sim {
 // Each test changes the cluster after a backup of etcd, and then restores that backup.
 class RestoreFixture : public BackupFixture {
  protected:
-  RestoreFixture() : BackupFixture(5, 64 << 20) {}
+  explicit RestoreFixture(size_t node_count = 5) : BackupFixture(node_count, 64 << 20) {}
 
   void take_backup() { backup_ = cluster.get_etcd().get_items(); }
 

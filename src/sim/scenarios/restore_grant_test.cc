@@ -1,6 +1,7 @@
 // Grants and snapshot epochs that a restore has lost, and that only a silent gateway holds.
 
 #include "sim/scenarios/restore_evidence_fixture.h"
+#include "simio/expected_failure.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -43,15 +44,18 @@ class RestoreGrantTest : public RestoreEvidenceFixture {
 
   // Release 0.2.0 writes no order_epoch, and issues a grant without any commit in the groups.
   void take_backup_and_change_as_older_release(
-      const std::function<void(proto::VolumeRecord&)>& change) {
+      const std::function<void(proto::VolumeRecord&)>& change,
+      const proto::GatewayRecord& added_gateway = {}) {
     cluster.get_managers().front()->crash(CrashKind::kKill);
     world.run_for(1s);
-    SimulatedEtcd::Items items = cluster.get_etcd().get_items();
-    proto::LeaderRecord leader;
-    ASSERT_TRUE(leader.ParseFromString(items.at(kLeaderKey).value));
-    leader.clear_order_epoch();
-    items.at(kLeaderKey).value = leader.SerializeAsString();
-    cluster.get_etcd().set_items(std::move(items));
+    clear_order_epoch();
+    if (!added_gateway.name().empty()) {
+      SimulatedEtcd::Items items = cluster.get_etcd().get_items();
+      items[make_key(added_gateway)] = items.at(kLeaderKey);
+      items[make_key(added_gateway)].key = make_key(added_gateway);
+      cluster.get_etcd().set_items(std::move(items));
+      put_record(added_gateway);
+    }
     take_backup();
     proto::VolumeRecord record = get_record();
     change(record);
@@ -151,15 +155,34 @@ TEST_F(RestoreGrantTest, FenceCoversALostMigrationOfAnOlderRelease) {
 }
 
 TEST_F(RestoreGrantTest, MigrationExceedsALostMigrationOfAnOlderRelease) {
-  get_gateway(1).crash(CrashKind::kKill);  // It then reveals nothing, like a third gateway.
+  proto::GatewayRecord silent_gateway;
+  silent_gateway.set_name("silent");
   take_backup_and_change_as_older_release(
-      [](proto::VolumeRecord& record) { record.set_standby_gateway("gateway1"); });
+      [](proto::VolumeRecord& record) { record.set_standby_gateway("silent"); }, silent_gateway);
   const uint64_t lost_grant = get_record().grant() + 1;
-  start_restore();
-  get_gateway(1).start();
+  restore_and_wait();
   ASSERT_TRUE(start_migration("gateway1"));
   expect_fenced(lost_grant);
   EXPECT_TRUE(write_chunk(0, 3));
+}
+
+TEST_F(RestoreGrantTest, MigrationAfterAFailoverNeedsNothingOfItsSource) {
+  restart_manager();
+  get_gateway(0).get_process().set_paused(true);
+  ASSERT_TRUE(start_migration("gateway1"));
+  const uint64_t standby_grant = get_record().grant() + 1;
+  ASSERT_TRUE(execute_request("migrate_volumes { names: 'v' action: FINISH }"));
+  expect_fenced(standby_grant);
+}
+
+TEST_F(RestoreGrantTest, FenceOfAKnownSourceDoesNotWaitForADeadDestination) {
+  volume.reset();
+  restart_manager();
+  ASSERT_TRUE(start_migration("gateway1"));
+  get_gateway(0).crash(CrashKind::kKill);
+  get_gateway(1).crash(CrashKind::kKill);
+  world.run_for(10s);
+  EXPECT_TRUE(fence_gateway("gateway0"));
 }
 
 TEST_F(RestoreGrantTest, FenceCoversAMigrationWhoseGroupsCommitNothingAfterItsGrant) {
@@ -256,6 +279,23 @@ TEST_F(RestoreGrantTest, FenceAfterAnUpgradeWaitsForNoOtherGateway) {
   for (int attempt = 0; attempt < 2; ++attempt) {
     EXPECT_TRUE(fence_gateway("gateway1"));
   }
+}
+
+TEST_F(RestoreGrantTest, FenceCoversALostMigrationOfAManagerThatWasRolledBack) {
+  take_backup();
+  cluster.get_managers().front()->crash(CrashKind::kKill);
+  world.run_for(1s);
+  proto::VolumeRecord record = get_record();
+  record.set_standby_gateway("gateway1");
+  put_record(record);
+  cluster.get_managers().front()->start();
+  world.run_for(10s);
+  volume = open_export("v", 1);
+  silence_gateway("gateway1");
+  restore_and_wait();
+  ASSERT_TRUE(fence_gateway("gateway1"));
+  const bool has_written = write_chunk(0, 2);
+  run_expected_failure([&] { EXPECT_FALSE(has_written); });
 }
 
 class RestoreEpochTest : public RestoreGrantTest {

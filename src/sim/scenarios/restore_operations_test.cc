@@ -108,8 +108,9 @@ TEST_F(RestoreImportTest, CloneOfTheSilentVolumeDoesNotHideItsImport) {
     holders.front()->get_disk().wipe();
     holders.front()->start();
     world.run_for(25s);
-    EXPECT_TRUE(execute_request(
+    EXPECT_FALSE(execute_request(
         "create_volumes { names: 'clone' origin { volume: 'copy' snapshot: 'a' } }"));
+    EXPECT_EQ(std::ranges::count(list_volume_names(), "clone"), 1);
     std::ranges::for_each(std::span(holders).subspan(1), &Host::start);
     wait_for_merge();
     world.run_for(10s);

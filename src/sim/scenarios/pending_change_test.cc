@@ -1,11 +1,11 @@
-// An attach or migration waits for its volume's groups, while a later request undoes it.
+// A change of an attachment waits, while a later request asks for the opposite.
 
 #include "sim/scenarios/restore_evidence_fixture.h"
 
 namespace steadydisk::sim {
 namespace {
 
-class PendingGrantTest : public RestoreEvidenceFixture {
+class PendingChangeTest : public RestoreEvidenceFixture {
  protected:
   void set_nodes_paused(bool is_paused) {
     for (NodeHost* node : list_nodes()) {
@@ -26,6 +26,23 @@ class PendingGrantTest : public RestoreEvidenceFixture {
     EXPECT_TRUE(world.run_until([&] { return is_successful->has_value(); }, 60s));
     return is_successful->value_or(false);
   }
+  // Expects that only the later request succeeds.
+  void run_during_gateway_pause(size_t gateway_index, const std::string& first_text,
+                                const std::string& later_text) {
+    const auto results = std::make_shared<std::map<std::string, bool>>();
+    get_gateway(gateway_index).get_process().set_paused(true);
+    for (const std::string& text : {first_text, later_text}) {
+      proto::AdminRequest request;
+      ASSERT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &request));
+      cluster.send_admin_request(
+          request, [results, text](const auto& reply) { (*results)[text] = reply.has_value(); });
+      world.run_for(300ms);
+    }
+    get_gateway(gateway_index).get_process().set_paused(false);
+    ASSERT_TRUE(world.run_until([&] { return results->size() == 2; }, 60s));
+    EXPECT_FALSE(results->at(first_text));
+    EXPECT_TRUE(results->at(later_text));
+  }
   proto::VolumeRecord get_record() { return list_records<proto::VolumeRecord>("volume").at(0); }
 };
 
@@ -33,7 +50,7 @@ constexpr const char* kAttach = "attach_volumes { names: 'v' gateway: 'gateway1'
 constexpr const char* kMigration = "migrate_volumes { names: 'v' gateway: 'gateway1' }";
 constexpr const char* kFence = "fence_gateway { name: 'gateway1' }";
 
-TEST_F(PendingGrantTest, DetachOrFenceCancelsAnAttach) {
+TEST_F(PendingChangeTest, DetachOrFenceCancelsAnAttach) {
   detach_volume("v");
   for (const char* text :
        {"detach_volumes { names: 'v' }", "detach_volumes { names: 'v' force: true }", kFence}) {
@@ -43,7 +60,7 @@ TEST_F(PendingGrantTest, DetachOrFenceCancelsAnAttach) {
   EXPECT_TRUE(execute_request(kAttach));
 }
 
-TEST_F(PendingGrantTest, AbortOrFenceCancelsAMigration) {
+TEST_F(PendingChangeTest, AbortOrFenceCancelsAMigration) {
   for (const char* text : {kFence, "migrate_volumes { names: 'v' action: ABORT }"}) {
     EXPECT_FALSE(run_during_stall(kMigration, text)) << text;
     ASSERT_EQ(get_record().standby_gateway(), "") << text;
@@ -51,7 +68,23 @@ TEST_F(PendingGrantTest, AbortOrFenceCancelsAMigration) {
   EXPECT_TRUE(execute_request(kMigration));
 }
 
-TEST_F(PendingGrantTest, FenceOfAnotherGatewayCancelsNoAttach) {
+TEST_F(PendingChangeTest, AttachCancelsADetach) {
+  volume.reset();
+  run_during_gateway_pause(0, "detach_volumes { names: 'v' }",
+                           "attach_volumes { names: 'v' gateway: 'gateway0' }");
+  ASSERT_EQ(get_record().gateway(), "gateway0");
+  EXPECT_TRUE(verify_export("v", 1));
+}
+
+TEST_F(PendingChangeTest, MigrationCancelsAnAbort) {
+  ASSERT_TRUE(execute_request(kMigration));
+  run_during_gateway_pause(1, "migrate_volumes { names: 'v' action: ABORT }", kMigration);
+  ASSERT_EQ(get_record().standby_gateway(), "gateway1");
+  volume = open_export("v", 1);
+  EXPECT_TRUE(write_chunk(0, 2));
+}
+
+TEST_F(PendingChangeTest, FenceOfAnotherGatewayCancelsNoAttach) {
   detach_volume("v");
   EXPECT_TRUE(run_during_stall(kAttach, "fence_gateway { name: 'gateway0' }"));
 }

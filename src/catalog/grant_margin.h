@@ -1,0 +1,12 @@
+#pragma once
+
+#include <cstdint>
+
+namespace steadydisk {
+
+// The largest step of a grant that reaches its gateway before it has committed.
+inline constexpr uint64_t kLostGrantMargin = 1000;
+// No release gives a gateway a grant that is this far above the last committed one.
+inline constexpr uint64_t kLostGrantReach = 2 * kLostGrantMargin;
+
+}  // namespace steadydisk

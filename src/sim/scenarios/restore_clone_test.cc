@@ -1,0 +1,120 @@
+// Clones that a restore has lost, and volumes that it lists again after their deletion.
+
+#include "sim/scenarios/restore_evidence_fixture.h"
+
+namespace steadydisk::sim {
+namespace {
+
+class RestoreCloneTest : public RestoreEvidenceFixture {
+ protected:
+  RestoreCloneTest() : RestoreEvidenceFixture(6) {}
+
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(RestoreEvidenceFixture::SetUp());
+    ASSERT_TRUE(create_snapshot("s"));
+    ASSERT_NO_FATAL_FAILURE(detach_volume("v"));
+    voters = list_voters();
+    other_nodes = list_nodes();
+    std::erase_if(other_nodes, [&](NodeHost* node) { return std::ranges::count(voters, node); });
+  }
+  bool create_clone() {
+    return run_request(
+        "create_volumes {{ names: 'clone' origin {{ volume: 'v' snapshot: 's' }} }}");
+  }
+  bool delete_origin() { return run_request("delete_snapshots {{ snapshot: 's' }}"); }
+
+  std::vector<NodeHost*> voters;
+  std::vector<NodeHost*> other_nodes;
+};
+
+TEST_F(RestoreCloneTest, CloneIsUsableOnlyOnceARestoreWouldKeepItsOrigin) {
+  take_backup();
+  crash_nodes(voters);
+  world.run_for(10s);
+  const bool is_usable = create_clone() || attach_volume("clone");
+  crash_nodes(other_nodes);
+  start_restore();
+  std::ranges::for_each(voters, &Host::start);
+  wait_for_merge();
+  EXPECT_FALSE(is_usable && delete_origin());
+}
+
+TEST_F(RestoreCloneTest, CloneIsUsableOnceItsOriginHasAQuorumAgain) {
+  crash_nodes(voters);
+  world.run_for(10s);
+  EXPECT_FALSE(create_clone());
+  std::ranges::for_each(voters, &Host::start);
+  ASSERT_TRUE(attach_volume("clone"));
+  EXPECT_TRUE(verify_export("clone", 1));
+}
+
+TEST_F(RestoreCloneTest, OnlyCopyOfASnapshotCanBeCloned) {
+  crash_nodes({voters[0], voters[1]});
+  world.run_for(10s);
+  ASSERT_TRUE(create_clone());
+  ASSERT_TRUE(attach_volume("clone"));
+  EXPECT_TRUE(verify_export("clone", 1));
+}
+
+TEST_F(RestoreCloneTest, NodesThatOnlyAnOlderReleaseHasHeardMayHoldAClone) {
+  crash_nodes(other_nodes);
+  cluster.get_managers().front()->crash(CrashKind::kKill);
+  world.run_for(1s);
+  clear_order_epoch();
+  cluster.get_managers().front()->start();
+  EXPECT_FALSE(delete_origin());
+  other_nodes.front()->start();
+  world.run_for(5s);
+  EXPECT_TRUE(delete_origin());
+}
+
+TEST_F(RestoreCloneTest, FailoverWithThreeNodesDownStopsNoDeletion) {
+  crash_nodes(other_nodes);
+  cluster.get_managers().front()->crash(CrashKind::kKill);
+  cluster.get_managers().front()->start();
+  EXPECT_TRUE(delete_origin());
+}
+
+// The parameters say whether a merge runs, and whether a node is down.
+class RestoreDeletedPeerTest : public RestoreEvidenceFixture,
+                               public testing::WithParamInterface<std::tuple<bool, bool>> {};
+
+TEST_P(RestoreDeletedPeerTest, GatewayThatRegistersFirstDoesNotKeepIt) {
+  const auto [has_merge, is_node_down] = GetParam();
+  ASSERT_TRUE(execute_request("create_volumes { names: 'w' size_bytes: 4194304 }"));
+  ASSERT_TRUE(attach_volume("w"));
+  ASSERT_TRUE(
+      execute_request("set_consistency_group { names: ['v', 'w'] consistency_group: 'g' }"));
+  ASSERT_TRUE(execute_request("create_snapshots { snapshot: 's' }"));
+  take_backup();
+  detach_volume("w");
+  ASSERT_TRUE(execute_request("delete_snapshots { names { volume: 'w' snapshot: 's' } }"));
+  ASSERT_TRUE(execute_request("delete_volumes { names: 'w' }"));
+  if (has_merge) {
+    ASSERT_TRUE(execute_request("protect_snapshots { names: 'v@s' is_protected: true }"));
+  }
+  world.run_for(2s);
+  std::vector<NodeHost*> nodes = list_nodes();
+  crash_nodes(nodes);
+  start_restore();
+  world.run_for(4s);
+  nodes.resize(nodes.size() - (is_node_down ? 1 : 0));
+  std::ranges::for_each(nodes, &Host::start);
+  world.run_for(30s);
+
+  EXPECT_EQ(list_volume_names().size(), has_merge && !is_node_down ? 1 : 2);
+  EXPECT_FALSE(
+      execute_request("create_volumes { names: 'clone' origin { volume: 'w' snapshot: 's' } }"));
+  EXPECT_EQ(std::ranges::count(list_volume_names(), "clone"), 0);
+  EXPECT_TRUE(execute_request("create_snapshots { names { volume: 'v' snapshot: 't' } }"));
+  get_gateway(0).crash(CrashKind::kKill);
+  get_gateway(0).start();
+  volume = open_export("v");
+  EXPECT_TRUE(write_chunk(0, 2));
+}
+
+INSTANTIATE_TEST_SUITE_P(Cases, RestoreDeletedPeerTest,
+                         testing::Combine(testing::Bool(), testing::Bool()));
+
+}  // namespace
+}  // namespace steadydisk::sim
