@@ -486,6 +486,8 @@ class ManagedGateway final : public Gateway {
       exports_->get_clients().forget_exited_processes();
       client_file_.allow_retry();
       advance_client_saves();
+      // A client can wait for a record that an earlier copy had, without a request for its save.
+      are_clients_due_ |= exports_->get_clients().has_waiting_client();
       if (runtime_.loop.get_time() >= reconnection_deadline_) {
         reconnection_deadline_ = Instant::max();
         exports_->get_clients().stop_expecting_clients();

@@ -178,7 +178,11 @@ def test_full_file_system_stops_no_client_under_a_leader_of_release_0_2_0(
     cluster.create_attached_volume("disk", MIB)
     kill_gateway(cluster)
     start_gateway(cluster, FULL_FILE_SYSTEM_PREFIX)
-    cluster.write_export("disk", BLOCK)
+    with cluster.open_export("disk") as handle:
+        handle.pwrite(BLOCK, 0)
+        restart_manager(cluster, BINARY)
+        cluster.wait_until_joined()
+        cluster.write_export("disk", BLOCK)  # A second connection of a client that has no record.
 
 
 def test_tcp_client_is_forgotten_under_a_leader_of_release_0_2_0(
