@@ -298,6 +298,32 @@ TEST_F(RestoreGrantTest, FenceCoversALostMigrationOfAManagerThatWasRolledBack) {
   run_expected_failure([&] { EXPECT_FALSE(has_written); });
 }
 
+TEST_F(RestoreGrantTest, FenceCoversALostMigrationOfAnOlderReleaseFromASilentSource) {
+  take_backup_and_change_as_older_release(
+      [](proto::VolumeRecord& record) { record.set_standby_gateway("gateway1"); });
+  volume = open_export("v", 1);
+  silence_gateway("gateway1");
+  get_gateway(0).crash(CrashKind::kKill);
+  restore_and_wait();
+  const bool has_written = fence_gateway("gateway1") && write_chunk(0, 2);
+  run_expected_failure([&] { EXPECT_FALSE(has_written); });
+}
+
+TEST_F(RestoreGrantTest, FenceCoversALostMigrationOfAVolumeWithoutAQuorum) {
+  take_backup();
+  ASSERT_TRUE(start_migration("gateway1"));
+  volume = open_export("v", 1);
+  silence_gateway("gateway1");
+  const std::vector<NodeHost*> voters = list_voters();
+  crash_nodes(voters);
+  restore_and_wait();
+  const bool is_fenced = fence_gateway("gateway1");
+  std::ranges::for_each(voters, &Host::start);
+  world.run_for(20s);
+  const bool has_written = is_fenced && write_chunk(0, 2);
+  run_expected_failure([&] { EXPECT_FALSE(has_written); });
+}
+
 class RestoreEpochTest : public RestoreGrantTest {
  protected:
   void restore_without_gateway() {
