@@ -39,7 +39,18 @@ At first it counted only the catalog's voters. An independent tester (a model) s
 the manager replaced the first. The copy was then a retired member whose vote the change needed, and the removal was refused for good.
 Now a retired copy counts too, if it votes in the last committed membership and every remaining member can vote. The second
 condition is conservative: no report shows whether a log holds a joint membership that needs an absent member.
-`status` names the waiting copy and the command.
+`node confirm-move` [ends the other waits](bug-copied-store-waits.md).
+
+A code review (by a model) listed three more ways to the original. A test showed each, and they are fixed:
+
+| Way | Fix |
+| --- | --- |
+| At cluster version 1, no connection named its sender, although a copy waited | It does at every version. Release 0.1.0 ignores the frame. |
+| A fenced gateway with the old address read from A, and confirmed with a lagging C. That needs no connection between A and C. | C sends a digest of its addresses before its replies. A pair of confirmations counts only if neither node contradicts the gateway's address of the other. A' votes only after C has the address, so C's reply to any later read follows that digest. |
+| A primary with the old address secured a write on A's spare, and A' then told a restarted voter that it had none | A spare that has restarted in a copy is unverified, and the manager replaces it. It is not marked as damaged, because no command could undo that. |
+
+An independent reading (by a model) found that a gateway kept the digest of a node that had been rolled back, so a later change of
+address stalled reads. A digest now ends with its connection.
 
 | Rejected | Because |
 | --- | --- |
@@ -57,21 +68,49 @@ a restarted gateway, the later run equals one in which B and the managers are de
 passes between the two sides, so no protocol can tell the runs apart: one side has to wait, or A needs a lease and a clock.
 The same argument holds for a device that ignores flushes, and for an original that stays absent beyond any timeout.
 
-These cases are open, although a protocol could cover them:
+The same pair of runs covers a forced removal of C, and a false `node confirm-move`. For A' and B, C and A are cut off in one run and
+destroyed in the other, and the command must let them serve. A and C hear of neither the command nor the copy, and see only that
+B and the managers are silent. A copy of a running original that has lost power since is an [undetected rollback](bug-undetected-rollback.md).
 
-- A copied file with the original's address, and a copied block device. Peers would have to store a process number.
-- A gateway that has lost its attachment reads from A and confirms with C, which needs no connection between those two.
-- A spare on A, or a replacement member on another node, when its peer has missed the new address.
-- A forced removal of C, if A and C committed a write after the copy was made and no manager heard A.
-- A peer gets an older address again: from a restored catalog, or from an update that is delayed past a second replacement.
+A voter of 0.2.0 or 0.1.0 handles A's messages and those of A' alike. For A and C, the run in which C has answered A' equals one
+in which B and the managers have died, so they must serve. Only A' could wait, which is the first attempt below.
+
+## Failed attempts
+
+These cases stay open, although a protocol could cover them:
+
+- A voter of an older release.
+- A copied file with the original's address.
+- A restored catalog gives C the original's address again. So can an update that is delayed past a second replacement.
+- A replacement D is created before A' starts, and then hears no manager. It becomes a voter after A' has heard every voter, and forms a quorum with A.
+
+| Attempt | For | Result |
+| --- | --- | --- |
+| A copy never votes, until it is replaced or confirmed | All but the same address | No write is acknowledged that could be lost. But a store that has moved in a cluster of three hosts never votes again, so the next failure stalls its groups (`VerifiedCopyRestartsLikeAnyStore`). |
+| Every new file counts as a copy | The same address | The read still returns older data. C answers the copy, and has nothing by which to refuse the original. |
+| A node never returns to a peer's former address | The restored catalog | A store that moves back to its first host is refused for good, and writes stall. |
+
+A fix needs an ordered identity of each peer's process in the store, which peers pass on to each other. That is a new version of the
+node's identity record. Gating D in the manager is not enough, by reading: its change of membership can be in flight when A' registers.
 
 ## Test
 
-`CopiedStoreTest` and `RetiredCopiedStoreTest` in `src/sim/scenarios`, `CopiedMemberTest` in `src/replication`, `tests/faults/test_copied_store.py` and `model/store_copy.pml`.
-`OriginalOfAnImageServesNoOlderData` is the expected failure.
+`CopiedStoreTest`, `RetiredCopiedStoreTest`, `UninformedPeerTest` and `UninformedMemberTest` in `src/sim/scenarios`, `CopiedMemberTest` in
+`src/replication`, `AddressConflictsTest` in `src/client`, `tests/faults/test_copied_store.py` and `model/store_copy.pml`.
+
+| Open case | Expected failure |
+| --- | --- |
+| An image | `CopiedStoreTest.OriginalOfAnImageServesNoOlderData` |
+| A forced removal | `CopiedStoreTest.OriginalAndAForciblyRemovedVoterServeNoOlderData` |
+| A voter of 0.2.0, or the same address | `tests/known_issues/test_copied_originals.py` |
+| A restored catalog | `UninformedPeerTest.OriginalServesNoOlderDataAfterACatalogRestore` |
+| A replacement | `UninformedMemberTest.OriginalAndAReplacementServeNoOlderData` |
 
 ## Cost
 
-A group with a copied store and a silent voter waits, until that voter returns or is removed. A node that has changed its
-address is refused by each peer until the manager has told that peer. Each connection between nodes has one more frame.
-Only Protobuf fields are new.
+A group with a copied store and a silent voter waits, until that voter returns or the operator ends the wait. If the copy holds the
+spare, the group waits only if a voter has restarted too. A node that has changed its address is refused by each peer until the manager
+has told that peer. Until then, or until the manager has told the gateway, a read needs the third voter.
+
+Each connection between nodes has one more frame. Each connection that carries reads has one of 4 bytes for each node, and the gateway
+keeps it: 640 KB for 400 nodes. Only Protobuf fields are new.
