@@ -27,6 +27,10 @@ The invariant showed two more gaps, which are closed:
   such a gateway nor such a leader since. The first version checked only for the gateway, and an independent tester (a model) got a fenced
   QEMU admitted after a rollback under a leader of 0.2.0.
 
+An independent tester (a model) then showed that a guest which had started on a full file system stalled at the gateway's next restart without
+a manager. The client file is now overwritten in allocated space and exchanged with a spare, and the packaged unit keeps it in `/run`. If it
+is unwritable all the same, the stall is inherent: the successor cannot tell that guest from a client that nothing has recorded.
+
 `gateway forget-clients` reaches the gateway through its Unix socket. The request cannot pass through a manager of 0.2.0, which copies
 only the fields that it knows. Ignoring the record under such a leader would admit the former client.
 
@@ -41,5 +45,5 @@ same input in both cases. It must then refuse every process whose start time it 
 
 **Test.** `tests/e2e/test_client_records.py`, `ClientRecoveryTest`, and `FormerClientTest.NewClientWaitsUntilTheStateFileOrTheCatalogHasIt`.
 
-**Cost.** A new client's handshake waits for one file write, over TCP for a save of the state file, and on a full file system for the
-manager, about 250 ms. With unwritable files and no manager, a new client cannot connect; recorded ones can.
+**Cost.** A new client's handshake waits for one file write, over TCP for a save of the state file, and with unwritable files for the
+manager, about 250 ms. With unwritable files and no manager, only clients that a file already has can connect.

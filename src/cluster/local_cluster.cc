@@ -169,8 +169,9 @@ Result<> stop_processes(const ClusterLayout& layout, const std::vector<ProcessId
   for (const ProcessId id : ids) {
     std::filesystem::remove(layout.get_pid_path(id), ignored_error);
     if (id.role == ProcessRole::kGateway) {
-      std::filesystem::remove(layout.get_nbd_socket_path(id), ignored_error);
-      std::filesystem::remove(layout.get_nbd_socket_path(id) += ".clients", ignored_error);
+      for (const char* suffix : {"", ".clients", ".clients.spare"}) {
+        std::filesystem::remove(layout.get_nbd_socket_path(id) += suffix, ignored_error);
+      }
     }
   }
   if (layout.get_socket_directory() != layout.get_directory()) {

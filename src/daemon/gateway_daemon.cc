@@ -18,10 +18,19 @@ namespace steadydisk {
 namespace {
 
 // systemd passes a socket that it keeps open as descriptor 3. See sd_listen_fds(3).
-std::string get_nbd_socket_address(const std::filesystem::path& path) {
+bool is_socket_inherited() {
   const char* owner_pid = std::getenv("LISTEN_PID");
-  return owner_pid != nullptr && owner_pid == std::to_string(getpid()) ? "descriptor:3"
-                                                                       : "unix:" + path.string();
+  return owner_pid != nullptr && owner_pid == std::to_string(getpid());
+}
+
+std::string get_nbd_socket_address(const std::filesystem::path& path) {
+  return is_socket_inherited() ? "descriptor:3" : "unix:" + path.string();
+}
+
+// Only root can write the directory of systemd's socket, so the unit provides another under /run.
+std::string get_client_file_path(const std::string& socket_path) {
+  const char* directory = is_socket_inherited() ? std::getenv("RUNTIME_DIRECTORY") : nullptr;
+  return (directory != nullptr ? std::string(directory) + "/nbd.sock" : socket_path) + ".clients";
 }
 
 Result<> check_tcp_listener(const std::string& address, const DaemonSecurity& security) {
@@ -125,7 +134,7 @@ Result<> GatewayDaemon::run_daemon() {
   gateway.socket_path = std::filesystem::absolute(nbd_socket);
   const Runtime runtime = (*process)->get_runtime();
   AtomicStateFile state_file((*process)->get_loop(), data_directory / "gateway.state");
-  AtomicStateFile client_file((*process)->get_loop(), gateway.socket_path + ".clients",
+  AtomicStateFile client_file((*process)->get_loop(), get_client_file_path(gateway.socket_path),
                               /*is_volatile=*/true);
   gateway.client_file = &client_file;
   const auto service =

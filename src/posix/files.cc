@@ -30,10 +30,7 @@ Result<std::string> read_file(const std::filesystem::path& path, size_t max_byte
   return contents;
 }
 
-namespace {
-
-Result<> write_and_rename(const std::filesystem::path& path, std::string_view contents, mode_t mode,
-                          bool is_durable) {
+Result<> replace_file(const std::filesystem::path& path, std::string_view contents, mode_t mode) {
   // The name is unique, so that concurrent callers never rename each other's unfinished files.
   std::string temporary_path = path.string() + ".new-XXXXXX";
   const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
@@ -47,29 +44,11 @@ Result<> write_and_rename(const std::filesystem::path& path, std::string_view co
   }
   result =
       result.and_then([&] { return write_bytes(file, path, std::as_bytes(std::span(contents))); })
-          .and_then([&]() -> Result<> {
-            if (is_durable) {
-              return rename_durably(file, temporary_path, path, 0);
-            }
-            if (rename(temporary_path.c_str(), path.c_str()) != 0) {
-              return make_system_error(errno, "create", path.string());
-            }
-            return {};
-          });
+          .and_then([&] { return rename_durably(file, temporary_path, path, 0); });
   if (!result && file.is_valid()) {
     unlink(temporary_path.c_str());
   }
   return result;
-}
-
-}  // namespace
-
-Result<> replace_file(const std::filesystem::path& path, std::string_view contents, mode_t mode) {
-  return write_and_rename(path, contents, mode, /*is_durable=*/true);
-}
-
-Result<> replace_volatile_file(const std::filesystem::path& path, std::string_view contents) {
-  return write_and_rename(path, contents, kPrivateFileMode, /*is_durable=*/false);
 }
 
 uint64_t read_file_identity(const std::filesystem::path& path) {

@@ -20,8 +20,6 @@ Result<std::string> read_file(const std::filesystem::path& path, size_t max_byte
 // Replaces the file atomically and durably. It gets its directory's owner.
 Result<> replace_file(const std::filesystem::path& path, std::string_view contents,
                       mode_t mode = kPrivateFileMode);
-// The same, but a crash of the machine can leave any contents.
-Result<> replace_volatile_file(const std::filesystem::path& path, std::string_view contents);
 
 // A value that survives a rename, an overwrite and a reboot, and that a copy of the file lacks.
 // Zero for anything but a regular file.

@@ -5,6 +5,7 @@
 
 #include "base/checksum.h"
 #include "posix/files.h"
+#include "posix/volatile_file.h"
 
 namespace steadydisk {
 namespace {
@@ -44,7 +45,8 @@ Result<std::string> extract_contents(const std::string& path, std::string text) 
 }  // namespace
 
 Result<std::string> AtomicStateFile::load() {
-  Result<std::string> text = read_file(path_, std::numeric_limits<size_t>::max());
+  Result<std::string> text = is_volatile_ ? read_volatile_file(path_)
+                                          : read_file(path_, std::numeric_limits<size_t>::max());
   if (!text) {
     return text.error().code == ErrorCode::kNotFound ? Result<std::string>() : text;
   }

@@ -13,7 +13,8 @@ namespace steadydisk {
 // Saves that wait for the same earlier save are merged. The parent directory must exist.
 class AtomicStateFile final : public StateFile {
  public:
-  // The saves of a volatile file survive the process, but not a crash of the machine.
+  // The saves of a volatile file survive the process, but not a crash of the machine. They need no
+  // free space.
   AtomicStateFile(UringEventLoop& loop, std::string path, bool is_volatile = false)
       : loop_(loop), path_(std::move(path)), is_volatile_(is_volatile) {}
 

@@ -15,13 +15,11 @@ import pytest
 from support.cluster import (BINARY, MIB, RELEASE_0_2_0_BINARY, Cluster, assert_failure,
                              run_program, run_steadydisk, wait_until)
 from support.nbd_client import NbdClient
-from support.process_cluster import ProcessCluster
+from support.process_cluster import UNWRITABLE_FILES_PREFIX, ProcessCluster
 from support.tls import TlsCluster, receive_exactly
 
 BLOCK = b"a" * 4096
 CONTAINER_PREFIX = ["unshare", "--pid", "--fork", "--kill-child", "--mount-proc"]
-# With a file size limit of zero, every write to a file fails.
-FULL_FILE_SYSTEM_PREFIX = ["sh", "-c", 'trap "" XFSZ; ulimit -f 0; exec "$@"', "sh"]
 FORGET_CLIENTS_OPTION = 0x53444643
 UNSUPPORTED_REPLY = 0x80000001
 
@@ -150,7 +148,7 @@ def test_only_a_new_client_waits_while_nothing_can_record_it(
     with cluster.open_export("disk"):
         cluster.kill_processes("manager-0")
         kill_gateway(cluster)
-    start_gateway(cluster, FULL_FILE_SYSTEM_PREFIX)
+    start_gateway(cluster, UNWRITABLE_FILES_PREFIX)
     NbdClient(cluster, "disk").write_range(BLOCK)
 
     with subprocess.Popen(make_writer_command(cluster)) as writer:
@@ -158,6 +156,45 @@ def test_only_a_new_client_waits_while_nothing_can_record_it(
             writer.wait(1)
         cluster.start_process("manager-0")
         assert writer.wait() == 0
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounts need root")
+def test_full_file_system_stops_no_client_without_a_manager(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=3, gateways=0)
+    directory = cluster.directory / "gateway-0"
+    directory.mkdir()
+    run_program("mount", "-t", "tmpfs", "-o", "size=1M", "none", directory)
+    cluster.resource_stack.callback(run_program, "umount", "--lazy", directory)
+    cluster.add_gateway(nbd_socket=directory / "nbd.sock")
+    cluster.wait_until_joined()
+    cluster.create_attached_volume("disk", MIB)
+    cluster.write_export("disk", BLOCK)
+    cluster.kill_processes("manager-0")
+    kill_gateway(cluster)
+    with pytest.raises(OSError):
+        (directory / "ballast").write_bytes(bytes(MIB))
+
+    for _ in range(3):
+        start_gateway(cluster, [])
+        run_program(*make_writer_command(cluster))
+        kill_gateway(cluster)
+
+
+def test_inherited_socket_has_its_client_file_in_the_runtime_directory(
+        process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=3)
+    cluster.create_attached_volume("disk", MIB)
+    kill_gateway(cluster)
+    os.unlink(cluster.get_nbd_socket())
+    directory = cluster.directory / "run"
+    directory.mkdir()
+    start_gateway(cluster, ["systemd-socket-activate", "--listen", cluster.get_nbd_socket(),
+                            "--setenv", f"RUNTIME_DIRECTORY={directory}"])
+    cluster.write_export("disk", BLOCK)
+    wait_until((directory / "nbd.sock.clients").exists, "the client file exists")
 
 
 def test_state_file_suffices_if_the_client_file_cannot_be_created(
@@ -170,14 +207,14 @@ def test_state_file_suffices_if_the_client_file_cannot_be_created(
     cluster.write_export("disk", BLOCK)
 
 
-def test_full_file_system_stops_no_client_under_a_leader_of_release_0_2_0(
+def test_unwritable_files_stop_no_client_under_a_leader_of_release_0_2_0(
         process_cluster: ProcessCluster) -> None:
     cluster = process_cluster
     cluster.binaries["manager-0"] = RELEASE_0_2_0_BINARY
     cluster.start_cluster(nodes=3)
     cluster.create_attached_volume("disk", MIB)
     kill_gateway(cluster)
-    start_gateway(cluster, FULL_FILE_SYSTEM_PREFIX)
+    start_gateway(cluster, UNWRITABLE_FILES_PREFIX)
     with cluster.open_export("disk") as handle:
         handle.pwrite(BLOCK, 0)
         restart_manager(cluster, BINARY)

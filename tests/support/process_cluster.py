@@ -16,6 +16,9 @@ from support.fault_device import FaultDevice
 from support.relay import Relay
 from support.tls import can_connect, parse_address
 
+# With a file size limit of zero, every write to a file fails.
+UNWRITABLE_FILES_PREFIX = ["sh", "-c", 'trap "" XFSZ; ulimit -f 0; exec "$@"', "sh"]
+
 
 def make_clock_environment(offset_seconds: int) -> dict[str, str]:
     """Returns variables that shift the wall clock of a process."""
