@@ -22,6 +22,7 @@
 #define DOUBT_OMITS_FIRST_COPY 11
 #define TORN_COPY_IS_DENIED 12
 #define PARTIAL_COPY_NEEDS_HEDGED_POSITION 13
+#define INSTALL_KEEPS_OWN_DOUBT 14
 
 /* What a member's log has at the write's position. */
 #define NO_ENTRY 0
@@ -88,6 +89,11 @@ hidden byte committed_entries_survive, no_stale_read, writes_are_atomic, sole_co
   (entry[member] != NO_ENTRY -> HAS_BIT(named_mask[member], member) : \
    RULE(DAMAGE_PREVENTS_DENIAL, !HAS_BIT(damaged_mask, member) || DENIES_TORN_COPY) && \
    RULE(OLD_DISK_PREVENTS_DENIAL, !HAS_BIT(rolled_back_mask, member)))
+
+#define DENIAL_BIT(member) (DENIES_WRITE(member) -> BIT(member) : 0)
+#define WILL_UNDO(member) \
+  ((named_mask[member] & ~(DENIAL_BIT(0) | DENIAL_BIT(1) | DENIAL_BIT(2) | \
+                           (DENIES_TORN_COPY -> SPARE_BIT : 0))) == 0)
 
 inline reset_volatile_state(floor) {
   vote_floor[_pid] = floor;
@@ -180,6 +186,12 @@ inline probe_voter(voter) {
   }
 }
 
+/* Every floor covers the spare's entry, so its substitute goes by the hedged positions instead. */
+#define UNHEDGED_BIT(member) \
+  (entry[member] == NO_ENTRY && \
+   ((is_unhedged && member == 0) || (!HAS_BIT(suspended_mask, _pid) && !IS_CHECKING(member))) -> \
+   BIT(member) : 0)
+
 /*
  * Any voter may count as silent, but one must have answered. A voter without a suspended entry
  * substitutes the spare's. The spare counts as silent, which is the worst case for an undo.
@@ -192,7 +204,7 @@ inline substitute_entry() {
     named_mask[_pid] =
       (OTHER_VOTERS & ~answer_mask[_pid]) |
       (IS_REMOVED(DOUBT_NAMES_POSSIBLE_HOLDERS) -> 0 :
-       covering_answer_mask[_pid] & ~(is_unhedged && entry[0] == NO_ENTRY -> BIT(0) : 0)) |
+       covering_answer_mask[_pid] & ~(UNHEDGED_BIT(0) | UNHEDGED_BIT(1) | UNHEDGED_BIT(2))) |
       (DENIES_WRITE(_pid) -> BIT(_pid) : 0);
     if
     :: HAS_SPARE && !is_unhedged &&
@@ -232,10 +244,14 @@ inline repair_block() {
 /* add_write_evidence(). */
 inline copy_doubt(source) {
   if
-  :: HAS_BIT(named_mask[source], _pid) && !DENIES_WRITE(_pid) &&
-     (entry[_pid] == NO_ENTRY || !IS_REMOVED(INSTALL_KEEPS_OWN_EVIDENCE)) ->
-     named_mask[_pid] = (named_mask[source] & ~BIT(_pid)) | LOST_COPY_BIT
-  :: else -> named_mask[_pid] = named_mask[source]
+  :: has_doubt[_pid] && has_doubt[source] && !IS_REMOVED(INSTALL_KEEPS_OWN_DOUBT)
+  :: else ->
+     if
+     :: HAS_BIT(named_mask[source], _pid) && !DENIES_WRITE(_pid) &&
+        (entry[_pid] == NO_ENTRY || !IS_REMOVED(INSTALL_KEEPS_OWN_EVIDENCE)) ->
+        named_mask[_pid] = (named_mask[source] & ~BIT(_pid)) | LOST_COPY_BIT
+     :: else -> named_mask[_pid] = named_mask[source]
+     fi
   fi;
   has_doubt[_pid] = has_doubt[source];
   denial_mask[_pid] = 0
@@ -269,6 +285,12 @@ inline check_write() {
     assert(no_stale_read);
     writes_are_atomic = !(has_used_partial_copy && MAY_UNDO);
     assert(writes_are_atomic);
+    /* One voter suffices, since the others repair their versions from it. */
+    sole_copy_is_undone =
+      holder_mask != SPARE_BIT || fault_count > 0 || is_unhedged ||
+      !(has_doubt[0] && has_doubt[1] && has_doubt[2]) ||
+      WILL_UNDO(0) || WILL_UNDO(1) || WILL_UNDO(2);
+    assert(sole_copy_is_undone);
     committed_entries_survive =
       !(HAS_TWO_BITS(holder_mask) && MAY_VOTE_WITHOUT_WRITE(_pid) &&
         MAY_VOTE_WITHOUT_WRITE((_pid + 1) % MEMBER_COUNT));

@@ -108,6 +108,7 @@ RULE_CONFIGURATIONS = {
     "PARTIAL_COPY_NEEDS_HEDGED_POSITION": "damaged_spare_copy",
     "SPARE_IS_A_SECOND_COPY": "damaged_spare_copy",
     "DOUBT_OMITS_FIRST_COPY": "damaged_spare_copy",
+    "INSTALL_KEEPS_OWN_DOUBT": "damaged_spare_copy",
     "TORN_COPY_IS_DENIED": "damaged_spare_copy",
     "REWRITE_COMPARES_BYTES": "resend",
     "CORRUPT_RESEND_IS_REFUSED": "resend",

@@ -37,6 +37,12 @@ WriteEvidence find_committed_write_evidence(const MemberContext& context, LogInd
 }
 
 bool add_write_evidence(const MemberContext& context, LogPosition position, Doubt& doubt) {
+  // Two voters can substitute one write with different doubts, each of which is sufficient.
+  if (const Doubt* own_doubt = context.log.get_head().find_doubt(position.index);
+      own_doubt != nullptr && context.log.contains_position(position)) {
+    doubt = *own_doubt;
+    return true;
+  }
   const auto own_id = std::ranges::find(doubt.silent_voter_ids, context.self.id);
   if (own_id == doubt.silent_voter_ids.end()) {
     return true;

@@ -23,8 +23,9 @@ WriteEvidence find_write_evidence(const MemberContext& context, LogPosition posi
 // The same for a repair, which names only the index, and follows a probe with the term history.
 WriteEvidence find_committed_write_evidence(const MemberContext& context, LogIndex index);
 
-// Call before the member stores `doubt` for the write at `position`. Replaces the member's id in it
-// with kLostCopyMemberId, unless it never stored that write. False if it must not store it yet.
+// Call before the member stores `doubt` for the write at `position`. A member that already has a
+// record of that write keeps it, and so its answer. Any other replaces its id in `doubt` with
+// kLostCopyMemberId, unless it never stored the write. False if it must not store `doubt` yet.
 [[nodiscard]] bool add_write_evidence(const MemberContext& context, LogPosition position,
                                       Doubt& doubt);
 
