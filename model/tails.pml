@@ -5,6 +5,8 @@
  *
  * Parameters: MAX_FAULT_COUNT, and WITH_SPARE. The spare has the write unreadable. Voter 0 has it
  * too, with or without a hedged position, or lacks it, or an older release has torn both copies.
+ * With WITH_INTACT_SUCCESSOR, that release has torn it on the spare and on voter 1, and voter 0 has
+ * it intact behind a torn entry.
  */
 
 #include "quorum.pml"
@@ -23,6 +25,7 @@
 #define TORN_COPY_IS_DENIED 12
 #define PARTIAL_COPY_NEEDS_HEDGED_POSITION 13
 #define INSTALL_KEEPS_OWN_DOUBT 14
+#define OWN_COPY_DELAYS_ANSWER 15
 
 /* What a member's log has at the write's position. */
 #define NO_ENTRY 0
@@ -41,6 +44,11 @@
 #define HAS_SPARE true
 #else
 #define HAS_SPARE false
+#endif
+#ifdef WITH_INTACT_SUCCESSOR
+#define HAS_INTACT_COPY(member) (member == 0)
+#else
+#define HAS_INTACT_COPY(member) false
 #endif
 
 /* Durable state. */
@@ -65,6 +73,8 @@ byte holder_mask;
 byte fault_count;
 byte partial_copy_mask; /* The members whose partial copies can be delivered, at any later time. */
 bool has_used_partial_copy;
+byte corrupt_answer_mask; /* The members that have ever reported their version as corrupt. */
+bool has_used_own_copy;
 
 hidden byte committed_entries_survive, no_stale_read, writes_are_atomic, sole_copy_is_undone;
 
@@ -84,10 +94,14 @@ hidden byte committed_entries_survive, no_stale_read, writes_are_atomic, sole_co
    RULE(PARTIAL_COPY_NEEDS_SECOND_HOLDER, HAS_TWO_BITS(partial_copy_mask)) && \
    RULE(PARTIAL_COPY_NEEDS_HEDGED_POSITION, !is_unhedged))
 
+/* PartialCopies::has_intact_original(). */
+#define MAY_USE_OWN_COPY (HAS_INTACT_COPY(_pid) && (named_mask[_pid] & LOST_COPY_BIT) != 0)
+
 /* find_write_evidence(). */
 #define DENIES_WRITE(member) \
   (entry[member] != NO_ENTRY -> HAS_BIT(named_mask[member], member) : \
-   RULE(DAMAGE_PREVENTS_DENIAL, !HAS_BIT(damaged_mask, member) || DENIES_TORN_COPY) && \
+   RULE(DAMAGE_PREVENTS_DENIAL, \
+        !HAS_BIT(damaged_mask, member) || (DENIES_TORN_COPY && !HAS_INTACT_COPY(member))) && \
    RULE(OLD_DISK_PREVENTS_DENIAL, !HAS_BIT(rolled_back_mask, member)))
 
 #define DENIAL_BIT(member) (DENIES_WRITE(member) -> BIT(member) : 0)
@@ -200,7 +214,7 @@ inline substitute_entry() {
   d_step {
     (HAS_BIT(suspended_mask, _pid) ||
      (HAS_SPARE && entry[_pid] == NO_ENTRY && !HAS_BIT(rolled_back_mask, _pid))) &&
-    vote_floor[_pid] == COVERS_WRITE && answer_mask[_pid] != 0 ->
+    !HAS_INTACT_COPY(_pid) && vote_floor[_pid] == COVERS_WRITE && answer_mask[_pid] != 0 ->
     named_mask[_pid] =
       (OTHER_VOTERS & ~answer_mask[_pid]) |
       (IS_REMOVED(DOUBT_NAMES_POSSIBLE_HOLDERS) -> 0 :
@@ -238,6 +252,17 @@ inline repair_block() {
     entry[_pid] == SUBSTITUTE && MAY_USE_PARTIAL_COPIES ->
     printf("member=%d repairs one block from a partial copy\n", _pid);
     has_used_partial_copy = true
+  }
+}
+
+/* An undo also needs each voter's answer that its version is corrupt. */
+inline use_own_copy_or_answer() {
+  d_step {
+    HAS_INTACT_COPY(0) && entry[_pid] == SUBSTITUTE ->
+    printf("member=%d repairs its version from its own copy, or reports it as corrupt\n", _pid);
+    has_used_own_copy = has_used_own_copy || MAY_USE_OWN_COPY;
+    corrupt_answer_mask =
+      corrupt_answer_mask | (RULE(OWN_COPY_DELAYS_ANSWER, !MAY_USE_OWN_COPY) -> BIT(_pid) : 0)
   }
 }
 
@@ -283,7 +308,9 @@ inline check_write() {
   d_step {
     no_stale_read = !(HAS_TWO_BITS(holder_mask) && MAY_UNDO);
     assert(no_stale_read);
-    writes_are_atomic = !(has_used_partial_copy && MAY_UNDO);
+    writes_are_atomic =
+      !(MAY_UNDO &&
+        (has_used_partial_copy || (has_used_own_copy && corrupt_answer_mask == OLD_VOTERS)));
     assert(writes_are_atomic);
     /* One voter suffices, since the others repair their versions from it. */
     sole_copy_is_undone =
@@ -309,6 +336,7 @@ end:
   :: substitute_entry()
   :: restore_entry()
   :: repair_block()
+  :: use_own_copy_or_answer()
   :: check_write()
   FOR_EACH_MEMBER(probe_voter)
   FOR_EACH_MEMBER(copy_entry)
@@ -323,6 +351,13 @@ init {
     vote_floor[1] = COVERS_WRITE;
     vote_floor[2] = COVERS_WRITE;
     if
+#ifdef WITH_INTACT_SUCCESSOR
+    :: is_torn = true;
+       is_unhedged = true;
+       suspended_mask = BIT(1);
+       damaged_mask = BIT(0) | BIT(1);
+       holder_mask = SPARE_BIT
+#else
     :: partial_copy_mask = SPARE_BIT;
        holder_mask = SPARE_BIT
     :: entry[0] = ORIGINAL;
@@ -337,6 +372,7 @@ init {
        suspended_mask = BIT(0);
        damaged_mask = BIT(0);
        holder_mask = SPARE_BIT
+#endif
     fi
   }
 #else

@@ -29,6 +29,25 @@ TEST_F(OlderReleaseTearTest, IntactSuspendedEntryOfAnOlderReleaseIsNotDenied) {
   }
 }
 
+// Neither write is acknowledged. Member 2 has torn both, and member 1 only the first.
+TEST_F(OlderReleaseTearTest, IntactEntryBehindATearOfALateHolderRepairsItsSubstitute) {
+  isolated_ids = {3};
+  drop_messages<AppendReply>();
+  send_operation(1, make_next_write({0, 1}, 2));
+  ASSERT_FALSE(write_block(1, 1, 3));
+  lose_all_power();
+  ASSERT_EQ(corrupt_test_data(get_member(2).get_disk(), 1, 3), 1);
+  tear_write_under_older_release(1);
+  tear_write_under_older_release(2);
+  restart_members({2, 3});
+  ASSERT_EQ(elect_any_primary({2}), 2);
+  restart_members({1});
+  for (NodeId id = 1; id <= 3; ++id) {
+    EXPECT_TRUE(has_data(id, 0, 1)) << "member_id=" << id;
+    EXPECT_TRUE(has_data(id, 1, 3)) << "member_id=" << id;
+  }
+}
+
 // Member 1's journal proves the acknowledged write durable. Only its successor is torn.
 TEST_F(OlderReleaseTearTest, TornSuccessorDoesNotMakeAConfirmedEntryDeniable) {
   is_dropped = [](NodeId, NodeId destination, const Message& message) {

@@ -121,6 +121,39 @@ class RandomOutageTest : public UnreadableCopiesTest,
     checks_stable_reads_ = true;
     check_stable_reads(run_outages());
   }
+  // Release 0.2.0 tears a third of the blocks of two pipelined writes on `holder_ids`. No device
+  // has a fault, so every block stays readable, and each write is atomic.
+  void check_torn_writes(const std::vector<NodeId>& holder_ids) {
+    ASSERT_TRUE(commit_operation(1, make_next_write(kPipelinedBlocks, 1)));
+    world.run_for(3s);
+    std::map<NodeId, uint64_t> journal_ends;
+    for (const NodeId id : list_member_ids()) {
+      journal_ends[id] = get_member(id).get_store().get_journal_sequence();
+      get_member(id).get_disk().set_hanging(std::ranges::count(holder_ids, id) == 0);
+    }
+    const bool drops_hedge_requests = random() % 3 == 0;
+    is_dropped = [=](NodeId, NodeId destination, const Message& message) {
+      return destination == 1 ||
+             (drops_hedge_requests && std::holds_alternative<HedgeRequest>(message));
+    };
+    send_operation(1, make_next_write({2, 2}, 2));
+    ASSERT_FALSE(wait_for_commit(send_operation(1, make_next_write({4, 2}, 2)), 500ms));
+    lose_all_power();
+    corrupt_random_blocks(holder_ids);
+    for (const NodeId id : list_member_ids()) {
+      convert_to_older_release(get_member(id).get_disk(), journal_ends[id]);
+    }
+    checks_stable_reads_ = true;
+    const std::vector<NodeId> voter_ids = run_outages();
+    check_stable_reads(voter_ids);
+    for (const NodeId id : voter_ids) {
+      for (const BlockNumber block : {2, 4}) {
+        const uint64_t seed = has_data(id, block, 1) ? 1 : 2;
+        EXPECT_TRUE(has_data(id, block, seed) && has_data(id, block + 1, seed))
+            << "member_id=" << id << " block=" << block << trace;
+      }
+    }
+  }
   std::vector<NodeId> draw_holder_ids() {
     std::vector<NodeId> ids = list_member_ids();
     std::ranges::shuffle(ids, random);
@@ -273,6 +306,10 @@ TEST_P(RandomOutageTest, WriteThatAnOlderReleaseHasTornTwiceLosesNoBlock) {
   for (const NodeId id : run_outages()) {
     EXPECT_TRUE(has_data(id, 0, 1)) << trace;
   }
+}
+
+TEST_P(RandomOutageTest, PipelinedWritesThatAnOlderReleaseHasTornLoseNoBlock) {
+  check_torn_writes(draw_holder_ids());
 }
 
 TEST_P(RandomOutageTest, CopiesThatAreCorruptInDifferentBlocksLoseNoBlock) {

@@ -1,7 +1,9 @@
 #include "replication/member/partial_copies.h"
 
 #include <algorithm>
+#include <bit>
 #include <ranges>
+#include <utility>
 
 #include "replication/member/doubt_evidence.h"
 
@@ -15,6 +17,10 @@ constexpr size_t kMaxWriteCount = 1024;
 bool is_original_write(const Mutation* write) {
   return write != nullptr && write->kind == Mutation::Kind::kWrite &&
          write->uncorrectable_mask == 0;
+}
+
+bool has_lost_copy(const Doubt& doubt) {
+  return std::ranges::count(doubt.silent_voter_ids, kLostCopyMemberId) > 0;
 }
 
 }  // namespace
@@ -167,10 +173,26 @@ Buffer PartialCopies::find_original_block(const BlockVersion& version) const {
   Buffer block = find_block(position, version.blocks.first);
   // A member can hold a substitute without a record of its doubt, but not with this checksum.
   const Doubt* doubt = state.head.find_doubt(version.index);
-  const bool has_applied_original =
-      compute_checksum(block.get_bytes()) == version.checksum &&
-      (doubt == nullptr || std::ranges::count(doubt->silent_voter_ids, kLostCopyMemberId) > 0);
-  return has_applied_original || may_be_acknowledged(position) ? block : Buffer{};
+  const bool has_applied_original = compute_checksum(block.get_bytes()) == version.checksum &&
+                                    (doubt == nullptr || has_lost_copy(*doubt));
+  return has_applied_original || has_intact_original(version.index) || may_be_acknowledged(position)
+             ? block
+             : Buffer{};
+}
+
+bool PartialCopies::has_intact_original(LogIndex index) const {
+  const std::vector<DoubtfulWrite>& writes = stored_.get_applied_state().head.doubtful_writes;
+  return std::ranges::any_of(writes, [&](const DoubtfulWrite& write) {
+    const auto copies = write.position.index == index && has_lost_copy(write.doubt)
+                            ? copies_.find(write.position)
+                            : copies_.end();
+    if (copies == copies_.end()) {
+      return false;
+    }
+    const auto copy = copies->second.find(stored_.get_member_id());
+    return copy != copies->second.end() &&
+           std::cmp_equal(std::popcount(copy->second.intact_mask), copy->second.write.blocks.count);
+  });
 }
 
 }  // namespace steadydisk

@@ -4,6 +4,7 @@
 #include <cstring>
 #include <limits>
 
+#include "base/rare_path.h"
 #include "replication/member/doubt_evidence.h"
 #include "replication/transfer/base_copier.h"
 
@@ -125,6 +126,12 @@ void VersionSource::fill_reply(VersionData versions, const std::optional<OriginF
     versions.batch = make_base_batch(versions.batch, *index);
     std::erase_if(versions.corrupt_versions,
                   [&](const BlockVersion& version) { return !is_in_snapshot(version, *index); });
+  }
+  if (std::ranges::any_of(versions.corrupt_versions, [&](const BlockVersion& version) {
+        return context_.partial_copies.has_intact_original(version.index);
+      })) {
+    count_rare_path<"replication.fetch_awaits_own_copy">();
+    return;  // The source counts as busy.
   }
   reply.batch = std::move(versions.batch);
   reply.are_all_lost = context_.unrepaired.are_all_lost(versions.corrupt_versions);
