@@ -16,7 +16,4 @@ without (`STEADYDISK_OUTAGE_SEED_COUNT`). `tails.pml` now has the spare's entry,
 
 **Cost.** None.
 
-**Limit.** By reading: two voters can each store a substitute, with different doubts. If the third voter receives the doubt that does not
-name it, and an install then replaces that everywhere with the one that does, it can no longer deny the write. The result is `EIO`,
-never older data, and no random run has reached it. A voter could add itself to each doubt that it stores. But installs would spread that name, and
-the loss of that voter would then prevent the undo.
+A later fix covers [two substitutes with different doubts](bug-different-doubts.md).

@@ -37,6 +37,34 @@ later corruption. A tear takes only the power loss, and a wrong undo takes two c
 
 **Cost.** None.
 
-**What remains.** The undecidable case, which is a known issue. Some tears still give `EIO` if a holder returns late: those of a store that has
-restarted twice and also has a corrupt entry, and an entry that is torn on one member and intact behind another tear on the other. So do two tears
-that a recovery of 0.2.0 has already found, if the upgrade comes before they are resolved.
+A later fix covers [an intact entry behind a tear](bug-intact-entry-behind-tear.md).
+
+## No fix exists for two corruptions
+
+Take two executions in which voters A and B receive write `w` under 0.2.0, which submits a record and its data together. Let `x` be any block other than `w`'s data.
+
+| | Execution 1 | Execution 2 |
+| --- | --- | --- |
+| Before | The free slots that `w` gets hold `x`, from a release that the checkpoint log no longer has. | The same |
+| Then | Both records become durable, and neither slot. `w` is not acknowledged. | Records and slots become durable. `w` is acknowledged, and no disk records that. |
+| Then | All hosts lose power. | The same |
+| Then | Nothing | Both devices change those slots to `x`. |
+| Then | The hosts start this release, and the guest reads the block. | The same |
+
+Every disk has the same bytes in both, so any later release behaves alike in both. Execution 1 has no device fault, so the saved block must be served, and only the previous data
+exists. In execution 2 that is older data. `EIO` in both would lose saved data to a plain power loss, in order to report a loss that takes two faults. The order in which the hosts return changes nothing,
+and neither does a restart under 0.2.0 in between. If only A runs 0.2.0, B's slot is corrupted in both executions, so execution 1 has one fault, which the saved block must survive too.
+
+`OlderReleaseTearTest` has execution 2 as an expected failure.
+
+## A tear beside a device fault
+
+Two cases give `EIO` on the saved blocks of an unacknowledged write, if one holder returns late. Each is an expected failure in `TearBesideCorruptionTest`.
+
+| Case | The other execution, with the same bytes on every disk |
+| --- | --- |
+| One copy is torn, and the late holder's is provably corrupt. | The write was acknowledged, and both copies were corrupted. |
+| Both copies are torn. The late holder's store has another entry that is provably corrupt, and restarts twice. | Both entries of that store were provably durable, and were corrupted, as was the other copy. The first recovery has erased the difference. |
+
+Any rule that serves the previous data in the first column returns older data in the second, where the answer is now `EIO`. A device in each case is known to corrupt data, so
+the `EIO` stays. Storing each entry's verdict needs a new format version, and the second case would then be as undecidable as the two executions above.

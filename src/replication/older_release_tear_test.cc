@@ -111,5 +111,49 @@ TEST_F(OlderReleaseTearTest, TwoCorruptCopiesInItsLastRecordsYieldNoOlderData) {
   run_expected_failure([&] { EXPECT_FALSE(has_data(3, 0, 1)); });
 }
 
+// Members 1 and 2 have stored an unacknowledged write of seed 2, and member 1 returns late.
+class TearBesideCorruptionTest : public UnreadableCopiesTest {
+ protected:
+  void store_write_and_lose_power() {
+    isolated_ids = {3};
+    drop_messages<AppendReply>();
+    ASSERT_FALSE(write_block(1, 0, 2));
+    lose_all_power();
+  }
+  void expect_saved_block_after_late_return() {
+    restart_members({2, 3});
+    ASSERT_EQ(elect_any_primary({2}), 2);
+    restart_members({1});
+    ASSERT_FALSE(has_data(2, 0, 2));
+    run_expected_failure([&] { EXPECT_TRUE(has_data(2, 0, 1)); });
+  }
+};
+
+TEST_F(TearBesideCorruptionTest, CorruptCopyOfALateHolderLosesNoSavedBlock) {
+  ASSERT_NO_FATAL_FAILURE(store_write_and_lose_power());
+  corrupt_write(1, 2);
+  tear_write_under_older_release(2);
+  expect_saved_block_after_late_return();
+}
+
+// Member 1's journal proves another group's corrupt entry durable.
+TEST_F(TearBesideCorruptionTest, SecondRestartOfAStoreWithACorruptEntryLosesNoSavedBlock) {
+  BlockStore& store = get_member(1).get_store();
+  StoredReplica& other = *store.create_replica(2, 99, {}).value();
+  ASSERT_TRUE(other.append_entry({{1, 1}, make_write({9, 1}, 9)}));
+  world.run_for(5ms);
+  const uint64_t journal_end = store.get_journal_sequence();
+  ASSERT_NO_FATAL_FAILURE(store_write_and_lose_power());
+  ASSERT_EQ(corrupt_test_data(get_member(1).get_disk(), 9, 9), 1);
+  corrupt_write(1, 2);
+  convert_to_older_release(get_member(1).get_disk(), journal_end);
+  tear_write_under_older_release(2);
+  restart_members({1}, 1s);
+  ASSERT_TRUE(get_member(1).get_store().may_be_torn(
+      1, get_member(1).get_stored().get_log_tail().back().position.index));
+  get_member(1).lose_power();
+  expect_saved_block_after_late_return();
+}
+
 }  // namespace
 }  // namespace steadydisk

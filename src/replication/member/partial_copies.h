@@ -32,8 +32,8 @@ class PartialCopies {
   Buffer find_original_block(const BlockVersion& version) const;
   // True if the member's own copy of the applied, doubtful write at `index` is whole, and its doubt
   // is never undone. An install has then replaced an entry that was suspended only because of its
-  // predecessor. The member repairs its versions from that copy, and must not report them as corrupt
-  // meanwhile, since a voter with another doubt could then undo the write.
+  // predecessor. The member repairs its versions from that copy, and must not report them as
+  // corrupt meanwhile, since a voter with another doubt could then undo the write.
   bool has_intact_original(LogIndex index) const;
 
  private:
