@@ -38,4 +38,24 @@ without the second holder, and one without the hedged position.
 answers to probes.
 
 **What remains.** A holder is silent for 15 s, so the other stores a substitute. If that one and the third voter restart before the first returns, its intact
-blocks are gone, and those that the first has corrupt give `EIO`. Keeping them on the device needs a new record, and so format version 3.
+blocks are gone, and those that the first has corrupt give `EIO`.
+
+## An attempt to keep the copies on the device
+
+The substitute's slots must hold the previous contents, so the intact blocks need a record of their own. A prototype of 170 lines appended each member's copies, its own and the
+received ones, to the node's metadata record, up to 256 KiB for a store. It changed no rule. The expected failure in `PartialCopiesTest` passed, and so did 2,000 runs of
+`RandomOutageTest` with different corrupt blocks in which members also stop.
+
+It is not in the product:
+
+- The suffix changes a stored record, so a store that has one needs format version 3, which 0.2.0 refuses.
+- A member cannot know whether the late holder's copy is corrupt too. So one corrupt block and one silent host put the suffix on both survivors, where it
+  stayed for the ten minutes of the test, and would stay until that host returned. One ordinary fault would thus prevent a rollback, to save blocks from two corruptions and a second restart.
+- Writes beyond the bound would still be lost.
+
+| Option that was not built | Why not |
+| --- | --- |
+| Use the late holder's copy alone for the blocks that it has intact | A voter with a [different doubt](bug-different-doubts.md) could undo the other blocks, which tears the write. |
+| One survivor keeps the intact blocks in its substitute, and the other the previous contents | The saved data then has one copy. |
+
+The next version of the cluster's format should give these copies a record.

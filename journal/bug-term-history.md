@@ -66,7 +66,22 @@ They take term 0 for a mismatch, which is safe but not live. If its commit posit
 refuses the primary's state until the terms before the run are dropped too. It also refuses a watermark there. A run exists only while a
 member has been silent for over 48 takeovers, or has had a gap for over 32.
 
-A history that an earlier release has already cut cannot be restored: nothing else records whether the entry committed.
+## No fix exists for a history that is already cut
+
+Take two executions under 0.2.0. In both, H leads term `t`, stores a write at index `i`, and stops.
+
+| | Execution 1 | Execution 2 |
+| --- | --- | --- |
+| Index `i` | P has stored H's write too, so it is committed. | Only H has it. P takes over, and commits another entry there with G. |
+| G gets a gap at `i` | It lags, and installs P's state. | Its disk is rolled back. It installs P's state while H briefly answers. |
+| Then | Over 32 takeovers between P and G cut the history, and P's disk is destroyed. | The same |
+
+H has the same tail in both, and G the same gap and the same 32 terms. A finished restart check leaves no record of the rollback. A later fence and later
+terms erase every other difference. So a release that closes G's gap with H's entry in execution 1 also does so in execution 2. There it returns a write that the
+group had dropped, and silently loses what was committed in its place. The gap must stay open in both, and `volume salvage` lists the affected blocks.
+
+An attempt confirmed it. With an entry of an unknown term counted as committed, the expected failure in `TermHistoryTest` passed, and its test of execution 2
+read the dropped write from both members.
 
 ## Tests
 

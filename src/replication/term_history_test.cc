@@ -43,6 +43,16 @@ class TermHistoryTest : public GroupFixture {
     alternate_primary_with(4);
   }
 
+  // Release 0.2.0 retains only the latest terms.
+  void cut_history_under_older_release() {
+    for (const NodeId id : {1, 3}) {
+      StoredReplica& stored = get_member(id).get_stored();
+      while (count_term_starts(id) > GroupState::kMaxTermStarts) {
+        stored.drop_term(stored.get_applied_state().term_starts.front().index);
+      }
+    }
+  }
+
   void expect_write_without_member_1(std::initializer_list<NodeId> survivor_ids) {
     get_member(1).lose_power();
     deliver_all_messages();
@@ -66,16 +76,51 @@ TEST_F(TermHistoryTest, ReturningHolderSuppliesItsLastWrite) {
 TEST_F(TermHistoryTest, ReturningHolderSuppliesItsLastWriteAfterAnOlderReleaseHasCutTheHistory) {
   stop_member_2_with_last_write(3);
   alternate_primary_with(3);
-  // Release 0.2.0 retains only the latest terms.
-  for (const NodeId id : {1, 3}) {
-    StoredReplica& stored = get_member(id).get_stored();
-    while (count_term_starts(id) > GroupState::kMaxTermStarts) {
-      stored.drop_term(stored.get_applied_state().term_starts.front().index);
-    }
-  }
+  cut_history_under_older_release();
   isolated_ids = {1};
   get_member(2).restart();
   run_expected_failure([&] { expect_write_without_member_1({3, 2}); });
+}
+
+// Members 2 and 3 end as in the previous test, but the group has not committed member 2's writes.
+TEST_F(TermHistoryTest,
+       ReturningHolderSuppliesNoUncommittedWriteAfterAnOlderReleaseHasCutTheHistory) {
+  ASSERT_TRUE(write_block(1, 0, 1));
+  ASSERT_TRUE(elect_primary(2));
+  world.run_for(1s);
+  const SimulatedDisk::Image old_image = get_member(3).get_disk().get_image();
+  isolated_ids = {2};
+  ASSERT_FALSE(write_block(2, 1, 2));
+  ASSERT_FALSE(write_block(2, 0, 2));
+  get_member(2).lose_power();
+  ASSERT_TRUE(elect_primary(1));
+  const LogIndex contested_index = watermark.index;
+
+  // Member 3 is rolled back, and skips the two barriers that it has acknowledged in their place.
+  get_member(3).lose_power();
+  get_member(3).get_disk().restore_image(old_image);
+  isolated_ids.clear();
+  is_dropped = [](NodeId, NodeId destination, const Message& message) {
+    return std::holds_alternative<FetchRequest>(message) ||
+           (destination == 2 && !std::holds_alternative<ProbeRequest>(message));
+  };
+  get_member(2).restart();
+  get_member(3).restart();
+  world.run_for(5s);
+  get_member(2).lose_power();
+  ASSERT_TRUE(elect_primary(1));
+  ASSERT_TRUE(get_gaps(3).contains(contested_index));
+
+  alternate_primary_with(3);
+  cut_history_under_older_release();
+  get_member(1).lose_power();
+  deliver_all_messages();
+  get_member(2).restart();
+  world.run_for(1s);
+  ASSERT_TRUE(elect_primary(3));
+  world.run_for(20s);
+  EXPECT_FALSE(has_data(2, 0, 2));
+  EXPECT_FALSE(has_data(3, 0, 2));
 }
 
 TEST_F(TermHistoryTest, InstallKeepsLastWriteWhileIncompleteMemberIsSilent) {
