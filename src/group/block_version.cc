@@ -32,7 +32,9 @@ void VersionBatch::append_placeholders(std::span<const BlockVersion> corrupt_ver
     STEADYDISK_CHECK(!version.is_tombstone && version.blocks.count == 1,
                      "is_tombstone={} block_count={}", version.is_tombstone, version.blocks.count);
     const auto bytes = extended.get_bytes().subspan(offset, kBlockSize);
-    if (compute_checksum(bytes) == version.checksum) {
+    // With the complement, the zeros would pass for the previous contents of a doubtful write.
+    if (const Checksum checksum = compute_checksum(bytes);
+        checksum == version.checksum || checksum == ~version.checksum) {
       bytes.front() = std::byte{1};
     }
     versions.push_back(version);

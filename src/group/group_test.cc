@@ -1,7 +1,9 @@
 #include <gtest/gtest.h>
 
+#include <array>
 #include <set>
 
+#include "group/block_version.h"
 #include "group/group_state.h"
 #include "group/layout.h"
 
@@ -14,6 +16,17 @@ TEST(BaseCopyEndTest, CountsOnlyInItsOwnGeneration) {
   EXPECT_EQ(state.head.base_state, BaseState::kCopying);
   state.apply_entry({{1, 3}, BaseCopyEnd{.generation = 2}});
   EXPECT_EQ(state.head.base_state, BaseState::kCopied);
+}
+
+// The complement is the checksum of a substitute's version, whose data an undo would restore.
+TEST(PlaceholderTest, MatchesNeitherTheChecksumNorItsComplement) {
+  const Checksum zero_checksum = compute_checksum(Buffer::allocate_zeroed(kBlockSize).get_bytes());
+  for (const Checksum checksum : {zero_checksum, ~zero_checksum}) {
+    VersionBatch batch;
+    batch.append_placeholders(std::array{BlockVersion{{0, 1}, 2, false, checksum}});
+    EXPECT_NE(compute_checksum(batch.data.get_bytes()), checksum);
+    EXPECT_NE(compute_checksum(batch.data.get_bytes()), ~checksum);
+  }
 }
 
 TEST(LayoutTest, GroupSizesIncludeAPartialExtent) {
