@@ -37,7 +37,7 @@ later corruption. A tear takes only the power loss, and a wrong undo takes two c
 
 **Cost.** None.
 
-A later fix covers [an intact entry behind a tear](bug-intact-entry-behind-tear.md).
+Later fixes cover [an intact entry behind a tear](bug-intact-entry-behind-tear.md) and [tears that 0.2.0 has already recovered](bug-recovered-tear.md).
 
 ## No fix exists for two corruptions
 

@@ -102,10 +102,31 @@ TEST_F(OlderReleaseTearTest, TornEntryOfAnotherGroupDoesNotDenyAWriteOfThisRelea
   }
 }
 
+TEST_F(OlderReleaseTearTest, IntactCopyOfALateHolderReplacesAnEntryThatItHasRecovered) {
+  commit_write_and_lose_power();
+  tear_and_recover_write_under_older_release(2);
+  restart_members({2, 3});
+  ASSERT_EQ(elect_any_primary({2, 3}), 2);
+  EXPECT_EQ(get_reason(read_block(2, 0)), Reason::kIncomplete);
+  restart_members({1});
+  for (NodeId id = 1; id <= 3; ++id) {
+    EXPECT_TRUE(has_data(id, 0, 2)) << "member_id=" << id;
+  }
+}
+
 TEST_F(OlderReleaseTearTest, TwoCorruptCopiesInItsLastRecordsYieldNoOlderData) {
   commit_write_and_lose_power();
   tear_write_under_older_release(1);
   tear_write_under_older_release(2);
+  restart_members({1, 2, 3});
+  ASSERT_NE(elect_any_primary(), 0);
+  run_expected_failure([&] { EXPECT_FALSE(has_data(3, 0, 1)); });
+}
+
+TEST_F(OlderReleaseTearTest, TwoCorruptCopiesThatItHasRecoveredYieldNoOlderData) {
+  commit_write_and_lose_power();
+  tear_and_recover_write_under_older_release(1);
+  tear_and_recover_write_under_older_release(2);
   restart_members({1, 2, 3});
   ASSERT_NE(elect_any_primary(), 0);
   run_expected_failure([&] { EXPECT_FALSE(has_data(3, 0, 1)); });

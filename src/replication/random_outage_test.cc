@@ -308,6 +308,19 @@ TEST_P(RandomOutageTest, WriteThatAnOlderReleaseHasTornTwiceLosesNoBlock) {
   }
 }
 
+TEST_P(RandomOutageTest, WriteThatAnOlderReleaseHasTornTwiceAndRecoveredLosesNoBlock) {
+  const NodeId second_holder_id = get_spare().id != 0 ? 5 : 2;
+  is_dropped = [&](NodeId source, NodeId, const Message&) { return source == second_holder_id; };
+  ASSERT_FALSE(write_and_lose_power({1, second_holder_id}));
+  for (const NodeId id : {NodeId{1}, second_holder_id}) {
+    random() % 4 != 0 ? tear_and_recover_write_under_older_release(id)
+                      : tear_write_under_older_release(id);
+  }
+  for (const NodeId id : run_outages()) {
+    EXPECT_TRUE(has_data(id, 0, 1)) << trace;
+  }
+}
+
 TEST_P(RandomOutageTest, PipelinedWritesThatAnOlderReleaseHasTornLoseNoBlock) {
   check_torn_writes(draw_holder_ids());
 }

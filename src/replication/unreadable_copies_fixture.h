@@ -63,6 +63,15 @@ class UnreadableCopiesTest : public GroupFixture {
     corrupt_write(id, 2);
     convert_to_older_release(get_member(id).get_disk(), old_journal_ends_.at(id));
   }
+  // The same, and that release has since restarted the member, which reached no other.
+  void tear_and_recover_write_under_older_release(NodeId id) {
+    corrupt_write(id, 2);
+    isolated_ids = {id};
+    restart_members({id}, 1s);
+    get_member(id).lose_power();
+    isolated_ids.clear();
+    convert_to_older_release(get_member(id).get_disk());
+  }
   void restart_members(const std::vector<NodeId>& ids, Duration duration = 20s) {
     for (const NodeId id : ids) {
       get_member(id).restart();

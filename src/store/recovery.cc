@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <map>
 #include <ranges>
 
 #include "base/check.h"
@@ -88,8 +89,19 @@ class Recovery {
                                  core_->checkpointer.emplace(core_->device, core_->scheduler,
                                                              *core_->checkpoint_space, core_->state,
                                                              superblock_, std::move(replay_starts));
+                                 record_spare_positions();
                                  replay_journal();
                                });
+  }
+
+  // A spare of 0.2.0 forgets its damaged position, so an earlier recovery may have found any of its
+  // checkpointed entries torn.
+  void record_spare_positions() {
+    for (const auto& [member_id, replica] : core_->state.get_replicas()) {
+      if (replica.get_metadata().is_spare && !replica.get_tail().empty()) {
+        checkpointed_spare_positions_[member_id] = replica.get_tail().back().position;
+      }
+    }
   }
 
   void replay_journal() {
@@ -198,12 +210,15 @@ class Recovery {
   }
 
   bool is_possibly_torn(const ReplicaState& replica, LogPosition position) const {
-    if ((superblock_.generation & kParallelWriteGenerationBit) != 0) {
-      return torn_write_detector_->may_be_torn(replica.get_member_id(), position);
+    const auto spare = checkpointed_spare_positions_.find(replica.get_member_id());
+    if ((superblock_.generation & kParallelWriteGenerationBit) != 0 &&
+        (torn_write_detector_->may_be_torn(replica.get_member_id(), position) ||
+         (spare != checkpointed_spare_positions_.end() && position <= spare->second))) {
+      return true;
     }
     // The checkpoint of the last recovery has erased the evidence for the entries that it found.
     const std::optional<RestartRecord>& restart = replica.get_metadata().restart;
-    return (superblock_.generation & kTornEntriesGenerationBit) != 0 && restart &&
+    return (superblock_.generation & kTornGenerationBits) != 0 && restart &&
            restart->damaged_position != kUnknownPosition && position <= restart->damaged_position;
   }
 
@@ -329,6 +344,7 @@ class Recovery {
     torn_write_detector_->record_released_slot(slot, checksum);
   };
   std::optional<CheckpointReplay> checkpoint_replay_;
+  std::map<MemberId, LogPosition> checkpointed_spare_positions_;  // Of each spare's last entry.
 
   std::optional<JournalLoader> journal_loader_;
   std::optional<JournalReader> journal_reader_;

@@ -72,6 +72,17 @@ TEST_F(TornWriteTest, UnprovenTearIsReportedUntilItsEntryIsRemoved) {
   EXPECT_FALSE(store->may_be_torn(/*member_id=*/1, /*index=*/1));
 }
 
+TEST_F(TornWriteTest, CheckpointedEntryMayBeTornOnlyIfAnEarlierRecoveryFoundItUnreadable) {
+  append_write(1);
+  sync_store();
+  ASSERT_TRUE(restart_store());
+  overwrite_sector(find_slot(0, 1), 3);
+  expect_recovery(1, /*is_damaged=*/true);
+  EXPECT_FALSE(store->may_be_torn(/*member_id=*/1, /*index=*/1));
+  expect_recovery(1, /*is_damaged=*/true);
+  EXPECT_TRUE(store->may_be_torn(/*member_id=*/1, /*index=*/1));
+}
+
 TEST_F(TornWriteTest, ZerosAreDamageEvenIfTheSlotHeldZeros) {
   Mutation zeros = make_write({0, kWriteBlocks}, 1);
   zeros.data = Buffer::allocate_zeroed(zeros.data.size());
