@@ -179,8 +179,10 @@ void GatewayRegistry::save_all_clients() {
     const ConnectionId id = gateway.presence.connection_id;
     if (id != 0 && !gateway.is_removed &&
         std::exchange(sessions_.at(id).is_client_waiting, false)) {
+      proto::GatewayRecord record;
+      fill_stored_clients(gateway, record);  // A truncated copy has the lowest sequence.
       proto::FromManager message;
-      message.set_saved_client_sequence(gateway.clients.sequence());
+      message.set_saved_client_sequence(record.clients().sequence());
       context_.send_when_durable(id, std::move(message));
     }
   }

@@ -499,6 +499,25 @@ TEST_F(FormerClientTest, NewClientWaitsUntilTheStateFileOrTheCatalogHasIt) {
   EXPECT_THAT(get_failure(kAttachRequest), HasSubstr("--forget-clients"));
 }
 
+TEST_F(FormerClientTest, ManagerConfirmsNoCopyThatTheCatalogTruncates) {
+  state_file.get_options().save_error_probability = 1;
+  std::vector<std::unique_ptr<Volume>> handles;
+  for (size_t index = 0; index < 300; ++index) {
+    handles.push_back(open_export("v"));
+    ASSERT_TRUE(handles.back()->register_client({.host = fmt::format("{:1000}", index)}));
+  }
+  bool is_saved = false;
+  std::function<void()> poll_client = [&] {
+    is_saved = handles.back()->poll_client_saved(poll_client);
+  };
+  poll_client();
+  world.run_for(2s);
+  EXPECT_FALSE(is_saved);
+  state_file.get_options().save_error_probability = 0;
+  world.run_for(2s);
+  EXPECT_TRUE(is_saved);
+}
+
 TEST_F(FormerClientTest, ClientThatWasNeverAnsweredLeavesNoRecord) {
   volume = connect_client(kUnidentified);
   EXPECT_FALSE(volume->poll_client_saved([] {}));
