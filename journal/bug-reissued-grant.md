@@ -22,14 +22,14 @@ A leader notes the grant that it inherits. Once two voters of each group have re
 
 Evidence now only tells `gateway fence`, a forced detach and a forced abort which volumes to fence. It has the grant and a hash of the gateway's name, in the bits of `import_version` below a
 counter, which every release stores and merges. The record has it before the groups, so a backup from any instant has it or is merged. A gateway that has not registered since an
-older release led may hold any grant, so its fence covers every volume. A forced abort of a lost migration is refused once the attachment has had a handover, because it may concern that one.
+older release led may hold any grant, so its fence covers every volume. A tester showed that waiting for all of those failed the command for any unavailable volume, so that wait ends after 3 s without progress. A forced abort of a lost migration is refused once the attachment has had a handover, because it may concern that one.
 
 **Rejected.** A floor from the wall clock: safety would depend on it. A leader generation that nodes acknowledge: it needs a new stored record, and
 a majority of all nodes for any attach. Renewing every volume in each `gateway fence` after a failover: the fence of a dead hypervisor must be quick. Renewing in the merge: it would end a live migration
 whose destination is merely slow.
 
-**What remains.** `gateway fence` misses a lost grant of release 0.2.0 if the managers were rolled back after the backup, and returns before it is fenced if the volume's own gateway is down too.
-It cannot see evidence in groups that have no quorum at the time. The volume's next change of writer fences the grant in each case. The bound assumes fewer than 500 renewals in a row of which none commits.
+**What remains.** `gateway fence` misses a lost grant of release 0.2.0 if the managers were rolled back after the backup, and returns before it is fenced if the volume's own gateway cannot renew.
+It cannot see evidence in groups that have no quorum at the time, and waiting for every such volume would block the failover of all others. The volume's next change of writer fences the grant in each case. The bound assumes fewer than 500 renewals in a row of which none commits.
 
 **Tests.** `RestoreGrantTest`, `RestoreStandbyTest`, `RestoreMigrationTest`, and `tests/faults/test_lost_grants.py` with a manager of 0.2.0.
 

@@ -155,6 +155,7 @@ struct GatewayState {
   bool is_removed = false;             // It has no record, and is listed again once it registers.
   uint64_t unknown_volume_digest = 0;  // See GatewayRecord.
   uint64_t order_epoch = 0;            // Likewise.
+  uint64_t fence_id = 0;               // Likewise.
 
   bool is_up() const { return presence.connection_id != 0 && !is_down; }
   // The revision that will include every change so far, also after a reconnection.

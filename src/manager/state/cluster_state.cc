@@ -171,6 +171,7 @@ void ClusterState::save_gateway(const GatewayState& gateway) {
   proto::GatewayRecord record = make_gateway_record(gateway.name);
   record.set_unknown_volume_digest(gateway.unknown_volume_digest);
   record.set_order_epoch(gateway.order_epoch);
+  record.set_fence_id(gateway.fence_id);
   fill_stored_clients(gateway, record);
   writer_.put_record(record);
 }

@@ -14,6 +14,9 @@ namespace {
 
 using Request = proto::MigrateVolumes;
 
+// For the fences that a gateway's fence starts without evidence, since the last one has ended.
+constexpr Duration kPrecautionTimeout = 3s;
+
 // After a handover, the request may concern that migration, whose destination is never fenced.
 bool can_abort_lost_migration(const VolumeState& volume) {
   return may_have_lost_standby(volume) &&
@@ -69,6 +72,20 @@ Result<> check_migration(ClusterState& state, VolumeState& volume, const Request
     }
   }
   return {};
+}
+
+// Advances all volumes together. Returns the first failure, or success once all have succeeded.
+AdminTask::Outcome poll_volumes(const std::vector<VolumeState*>& volumes,
+                                absl::FunctionRef<AdminTask::Outcome(VolumeState&)> poll_volume) {
+  AdminTask::Outcome result = Result<>{};
+  for (VolumeState* volume : volumes) {
+    if (AdminTask::Outcome outcome = poll_volume(*volume); !outcome) {
+      result.reset();
+    } else if (!*outcome) {
+      return outcome;
+    }
+  }
+  return result;
 }
 
 // Whether the destination of one migration agrees to its abort.
@@ -265,26 +282,31 @@ class MigrationTask final : public AdminTask {
             return entry.first != volume.record.gateway() &&
                    may_hold_any_grant(state_, entry.second);
           });
-      for (VolumeState* peer : peers) {
-        if (may_have_lost_standby(*peer) ||
-            (has_suspect_gateway && state_.find_gateway(peer->record.gateway())->is_up())) {
-          if (Outcome fenced = wait_for_lost_grant_fence(*peer, is_expired); !fenced || !*fenced) {
-            return fenced;
-          }
-        }
+      const GatewayState& source = *state_.find_gateway(volume.record.gateway());
+      const bool can_renew = source.is_up() && source.heartbeat.alarms().empty();
+      if (Outcome fenced = poll_volumes(peers,
+                                        [&](VolumeState& peer) -> Outcome {
+                                          return may_have_lost_standby(peer) ||
+                                                         (has_suspect_gateway && can_renew)
+                                                     ? wait_for_lost_grant_fence(peer, is_expired)
+                                                     : Result<>{};
+                                        });
+          !fenced || !*fenced) {
+        return fenced;
       }
       if (Outcome fenced = wait_for_fences(volume, is_expired); !fenced || !*fenced) {
         return fenced;
       }
-      for (VolumeState* peer : peers) {
-        if (Outcome confirmed = wait_for_confirmation(*peer, is_expired);
-            !confirmed || !*confirmed) {
-          return confirmed;
-        }
-        if (Outcome recorded = wait_for_grant_evidence(*peer, standby.name, is_expired);
-            !recorded || !*recorded) {
-          return recorded;
-        }
+      if (Outcome recorded =
+              poll_volumes(peers,
+                           [&](VolumeState& peer) {
+                             const Outcome confirmed = wait_for_confirmation(peer, is_expired);
+                             return confirmed && *confirmed
+                                        ? wait_for_grant_evidence(peer, standby.name, is_expired)
+                                        : confirmed;
+                           });
+          !recorded || !*recorded) {
+        return recorded;
       }
       start_migration(state_, volume, standby.name);
     }
@@ -385,31 +407,37 @@ class FenceGatewayTask final : public AdminTask {
         }
       }
       awaited_volume_ids_ = volume_ids_;
-    }
-    if (!are_lost_grants_fenced_) {
       // A registration with a lost grant would have caused a merge.
       if (gateway_.presence.session_id == 0) {
-        if (!is_expired && may_hold_any_grant(state_, gateway_) && has_unreported_gateway()) {
-          return std::nullopt;
-        }
         for (const auto& [name, volume] : state_.get_volumes()) {
-          fence_lost_grant(*volume);
+          if (!may_have_lost_grant(*volume) || !volume->record.is_ready() ||
+              is_grant_in_use(*volume) || is_former_gateway(*volume)) {
+            continue;
+          }
+          if (has_lost_grant_evidence(*volume, gateway_.name)) {
+            fence_lost_grant(*volume);
+          } else if (may_hold_any_grant(state_, gateway_)) {
+            fence_as_precaution(*volume);
+          }
         }
+        precaution_deadline_ = context_.get_time() + kPrecautionTimeout;
       }
-      are_lost_grants_fenced_ = true;
-      if (is_removal_ && gateway_.volume_ids.empty() && !gateway_.is_up()) {
+      if (is_removal_) {
         state_.remove_gateway(gateway_);
-      } else if (is_removal_) {
-        return make_error(ErrorCode::kFailedPrecondition,
-                          "gateway '{}' has started; stop it before removing it", gateway_.name);
       }
     }
     for (const VolumeId id : awaited_volume_ids_) {
-      const VolumeState* volume = state_.find_volume(id);
-      if (volume != nullptr &&
-          (volume->record.is_fence_pending() || volume->record.is_renewal_pending())) {
-        return wait_or_fail(is_expired, [&] { return describe_pending_fence(state_, *volume); });
+      if (is_fencing(id)) {
+        return wait_or_fail(is_expired,
+                            [&] { return describe_pending_fence(state_, state_.get_volume(id)); });
       }
+    }
+    if (std::erase_if(precaution_volume_ids_, [&](VolumeId id) { return !is_fencing(id); }) > 0) {
+      precaution_deadline_ = context_.get_time() + kPrecautionTimeout;
+    }
+    if (!precaution_volume_ids_.empty() && !is_expired &&
+        context_.get_time() < precaution_deadline_) {
+      return std::nullopt;
     }
     return Result<>{};
   }
@@ -426,23 +454,14 @@ class FenceGatewayTask final : public AdminTask {
   bool is_former_gateway(const VolumeState& volume) const {
     return std::ranges::count(volume.record.former_gateways(), gateway_.name) > 0;
   }
-  // A new leader does not know at once which gateways can renew.
-  bool has_unreported_gateway() const {
-    return std::ranges::any_of(state_.get_gateways(), [&](const auto& entry) {
-      const GatewayState& other = entry.second;
-      return &other != &gateway_ && !other.is_up() && !other.is_down;
-    });
+  bool is_fencing(VolumeId id) const {
+    const VolumeState* volume = state_.find_volume(id);
+    return volume != nullptr &&
+           (volume->record.is_fence_pending() || volume->record.is_renewal_pending());
   }
 
-  // Without evidence, the request waits for no volume that is unavailable.
   void fence_lost_grant(VolumeState& volume) {
     proto::VolumeRecord& record = volume.record;
-    const bool has_evidence = has_lost_grant_evidence(volume, gateway_.name);
-    if (!(has_evidence || may_hold_any_grant(state_, gateway_)) || !may_have_lost_grant(volume) ||
-        !record.is_ready() || is_grant_in_use(volume) || is_former_gateway(volume) ||
-        (!has_evidence && !is_record_confirmed(volume))) {
-      return;
-    }
     if (is_migrating(volume)) {
       // Only a migration that has finished can have had a successor.
       if (volume.reported_grant != get_standby_grant(volume)) {
@@ -450,18 +469,27 @@ class FenceGatewayTask final : public AdminTask {
       }
       finish_migration(state_, volume);
     }
-    const bool is_pending = record.is_fence_pending() || record.is_renewal_pending();
-    if (has_evidence || record.gateway().empty() ||
-        state_.find_gateway(record.gateway())->is_up()) {
-      record.add_former_gateways(gateway_.name);
-      state_.save_volume(volume);
-      awaited_volume_ids_.push_back(record.id());
-    }
+    record.add_former_gateways(gateway_.name);
+    state_.save_volume(volume);
+    awaited_volume_ids_.push_back(record.id());
     // finish_fence() continues from this fence.
-    if (!is_pending && record.gateway().empty()) {
-      request_fence(state_, volume);
-    } else if (!is_pending) {
-      start_renewal(state_, volume);
+    if (!is_fencing(record.id())) {
+      record.gateway().empty() ? request_fence(state_, volume) : start_renewal(state_, volume);
+    }
+  }
+
+  // The volume is most likely unrelated, so its unavailability must not fail the request. One
+  // renewal exceeds the grant of any standby.
+  void fence_as_precaution(VolumeState& volume) {
+    const proto::VolumeRecord& record = volume.record;
+    if (is_migrating(volume) || !is_record_confirmed(volume)) {
+      return;
+    }
+    if (!is_fencing(record.id())) {
+      record.gateway().empty() ? fence_lost_grants(state_, volume) : start_renewal(state_, volume);
+    }
+    if (record.gateway().empty() || !state_.find_gateway(record.gateway())->is_down) {
+      precaution_volume_ids_.push_back(record.id());
     }
   }
 
@@ -490,9 +518,10 @@ class FenceGatewayTask final : public AdminTask {
   GatewayState& gateway_;
   bool is_removal_;
   bool is_started_ = false;
-  bool are_lost_grants_fenced_ = false;
   std::vector<VolumeId> volume_ids_;          // That the gateway had.
   std::vector<VolumeId> awaited_volume_ids_;  // Also those of which it may hold a lost grant.
+  std::vector<VolumeId> precaution_volume_ids_;
+  Instant precaution_deadline_;
 };
 
 }  // namespace

@@ -295,6 +295,14 @@ Result<> check_request_order(ClusterState& state, const Request& request) {
   if (!request.has_issue_clock()) {
     return {};
   }
+  for (const std::string& name :
+       {request.attach_volumes().gateway(), request.migrate_volumes().gateway()}) {
+    if (const GatewayState* gateway = state.find_gateway(name);
+        gateway != nullptr && gateway->fence_id != 0 &&
+        gateway->fence_id >= request.issue_clock().next_id()) {
+      return refuse_outdated_request("gateway", name, "fenced");
+    }
+  }
   // A deletion that has been accepted before skips the newer objects by itself.
   const bool skips_newer_subjects = state.find_deletion(request.request_id()) != nullptr;
   for (const Subject& subject : SubjectCollector(state, request).take_subjects()) {
@@ -324,6 +332,11 @@ void stamp_subjects(ClusterState& state, const Request& request) {
   // A deleted volume has no stamp, and until then one would only refuse an equal request.
   if (request.has_delete_volumes()) {
     return;
+  }
+  if (GatewayState* gateway = state.find_gateway(request.fence_gateway().name());
+      gateway != nullptr && !gateway->is_removed) {
+    gateway->fence_id = state.allocate_id();
+    state.save_gateway(*gateway);
   }
   uint64_t id = 0;
   for (const Subject& subject : SubjectCollector(state, request).take_subjects()) {

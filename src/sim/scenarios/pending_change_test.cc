@@ -84,6 +84,21 @@ TEST_F(PendingChangeTest, MigrationCancelsAnAbort) {
   EXPECT_TRUE(write_chunk(0, 2));
 }
 
+TEST_F(PendingChangeTest, FenceRefusesAnOlderRequestThatIsResentAfterAFailover) {
+  for (const char* text : {kMigration, kAttach}) {
+    const uint64_t next_id = execute_request("get_catalog_clock {}")->catalog_clock().next_id();
+    ASSERT_TRUE(execute_request(kFence));
+    cluster.get_managers().front()->crash(CrashKind::kKill);
+    cluster.get_managers().front()->start();
+    wait_for_merge();
+    proto::CatalogClock clock = execute_request("get_catalog_clock {}")->catalog_clock();
+    clock.set_next_id(next_id);
+    EXPECT_FALSE(run_request("{} issue_clock {{ {} }}", text, clock.ShortDebugString())) << text;
+    detach_volume("v");
+  }
+  EXPECT_TRUE(execute_request(kAttach));
+}
+
 TEST_F(PendingChangeTest, FenceOfAnotherGatewayCancelsNoAttach) {
   detach_volume("v");
   EXPECT_TRUE(run_during_stall(kAttach, "fence_gateway { name: 'gateway0' }"));

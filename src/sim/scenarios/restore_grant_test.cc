@@ -281,6 +281,15 @@ TEST_F(RestoreGrantTest, FenceAfterAnUpgradeWaitsForNoOtherGateway) {
   }
 }
 
+TEST_F(RestoreGrantTest, FenceAfterAnUpgradeSucceedsDespiteAVolumeThatCannotBeRenewed) {
+  get_gateway(1).crash(CrashKind::kKill);
+  take_backup_and_change_as_older_release([](const proto::VolumeRecord&) {});
+  partition_from_nodes("gateway0");
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    EXPECT_TRUE(fence_gateway("gateway1"));
+  }
+}
+
 TEST_F(RestoreGrantTest, FenceCoversALostMigrationOfAManagerThatWasRolledBack) {
   take_backup();
   cluster.get_managers().front()->crash(CrashKind::kKill);
