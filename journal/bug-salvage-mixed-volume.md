@@ -12,4 +12,4 @@ a quorum the state cannot end, and the image may be all that remains.
 
 **Tests.** `UnfinishedOperationTest.SalvageIsNotExact`, and `tests/e2e/test_unfinished_operations.py`.
 
-**Cost and limits.** A new field in the JSON. The state is read at the start, so do not revert or import during a salvage.
+**Cost and limits.** A new field in the JSON. The command locates the volume again at its end, because a revert or import can run during it, so it is inexact if no manager answers then.

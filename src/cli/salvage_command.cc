@@ -87,14 +87,40 @@ Result<SalvageReport> write_image(const ClientConfig& config, const proto::Volum
   return run_with_runtime(config, run_salvager).map([&] { return report; });
 }
 
-Result<> run_salvage(const CommandContext& context, const SalvageArguments& arguments) {
+Result<proto::VolumeLocation> locate_volume(const CommandContext& context,
+                                            const std::string& name) {
   proto::AdminRequest request;
-  request.mutable_locate_volume()->set_name(arguments.name);
-  return context.send_request(std::move(request))
-      .and_then([&](const proto::AdminReply& reply) {
-        return context.load_config().and_then([&](const ClientConfig& config) {
-          return write_image(config, reply.location(), arguments.output_path);
-        });
+  request.mutable_locate_volume()->set_name(name);
+  return context.send_request(std::move(request)).map([](const proto::AdminReply& reply) {
+    return reply.location();
+  });
+}
+
+// Empty if nothing but clients' writes has changed the volume since `initial` was located.
+std::string describe_rewrite(const CommandContext& context, const std::string& name,
+                             const proto::VolumeLocation& initial) {
+  const Result<proto::VolumeLocation> current = locate_volume(context, name);
+  if (!current) {
+    return "the volume may have changed during the salvage: " + current.error().message;
+  }
+  return current->rewrite_version() == initial.rewrite_version()
+             ? current->inexact_cause()
+             : "the volume may have been reverted, imported or replaced during the salvage";
+}
+
+Result<> run_salvage(const CommandContext& context, const SalvageArguments& arguments) {
+  return locate_volume(context, arguments.name)
+      .and_then([&](const proto::VolumeLocation& location) {
+        return context.load_config()
+            .and_then([&](const ClientConfig& config) {
+              return write_image(config, location, arguments.output_path);
+            })
+            .map([&](SalvageReport report) {
+              if (report.inexact_cause.empty()) {
+                report.inexact_cause = describe_rewrite(context, arguments.name, location);
+              }
+              return report;
+            });
       })
       .and_then([&](const SalvageReport& report) -> Result<> {
         context.is_json ? print_report_as_json(report) : print_report(report);

@@ -11,6 +11,7 @@ from support.catalog_backup import back_up_catalog, restore_catalog
 from support.cluster import BINARY, MIB, TIMEOUT_SECONDS, run_steadydisk, wait_until
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
+from support.relay import Relay
 from support.spares import list_groups
 
 
@@ -57,6 +58,29 @@ def test_reverting_volume_is_salvaged_as_inexact_and_can_be_deleted(
     cluster.run_command("snapshot", "delete", "db@tuesday")
     cluster.run_command("volume", "delete", "db", "--force")
     assert cluster.query_json("snapshot", "list") == []
+
+
+@pytest.mark.parametrize("is_reverted", [False, True])
+def test_salvage_is_inexact_if_a_whole_revert_ran_during_it(process_cluster: ProcessCluster,
+                                                            is_reverted: bool) -> None:
+    cluster, image_path = process_cluster, process_cluster.directory / "image"
+    cluster.start_cluster(nodes=3)
+    cluster.run_command("volume", "create", "ledger", "--size", MIB)
+    cluster.run_command("snapshot", "create", "ledger@monday")
+    relay = Relay(cluster.stack, cluster.manager_addresses[0])
+    relay.pause_pattern = b"ledger"
+    config_path = cluster.directory / "relay.toml"
+    config_path.write_text(f'managers = ["{relay.address}"]\n')
+    with subprocess.Popen([BINARY, "--config", config_path, "--json", "volume", "salvage",
+                           "ledger", "--output", image_path], stdout=subprocess.PIPE) as salvage:
+        wait_until(relay.is_paused, "the salvage locates the volume")
+        relay.forwarding.set()
+        wait_until(lambda: image_path.exists() and relay.is_paused(), "it locates it again")
+        if is_reverted:
+            cluster.run_command("snapshot", "revert", "ledger@monday")
+        relay.resume_forwarding()
+        report = json.loads(salvage.communicate(timeout=TIMEOUT_SECONDS)[0])
+    assert ("during the salvage" in (report["inexact_cause"] or "")) == is_reverted
 
 
 def test_abort_import_refuses_a_request_id() -> None:
