@@ -24,6 +24,9 @@ The first version counted 16 samples. A tester of the fix then failed a store wi
 guest's overwrites kept reusing. The second sampled the first slot of each write. Once repairs wrote whole
 runs, those slots repeated, and the store never failed; it now samples a slot that has not failed yet.
 
+The third let an overwrite reuse the slot during a slow read, and counted the newer data as a failure. With
+one corrupt block and hot overwrites, a tester (a model) thus stopped two healthy stores. Such a sample is now ignored.
+
 A threshold on failed reads alone would also end a store with a large corrupt region, which repairs cure. A
 mark that only the manager honors would leave the device in the write quorum. Reading back one write a second
 at all times would find such a device sooner on a backup, but the scrub reads continuously, and its first

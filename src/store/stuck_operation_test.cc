@@ -10,6 +10,10 @@ class StuckOperationDevice final : public Device {
 
   uint64_t get_size() const override { return device_->get_size(); }
   void read(uint64_t offset, Buffer destination, Completion on_done) override {
+    if (offset == stuck_read_offset) {
+      ++stuck_read_count;
+      return;
+    }
     if (std::exchange(is_next_read_stuck, false)) {
       resume_operation = [=, this, on_done = std::move(on_done)]() mutable {
         device_->read(offset, destination, std::move(on_done));
@@ -31,6 +35,8 @@ class StuckOperationDevice final : public Device {
   void flush(Completion on_done) override { device_->flush(std::move(on_done)); }
 
   bool is_next_read_stuck = false;
+  std::optional<uint64_t> stuck_read_offset;  // No read of it ever completes.
+  int stuck_read_count = 0;
   std::function<bool(uint64_t, Durability)> is_write_stuck = [](uint64_t, Durability) {
     return false;
   };
@@ -69,6 +75,16 @@ class StuckOperationTest : public StoreFixture {
 
   StuckOperationDevice* device = nullptr;
 };
+
+TEST_F(StuckOperationTest, ProbeAvoidsASuperblockWhoseReadsHang) {
+  device->stuck_read_offset = 0;
+  for (int count = 0; count < 20; ++count) {
+    store->probe_device();
+    world.run_for(1s);
+    EXPECT_FALSE(store->get_statistics().is_device_unreadable);
+  }
+  EXPECT_EQ(device->stuck_read_count, 1);
+}
 
 TEST_F(StuckOperationTest, CheckpointWriteCountsAsDelay) {
   device->is_write_stuck = [&](uint64_t block, Device::Durability) {

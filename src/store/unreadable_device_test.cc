@@ -66,6 +66,24 @@ TEST_F(UnreadableDeviceTest, FewBadSlotsThatOverwritesReuseAreNoFailure) {
   EXPECT_TRUE(failures.empty());
 }
 
+TEST_F(UnreadableDeviceTest, SlowReadsOfSlotsThatOverwritesReuseAreNoFailure) {
+  world.run_for(100ms);
+  overwrite_sector(find_slot(0, 1), 0);
+  disk.get_options().extra_read_delay = 50ms;
+  for (uint32_t count = 0; count < 3000 && failures.empty(); ++count) {
+    if (count % 50 == 0) {
+      get_replica().read_blocks({0, 1}, get_applied_index(), [](const BlockData&) {});
+    }
+    while (!get_replica().get_log_tail().empty()) {
+      get_replica().apply_next_entry();
+    }
+    ASSERT_TRUE(append_operation(make_write({16 + count % 4 * 16, 16}, count + 2)));
+    store->sync([] {});
+    world.run_for(2ms);
+  }
+  EXPECT_TRUE(failures.empty());
+}
+
 TEST_F(UnreadableDeviceTest, CorruptionOfOlderDataIsNoFailure) {
   world.run_for(100ms);
   overwrite_sector(find_slot(0, 1), 0);

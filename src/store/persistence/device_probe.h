@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 
@@ -22,9 +23,10 @@ class DeviceProbe {
   bool is_device_unreadable() const;
 
  private:
-  void read_superblock(uint64_t copy_index);
+  void read_superblock(uint64_t copy_index, bool is_last);
 
   StoreDevice& device_;
+  std::array<int, 2> pending_counts_{};  // By superblock copy.
   // Both count from the last successful read. Ticks, unlike time, exclude a pause of this process.
   uint64_t tick_count_ = 0;
   std::optional<uint64_t> failure_tick_;  // Of the last failed probe.

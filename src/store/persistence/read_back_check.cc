@@ -18,7 +18,15 @@ Checksum compute_block_checksum(const Buffer& buffer) {
 
 Callback<> ReadBackCheck::sample_write(uint64_t first_block, const BufferList& buffers,
                                        Callback<> on_done) {
-  if (!first_slot_ || first_block < *first_slot_ || std::exchange(has_sample_, true)) {
+  if (sample_slot_) {
+    uint64_t end_block = first_block;
+    for (const Buffer& buffer : buffers) {
+      end_block += buffer.size() / Device::kDeviceBlockSize;
+    }
+    is_sample_overwritten_ |= first_block <= *sample_slot_ && *sample_slot_ < end_block;
+    return on_done;
+  }
+  if (!first_slot_ || first_block < *first_slot_) {
     return on_done;
   }
   // Repairs of runs keep starting at the same few slots, so it prefers one that has not failed.
@@ -32,19 +40,24 @@ Callback<> ReadBackCheck::sample_write(uint64_t first_block, const BufferList& b
       block = buffer.get_slice(offset, Device::kDeviceBlockSize);
     }
   }
+  sample_slot_ = slot;
+  is_sample_overwritten_ = false;
   return [this, slot, checksum = compute_block_checksum(block),
           on_done = std::move(on_done)]() mutable {
     const Buffer data = Buffer::allocate(Device::kDeviceBlockSize);
     device_.read_blocks(slot, data, IoClass::kBackground,
                         [this, slot, data, checksum](const Result<>& result) {
-                          record_result(slot, result && compute_block_checksum(data) == checksum);
+                          sample_slot_.reset();
+                          const bool is_intact = result && compute_block_checksum(data) == checksum;
+                          if (is_intact || !result || !is_sample_overwritten_) {
+                            record_result(slot, is_intact);
+                          }
                         });
     on_done();
   };
 }
 
 void ReadBackCheck::record_result(uint64_t slot, bool is_intact) {
-  has_sample_ = false;
   if (is_intact) {
     first_slot_.reset();
     failed_slots_.clear();

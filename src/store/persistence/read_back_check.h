@@ -29,7 +29,8 @@ class ReadBackCheck {
   EventLoop& loop_;
   StoreDevice& device_;
   std::optional<uint64_t> first_slot_;  // Set during a check.
-  bool has_sample_ = false;
+  std::optional<uint64_t> sample_slot_;
+  bool is_sample_overwritten_ = false;  // The read may then return either write.
   // Since the last intact sample. Overwrites reuse freed slots, and so can cycle among a few.
   std::set<uint64_t> failed_slots_;
   Instant first_failure_time_;
