@@ -22,7 +22,8 @@ fills wait meanwhile, unless they restore a second copy or that scan has failed.
 node. A store whose metadata or memory is full takes only the tombstones that free some.
 
 It also starts at 85% if the store has grown by that margin since the gap was found. Without that, a tester (a
-model) saw snapshots refused above 90%, and writes once they had used the margin.
+model) saw snapshots refused above 90%, and writes once they had used the margin. A second copy is exempt,
+since another tester showed that new data alone then doubled the time with one copy.
 
 A first version always started at 85%. A tester showed that it doubled an ordinary catch-up of overwrites at 88%.
 Starting only at `kCritical` would end the stall too, but guests would get `ENOSPC` until then. A query for tombstones

@@ -154,7 +154,8 @@ IntervalSet GapFiller::list_trim_indexes() const {
 }
 
 // A trim scan discards the data that it receives. So it starts only just before writes are refused,
-// or before snapshots are if the store has grown, which overwrites do not cause.
+// or before snapshots are if the store has grown, which overwrites do not cause. A second copy
+// does not wait for the sake of snapshots.
 bool GapFiller::is_space_scarce() const {
   const BlockStore& store = context_.node.store;
   const StoreStatistics statistics = store.get_statistics();
@@ -166,7 +167,7 @@ bool GapFiller::is_space_scarce() const {
          statistics.used_bytes + margin_bytes >= statistics.write_limit_bytes ||
          is_near_limit(statistics.metadata_bytes, statistics.metadata_limit_bytes) ||
          is_near_limit(statistics.memory_bytes, statistics.memory_limit_bytes) ||
-         (statistics.used_bytes >= initial_used_bytes_ + margin_bytes &&
+         (!has_single_copy() && statistics.used_bytes >= initial_used_bytes_ + margin_bytes &&
           static_cast<double>(statistics.used_bytes) >=
               kMaxUsedFractionForCopy * static_cast<double>(statistics.capacity_bytes));
 }

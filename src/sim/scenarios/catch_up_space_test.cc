@@ -95,6 +95,29 @@ TEST_F(LargeCatchUpSpaceTest, NodeStaysBelowTheLimitForSnapshots) {
   EXPECT_LT(max_fraction, 0.9);
 }
 
+TEST_F(LargeCatchUpSpaceTest, SecondCopyIsTransferredOnceAlthoughItGrowsAbove85Percent) {
+  constexpr uint64_t kMissedBytes = 4 * kExtentSize;  // The lower half is new.
+  const std::unique_ptr<Volume> target = open_export("a");
+  const uint64_t limit_bytes = get_status().nodes(0).statistics().write_limit_bytes();
+  const uint64_t size_bytes = (limit_bytes * 85 / 95 - kExtentSize) / kChunkBytes * kChunkBytes;
+  constexpr uint64_t kStripeBytes = kGroupsPerStripe * kExtentSize;
+  write_data(*target, 2 * kStripeBytes, size_bytes, /*is_trim=*/false);
+  world.run_for(2s);
+  returning_node.crash(CrashKind::kKill);
+  for (uint64_t index = 0; index < kMissedBytes / kExtentSize; ++index) {
+    write_data(*target, index * kStripeBytes, kExtentSize, /*is_trim=*/false);
+  }
+  world.run_for(3s);
+  cluster.get_nodes().front()->crash(CrashKind::kKill);
+  returning_node.start();
+  world.run_for(20s);
+  uint64_t received_bytes = 0;
+  for (const auto status = get_status(); const proto::NodeInfo& node : status.nodes()) {
+    received_bytes += node.statistics().rebuild_received_bytes();
+  }
+  EXPECT_EQ(received_bytes, kMissedBytes);
+}
+
 TEST_F(CatchUpSpaceTest, OverwritesAreTransferredOnceAt87Percent) {
   constexpr uint64_t kMissedBytes = 2 * kExtentSize;
   const std::unique_ptr<Volume> target = open_export("a");
