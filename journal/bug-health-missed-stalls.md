@@ -26,6 +26,8 @@ A sweep of all 64 combinations of broken links among the manager and three voter
 their link. Such a node now sends its links through its five relays, as a gateway does. Trusting the gateway's
 silence instead would have hidden an idle volume without a quorum.
 
+A new leader has no report of their members, and presumes that they can vote.
+
 One case remains: a manager that hears neither those voters nor any of their relays has no source for that link.
 
 ## Test

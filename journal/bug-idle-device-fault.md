@@ -20,12 +20,15 @@ Only requests and the weekly scrub used a device.
 unreadable if both have failed, or if no read has succeeded for 3 s. Any successful read ends that. The node
 then degrades `health`, is no copy for `ok-to-stop`, and is no complete copy for `no_complete_copy`.
 
-The report moves no data and no primary. A write would also find a device that only refuses writes, but would
-fill the journal of an idle store.
+Such a node also writes a journal record, which shows whether its writes hang too. A group with fewer than two
+working devices, the spare's included, then has no quorum. Writing at all times would fill an idle store's journal.
+
+A tester (a model) of the first version made the reads of one superblock hang. The whole device was reported, and
+the probes accumulated. The probe now prefers the copy with fewer reads in flight, and allows each eight.
 
 ## Test
 
-`IdleDeviceTest`.
+`IdleDeviceTest` and `ProbeAvoidsASuperblockWhoseReadsHang`.
 
 ## Cost
 

@@ -346,9 +346,10 @@ void ManagerSession::run_checks() {
 }
 
 void ManagerSession::handle_heartbeat_timer() {
-  // An idle device reports no delay. A journal write measures whether it is still slow.
+  // An idle device reports no delay. A journal write measures whether it is still slow, or hangs.
   if (BlockStore& store = parts_.context.store;
-      is_slow_ && failure_.empty() && store.get_device_delay() == 0ns) {
+      (is_slow_ || store.get_statistics().is_device_unreadable) && failure_.empty() &&
+      store.get_device_delay() == 0ns) {
     parts_.identity.save_to(store);
     store.sync([] {});
   }

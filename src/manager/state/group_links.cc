@@ -31,8 +31,10 @@ bool may_vote(const ClusterState& state, const GroupEntry& group,
     return condition != MemberCondition::kLost && condition != MemberCondition::kUnverified;
   }
   const MemberReport* report = group.find_report(voter);
-  return state.get_node(voter.node_id()).failure.empty() && report != nullptr &&
-         report->is_verified;
+  // A node that relays its links has reported its members, if only to an earlier leader.
+  const NodeState& node = state.get_node(voter.node_id());
+  return node.failure.empty() &&
+         (report != nullptr ? report->is_verified : node.relay_time.has_value());
 }
 
 }  // namespace
@@ -65,6 +67,7 @@ bool has_reachable_complete_copy(const ClusterState& state, const GroupEntry& gr
       return (observer.is_up() || observer.relay_time) && is_reachable(observer.presence, node);
     };
     return node.liveness == NodeState::Liveness::kUnknown ||
+           (report == nullptr && node.relay_time) ||
            (report != nullptr && report->is_complete && node.failure.empty() &&
             !node.statistics.is_device_unreadable() &&
             (node.is_up() || node.relay_time ||

@@ -24,6 +24,19 @@ bool is_silent(const GatewayState& gateway, Instant now) {
   return is_disconnected(gateway, now) && gateway.relay_time <= now - kUnavailabilityDelay;
 }
 
+// A write needs the devices of a voter and of one more member, which can be the spare.
+bool lacks_writable_devices(const ClusterState& state, const proto::GroupRecord& group) {
+  const auto may_write = [&](const proto::MemberRecord& member) {
+    const NodeState& node = state.get_node(member.node_id());
+    return node.is_up()
+               ? std::cmp_less(node.statistics.device_delay_us(), kUnavailabilityDelay / 1us)
+               : !node.is_down() || node.relay_time.has_value();
+  };
+  const auto voter_count = std::ranges::count_if(group.voters(), may_write) +
+                           std::ranges::count_if(group.retired(), may_write);
+  return voter_count == 0 || (voter_count == 1 && !(group.has_spare() && may_write(group.spare())));
+}
+
 bool is_restarting(const GatewayState& gateway) {
   return gateway.short_run_count >= 2 &&
          std::max(gateway.presence.last_message_time, gateway.relay_time) - gateway.start_time <
@@ -110,6 +123,11 @@ size_t AvailabilityAssessment::add_node(const NodeState& node) {
     }
     if (is_unreadable && group.is_ready() && !has_reachable_complete_copy(state_, group)) {
       add_incomplete_group(group);
+    } else if (is_unreadable && group.is_ready() && lacks_writable_devices(state_, group.record)) {
+      add_volume(*group.volume, unavailability::kNoQuorum, [&] {
+        return fmt::format("group {} has fewer than two working devices; that of node {} hangs", id,
+                           node.record.name());
+      });
     }
     // A hypervisor pauses its guest after ENOSPC, so the gateway sees no further request fail.
     if (node.statistics.is_full() && group.is_ready() &&

@@ -133,6 +133,18 @@ TEST_P(IdleDeviceTest, VolumeWithoutAReadableDeviceIsUnavailable) {
   EXPECT_EQ(get_status().health(), "degraded");
 }
 
+TEST_P(IdleDeviceTest, VolumeWithOneWritableDeviceIsUnavailable) {
+  set_faulty(voters[1], true);
+  set_faulty(voters[2], true);
+  world.run_for(10s);
+  EXPECT_EQ(get_status().health(), "degraded");  // The spare would secure a write.
+  for (const auto& node : cluster.get_nodes()) {
+    set_faulty(node.get(), node.get() != voters[0]);
+  }
+  world.run_for(10s);
+  EXPECT_EQ(get_status().health(), GetParam() ? "unavailable" : "degraded");
+}
+
 INSTANTIATE_TEST_SUITE_P(Faults, IdleDeviceTest, testing::Bool());
 
 class PartitionHealthTest : public ClusterFixture {
@@ -189,6 +201,17 @@ TEST_F(PartitionHealthTest, IdleVolumeWhoseUnheardVotersAreCutOffIsUnavailable) 
   }
   world.run_for(10s);
   EXPECT_EQ(get_status().unavailable_volume_count(), 1);
+}
+
+TEST_F(PartitionHealthTest, NewLeaderUsesTheRelayedLinksToo) {
+  for (NodeHost* voter : list_voters()) {
+    world.get_network().set_partitioned(voter->get_name(), "manager0", true);
+  }
+  cluster.get_managers().front()->crash(CrashKind::kKill);
+  cluster.get_managers().front()->start();
+  world.run_for(20s);
+  EXPECT_EQ(get_status().health(), "degraded");
+  EXPECT_TRUE(write_chunk(0, 2));
 }
 
 TEST_F(PartitionHealthTest, IdleVolumeWhoseUnheardVotersStopIsUnavailable) {
