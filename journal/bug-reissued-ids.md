@@ -40,4 +40,5 @@ once after the upgrade, which pauses retention.
 
 **Later.** After a merge that a node had missed, the ids were never adopted. The leader now does that when the last such node reports. It also drops the ranges
 beyond the newest 1,024 whenever every node has reported only known copies, so none is joined (`ManyFailoversMakeNoIssuedIdUnknown`). A node that stays down and is not
-removed prevents both.
+removed prevents both. A replaced member with an unknown id then outlived its deleted volume, because the deletion recorded a group only for its present members. The group's record now
+remembers such a member (`LeftoverCopiesTest`). Its copy still remains if 1,024 further such groups are deleted before its node returns.

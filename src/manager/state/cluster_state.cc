@@ -31,6 +31,17 @@ void append_planned_groups(VolumeState& volume) {
   }
 }
 
+bool has_foreign_ids(const proto::ClusterRecord& cluster, const proto::GroupRecord& group) {
+  const auto is_issued = [&](const proto::MemberRecord& member) {
+    return was_id_issued(cluster, member.id());
+  };
+  bool are_all_issued = !group.has_foreign_ids() && was_id_issued(cluster, group.id()) &&
+                        std::ranges::all_of(group.voters(), is_issued) &&
+                        std::ranges::all_of(group.retired(), is_issued);
+  visit_spares(group, [&](const auto& spare) { are_all_issued &= is_issued(spare); });
+  return !are_all_issued;
+}
+
 proto::GatewayRecord make_gateway_record(const std::string& name) {
   proto::GatewayRecord record;
   record.set_name(name);
@@ -82,14 +93,7 @@ void ClusterState::record_foreign_ids(const VolumeState& volume) {
     ids.push_back(volume.record.id());
   }
   for (const GroupEntry& group : volume.groups) {
-    const auto is_issued = [&](const proto::MemberRecord& member) {
-      return was_id_issued(member.id());
-    };
-    bool are_all_issued = was_id_issued(group.record.id()) &&
-                          std::ranges::all_of(group.record.voters(), is_issued) &&
-                          std::ranges::all_of(group.record.retired(), is_issued);
-    visit_spares(group.record, [&](const auto& spare) { are_all_issued &= is_issued(spare); });
-    if (!are_all_issued) {
+    if (has_foreign_ids(cluster_, group.record)) {
       ids.push_back(group.record.id());
     }
   }
@@ -440,6 +444,9 @@ void ClusterState::update_group(GroupEntry& group, proto::GroupRecord record) {
   unindex_group(group);
   if (record.id() != group.record.id()) {
     group = GroupEntry{.volume = group.volume, .index = group.index};
+  } else {
+    // A member that leaves the record can remain on a node that is down.
+    record.set_has_foreign_ids(has_foreign_ids(cluster_, group.record));
   }
   const bool are_voters_changed =
       make_members(record.voters()) != make_members(group.record.voters());

@@ -1,5 +1,4 @@
 #include "sim/scenarios/restore_evidence_fixture.h"
-#include "simio/expected_failure.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -30,19 +29,7 @@ TEST_F(LeftoverCopiesTest, CopyOfADeletedVolumeIsDeletedWhileANodeThatMissedTheM
   wait_for_merge();
   world.run_for(60s);
   ASSERT_NE(holder.get_store(), nullptr);
-  run_expected_failure([&] { EXPECT_EQ(holder.get_store()->list_replicas().size(), 0); });
-
-  // Nor does the return of that node, or a restart, delete the copy.
-  absent_node.start();
-  wait_for_merge();
-  world.run_for(60s);
-  for (Host* host : std::array<Host*, 2>{cluster.get_managers().front().get(), &holder}) {
-    host->crash(CrashKind::kKill);
-    host->start();
-    world.run_for(60s);
-  }
-  ASSERT_NE(holder.get_store(), nullptr);
-  run_expected_failure([&] { EXPECT_EQ(holder.get_store()->list_replicas().size(), 0); });
+  EXPECT_EQ(holder.get_store()->list_replicas().size(), 0);
 }
 
 }  // namespace
