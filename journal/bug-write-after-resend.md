@@ -19,7 +19,9 @@ because only 16 MiB of input ended the wait. Now 1,024 requests do too, and a co
 (`FirstWriteWaitsForABoundedNumberOfReads`). A waiting write also counted as a stalled client (`WaitingFirstWriteIsNoStalledClient`).
 
 Those two bounds let an old write slip through that had already arrived. So the server now also inspects the old socket with `MSG_PEEK`, and
-waits exactly until its last write has been submitted. A pure reader still delays nobody. Reading ahead into memory was rejected: it would
+waits exactly until its last write has been submitted. A socket with a receive in flight cannot be inspected, so the server pauses it for
+an iteration or two of its event loop. The first version waited for a pause instead, and an independent tester (a model) saw a fast reader delay a
+first write by 1.3 s (`ReaderThatPausesOnlyBrieflyDelaysNoFirstWrite`). Reading ahead into memory was rejected: it would
 reach the end of the stream early, and cancel the requests before a `DISC`.
 
 **What cannot be fixed.** Take a write of which no byte has arrived when the other connection's writes are acknowledged.

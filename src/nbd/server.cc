@@ -73,8 +73,7 @@ class Server final : public NbdServer {
       if (sessions_.at(other_id).is_abandoned()) {
         count_rare_path<"nbd.abandoned_connection">();
         close_session(other_id);
-      } else if (const auto input = sessions_.at(other_id).find_unread_input();
-                 input && !sessions_.at(other_id).is_remote()) {
+      } else if (const auto input = sessions_.at(other_id).find_unread_input()) {
         predecessors_[id].emplace(other_id, *input);
       }
     }

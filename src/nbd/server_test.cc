@@ -291,6 +291,23 @@ TEST_F(NbdServerTest, FirstWriteWaitsForABoundedNumberOfReads) {
   }
 }
 
+TEST_F(NbdServerTest, ReaderThatPausesOnlyBrieflyDelaysNoFirstWrite) {
+  restart_server({.max_connection_request_count = 1});
+  auto reader = open_client();
+  std::function<void()> send_reads = [&] {
+    for (int index = 0; index < 2; ++index) {
+      reader->send_request(make_request(Command::kRead, 0, 512));
+    }
+    world.schedule_event(5ms, send_reads);
+  };
+  send_reads();
+  world.run_for(11ms);
+  auto client = open_client();
+  client->send_request(make_request(Command::kWrite, 0, 512), 'n');
+  world.run_for(2ms);
+  EXPECT_EQ(disk.bytes[0], std::byte{'n'});
+}
+
 TEST_F(NbdServerTest, WaitingFirstWriteIsNoStalledClient) {
   restart_server({.max_connection_request_count = 1, .max_server_bytes = 2 * kMebibyte});
   disk.latency = 20s;

@@ -19,9 +19,8 @@ constexpr Duration kLingerTimeout = 1s;
 constexpr Duration kSocketDrainTime = 10ms;
 constexpr uint64_t kMaxSocketBytes = 16 << 20;
 constexpr uint64_t kMaxSocketRequestCount = 1024;
-// A connection that always has a receive in flight cannot be inspected, but is fast. No socket
-// buffer below 1.7 MiB holds this many requests.
-constexpr uint64_t kMaxUninspectedRequestCount = 65536;
+// A pause ends a receive in flight within an iteration or two of the event loop.
+constexpr Duration kInspectionInterval = 20us;
 
 bool is_mutation(const Request& request) {
   return request.command == Command::kWrite || request.command == Command::kTrim ||
@@ -128,10 +127,26 @@ std::optional<uint64_t> Session::find_mutation_end_count() const {
   return end_count;
 }
 
+void Session::inspect_socket() {
+  if (const std::optional<uint64_t> end_count = find_mutation_end_count()) {
+    inspection_timer_.cancel();
+    inspected_end_count_ = *end_count;
+    ++inspection_count_;
+  } else {
+    inspection_timer_.start(kInspectionInterval, [this] { inspect_socket(); });
+  }
+  update_pause();
+}
+
 // A writer's further requests may be queued in its library, so its input is awaited in any case.
-std::optional<Session::UnreadInput> Session::find_unread_input() const {
+std::optional<Session::UnreadInput> Session::find_unread_input() {
+  if (is_remote()) {
+    return std::nullopt;  // A newer connection's first write closes this one.
+  }
   UnreadInput input{.max_end_byte = received_bytes_ + kMaxSocketBytes,
-                    .first_request_count = submitted_count_};
+                    .first_request_count = submitted_count_,
+                    .previous_inspection_count = inspection_count_};
+  inspect_socket();
   if (handlers_.on_first_mutation && !is_mutation(request_)) {
     input.end_request_count = 0;
   }
@@ -140,18 +155,12 @@ std::optional<Session::UnreadInput> Session::find_unread_input() const {
 
 bool Session::poll_input_submitted(UnreadInput& input) const {
   const uint64_t request_count = submitted_count_ - input.first_request_count;
-  const bool has_read_socket = received_bytes_ >= input.max_end_byte;
-  const uint64_t current_end_count = submitted_count_ + (has_partial_request() ? 1 : 0);
-  if (!input.end_request_count &&
-      (is_socket_drained() || has_read_socket || request_count >= kMaxSocketRequestCount)) {
-    input.end_request_count = current_end_count;
+  if (!input.end_request_count && (is_socket_drained() || received_bytes_ >= input.max_end_byte ||
+                                   request_count >= kMaxSocketRequestCount)) {
+    input.end_request_count = submitted_count_ + (has_partial_request() ? 1 : 0);
   }
-  if (!input.mutation_end_count) {
-    input.mutation_end_count = find_mutation_end_count();
-  }
-  if (!input.mutation_end_count &&
-      (has_read_socket || request_count >= kMaxUninspectedRequestCount)) {
-    input.mutation_end_count = current_end_count;
+  if (!input.mutation_end_count && inspection_count_ > input.previous_inspection_count) {
+    input.mutation_end_count = inspected_end_count_;
   }
   return state_ == State::kDisconnecting ||
          (input.end_request_count && input.mutation_end_count &&
@@ -218,8 +227,14 @@ void Session::finish_event() {
     start_lingering();
   } else if (state_ == State::kFailed || is_disconnected) {
     std::exchange(handlers_.on_finished, nullptr)();
-  } else if (is_paused_ != is_blocked_) {
-    is_paused_ = is_blocked_;
+  } else {
+    update_pause();
+  }
+}
+
+void Session::update_pause() {
+  const bool should_pause = is_blocked_ || inspection_timer_.is_pending();
+  if (std::exchange(is_paused_, should_pause) != should_pause) {
     // A client sends no request during its handshake.
     if (submitted_count_ > 0 || has_partial_request()) {
       resume_time_ = context_.loop.get_time();

@@ -62,9 +62,10 @@ class Session {
     std::optional<uint64_t> end_request_count;  // Once the socket's contents have been read.
     // Includes the last mutation in the socket, once its contents have been inspected.
     std::optional<uint64_t> mutation_end_count;
+    uint64_t previous_inspection_count = 0;
   };
   // Nothing if there is none to wait for.
-  std::optional<UnreadInput> find_unread_input() const;
+  std::optional<UnreadInput> find_unread_input();
   bool poll_input_submitted(UnreadInput& input) const;
   // True if it has submitted no request for stall_timeout, and waits for the client or for memory,
   // which the writes that wait for it may hold.
@@ -92,6 +93,8 @@ class Session {
   void handle_drain();
   void finish_event();
 
+  void update_pause();
+  void inspect_socket();
   void start_lingering();
   bool is_socket_drained() const;
   bool has_partial_request() const;
@@ -122,6 +125,9 @@ class Session {
   std::unique_ptr<Handshake> handshake_;
   Timer handshake_timer_;
   Timer linger_timer_;
+  Timer inspection_timer_{context_.loop};  // Pauses the connection while it is pending.
+  uint64_t inspection_count_ = 0;
+  uint64_t inspected_end_count_ = 0;  // The last result of find_mutation_end_count().
   Export export_;
 
   State state_ = State::kClientFlags;

@@ -36,7 +36,10 @@ class SimulatedSocket::Handle final : public Connection {
     socket_->is_receiving_paused_ = is_paused;
     socket_->schedule_delivery();
   }
-  std::optional<Bytes> peek_input() const override { return socket_->received_; }
+  // Like a real socket, it has a receive in flight unless it is paused.
+  std::optional<Bytes> peek_input() const override {
+    return socket_->is_receiving_paused_ ? std::optional(socket_->received_) : std::nullopt;
+  }
   bool is_closed_by_peer() const override {
     const auto peer = socket_->peer_.lock();
     return socket_->error_ || (peer != nullptr && peer->is_closed());

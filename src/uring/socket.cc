@@ -306,19 +306,21 @@ void Socket::set_receive_destination(const Buffer& destination) {
 }
 
 std::optional<std::vector<std::byte>> Socket::peek_input() const {
-  int queued_size = 0;
-  if (receive_operation_ || ioctl(descriptor_.get(), FIONREAD, &queued_size) != 0) {
+  if (receive_operation_) {
     return std::nullopt;
   }
+  int queued_size = 0;
+  ioctl(descriptor_.get(), FIONREAD, &queued_size);  // A failed socket has no more input.
   std::vector<std::byte> bytes;
   for (const Buffer& buffer : backlog_) {
     bytes.insert(bytes.end(), buffer.get_bytes().begin(), buffer.get_bytes().end());
   }
   const size_t offset = bytes.size();
   bytes.resize(offset + queued_size);
-  if (queued_size > 0 && recv(descriptor_.get(), bytes.data() + offset, queued_size,
-                              MSG_PEEK | MSG_DONTWAIT) != queued_size) {
-    return std::nullopt;
+  if (queued_size > 0) {
+    const ssize_t size =
+        recv(descriptor_.get(), bytes.data() + offset, queued_size, MSG_PEEK | MSG_DONTWAIT);
+    bytes.resize(offset + std::max<ssize_t>(size, 0));
   }
   return bytes;
 }
