@@ -59,6 +59,7 @@ struct AppendReply {
   uint32_t stream_id = 0;
   Status status = Status::kRefused;
   LogIndex index = 0;
+  // From 0.2.1 on, it is below any SnapshotUpdate that is applied only in memory.
   LogIndex commit_index = 0;
   uint32_t device_us = 0;  // How long the last entry to become durable waited for the device.
 

@@ -88,6 +88,7 @@ void AppendStream::handle_reply(const AppendReply& reply) {
   switch (reply.status) {
     case AppendReply::Status::kDurable:
       is_paused_ = false;
+      applied_index_ = std::max(applied_index_, std::min(reply.index, reply.commit_index));
       if (reply.index > match_index_) {
         match_index_ = reply.index;
         window_start_index_ = std::max(window_start_index_, match_index_);

@@ -16,6 +16,10 @@ class AppendStream {
   const Member& get_backup() const { return backup_; }
   // The backup durably holds the log through this index.
   LogIndex get_match_index() const { return match_index_; }
+  // True if the backup responds, but has yet to durably apply the SnapshotUpdate at `index`.
+  bool awaits_update(LogIndex index) const {
+    return !is_lagging_ && !is_paused_ && applied_index_ < index;
+  }
   // True once the backup has left entries unacknowledged for a second.
   bool is_lagging() const { return is_lagging_; }
 
@@ -49,6 +53,7 @@ class AppendStream {
   std::optional<uint64_t> restart_nonce_;
   LogIndex next_index_;
   LogIndex match_index_ = 0;
+  LogIndex applied_index_ = 0;  // The backup has durably applied the SnapshotUpdates through it.
   LogIndex window_start_index_;
   LogIndex refused_index_ = 0;  // The log's last index at the backup's last refusal.
   LogIndex release_index_ = 0;

@@ -167,7 +167,8 @@ void Backup::acknowledge_durable_entries() {
   // After a promise to another candidate, an acknowledgement could commit an entry that the
   // candidate's log lacks.
   if (stream_.term == context_.get_promised_term() &&
-      std::min(match_index_, context_.log.get_durable_index()) > acknowledged_index_) {
+      (std::min(match_index_, context_.log.get_durable_index()) > acknowledged_index_ ||
+       context_.log.get_synced_update_index() > acknowledged_update_index_)) {
     send_acknowledgement();
   }
 }
@@ -190,6 +191,7 @@ void Backup::send_acknowledgement() {
   STEADYDISK_CHECK(stream_.term == context_.get_promised_term(), "stream_term={} promised_term={}",
                    stream_.term, context_.get_promised_term());
   acknowledged_index_ = std::min(match_index_, context_.log.get_durable_index());
+  acknowledged_update_index_ = context_.log.get_synced_update_index();
   send_reply(Status::kDurable, acknowledged_index_);
 }
 
@@ -197,7 +199,7 @@ void Backup::send_reply(Status status, LogIndex index) const {
   context_.node.transport.send_reply(
       stream_.channel,
       AppendReply{context_.make_header(stream_.primary_id), stream_.term, stream_.id, status, index,
-                  context_.log.get_commit_index(), context_.log.get_device_us()});
+                  context_.log.get_reported_commit_index(), context_.log.get_device_us()});
 }
 
 }  // namespace steadydisk

@@ -44,6 +44,7 @@ class Backup {
   Stream stream_;
   LogIndex match_index_ = 0;  // The log equals that of the stream's primary through this index.
   LogIndex acknowledged_index_ = 0;
+  LogIndex acknowledged_update_index_ = 0;  // The log's synced update index at that time.
   Lifetime lifetime_;
 };
 

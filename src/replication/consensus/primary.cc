@@ -14,6 +14,8 @@ namespace {
 using Reason = Rejection::Reason;
 
 constexpr Duration kTickInterval = 20ms;
+// How long a committed SnapshotUpdate waits for its slowest copy. A backup of 0.2.0 never reports.
+constexpr Duration kUpdateApplyTimeout = 100ms;
 constexpr size_t kMaxWaiterCount = 8192;
 // Retries of control operations each append an entry, so a group without a quorum limits them.
 constexpr size_t kMaxControlWaiterCount = 16;
@@ -44,6 +46,7 @@ Primary::Primary(MemberContext& context, Term term, Duration election_duration)
       election_us_(count_microseconds(election_duration)),
       space_credit_(context.node),
       tick_timer_(context.node.runtime.loop),
+      update_timer_(context.node.runtime.loop),
       hedger_(context, term, first_index_, [this](uint32_t device_us) {
         last_node_id_ = context_.self.node_id;
         last_device_us_ = device_us;
@@ -68,6 +71,7 @@ void Primary::handle_request(ChannelId channel, CommitRequest&& request) {
   auto* mutation = std::get_if<Mutation>(&request.operation);
   const auto* membership = std::get_if<Membership>(&request.operation);
   const uint64_t generation = membership != nullptr ? membership->generation : 0;
+  const bool is_snapshot_update = has_live_snapshot(request.operation);
   const LogIndex previous_index = log.get_last_index();
 
   std::optional<Reason> refusal;
@@ -95,6 +99,7 @@ void Primary::handle_request(ChannelId channel, CommitRequest&& request) {
                     ? get_data_size(log.get_entry(log.get_last_index()))
                     : 0,
                 log.get_commit_index() < first_index_ ? election_us_ : 0};
+  waiter.is_snapshot_update = is_snapshot_update;
   space_credit_.charge_bytes(waiter.appended_bytes);
   if (generation != 0) {
     waiter.threshold = generation;
@@ -387,13 +392,45 @@ void Primary::answer_waiters() {
       answer_mutation(waiter);
     } else {
       --control_waiter_count_;
-      send_commit_reply(waiter);
+      if (waiter.is_snapshot_update) {
+        committed_updates_.push_back({waiter, context_.node.get_time() + kUpdateApplyTimeout});
+      } else {
+        send_commit_reply(waiter);
+      }
     }
     space_credit_.release_bytes(waiter.appended_bytes);
     waiters_.pop_front();
     secured_waiter_count_ -= secured_waiter_count_ > 0 ? 1 : 0;
   }
   answer_secured_waiters();
+  if (!committed_updates_.empty()) {
+    answer_committed_updates();
+  }
+}
+
+// A restarted member without peers cannot learn of a commit. It serves an acknowledged snapshot
+// only if it had durably applied it.
+void Primary::answer_committed_updates() {
+  const ReplicaLog& log = context_.log;
+  const Instant now = context_.node.get_time();
+  std::erase_if(committed_updates_, [&](const CommittedUpdate& update) {
+    const LogIndex index = update.waiter.threshold;
+    const bool is_applied =
+        std::min(log.get_durable_index(), log.get_reported_commit_index()) >= index &&
+        std::ranges::none_of(
+            streams_, [&](const AppendStream& stream) { return stream.awaits_update(index); });
+    if (!is_applied && now < update.deadline) {
+      return false;
+    }
+    send_commit_reply(update.waiter);
+    return true;
+  });
+  if (committed_updates_.empty()) {
+    update_timer_.cancel();
+  } else if (!update_timer_.is_pending()) {
+    update_timer_.start(committed_updates_.front().deadline - now,
+                        [this] { answer_committed_updates(); });
+  }
 }
 
 // Reads rely on two durable copies of a fence, and a snapshot is served only once it is applied, so
@@ -530,6 +567,9 @@ void Primary::reject_waiting_requests() {
   };
   std::ranges::for_each(waiters_, reject_waiter);
   std::ranges::for_each(membership_waiters_, reject_waiter);
+  for (const CommittedUpdate& update : committed_updates_) {
+    send_commit_reply(update.waiter);
+  }
 }
 
 }  // namespace steadydisk

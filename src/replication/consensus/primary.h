@@ -43,6 +43,11 @@ class Primary {
     bool is_answered = false;
     // Its data is being compared. Replies are cumulative, so no later waiter is answered meanwhile.
     bool is_comparing = false;
+    bool is_snapshot_update = false;
+  };
+  struct CommittedUpdate {
+    Waiter waiter;
+    Instant deadline;
   };
 
   // These return why the operation is refused. Otherwise it is in the log.
@@ -68,6 +73,7 @@ class Primary {
   void advance_commit_index();
   void answer_waiters();
   void answer_secured_waiters();
+  void answer_committed_updates();
   void answer_mutation(Waiter& waiter);
   void send_commit_reply(const Waiter& waiter);
   void advance_membership();
@@ -89,9 +95,11 @@ class Primary {
   std::deque<Waiter> waiters_;
   size_t secured_waiter_count_ = 0;  // This many at the front have no unanswered mutation.
   size_t control_waiter_count_ = 0;
+  std::vector<CommittedUpdate> committed_updates_;  // By deadline.
   std::vector<Waiter> membership_waiters_;
   std::optional<Membership> requested_membership_;
   Timer tick_timer_;
+  Timer update_timer_;
   Hedger hedger_;
   Lifetime lifetime_;
 };

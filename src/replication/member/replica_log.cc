@@ -265,8 +265,20 @@ void ReplicaLog::apply_entries() {
     }
     cache_.push_back(stored_.apply_next_entry());
     node_.log_cache_used_bytes += estimate_entry_bytes(cache_.back());
+    if (has_live_snapshot(cache_.back().operation)) {
+      sync_applied_update();
+    }
   }
   release_through(release_index_);
+}
+
+void ReplicaLog::sync_applied_update() {
+  unsynced_update_indexes_.push_back(get_applied_index());
+  node_.store.sync(lifetime_.bind([this, index = get_applied_index()] {
+    std::erase(unsynced_update_indexes_, index);
+    synced_update_index_ = index;
+    on_durable_();
+  }));
 }
 
 void ReplicaLog::evict_oldest_entry() {

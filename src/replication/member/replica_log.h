@@ -4,11 +4,18 @@
 #include <optional>
 #include <ranges>
 #include <span>
+#include <vector>
 
 #include "replication/member/node_context.h"
 #include "replication/member/unrepaired_blocks.h"
 
 namespace steadydisk {
+
+// True for a SnapshotUpdate that leaves a snapshot to serve. Only such an update is awaited.
+inline bool has_live_snapshot(const Operation& operation) {
+  const auto* update = std::get_if<SnapshotUpdate>(&operation);
+  return update != nullptr && !update->live_epochs.empty();
+}
 
 // A member's log: the stored tail, preceded by a cache of applied entries for members that lag.
 // It applies each entry as soon as it is both committed and locally durable.
@@ -19,7 +26,8 @@ namespace steadydisk {
 // its successors are suspended: they rejoin the log when it is replaced at the same position.
 class ReplicaLog {
  public:
-  // `on_durable` runs, from the event loop, after the durable index has advanced.
+  // `on_durable` runs, from the event loop, after the durable index or the synced update index has
+  // advanced.
   ReplicaLog(NodeContext& node, StoredReplica& stored, UnrepairedBlocks& unrepaired,
              Callback<> on_durable);
   ~ReplicaLog();
@@ -32,6 +40,14 @@ class ReplicaLog {
   LogIndex get_applied_index() const { return get_applied_state().head.position.index; }
   LogIndex get_commit_index() const { return commit_index_; }
   LogIndex get_durable_index() const { return durable_index_; }
+  // The commit index, but below any SnapshotUpdate that is applied only in memory. A restarted
+  // member without peers serves the snapshots through it, as far as they are below the durable
+  // index.
+  LogIndex get_reported_commit_index() const {
+    return unsynced_update_indexes_.empty() ? commit_index_ : unsynced_update_indexes_.front() - 1;
+  }
+  // Of the last SnapshotUpdate that has been durably applied since the start.
+  LogIndex get_synced_update_index() const { return synced_update_index_; }
   // How long the entry at the durable index waited for the device.
   uint32_t get_device_us() const { return device_us_; }
   // The entries above it are in memory.
@@ -96,6 +112,7 @@ class ReplicaLog {
   void rebuild_head();
   void request_sync();
   void apply_entries();
+  void sync_applied_update();
   void evict_oldest_entry();
   void clear_cache();
 
@@ -110,6 +127,8 @@ class ReplicaLog {
   LogIndex commit_index_;
   LogIndex durable_index_ = 0;
   LogIndex release_index_ = 0;
+  LogIndex synced_update_index_ = 0;
+  std::vector<LogIndex> unsynced_update_indexes_;     // Ascending.
   std::optional<LogPosition> contradicted_position_;  // The lowest that learn_history() last found.
   MutationRun mutation_run_;
   uint32_t device_us_ = 0;
@@ -117,6 +136,7 @@ class ReplicaLog {
   Term base_term_ = 0;  // Valid while the cache is not empty.
   // Reset when entries are removed, since an earlier sync says nothing about their replacements.
   Lifetime sync_lifetime_;
+  Lifetime lifetime_;
 };
 
 }  // namespace steadydisk
