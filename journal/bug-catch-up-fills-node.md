@@ -30,7 +30,8 @@ Starting only at `kCritical` would end the stall too, but guests would get `ENOS
 alone would need a new wire version, so the scan receives the data and discards it.
 
 A later tester (a model) showed that a slow scan spent its time on new data in other extents, while new writes used up the margin
-and got `ENOSPC`. It now skips the extents in which no trim can free space.
+and got `ENOSPC`. It now skips the extents in which no trim can free space. A first version counted any data, so random writes
+after the return left it nothing to skip. Only versions below the end of the gaps count now.
 
 ## Test
 

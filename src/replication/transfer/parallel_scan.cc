@@ -1,6 +1,7 @@
 #include "replication/transfer/parallel_scan.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/check.h"
 
@@ -11,26 +12,35 @@ namespace {
 constexpr uint64_t kStepsPerRange = 16;
 constexpr size_t kStepsPerSave = 64;
 // Bounds the time to prepare one step of a trim scan.
-constexpr uint32_t kMaxExtentsPerTrimQuery = 64;
+constexpr uint32_t kMaxExtentsPerTrimQuery = 16;
+
+// Writes since the member's return have higher indexes, so no trim of `indexes` replaces them.
+bool has_older_version(const StoredReplica& stored, BlockRange extent, const IntervalSet& indexes) {
+  return std::ranges::any_of(std::views::iota(extent.first, extent.get_end()),
+                             [&](BlockNumber block) {
+                               const LogIndex index = stored.get_newest_version(block).index;
+                               return index != 0 && index < indexes.get_intervals().back().end;
+                             });
+}
 
 // A trim scan discards the data that it receives, so it queries only the next run of extents in
-// which a trim can free space. If there is none, the query is for the last block.
+// which a trim can free space. If it finds none, the query is for the last block that it examined.
 void narrow_trim_query(const StoredReplica& stored, VersionQuery& query) {
-  const auto can_free_space = [&](BlockNumber block) {
-    return stored.can_trim_free_space({block, kBlocksPerExtent});
-  };
-  BlockNumber first = query.start.block - query.start.block % kBlocksPerExtent;
-  while (first < query.end_block && !can_free_space(first)) {
-    first += kBlocksPerExtent;
+  std::optional<BlockNumber> first;
+  BlockNumber end = query.start.block - query.start.block % kBlocksPerExtent;
+  for (uint32_t count = 0; end < query.end_block && count < kMaxExtentsPerTrimQuery;
+       end += kBlocksPerExtent) {
+    const BlockRange extent{end, kBlocksPerExtent};
+    const bool is_used = stored.can_trim_free_space(extent);
+    count += is_used ? 1 : 0;
+    if (is_used && has_older_version(stored, extent, query.indexes)) {
+      first = first.value_or(end);
+    } else if (first) {
+      break;
+    }
   }
-  const BlockNumber max_end =
-      std::min(query.end_block, first + kMaxExtentsPerTrimQuery * kBlocksPerExtent);
-  BlockNumber end = first + kBlocksPerExtent;
-  while (end < max_end && can_free_space(end)) {
-    end += kBlocksPerExtent;
-  }
-  query.end_block = std::min(end, max_end);
-  query.start = std::max(query.start, {std::min(first, query.end_block - 1), 0});
+  query.end_block = std::min(end, query.end_block);
+  query.start = std::max(query.start, {first.value_or(query.end_block - 1), 0});
 }
 
 }  // namespace
