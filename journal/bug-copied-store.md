@@ -46,11 +46,15 @@ A code review (by a model) listed three more ways to the original. A test showed
 | Way | Fix |
 | --- | --- |
 | At cluster version 1, no connection named its sender, although a copy waited | It does at every version. Release 0.1.0 ignores the frame. |
-| A fenced gateway with the old address read from A, and confirmed with a lagging C. That needs no connection between A and C. | C sends a digest of its addresses before its replies. A pair of confirmations counts only if neither node contradicts the gateway's address of the other. A' votes only after C has the address, so C's reply to any later read follows that digest. |
+| A fenced gateway with the old address read from A, and confirmed with a lagging C. That needs no connection between A and C. | C sends a digest of its addresses before its replies. A pair of confirmations counts only if each node has the address that the other advertises. A' votes only after C has the address, so C's reply to any later read follows that digest. |
 | A primary with the old address secured a write on A's spare, and A' then told a restarted voter that it had none | A spare that has restarted in a copy is unverified, and the manager replaces it. It is not marked as damaged, because no command could undo that. |
 
 An independent reading (by a model) found that a gateway kept the digest of a node that had been rolled back, so a later change of
 address stalled reads. A digest now ends with its connection.
+
+The first version compared each digest with the gateway's own addresses. An independent tester (a model) gave nodes a second, working
+address while the gateway heard no manager. With two such nodes every read stalled. With one, the third voter was asked only by the
+hedge timer, whose delay then fed itself up to seconds. Now only the two nodes' digests are compared, and the third voter is asked at once.
 
 | Rejected | Because |
 | --- | --- |
@@ -96,7 +100,7 @@ node's identity record. Gating D in the manager is not enough, by reading: its c
 ## Test
 
 `CopiedStoreTest`, `RetiredCopiedStoreTest`, `UninformedPeerTest` and `UninformedMemberTest` in `src/sim/scenarios`, `CopiedMemberTest` in
-`src/replication`, `AddressConflictsTest` in `src/client`, `tests/faults/test_copied_store.py` and `model/store_copy.pml`.
+`src/replication`, `DirectoryDigestTest` in `src/client`, `tests/faults/test_copied_store.py` and `model/store_copy.pml`.
 
 | Open case | Expected failure |
 | --- | --- |
@@ -110,7 +114,7 @@ node's identity record. Gating D in the manager is not enough, by reading: its c
 
 A group with a copied store and a silent voter waits, until that voter returns or the operator ends the wait. If the copy holds the
 spare, the group waits only if a voter has restarted too. A node that has changed its address is refused by each peer until the manager
-has told that peer. Until then, or until the manager has told the gateway, a read needs the third voter.
+has told that peer. Until then, a read needs the third voter.
 
 Each connection between nodes has one more frame. Each connection that carries reads has one of 4 bytes for each node, and the gateway
 keeps it: 640 KB for 400 nodes. Only Protobuf fields are new.

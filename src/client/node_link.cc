@@ -150,8 +150,8 @@ void NodeLink::record_directory_digest(const Message& message) {
   const auto parsed = parse_control_frame<proto::DiscoveryMessage>(message);
   if (parsed && parsed->has_directory_digest()) {
     const auto& hashes = parsed->directory_digest().address_hashes();
-    pool_.address_conflicts_.set_reported_addresses(estimate_.node_id,
-                                                    {hashes.begin(), hashes.end()});
+    directory_digest_ = std::make_shared<DirectoryDigest>(
+        DirectoryDigest{estimate_.node_id, {hashes.begin(), hashes.end()}});
   }
 }
 
@@ -178,7 +178,7 @@ void NodeLink::handle_probe_reply(uint64_t token) {
 }
 
 void NodeLink::handle_close() {
-  pool_.address_conflicts_.forget_reported_addresses(estimate_.node_id);
+  directory_digest_.reset();
   pool_.estimator_.set_reachable(estimate_.node_id, false);
   is_reply_due_ = is_probe_pending_ = false;
   notify_exchanges(/*is_connection_lost=*/true);

@@ -19,7 +19,11 @@ class NodeLink {
   ~NodeLink() { STEADYDISK_CHECK(observers_.empty(), "exchange_count={}", observers_.size()); }
 
   bool is_suspect() const { return !estimate_.is_reachable; }
-  void set_address(const std::string& address) { dialer_.set_address(address); }
+  // `address` differs from the previous one.
+  void set_address(const std::string& address) {
+    dialer_.set_address(address);
+    directory_digest_.reset();
+  }
   void set_down(bool is_down);
   NodeHealth poll_health();
   void send_keepalive();
@@ -47,6 +51,8 @@ class NodeLink {
   NodePool& pool_;
   const NodeEstimate& estimate_;
   Dialer dialer_;
+  // It ends with its connection, because a node that is rolled back sends no further one.
+  std::shared_ptr<const DirectoryDigest> directory_digest_;
   absl::btree_map<uint64_t, Exchange::Observer*> observers_;  // By the id of an open exchange.
 
   Timer silence_timer_{pool_.runtime_.loop};

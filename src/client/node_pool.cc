@@ -15,9 +15,7 @@ NodePool::~NodePool() {
 }
 
 void NodePool::set_node_address(NodeId node_id, const std::string& address) {
-  addresses_[node_id] = address;
-  address_conflicts_.set_own_address(node_id, address);
-  if (links_.contains(node_id)) {
+  if (std::exchange(addresses_[node_id], address) != address && links_.contains(node_id)) {
     get_link(node_id).set_address(address);
   }
 }
@@ -63,6 +61,10 @@ void Exchange::close() {
   if (NodeLink* link = std::exchange(link_, nullptr)) {
     link->observers_.erase(id_);
   }
+}
+
+const std::shared_ptr<const DirectoryDigest>& Exchange::get_directory_digest() const {
+  return link_->directory_digest_;
 }
 
 bool Exchange::send(const Message& message) {

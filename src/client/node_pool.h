@@ -7,8 +7,8 @@
 #include <memory>
 #include <string>
 
-#include "client/address_conflicts.h"
 #include "client/contention_signal.h"
+#include "client/directory_digest.h"
 #include "health/health_estimator.h"
 #include "io/runtime.h"
 #include "wire/message.h"
@@ -39,7 +39,6 @@ class NodePool {
 
   // An empty address closes the connection, and the node gets no further message.
   void set_node_address(NodeId node_id, const std::string& address);
-  const AddressConflicts& get_address_conflicts() const { return address_conflicts_; }
   // Reports outside knowledge, such as missed heartbeats. Commands leave a node that is down at
   // once, and return when it is up or answers a ping. No callback runs inside this call.
   void set_node_down(NodeId node_id, bool is_down);
@@ -83,7 +82,6 @@ class NodePool {
   ContentionSignal contention_;
   TicketTable tickets_;
   absl::flat_hash_map<NodeId, std::string> addresses_;
-  AddressConflicts address_conflicts_;
   absl::flat_hash_map<NodeId, std::unique_ptr<NodeLink>> links_;
   uint64_t next_exchange_id_ = 1;
   size_t reference_index_ = 0;
@@ -114,6 +112,9 @@ class Exchange {
   void open(NodeId node_id);
   void close();
   bool is_open() const { return link_ != nullptr; }
+
+  // The last one on the node's present connection, or null. The exchange must be open.
+  const std::shared_ptr<const DirectoryDigest>& get_directory_digest() const;
 
   // The request_id whose reply reaches the observer with `tag`.
   uint64_t make_request_id(uint16_t tag) const { return id_ << kTagBits | tag; }

@@ -359,6 +359,7 @@ void NodeTransport::handle_accepted_message(ChannelId channel, Message&& message
 }
 
 // A client could otherwise combine this node's confirmation with that of a process that it refuses.
+// The node's own entry is the address that this process advertises.
 void NodeTransport::send_directory_digest(AcceptedChannel& accepted) const {
   if (std::exchange(accepted.directory_revision, directory_revision_) == directory_revision_) {
     return;
@@ -369,6 +370,8 @@ void NodeTransport::send_directory_digest(AcceptedChannel& accepted) const {
     hashes.Resize(static_cast<int>(node_id), 0);
     hashes.Add(hash_address(peer->address));
   }
+  hashes.Resize(std::max(hashes.size(), static_cast<int>(identity_.node_id) + 1), 0);
+  hashes.Set(static_cast<int>(identity_.node_id), hash_address(advertised_address_));
   accepted.channel->send(make_control_frame(message));
 }
 

@@ -31,7 +31,14 @@ constexpr Duration kMaxOriginTimeout = 4 * kRepairTimeout;
 
 }  // namespace
 
+void GroupRead::Source::update_digest() {
+  if (!has_confirmed && digest != exchange.get_directory_digest()) {
+    digest = exchange.get_directory_digest();
+  }
+}
+
 void GroupRead::Source::handle_reply(uint16_t tag, Message&& message) {
+  update_digest();
   const bool is_confirm = tag == static_cast<uint16_t>(Kind::kConfirm);
   (is_confirm ? confirm : data) = Progress::kEnded;
   if (!is_pending()) {
@@ -91,6 +98,24 @@ HedgeDelay& GroupRead::get_hedge_delay() const {
                                                                   : 0);
 }
 
+// The original of a copied store is no quorum with a voter that has accepted the copy.
+template <typename Predicate>
+bool GroupRead::has_quorum(Predicate is_counted) const {
+  for (size_t index = 0; index < sources_.size(); ++index) {
+    const Source& first = sources_[index];
+    const Source& second = sources_[(index + 1) % sources_.size()];
+    if (is_counted(first) && is_counted(second) &&
+        !has_address_conflict(first.digest.get(), second.digest.get())) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool GroupRead::is_confirmed() const {
+  return has_quorum([](const Source& source) { return source.has_confirmed; });
+}
+
 void GroupRead::start_round() {
   const auto members = group_.rank_read_members(is_snapshot());
   for (size_t index = 0; index < sources_.size(); ++index) {
@@ -101,7 +126,6 @@ void GroupRead::start_round() {
     source.is_suspect = source.has_confirmed = source.is_corrupt = false;
   }
   membership_version_ = group_.get_stream().get_locator().get_membership().get_version();
-  address_revision_ = pool_.get_address_conflicts().get_revision();
   round_start_time_ = pool_.get_time();
   data_reply_.reset();
   needs_barrier_ = is_round_ended_ = false;
@@ -138,10 +162,9 @@ void GroupRead::send_missing_requests() {
     return source.data == Progress::kPending && !source.is_suspect;
   };
   const auto has_enough_voters = [&] {
-    return is_snapshot() || std::ranges::count_if(sources_, [](const Source& source) {
-                              return source.has_confirmed ||
-                                     (source.is_pending() && !source.is_suspect);
-                            }) >= 2;
+    return is_snapshot() || has_quorum([](const Source& source) {
+             return source.has_confirmed || (source.is_pending() && !source.is_suspect);
+           });
   };
   const bool can_get_data =
       data_reply_ || std::ranges::any_of(sources_, is_fetching) || request_data_from_next_source();
@@ -159,6 +182,7 @@ void GroupRead::send_request(Source& source, Kind kind) {
   if (!source.exchange.is_open()) {
     source.exchange.open(source.member.node_id);
   }
+  source.update_digest();
   // A reply with data is a confirmation too.
   if (source.confirm == Progress::kUnsent) {
     source.confirm = Progress::kEnded;
@@ -325,19 +349,6 @@ bool GroupRead::is_data_source_stalled(const Source& alternative) const {
          pool_.poll_health(alternative.member.node_id).device_delay + get_hedge_delay().get_delay();
 }
 
-// The original of a copied store is no quorum with a voter that has accepted the copy.
-bool GroupRead::is_confirmed() const {
-  for (size_t index = 0; index < sources_.size(); ++index) {
-    const Source& first = sources_[index];
-    const Source& second = sources_[(index + 1) % sources_.size()];
-    if (first.has_confirmed && second.has_confirmed &&
-        !pool_.get_address_conflicts().has_conflict(first.member.node_id, second.member.node_id)) {
-      return true;
-    }
-  }
-  return false;
-}
-
 void GroupRead::advance_round() {
   if (!data_reply_ || (!is_snapshot() && !is_confirmed())) {
     if (!is_round_ended_) {
@@ -346,10 +357,6 @@ void GroupRead::advance_round() {
     return;
   }
   if (!is_snapshot()) {
-    if (address_revision_ != pool_.get_address_conflicts().get_revision()) {
-      start_round();
-      return;
-    }
     group_.get_stream().raise_watermark(data_reply_->position);
     group_.raise_snapshot_clock(data_reply_->snapshot_epoch);
   }

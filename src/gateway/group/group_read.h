@@ -39,11 +39,14 @@ class GroupRead {
     explicit Source(GroupRead& owner) : read(owner), exchange(owner.pool_, *this) {}
     void handle_reply(uint16_t tag, Message&& message) override;
     void handle_suspicion(bool is_connection_lost) override;
+    void update_digest();
     bool is_pending() const { return data == Progress::kPending || confirm == Progress::kPending; }
 
     GroupRead& read;
     Exchange exchange;
     Member member;
+    std::shared_ptr<const DirectoryDigest>
+        digest;  // Of the process that has confirmed, if any has.
     Progress data = Progress::kEnded;
     Progress confirm = Progress::kEnded;
     bool is_suspect = false;
@@ -64,6 +67,8 @@ class GroupRead {
   void handle_rejection(Source& source, const Rejection& rejection);
   bool is_reply_valid(const ReadReply& reply) const;
   bool is_data_source_stalled(const Source& alternative) const;
+  template <typename Predicate>
+  bool has_quorum(Predicate is_counted) const;
   bool is_confirmed() const;
   void advance_round();
   void read_blocks_separately();
@@ -96,7 +101,6 @@ class GroupRead {
 
   bool is_round_ended_ = false;
   uint64_t membership_version_ = 0;
-  uint64_t address_revision_ = 0;
   std::array<Source, kReplicaCount> sources_;
   std::optional<ReadReply> data_reply_;
   MemberId data_member_id_ = 0;

@@ -28,6 +28,7 @@ class CopiedStoreTest : public ClusterFixture {
                  NodeOptions{.name = copied_node_name,
                              .host = copied_node_name,
                              .listen_address = "other:7100",
+                             .advertised_address = advertised_address,
                              .manager_addresses = {manager.get_address()},
                              .ticket_keys = {kTicketKey},
                              .file_identity = file_identity},
@@ -117,6 +118,7 @@ class CopiedStoreTest : public ClusterFixture {
   NodeHost& current_voter = *cluster.get_nodes()[1];
   NodeHost& lagging_voter = *cluster.get_nodes()[2];
   std::string copied_node_name = first.get_name();
+  std::string advertised_address;  // Of the process on "other". Empty for its listener's.
   SimulatedProcess process{world, "other"};
   std::optional<Error> exit_error;
   SimulatedDisk disk{world, cluster.get_scenario().device_size};

@@ -57,6 +57,30 @@ TEST_F(UninformedPeerTest, GatewayReadsFromTheOtherVoters) {
   EXPECT_TRUE(verify_volume());
 }
 
+// The gateway's address of the node still works, as with a second name for its host.
+TEST_F(UninformedPeerTest, GatewayReadsFromANodeThatAdvertisesAnotherAddress) {
+  move_store_to_other_host();
+  set_partitioned(get_gateway(0), manager);
+  advertised_address = "alias:7100";
+  start_other_process();
+  world.run_for(5s);
+  lagging_voter.crash(CrashKind::kPowerLoss);
+  EXPECT_TRUE(verify_volume());
+}
+
+TEST_F(UninformedPeerTest, ReadsDoNotWaitForTheHedgeBesideAnUninformedVoter) {
+  set_partitioned(lagging_voter, manager);
+  move_store_to_other_host(kHostFileIdentity);
+  // The gateway then prefers the two voters that disagree.
+  world.get_network().set_host_delay(current_voter.get_name(), 200us);
+  const Instant start_time = process.get_time();
+  for (int count = 0; count < 1000; ++count) {
+    start_read(*volume, 0, 1);
+    ASSERT_TRUE(wait_for_requests());
+  }
+  EXPECT_LT(process.get_time() - start_time, 2s);
+}
+
 TEST_F(UninformedPeerTest, GatewayReadsFromAMovedStoreOnceItHasTheAddress) {
   ASSERT_TRUE(verify_volume());
   set_partitioned(get_gateway(0), manager);

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <vector>
+
+#include "group/types.h"
+
+namespace steadydisk {
+
+// The proto::DirectoryDigest that the process of `node_id` has sent.
+struct DirectoryDigest {
+  NodeId node_id = 0;
+  std::vector<uint32_t> address_hashes;
+
+  uint32_t get_hash(NodeId id) const { return id < address_hashes.size() ? address_hashes[id] : 0; }
+  // True if this node has another address for the sender of `other` than that one advertises.
+  bool is_refusing(const DirectoryDigest& other) const {
+    const uint32_t hash = get_hash(other.node_id);
+    return hash != 0 && hash != other.get_hash(other.node_id);
+  }
+};
+
+// True if either process refuses the other's connections. A release before 0.2.1 sends no digest.
+inline bool has_address_conflict(const DirectoryDigest* first, const DirectoryDigest* second) {
+  return first != nullptr && second != nullptr &&
+         (first->is_refusing(*second) || second->is_refusing(*first));
+}
+
+}  // namespace steadydisk
