@@ -16,7 +16,8 @@ A leader notes the grant that it inherits. Once two voters of each group have re
 
 - The manager's own fence goes there in one step, because no gateway gets a later grant until it has committed. An attach, an import and a revert begin with it.
 - A renewal reaches its gateway before it commits, so it advances by one margin, and two are needed. With one large step, the lost leader and the restored one would choose the same grant.
-- A fence that excludes a gateway continues until it has reached that limit (`finish_fence()`). That covers a detach, an abort, a finished migration and `gateway fence`.
+- A fence that excludes a gateway continues until it has reached that limit (`finish_fence()`). That covers a detach, an abort and `gateway fence`. A finished migration continues only
+  if a gateway is suspect: a tester showed that it otherwise hung on a destination that had just died.
 - Every release takes the standby's grant to be the next, so a migration begins with those renewals if another gateway may hold that. A code review found that always doing so kept a guest on a host whose
   state file was unwritable, and that the merge's own fence had kept a single margin.
 
@@ -28,10 +29,10 @@ older release led may hold any grant, so its fence covers every volume. A tester
 a majority of all nodes for any attach. Renewing every volume in each `gateway fence` after a failover: the fence of a dead hypervisor must be quick. Renewing in the merge: it would end a live migration
 whose destination is merely slow.
 
-**What remains.** `gateway fence` misses a lost grant of release 0.2.0 if the managers were rolled back after the backup, and returns before it is fenced if the volume's own gateway cannot renew.
-It cannot see evidence in groups that have no quorum at the time, and waiting for every such volume would block the failover of all others. The volume's next change of writer fences the grant in each case. The bound assumes fewer than 500 renewals in a row of which none commits.
+**What remains.** A migration can repeat the lost grant that 0.2.0 gave to a gateway which the backup lacks. `gateway fence` misses a lost grant of release 0.2.0 if the managers were rolled back after the backup, and returns before it is fenced if the volume's own gateway cannot renew.
+It cannot see evidence in groups that have no quorum at the time, and waiting for every such volume would block the failover of all others. The volume's next detach or attach fences the grant in each case. The bound assumes fewer than 500 renewals in a row of which none commits.
 
 **Tests.** `RestoreGrantTest`, `RestoreStandbyTest`, `RestoreMigrationTest`, and `tests/faults/test_lost_grants.py` with a manager of 0.2.0.
 
-**Cost.** One catalog transaction, and one commit in each group, for each attach and migration. Under each leader, a volume's first attach or import takes one more fence, and its first migration two
+**Cost.** One catalog transaction, and one commit in each group, for each attach and migration. Under each leader, a volume's first attach or import takes one more fence, and its first abort two more
 renewals, each a short pause of the guest. Finishing it needs the destination, if the leader has never heard the source. Grants grow by 2,000 each time.

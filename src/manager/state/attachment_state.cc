@@ -16,12 +16,13 @@ std::vector<VolumeState*> reserve_attached_peers(ClusterState& state, VolumeStat
   return peers;
 }
 
-// An owner that is down cannot renew. That is awaited only for a former gateway that may hold more.
+// A migration's destination may be unable to renew, so it has to only if a gateway is suspect.
 bool must_fence_lost_grants(const ClusterState& state, const VolumeState& volume) {
   const proto::VolumeRecord& record = volume.record;
   return !record.former_gateways().empty() && may_have_lost_grant(volume) &&
          !is_grant_in_use(volume) &&
-         (record.gateway().empty() || !state.get_gateways().at(record.gateway()).is_down ||
+         (record.gateway().empty() || record.is_renewal_pending() ||
+          has_lost_grant_evidence(volume) || should_renew_as_precaution(state, volume) ||
           std::ranges::any_of(record.former_gateways(), [&](const std::string& name) {
             return is_gateway_unregistered(state, name);
           }));

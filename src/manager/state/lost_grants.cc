@@ -42,6 +42,14 @@ void set_lost_number_limits(VolumeState& volume) {
   std::erase(names, "");
 }
 
+bool should_renew_as_precaution(const ClusterState& state, const VolumeState& volume) {
+  const GatewayState& owner = state.get_gateways().at(volume.record.gateway());
+  return owner.is_up() && owner.heartbeat.alarms().empty() &&
+         std::ranges::any_of(state.get_gateways(), [&](const auto& entry) {
+           return may_hold_any_grant(state, entry.second);
+         });
+}
+
 bool is_gateway_unregistered(const ClusterState& state, const std::string& name) {
   const auto gateway = state.get_gateways().find(name);
   return gateway == state.get_gateways().end() || gateway->second.presence.session_id == 0;

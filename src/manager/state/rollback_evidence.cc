@@ -200,8 +200,7 @@ bool is_volume_missing(const ClusterState& state, const VolumeState& volume) {
   };
   return volume.record.is_ready() && std::ranges::all_of(volume.groups, [&](const auto& group) {
            return !group.is_ready() ||
-                  (group.is_inherited && group.reports.size() < 2 &&
-                   group.reports.size() + count_silent_nodes(state) < 2 &&
+                  (group.is_inherited && group.reports.empty() && count_silent_nodes(state) < 2 &&
                    std::ranges::count_if(group.record.voters(), is_missing) >= 2);
          });
 }

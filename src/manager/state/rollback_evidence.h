@@ -47,8 +47,8 @@ bool is_revert_in_doubt(const ClusterState& state, const VolumeState& volume);
 // cannot be confirmed, as for a volume that was deleted after the catalog's backup.
 bool is_quorum_lost(const ClusterState& state, const VolumeState& volume);
 
-// True if that holds for every group, and their voters' own stores have reported without them. The
-// volume was then deleted after the catalog's backup.
+// True if no group has a reported member, two voters' own stores have reported without it, and at
+// most one node is silent. The volume was then most likely deleted after the catalog's backup.
 bool is_volume_missing(const ClusterState& state, const VolumeState& volume);
 
 // True if `group` is not ready, and cannot have become ready under a newer catalog that a restore

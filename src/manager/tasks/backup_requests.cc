@@ -351,6 +351,7 @@ Result<AdminTasks> plan_import_change(const AdminContext& context,
 void set_import_mark(ClusterState& state, VolumeState& volume, bool is_unfinished) {
   if (ImportMark::is_unfinished(volume.record.import_version()) != is_unfinished) {
     volume.record.set_import_version(volume.record.import_version() + 1);
+    volume.record.set_import_mark_count(volume.record.import_mark_count() + 1);
     state.request_snapshot_update(volume);
   }
 }

@@ -283,7 +283,7 @@ Result<> locate_volume(ClusterState& state, const proto::LocateVolume& request,
     location.set_inexact_cause(describe_inexact_contents(volume->record));
     location.set_rewrite_version(fmt::format("{}/{}/{}", volume->record.id(),
                                              volume->record.revert_request_id(),
-                                             volume->record.import_version()));
+                                             volume->record.import_mark_count()));
     // The groups of an unfinished resize lie beyond size_bytes, and hold nothing.
     for (size_t index = 0; index < volume->get_ready_group_count(); ++index) {
       const GroupEntry& group = volume->groups[index];

@@ -276,18 +276,10 @@ class MigrationTask final : public AdminTask {
       if (Result<> ended = check_migration_clients(state_, volume, request_); !ended) {
         return ended;
       }
-      // The source may be unable to renew, so as a rule the migration's end fences lost grants.
-      const bool has_suspect_gateway =
-          std::ranges::any_of(state_.get_gateways(), [&](const auto& entry) {
-            return entry.first != volume.record.gateway() &&
-                   may_hold_any_grant(state_, entry.second);
-          });
-      const GatewayState& source = *state_.find_gateway(volume.record.gateway());
-      const bool can_renew = source.is_up() && source.heartbeat.alarms().empty();
       if (Outcome fenced = poll_volumes(peers,
                                         [&](VolumeState& peer) -> Outcome {
                                           return may_have_lost_standby(peer) ||
-                                                         (has_suspect_gateway && can_renew)
+                                                         should_renew_as_precaution(state_, peer)
                                                      ? wait_for_lost_grant_fence(peer, is_expired)
                                                      : Result<>{};
                                         });

@@ -172,8 +172,7 @@ class CreateVolumeTask final : public AdminTask {
       return make_error(ErrorCode::kNotFound, "snapshot '{}' was deleted by another request", name);
     }
     if (is_volume_missing(state_, *origin)) {
-      return make_error(ErrorCode::kNotFound,
-                        "volume '{}' has no copies; it was deleted after the catalog's backup",
+      return make_error(ErrorCode::kNotFound, "no running node has a copy of volume '{}'",
                         origin->record.name());
     }
     if (!origin->record.has_origin()) {

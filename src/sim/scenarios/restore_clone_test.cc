@@ -75,6 +75,36 @@ TEST_F(RestoreCloneTest, FailoverWithThreeNodesDownStopsNoDeletion) {
   EXPECT_TRUE(delete_origin());
 }
 
+TEST_F(RestoreCloneTest, VolumeWithTwoRolledBackCopiesDoesNotCountAsDeleted) {
+  std::vector<SimulatedDisk::Image> images;
+  for (NodeHost* node : list_nodes()) {
+    images.push_back(node->get_disk().get_image());
+  }
+  ASSERT_NO_FATAL_FAILURE(create_filled_volume("w", 4 << 20, 2));
+  const std::vector<NodeHost*> holders = list_group_nodes(get_volume("w").groups(0), 2);
+  cluster.get_managers().front()->crash(CrashKind::kKill);
+  crash_nodes(holders);
+  for (size_t index = 0; index < images.size(); ++index) {
+    if (NodeHost* node = list_nodes()[index]; std::ranges::count(holders, node) > 0) {
+      node->get_disk().restore_image(images[index]);
+      node->start();
+    }
+  }
+  cluster.get_managers().front()->start();
+  world.run_for(20s);
+  EXPECT_EQ(get_volume("w").gateway(), "gateway0");
+}
+
+TEST_F(RestoreCloneTest, RollbackEvidenceIsNoRewriteForASalvage) {
+  const auto get_version = [&] {
+    return execute_request("locate_volume { name: 'v' }").value().location().rewrite_version();
+  };
+  const std::string version = get_version();
+  ASSERT_TRUE(create_clone());
+  ASSERT_TRUE(attach_volume("v"));
+  EXPECT_EQ(get_version(), version);
+}
+
 // The parameters say whether a merge runs, and whether a node is down.
 class RestoreDeletedPeerTest : public RestoreEvidenceFixture,
                                public testing::WithParamInterface<std::tuple<bool, bool>> {};

@@ -172,7 +172,7 @@ TEST_F(RestoreGrantTest, MigrationAfterAFailoverNeedsNothingOfItsSource) {
   ASSERT_TRUE(start_migration("gateway1"));
   const uint64_t standby_grant = get_record().grant() + 1;
   ASSERT_TRUE(execute_request("migrate_volumes { names: 'v' action: FINISH }"));
-  expect_fenced(standby_grant);
+  EXPECT_EQ(get_record().grant(), standby_grant);
 }
 
 TEST_F(RestoreGrantTest, FenceOfAKnownSourceDoesNotWaitForADeadDestination) {
@@ -181,7 +181,6 @@ TEST_F(RestoreGrantTest, FenceOfAKnownSourceDoesNotWaitForADeadDestination) {
   ASSERT_TRUE(start_migration("gateway1"));
   get_gateway(0).crash(CrashKind::kKill);
   get_gateway(1).crash(CrashKind::kKill);
-  world.run_for(10s);
   EXPECT_TRUE(fence_gateway("gateway0"));
 }
 
@@ -288,6 +287,15 @@ TEST_F(RestoreGrantTest, FenceAfterAnUpgradeSucceedsDespiteAVolumeThatCannotBeRe
   for (int attempt = 0; attempt < 2; ++attempt) {
     EXPECT_TRUE(fence_gateway("gateway1"));
   }
+}
+
+TEST_F(RestoreGrantTest, MigrationExceedsALostMigrationOfAnOlderReleaseToANewGateway) {
+  take_backup_and_change_as_older_release([](const proto::VolumeRecord&) {});
+  const uint64_t lost_grant = get_record().grant() + 1;  // Of a gateway that the backup lacks.
+  restore_and_wait();
+  ASSERT_TRUE(start_migration("gateway1"));
+  ASSERT_TRUE(execute_request("migrate_volumes { names: 'v' action: FINISH }"));
+  run_expected_failure([&] { EXPECT_GT(get_record().grant(), lost_grant); });
 }
 
 TEST_F(RestoreGrantTest, FenceCoversALostMigrationOfAManagerThatWasRolledBack) {
