@@ -325,7 +325,22 @@ bool RestoreWorkload::has_group_without_quorum(uint64_t volume_id) const {
       }
     }
   }
-  return false;
+  // The groups of a resize have no record if a deletion has left too few of their copies.
+  std::vector<int> copy_counts;  // By group index.
+  for (const auto& node : cluster_.get_nodes()) {
+    for (const StoredReplica* replica : node->get_store() != nullptr
+                                            ? node->get_store()->list_replicas()
+                                            : std::vector<StoredReplica*>()) {
+      const ReplicaLabel& label = replica->get_metadata().label;
+      if (label.volume_id == volume_id && !replica->get_metadata().is_spare) {
+        const uint64_t size_bytes =
+            std::max(label.volume_size_bytes, replica->get_applied_state().head.volume_size_bytes);
+        copy_counts.resize(std::max<size_t>(copy_counts.size(), get_group_count(size_bytes)));
+        ++copy_counts.at(label.group_index);
+      }
+    }
+  }
+  return std::ranges::any_of(copy_counts, [](int count) { return count < 2; });
 }
 
 Violation RestoreWorkload::check_volumes_listed() {
