@@ -56,6 +56,9 @@ The first version compared each digest with the gateway's own addresses. An inde
 address while the gateway heard no manager. With two such nodes every read stalled. With one, the third voter was asked only by the
 hedge timer, whose delay then fed itself up to seconds. Now only the two nodes' digests are compared, and the third voter is asked at once.
 
+The same tester found that a replaced spare kept its node's flag for a whole maintenance, because dropped members are deleted only
+in a complete group. A copy's former spares are now deleted once the final membership has committed (`CopiedSpareTest`).
+
 | Rejected | Because |
 | --- | --- |
 | Mark the copy's members as rolled back | Two of them wait for each other, so a cluster that was copied whole would never serve |

@@ -499,8 +499,8 @@ void NodeRegistry::record_copy_state(NodeState& node, const proto::NodeHeartbeat
 void NodeRegistry::record_report(NodeState& node, const proto::ReplicaReport& report) {
   ClusterState& state = context_.state;
   const Member member{report.member_id(), node.record.id()};
-  const ReportedReplica previous =
-      std::exchange(node.replicas[member.id], {report.group_id(), report.is_primary()});
+  const ReportedReplica previous = std::exchange(
+      node.replicas[member.id], {report.group_id(), report.is_primary(), report.is_spare()});
   node.primary_count += int{report.is_primary()} - int{previous.is_primary};
   node.creation_request_times.erase(member.id);
 

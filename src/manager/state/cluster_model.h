@@ -46,6 +46,7 @@ struct ProcessPresence {
 struct ReportedReplica {
   GroupId group_id = 0;
   bool is_primary = false;
+  bool is_spare = false;
 };
 
 struct NodeState {

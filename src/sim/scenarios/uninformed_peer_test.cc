@@ -179,6 +179,29 @@ TEST_F(UninformedMemberTest, CopiedSpareIsReplaced) {
   EXPECT_THAT(get_status().causes(), testing::Not(testing::Contains(testing::HasSubstr("copy"))));
 }
 
+class CopiedSpareTest : public UninformedPeerTest {
+ protected:
+  CopiedSpareTest() : UninformedPeerTest(5) {}
+};
+
+TEST_F(CopiedSpareTest, FormerSpareOfAnIncompleteGroupDoesNotKeepTheFlag) {
+  NodeHost& absent_voter = *list_voters()[1];
+  ASSERT_TRUE(execute_request(fmt::format(
+      "change_nodes {{ names: '{}' action: START_MAINTENANCE maintenance_seconds: 3600 }}",
+      absent_voter.get_name())));
+  absent_voter.crash(CrashKind::kKill);
+  world.run_for(10s);
+  ASSERT_TRUE(get_group().is_spare_ready());
+  NodeHost& original = find_node(get_group().spare());
+  original.crash(CrashKind::kKill);
+  start_copy_of(original);
+  world.run_for(10s);
+  ASSERT_EQ(get_registered_address(), "other:7100");
+  ASSERT_EQ(get_status().degraded_group_count(), 1);
+  EXPECT_THAT(get_status().causes(),
+              testing::Not(testing::Contains(testing::HasSubstr("runs a copy"))));
+}
+
 // The replacement is created before the copy starts, and becomes a voter after the copy may vote.
 TEST_F(UninformedMemberTest, OriginalAndAReplacementServeNoOlderData) {
   SimulatedNetwork& network = world.get_network();
