@@ -477,7 +477,10 @@ class FenceGatewayTask final : public AdminTask {
     if (is_migrating(volume) || !is_record_confirmed(volume)) {
       return;
     }
-    if (!is_fencing(record.id())) {
+    // A renewal that was pending in the backup can have had a lost successor.
+    const bool has_inherited_renewal = !record.gateway().empty() && !record.is_fence_pending() &&
+                                       record.grant() + kLostGrantReach <= volume.lost_grant_limit;
+    if (!is_fencing(record.id()) || has_inherited_renewal) {
       record.gateway().empty() ? fence_lost_grants(state_, volume) : start_renewal(state_, volume);
     }
     if (record.gateway().empty() || !state_.find_gateway(record.gateway())->is_down) {

@@ -289,6 +289,19 @@ TEST_F(RestoreGrantTest, FenceAfterAnUpgradeSucceedsDespiteAVolumeThatCannotBeRe
   }
 }
 
+TEST_F(RestoreGrantTest, FenceAfterAnUpgradeExceedsTheSuccessorOfAnInheritedRenewal) {
+  get_gateway(1).crash(CrashKind::kKill);
+  partition_from_nodes("gateway0");
+  take_backup_and_change_as_older_release([](proto::VolumeRecord& record) {
+    record.set_grant(record.grant() + 2);
+    record.set_is_renewal_pending(true);
+  });
+  const uint64_t lost_grant = get_record().grant() + 1;
+  world.schedule_event(1s, [this] { world.get_network().heal_partitions(); });
+  ASSERT_TRUE(fence_gateway("gateway1"));
+  expect_fenced(lost_grant);
+}
+
 TEST_F(RestoreGrantTest, MigrationExceedsALostMigrationOfAnOlderReleaseToANewGateway) {
   take_backup_and_change_as_older_release([](const proto::VolumeRecord&) {});
   const uint64_t lost_grant = get_record().grant() + 1;  // Of a gateway that the backup lacks.
