@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "simio/expected_failure.h"
+
 namespace steadydisk {
 namespace {
 
@@ -18,6 +20,19 @@ TEST(DeletedMembersTest, RemembersEveryDeletionInBoundedMemory) {
   }
   EXPECT_FALSE(members.contains_member(kLastId - 2 * DeletedMembers::kMaxCount + 1));
   EXPECT_FALSE(members.contains_member(kLastId + 1));
+}
+
+// After a restore, the leader can continue below the ids that a lost leadership has issued.
+TEST(DeletedMembersTest, DeletionsOfALostLeadershipBlockNoLowerNewId) {
+  constexpr MemberId kFirstLostId = MemberId{1} << 40;
+  constexpr MemberId kNewId = kFirstLostId / 2;
+  DeletedMembers members;
+  for (MemberId id = kFirstLostId; id < kFirstLostId + DeletedMembers::kMaxCount; ++id) {
+    members.add_member(id);
+  }
+  ASSERT_FALSE(members.contains_member(kNewId));
+  members.add_member(kFirstLostId + DeletedMembers::kMaxCount);
+  run_expected_failure([&] { EXPECT_FALSE(members.contains_member(kNewId)); });
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // Clones that a restore has lost, and volumes that it lists again after their deletion.
 
 #include "sim/scenarios/restore_evidence_fixture.h"
+#include "simio/expected_failure.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -66,6 +67,34 @@ TEST_F(RestoreCloneTest, NodesThatOnlyAnOlderReleaseHasHeardMayHoldAClone) {
   other_nodes.front()->start();
   world.run_for(5s);
   EXPECT_TRUE(delete_origin());
+}
+
+// Release 0.2.0 leads only after the backup, and makes a clone usable without a commit in the
+// origin's groups.
+TEST_F(RestoreCloneTest, CloneOfAManagerThatWasRolledBackKeepsItsOrigin) {
+  take_backup();
+  crash_nodes(voters);
+  world.run_for(10s);
+  ASSERT_FALSE(create_clone());
+  cluster.get_managers().front()->crash(CrashKind::kKill);
+  world.run_for(1s);
+  clear_order_epoch();
+  for (proto::VolumeRecord& record : list_records<proto::VolumeRecord>("volume")) {
+    record.clear_lacks_origin_evidence();
+    put_record(record);
+  }
+  cluster.get_managers().front()->start();
+  world.run_for(10s);
+  ASSERT_TRUE(attach_volume("clone"));
+  ASSERT_NO_FATAL_FAILURE(detach_volume("clone"));
+
+  crash_nodes(other_nodes);
+  start_restore();
+  std::ranges::for_each(voters, &Host::start);
+  wait_for_merge();
+  ASSERT_EQ(list_volume_names(), std::vector<std::string>{"v"});
+  const bool is_origin_deleted = delete_origin();
+  run_expected_failure([&] { EXPECT_FALSE(is_origin_deleted); });
 }
 
 TEST_F(RestoreCloneTest, FailoverWithThreeNodesDownStopsNoDeletion) {
@@ -145,6 +174,28 @@ TEST_P(RestoreDeletedPeerTest, GatewayThatRegistersFirstDoesNotKeepIt) {
 
 INSTANTIATE_TEST_SUITE_P(Cases, RestoreDeletedPeerTest,
                          testing::Combine(testing::Bool(), testing::Bool()));
+
+using RestoreStaleCopyTest = RestoreEvidenceFixture;
+
+// One voter of volume w is down during its deletion, and returns after the restore.
+TEST_F(RestoreStaleCopyTest, DeletedVolumeDoesNotStayAttached) {
+  ASSERT_TRUE(execute_request("create_volumes { names: 'w' size_bytes: 4194304 }"));
+  ASSERT_TRUE(attach_volume("w"));
+  const std::vector<NodeHost*> stale_nodes = list_group_nodes(get_volume("w").groups(0), 1);
+  take_backup();
+  crash_nodes(stale_nodes);
+  ASSERT_NO_FATAL_FAILURE(detach_volume("w"));
+  ASSERT_TRUE(execute_request("delete_volumes { names: 'w' }"));
+  world.run_for(2s);
+  start_restore();
+  std::ranges::for_each(stale_nodes, &Host::start);
+  wait_for_merge();
+  world.run_for(30s);
+
+  const bool is_attached =
+      std::ranges::count(list_volume_names(), "w") > 0 && !get_volume("w").gateway().empty();
+  run_expected_failure([&] { EXPECT_FALSE(is_attached); });
+}
 
 }  // namespace
 }  // namespace steadydisk::sim
