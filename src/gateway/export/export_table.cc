@@ -142,11 +142,16 @@ bool ExportTable::encode_header(Entry& entry) {
 void ExportTable::start_session(Entry& entry) {
   const proto::VolumeAssignment& assignment = entry.get_header();
   if (!entry.session) {
-    entry.session = std::make_shared<VolumeSession>(context_, entry.assignment, nullptr,
-                                                    [this, volume_id = assignment.volume_id()] {
-                                                      starting_volume_ids_.insert(volume_id);
-                                                      context_.on_change();
-                                                    });
+    const auto handle_change = [this, volume_id = assignment.volume_id()] {
+      // A client can keep a dropped session alive, and its queries then still complete.
+      if (const auto current = entries_.find(volume_id);
+          current != entries_.end() && current->second.session) {
+        starting_volume_ids_.insert(volume_id);
+      }
+      context_.on_change();
+    };
+    entry.session =
+        std::make_shared<VolumeSession>(context_, entry.assignment, nullptr, handle_change);
     join_snapshot_clock(entry);
   } else if (entry.snapshot_clock_id != assignment.consistency_group_id()) {
     count_rare_path<"gateway.snapshot_clock_changed">();

@@ -122,6 +122,35 @@ TEST_F(DetachedPeerTest, GatewayRestartsWithoutAManager) {
   EXPECT_TRUE(verify_volume());
 }
 
+// The parameter is the time in ms from the end of the peer's session to a stall of the nodes'
+// links.
+class DroppedPeerTest : public DetachedPeerTest, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Delays, DroppedPeerTest, testing::Range(100, 240, 40));
+
+TEST_P(DroppedPeerTest, GatewaySurvivesALateReplyToItsQueryOfTheEpochs) {
+  world.get_network().set_partitioned("gateway0", "manager0", true);
+  for (const auto& node : cluster.get_nodes()) {
+    world.get_network().set_host_delay(node->get_name(), 20ms);
+  }
+  start_site({&manager});
+  // This client keeps the peer's session, and so its query, alive after the removal.
+  const std::unique_ptr<Volume> peer = open_export("peer");
+  bool has_ended = false;
+  peer->read(0, kBlockSize, [&](const auto& result) { has_ended = !result; });
+  ASSERT_TRUE(world.run_until([&] { return has_ended; }, 10s));
+  world.run_for(GetParam() * 1ms);
+  for (const auto& node : cluster.get_nodes()) {
+    world.get_network().set_link_blocked(node->get_name(), "gateway0", true);
+  }
+  world.run_for(200ms);
+  world.get_network().set_partitioned("gateway0", "manager0", false);
+  world.run_for(3s);
+  world.get_network().heal_partitions();
+  world.run_for(5s);
+  EXPECT_TRUE(verify_volume());
+}
+
 TEST_F(DetachedPeerTest, GatewayRestartsWithoutAManagerAfterThePeersDeletion) {
   ASSERT_NO_FATAL_FAILURE(require_success("delete_volumes { names: 'peer' }"));
   restart_gateway_without_manager();

@@ -1,0 +1,42 @@
+#include "sim/scenarios/cluster_fixture.h"
+#include "simio/expected_failure.h"
+
+namespace steadydisk::sim {
+namespace {
+
+class WrongDiskTest : public ClusterFixture {
+ protected:
+  using Images = std::array<SimulatedDisk::Image, 2>;
+
+  WrongDiskTest() : ClusterFixture(3) {}
+
+  // Restarts two nodes on `images`, or on their own disks, and returns the former contents.
+  Images restart_nodes(const std::optional<Images>& images = {}) {
+    Images former_images;
+    for (size_t index = 0; index < former_images.size(); ++index) {
+      NodeHost& node = *cluster.get_nodes()[index];
+      node.crash(CrashKind::kPowerLoss);
+      former_images[index] = node.get_disk().get_image();
+      if (images) {
+        node.get_disk().restore_image((*images)[index]);
+        node.set_damaged(true);
+      }
+    }
+    cluster.get_nodes()[0]->start();
+    cluster.get_nodes()[1]->start();
+    world.run_for(5s);
+    return former_images;
+  }
+};
+
+TEST_F(WrongDiskTest, VolumeServesOnceTwoNodesHaveTheirRightDisksAgain) {
+  const Images old_images = restart_nodes();
+  ASSERT_TRUE(write_all_chunks(2));
+  ASSERT_EQ(wait_until_healthy(), std::nullopt);
+  restart_nodes(restart_nodes(old_images));
+  const bool is_readable = verify_volume();
+  run_expected_failure([&] { EXPECT_TRUE(is_readable); });
+}
+
+}  // namespace
+}  // namespace steadydisk::sim
