@@ -38,5 +38,24 @@ TEST_F(WrongDiskTest, VolumeServesOnceTwoNodesHaveTheirRightDisksAgain) {
   run_expected_failure([&] { EXPECT_TRUE(is_readable); });
 }
 
+TEST_F(WrongDiskTest, VolumeStaysAttachedIfItsOnlyCopyStartsLate) {
+  const Images old_images = restart_nodes();
+  ASSERT_TRUE(execute_request("create_volumes { names: 'new' size_bytes: 4194304 }"));
+  ASSERT_TRUE(execute_request("attach_volumes { names: 'new' gateway: 'gateway0' }"));
+  ASSERT_EQ(wait_until_healthy(), std::nullopt);
+  ManagerHost& manager = *cluster.get_managers().front();
+  NodeHost& late_node = *cluster.get_nodes()[2];
+  manager.crash(CrashKind::kKill);
+  late_node.crash(CrashKind::kKill);
+  restart_nodes(old_images);
+  manager.start();
+  world.run_for(15s);
+  late_node.start();
+  world.run_for(5s);
+  const Result<proto::AdminReply> reply = execute_request("list_volumes { name: 'new' }");
+  ASSERT_TRUE(reply);
+  run_expected_failure([&] { EXPECT_EQ(reply->volumes(0).gateway(), "gateway0"); });
+}
+
 }  // namespace
 }  // namespace steadydisk::sim
