@@ -25,21 +25,21 @@ def wait_for_spares(cluster: Cluster, volume: str, excluded_node: str = "") -> A
     return groups
 
 
-def wait_for_heartbeats(cluster: Cluster) -> list[Any]:
-    """Returns the next statistics of each node that is up. Its event loop always changes them."""
+def wait_for_heartbeats(cluster: Cluster) -> None:
+    """Waits for new statistics of each node that is up. Its event loop always changes them."""
     def list_statistics() -> list[Any]:
         return [node["statistics"] for node in cluster.get_status()["nodes"]
                 if node["state"] == "up"]
     initial_statistics = list_statistics()
     wait_until(lambda: not any(entry in initial_statistics for entry in list_statistics()),
                "each node has sent a heartbeat")
-    return list_statistics()
 
 
 def count_secured_writes(cluster: Cluster) -> int:
     """Includes the writes that were secured just before the call."""
     wait_for_heartbeats(cluster)  # These can have been sent before the call.
-    return sum(statistics["secured_write_count"] for statistics in wait_for_heartbeats(cluster))
+    wait_for_heartbeats(cluster)
+    return sum(node["statistics"]["secured_write_count"] for node in cluster.get_status()["nodes"])
 
 
 def write_while_devices_hang(cluster: Cluster, handle: Any, names: list[str], block: bytes) -> bool:
