@@ -196,9 +196,8 @@ void abort_migration(ClusterState& state, VolumeState& volume, bool is_requested
   STEADYDISK_CHECK(is_migrating(volume), "volume={}", volume.record.name());
   count_rare_path<"manager.migration_aborted">();
   for (VolumeState* peer : reserve_attached_peers(state, volume)) {
-    if (is_requested) {
-      peer->record.set_abort_grant(get_standby_grant(*peer) + 1);
-    }
+    // An earlier migration's abort says nothing about this one's destination.
+    peer->record.set_abort_grant(is_requested ? get_standby_grant(*peer) + 1 : 0);
     const std::string standby_name = peer->record.standby_gateway();
     peer->record.add_former_gateways(standby_name);
     start_renewal(state, *peer);

@@ -18,20 +18,22 @@ struct PendingChange {
 
   Kind kind = kAttach;
   std::string gateway_name;  // That would get a grant.
+  uint64_t snapshot_id = 0;  // Zero for the volume itself.
   bool is_cancelled = false;
 
-  Result<> check_not_cancelled(const std::string& volume_name) const {
+  Result<> check_not_cancelled(const std::string& export_name) const {
     constexpr std::array kNames{"attach", "detach", "migration", "abort of the migration"};
     if (is_cancelled) {
       return make_error(ErrorCode::kFailedPrecondition,
-                        "a later request has cancelled the {} of volume '{}'", kNames[kind],
-                        volume_name);
+                        "a later request has cancelled the {} of {} '{}'", kNames[kind],
+                        snapshot_id == 0 ? "volume" : "snapshot", export_name);
     }
     return {};
   }
 };
 
-// Those of one volume. A later request for the opposite cancels them, or they would undo it.
+// Those of one volume and its snapshots. A later request for the opposite cancels them, or they
+// would undo it.
 class PendingChanges {
  public:
   // The change is pending until the caller releases the result.
@@ -51,8 +53,10 @@ class PendingChanges {
     });
   }
 
-  void cancel_changes(PendingChange::Kind kind) {
-    cancel_selected([&](const PendingChange& change) { return change.kind == kind; });
+  void cancel_changes(PendingChange::Kind kind, uint64_t snapshot_id = 0) {
+    cancel_selected([&](const PendingChange& change) {
+      return change.kind == kind && change.snapshot_id == snapshot_id;
+    });
   }
   void cancel_grants(const std::string& gateway_name) {
     cancel_selected(

@@ -102,7 +102,7 @@ class AttachTask final : public AdminTask {
         gateway_(gateway),
         forgets_clients_(forgets_clients),
         pending_change_(export_.find_volume(state_)->pending_changes.add_change(
-            {PendingChange::kAttach, gateway.name})) {}
+            {PendingChange::kAttach, gateway.name, export_.snapshot_id})) {}
 
   Outcome advance_task(bool is_expired) override {
     VolumeState* volume = export_.find_volume(state_);
@@ -122,9 +122,9 @@ class AttachTask final : public AdminTask {
           !allowed) {
         return allowed;
       }
-      if (export_.snapshot_id != 0) {
-        attach_snapshot(*volume);
-      } else if (Outcome granted = grant_volume(*volume, is_expired); !granted || !*granted) {
+      if (Outcome granted = export_.snapshot_id != 0 ? attach_snapshot(*volume)
+                                                     : grant_volume(*volume, is_expired);
+          !granted || !*granted) {
         return granted;
       }
       if (forgets_clients_) {
@@ -136,12 +136,16 @@ class AttachTask final : public AdminTask {
   }
 
  private:
-  void attach_snapshot(VolumeState& volume) {
+  Outcome attach_snapshot(VolumeState& volume) {
     proto::SnapshotRecord snapshot = volume.snapshots.at(export_.snapshot_name);
     if (std::ranges::count(snapshot.gateways(), gateway_.name) == 0) {
+      if (Result<> current = pending_change_->check_not_cancelled(export_.name); !current) {
+        return current;
+      }
       snapshot.add_gateways(gateway_.name);
       state_.put_snapshot(volume, snapshot);
     }
+    return Result<>{};
   }
 
   Outcome grant_volume(VolumeState& volume, bool is_expired) {
@@ -219,15 +223,13 @@ class DetachCheck {
       : context_(context),
         state_(context.state),
         export_(std::move(target)),
-        pending_change_(export_.snapshot_id != 0
-                            ? nullptr
-                            : export_.find_volume(state_)->pending_changes.add_change(
-                                  {PendingChange::kDetach})) {}
+        pending_change_(export_.find_volume(state_)->pending_changes.add_change(
+            {.kind = PendingChange::kDetach, .snapshot_id = export_.snapshot_id})) {}
 
   Result<> check_not_cancelled() {
-    const Result<> current =
-        pending_change_ ? pending_change_->check_not_cancelled(export_.name) : Result<>{};
-    return current.or_else([&](const Error&) { end_query(); });
+    return pending_change_->check_not_cancelled(export_.name).or_else([&](const Error&) {
+      end_query();
+    });
   }
 
   AdminTask::Outcome poll_check(bool is_expired) {
@@ -298,7 +300,7 @@ class DetachCheck {
   const AdminContext& context_;
   ClusterState& state_;
   Export export_;
-  std::shared_ptr<const PendingChange> pending_change_;  // Null for a snapshot.
+  std::shared_ptr<const PendingChange> pending_change_;
   std::optional<ReleaseQuery> release_query_;
 };
 
@@ -319,20 +321,15 @@ class DetachTask final : public AdminTask {
       return Result<>{};
     }
     if (export_.snapshot_id != 0) {
-      if (!is_forced_ && !is_snapshot_detached_) {
-        if (Outcome unused = checks_->poll_checks(check_, is_expired); !unused || !*unused) {
-          return unused;
+      if (!is_snapshot_detached_) {
+        if (Outcome allowed = poll_checks(is_expired); !allowed || !*allowed) {
+          return allowed;
         }
       }
       detach_snapshot(*volume);
     } else if (!volume->record.gateway().empty() && volume->record.first_grant() == first_grant_) {
-      if (Result<> current = check_.check_not_cancelled(); !current) {
-        return current;
-      }
-      if (!is_forced_) {
-        if (Outcome released = checks_->poll_checks(check_, is_expired); !released || !*released) {
-          return released;
-        }
+      if (Outcome allowed = poll_checks(is_expired); !allowed || !*allowed) {
+        return allowed;
       }
       const std::vector<std::string> gateway_names = volume->gateway_names;
       revoke_attachment(state_, *volume);
@@ -352,6 +349,13 @@ class DetachTask final : public AdminTask {
   }
 
  private:
+  Outcome poll_checks(bool is_expired) {
+    if (Result<> current = check_.check_not_cancelled(); !current || is_forced_) {
+      return current;
+    }
+    return checks_->poll_checks(check_, is_expired);
+  }
+
   void detach_snapshot(VolumeState& volume) {
     proto::SnapshotRecord snapshot = volume.snapshots.at(export_.snapshot_name);
     const std::vector<std::string> names(snapshot.gateways().begin(), snapshot.gateways().end());

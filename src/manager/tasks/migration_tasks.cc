@@ -225,9 +225,7 @@ class MigrationTask final : public AdminTask {
       if (Result<> current = abort_check_.check_not_cancelled(volume); !current) {
         return current;
       }
-      for (VolumeState* peer : state_.list_epoch_peers(volume)) {
-        peer->pending_changes.cancel_changes(PendingChange::kMigration);
-      }
+      cancel_pending_migrations(volume);
     }
     if (!is_migrating(volume)) {
       if (request_.action() == Request::ABORT) {
@@ -248,6 +246,18 @@ class MigrationTask final : public AdminTask {
     abort_check_.end_query();
     gateway_wait_.add_gateways(context_, {source_name, standby_name});
     return Result<>{};
+  }
+
+  // A cancelled migration counts as aborted, so an earlier handover no longer satisfies a FINISH.
+  void cancel_pending_migrations(VolumeState& volume) {
+    const bool is_pending = !is_migrating(volume) && has_pending_migration(state_, volume);
+    for (VolumeState* peer : state_.list_epoch_peers(volume)) {
+      peer->pending_changes.cancel_changes(PendingChange::kMigration);
+      if (is_pending) {
+        peer->record.set_grant_without_handover(peer->record.grant());
+        state_.save_volume(*peer);
+      }
+    }
   }
 
   void fence_lost_standby(VolumeState& volume) {

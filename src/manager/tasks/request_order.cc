@@ -22,6 +22,8 @@ struct Subject {
   // them at the catalog's pace.
   std::function<void(CatalogWriter&)> save_record;
   bool has_joined = false;  // A consistency group has gained a volume since the request was issued.
+  PendingChanges* pending_changes = nullptr;  // Of a volume, or a snapshot's volume.
+  uint64_t snapshot_id = 0;
 };
 
 // Names that do not exist are omitted. Planning the request reports them.
@@ -144,6 +146,7 @@ class SubjectCollector {
       proto::VolumeRecord& record = volume->record;
       subjects_.push_back({"volume", record.name(), record.id(), record.id() >= clock_.next_id(),
                            get_stamp != nullptr ? (record.*get_stamp)() : nullptr});
+      subjects_.back().pending_changes = &volume->pending_changes;
     }
   }
 
@@ -154,6 +157,8 @@ class SubjectCollector {
                            record.id() >= clock_.next_id(),
                            get_stamp != nullptr ? (record.*get_stamp)() : nullptr,
                            [&record](CatalogWriter& writer) { writer.put_record(record); }});
+      subjects_.back().pending_changes = &volume->pending_changes;
+      subjects_.back().snapshot_id = record.id();
     }
   }
 
@@ -192,11 +197,12 @@ bool is_stamp_later(const Request& request, const proto::RequestStamp& stamp) {
 }
 
 // An abort and a gateway's fence do this in their tasks.
-void cancel_opposite_changes(const Request& request, PendingChanges& changes) {
+void cancel_opposite_changes(const Request& request, const Subject& subject) {
+  PendingChanges& changes = *subject.pending_changes;
   if (request.has_attach_volumes()) {
-    changes.cancel_changes(PendingChange::kDetach);
+    changes.cancel_changes(PendingChange::kDetach, subject.snapshot_id);
   } else if (request.has_detach_volumes()) {
-    changes.cancel_changes(PendingChange::kAttach);
+    changes.cancel_changes(PendingChange::kAttach, subject.snapshot_id);
   } else if (request.has_migrate_volumes() &&
              request.migrate_volumes().action() == proto::MigrateVolumes::START) {
     changes.cancel_changes(PendingChange::kAbort);
@@ -343,9 +349,8 @@ void stamp_subjects(ClusterState& state, const Request& request) {
     if (subject.stamp != nullptr) {
       id = id != 0 ? id : state.allocate_id();
       // A delayed detach is admitted for a detached volume, but has preceded a pending attach.
-      if (VolumeState* volume = state.find_volume(subject.id);
-          volume != nullptr && !is_stamp_later(request, *subject.stamp)) {
-        cancel_opposite_changes(request, volume->pending_changes);
+      if (subject.pending_changes != nullptr && !is_stamp_later(request, *subject.stamp)) {
+        cancel_opposite_changes(request, subject);
       }
       update_stamp(request, id, *subject.stamp);
       if (subject.save_record) {

@@ -1,6 +1,7 @@
 // A change of an attachment waits, while a later request asks for the opposite.
 
 #include "sim/scenarios/restore_evidence_fixture.h"
+#include "simio/expected_failure.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -12,19 +13,37 @@ class PendingChangeTest : public RestoreEvidenceFixture {
       node->get_process().set_paused(is_paused);
     }
   }
-  // Returns whether the first request has succeeded.
-  bool run_during_stall(const std::string& first_text, const std::string& later_text) {
+  // Calls `action` while the request waits. Returns whether the request has succeeded.
+  bool run_waiting_request(const std::string& text, const std::function<void()>& action) {
     proto::AdminRequest request;
-    EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(first_text, &request));
+    EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &request));
     const auto is_successful = std::make_shared<std::optional<bool>>();
-    set_nodes_paused(true);
     cluster.send_admin_request(request,
                                [is_successful](const auto& reply) { *is_successful = !!reply; });
     world.run_for(500ms);
-    EXPECT_TRUE(execute_request(later_text));
-    set_nodes_paused(false);
+    EXPECT_EQ(*is_successful, std::nullopt) << text;
+    action();
     EXPECT_TRUE(world.run_until([&] { return is_successful->has_value(); }, 60s));
     return is_successful->value_or(false);
+  }
+  // Returns whether the first request has succeeded.
+  bool run_during_stall(const std::string& first_text, const std::string& later_text) {
+    set_nodes_paused(true);
+    return run_waiting_request(first_text, [&] {
+      EXPECT_TRUE(execute_request(later_text));
+      set_nodes_paused(false);
+    });
+  }
+  // The same while a new leader waits for the registration of gateway1.
+  bool run_before_registration(const std::string& first_text, const std::string& later_text) {
+    get_gateway(1).get_process().set_paused(true);
+    cluster.get_managers().front()->crash(CrashKind::kKill);
+    cluster.get_managers().front()->start();
+    get_status();
+    return run_waiting_request(first_text, [&] {
+      EXPECT_TRUE(execute_request(later_text));
+      get_gateway(1).get_process().set_paused(false);
+    });
   }
   // Expects that only the later request succeeds.
   void run_during_gateway_pause(size_t gateway_index, const std::string& first_text,
@@ -44,11 +63,17 @@ class PendingChangeTest : public RestoreEvidenceFixture {
     EXPECT_TRUE(results->at(later_text));
   }
   proto::VolumeRecord get_record() { return list_records<proto::VolumeRecord>("volume").at(0); }
+  int count_snapshot_gateways() {
+    return list_records<proto::SnapshotRecord>("snapshot").at(0).gateways_size();
+  }
 };
 
 constexpr const char* kAttach = "attach_volumes { names: 'v' gateway: 'gateway1' }";
 constexpr const char* kMigration = "migrate_volumes { names: 'v' gateway: 'gateway1' }";
 constexpr const char* kFence = "fence_gateway { name: 'gateway1' }";
+constexpr const char* kAbort = "migrate_volumes { names: 'v' action: ABORT }";
+constexpr const char* kFinish = "migrate_volumes { names: 'v' action: FINISH }";
+constexpr const char* kSnapshotAttach = "attach_volumes { names: 'v@s' gateway: 'gateway1' }";
 
 TEST_F(PendingChangeTest, DetachOrFenceCancelsAnAttach) {
   detach_volume("v");
@@ -61,7 +86,7 @@ TEST_F(PendingChangeTest, DetachOrFenceCancelsAnAttach) {
 }
 
 TEST_F(PendingChangeTest, AbortOrFenceCancelsAMigration) {
-  for (const char* text : {kFence, "migrate_volumes { names: 'v' action: ABORT }"}) {
+  for (const char* text : {kFence, kAbort}) {
     EXPECT_FALSE(run_during_stall(kMigration, text)) << text;
     ASSERT_EQ(get_record().standby_gateway(), "") << text;
   }
@@ -78,7 +103,7 @@ TEST_F(PendingChangeTest, AttachCancelsADetach) {
 
 TEST_F(PendingChangeTest, MigrationCancelsAnAbort) {
   ASSERT_TRUE(execute_request(kMigration));
-  run_during_gateway_pause(1, "migrate_volumes { names: 'v' action: ABORT }", kMigration);
+  run_during_gateway_pause(1, kAbort, kMigration);
   ASSERT_EQ(get_record().standby_gateway(), "gateway1");
   volume = open_export("v", 1);
   EXPECT_TRUE(write_chunk(0, 2));
@@ -102,6 +127,55 @@ TEST_F(PendingChangeTest, FenceRefusesAnOlderRequestThatIsResentAfterAFailover) 
 TEST_F(PendingChangeTest, FenceOfAnotherGatewayCancelsNoAttach) {
   detach_volume("v");
   EXPECT_TRUE(run_during_stall(kAttach, "fence_gateway { name: 'gateway0' }"));
+}
+
+TEST_F(PendingChangeTest, DetachOrFenceCancelsTheAttachOfASnapshot) {
+  ASSERT_TRUE(execute_request("create_snapshots { snapshot: 's' }"));
+  for (const char* text : {"detach_volumes { names: 'v@s' force: true }", kFence}) {
+    EXPECT_FALSE(run_before_registration(kSnapshotAttach, text)) << text;
+    ASSERT_EQ(count_snapshot_gateways(), 0) << text;
+  }
+  EXPECT_TRUE(
+      run_before_registration(kSnapshotAttach, "detach_volumes { names: 'v' force: true }"));
+  EXPECT_EQ(count_snapshot_gateways(), 1);
+}
+
+TEST_F(PendingChangeTest, AttachCancelsTheDetachOfASnapshot) {
+  ASSERT_TRUE(execute_request("create_snapshots { snapshot: 's' }"));
+  ASSERT_TRUE(execute_request(kSnapshotAttach));
+  const std::string detach = "detach_volumes { names: 'v@s' }";
+  EXPECT_FALSE(
+      run_before_registration(detach, "attach_volumes { names: 'v@s' gateway: 'gateway0' }"));
+  ASSERT_EQ(count_snapshot_gateways(), 2);
+  EXPECT_TRUE(run_before_registration(detach, "attach_volumes { names: 'v' gateway: 'gateway0' }"));
+  EXPECT_EQ(count_snapshot_gateways(), 0);
+}
+
+TEST_F(PendingChangeTest, FinishFailsAfterAnAbortHasCancelledTheNextMigration) {
+  ASSERT_TRUE(execute_request(kMigration));
+  ASSERT_TRUE(execute_request(kFinish));
+  EXPECT_FALSE(execute_request(kAbort));
+  ASSERT_TRUE(execute_request(kFinish));
+  ASSERT_FALSE(run_during_stall("migrate_volumes { names: 'v' gateway: 'gateway0' }", kAbort));
+  EXPECT_FALSE(execute_request(kFinish));
+}
+
+TEST_F(PendingChangeTest, EarlierAbortDoesNotCountForAMigrationThatAFenceHasEnded) {
+  for (const char* text : {kMigration, kAbort, kAbort, kMigration, kFence}) {
+    ASSERT_TRUE(execute_request(text)) << text;
+  }
+  EXPECT_FALSE(execute_request(kAbort));
+}
+
+TEST_F(PendingChangeTest, RefusedDetachCancelsNoAttach) {
+  ASSERT_TRUE(execute_request("create_volumes { names: 'w' size_bytes: 4194304 }"));
+  set_nodes_paused(true);
+  const bool is_attached =
+      run_waiting_request("attach_volumes { names: 'w' gateway: 'gateway1' }", [&] {
+        EXPECT_FALSE(execute_request("detach_volumes { names: ['v', 'w'] }"));
+        set_nodes_paused(false);
+      });
+  run_expected_failure([&] { EXPECT_TRUE(is_attached); });
 }
 
 }  // namespace
