@@ -56,6 +56,9 @@ The first version compared each digest with the gateway's own addresses. An inde
 address while the gateway heard no manager. With two such nodes every read stalled. With one, the third voter was asked only by the
 hedge timer, whose delay then fed itself up to seconds. Now only the two nodes' digests are compared, and the third voter is asked at once.
 
+An original of 0.2.0 sends no digest, so its confirmation counted with any voter's. The gateway now takes the address that it has dialed for
+the one that such a node advertises. If that is an outdated address that still works, reads need the other two voters.
+
 The same tester found that a replaced spare kept its node's flag for a whole maintenance, because dropped members are deleted only
 in a complete group. A copy's former spares are now deleted once the final membership has committed (`CopiedSpareTest`).
 
@@ -87,6 +90,8 @@ in which B and the managers have died, so they must serve. Only A' could wait, w
 These cases stay open, although a protocol could cover them:
 
 - A voter of an older release.
+- An original of an older release. Its connections name no address, so C accepts them, and the two elect a primary without the write.
+  Refusing unnamed connections would also refuse a moved node that runs, or is rolled back to, that release. No fix was built.
 - A copied file with the original's address.
 - A restored catalog gives C the original's address again. So can an update that is delayed past a second replacement.
 - A replacement D is created before A' starts, and then hears no manager. It becomes a voter after A' has heard every voter, and forms a quorum with A.
@@ -109,7 +114,7 @@ node's identity record. Gating D in the manager is not enough, by reading: its c
 | --- | --- |
 | An image | `CopiedStoreTest.OriginalOfAnImageServesNoOlderData` |
 | A forced removal | `CopiedStoreTest.OriginalAndAForciblyRemovedVoterServeNoOlderData` |
-| A voter of 0.2.0, or the same address | `tests/known_issues/test_copied_originals.py` |
+| A voter or an original of 0.2.0, or the same address | `tests/known_issues/test_copied_originals.py` |
 | A restored catalog | `UninformedPeerTest.OriginalServesNoOlderDataAfterACatalogRestore` |
 | A replacement | `UninformedMemberTest.OriginalAndAReplacementServeNoOlderData` |
 

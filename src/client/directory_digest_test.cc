@@ -3,6 +3,7 @@
 #include "client/fake_nodes.h"
 #include "client/node_pool.h"
 #include "control/control_frame.h"
+#include "discovery/address_hash.h"
 #include "discovery/discovery.pb.h"
 
 namespace steadydisk {
@@ -35,8 +36,9 @@ class DigestLifetimeTest : public testing::Test, public Exchange::Observer {
     pool_.poll_health(1);
     world_.run_for(10ms);
     exchange_.open(1);
-    ASSERT_NE(exchange_.get_directory_digest(), nullptr);
+    ASSERT_TRUE(has_sent_digest());
   }
+  bool has_sent_digest() const { return !exchange_.get_directory_digest()->address_hashes.empty(); }
 
   SimulatedWorld world_{1};
   FakeServer node_{world_, "node1", [](Channel&, Message&&) {}, make_digest()};
@@ -48,14 +50,22 @@ class DigestLifetimeTest : public testing::Test, public Exchange::Observer {
 TEST_F(DigestLifetimeTest, DigestEndsWithItsConnection) {
   node_.get_process().crash(SimulatedProcess::CrashKind::kKill);
   world_.run_for(10ms);
-  EXPECT_EQ(exchange_.get_directory_digest(), nullptr);
+  EXPECT_FALSE(has_sent_digest());
 }
 
 TEST_F(DigestLifetimeTest, DigestEndsOnlyWithAnotherAddress) {
   pool_.set_node_address(1, "node1:1");
-  EXPECT_NE(exchange_.get_directory_digest(), nullptr);
+  EXPECT_TRUE(has_sent_digest());
   pool_.set_node_address(1, "moved:1");
-  EXPECT_EQ(exchange_.get_directory_digest(), nullptr);
+  EXPECT_FALSE(has_sent_digest());
+}
+
+TEST_F(DigestLifetimeTest, DialedAddressReplacesAMissingDigest) {
+  const DirectoryDigest voter{2, {0, hash_address("copy:1"), 20}};
+  pool_.set_node_address(1, "original:1");
+  EXPECT_TRUE(has_address_conflict(&voter, exchange_.get_directory_digest().get()));
+  pool_.set_node_address(1, "copy:1");
+  EXPECT_FALSE(has_address_conflict(&voter, exchange_.get_directory_digest().get()));
 }
 
 }  // namespace

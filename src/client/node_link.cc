@@ -3,6 +3,7 @@
 #include "base/backoff.h"
 #include "base/rare_path.h"
 #include "control/control_frame.h"
+#include "discovery/address_hash.h"
 #include "discovery/discovery.pb.h"
 
 namespace steadydisk {
@@ -23,6 +24,12 @@ NodeLink::NodeLink(NodePool& pool, NodeId node_id)
               {.on_message = [this](Message&& message) { handle_message(std::move(message)); },
                .on_close = [this](const Error&) { handle_close(); }},
               &pool.tickets_) {}
+
+void NodeLink::set_address(const std::string& address) {
+  dialer_.set_address(address);
+  address_hash_ = hash_address(address);
+  reset_directory_digest();
+}
 
 void NodeLink::set_down(bool is_down) {
   if (is_down != is_suspect()) {
@@ -155,6 +162,11 @@ void NodeLink::record_directory_digest(const Message& message) {
   }
 }
 
+void NodeLink::reset_directory_digest() {
+  directory_digest_ = std::make_shared<DirectoryDigest>(
+      DirectoryDigest{.node_id = estimate_.node_id, .dialed_address_hash = address_hash_});
+}
+
 void NodeLink::handle_probe_reply(uint64_t token) {
   const Instant now = pool_.get_time();
   const Instant send_time{Duration(static_cast<int64_t>(token))};
@@ -178,7 +190,7 @@ void NodeLink::handle_probe_reply(uint64_t token) {
 }
 
 void NodeLink::handle_close() {
-  directory_digest_.reset();
+  reset_directory_digest();
   pool_.estimator_.set_reachable(estimate_.node_id, false);
   is_reply_due_ = is_probe_pending_ = false;
   notify_exchanges(/*is_connection_lost=*/true);

@@ -20,10 +20,7 @@ class NodeLink {
 
   bool is_suspect() const { return !estimate_.is_reachable; }
   // `address` differs from the previous one.
-  void set_address(const std::string& address) {
-    dialer_.set_address(address);
-    directory_digest_.reset();
-  }
+  void set_address(const std::string& address);
   void set_down(bool is_down);
   NodeHealth poll_health();
   void send_keepalive();
@@ -39,6 +36,7 @@ class NodeLink {
   bool send_message(const Message& message);
   void handle_message(Message&& message);
   void record_directory_digest(const Message& message);
+  void reset_directory_digest();
   void handle_probe_reply(uint64_t token);
   void handle_close();
   void notify_exchanges(bool is_connection_lost);
@@ -51,6 +49,7 @@ class NodeLink {
   NodePool& pool_;
   const NodeEstimate& estimate_;
   Dialer dialer_;
+  uint32_t address_hash_ = 0;
   // It ends with its connection, because a node that is rolled back sends no further one.
   std::shared_ptr<const DirectoryDigest> directory_digest_;
   absl::btree_map<uint64_t, Exchange::Observer*> observers_;  // By the id of an open exchange.

@@ -113,7 +113,8 @@ class Exchange {
   void close();
   bool is_open() const { return link_ != nullptr; }
 
-  // The last one on the node's present connection, or null. The exchange must be open.
+  // The last one on the node's present connection, or else one that has only the dialed address.
+  // The exchange must be open.
   const std::shared_ptr<const DirectoryDigest>& get_directory_digest() const;
 
   // The request_id whose reply reaches the observer with `tag`.

@@ -25,6 +25,29 @@ def test_original_of_a_cloned_node_serves_no_old_data(
     assert data in ((None, NEW_BLOCK) if is_acknowledged else (None, OLD_BLOCK, NEW_BLOCK))
 
 
+@pytest.mark.parametrize("original_binary", [BINARY, RELEASE_0_2_0_BINARY],
+                         ids=["current", "0.2.0"])
+def test_fenced_gateway_reads_no_old_data_from_the_original(
+        process_cluster: ProcessCluster, original_binary: str) -> None:
+    cluster = process_cluster
+    scenario = PausedOriginal(cluster, original_binary=original_binary)
+    gateway = cluster.add_gateway()
+    wait_until(lambda: len(cluster.get_status()["gateways"]) == 2, f"{gateway} registers")
+    cluster.run_command("volume", "detach", "disk", "--force")
+    cluster.run_command("volume", "attach", "disk", "--gateway", gateway)
+    NbdClient(cluster, "disk", gateway).write_range(NEW_BLOCK)
+    cluster.kill_processes(gateway)
+    scenario.resume_original()
+    assert try_read(scenario.client, BLOCK_BYTES) is None
+
+
+def test_restarted_gateway_reads_no_old_data_from_an_original_of_0_2_0(
+        process_cluster: ProcessCluster) -> None:
+    scenario = PausedOriginal(process_cluster, original_binary=RELEASE_0_2_0_BINARY)
+    assert scenario.try_write()
+    assert scenario.read_after_resumption() in (None, NEW_BLOCK)
+
+
 def start_waiting_copy(cluster: ProcessCluster) -> NbdClient:
     cluster.start_cluster(nodes=3)
     client = create_disk(cluster, EXTENT_BYTES, OLD_BLOCK)

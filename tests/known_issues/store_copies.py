@@ -36,7 +36,7 @@ class PausedOriginal:
 
     def __init__(self, cluster: ProcessCluster, has_voter_answered_copy: bool = True,
                  first_binary: str = BINARY, lagging_binary: str = BINARY,
-                 has_same_address: bool = False) -> None:
+                 has_same_address: bool = False, original_binary: str = BINARY) -> None:
         self.cluster = cluster
         daemons = ["manager-0", ORIGINAL, LAGGING_NODE, THIRD_NODE, "gateway-0"]
         cluster.binaries = dict.fromkeys(daemons, first_binary)
@@ -48,8 +48,9 @@ class PausedOriginal:
         cluster.add_node()
         cluster.add_gateway(managers=manager_relay.address)
         cluster.wait_until_joined()
+        binaries = {LAGGING_NODE: lagging_binary, ORIGINAL: original_binary}
         for name in daemons:
-            if (binary := lagging_binary if name == LAGGING_NODE else BINARY) != first_binary:
+            if (binary := binaries.get(name, BINARY)) != first_binary:
                 restart_daemon(cluster, name, binary)
         self.client = create_disk(cluster, EXTENT_BYTES, OLD_BLOCK)
         # With a takeover, the lagging voter would get a better log than the original's.
@@ -81,13 +82,18 @@ class PausedOriginal:
     def try_write(self) -> bool:
         return self.client.poll_reply(self.client.start_write(NEW_BLOCK, 0), 30)
 
-    def read_after_resumption(self) -> Optional[bytes]:
-        """A restarted gateway reaches only the original and the lagging voter."""
+    def resume_original(self) -> None:
+        """Leaves only the original and the lagging voter, without a manager."""
         cluster = self.cluster
-        cluster.kill_processes("manager-0", COPY, THIRD_NODE, "gateway-0")
+        cluster.kill_processes("manager-0", COPY, THIRD_NODE)
         cluster.relays[LAGGING_NODE].resume_forwarding()
         cluster.relays[ORIGINAL].target = self.original_target
         cluster.relays[ORIGINAL].resume_forwarding()
         cluster.signal_process(ORIGINAL, signal.SIGCONT)
-        cluster.start_process("gateway-0")
-        return try_read(NbdClient(cluster, "disk"), BLOCK_BYTES)
+
+    def read_after_resumption(self) -> Optional[bytes]:
+        """A restarted gateway reaches only the original and the lagging voter."""
+        self.cluster.kill_processes("gateway-0")
+        self.resume_original()
+        self.cluster.start_process("gateway-0")
+        return try_read(NbdClient(self.cluster, "disk"), BLOCK_BYTES)
