@@ -14,3 +14,7 @@ answers. One caller with 64 concurrent calls for 4 s, on a loaded machine:
 With pages of 1,000 volumes of eight groups, that is 16 answers a second among thousands of refusals.
 
 **Fix.** None. The manual now states the rate. A higher one would take the manager's time from heartbeats and repairs.
+
+**Test.** None, since the product is unchanged.
+
+**Cost.** None.

@@ -31,4 +31,5 @@ handover more than 2^23 grants back is rounded up, which can only refuse a clien
 `HandoverRecordTest`.
 
 **Cost.** Restart counts in log messages are large numbers. A migration that a manager of 0.2.0 completes does not
-count for `attachment_id`.
+count for `attachment_id`. No fix has been tried for that, and
+`tests/known_issues/test_older_records.py` shows it.

@@ -46,3 +46,19 @@ the wait, and otherwise the salvage.
 
 **Tests.** `MissingHoldersTest` fails without that. `test_recovery_waits.py` ends the first wait with a manager, and the fifth with a salvage.
 `UnreadableCopiesTest` ends the third, and `test_current_disks_are_salvaged_after_old_images_have_run` the sixth.
+
+## Waits for which no fix has been tried
+
+In each case one voter is silent, and a survivor's copy of a recent write is corrupt. The blocks of that write must wait, since the
+silent voter may have acknowledged it. Nothing shows that the group's other blocks must.
+
+| The whole group waits if | Because | Expected failure |
+| --- | --- | --- |
+| The previous contents of those blocks are corrupt too | The member stores no substitute that it could not undo, until the voter is reported as lost. | `CorruptWriteWaitTest` |
+| The cluster version is 1 | A doubtful write is a record that 0.1.0 cannot read. | `UnfinalizedCorruptWriteWaitTest` |
+
+## A loss that cannot be avoided
+
+Only B has stored a write, its copy is corrupt, and A's disk is lost. The saved blocks then give `EIO`. The survivors have the same
+bytes if A and B have acknowledged that write, and the previous contents are then older data. `volume salvage` returns them.
+`CorruptWriteWaitTest.SavedBlocksAreReadAfterTheLossOfAVotersDisk` is the expected failure.

@@ -16,4 +16,5 @@ which 0.2.0 overwrites and 0.1.0 keeps.
 **Tests.** `UnfinishedOperationTest`, and `tests/e2e/test_unfinished_operations.py`.
 
 **Cost and limits.** 17 bytes in a reverted volume's record. A command also fails if its revert ended, and another began, between
-two of its polls. A flag that 0.2.0 set and 0.1.0 outdated stays until the next revert.
+two of its polls. A flag that 0.2.0 set and 0.1.0 outdated stays until the next revert. That record equals one in which 0.2.0 has aborted the
+later revert, so no fix exists. `RevertByTheFirstReleaseEndsAnAbortByTheSecond` is the expected failure.

@@ -19,4 +19,5 @@ scheduler omits such a group. Records that a catalog restore has rebuilt count a
 **Test.** `SnapshotCutTest`.
 
 **Cost and limits.** One field in each snapshot record. Snapshots of earlier releases keep the old test, because nothing
-records when a volume joined. It detects the first two cases, and not the third.
+records when a volume joined. It detects the first two cases, and not the third. No fix has been tried for that one, and
+`tests/known_issues/test_older_records.py` shows it.

@@ -4,7 +4,8 @@ Found by an independent tester (a model) of device faults. It is **not fixed**. 
 
 **Symptom.** Voters A and B acknowledge a write. A stops. B's device ignores flushes and loses power, or is restored from an image, so that
 it lacks the write but has everything that the manager has recorded of it. The gateway restarts. B and C elect a primary, and reads
-return the previous data. `test_rollback_that_the_manager_has_missed_yields_no_old_data` shows it.
+return the previous data. `UndetectedRollbackTest` and
+`test_rollback_that_the_manager_has_missed_yields_no_old_data` show it.
 
 ## No fix exists
 

@@ -104,7 +104,7 @@ faults (545,465 states). It has no terms, no spare and no membership change.
   before the write, and a group must serve after that. Only a manager's record that is newer than the write detects it.
 - While a named spare is damaged, reads of the blocks wait instead of failing.
 - A corrupt holder whose suspended entries a primary has removed, and that restarts before it has them again, no longer
-  keeps up the floor of a second corrupt holder.
+  keeps up the floor of a second corrupt holder. That [can give older data](bug-removed-suspended-entry.md).
 - Members of 0.2.0 keep their old rules, and so do the unreadable entries that such a release has written.
 
 Later fixes cover [intact blocks of unreadable entries](bug-partial-copies.md), [the spare's sole copy](bug-spare-sole-copy.md) and

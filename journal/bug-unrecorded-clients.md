@@ -45,8 +45,17 @@ A fifth tester showed the same for a TCP guest that reconnects, only reads, and 
 command changes no other volume. The next attach on that gateway still needs `--forget-clients`: the input equals that of an idle guest beside
 a `qemu-img info` on its host. Ending the record of a client that has never written was rejected, because that guest may write later.
 
+**Clients that nothing has recorded.** No fix has been tried for these. The gateway has the same input as for a new client, so each
+would need a confirmation, or a wait, also where no former client exists.
+
+| Case | Expected failure |
+| --- | --- |
+| Its attachment ended under a gateway of 0.2.0. Or it connected while the files were unwritable and a manager of 0.2.0 led. | `tests/known_issues/test_unrecorded_clients.py` |
+| It connected without a manager, and both files are lost. It reads a snapshot, or the gateway was removed before a manager failover. | `UnrecognizedClientTest` |
+
 **Test.** `ClientRecoveryTest`, `ClientCopyTest`, `EndedClientLimitTest`, the last nine of `FormerClientTest`, and
 `tests/e2e/test_reconnecting_clients.py`.
+`UnrecognizedClientTest` and `tests/known_issues/test_proxied_client.py` have the cases that cannot be fixed as expected failures.
 
 **Cost.** Two catalog writes for each detach or migration, and up to four a second for a gateway whose clients change.
 A TCP client that was replaced from another address without `DISC` needs `--forget-clients` at the next attach.

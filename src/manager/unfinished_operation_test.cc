@@ -4,6 +4,7 @@
 
 #include "catalog/catalog_keys.h"
 #include "manager/manager_fixture.h"
+#include "simio/expected_failure.h"
 
 namespace steadydisk {
 namespace {
@@ -128,6 +129,16 @@ TEST_F(UnfinishedOperationTest, AbortByTheSecondReleaseIsReported) {
     *record.mutable_attachment_stamp() = {};
   });
   EXPECT_TRUE(get_volume().is_revert_aborted());
+}
+
+TEST_F(UnfinishedOperationTest, RevertByTheFirstReleaseEndsAnAbortByTheSecond) {
+  start_revert();
+  require_success(std::string("abort_reverts ") + kSelection);
+  change_record([](proto::VolumeRecord& record) { *record.mutable_attachment_stamp() = {}; });
+  ASSERT_TRUE(get_volume().is_revert_aborted());
+  change_record([](proto::VolumeRecord& record) { record.set_revert_request_id(1); });
+  const bool is_aborted = get_volume().is_revert_aborted();
+  run_expected_failure([&] { EXPECT_FALSE(is_aborted); });
 }
 
 }  // namespace

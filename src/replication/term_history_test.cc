@@ -43,6 +43,21 @@ class TermHistoryTest : public GroupFixture {
     alternate_primary_with(4);
   }
 
+  // Member 2 alone applies an entry, as if the other holder had lost it.
+  LogPosition diverge_member_2() {
+    isolated_ids = {2};
+    const LogPosition position{watermark.term, watermark.index + 1};
+    Mutation write = make_write({0, 1}, 2);
+    write.sequence = 1;
+    get_member(2).deliver_message(1, AppendRequest{.header = {TestMember::kGroupId, 2, {1, 1}},
+                                                   .term = position.term,
+                                                   .previous = watermark,
+                                                   .commit_index = position.index,
+                                                   .entry = LogEntry{position, write}});
+    world.run_for(100ms);
+    return position;
+  }
+
   // Release 0.2.0 retains only the latest terms.
   void cut_history_under_older_release() {
     for (const NodeId id : {1, 3}) {
@@ -189,17 +204,7 @@ TEST_F(TermHistoryTest, ReturningHolderDiscardsItsUncommittedWrite) {
 }
 
 TEST_F(TermHistoryTest, DivergedMemberNeitherRejoinsNorSuppliesAFill) {
-  // Member 2 alone applies an entry, as if the other holder had lost it.
-  isolated_ids = {2};
-  const LogPosition position{watermark.term, watermark.index + 1};
-  Mutation write = make_write({0, 1}, 2);
-  write.sequence = 1;
-  get_member(2).deliver_message(1, AppendRequest{.header = {TestMember::kGroupId, 2, {1, 1}},
-                                                 .term = position.term,
-                                                 .previous = watermark,
-                                                 .commit_index = position.index,
-                                                 .entry = LogEntry{position, write}});
-  world.run_for(100ms);
+  const LogPosition position = diverge_member_2();
   alternate_primary_with(3);
   deliver_all_messages();
   world.run_for(2s);
@@ -214,6 +219,16 @@ TEST_F(TermHistoryTest, DivergedMemberNeitherRejoinsNorSuppliesAFill) {
   };
   world.run_for(10s);
   EXPECT_TRUE(get_gaps(4).contains(position.index));
+}
+
+TEST_F(TermHistoryTest, MemberThatDivergesAfterAnEarlierOutageDoesNotRejoin) {
+  begin_earlier_outage();
+  diverge_member_2();
+  alternate_primary_with(4);
+  deliver_all_messages();
+  world.run_for(20s);
+  const bool has_dropped_write = has_data(2, 0, 2);
+  run_expected_failure([&] { EXPECT_FALSE(has_dropped_write); });
 }
 
 TEST_F(TermHistoryTest, HistoryShrinksOnceAllMembersAreCompleteAndAfterARestart) {

@@ -19,8 +19,23 @@ class UnrecognizedClientTest : public ClusterFixture,
     get_gateway(0).start();
     world.run_for(2s);
   }
-  bool connect_client() {
-    volume = open_export("v");
+  void connect_without_manager_and_kill_gateway(const std::string& export_name) {
+    world.run_for(2s);
+    cluster.get_managers().front()->crash(CrashKind::kKill);
+    ASSERT_TRUE(connect_client(export_name));
+    world.run_for(1s);
+    volume.reset();
+    get_gateway(0).crash(CrashKind::kKill);
+    cluster.get_managers().front()->start();
+  }
+  // The simulated gateway has no client file.
+  void start_gateway_without_files() {
+    get_gateway(0).get_state_file().set_contents("");
+    get_gateway(0).start();
+    world.run_for(5s);
+  }
+  bool connect_client(const std::string& export_name = "v") {
+    volume = open_export(export_name);
     return volume->register_client(GetParam()).has_value();
   }
   bool can_client_reach_next_attachment() {
@@ -40,6 +55,41 @@ TEST_P(UnrecognizedClientTest, FormerClientIsRefusedAfterAnotherWriterWithItsAdd
   volume->record_client_end();
   const bool is_admitted = can_client_reach_next_attachment();
   run_expected_failure([&] { EXPECT_FALSE(is_admitted); });
+}
+
+TEST_P(UnrecognizedClientTest, FormerClientIsRefusedAfterTheLossOfARemovedGatewaysFiles) {
+  ASSERT_TRUE(execute_request("detach_volumes { names: 'v' force: true }"));
+  ASSERT_TRUE(
+      execute_request("attach_volumes { names: 'v' gateway: 'gateway0' forget_clients: true }"));
+  ASSERT_NO_FATAL_FAILURE(connect_without_manager_and_kill_gateway("v"));
+  world.run_for(10s);
+  ASSERT_TRUE(execute_request("fence_gateway { name: 'gateway0' remove: true }"));
+  // The leader still has the removed gateway's clients in memory.
+  cluster.get_managers().front()->crash(CrashKind::kKill);
+  cluster.get_managers().front()->start();
+  start_gateway_without_files();
+  const bool is_admitted =
+      execute_request("attach_volumes { names: 'v' gateway: 'gateway0' }") && connect_client();
+  run_expected_failure([&] { EXPECT_FALSE(is_admitted); });
+}
+
+TEST_P(UnrecognizedClientTest, FormerReaderThatTheCatalogLacksIsRefusedAfterTheLossOfTheFiles) {
+  ASSERT_TRUE(execute_request("create_snapshots { snapshot: 's' }"));
+  ASSERT_NO_FATAL_FAILURE(connect_without_manager_and_kill_gateway("v@s"));
+  start_gateway_without_files();
+  ASSERT_TRUE(execute_request("delete_snapshots { snapshot: 's' force: true }"));
+  ASSERT_TRUE(execute_request("create_snapshots { snapshot: 's' }"));
+  const bool is_admitted = connect_client("v@s");
+  run_expected_failure([&] { EXPECT_FALSE(is_admitted); });
+}
+
+// The gateway cannot tell this client from a reader beside an idle former client.
+TEST_P(UnrecognizedClientTest, ClientThatReconnectsReadsAndEndsNeedsNoConfirmation) {
+  ASSERT_TRUE(connect_client());
+  ASSERT_TRUE(verify_volume());
+  volume->record_client_end();
+  const bool is_admitted = can_client_reach_next_attachment();
+  run_expected_failure([&] { EXPECT_TRUE(is_admitted); });
 }
 
 INSTANTIATE_TEST_SUITE_P(Addresses, UnrecognizedClientTest,

@@ -1,0 +1,25 @@
+# A flow of large requests misses two speed targets
+
+## Who found it
+
+A run of the scenario tests with [other seeds](seed-sensitive-tests.md).
+
+## How it showed
+
+Some windows of 400 ms used under 90% of the link. In others, the small requests of another gateway exceeded their latency bound slightly.
+
+## Cause
+
+The flow periodically drains its queue, and the bound is the controller's equilibrium.
+
+## Fix
+
+None has been tried. The means over longer windows have their own assertions.
+
+## Test
+
+`FairnessTest` and `LargeWriteFairnessTest` have the expected failures.
+
+## Cost
+
+None.

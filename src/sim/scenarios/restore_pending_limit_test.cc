@@ -1,0 +1,25 @@
+#include "sim/scenarios/restore_evidence_fixture.h"
+#include "simio/expected_failure.h"
+
+namespace steadydisk::sim {
+namespace {
+
+using RestorePendingLimitTest = RestoreEvidenceFixture;
+
+TEST_F(RestorePendingLimitTest, LimitThatTheGatewayLackedAtTheBackupYieldsToANewerOne) {
+  world.get_network().set_partitioned("gateway0", "manager0", true);
+  cluster.get_managers().front()->crash(CrashKind::kKill);
+  cluster.get_managers().front()->start();
+  (void)execute_request("limit_volumes { names: 'v' iops: 100 }");
+  ASSERT_EQ(get_volume("v").limits().iops(), 100);
+  take_backup();
+  world.get_network().heal_partitions();
+  world.run_for(5s);
+  ASSERT_TRUE(execute_request("limit_volumes { names: 'v' iops: 9000 }"));
+  restore_backup();
+  const uint64_t iops = get_volume("v").limits().iops();
+  run_expected_failure([&] { EXPECT_EQ(iops, 9000); });
+}
+
+}  // namespace
+}  // namespace steadydisk::sim
