@@ -24,16 +24,21 @@ catalog's clock, and only then the message, which opens the window. So the clien
 only bound the delay, and would close idle clients.
 
 **A call before `SETTINGS`.** A tester (a model) showed that the window applies only once the client has the daemon's `SETTINGS`. HTTP/2 lets it send
-65,535 bytes before that. No fix was built, because each design fails on paper:
+65,535 bytes before that. The daemon now ends TLS itself, and relays each connection to gRPC through a socket pair. For a stream that was opened before the
+client acknowledged the `SETTINGS`, it passes on only 5 bytes. It adds a `PING` to the handler's first window update, and passes on the rest after the answer.
+The first version passed on nothing, and a lone change hung: gRPC sent no window update for a stream that had used none of its window.
+
+These designs were rejected on paper:
 
 | Design | Failure |
 | --- | --- |
 | A `PING` after the clock | gRPC 1.51 lets a handler neither send one nor see its answer. |
 | Order a connection's first call from its start | A handler cannot tell an early call from the first of an idle connection, which would be refused for conflicts that it has seen. |
 | A short handshake timeout | It bounds only a delay that begins before the client's first frame, and fails clients under load. |
-| End TLS and HTTP/2 in the daemon | It would work, and means a proxy of its own in front of gRPC. |
+| Refuse early streams | A client that opens a connection for each call would never succeed. |
 
-**Tests.** `tests/e2e/test_api_callers.py` and `RequestOrderTest`. `test_api_calls.py` and `test_early_calls.py` in `tests/known_issues` show what remains.
+**Tests.** `test_api_callers.py` and `test_early_calls.py` in `tests/e2e`, `EarlyStreamFilterTest` and `RequestOrderTest`. `tests/known_issues/test_api_calls.py` shows what remains.
 
-**Cost and limits.** Clients that sent these calls without an id must add one. A change takes two more round trips, and a query one. A proxy that
+**Cost and limits.** Clients that sent these calls without an id must add one. A change takes two more round trips, and a query one. Each connection has
+two more descriptors, and its bytes pass through the event loop. The daemon listens only on the first address of a host name, and on `0.0.0.0` only for IPv4. A proxy that
 buffers whole calls completes the round trip in its client's place. What it delivers later equals a new call byte for byte, so no server can refuse one and accept the other.

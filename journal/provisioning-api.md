@@ -16,7 +16,7 @@ A manager of 0.1.0 refuses that role at the handshake, so it cannot run a tenant
 
 gRPC 1.51 has no option for the lowest TLS version, and accepts 1.2. Terminating TLS with the project's own
 code would have needed a byte bridge, and identities keyed by reusable descriptor numbers. An OpenSSL hook for
-new contexts disables 1.2 in four lines, and a test fails without it.
+new contexts disabled 1.2 in four lines. The bridge replaced it when [early calls](bug-delayed-api-call.md) needed one.
 
 ## Retries
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <grpcpp/security/server_credentials.h>
 #include <grpcpp/server_context.h>
 
 #include <map>
@@ -10,26 +9,23 @@
 
 namespace steadydisk::api {
 
-// Mutual TLS 1.3 for a gRPC server. Like every daemon, it reads its TLS directory again each
-// second. Thread-safe.
+// Knows the verified identity of each connection's client. Like every daemon, it reads its TLS
+// directory again each second. Thread-safe.
 class Authenticator {
  public:
   // Without a `credential` there is no TLS, and every caller is an administrator.
   explicit Authenticator(tls::Credential::Pointer credential) : reloader_(std::move(credential)) {}
 
-  // Call once. The server must not outlive this object.
-  std::shared_ptr<grpc::ServerCredentials> make_server_credentials();
-  // Fails if the caller's certificate is revoked or has no role.
+  // `peer` is the ServerContext::peer() of the connection's calls, and is never reused.
+  void add_peer(const std::string& peer, const PeerIdentity& identity);
+  void remove_peer(const std::string& peer);
+  // Fails if the caller's certificate is revoked, or its connection has closed.
   Result<PeerIdentity> identify_caller(const grpc::ServerContext& context);
 
  private:
-  Result<PeerIdentity> parse_identity(const std::string& certificate);
-
   tls::CredentialReloader reloader_;
-  std::shared_ptr<grpc::ServerCredentials> server_credentials_;
   std::mutex mutex_;
-  // By the PEM text of a verified certificate. It saves parsing one for each request.
-  std::map<std::string, PeerIdentity> identities_;
+  std::map<std::string, PeerIdentity> identities_;  // By peer.
 };
 
 }  // namespace steadydisk::api

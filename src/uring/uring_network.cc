@@ -254,6 +254,13 @@ Result<std::unique_ptr<Listener>> UringNetwork::listen(
                                          std::move(on_accept));
 }
 
+std::unique_ptr<Connection> adopt_unix_socket(UringEventLoop& loop, FileDescriptor descriptor,
+                                              std::string description) {
+  auto socket = std::make_shared<Socket>(loop, std::move(description));
+  socket->adopt_descriptor(std::move(descriptor), {.storage = {.ss_family = AF_UNIX}});
+  return std::make_unique<UringConnection>(std::move(socket));
+}
+
 bool is_loopback_address(const std::string& address) {
   const auto addresses = resolve_address(address, NameLookup::kAllowed);
   return addresses && std::ranges::all_of(*addresses, &SocketAddress::is_loopback);

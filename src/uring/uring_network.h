@@ -4,6 +4,7 @@
 #include <string>
 
 #include "io/network.h"
+#include "posix/descriptor.h"
 #include "uring/uring_event_loop.h"
 
 namespace steadydisk {
@@ -24,6 +25,10 @@ class UringNetwork final : public Network {
  private:
   UringEventLoop& loop_;
 };
+
+// Takes over a connected Unix socket. `description` names its peer in errors.
+std::unique_ptr<Connection> adopt_unix_socket(UringEventLoop& loop, FileDescriptor descriptor,
+                                              std::string description);
 
 // Whether only this host can reach `address`: a Unix socket, or a host that resolves to loopback
 // addresses only. False if it is malformed. Blocks to resolve a host name.
