@@ -12,17 +12,18 @@ QEMU closes the old connection first, and is not affected.
 
 ## Cause
 
-By reading: `Session::is_socket_drained` takes the socket of a connection that has not paused for 10 ms for empty, so it is not
+`Session::is_socket_drained` took the socket of a connection that has not paused for 10 ms for empty, so it was not
 inspected. But large payloads are received one at a time, and a new handshake can overtake the rest of that socket.
 
 ## Fix
 
-None has been tried.
+Every older connection's socket is inspected. That inspection no longer counts as a pause, or frequent new connections would
+delay a first write without a bound.
 
 ## Test
 
-`tests/known_issues/test_overtaken_write.py` is an expected failure. It depends on a race, so a pass is accepted too.
+`tests/e2e/test_overtaken_write.py` failed in 12 of 12 runs without it. The simulated sockets do not receive payloads one at a time.
 
 ## Cost
 
-None.
+Each new connection pauses the older ones of its volume for an iteration or two of the event loop.

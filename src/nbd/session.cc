@@ -85,7 +85,7 @@ bool Session::is_stalled() const {
 }
 
 bool Session::is_socket_drained() const {
-  return !is_paused_ && resume_time_ <= context_.loop.get_time() - kSocketDrainTime;
+  return !was_blocked_ && resume_time_ <= context_.loop.get_time() - kSocketDrainTime;
 }
 
 bool Session::has_partial_request() const {
@@ -95,9 +95,8 @@ bool Session::has_partial_request() const {
 
 // The value of submitted_count_ after the last mutation that has begun to arrive.
 std::optional<uint64_t> Session::find_mutation_end_count() const {
-  // A drained socket has a receive in flight, and no input.
-  const auto socket_bytes =
-      is_socket_drained() ? std::vector<std::byte>() : connection_->peek_input();
+  // Even a connection that never pauses has unread input behind a large payload.
+  const auto socket_bytes = connection_->peek_input();
   if (!socket_bytes) {
     return std::nullopt;
   }
@@ -233,12 +232,14 @@ void Session::finish_event() {
 }
 
 void Session::update_pause() {
+  // A client sends no request during its handshake. If an inspection counted as a pause, frequent
+  // new connections would delay a first write without a bound.
+  if (std::exchange(was_blocked_, is_blocked_) != is_blocked_ &&
+      (submitted_count_ > 0 || has_partial_request())) {
+    resume_time_ = context_.loop.get_time();
+  }
   const bool should_pause = is_blocked_ || inspection_timer_.is_pending();
   if (std::exchange(is_paused_, should_pause) != should_pause) {
-    // A client sends no request during its handshake.
-    if (submitted_count_ > 0 || has_partial_request()) {
-      resume_time_ = context_.loop.get_time();
-    }
     connection_->set_receiving_paused(is_paused_);
   }
 }

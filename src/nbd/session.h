@@ -146,6 +146,7 @@ class Session {
 
   bool is_blocked_ = false;
   bool is_paused_ = false;
+  bool was_blocked_ = false;  // At the end of the last event.
   bool is_closed_ = false;
   // The rest of the delivery during which input became blocked.
   std::vector<std::byte> backlog_;

@@ -5,14 +5,14 @@ import os
 import socket
 import struct
 
-from known_issues.expectations import expect_true, fails_usually
-from known_issues.steps import BLOCK_BYTES, EXTENT_BYTES, NEW_BLOCK, OLD_BLOCK
 from support.cluster import MIB, TIMEOUT_SECONDS
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
 
 WRITE_COMMAND, DISCONNECT_COMMAND = 1, 2
 ROUND_COUNT = 30
+BLOCK_BYTES = 4096
+OLD_BLOCK, NEW_BLOCK = b"o" * BLOCK_BYTES, b"n" * BLOCK_BYTES
 
 
 def encode_request(command: int, offset: int = 0, payload: bytes = b"") -> bytes:
@@ -46,12 +46,11 @@ def read_after_resend(cluster: ProcessCluster) -> bytes:
     return new_client.read_range(BLOCK_BYTES)
 
 
-@fails_usually
 def test_write_behind_large_payloads_does_not_follow_its_resend(
         process_cluster: ProcessCluster) -> None:
     cluster = process_cluster
     cluster.start_cluster(nodes=3)
-    cluster.create_attached_volume("disk", EXTENT_BYTES)
+    cluster.create_attached_volume("disk", 4 * MIB)
     for round_index in range(ROUND_COUNT):
-        expect_true(read_after_resend(cluster) == NEW_BLOCK,
-                    f"the old write has landed last at {round_index=}")
+        assert read_after_resend(cluster) == NEW_BLOCK, (
+            f"the old write has landed last at {round_index=}")
