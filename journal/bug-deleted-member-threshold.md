@@ -6,21 +6,23 @@ A code review of restores.
 
 ## How it showed
 
-Only in a unit test. After 65,536 deletions, the node refuses every id below the oldest that it has forgotten.
+Only in a unit test. After 65,536 deletions, the node refused every id below the highest that it had forgotten.
 
 ## Cause
 
-`DeletedMembers` assumes that ids rise. After a restore, new ids can be below those of a lost leadership.
+`DeletedMembers` assumed that ids rise. After a restore, new ids can be below those of a lost leadership.
 
 ## Fix
 
-None has been tried. The node could report that threshold when it registers, and the manager skip the ids
-below it.
+The node evicts the oldest deletion instead of the lowest id, and keeps one threshold for each block
+of 2^20 ids. Leaderships start at random ids, so they almost never share a block.
+Reporting the threshold to the manager was rejected: ids that it issues before the node registers would still
+be refused.
 
 ## Test
 
-`DeletedMembersTest` has the expected failure.
+`DeletedMembersTest.DeletionsOfALostLeadershipBlockNoLowerNewId`.
 
 ## Cost
 
-None yet.
+Up to 512 KiB for each node, and 16 bytes for each block with an evicted id.

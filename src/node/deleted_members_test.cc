@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "simio/expected_failure.h"
-
 namespace steadydisk {
 namespace {
 
@@ -32,7 +30,12 @@ TEST(DeletedMembersTest, DeletionsOfALostLeadershipBlockNoLowerNewId) {
   }
   ASSERT_FALSE(members.contains_member(kNewId));
   members.add_member(kFirstLostId + DeletedMembers::kMaxCount);
-  run_expected_failure([&] { EXPECT_FALSE(members.contains_member(kNewId)); });
+  EXPECT_FALSE(members.contains_member(kNewId));
+  members.add_member(kNewId + 1);
+  members.add_member(kNewId + 3);
+  EXPECT_FALSE(members.contains_member(kNewId + 2));
+  EXPECT_TRUE(members.contains_member(kNewId + 1));
+  EXPECT_TRUE(members.contains_member(kFirstLostId));
 }
 
 }  // namespace
