@@ -12,8 +12,8 @@ are known.
 
 **Second case.** An independent tester (a model) of operations found that a gateway which registered before the nodes got the old
 assignment, which the merge then took for evidence. Without a merge it also stayed. The merge now removes a volume that no node has, whatever the
-gateways list. The leader detaches one of which no running node has a copy, if two voters' own stores lack each group and at most one node is silent. Allowing one stale copy was
-wrong: a tester showed that two rolled-back disks then ended a live attachment. Such a volume delays no
+gateways list. The leader detaches one of which at most one copy can exist, if two voters' own stores lack each group and
+[were not rolled back](bug-old-disks-detach-volume.md). Such a volume delays no
 snapshot of its peers, and cannot be cloned (`RestoreDeletedPeerTest`). Withholding assignments until the nodes have reported was rejected, because a peer without a quorum must block its group.
 
 **What cannot be fixed without a manager.** A gateway that was down still lists a peer in its state file.

@@ -17,13 +17,24 @@ deletion, also if they are rolled back.
 
 ## Fix
 
-It now requires that no copy reports. That covers only a third node which is running, and lets one stale copy
-keep a deleted volume attached. Ignoring rolled-back stores instead has not been tried.
+The first attempt required that no copy reports. That covered only a third node which is running, and let one
+stale copy keep a deleted volume attached.
+
+The node's record now has the last start at which its store was older than its recorded mark. A missing member
+is evidence only if it was assigned in that start or a later one. The record keeps this across restarts of the
+node and the manager. One stale copy is allowed again.
+
+That alone failed a test in which the manager died before it had saved the marks, which it does every 3 s. So
+an export that its gateway has opened also counts as evidence that the volume exists.
 
 ## Test
 
-`WrongDiskTest` and `RestoreStaleCopyTest` have the expected failures.
+`WrongDiskTest.VolumeStaysAttachedIfItsOnlyCopyStartsLate` and `RestoreStaleCopyTest`.
 
 ## Cost
 
-None yet.
+One field in the node's record. A node of 0.2.0 registers without a mark, so each of its restarts counts as a
+rollback, and a deleted volume can then stay attached until `volume detach --force`. A rollback is not recorded
+while a manager of 0.2.0 leads, or if it is [within the last recorded mark](bug-undetected-rollback.md). The
+volume is then still detached if its gateway has restarted too.
+A deleted volume stays attached if its gateway was cut off from the deletion until the restore.

@@ -23,16 +23,26 @@ A leader notes the grant that it inherits. Once two voters of each group have re
 
 Evidence now only tells `gateway fence`, a forced detach and a forced abort which volumes to fence. It has the grant and a hash of the gateway's name, in the bits of `import_version` below a
 counter, which every release stores and merges. The record has it before the groups, so a backup from any instant has it or is merged. A gateway that has not registered since an
-older release led may hold any grant, so its fence covers every volume. A tester showed that waiting for all of those failed the command for any unavailable volume, so that wait ends after 3 s without progress. A forced abort of a lost migration is refused once the attachment has had a handover, because it may concern that one.
+older release led may hold any grant, so its fence covers every volume. A forced abort of a lost migration is refused once the attachment has had a handover, because it may concern that one.
 
 **Rejected.** A floor from the wall clock: safety would depend on it. A leader generation that nodes acknowledge: it needs a new stored record, and
 a majority of all nodes for any attach. Renewing every volume in each `gateway fence` after a failover: the fence of a dead hypervisor must be quick. Renewing in the merge: it would end a live migration
 whose destination is merely slow.
 
-**What remains.** A migration can repeat the lost grant that 0.2.0 gave to a gateway which the backup lacks. `gateway fence` misses a lost grant of release 0.2.0 if the managers were rolled back after the backup, and returns before it is fenced if the volume's own gateway cannot renew.
-It cannot see evidence in groups that have no quorum at the time, and waiting for every such volume would block the failover of all others. The volume's next detach or attach fences the grant in each case. The bound assumes fewer than 500 renewals in a row of which none commits.
+**Later.** `gateway fence` still succeeded if the evidence was in groups without a quorum, or if a precautionary renewal made no progress for 3 s. That kept an unrelated volume from failing the
+command, but the leader cannot tell an unrelated volume from one with a lost grant. For a gateway that has not registered with the leader, the command now succeeds only once every volume is
+examined and fenced. It takes the listed volumes at once, so their failover does not wait, and `--force` gives the former behavior.
+
+A migration repeated the grant that 0.2.0 had given to a gateway which the backup lacks. The volume's record now tells whether an attach or migration has exceeded all lost grants since an
+older release led. If none has, the migration takes the renewals.
+
+**What remains.** If the managers were rolled back after the backup, a migration of 0.2.0 changes only the lost catalog and the silent gateway. The backup and every report are then the same as after a
+plain failover with a dead hypervisor. So only renewing every attachment in each such fence would cover it, which pauses every guest and fails for any other dead gateway. The operator knows of the
+rollback, so the restore procedure now deletes the leader's key in that case, which makes every silent gateway suspect. Without that step, `gateway fence` misses the grant until the volume's next detach or attach.
+The command also misses a volume that was created since the backup, if all its nodes are silent and nothing has caused a merge. The bound assumes fewer than 500 renewals in a row of which none commits.
 
 **Tests.** `RestoreGrantTest`, `RestoreStandbyTest`, `RestoreMigrationTest`, and `tests/faults/test_lost_grants.py` with a manager of 0.2.0.
 
 **Cost.** One catalog transaction, and one commit in each group, for each attach and migration. Under each leader, a volume's first attach or import takes one more fence, and its first abort two more
 renewals, each a short pause of the guest. Finishing it needs the destination, if the leader has never heard the source. Grants grow by 2,000 each time.
+The first migration after an upgrade takes two renewals. If a gateway and the leader fail together while any volume is unavailable, `gateway fence` needs `--force` to report success.

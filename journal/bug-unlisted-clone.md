@@ -15,5 +15,8 @@ the leader would stop all retention.
 
 **Tests.** `RestoreCloneTest`.
 
-**Cost.** One more catalog change for each clone. If the origin has no quorum and the copy outlasts the request, the creation reports a timeout, and the clone is usable after `volume wait`. A clone of 0.2.0 is still missed
-if the managers were rolled back after the backup.
+**Cost.** One more catalog change for each clone. If the origin has no quorum and the copy outlasts the request, the creation reports a timeout, and the clone is usable after `volume wait`.
+
+**After a rollback.** If the managers were rolled back after the backup, a clone of 0.2.0 changes only the lost catalog and its own, silent nodes. The backup and every report then equal those of a failover with
+three nodes down, so no rule can refuse the one deletion and allow the other (`FailoverWithThreeNodesDownStopsNoDeletion`). The operator knows of the rollback, so the restore procedure now deletes the leader's
+key in that case. The leader then counts every node as not registered since an older release led, and refuses the deletion. Without that step the clone is still missed.

@@ -52,6 +52,7 @@ Result<> run_fence(const CommandContext& context, const HandoverArguments& argum
   proto::AdminRequest request;
   request.mutable_fence_gateway()->set_name(arguments.name);
   request.mutable_fence_gateway()->set_remove(arguments.is_removed);
+  request.mutable_fence_gateway()->set_force(arguments.is_forced);
   return context.send_request(std::move(request)).map([&](const proto::AdminReply& reply) {
     print_attachments(context, reply);
   });
@@ -107,6 +108,8 @@ void add_handover_commands(CLI::App& volume_group, CLI::App& gateway_group,
       ->needs(destination_option);
   fence.footer("");
   fence.add_flag("--remove", arguments->is_removed, "Also remove the stopped gateway's record");
+  fence.add_flag("--force", arguments->is_forced,
+                 "Skip unavailable volumes that the catalog does not list on this gateway");
 }
 
 }  // namespace steadydisk

@@ -13,6 +13,17 @@ from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
 
 
+def fence_and_verify_destination(cluster: ProcessCluster) -> None:
+    wait_until(lambda: cluster.run_command("gateway", "fence", "gateway-1",
+                                           check=False).returncode == 0, "the gateway is fenced")
+    cluster.kill_processes("manager-0")
+    cluster.start_process("gateway-1")
+    client = NbdClient(cluster, "disk", "gateway-1")
+
+    with pytest.raises((nbd.Error, TimeoutError)):
+        client.write_range(NEW_BLOCK)
+
+
 def test_fence_covers_a_lost_attach_of_an_older_manager(process_cluster: ProcessCluster) -> None:
     cluster = process_cluster
     cluster.binaries["manager-0"] = RELEASE_0_2_0_BINARY
@@ -54,11 +65,41 @@ def test_fence_covers_a_lost_migration_of_an_older_manager(process_cluster: Proc
     cluster.kill_processes("gateway-1")
     cluster.binaries["manager-0"] = BINARY
     restore_catalog(cluster, backup_path)
-    wait_until(lambda: cluster.run_command("gateway", "fence", "gateway-1",
-                                           check=False).returncode == 0, "the gateway is fenced")
-    cluster.kill_processes("manager-0")
-    cluster.start_process("gateway-1")
-    client = NbdClient(cluster, "disk", "gateway-1")
 
-    with pytest.raises((nbd.Error, TimeoutError)):
-        client.write_range(NEW_BLOCK)
+    fence_and_verify_destination(cluster)
+
+
+def test_fence_covers_a_lost_migration_after_a_rollback(process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=3, gateways=2)
+    create_disk(cluster, EXTENT_BYTES, OLD_BLOCK)
+    backup_path = back_up_catalog(cluster)
+    cluster.kill_processes("manager-0")
+    cluster.binaries["manager-0"] = RELEASE_0_2_0_BINARY
+    cluster.start_process("manager-0")
+    wait_until(lambda: cluster.run_command("volume", "migrate", "disk", "--to", "gateway-1",
+                                           check=False).returncode == 0, "the migration starts")
+    cluster.kill_processes("gateway-1")
+    cluster.binaries["manager-0"] = BINARY
+    restore_catalog(cluster, backup_path, deletes_leader_key=True)
+
+    fence_and_verify_destination(cluster)
+
+
+def test_fence_fails_while_no_node_can_report_a_lost_grant(process_cluster: ProcessCluster) -> None:
+    cluster = process_cluster
+    cluster.start_cluster(nodes=3, gateways=2)
+    create_disk(cluster, EXTENT_BYTES, OLD_BLOCK)
+    backup_path = back_up_catalog(cluster)
+    cluster.run_command("volume", "migrate", "disk", "--to", "gateway-1")
+    cluster.kill_processes("gateway-1", *cluster.list_names("node"))
+    restore_catalog(cluster, backup_path)
+    wait_until(lambda: cluster.run_command("gateway", "fence", "gateway-1", "--force",
+                                           check=False).returncode == 0, "a forced fence succeeds")
+
+    result = cluster.run_command("gateway", "fence", "gateway-1", check=False)
+
+    assert result.returncode != 0
+    for name in cluster.list_names("node"):
+        cluster.start_process(name)
+    fence_and_verify_destination(cluster)

@@ -8,15 +8,19 @@ from pathlib import Path
 from support.cluster import TIMEOUT_SECONDS, Cluster, run_program
 
 
-def back_up_catalog(cluster: Cluster) -> Path:
-    path = cluster.directory / f"catalog-{uuid.uuid4().hex[:8]}.db"
+def run_etcdctl(cluster: Cluster, *arguments: str | Path) -> None:
     endpoint = tomllib.loads((cluster.directory / "config/manager-0.toml").read_text())["etcd"]
     run_program("etcdctl", "--endpoints", endpoint, f"--dial-timeout={TIMEOUT_SECONDS}s",
-                "snapshot", "save", path)
+                f"--command-timeout={TIMEOUT_SECONDS}s", *arguments)
+
+
+def back_up_catalog(cluster: Cluster) -> Path:
+    path = cluster.directory / f"catalog-{uuid.uuid4().hex[:8]}.db"
+    run_etcdctl(cluster, "snapshot", "save", path)
     return path
 
 
-def restore_catalog(cluster: Cluster, backup_path: Path) -> None:
+def restore_catalog(cluster: Cluster, backup_path: Path, deletes_leader_key: bool = False) -> None:
     """Kills etcd and the managers unless they are down, and starts them on the backup."""
     processes = cluster.get_processes()
     names = ["etcd-0", *(name for name in processes if name.startswith("manager-"))]
@@ -25,5 +29,8 @@ def restore_catalog(cluster: Cluster, backup_path: Path) -> None:
     shutil.rmtree(data_directory)
     run_program(shutil.which("etcdutl") or "etcdctl", "snapshot", "restore", backup_path,
                 "--data-dir", data_directory)
-    for name in names:
+    cluster.start_process("etcd-0")
+    if deletes_leader_key:
+        run_etcdctl(cluster, "del", "steadydisk/leader")
+    for name in names[1:]:
         cluster.start_process(name)

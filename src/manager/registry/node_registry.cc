@@ -362,7 +362,12 @@ void NodeRegistry::admit_node(NodeState& node, ConnectionId id,
   record.set_address(request.address());
   record.set_store_id(request.store_id());
   record.set_capacity_bytes(request.capacity_bytes());
+  const bool is_new_session = std::ranges::count(record.recent_starts(), request.session_id(),
+                                                 &proto::NodeRecord::Start::session_id) == 0;
   record.set_start_count(issue_start_count(record, request));
+  if (is_new_session && is_mark_lower(request.restart_mark(), record.mark())) {
+    record.set_rollback_start_count(record.start_count());
+  }
   record.set_is_replaced(false);
   record.set_order_epoch(context_.state.get_writer().get_order_epoch());
   context_.state.get_writer().put_record(record);

@@ -45,9 +45,10 @@ void set_lost_number_limits(VolumeState& volume) {
 bool should_renew_as_precaution(const ClusterState& state, const VolumeState& volume) {
   const GatewayState& owner = state.get_gateways().at(volume.record.gateway());
   return owner.is_up() && owner.heartbeat.alarms().empty() &&
-         std::ranges::any_of(state.get_gateways(), [&](const auto& entry) {
-           return may_hold_any_grant(state, entry.second);
-         });
+         (volume.record.grant_order_epoch() != state.get_writer().get_order_epoch() ||
+          std::ranges::any_of(state.get_gateways(), [&](const auto& entry) {
+            return may_hold_any_grant(state, entry.second);
+          }));
 }
 
 bool is_gateway_unregistered(const ClusterState& state, const std::string& name) {
@@ -83,6 +84,9 @@ void add_grant_evidence(ClusterState& state, VolumeState& volume, const std::str
       version - version % kEvidenceVersionStep + (gateway << kGatewayShift) +
       ((volume.record.grant() + 1) % kGrantModulus << kGrantShift) + version % 2);
   volume.is_grant_evidence_own = true;
+  if (!may_have_lost_grant(volume)) {
+    volume.record.set_grant_order_epoch(state.get_writer().get_order_epoch());
+  }
   add_rollback_evidence(state, volume);
 }
 

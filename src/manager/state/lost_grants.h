@@ -33,7 +33,8 @@ SnapshotEpoch get_unused_epoch(ClusterState& state, VolumeState& volume);
 inline bool may_hold_any_grant(const ClusterState& state, const GatewayState& gateway) {
   return !gateway.is_removed && gateway.order_epoch != state.get_writer().get_order_epoch();
 }
-// True if that holds for any gateway, and the attached volume's own gateway seems able to renew.
+// True if the attached volume's own gateway seems able to renew, and such a release may have given
+// its next grant to another gateway, which the catalog need not list.
 bool should_renew_as_precaution(const ClusterState& state, const VolumeState& volume);
 // A registration with a lost grant or epoch would have caused a merge.
 bool is_gateway_unregistered(const ClusterState& state, const std::string& name);

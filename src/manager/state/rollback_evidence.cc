@@ -115,6 +115,13 @@ bool has_reported_quorum(const VolumeState& volume) {
   });
 }
 
+bool is_export_open(const ClusterState& state, const VolumeState& volume) {
+  const auto gateway = state.get_gateways().find(volume.record.gateway());
+  return gateway != state.get_gateways().end() && gateway->second.is_up() &&
+         std::ranges::count(gateway->second.heartbeat.fencing_volume_ids(), volume.record.id()) ==
+             0;
+}
+
 }  // namespace
 
 bool is_record_confirmed(const VolumeState& volume) {
@@ -171,7 +178,7 @@ Result<> check_no_clone_is_unlisted(const ClusterState& state) {
     if (hosts.size() >= kReplicaCount) {
       return make_error(ErrorCode::kUnavailable,
                         "nodes {} have not reported since the managers' upgrade, and may hold a "
-                        "clone that a catalog restore has lost; start them, or use `node remove "
+                        "volume that a catalog restore has lost; start them, or use `node remove "
                         "--force`",
                         format_name_list(names));
     }
@@ -193,14 +200,17 @@ bool is_quorum_lost(const ClusterState& state, const VolumeState& volume) {
 bool is_volume_missing(const ClusterState& state, const VolumeState& volume) {
   // A store that has been given another node id holds its members under that one.
   const auto is_missing = [&](const proto::MemberRecord& voter) {
-    return state.get_node(voter.node_id()).is_up() &&
+    const NodeState& holder = state.get_node(voter.node_id());
+    return holder.is_up() && holder.record.rollback_start_count() <= voter.start_count() &&
            std::ranges::none_of(state.get_nodes(), [&](const NodeState& node) {
              return node.replicas.contains(voter.id());
            });
   };
-  return volume.record.is_ready() && std::ranges::all_of(volume.groups, [&](const auto& group) {
+  return volume.record.is_ready() && !is_export_open(state, volume) &&
+         std::ranges::all_of(volume.groups, [&](const auto& group) {
            return !group.is_ready() ||
-                  (group.is_inherited && group.reports.empty() && count_silent_nodes(state) < 2 &&
+                  (group.is_inherited && group.reports.size() < 2 &&
+                   group.reports.size() + count_silent_nodes(state) < 2 &&
                    std::ranges::count_if(group.record.voters(), is_missing) >= 2);
          });
 }

@@ -47,8 +47,9 @@ bool is_revert_in_doubt(const ClusterState& state, const VolumeState& volume);
 // cannot be confirmed, as for a volume that was deleted after the catalog's backup.
 bool is_quorum_lost(const ClusterState& state, const VolumeState& volume);
 
-// True if no group has a reported member, two voters' own stores have reported without it, and at
-// most one node is silent. The volume was then most likely deleted after the catalog's backup.
+// True if that holds for every group, and two voters' own stores lack it without having been rolled
+// back, and no running gateway has opened it. The volume was then most likely deleted after the
+// catalog's backup.
 bool is_volume_missing(const ClusterState& state, const VolumeState& volume);
 
 // True if `group` is not ready, and cannot have become ready under a newer catalog that a restore

@@ -24,6 +24,29 @@ class RestoreCloneTest : public RestoreEvidenceFixture {
   }
   bool delete_origin() { return run_request("delete_snapshots {{ snapshot: 's' }}"); }
 
+  // Release 0.2.0 leads only after the backup, and makes a clone usable without a commit in the
+  // origin's groups.
+  void lose_clone_after_rollback() {
+    take_backup();
+    crash_nodes(voters);
+    world.run_for(10s);
+    ASSERT_FALSE(create_clone());
+    cluster.get_managers().front()->crash(CrashKind::kKill);
+    world.run_for(1s);
+    clear_order_epoch();
+    for (proto::VolumeRecord& record : list_records<proto::VolumeRecord>("volume")) {
+      record.clear_lacks_origin_evidence();
+      put_record(record);
+    }
+    cluster.get_managers().front()->start();
+    world.run_for(10s);
+    ASSERT_TRUE(attach_volume("clone"));
+    ASSERT_NO_FATAL_FAILURE(detach_volume("clone"));
+
+    crash_nodes(other_nodes);
+    start_restore();
+  }
+
   std::vector<NodeHost*> voters;
   std::vector<NodeHost*> other_nodes;
 };
@@ -69,32 +92,23 @@ TEST_F(RestoreCloneTest, NodesThatOnlyAnOlderReleaseHasHeardMayHoldAClone) {
   EXPECT_TRUE(delete_origin());
 }
 
-// Release 0.2.0 leads only after the backup, and makes a clone usable without a commit in the
-// origin's groups.
 TEST_F(RestoreCloneTest, CloneOfAManagerThatWasRolledBackKeepsItsOrigin) {
-  take_backup();
-  crash_nodes(voters);
-  world.run_for(10s);
-  ASSERT_FALSE(create_clone());
-  cluster.get_managers().front()->crash(CrashKind::kKill);
-  world.run_for(1s);
-  clear_order_epoch();
-  for (proto::VolumeRecord& record : list_records<proto::VolumeRecord>("volume")) {
-    record.clear_lacks_origin_evidence();
-    put_record(record);
-  }
-  cluster.get_managers().front()->start();
-  world.run_for(10s);
-  ASSERT_TRUE(attach_volume("clone"));
-  ASSERT_NO_FATAL_FAILURE(detach_volume("clone"));
-
-  crash_nodes(other_nodes);
-  start_restore();
+  ASSERT_NO_FATAL_FAILURE(lose_clone_after_rollback());
   std::ranges::for_each(voters, &Host::start);
   wait_for_merge();
   ASSERT_EQ(list_volume_names(), std::vector<std::string>{"v"});
   const bool is_origin_deleted = delete_origin();
   run_expected_failure([&] { EXPECT_FALSE(is_origin_deleted); });
+}
+
+TEST_F(RestoreCloneTest, CloneAfterARollbackKeepsItsOriginOnceTheLeaderKeyIsDeleted) {
+  ASSERT_NO_FATAL_FAILURE(lose_clone_after_rollback());
+  delete_leader_key();
+  std::ranges::for_each(voters, &Host::start);
+  wait_for_merge();
+  EXPECT_FALSE(delete_origin());
+  ASSERT_NO_FATAL_FAILURE(start_nodes(other_nodes));
+  EXPECT_EQ(list_volume_names().size(), 2);
 }
 
 TEST_F(RestoreCloneTest, FailoverWithThreeNodesDownStopsNoDeletion) {
@@ -194,7 +208,7 @@ TEST_F(RestoreStaleCopyTest, DeletedVolumeDoesNotStayAttached) {
 
   const bool is_attached =
       std::ranges::count(list_volume_names(), "w") > 0 && !get_volume("w").gateway().empty();
-  run_expected_failure([&] { EXPECT_FALSE(is_attached); });
+  EXPECT_FALSE(is_attached);
 }
 
 }  // namespace

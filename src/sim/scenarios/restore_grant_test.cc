@@ -12,8 +12,8 @@ class RestoreGrantTest : public RestoreEvidenceFixture {
   bool start_migration(const std::string& gateway) {
     return run_request("migrate_volumes {{ names: 'v' gateway: '{}' }}", gateway);
   }
-  bool fence_gateway(const std::string& name) {
-    return run_request("fence_gateway {{ name: '{}' }}", name);
+  bool fence_gateway(const std::string& name, bool is_forced = false) {
+    return run_request("fence_gateway {{ name: '{}' force: {} }}", name, is_forced);
   }
   void partition_from_nodes(const std::string& host) {
     for (NodeHost* node : list_nodes()) {
@@ -62,6 +62,19 @@ class RestoreGrantTest : public RestoreEvidenceFixture {
     put_record(record);
     cluster.get_managers().front()->start();
     world.run_for(10s);
+  }
+
+  void take_backup_and_migrate_after_rollback() {
+    take_backup();
+    cluster.get_managers().front()->crash(CrashKind::kKill);
+    world.run_for(1s);
+    proto::VolumeRecord record = get_record();
+    record.set_standby_gateway("gateway1");
+    put_record(record);
+    cluster.get_managers().front()->start();
+    world.run_for(10s);
+    volume = open_export("v", 1);
+    silence_gateway("gateway1");
   }
 
   // Returns the grant of an attach to gateway1, which has reached no node and is then killed.
@@ -270,22 +283,24 @@ TEST_F(RestoreGrantTest, FenceAfterAFailoverRenewsNoOtherAttachment) {
   EXPECT_EQ(get_record().grant(), grant);
 }
 
-TEST_F(RestoreGrantTest, FenceAfterAnUpgradeWaitsForNoOtherGateway) {
+TEST_F(RestoreGrantTest, ForcedFenceAfterAnUpgradeWaitsForNoOtherGateway) {
   volume.reset();
   get_gateway(0).crash(CrashKind::kKill);
   get_gateway(1).crash(CrashKind::kKill);
   take_backup_and_change_as_older_release([](const proto::VolumeRecord&) {});
   for (int attempt = 0; attempt < 2; ++attempt) {
-    EXPECT_TRUE(fence_gateway("gateway1"));
+    EXPECT_FALSE(fence_gateway("gateway1"));
+    EXPECT_TRUE(fence_gateway("gateway1", /*is_forced=*/true));
   }
 }
 
-TEST_F(RestoreGrantTest, FenceAfterAnUpgradeSucceedsDespiteAVolumeThatCannotBeRenewed) {
+TEST_F(RestoreGrantTest, ForcedFenceAfterAnUpgradeSucceedsDespiteAVolumeThatCannotBeRenewed) {
   get_gateway(1).crash(CrashKind::kKill);
   take_backup_and_change_as_older_release([](const proto::VolumeRecord&) {});
   partition_from_nodes("gateway0");
   for (int attempt = 0; attempt < 2; ++attempt) {
-    EXPECT_TRUE(fence_gateway("gateway1"));
+    EXPECT_FALSE(fence_gateway("gateway1"));
+    EXPECT_TRUE(fence_gateway("gateway1", /*is_forced=*/true));
   }
 }
 
@@ -308,20 +323,11 @@ TEST_F(RestoreGrantTest, MigrationExceedsALostMigrationOfAnOlderReleaseToANewGat
   restore_and_wait();
   ASSERT_TRUE(start_migration("gateway1"));
   ASSERT_TRUE(execute_request("migrate_volumes { names: 'v' action: FINISH }"));
-  run_expected_failure([&] { EXPECT_GT(get_record().grant(), lost_grant); });
+  EXPECT_GT(get_record().grant(), lost_grant);
 }
 
 TEST_F(RestoreGrantTest, FenceCoversALostMigrationOfAManagerThatWasRolledBack) {
-  take_backup();
-  cluster.get_managers().front()->crash(CrashKind::kKill);
-  world.run_for(1s);
-  proto::VolumeRecord record = get_record();
-  record.set_standby_gateway("gateway1");
-  put_record(record);
-  cluster.get_managers().front()->start();
-  world.run_for(10s);
-  volume = open_export("v", 1);
-  silence_gateway("gateway1");
+  take_backup_and_migrate_after_rollback();
   restore_and_wait();
   ASSERT_TRUE(fence_gateway("gateway1"));
   const bool has_written = write_chunk(0, 2);
@@ -336,7 +342,7 @@ TEST_F(RestoreGrantTest, FenceCoversALostMigrationOfAnOlderReleaseFromASilentSou
   get_gateway(0).crash(CrashKind::kKill);
   restore_and_wait();
   const bool has_written = fence_gateway("gateway1") && write_chunk(0, 2);
-  run_expected_failure([&] { EXPECT_FALSE(has_written); });
+  EXPECT_FALSE(has_written);
 }
 
 TEST_F(RestoreGrantTest, FenceCoversALostMigrationOfAVolumeWithoutAQuorum) {
@@ -351,7 +357,41 @@ TEST_F(RestoreGrantTest, FenceCoversALostMigrationOfAVolumeWithoutAQuorum) {
   std::ranges::for_each(voters, &Host::start);
   world.run_for(20s);
   const bool has_written = is_fenced && write_chunk(0, 2);
-  run_expected_failure([&] { EXPECT_FALSE(has_written); });
+  EXPECT_FALSE(has_written);
+}
+
+TEST_F(RestoreGrantTest, FenceCoversAMigrationAfterARollbackOnceTheLeaderKeyIsDeleted) {
+  take_backup_and_migrate_after_rollback();
+  start_restore();
+  delete_leader_key();
+  wait_for_merge();
+  ASSERT_TRUE(fence_gateway("gateway1"));
+  EXPECT_FALSE(write_chunk(0, 2));
+}
+
+TEST_F(RestoreGrantTest, WaitingFenceCoversALostMigrationOnceItsVotersReturn) {
+  take_backup();
+  ASSERT_TRUE(start_migration("gateway1"));
+  volume = open_export("v", 1);
+  silence_gateway("gateway1");
+  const std::vector<NodeHost*> voters = list_voters();
+  crash_nodes(voters);
+  restore_and_wait();
+  ASSERT_FALSE(execute_request("fence_gateway { name: 'gateway1' remove: true }"));
+  world.schedule_event(1s, [&] { std::ranges::for_each(voters, &Host::start); });
+  ASSERT_TRUE(execute_request("fence_gateway { name: 'gateway1' remove: true }"));
+  EXPECT_FALSE(write_chunk(0, 2));
+  EXPECT_EQ(std::ranges::count(list_records<proto::GatewayRecord>("gateway"), "gateway1",
+                               &proto::GatewayRecord::name),
+            0);
+}
+
+TEST_F(RestoreGrantTest, FenceOfARegisteredGatewayWaitsForNoUnavailableVolume) {
+  restart_manager();
+  crash_nodes(list_voters());
+  restart_manager();
+  get_gateway(1).crash(CrashKind::kKill);
+  EXPECT_TRUE(fence_gateway("gateway1"));
 }
 
 class RestoreEpochTest : public RestoreGrantTest {

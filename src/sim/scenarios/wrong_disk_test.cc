@@ -54,7 +54,15 @@ TEST_F(WrongDiskTest, VolumeStaysAttachedIfItsOnlyCopyStartsLate) {
   world.run_for(5s);
   const Result<proto::AdminReply> reply = execute_request("list_volumes { name: 'new' }");
   ASSERT_TRUE(reply);
-  run_expected_failure([&] { EXPECT_EQ(reply->volumes(0).gateway(), "gateway0"); });
+  EXPECT_EQ(reply->volumes(0).gateway(), "gateway0");
+
+  // The next leader sees no rollback itself.
+  manager.crash(CrashKind::kKill);
+  restart_nodes();
+  manager.start();
+  world.run_for(15s);
+  EXPECT_EQ(execute_request("list_volumes { name: 'new' }").value().volumes(0).gateway(),
+            "gateway0");
 }
 
 }  // namespace
