@@ -38,6 +38,7 @@ struct FakeStore {
   std::set<MemberId> announced_lost_ids;
   int fill_deferral_count = 0;
   bool is_full = false;
+  uint64_t metadata_limit_bytes = 0;  // It reports no use of them.
   bool is_fill_stalled = false;
   uint64_t rebuild_bytes_per_heartbeat = 0;
   bool refuses_creations = false;
@@ -193,6 +194,8 @@ class FakeNode {
     }
     message.mutable_node_heartbeat()->mutable_statistics()->set_used_bytes(used_bytes);
     message.mutable_node_heartbeat()->mutable_statistics()->set_is_full(store_.is_full);
+    message.mutable_node_heartbeat()->mutable_statistics()->set_metadata_limit_bytes(
+        store_.metadata_limit_bytes);
     message.mutable_node_heartbeat()->mutable_statistics()->set_write_limit_bytes(
         store_.capacity_bytes / 100 * 95);
     message.mutable_node_heartbeat()->mutable_statistics()->set_background_rate_bytes_per_second(

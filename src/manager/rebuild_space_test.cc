@@ -119,5 +119,36 @@ TEST_F(ManagerTest, ImbalanceFromRebuiltCopiesMovesNoOriginalCopy) {
   }
 }
 
+// node-3 has reserved all its metadata for incomplete copies of a part of node-0's groups.
+class MetadataReservationTest : public ManagerTest {
+ protected:
+  void SetUp() override {
+    start_cluster(3);
+    create_volumes(12);
+    groups_.is_rebuild_paused = true;
+    kill_node(0);
+    hosts_.emplace_back(world_, "node-3").store.id = 4;
+    get_target().metadata_limit_bytes = 20'000;
+    get_target().rebuild_bytes_per_heartbeat = 4096;
+    start_node(3);
+    world_.run_for(5s);
+    ASSERT_GT(get_target().replicas.size(), 20);
+    ASSERT_LT(get_target().replicas.size(), 40);
+  }
+
+  FakeStore& get_target() { return hosts_.back().store; }
+};
+
+TEST_F(MetadataReservationTest, OvercommittedNodeKeepsTheReservationOfIncompleteCopies) {
+  const size_t copy_count = get_target().replicas.size();
+  get_target().metadata_limit_bytes = 10'000;
+  world_.run_for(10s);
+  EXPECT_EQ(get_target().replicas.size(), copy_count);
+
+  groups_.is_rebuild_paused = false;
+  world_.run_for(10s);
+  EXPECT_GT(get_target().replicas.size(), copy_count);
+}
+
 }  // namespace
 }  // namespace steadydisk

@@ -127,6 +127,26 @@ TEST_F(SnapshotSchedulerTest, RetryDoesNotTakeADeletedSnapshotAgain) {
   EXPECT_THAT(list_snapshots("v0"), AllOf(SizeIs(1), Not(Contains(names[0]))));
 }
 
+TEST_F(SnapshotSchedulerTest, RaisedKeepCountAppliesToQueuedDeletions) {
+  std::string volume_names;
+  for (int index = 100; index < 500; ++index) {
+    volume_names += fmt::format("names: 'w{}' ", index);
+  }
+  ASSERT_EQ(get_failure("create_volumes { " + volume_names + "size_bytes: 4096 }"), "");
+  set_schedule("interval_seconds: 5 keep_count: 1");
+  wait_for_run();
+  const std::string first_name = list_snapshots("v0").at(0);
+  for (int attempt = 0; list_snapshots("v0").at(0) == first_name; ++attempt) {
+    ASSERT_LT(attempt, 1000);
+    world_.run_for(10ms);
+  }
+  ASSERT_THAT(list_snapshots("w499"), Contains(first_name));
+  set_schedule("interval_seconds: 5 keep_count: 7");
+  world_.run_for(2s);
+  EXPECT_THAT(list_snapshots("w499"), Contains(first_name));
+  EXPECT_EQ(get_schedule().last_error(), "");
+}
+
 TEST_F(SnapshotSchedulerTest, RunWithoutAnyOfItsVolumesFails) {
   set_schedule("volumes: 'v1' interval_seconds: 100 keep_count: 1");
   ASSERT_EQ(get_failure("delete_volumes { names: 'v1' }"), "");

@@ -82,6 +82,23 @@ TEST_P(UnfinishedOperationTest, ForcedDeletionNeedsNoQuorumAndSparesOtherSnapsho
 
 INSTANTIATE_TEST_SUITE_P(IsRevert, UnfinishedOperationTest, testing::Bool());
 
+TEST_F(UnfinishedOperationTest, SalvageIsNotExactAfterAnAbortWithoutAQuorum) {
+  start_revert();
+  world_.run_for(1s);
+  groups_.is_commit_paused = true;
+  for (const int index : {0, 1}) {
+    kill_node(index);
+    hosts_[index].store.replicas.clear();
+    hosts_[index].store.refuses_creations = true;
+    start_node(index);
+  }
+  world_.run_for(5s);
+  EXPECT_THAT(get_failure(std::string("abort_reverts ") + kSelection),
+              HasSubstr("has not yet stopped"));
+  EXPECT_THAT(run_request("locate_volume { name: 'v0' }").location().inexact_cause(),
+              HasSubstr("unfinished revert"));
+}
+
 TEST_F(UnfinishedOperationTest, AbortOmitsAVolumeThatIsNotReverting) {
   require_success("create_volumes { names: 'v1' size_bytes: 4096 }");
   require_success("create_snapshots { names { volume: 'v1' snapshot: 's' } }");

@@ -62,14 +62,16 @@ bool is_nearly_full(const NodeState& node, const PlacementRequest& request) {
 
 // An earlier release can have left a reservation above the limit, which must not stop rebuilds.
 // Such a node is judged by its report, so it receives the next copy only once that is current.
-// check_deletion_space() keeps its snapshots from growing.
+// check_deletion_space() keeps its snapshots from growing. A copy that has yet to receive its
+// history, or a deletion, keeps its reservation.
 uint64_t get_rebuild_metadata_bytes(const NodeState& node) {
   const uint64_t reserved_bytes = get_reserved_metadata_bytes(node);
   const bool is_overcommitted =
       reserved_bytes > get_metadata_limit_bytes(node, ResourceThreshold::kCritical);
   return is_overcommitted && node.statistics.metadata_limit_bytes() != 0 &&
                  count_uncreated_members(node) == 0
-             ? node.statistics.metadata_bytes()
+             ? std::min(reserved_bytes,
+                        node.statistics.metadata_bytes() + node.pending_history_bytes)
              : reserved_bytes;
 }
 

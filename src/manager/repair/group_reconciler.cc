@@ -97,6 +97,18 @@ void delete_copied_spares(ClusterState& state, NodeRegistry& nodes, GroupEntry& 
   }
 }
 
+std::array<bool, kReplicaCount> find_current_histories(const GroupEntry& group,
+                                                       const GroupHealth& health) {
+  std::array<bool, kReplicaCount> is_current{};
+  if (!group.volume->record.is_snapshot_update_pending() ||
+      group.commits[GroupEntry::kSnapshots].committed >= group.volume->snapshot_revision) {
+    std::ranges::transform(health.voters, is_current.begin(), [](const MemberHealth& voter) {
+      return voter.condition == MemberCondition::kComplete;
+    });
+  }
+  return is_current;
+}
+
 }  // namespace
 
 GroupReconciler::GroupReconciler(const LeaderContext& context, NodeRegistry& nodes,
@@ -251,6 +263,7 @@ void GroupReconciler::reconcile_group(GroupEntry& group) {
   }
   settle_inherited_snapshots(state_, *group.volume);
   commit_volume_operations(group);
+  state_.set_history_current(group, find_current_histories(group, health));
   advance_copy(group, health);
   if (!health.has_primary() ||
       std::ranges::any_of(group.reports, &MemberReport::is_waiting_as_copy)) {

@@ -65,6 +65,8 @@ void GroupReconciler::finish_commit(GroupEntry& group, GroupEntry::CommitKind ki
       number != group.volume->snapshot_revision ||
       !group.volume->inherited_snapshot_names.empty()) {
     state_.mark_group_dirty(group, kRoutine);
+  } else {
+    state_.set_history_current(group, {true, true, true});
   }
   finish_volume_operations(*group.volume);
 }

@@ -93,6 +93,8 @@ struct NodeState {
   uint64_t max_history_bytes = 0;  // Of its voters and retired members. See replica_cost.h.
   uint64_t expected_bytes = 0;     // If every voter's extents were written.
   uint64_t incoming_bytes = 0;     // That rebuilds have yet to copy here.
+  // The part of max_history_bytes for the voters without GroupEntry::is_history_current.
+  uint64_t pending_history_bytes = 0;
 
   bool is_up() const { return liveness == Liveness::kUp; }
   bool is_down() const { return liveness == Liveness::kDown || liveness == Liveness::kFailed; }
@@ -225,6 +227,8 @@ struct GroupEntry {
   bool is_settled = false;
   bool is_inherited = false;                      // A former leader has placed it.
   SpareReport spare_report = SpareReport::kNone;  // Of record.spare().
+  // Of each voter: it has applied every snapshot update, so its node's statistics include that.
+  std::array<bool, kReplicaCount> is_history_current{};
   // Of the members in `record`. In a large cluster, each separate object costs a cache miss.
   absl::InlinedVector<MemberReport, kReplicaCount> reports;
   std::array<CommitProgress, kCommitKindCount> commits;

@@ -396,6 +396,20 @@ void ClusterState::account_history(const GroupEntry& group, int64_t sign) {
       get_node(member.node_id()).max_history_bytes += size_bytes;
     }
   }
+  for (int index = 0; index < group.record.voters_size(); ++index) {
+    if (!group.is_history_current[index]) {
+      get_node(group.record.voters(index).node_id()).pending_history_bytes += size_bytes;
+    }
+  }
+}
+
+void ClusterState::set_history_current(GroupEntry& group,
+                                       const std::array<bool, kReplicaCount>& is_current) {
+  if (group.is_history_current != is_current) {
+    account_history(group, -1);
+    group.is_history_current = is_current;
+    account_history(group, 1);
+  }
 }
 
 void ClusterState::request_snapshot_update(VolumeState& volume) {
@@ -523,6 +537,7 @@ void ClusterState::index_group(GroupEntry& group) {
 void ClusterState::unindex_group(GroupEntry& group) {
   set_incoming_bytes(group, {});
   account_history(group, -1);
+  group.is_history_current = {};
   for (const proto::MemberRecord& voter : group.record.voters()) {
     NodeState& node = get_node(voter.node_id());
     node.group_ids.erase(group.record.id());

@@ -119,6 +119,7 @@ class ClusterState {
   // `record` may have a new id if the volume is not ready.
   void update_group(GroupEntry& group, proto::GroupRecord record);
   void set_incoming_bytes(GroupEntry& group, const std::array<uint64_t, kReplicaCount>& bytes);
+  void set_history_current(GroupEntry& group, const std::array<bool, kReplicaCount>& is_current);
   static uint64_t get_expected_bytes(const GroupEntry& group);
 
   // A group is unsettled from when it is marked until the reconciler finds nothing left to do.

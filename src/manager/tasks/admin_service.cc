@@ -81,6 +81,7 @@ AdminService::AdminService(const AdminContext& context, const FailureDetector& d
                  }),
       timer_(context.runtime.loop) {
   context_.ledger = &ledger_;
+  context_.scheduler = &scheduler_;
 }
 
 void AdminService::handle_request(ConnectionId id, proto::AdminRequest request) {

@@ -9,16 +9,19 @@
 #include "manager/placement/membership_planner.h"
 #include "manager/registry/node_registry.h"
 #include "manager/state/attachment_state.h"
+#include "manager/state/revert_peers.h"
 #include "manager/state/rollback_evidence.h"
 
 namespace steadydisk {
 
 class RequestLedger;
+class SnapshotScheduler;
 
 struct AdminContext : LeaderContext {
   NodeRegistry& nodes;
   MembershipPlanner& planner;
-  RequestLedger* ledger = nullptr;  // AdminService sets it.
+  RequestLedger* ledger = nullptr;               // AdminService sets it.
+  const SnapshotScheduler* scheduler = nullptr;  // Likewise.
 };
 
 // Waits, for a bounded time, until the gateways that are up have applied a change.
@@ -78,13 +81,14 @@ class AdminTask {
   }
   // Precedes a new snapshot epoch or grant, which an old catalog would issue a second time.
   Outcome wait_for_confirmation(const VolumeState& volume, bool is_expired) const {
-    if (!is_revert_in_doubt(state_, volume)) {
+    if (!is_revert_in_doubt(state_, volume) || are_revert_peers_confirmed(state_, volume)) {
       return wait_for_reports(volume, is_expired);
     }
     return wait_or_fail(is_expired, [&] {
       return fmt::format(
           "a revert of volume '{}' was interrupted, and may have started in its "
-          "consistency group on nodes that are down; start those, or revert it again",
+          "consistency group on nodes that are down; start those, or revert it again, which "
+          "discards its present contents",
           volume.record.name());
     });
   }

@@ -81,7 +81,8 @@ const char* get_state_name(const proto::VolumeRecord& volume) {
 
 // Empty if the groups hold the volume's whole contents.
 const char* describe_inexact_contents(const proto::VolumeRecord& volume) {
-  if (volume.has_revert()) {
+  // Without a quorum, an abort changes the record although its fence cannot commit.
+  if (volume.has_revert() || (is_revert_aborted(volume) && volume.is_fence_pending())) {
     return "an unfinished revert has mixed the volume's contents with those of its snapshot";
   }
   if (volume.import_state().is_started()) {

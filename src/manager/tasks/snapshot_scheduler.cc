@@ -99,6 +99,30 @@ bool is_from_latest_run(const proto::Schedule& schedule, const proto::SnapshotRe
           (snapshot->schedule() == schedule.name() && snapshot->id() >= schedule.run_first_id()));
 }
 
+// A merge names a snapshot "recovered-EPOCH" unless a gateway reports its name, and records its own
+// time as the creation time.
+bool may_have_recovered_run(const VolumeState& volume, int64_t due_time) {
+  return std::ranges::any_of(volume.snapshots, [&](const auto& entry) {
+    return is_recovered_snapshot(entry.second) && entry.first.starts_with("recovered-") &&
+           entry.second.created_unix_seconds() >= due_time;
+  });
+}
+
+// The schedule's snapshots of `volume` beyond the newest keep_count.
+std::vector<const proto::SnapshotRecord*> list_expired_snapshots(const proto::Schedule& schedule,
+                                                                 const VolumeState& volume) {
+  std::vector<const proto::SnapshotRecord*> snapshots;
+  for (const auto& [name, snapshot] : volume.snapshots) {
+    if (snapshot.is_ready() && snapshot.schedule() == schedule.name()) {
+      snapshots.push_back(&snapshot);
+    }
+  }
+  std::ranges::sort(snapshots, std::greater(), &proto::SnapshotRecord::epoch);
+  snapshots.erase(snapshots.begin(),
+                  std::ranges::next(snapshots.begin(), schedule.keep_count(), snapshots.end()));
+  return snapshots;
+}
+
 void add_name(const VolumeState& volume, const std::string& snapshot,
               proto::SnapshotSelection& selection) {
   proto::SnapshotName& name = *selection.add_names();
@@ -287,7 +311,11 @@ Result<> SnapshotScheduler::select_missing_snapshots(const proto::Schedule& sche
   const std::vector<VolumeState*> volumes = list_scheduled_volumes(context_.state, schedule);
   absl::btree_map<uint64_t, uint64_t> snapshot_ids;  // By consistency group.
   std::vector<std::string> foreign_names;
+  absl::btree_set<uint64_t> recovered_group_ids;
   for (const VolumeState* volume : volumes) {
+    if (may_have_recovered_run(*volume, due_time)) {
+      recovered_group_ids.insert(volume->record.consistency_group_id());
+    }
     if (const proto::SnapshotRecord* snapshot = find_snapshot_if_ready(*volume, name)) {
       snapshot_ids[volume->record.consistency_group_id()] = snapshot->id();
       if (!is_from_latest_run(schedule, snapshot)) {
@@ -296,6 +324,7 @@ Result<> SnapshotScheduler::select_missing_snapshots(const proto::Schedule& sche
     }
   }
   std::vector<std::string> omitted_names;
+  std::vector<std::string> recovered_names;
   for (const VolumeState* volume : volumes) {
     const proto::VolumeRecord& record = volume->record;
     if (!record.is_ready() || find_snapshot_if_ready(*volume, name) != nullptr ||
@@ -304,7 +333,11 @@ Result<> SnapshotScheduler::select_missing_snapshots(const proto::Schedule& sche
     }
     if (const auto taken = snapshot_ids.find(record.consistency_group_id());
         taken == snapshot_ids.end()) {
-      add_name(*volume, name, selection);
+      if (recovered_group_ids.contains(record.consistency_group_id())) {
+        recovered_names.push_back(record.name());
+      } else {
+        add_name(*volume, name, selection);
+      }
     } else if (record.id() < taken->second) {  // A newer volume waits for the next run.
       omitted_names.push_back(record.name());
     }
@@ -319,7 +352,20 @@ Result<> SnapshotScheduler::select_missing_snapshots(const proto::Schedule& sche
                       "snapshot '{}' was taken in a consistency group without these volumes: {}",
                       name, format_name_list(omitted_names));
   }
+  if (!recovered_names.empty()) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "snapshot '{}' was not taken, because a catalog restore may have renamed it "
+                      "to 'recovered-EPOCH' in these volumes: {}",
+                      name, format_name_list(recovered_names));
+  }
   return {};
+}
+
+bool SnapshotScheduler::is_snapshot_expired(const VolumeState& volume,
+                                            const proto::SnapshotRecord& snapshot) const {
+  const auto entry = entries_.find(snapshot.schedule());
+  return entry != entries_.end() &&
+         std::ranges::count(list_expired_snapshots(entry->second.record, volume), &snapshot) > 0;
 }
 
 // A snapshot that cannot be deleted now is left for a later run.
@@ -330,24 +376,16 @@ proto::AdminRequest SnapshotScheduler::make_deletion(const proto::Schedule& sche
     return request;
   }
   const std::string new_name = make_snapshot_name(schedule.name(), due_time);
-  std::vector<const proto::SnapshotRecord*> snapshots;
+  request.mutable_delete_snapshots()->set_schedule(schedule.name());
   for (const VolumeState* volume : list_scheduled_volumes(context_.state, schedule)) {
     // Its groups may yet reveal that a snapshot has been protected since a backup of the catalog.
     if (!is_from_latest_run(schedule, find_snapshot_if_ready(*volume, new_name)) ||
         !is_record_confirmed(*volume)) {
       continue;
     }
-    snapshots.clear();
-    for (const auto& [name, snapshot] : volume->snapshots) {
-      if (snapshot.is_ready() && snapshot.schedule() == schedule.name()) {
-        snapshots.push_back(&snapshot);
-      }
-    }
-    std::ranges::sort(snapshots, std::greater(), &proto::SnapshotRecord::epoch);
-    for (size_t index = schedule.keep_count(); index < snapshots.size(); ++index) {
-      if (check_snapshot_deletable(context_, *volume, *snapshots[index],
-                                   /*ignores_readers=*/false)) {
-        add_name(*volume, snapshots[index]->name(), *request.mutable_delete_snapshots());
+    for (const proto::SnapshotRecord* snapshot : list_expired_snapshots(schedule, *volume)) {
+      if (check_snapshot_deletable(context_, *volume, *snapshot, /*ignores_readers=*/false)) {
+        add_name(*volume, snapshot->name(), *request.mutable_delete_snapshots());
       }
     }
   }

@@ -21,6 +21,8 @@ class SnapshotScheduler {
 
   void load_schedules(const std::vector<proto::Schedule>& schedules);
   Result<> change_schedules(const proto::AdminRequest& admin_request, proto::AdminReply& reply);
+  // True if its schedule still exists and does not keep it. `snapshot` must be in `volume`.
+  bool is_snapshot_expired(const VolumeState& volume, const proto::SnapshotRecord& snapshot) const;
 
  private:
   struct Entry {

@@ -14,6 +14,7 @@
 #include "manager/tasks/request_order.h"
 #include "manager/tasks/snapshot_cuts.h"
 #include "manager/tasks/snapshot_protection.h"
+#include "manager/tasks/snapshot_scheduler.h"
 #include "manager/tasks/snapshot_space.h"
 
 namespace steadydisk {
@@ -453,11 +454,12 @@ class ReaderCheck {
 class DeleteSnapshotTask final : public AdminTask {
  public:
   DeleteSnapshotTask(const AdminContext& context, SnapshotTarget target,
-                     std::shared_ptr<ReaderCheck> readers, bool is_forced)
+                     std::shared_ptr<ReaderCheck> readers, bool is_forced, bool is_retention)
       : AdminTask(context, target.format_name()),
         target_(std::move(target)),
         readers_(std::move(readers)),
-        is_forced_(is_forced) {}
+        is_forced_(is_forced),
+        is_retention_(is_retention) {}
 
   Outcome advance_task(bool is_expired) override {
     if (Outcome unread = readers_->poll_readers(is_expired); !unread || !*unread) {
@@ -465,6 +467,10 @@ class DeleteSnapshotTask final : public AdminTask {
     }
     if (const proto::SnapshotRecord* snapshot = target_.find_by_id(state_)) {
       VolumeState& volume = *state_.find_volume(target_.volume_id);
+      // The schedule can change while its deletions are queued.
+      if (is_retention_ && !context_.scheduler->is_snapshot_expired(volume, *snapshot)) {
+        return Result<>{};
+      }
       if (!is_forced_ && !is_expired && has_unreported_gateway(state_, target_.volume_id)) {
         return std::nullopt;
       }
@@ -509,6 +515,7 @@ class DeleteSnapshotTask final : public AdminTask {
   SnapshotTarget target_;
   std::shared_ptr<ReaderCheck> readers_;
   bool is_forced_;
+  bool is_retention_;
   GatewayWait gateway_wait_;
 };
 
@@ -685,7 +692,8 @@ Result<AdminTasks> plan_snapshot_deletion(const AdminContext& context,
     target.snapshot_id = snapshot->id();
     readers->add_target(target);
     tasks.push_back(
-        std::make_unique<DeleteSnapshotTask>(context, std::move(target), readers, request.force()));
+        std::make_unique<DeleteSnapshotTask>(context, std::move(target), readers, request.force(),
+                                             /*is_retention=*/!request.schedule().empty()));
   }
   // A repeated request that has already deleted one of its names has passed the check.
   if (request.force() ||

@@ -1,0 +1,56 @@
+#include <gmock/gmock.h>
+
+#include "sim/scenarios/restore_evidence_fixture.h"
+
+namespace steadydisk::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::Gt;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+// The backup precedes the schedule's first run.
+class RestoreScheduleTest : public RestoreEvidenceFixture {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(RestoreEvidenceFixture::SetUp());
+    ASSERT_TRUE(execute_request(
+        "change_schedules { set_schedule { name: 's' interval_seconds: 60 keep_count: 7 } }"));
+    take_backup();
+    ASSERT_TRUE(list_snapshot_names().empty());
+  }
+
+  std::string wait_for_first_run() {
+    for (int count = 0; count < 70 && list_snapshot_names().empty(); ++count) {
+      world.run_for(1s);
+    }
+    world.run_for(1s);
+    return list_snapshot_names().at(0);
+  }
+  std::string get_last_error() {
+    return execute_request("change_schedules {}").value().schedules(0).last_error();
+  }
+};
+
+TEST_F(RestoreScheduleTest, RunWhoseNameIsLostIsNotRepeated) {
+  const std::string name = wait_for_first_run();
+  detach_volume("v");
+  restore_backup();
+  world.run_for(2s);
+  EXPECT_THAT(list_snapshot_names(), ElementsAre(StartsWith("recovered-")));
+  EXPECT_THAT(get_last_error(), HasSubstr(name));
+  world.run_for(60s);
+  EXPECT_THAT(list_snapshot_names(), ElementsAre(StartsWith("recovered-"), Gt(name)));
+}
+
+TEST_F(RestoreScheduleTest, RunWhoseNameAGatewayKnowsIsNotRepeated) {
+  const std::string name = wait_for_first_run();
+  restore_backup();
+  world.run_for(2s);
+  EXPECT_THAT(list_snapshot_names(), ElementsAre(name));
+  EXPECT_THAT(get_last_error(), HasSubstr("it deletes nothing"));
+}
+
+}  // namespace
+}  // namespace steadydisk::sim

@@ -1,0 +1,50 @@
+#include "catalog/revert_grants.h"
+#include "sim/scenarios/restore_evidence_fixture.h"
+
+namespace steadydisk::sim {
+namespace {
+
+class UnstartedRevertTest : public RestoreEvidenceFixture {
+ protected:
+  UnstartedRevertTest() : RestoreEvidenceFixture(/*node_count=*/8) {}
+
+  // Leaves the records of a manager that has crashed in the first phase of a revert of group "g".
+  void restart_managers_with_prepared_grant() {
+    for (const auto& manager : cluster.get_managers()) {
+      manager->crash(CrashKind::kKill);
+    }
+    world.run_for(1s);
+    for (proto::VolumeRecord& record : list_records<proto::VolumeRecord>("volume")) {
+      if (record.consistency_group() == "g") {
+        record.set_grant(make_prepared_grant(/*highest_grant=*/0, /*random_bits=*/7));
+        record.set_is_fence_pending(true);
+        put_record(record);
+      }
+    }
+    for (const auto& manager : cluster.get_managers()) {
+      manager->start();
+    }
+  }
+};
+
+TEST_F(UnstartedRevertTest, SilentNodesWithoutACopyBlockNoRequest) {
+  ASSERT_TRUE(execute_request(
+      "create_volumes { names: ['a', 'b'] size_bytes: 4194304 consistency_group: 'g' }"));
+  restart_managers_with_prepared_grant();
+  world.run_for(10s);
+  std::vector<NodeHost*> unrelated_nodes = list_nodes();
+  for (const char* name : {"a", "b"}) {
+    for (NodeHost* voter : list_group_nodes(get_volume(name).groups(0), 3)) {
+      std::erase(unrelated_nodes, voter);
+    }
+  }
+  unrelated_nodes.resize(2);
+  crash_nodes(unrelated_nodes);
+  world.run_for(10s);
+  EXPECT_TRUE(execute_request("create_snapshots { consistency_group: 'g' snapshot: 's' }"));
+  EXPECT_TRUE(attach_volume("a"));
+  EXPECT_TRUE(attach_volume("b"));
+}
+
+}  // namespace
+}  // namespace steadydisk::sim
