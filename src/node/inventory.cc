@@ -5,6 +5,10 @@
 namespace steadydisk {
 namespace {
 
+// Until the manager's update, a write's cut can span millions of skipped epochs. The inventory
+// lists this many at each end, where the snapshots in progress are.
+constexpr SnapshotEpoch kMaxUnconfirmedEpochCount = 512;
+
 void add_member(Member member, google::protobuf::RepeatedPtrField<proto::Member>& members) {
   proto::Member& entry = *members.Add();
   entry.set_id(member.id);
@@ -58,6 +62,9 @@ void describe_replica(const StoredReplica& stored, proto::ReplicaInventory& repl
   replica.set_snapshot_epoch(head.snapshot_epoch);
   for (const SnapshotCut& cut : state.snapshots) {
     for (SnapshotEpoch epoch = cut.epochs.begin; epoch < cut.epochs.end; ++epoch) {
+      if (cut.volume_size_bytes == 0 && epoch == cut.epochs.begin + kMaxUnconfirmedEpochCount) {
+        epoch = std::max(epoch, cut.epochs.end - kMaxUnconfirmedEpochCount);
+      }
       replica.add_live_epochs(epoch);
       replica.add_live_sizes(cut.volume_size_bytes);
     }

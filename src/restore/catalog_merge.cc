@@ -18,6 +18,16 @@
 namespace steadydisk {
 namespace {
 
+// For a clone whose origin is gone. True if it was never acknowledged, attached or fully copied, as
+// when a restored catalog has created it from a deleted snapshot.
+bool is_failed_clone(const proto::VolumeRecord& volume, const VolumeEvidence& evidence) {
+  return volume.lacks_origin_evidence() && volume.grant() == 0 && !volume.has_incomplete_merge() &&
+         std::ranges::any_of(evidence.groups, [](const auto& entry) {
+           return entry.second.newest->is_copying() &&
+                  entry.second.member_ids.size() >= kReplicaCount;
+         });
+}
+
 class CatalogMerge {
  public:
   CatalogMerge(CatalogContents catalog, const ClusterInventory& inventory)
@@ -179,7 +189,7 @@ class CatalogMerge {
   }
 
   // A clone that is still copying pins its origin. Without that a new one cannot be served, and is
-  // left out. A known one has finished, and only a stale member says otherwise.
+  // left out. A known one has failed, or has finished and only a stale member says otherwise.
   void merge_origins() {
     for (auto entry = volumes_.begin(); entry != volumes_.end();) {
       proto::VolumeRecord& volume = entry->second.volume;
@@ -206,7 +216,8 @@ class CatalogMerge {
         const proto::ReplicaLabel& label = (*labeled)->label();
         bind_origin(volume, label.origin_volume_id(), label.origin_snapshot_epoch());
       }
-      const bool is_dropped = may_be_copying && !volume.has_origin() && volume.name().empty();
+      const bool is_dropped = may_be_copying && !volume.has_origin() &&
+                              (volume.name().empty() || is_failed_clone(volume, evidence));
       entry = is_dropped ? volumes_.erase(entry) : std::next(entry);
     }
   }
@@ -278,6 +289,10 @@ class CatalogMerge {
             !volume->has_incomplete_merge()) {
           volume->mutable_incomplete_merge()->set_snapshot_epoch(volume->snapshot_epoch());
           volume->mutable_incomplete_merge()->set_lacks_groups(true);
+        }
+        // The groups would otherwise retain the epochs that they skip.
+        if (volume->is_ready() && volume->snapshot_epoch() < epoch) {
+          volume->set_is_snapshot_update_pending(true);
         }
         volume->set_snapshot_epoch(epoch);
       }

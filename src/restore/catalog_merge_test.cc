@@ -226,6 +226,35 @@ TEST_F(CatalogMergeTest, VolumeThatWasBeingCreatedKeepsTheSnapshotsOfItsConsiste
   EXPECT_EQ(std::ranges::count(get_catalog().snapshots, 31, &proto::SnapshotRecord::volume_id), 1);
 }
 
+TEST_F(CatalogMergeTest, EpochsOfAPeerBecomeNoSnapshots) {
+  get_catalog().volumes[0].set_consistency_group_id(10);
+  add_volume(11, "name: 'peer' consistency_group_id: 10 snapshot_epoch: 3", false);
+  apply_merge();
+  EXPECT_TRUE(get_catalog().volumes[0].is_snapshot_update_pending());
+  add_answer(1,
+             "replicas { group_id: 20 member_id: 21 voters { id: 21 node_id: 1 } "
+             "label { volume_id: 10 } snapshot_epoch: 3 live_epochs: [1, 2, 3] "
+             "live_sizes: [4096, 0, 0] }");
+  apply_merge();
+  ASSERT_EQ(get_catalog().snapshots.size(), 1);
+  EXPECT_EQ(get_catalog().snapshots[0].epoch(), 1);
+}
+
+TEST_F(CatalogMergeTest, UnusedCloneOfADeletedSnapshotIsRemoved) {
+  proto::VolumeRecord& clone = get_catalog().volumes[0];
+  clone.mutable_origin()->set_volume_id(5);
+  clone.set_lacks_origin_evidence(true);
+  for (const uint32_t node_id : {1, 2, 3}) {
+    EXPECT_EQ(merge_volumes().size(), 1);
+    add_answer(node_id, fmt::format("replicas {{ group_id: 20 member_id: {} is_copying: true "
+                                    "voters {{ id: 21 node_id: 1 }} label {{ volume_id: 10 }} }}",
+                                    20 + node_id));
+  }
+  EXPECT_EQ(merge_volumes().size(), 0);
+  clone.set_grant(1);
+  EXPECT_EQ(merge_volumes().size(), 1);
+}
+
 TEST_F(CatalogMergeTest, RecoveredNameDisplacesNoOtherName) {
   add_volume(30, "name: 'reused' consistency_group_id: 30", false);
   add_volume(31, "name: 'reused' consistency_group_id: 31", false);

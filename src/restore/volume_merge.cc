@@ -111,6 +111,12 @@ bool is_deleted(const VolumeEvidence& evidence, uint64_t epoch, uint64_t size_by
   });
 }
 
+bool is_snapshot_exported(const VolumeEvidence& evidence, uint64_t epoch) {
+  return std::ranges::any_of(evidence.assignments, [&](const auto& entry) {
+    return std::ranges::count(entry.second->snapshots(), epoch, &proto::SnapshotExport::epoch) > 0;
+  });
+}
+
 proto::SnapshotRecord& add_snapshot(VolumeRecords& records, const VolumeEvidence& evidence,
                                     uint64_t epoch, uint64_t size_bytes) {
   proto::SnapshotRecord& snapshot = records.snapshots[epoch];
@@ -161,6 +167,13 @@ void merge_snapshots(VolumeRecords& records, const VolumeEvidence& evidence,
   sizes.insert(records.volume.size_bytes());
   for (const auto& entry : live_sizes) {
     const uint64_t epoch = entry.first;
+    // A write cuts every epoch up to its own, also those of peers. Only the manager's update, which
+    // precedes the acknowledgment, gives a cut its size.
+    if (entry.second == 0 && !records.snapshots.contains(epoch) &&
+        !is_snapshot_exported(evidence, epoch)) {
+      records.volume.set_is_snapshot_update_pending(true);
+      continue;
+    }
     const uint64_t max_size_bytes = entry.second != 0 ? entry.second : records.volume.size_bytes();
     // Groups that a later resize added lack the snapshot.
     const auto size = std::ranges::find_if(sizes, [&](uint64_t size_bytes) {
