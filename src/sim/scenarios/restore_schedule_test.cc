@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "sim/scenarios/restore_evidence_fixture.h"
+#include "simio/expected_failure.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -50,6 +51,15 @@ TEST_F(RestoreScheduleTest, RunWhoseNameAGatewayKnowsIsNotRepeated) {
   world.run_for(2s);
   EXPECT_THAT(list_snapshot_names(), ElementsAre(name));
   EXPECT_THAT(get_last_error(), HasSubstr("it deletes nothing"));
+}
+
+TEST_F(RestoreScheduleTest, RunWhoseSnapshotWasDeletedIsNotRepeated) {
+  ASSERT_TRUE(run_request("delete_snapshots {{ snapshot: '{}' }}", wait_for_first_run()));
+  world.run_for(1s);
+  restore_backup();
+  world.run_for(2s);
+  const std::vector<std::string> names = list_snapshot_names();
+  run_expected_failure([&] { EXPECT_THAT(names, ElementsAre()); });
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "catalog/revert_grants.h"
 #include "sim/scenarios/restore_evidence_fixture.h"
+#include "simio/expected_failure.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -44,6 +45,25 @@ TEST_F(UnstartedRevertTest, SilentNodesWithoutACopyBlockNoRequest) {
   EXPECT_TRUE(execute_request("create_snapshots { consistency_group: 'g' snapshot: 's' }"));
   EXPECT_TRUE(attach_volume("a"));
   EXPECT_TRUE(attach_volume("b"));
+}
+
+TEST_F(UnstartedRevertTest, VolumeWithoutAQuorumDoesNotBlockASnapshotOfItsPeer) {
+  std::vector<NodeHost*> nodes;  // With a voter of "b" and none of "a".
+  while (nodes.size() < 2) {
+    ASSERT_TRUE(execute_request("delete_volumes { names: ['a', 'b'] if_exists: true }"));
+    ASSERT_TRUE(execute_request(
+        "create_volumes { names: ['a', 'b'] size_bytes: 4194304 consistency_group: 'g' }"));
+    nodes = list_group_nodes(get_volume("b").groups(0), 3);
+    for (NodeHost* voter : list_group_nodes(get_volume("a").groups(0), 3)) {
+      std::erase(nodes, voter);
+    }
+  }
+  restart_managers_with_prepared_grant();
+  crash_nodes(nodes);
+  world.run_for(10s);
+  run_expected_failure([&] {
+    EXPECT_TRUE(execute_request("create_snapshots { names { volume: 'a' snapshot: 's' } }"));
+  });
 }
 
 }  // namespace
