@@ -180,19 +180,21 @@ Buffer PartialCopies::find_original_block(const BlockVersion& version) const {
              : Buffer{};
 }
 
-bool PartialCopies::has_intact_original(LogIndex index) const {
-  const std::vector<DoubtfulWrite>& writes = stored_.get_applied_state().head.doubtful_writes;
-  return std::ranges::any_of(writes, [&](const DoubtfulWrite& write) {
+const Mutation* PartialCopies::find_intact_original(LogIndex index) const {
+  for (const DoubtfulWrite& write : stored_.get_applied_state().head.doubtful_writes) {
     const auto copies = write.position.index == index && has_lost_copy(write.doubt)
                             ? copies_.find(write.position)
                             : copies_.end();
     if (copies == copies_.end()) {
-      return false;
+      continue;
     }
     const auto copy = copies->second.find(stored_.get_member_id());
-    return copy != copies->second.end() &&
-           std::cmp_equal(std::popcount(copy->second.intact_mask), copy->second.write.blocks.count);
-  });
+    if (copy != copies->second.end() &&
+        std::cmp_equal(std::popcount(copy->second.intact_mask), copy->second.write.blocks.count)) {
+      return &copy->second.write;
+    }
+  }
+  return nullptr;
 }
 
 }  // namespace steadydisk
