@@ -1,5 +1,4 @@
 #include "replication/unreadable_copies_fixture.h"
-#include "simio/expected_failure.h"
 
 namespace steadydisk {
 namespace {
@@ -15,7 +14,7 @@ class RemovedSuspendedEntryTest : public UnreadableCopiesTest {
     world.run_for(3s);
   }
 
-  void corrupt_writes_in_two_power_losses() {
+  void corrupt_writes_in_two_power_losses(bool corrupts_both_second_copies = false) {
     const LogIndex first_index = watermark.index + 1;
     is_dropped = [](NodeId, NodeId destination, const Message& message) {
       const auto* append = std::get_if<AppendRequest>(&message);
@@ -25,6 +24,9 @@ class RemovedSuspendedEntryTest : public UnreadableCopiesTest {
     ASSERT_TRUE(write_block(1, 1, 3) && wait_for_commit(request_id));
     lose_all_power();
     corrupt_write(2, 2);
+    if (corrupts_both_second_copies) {
+      ASSERT_EQ(corrupt_test_data(get_member(2).get_disk(), 1, 3), 1);
+    }
 
     is_dropped = [=](NodeId, NodeId, const Message& message) {
       const auto* append = std::get_if<AppendRequest>(&message);
@@ -35,8 +37,10 @@ class RemovedSuspendedEntryTest : public UnreadableCopiesTest {
     lose_all_power();
     ASSERT_EQ(corrupt_test_data(get_member(1).get_disk(), 1, 3), 1);
     restart_members({1, 2, 3});
-    elect_any_primary();
+    primary_id = elect_any_primary();
   }
+
+  NodeId primary_id = 0;
 };
 
 TEST_F(RemovedSuspendedEntryTest, SecondWriteSurvivesAtClusterVersion2) {
@@ -50,8 +54,22 @@ TEST_F(RemovedSuspendedEntryTest, SecondWriteSurvivesAtClusterVersion2) {
 
 TEST_F(RemovedSuspendedEntryTest, SecondWriteYieldsNoOlderDataAtClusterVersion1) {
   ASSERT_NO_FATAL_FAILURE(corrupt_writes_in_two_power_losses());
-  const bool has_older_data = has_data(3, 1, 1);
-  run_expected_failure([&] { EXPECT_FALSE(has_older_data); });
+  EXPECT_TRUE(has_data(3, 1, 3));
+}
+
+TEST_F(RemovedSuspendedEntryTest, RemovedCorruptSuccessorCountsAsASecondCopy) {
+  ASSERT_NO_FATAL_FAILURE(GroupFixture::SetUp());
+  ASSERT_TRUE(write_block(1, 1, 1));
+  world.run_for(3s);
+  ASSERT_NO_FATAL_FAILURE(corrupt_writes_in_two_power_losses(/*corrupts_both_second_copies=*/true));
+  EXPECT_EQ(primary_id, 0);
+  for (NodeId id = 1; id <= 3; ++id) {
+    get_member(id).get_context().runtime.versions.raise_cluster_version(2);
+  }
+  world.run_for(20s);
+  ASSERT_NE(elect_any_primary(), 0);
+  EXPECT_TRUE(has_data(3, 0, 2));
+  EXPECT_EQ(get_reason(read_block(3, 1)), Reason::kCorrupt);
 }
 
 }  // namespace

@@ -122,15 +122,27 @@ Result<> ReplicaLog::append_entry(LogEntry entry) {
   STEADYDISK_CHECK(index == get_last_index() + 1 && entry.position.term >= head_.position.term,
                    "entry_position={}.{} last_position={}.{}", entry.position.term, index,
                    head_.position.term, get_last_index());
+  std::vector<LogEntry> successors;
   if (const auto suspended = get_suspended_entries();
-      !suspended.empty() && suspended.front().position == entry.position &&
-      node_.runtime.versions.get_cluster_version() >= 2) {
-    return replace_entry(std::move(entry));
+      !suspended.empty() && suspended.front().position == entry.position) {
+    if (node_.runtime.versions.get_cluster_version() >= 2) {
+      return replace_entry(std::move(entry));
+    }
+    // Version 1 cannot record a replacement, and the successors may have been acknowledged.
+    const auto first = suspended.begin() + 1;
+    successors.assign(first,
+                      std::ranges::find_if_not(first, suspended.end(), &LogEntry::is_readable));
   }
   drop_suspended_entries();
   Result<> result = stored_.append_entry(std::move(entry));
   if (result) {
     advance_head(stored_.get_log_tail().back());
+    for (LogEntry& successor : successors) {
+      if (!stored_.append_entry(std::move(successor))) {
+        break;  // The damaged position covers the rest.
+      }
+      advance_head(stored_.get_log_tail().back());
+    }
   }
   request_sync();
   return result;
