@@ -15,12 +15,20 @@ all members had that gap. A gap does not name its blocks, so any block could be 
 
 ## Fix
 
-None has been tried. The holder of the corrupt copy knows the blocks, and could turn the gap into a doubt.
+Before an install, a member applies the suspended entries that the state shows to be committed. An unreadable write becomes
+corrupt versions, as if it had been corrupted after it was applied, so only its blocks wait. It needs no doubt, since it has committed.
+
+The member stops at a doubtful position, whose write may be undone. It also stops at a substitute of its own, whose zeros
+could pass for the previous contents under another voter's doubt.
+
+The first version failed `DifferentCorruptBlocksTest`: without the fill, nobody read the other holder's copy, so its
+corrupt block stayed undetected. The member now fetches every block of the write.
 
 ## Test
 
-`SkippedWriteTest` has the expected failure.
+Three tests of `SkippedWriteTest` fail without the fix, and two without its conditions. The seed passes. `tails.pml` has a
+counterexample without the stop at a doubtful position.
 
 ## Cost
 
-None yet.
+The member frees the previous contents of those blocks, so a salvage cannot take them from it.

@@ -23,5 +23,17 @@ and none of 6,000 now. `tails.pml` has a counterexample without the busy answer.
 **Limit.** The copy is in memory between the install and the repair. A second stop of A in those seconds still gives `EIO`.
 An independent reading (by a model) found two more executions. Both need an unacknowledged write with two different doubts, of which B's does not name A:
 
-- A stops in the middle of the repair. B fetches the repaired blocks and undoes the others, so the write is partly applied.
-- B undoes the write while A is reported as lost. A returns, fills from the third voter while B is silent, and uses its copy. A and B then differ.
+- A stops in the middle of the repair. B fetched the repaired blocks and undid the others, so the write was partly applied. A now merges all blocks
+  in one record, and refuses their reads and fetches until that is durable, which costs one sync. Two tests of `IntactCopyDoubtsTest` fail without that, and `tails.pml` has a counterexample.
+- B undoes the write while A is reported as lost. A returns, fills from the third voter while B is silent, and uses its copy. A and B then differ. This is open.
+
+## Two failed attempts for the holder that is reported as lost
+
+| Attempt | The expected failure | What it broke |
+| --- | --- | --- |
+| A uses its copy only once every voter has answered. | Passed | The copy stays in memory while any voter is silent. A restart of A a minute later made the saved block unreadable, with only one doubt. |
+| B undoes nothing while a voter is reported as lost. | Failed, since it requires the undo | A corrupt sole copy, and the loss of a voter that never had the write, made the saved block unreadable. |
+
+The first is also incomplete. The voters still differed if A was reported as lost after its repair, and before another had fetched it. Any rule by which A
+adopts its copy first has that interval, and B cannot tell whether A will return. Each attempt loses saved data after fewer faults than the divergence takes, so neither is in the product.
+A record for [partial copies](bug-partial-copies.md#an-attempt-to-keep-the-copies-on-the-device) would let A wait until the others have the write.

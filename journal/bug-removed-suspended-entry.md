@@ -16,12 +16,15 @@ damaged position without entries. That also describes a tear that 0.1.0 has remo
 
 ## Fix
 
-None has been tried. Version 2 replaces the one entry in place, so `upgrade finalize` ends the exposure.
+The member appends the intact successors again, which gives the log that version 2 has.
+
+It still removes those from a second unreadable entry on, and an install removes entries at any version. So missing entries now count as
+a tear only in a store that an older release opened last. The journal's generation keeps that verdict across restarts, as for an unreadable entry.
 
 ## Test
 
-`RemovedSuspendedEntryTest` has the expected failure, and passes at version 2.
+`RemovedSuspendedEntryTest` has a test that fails without each part. The test of tears that 0.1.0 has removed now converts its stores to that release.
 
 ## Cost
 
-None.
+A write that is removed on one holder and corrupt on the other makes the group wait for `upgrade finalize`, and then gives `EIO`.
