@@ -18,13 +18,16 @@ damaged position without entries. That also describes a tear that 0.1.0 has remo
 
 The member appends the intact successors again, which gives the log that version 2 has.
 
-It still removes those from a second unreadable entry on, and an install removes entries at any version. So missing entries now count as
-a tear only in a store that an older release opened last. The journal's generation keeps that verdict across restarts, as for an unreadable entry.
+It still removes those from a second unreadable entry on, so a third corruption gives older data. An install also removes the entries above its state.
+
+An attempt counted missing entries as a tear only in a store that an older release opened last, and the group then waited instead. It kept that verdict
+across restarts in the generation's bit for torn entries. A later write at that position then counted as torn too, which `TornWriteTest` forbids,
+since that can give older data. Without the bit, two tears of 0.1.0 and a second restart would stall a group for ever. It needs a stored bit of its own, which has not been tried.
 
 ## Test
 
-`RemovedSuspendedEntryTest` has a test that fails without each part. The test of tears that 0.1.0 has removed now converts its stores to that release.
+`RemovedSuspendedEntryTest` fails without the fix, and has the third corruption as an expected failure.
 
 ## Cost
 
-A write that is removed on one holder and corrupt on the other makes the group wait for `upgrade finalize`, and then gives `EIO`.
+The successors are written a second time.
