@@ -23,8 +23,9 @@ and none of 6,000 now. `tails.pml` has a counterexample without the busy answer.
 **Limit.** The copy is in memory between the install and the repair. A second stop of A in those seconds still gives `EIO`.
 An independent reading (by a model) found two more executions. Both need an unacknowledged write with two different doubts, of which B's does not name A:
 
-- A stops in the middle of the repair. B fetched the repaired blocks and undid the others, so the write was partly applied. A now merges all blocks
+- A stops in the middle of the repair. B fetched the repaired blocks and undid the others, so the write was partly applied. In commit `0248261`, A merges all blocks
   in one record, and refuses their reads and fetches until that is durable, which costs one sync. Two tests of `IntactCopyDoubtsTest` fail without that, and `tails.pml` has a counterexample.
+  It was removed, because it changes a recovery rule and had no complete independent reading, so this case is open.
 - B undoes the write while A is reported as lost. A returns, fills from the third voter while B is silent, and uses its copy. A and B then differ. This is open.
 
 ## Two failed attempts for the holder that is reported as lost

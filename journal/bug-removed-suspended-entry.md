@@ -16,6 +16,9 @@ damaged position without entries. That also describes a tear that 0.1.0 has remo
 
 ## Fix
 
+The bug is open until `upgrade finalize`. Commit `d5b44dc` has the following fix, and `2a84985` the tests. They were removed, because the fix changes a
+recovery rule, and had neither a model nor a complete independent reading.
+
 The member appends the intact successors again, which gives the log that version 2 has.
 
 It still removes those from a second unreadable entry on, so a third corruption gives older data. An install also removes the entries above its state.

@@ -26,8 +26,6 @@
 #define PARTIAL_COPY_NEEDS_HEDGED_POSITION 13
 #define INSTALL_KEEPS_OWN_DOUBT 14
 #define OWN_COPY_DELAYS_ANSWER 15
-#define OWN_COPY_IS_MERGED_ATOMICALLY 16
-#define INSTALL_SKIPS_DOUBTFUL_ENTRY 17
 
 /* What a member's log has at the write's position. */
 #define NO_ENTRY 0
@@ -62,7 +60,6 @@ byte suspended_mask;
 byte damaged_mask;
 byte rolled_back_mask;
 bool is_unhedged; /* Voter 0 has no hedged position, so the write was never secured. */
-bool is_own_copy_merged; /* Every block of it. */
 bool is_torn; /* The damaged entries are an older release's, and were never durable. */
 
 /* Volatile state. */
@@ -70,7 +67,6 @@ byte vote_floor[MEMBER_COUNT] = BELOW_WRITE;
 byte answer_mask[MEMBER_COUNT];
 byte covering_answer_mask[MEMBER_COUNT];
 byte denial_mask[MEMBER_COUNT];
-bool is_own_copy_lost;
 
 /* History variables. A write that two members have stored may have been acknowledged. */
 byte holder_mask;
@@ -99,8 +95,7 @@ hidden byte committed_entries_survive, no_stale_read, writes_are_atomic, sole_co
    RULE(PARTIAL_COPY_NEEDS_HEDGED_POSITION, !is_unhedged))
 
 /* PartialCopies::has_intact_original(). */
-#define MAY_USE_OWN_COPY \
-  (HAS_INTACT_COPY(_pid) && !is_own_copy_lost && (named_mask[_pid] & LOST_COPY_BIT) != 0)
+#define MAY_USE_OWN_COPY (HAS_INTACT_COPY(_pid) && (named_mask[_pid] & LOST_COPY_BIT) != 0)
 
 /* find_write_evidence(). */
 #define DENIES_WRITE(member) \
@@ -266,17 +261,8 @@ inline use_own_copy_or_answer() {
     HAS_INTACT_COPY(0) && entry[_pid] == SUBSTITUTE ->
     printf("member=%d repairs its version from its own copy, or reports it as corrupt\n", _pid);
     has_used_own_copy = has_used_own_copy || MAY_USE_OWN_COPY;
-    is_own_copy_merged = has_used_own_copy && !IS_REMOVED(OWN_COPY_IS_MERGED_ATOMICALLY);
     corrupt_answer_mask =
       corrupt_answer_mask | (RULE(OWN_COPY_DELAYS_ANSWER, !MAY_USE_OWN_COPY) -> BIT(_pid) : 0)
-  }
-}
-
-inline lose_own_copy() {
-  d_step {
-    MAY_USE_OWN_COPY && !is_own_copy_merged ->
-    printf("member=%d restarts without its own copy\n", _pid);
-    is_own_copy_lost = true
   }
 }
 
@@ -304,19 +290,6 @@ inline copy_entry(source) {
     copy_doubt(source);
     entry[_pid] = (entry[_pid] == NO_ENTRY -> entry[source] : entry[_pid]);
     holder_mask = holder_mask | (entry[_pid] == ORIGINAL -> BIT(_pid) : 0);
-    end_restart_check()
-  }
-}
-
-/* ReplicaLog::apply_suspended_entries(). The entry's intact blocks become versions. */
-inline apply_suspended_entry(source) {
-  d_step {
-    HAS_BIT(suspended_mask, _pid) && entry[source] != NO_ENTRY && vote_floor[_pid] != NO_FLOOR &&
-    RULE(INSTALL_SKIPS_DOUBTFUL_ENTRY, !has_doubt[source]) ->
-    printf("member=%d applies its entry, and installs the state of source=%d\n", _pid, source);
-    copy_doubt(source);
-    entry[_pid] = CORRUPT_VERSION;
-    has_used_partial_copy = true;
     end_restart_check()
   }
 }
@@ -364,11 +337,9 @@ end:
   :: restore_entry()
   :: repair_block()
   :: use_own_copy_or_answer()
-  :: lose_own_copy()
   :: check_write()
   FOR_EACH_MEMBER(probe_voter)
   FOR_EACH_MEMBER(copy_entry)
-  FOR_EACH_MEMBER(apply_suspended_entry)
   FOR_EACH_MEMBER(collect_denial)
   od
 }

@@ -153,10 +153,6 @@ void ReadServer::read_as_of(ChannelId channel, const ReadRequest& request, LogIn
     context_.reject_request(channel, request.header.request_id, Reason::kBehind);
     return;
   }
-  if (context_.unsynced_blocks.intersects({request.blocks.first, request.blocks.get_end()})) {
-    context_.reject_request(channel, request.header.request_id, Reason::kIncomplete);
-    return;
-  }
   if (request.is_change_query()) {
     send_changes(channel, request, as_of_index);
     return;

@@ -15,13 +15,7 @@ class RemovedSuspendedEntryTest : public UnreadableCopiesTest {
     world.run_for(3s);
   }
 
-  void start_group_at_version_1() {
-    // NOLINTNEXTLINE(bugprone-parent-virtual-call): the parent raises the version.
-    ASSERT_NO_FATAL_FAILURE(GroupFixture::SetUp());
-    ASSERT_TRUE(write_block(1, 1, 1));
-    world.run_for(3s);
-  }
-  void corrupt_writes_in_two_power_losses(bool corrupts_both_second_copies = false) {
+  void corrupt_writes_in_two_power_losses() {
     const LogIndex first_index = watermark.index + 1;
     is_dropped = [](NodeId, NodeId destination, const Message& message) {
       const auto* append = std::get_if<AppendRequest>(&message);
@@ -31,9 +25,6 @@ class RemovedSuspendedEntryTest : public UnreadableCopiesTest {
     ASSERT_TRUE(write_block(1, 1, 3) && wait_for_commit(request_id));
     lose_all_power();
     corrupt_write(2, 2);
-    if (corrupts_both_second_copies) {
-      ASSERT_EQ(corrupt_test_data(get_member(2).get_disk(), 1, 3), 1);
-    }
 
     is_dropped = [=](NodeId, NodeId, const Message& message) {
       const auto* append = std::get_if<AppendRequest>(&message);
@@ -44,10 +35,8 @@ class RemovedSuspendedEntryTest : public UnreadableCopiesTest {
     lose_all_power();
     ASSERT_EQ(corrupt_test_data(get_member(1).get_disk(), 1, 3), 1);
     restart_members({1, 2, 3});
-    primary_id = elect_any_primary();
+    elect_any_primary();
   }
-
-  NodeId primary_id = 0;
 };
 
 TEST_F(RemovedSuspendedEntryTest, SecondWriteSurvivesAtClusterVersion2) {
@@ -60,15 +49,8 @@ TEST_F(RemovedSuspendedEntryTest, SecondWriteSurvivesAtClusterVersion2) {
 }
 
 TEST_F(RemovedSuspendedEntryTest, SecondWriteYieldsNoOlderDataAtClusterVersion1) {
-  ASSERT_NO_FATAL_FAILURE(start_group_at_version_1());
   ASSERT_NO_FATAL_FAILURE(corrupt_writes_in_two_power_losses());
-  EXPECT_TRUE(has_data(3, 1, 3));
-}
-
-TEST_F(RemovedSuspendedEntryTest, RemovedCorruptSuccessorCountsAsASecondCopy) {
-  ASSERT_NO_FATAL_FAILURE(start_group_at_version_1());
-  ASSERT_NO_FATAL_FAILURE(corrupt_writes_in_two_power_losses(/*corrupts_both_second_copies=*/true));
-  const bool has_older_data = primary_id != 0 && has_data(3, 1, 1);
+  const bool has_older_data = has_data(3, 1, 1);
   run_expected_failure([&] { EXPECT_FALSE(has_older_data); });
 }
 

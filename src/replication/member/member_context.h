@@ -21,9 +21,6 @@ struct MemberContext {
   const Member self;
   // The primary or candidate of the promised term, if known.
   Member primary_hint;
-  // Their versions come from the member's own copy of a doubtful write, and are not yet durable. A
-  // restart would lose that copy, and the write could be undone, so no read or fetch may see them.
-  IntervalSet unsynced_blocks;
   // A role calls it after a change that no message or log sync caused. It can destroy the role.
   Callback<> on_change;
 

@@ -180,21 +180,19 @@ Buffer PartialCopies::find_original_block(const BlockVersion& version) const {
              : Buffer{};
 }
 
-const Mutation* PartialCopies::find_intact_original(LogIndex index) const {
-  for (const DoubtfulWrite& write : stored_.get_applied_state().head.doubtful_writes) {
+bool PartialCopies::has_intact_original(LogIndex index) const {
+  const std::vector<DoubtfulWrite>& writes = stored_.get_applied_state().head.doubtful_writes;
+  return std::ranges::any_of(writes, [&](const DoubtfulWrite& write) {
     const auto copies = write.position.index == index && has_lost_copy(write.doubt)
                             ? copies_.find(write.position)
                             : copies_.end();
     if (copies == copies_.end()) {
-      continue;
+      return false;
     }
     const auto copy = copies->second.find(stored_.get_member_id());
-    if (copy != copies->second.end() &&
-        std::cmp_equal(std::popcount(copy->second.intact_mask), copy->second.write.blocks.count)) {
-      return &copy->second.write;
-    }
-  }
-  return nullptr;
+    return copy != copies->second.end() &&
+           std::cmp_equal(std::popcount(copy->second.intact_mask), copy->second.write.blocks.count);
+  });
 }
 
 }  // namespace steadydisk

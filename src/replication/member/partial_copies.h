@@ -34,9 +34,7 @@ class PartialCopies {
   // is never undone. An install has then replaced an entry that was suspended only because of its
   // predecessor. The member repairs its versions from that copy, and must not report them as
   // corrupt meanwhile, since a voter with another doubt could then undo the write.
-  bool has_intact_original(LogIndex index) const { return find_intact_original(index) != nullptr; }
-  // That copy, or null.
-  const Mutation* find_intact_original(LogIndex index) const;
+  bool has_intact_original(LogIndex index) const;
 
  private:
   struct Copy {

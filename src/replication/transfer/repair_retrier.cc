@@ -173,10 +173,6 @@ void RepairRetrier::verify_own_copy() {
 }
 
 void RepairRetrier::judge_version(const BlockVersion& version) {
-  if (const Mutation* write = context_.partial_copies.find_intact_original(version.index)) {
-    restore_original_write(version, *write);
-    return;
-  }
   if (Buffer block = context_.partial_copies.find_original_block(version); !block.empty()) {
     restore_original_block(version, std::move(block));
     return;
@@ -206,33 +202,6 @@ bool RepairRetrier::have_silent_voters_answered(const Doubt& doubt) const {
   };
   return std::ranges::all_of(doubt.silent_voter_ids, has_answered) &&
          (doubt.silent_spare.id == 0 || has_answered(doubt.silent_spare.id));
-}
-
-// One merge is atomic. After a restart between two, another voter could undo the remaining blocks.
-void RepairRetrier::restore_original_write(const BlockVersion& version, const Mutation& write) {
-  VersionBatch batch{.data = write.data};
-  for (uint32_t offset = 0; offset < write.blocks.count; ++offset) {
-    count_rare_path<"replication.block_restored_from_partial_copy">();
-    batch.versions.push_back(
-        {{write.blocks.first + offset, 1}, version.index, false, write.checksums[offset]});
-  }
-  const auto sync_versions = [this, version](bool is_restored) {
-    context_.node.store.sync(lifetime_.bind([this, version, is_restored] {
-      context_.unsynced_blocks = {};
-      finish_restoration(version, is_restored);
-    }));
-  };
-  context_.node.scheduler.submit_step(
-      WorkClass::kRebuild, write.data.size() + 2 * BackgroundScheduler::kOperationCostBytes,
-      lifetime_.bind([this, batch = std::move(batch), blocks = write.blocks,
-                      sync_versions](const std::shared_ptr<Permit>& permit) {
-        context_.unsynced_blocks.insert({blocks.first, blocks.get_end()});
-        context_.stored.merge_versions(
-            batch, /*is_repair=*/true,
-            lifetime_.bind([permit, sync_versions](const Result<>& result) {
-              sync_versions(result.has_value());
-            }));
-      }));
 }
 
 void RepairRetrier::restore_original_block(const BlockVersion& version, Buffer block) {

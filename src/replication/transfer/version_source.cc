@@ -127,12 +127,8 @@ void VersionSource::fill_reply(VersionData versions, const std::optional<OriginF
     std::erase_if(versions.corrupt_versions,
                   [&](const BlockVersion& version) { return !is_in_snapshot(version, *index); });
   }
-  if (std::ranges::any_of(versions.corrupt_versions,
-                          [&](const BlockVersion& version) {
-                            return context_.partial_copies.has_intact_original(version.index);
-                          }) ||
-      std::ranges::any_of(versions.batch.versions, [&](const BlockVersion& version) {
-        return context_.unsynced_blocks.contains(version.blocks.first);
+  if (std::ranges::any_of(versions.corrupt_versions, [&](const BlockVersion& version) {
+        return context_.partial_copies.has_intact_original(version.index);
       })) {
     count_rare_path<"replication.fetch_awaits_own_copy">();
     return;  // The source counts as busy.
