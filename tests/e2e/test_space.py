@@ -85,6 +85,18 @@ def restart_with_memory_budget(cluster, budget_bytes):
     cluster.resume_cluster()
 
 
+def has_refusal_reported_memory(cluster) -> bool:
+    """Asserts that a snapshot is refused. The percentage includes the measured resident memory,
+    so it varies between nodes and heartbeats."""
+    result = cluster.run_command("snapshot", "create", "other@s", check=False)
+    assert_failure(result, "% full (memory)")
+    name, percentage = re.search(r"node '(.+)' is (\d+)% full", result.stderr).groups()
+    assert 90 <= int(percentage) <= 109  # Snapshots are refused from 90, and all growth at 109.
+    statistics = {node["name"]: node["statistics"] for node in cluster.get_status()["nodes"]}[name]
+    fraction = statistics["memory_bytes"] / statistics["memory_limit_bytes"]
+    return percentage == f"{100 * fraction:.0f}"
+
+
 def test_memory_budget_refuses_writes_until_the_volume_is_deleted(make_cluster):
     budget_bytes = 248 * MIB  # It leaves 9 MiB for the block maps.
     cluster = make_cluster()
@@ -101,8 +113,7 @@ def test_memory_budget_refuses_writes_until_the_volume_is_deleted(make_cluster):
         handle.trim(len(BLOCK), offsets[0])
         assert handle.pread(len(BLOCK), offsets[1]) == BLOCK
     wait_until(lambda: "is full (memory)" in cluster.run_command("status").stdout, "status is full")
-    assert_failure(cluster.run_command("snapshot", "create", "other@s", check=False),
-                   "100% full (memory)")
+    wait_until(lambda: has_refusal_reported_memory(cluster), "the error agrees with status")
     assert read_peak_resident_bytes(cluster) < budget_bytes
     cluster.kill_processes(*cluster.get_pids())
     cluster.resume_cluster()

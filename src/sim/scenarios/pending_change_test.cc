@@ -167,6 +167,12 @@ TEST_F(PendingChangeTest, EarlierAbortDoesNotCountForAMigrationThatAFenceHasEnde
   EXPECT_FALSE(execute_request(kAbort));
 }
 
+TEST_F(PendingChangeTest, AbortOfAWaitingMigrationCanBeRepeated) {
+  ASSERT_FALSE(run_during_stall(kMigration, kAbort));
+  const bool is_successful = execute_request(kAbort).has_value();
+  run_expected_failure([&] { EXPECT_TRUE(is_successful); });
+}
+
 TEST_F(PendingChangeTest, RefusedDetachCancelsNoAttach) {
   ASSERT_TRUE(execute_request("create_volumes { names: 'w' size_bytes: 4194304 }"));
   set_nodes_paused(true);

@@ -92,6 +92,19 @@ class RestoreGrantTest : public RestoreEvidenceFixture {
   }
 };
 
+TEST_F(RestoreGrantTest, FirstMigrationAfterAnUpgradeLeavesASourceThatHasJustPaused) {
+  cluster.get_managers().front()->crash(CrashKind::kKill);
+  world.run_for(1s);
+  clear_order_epoch();
+  cluster.get_managers().front()->start();
+  wait_for_merge();
+  world.run_for(5s);
+  get_gateway(0).get_process().set_paused(true);
+  const bool has_started = start_migration("gateway1");
+  get_gateway(0).get_process().set_paused(false);
+  run_expected_failure([&] { EXPECT_TRUE(has_started); });
+}
+
 TEST_F(RestoreGrantTest, FenceCoversALostAttach) {
   detach_volume("v");
   take_backup();
