@@ -14,6 +14,9 @@ add_compile_options(
 option(BUILD_TESTING "Build the tests" ON)
 option(USE_TCMALLOC "Link steadydisk with tcmalloc. Sanitizers need their own allocator" ON)
 option(BUILD_FUZZERS "Link the fuzz targets with libFuzzer" OFF)
+# It shortens a Clang build several times, but hides a missing #include, so only the presets for
+# development turn it on. See journal/build-time.md.
+option(USE_PRECOMPILED_HEADERS "Precompile the headers of each layer" OFF)
 
 find_package(absl REQUIRED)
 find_package(fmt REQUIRED)
@@ -27,6 +30,7 @@ if(BUILD_TESTING)
 endif()
 
 include(cmake/component.cmake)
+include(cmake/precompiled_headers.cmake)
 add_subdirectory(src)
 add_subdirectory(packaging)
 

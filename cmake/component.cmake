@@ -14,11 +14,13 @@ function(add_component name)
   set_target_properties(steadydisk_${name} PROPERTIES LINKER_LANGUAGE CXX)
   target_include_directories(steadydisk_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(steadydisk_${name} PUBLIC ${component_DEPENDS})
+  use_precompiled_header(steadydisk_${name})
 
   if(BUILD_TESTING AND test_sources)
     add_executable(${name}_test ${test_sources})
     target_link_libraries(${name}_test PRIVATE steadydisk_${name} ${component_TEST_DEPENDS}
                                                GTest::gmock GTest::gtest_main)
+    use_precompiled_header(${name}_test)
     if(component_TEST_SHARD_COUNT)
       math(EXPR last_index "${component_TEST_SHARD_COUNT} - 1")
       foreach(index RANGE ${last_index})
