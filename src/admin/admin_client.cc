@@ -42,7 +42,7 @@ AdminClient::AdminClient(Runtime runtime, std::vector<std::string> manager_addre
 void AdminClient::send_request(proto::AdminRequest request,
                                Callback<Result<proto::AdminReply>> on_done,
                                std::function<bool()> is_cancelled) {
-  const uint64_t request_id = runtime_.random.draw_bits() | kRequestIdBit;
+  const uint64_t request_id = runtime_.get_random("admin_client").draw_bits() | kRequestIdBit;
   request.set_request_id(request_id);
   PendingRequest& pending = pending_requests_[request_id];
   *pending.message.mutable_admin_request() = std::move(request);

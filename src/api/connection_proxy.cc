@@ -101,7 +101,8 @@ Result<> ConnectionProxy::start_listening(const std::string& address) {
 // never reused, unlike a descriptor number. Its random part keeps other processes from binding it.
 Result<> ConnectionProxy::accept_connection(std::unique_ptr<Connection> client) {
   const uint64_t id = ++last_connection_id_;
-  const std::string name = fmt::format("steadydisk-api-{}-{:x}", id, runtime_.random.draw_bits());
+  const std::string name = fmt::format("steadydisk-api-{}-{:x}", id,
+                                       runtime_.get_random("connection_proxy").draw_bits());
   sockaddr_un address{.sun_family = AF_UNIX};
   name.copy(address.sun_path + 1, name.size());
   std::array<int, 2> descriptors{-1, -1};

@@ -14,7 +14,7 @@ Result<std::unique_ptr<SnapshotReader>> SnapshotReader::open_snapshot(
   if (!base_snapshot.empty()) {
     access.add_snapshots(base_snapshot);
   }
-  access.set_holder_id(environment.runtime.random.draw_bits() | 1);
+  access.set_holder_id(environment.runtime.get_random("snapshot_reader").draw_bits() | 1);
 
   std::unique_ptr<SnapshotReader> reader(new SnapshotReader(environment));
   const Result<proto::AdminReply> reply = reader->client_.request_access(request);

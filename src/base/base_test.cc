@@ -132,5 +132,14 @@ TEST(LifetimeTest, ResetCancelsBoundCallables) {
   EXPECT_EQ(call_count, 1);
 }
 
+TEST(RandomSourceTest, SequenceDependsOnlyOnTheSeedAndTheComponent) {
+  const uint64_t expected = RandomSource(1).get_generator("first").draw_bits();
+  RandomSource source(1);
+  EXPECT_NE(source.get_generator("second").draw_bits(), expected);
+  EXPECT_EQ(source.get_generator("first").draw_bits(), expected);
+  EXPECT_NE(source.get_generator("first").draw_bits(), expected);
+  EXPECT_NE(RandomSource(2).get_generator("first").draw_bits(), expected);
+}
+
 }  // namespace
 }  // namespace steadydisk

@@ -183,9 +183,9 @@ TEST_F(CatalogTest, MirrorWithTheStoredLeaderKeyHasTheStoredRecords) {
   const Candidate standby(world_, etcd_, "b", "b");
   int current_count = 0;
   for (int round = 0; round < 2000; ++round) {
-    leader.writer->erase_record(make_volume(1 + world_.get_random().draw_below(9000)));
-    leader.writer->put_record(make_volume(1 + world_.get_random().draw_below(9000)));
-    world_.run_for(world_.get_random().draw_duration(0ms, 20ms));
+    leader.writer->erase_record(make_volume(1 + world_.get_random("test").draw_below(9000)));
+    leader.writer->put_record(make_volume(1 + world_.get_random("test").draw_below(9000)));
+    world_.run_for(world_.get_random("test").draw_duration(0ms, 20ms));
     if (round % 20 == 0 && is_current(standby.mirror)) {
       ++current_count;
       ASSERT_TRUE(standby.mirror.get_records() == list_stored_records()) << "round=" << round;

@@ -110,7 +110,7 @@ bool LeaderElection::is_vacant(const KeyValueStore::Item& item) {
 
 void LeaderElection::claim_leader_key(const KeyValueStore::Item& item) {
   record_.set_sequence(parse_leader_sequence(item.value) + 1);
-  record_.set_session_id(runtime_.random.draw_bits());
+  record_.set_session_id(runtime_.get_random("leader_election").draw_bits());
   proto::LeaderRecord predecessor;
   record_.set_order_epoch(predecessor.ParseFromString(item.value) && predecessor.order_epoch() != 0
                               ? predecessor.order_epoch()

@@ -136,7 +136,7 @@ void CommitStream::schedule_retry(RetryCause cause) {
     delay = compute_backoff(
         kInitialRetryDelay, retry_count_ - kImmediateRetryCount,
         cause == RetryCause::kBackpressure ? kMaxBackpressureDelay : kMaxRetryDelay);
-    delay = pool_.get_runtime().random.draw_duration(delay / 2, delay);
+    delay = pool_.get_runtime().get_random("commit_stream").draw_duration(delay / 2, delay);
   }
   ++retry_count_;
   timer_.start(delay, [this] {

@@ -160,7 +160,7 @@ void ManagerLink::reopen_channel(Endpoint& endpoint, std::string_view reason) {
   record_error(endpoint, reason);
   endpoint.channel.reset();
   const Duration delay = compute_backoff(kMinRetryDelay, endpoint.failure_count++, kMaxRetryDelay);
-  endpoint.timer.start(runtime_.random.draw_duration(delay, 2 * delay),
+  endpoint.timer.start(runtime_.get_random("manager_link").draw_duration(delay, 2 * delay),
                        [this, &endpoint] { open_channel(endpoint); });
 }
 

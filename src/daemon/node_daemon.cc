@@ -121,8 +121,8 @@ Result<> run_node(DaemonProcess& process, std::unique_ptr<Device> device,
     });
   }
   if (device_options.profile != DeviceProfile::kNone || device_options.is_slow) {
-    auto profiled = std::make_unique<ProfiledDevice>(runtime.loop, runtime.random,
-                                                     std::move(device), device_options);
+    auto profiled = std::make_unique<ProfiledDevice>(
+        runtime.loop, runtime.get_random("node_daemon"), std::move(device), device_options);
     if (!fault_signal_listener) {
       fault_signal_listener.emplace(process.get_loop(), [&model = *profiled](bool is_active) {
         spdlog::warn(is_active ? "SIGUSR1: hanging the device" : "SIGUSR2: resuming the device");

@@ -545,7 +545,7 @@ class ManagedGateway final : public Gateway {
   StateFile& state_file_;
   GatewayOptions options_;
   Callback<const Error&> on_fatal_error_;
-  uint64_t session_id_ = runtime_.random.draw_bits() | 1;
+  uint64_t session_id_ = runtime_.get_random("gateway").draw_bits() | 1;
   GatewayMetrics metrics_{runtime_.loop};
   ClientRecovery client_recovery_{options_, static_cast<uint16_t>(session_id_ >> 1)};
   ClientFile client_file_{options_.client_file, [this] { schedule_advance(); }};

@@ -20,7 +20,7 @@ TEST_F(WriteTest, RandomRequestsMatchAModelDespiteConnectionResets) {
   constexpr uint64_t kSectorCount = 1024;
   constexpr uint64_t kBase = kExtentSize - kSectorCount / 2 * kSectorSize;
   std::string expected(kSectorCount, '.');
-  Random& random = world.get_random();
+  Random& random = world.get_random("test");
   for (int step = 0; step < 400; ++step) {
     const uint64_t first = random.draw_below(kSectorCount);
     const uint64_t count =
@@ -29,7 +29,7 @@ TEST_F(WriteTest, RandomRequestsMatchAModelDespiteConnectionResets) {
     expected.replace(first, count, count, fill);
     world.schedule_event(random.draw_duration(0s, 10ms), [this] {
       world.get_network().reset_connections(
-          FakeNodes::get_name(static_cast<NodeId>(1 + world.get_random().draw_below(3))));
+          FakeNodes::get_name(static_cast<NodeId>(1 + world.get_random("test").draw_below(3))));
     });
     const uint64_t offset = kBase + first * kSectorSize;
     ASSERT_TRUE(fill == '.' ? write_zeroes(offset, count * kSectorSize)
@@ -71,7 +71,7 @@ TEST_F(WriteTest, QueuedRunsOfWritesTakeEffectInOrder) {
   constexpr uint64_t kSectorCount = 400;
   constexpr uint64_t kBase = kExtentSize - kSectorCount / 2 * kSectorSize;
   std::string expected(kSectorCount, '.');
-  Random& random = world.get_random();
+  Random& random = world.get_random("test");
   for (int round = 0; round < 200; ++round) {
     std::vector<Future<void>> writes;
     uint64_t first = random.draw_below(kSectorCount);

@@ -36,7 +36,7 @@ TEST(DeviceTransferTest, InjectedTransientErrorsChangeNoData) {
   const std::unique_ptr<Device> device = disk.open_device(process);
   const Buffer data = Buffer::allocate(64 << 10);
   for (std::byte& byte : data.get_bytes()) {
-    byte = static_cast<std::byte>(world.get_random().draw_bits());
+    byte = static_cast<std::byte>(world.get_random("test").draw_bits());
   }
   int success_count = 0;
   const auto count_success = [&](const Result<>& result) { success_count += result ? 1 : 0; };

@@ -23,7 +23,7 @@ class ProfiledDeviceTest : public testing::Test {
   SimulatedProcess process{world, "node"};
   SimulatedDisk disk{world, 1 << 20};
   ProfiledDevice device{process,
-                        world.get_random(),
+                        world.get_random("test"),
                         disk.open_device(process),
                         {DeviceProfile::kFiora, /*is_slow=*/true}};
   bool is_done = false;

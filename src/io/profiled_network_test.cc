@@ -30,7 +30,7 @@ class ProfiledNetworkTest : public testing::TestWithParam<bool> {
 
   void send_bytes(size_t size) {
     for (size_t index = 0; index < size; ++index) {
-      sent.push_back(static_cast<std::byte>(world.get_random().draw_bits()));
+      sent.push_back(static_cast<std::byte>(world.get_random("test").draw_bits()));
     }
     dialed->send(std::span(sent).last(size));
   }
@@ -46,7 +46,7 @@ class ProfiledNetworkTest : public testing::TestWithParam<bool> {
   SimulatedWorld world;
   SimulatedProcess process{world, "profiled"};
   SimulatedProcess other_process{world, "other"};
-  ProfiledNetwork network{process, world.get_random(), process};
+  ProfiledNetwork network{process, world.get_random("test"), process};
   std::unique_ptr<Listener> listener;
   std::unique_ptr<Connection> accepted;
   std::unique_ptr<Connection> dialed;

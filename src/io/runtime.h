@@ -11,8 +11,10 @@ namespace steadydisk {
 struct Runtime {
   EventLoop& loop;
   Network& network;
-  Random& random;
+  RandomSource& random;
   VersionState& versions;
+
+  Random& get_random(ComponentName component) const { return random.get_generator(component); }
 };
 
 }  // namespace steadydisk

@@ -64,7 +64,7 @@ class FakeNode {
     registration_.set_store_id(store.id);
     registration_.set_rack(store.rack);
     registration_.set_capacity_bytes(store.capacity_bytes);
-    registration_.set_session_id(process.get_runtime().random.draw_bits());
+    registration_.set_session_id(process.get_runtime().get_random("fake_processes").draw_bits());
   }
 
   uint64_t get_start_count() const { return start_count_; }

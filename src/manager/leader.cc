@@ -56,7 +56,7 @@ Leader::Leader(Runtime runtime, const ManagerOptions& options, ControlServer& se
       context_{pool_.get_runtime(), options, state_, server, pool_, control_hosts},
       nodes_(context_),
       gateways_(context_, nodes_),
-      planner_(state_, runtime.random),
+      planner_(state_, runtime.get_random("leader")),
       detector_(context_),
       health_monitor_(context_),
       reconciler_(context_, nodes_, planner_, detector_),

@@ -125,7 +125,7 @@ void Manager::load_catalog() {
   }
   if (!catalog->cluster) {
     catalog->cluster.emplace().set_format_version(runtime_.versions.get_supported_version());
-    catalog->cluster->set_cluster_id(runtime_.random.draw_bits() | 1);
+    catalog->cluster->set_cluster_id(runtime_.get_random("manager").draw_bits() | 1);
     catalog->cluster->set_next_id(1);
     writer_->put_record(*catalog->cluster);
   }

@@ -66,7 +66,7 @@ class ManagerTest : public testing::Test {
   void start_request(const std::string& text) {
     proto::AdminRequest& request = *request_.mutable_admin_request();
     EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &request));
-    request.set_request_id(world_.get_random().draw_bits());
+    request.set_request_id(world_.get_random("test").draw_bits());
     reply_.reset();
     send_unanswered_request();
   }

@@ -17,7 +17,7 @@ TEST_F(RequestLedgerTest, RepetitionSucceedsAfterACrashAtAnyPoint) {
                              "delete_snapshots { names { volume: 'v' snapshot: 's' } }",
                              "delete_volumes { names: 'v' }"}) {
       const std::string request =
-          fmt::format("retry_key: '{}' {}", world_.get_random().draw_bits(), body);
+          fmt::format("retry_key: '{}' {}", world_.get_random("test").draw_bits(), body);
       start_request(request);
       world_.run_for(delay);
       restart_manager();

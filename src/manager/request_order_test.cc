@@ -61,7 +61,8 @@ class RequestOrderTest : public ManagerTest {
     manager_process_.set_paused(true);
     for (size_t index = 0; index < count; ++index) {
       proto::ToManager message;
-      *message.mutable_admin_request() = make_request(text, clock, world_.get_random().draw_bits());
+      *message.mutable_admin_request() =
+          make_request(text, clock, world_.get_random("test").draw_bits());
       link.send(message);
     }
     world_.run_for(5ms);

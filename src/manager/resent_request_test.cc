@@ -224,7 +224,7 @@ TEST_F(UnfinalizedRequestTest, DelayedCommandOfTheFirstReleaseSparesLaterObjects
     }
     proto::ToManager message;
     *message.mutable_admin_request() = parse_request(text);
-    message.mutable_admin_request()->set_request_id(world_.get_random().draw_bits());
+    message.mutable_admin_request()->set_request_id(world_.get_random("test").draw_bits());
     link.send(message);
     EXPECT_TRUE(world_.run_until([&] { return failure.has_value(); }));
     return failure.value_or("");

@@ -128,7 +128,7 @@ ManagerSession::ManagerSession(Parts parts, const NodeOptions& options,
   registration_.set_address(options.advertised_address);
   registration_.set_store_id(store.get_store_id());
   registration_.set_capacity_bytes(store.get_statistics().capacity_bytes);
-  registration_.set_session_id(parts.context.runtime.random.draw_bits() | 1);
+  registration_.set_session_id(parts.context.runtime.get_random("manager_session").draw_bits() | 1);
   registration_.set_file_identity(options.file_identity);
   const StoreMark mark = find_restart_mark(parts.context.store, parts.identity);
   registration_.mutable_restart_mark()->set_start_count(mark.start_count);

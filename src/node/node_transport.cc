@@ -253,8 +253,9 @@ void NodeTransport::schedule_bulk_link(NodeId node_id, Peer& peer) {
   const bool has_tls = runtime_.network.get_certificate_expiry() != 0;
   if (has_tls && !peer.bulk.dialer) {
     peer.bulk_open_timer = std::make_unique<Timer>(runtime_.loop);
-    peer.bulk_open_timer->start(runtime_.random.draw_duration(0s, kMaxBulkOpenDelay),
-                                [this, node_id] { send_fetch(node_id, Ping{}); });
+    peer.bulk_open_timer->start(
+        runtime_.get_random("node_transport").draw_duration(0s, kMaxBulkOpenDelay),
+        [this, node_id] { send_fetch(node_id, Ping{}); });
   }
 }
 

@@ -39,7 +39,8 @@ void PeerProber::apply_notice(const proto::HealthNotice& notice) {
   expiry_time_ = runtime_.loop.get_time() + kHealthNoticeLifetime;
   if (!timer_.is_pending()) {
     // A random phase, because all nodes get their first notice together.
-    timer_.start(runtime_.random.draw_duration(0ns, kProbeInterval), [this] { run_tick(); });
+    timer_.start(runtime_.get_random("peer_prober").draw_duration(0ns, kProbeInterval),
+                 [this] { run_tick(); });
   }
 }
 

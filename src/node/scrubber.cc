@@ -20,7 +20,8 @@ Scrubber::Scrubber(NodeContext& context, ReplicaSet& replicas, Duration interval
   start_pass();
   // A node that restarts more often than `interval` must not scrub the same replicas every time.
   if (const auto& members = replicas.get_replicas(); !members.empty()) {
-    const auto index = static_cast<ptrdiff_t>(context.runtime.random.draw_below(members.size()));
+    const auto index =
+        static_cast<ptrdiff_t>(context.runtime.get_random("scrubber").draw_below(members.size()));
     member_id_ = std::next(members.begin(), index)->first;
     pass_start_time_ -= interval_ / std::ssize(members) * index;
   }

@@ -156,7 +156,7 @@ class RestoreSimulation {
 
   SimulatedWorld world_;
   SimulationLog log_;
-  Random& random_ = world_.get_random();
+  Random& random_ = world_.get_random("restore_simulation");
   Scenario scenario_ = draw_restore_scenario(random_);
   ViolationLog violations_;
   Cluster cluster_{world_, scenario_, violations_};

@@ -62,7 +62,7 @@ class Simulation {
              const FeatureSet& required_features)
       : world_(seed),
         log_(world_, log_level),
-        scenario_(draw_scenario(world_.get_random(), required_features)) {
+        scenario_(draw_scenario(world_.get_random("simulation"), required_features)) {
     log_.set_cluster(&cluster_);
     spdlog::info("scenario: {}", format_scenario(scenario_));
     for (size_t index = 0; index < scenario_.node_count; ++index) {
@@ -133,7 +133,7 @@ class Simulation {
       redundancy_checker.emplace(cluster_, violations_);
     }
     const bool is_upgrading = scenario_.has_feature(Feature::kUpgrade);
-    if (is_upgrading && world_.get_random().draw_chance(kFinalizingRoundProbability)) {
+    if (is_upgrading && world_.get_random("simulation").draw_chance(kFinalizingRoundProbability)) {
       upgrade_all_hosts();
     }
     DamageInjector damage(cluster_, tear_monitor_, round.damage);
@@ -225,7 +225,8 @@ class Simulation {
     const Result<proto::ClusterStatus> status = get_status();
     has_blocks_in_doubt = has_blocks_in_doubt || !status || status->unrepaired_group_count() > 0;
     if (list_groups_with_lost_source().empty() &&
-        (!has_blocks_in_doubt || world_.get_random().draw_chance(kLostBlockProbability))) {
+        (!has_blocks_in_doubt ||
+         world_.get_random("simulation").draw_chance(kLostBlockProbability))) {
       damage.wipe_victim();
     }
   }

@@ -78,7 +78,7 @@ void SimulatedDisk::set_hanging(bool is_hanging) {
 
 void SimulatedDisk::lose_power() {
   abandon_operations(nullptr);
-  Random& random = world_.get_random();
+  Random& random = world_.get_random("simulated_disk");
   // The extremes reach the states in which nothing, everything or only whole blocks survive.
   const double keep_probability = std::array{0.0, 0.5, 0.5, 0.9, 1.0}[random.draw_below(5)];
   const size_t unit_size = random.draw_chance(0.5) ? kSectorSize : kBlockBytes;
@@ -99,7 +99,7 @@ void SimulatedDisk::lose_power() {
 void SimulatedDisk::corrupt_block(uint64_t offset) {
   const Buffer block =
       Buffer::copy_from(get_block_bytes(get_block(offset / kBlockBytes), offset / kBlockBytes));
-  Random& random = world_.get_random();
+  Random& random = world_.get_random("simulated_disk");
   const uint64_t bit_index = random.draw_below(kBlockBytes * 8);
   block.data()[bit_index / 8] ^= std::byte{1} << (bit_index % 8);
   set_block(offset / kBlockBytes, block.get_bytes());
@@ -142,7 +142,8 @@ void SimulatedDisk::schedule_operation(uint64_t id) {
   idle_time_ =
       std::max(idle_time_, now) +
       options_.time_per_byte * static_cast<int64_t>(operations_.at(id).transfer.count_bytes());
-  world_.schedule_event(idle_time_ - now + options_.latency.draw_latency(world_.get_random()) +
+  world_.schedule_event(idle_time_ - now +
+                            options_.latency.draw_latency(world_.get_random("simulated_disk")) +
                             (is_read ? options_.extra_read_delay : 0ns),
                         lifetime_.bind([this, id] { complete_operation(id); }));
 }
@@ -169,7 +170,7 @@ void SimulatedDisk::complete_operation(uint64_t id) {
 }
 
 int64_t SimulatedDisk::interrupt_operation(const Operation& operation) {
-  Random& random = world_.get_random();
+  Random& random = world_.get_random("simulated_disk");
   const uint64_t block_count = operation.transfer.count_bytes() / kBlockBytes;
   if (block_count < 2 || random.draw_chance(0.5)) {
     return random.draw_chance(0.5) ? -EAGAIN : -EINTR;
@@ -247,7 +248,8 @@ Result<> SimulatedDisk::execute_write(const Operation& operation) {
   uint64_t offset = operation.transfer.offset;
   if (!image_.empty() && draw_fault(options_.misdirected_write_probability)) {
     ++statistics_.damaged_write_count;
-    const auto victim = std::next(image_.begin(), world_.get_random().draw_below(image_.size()));
+    const auto victim =
+        std::next(image_.begin(), world_.get_random("simulated_disk").draw_below(image_.size()));
     offset = std::min(victim->first * kBlockBytes, size_ - size);
   }
   store_buffers(offset, operation.transfer.buffers,
@@ -302,7 +304,7 @@ void SimulatedDisk::set_block(uint64_t block_index, std::span<const std::byte> b
 }
 
 bool SimulatedDisk::draw_fault(double probability) {
-  return probability > 0 && world_.get_random().draw_chance(probability);
+  return probability > 0 && world_.get_random("simulated_disk").draw_chance(probability);
 }
 
 }  // namespace steadydisk

@@ -84,7 +84,7 @@ class SimulatedEtcd::Client final : public KeyValueStore {
   template <typename Value, typename Function>
   void send_request(Function execute, Callback<Result<Value>> on_done) {
     SimulatedWorld& world = server_.world_;
-    Random& random = world.get_random();
+    Random& random = world.get_random("simulated_etcd");
     const Options& options = server_.options_;
     const SimulatedNetwork& network = world.get_network();
     const bool is_lost = !server_.is_available_ || process_.is_crashed() ||
@@ -154,7 +154,7 @@ void SimulatedEtcd::send_history(const std::shared_ptr<Watch>& watch) {
       }
     }
   }
-  Random& random = world_.get_random();
+  Random& random = world_.get_random("simulated_etcd");
   if (std::exchange(watch->next_revision, revision_ + 1) < compacted_revision_) {
     update = make_error(ErrorCode::kUnavailable, "simulated etcd has compacted the revision");
   } else if (update->changes.empty() || are_watches_skipping_) {

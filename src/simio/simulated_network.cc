@@ -56,7 +56,7 @@ void SimulatedNetwork::reset_connections(const std::string& host, const std::str
 std::unique_ptr<Connection> SimulatedNetwork::connect(SimulatedProcess& process,
                                                       const std::string& address) {
   auto socket = create_socket(process);
-  world_.schedule_event(options_.latency.draw_latency(world_.get_random()),
+  world_.schedule_event(options_.latency.draw_latency(world_.get_random("simulated_network")),
                         [this, socket, address] { complete_handshake(socket, address); });
   return socket->create_connection();
 }
@@ -141,7 +141,8 @@ void SimulatedNetwork::resume_transmission() {
     socket->retransmit();
   }
   for (Callback<>& handshake : std::exchange(blocked_handshakes_, {})) {
-    world_.schedule_event(options_.latency.draw_latency(world_.get_random()), std::move(handshake));
+    world_.schedule_event(options_.latency.draw_latency(world_.get_random("simulated_network")),
+                          std::move(handshake));
   }
 }
 

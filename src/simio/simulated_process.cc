@@ -16,8 +16,8 @@ constexpr Duration kMinIterationInterval = 1us;
 SimulatedProcess::SimulatedProcess(SimulatedWorld& world, std::string name)
     : world_(world),
       name_(std::move(name)),
-      random_(world.get_random().draw_bits()),
-      clock_offset_(world.get_random().draw_duration(1s, 1000h)) {
+      random_(world.get_random("simulated_process").draw_bits()),
+      clock_offset_(world.get_random("simulated_process").draw_duration(1s, 1000h)) {
   get_stall_detector().start_detection(get_time());
 }
 
@@ -136,7 +136,7 @@ void SimulatedProcess::schedule_iteration(Duration min_timer_delay) {
     return;
   }
   if (max_wake_delay_ > 0ns) {
-    delay += world_.get_random().draw_duration(0ns, max_wake_delay_);
+    delay += world_.get_random("simulated_process").draw_duration(0ns, max_wake_delay_);
   }
   next_iteration_time_ = world_.get_elapsed_time() + delay;
   world_.schedule_event(delay, lifetime_.bind([this] {

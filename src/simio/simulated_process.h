@@ -81,7 +81,7 @@ class SimulatedProcess final : public EventLoop, public Network {
   SimulatedWorld& world_;
   std::string name_;
   std::optional<PeerIdentity> identity_;
-  Random random_;
+  RandomSource random_;
   VersionState versions_;  // A restart keeps only its supported version.
   Runtime runtime_{*this, *this, random_, versions_};
   Duration clock_offset_;

@@ -117,8 +117,9 @@ void SimulatedSocket::reset_both_ends() {
 
 void SimulatedSocket::retransmit() {
   if (!in_flight_.empty()) {
-    world_.schedule_event(network_.get_options().latency.draw_latency(world_.get_random()),
-                          [self = shared_from_this()] { self->move_arrived_segments(); });
+    world_.schedule_event(
+        network_.get_options().latency.draw_latency(world_.get_random("simulated_socket")),
+        [self = shared_from_this()] { self->move_arrived_segments(); });
   }
 }
 
@@ -159,8 +160,9 @@ void SimulatedSocket::transmit_segment(Bytes bytes) {
     return;
   }
   is_close_sent_ = bytes.empty();
-  const Duration latency = network_.get_options().latency.draw_latency(world_.get_random()) +
-                           network_.get_host_delay(host_);
+  const Duration latency =
+      network_.get_options().latency.draw_latency(world_.get_random("simulated_socket")) +
+      network_.get_host_delay(host_);
   in_flight_.push_back({world_.get_elapsed_time() + latency, std::move(bytes)});
   world_.schedule_event(latency, [self = shared_from_this()] { self->move_arrived_segments(); });
 }
@@ -215,7 +217,7 @@ void SimulatedSocket::deliver_received_bytes() {
     handlers->on_close(*error_);
     return;
   }
-  Random& random = world_.get_random();
+  Random& random = world_.get_random("simulated_socket");
   size_t size = received_.size();
   if (random.draw_chance(network_.get_options().split_probability)) {
     // Short prefixes are preferred, because they end inside a header.

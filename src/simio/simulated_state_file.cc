@@ -19,11 +19,13 @@ Result<std::string> SimulatedStateFile::load() {
 void SimulatedStateFile::save_parts(Parts contents, Callback<Result<>> on_done) {
   SimulatedWorld& world = process_.get_world();
   const Duration now = world.get_elapsed_time();
-  last_save_time_ =
-      std::max(last_save_time_, now) + options_.latency.draw_latency(world.get_random());
+  last_save_time_ = std::max(last_save_time_, now) +
+                    options_.latency.draw_latency(world.get_random("simulated_state_file"));
   auto finish = [this, contents = std::move(contents), on_done = std::move(on_done)]() mutable {
     Result<> result;
-    if (process_.get_world().get_random().draw_chance(options_.save_error_probability)) {
+    if (process_.get_world()
+            .get_random("simulated_state_file")
+            .draw_chance(options_.save_error_probability)) {
       result = make_error(ErrorCode::kIoError, "simulated state file write error");
     } else {
       set_contents(join_parts(contents));

@@ -30,7 +30,7 @@ class SimulatedWorld {
 
   // The virtual time since construction.
   Duration get_elapsed_time() const { return now_; }
-  Random& get_random() { return random_; }
+  Random& get_random(ComponentName component) { return random_.get_generator(component); }
   SimulatedNetwork& get_network() { return *network_; }
 
   // Runs `callback` after `delay`, outside any process. Equal times run in call order.
@@ -57,7 +57,7 @@ class SimulatedWorld {
   void run_next_event();
 
   Duration now_{0};
-  Random random_;
+  RandomSource random_;
   uint64_t trace_hash_ = 0;
   uint64_t next_sequence_ = 0;
   std::unique_ptr<SimulatedNetwork> network_;

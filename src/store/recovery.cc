@@ -32,7 +32,7 @@ class Recovery {
       : core_(std::make_unique<StoreCore>(runtime, device, scheduler)),
         options_(std::move(options)),
         on_done_(std::move(on_done)),
-        random_(runtime.random),
+        random_(runtime.get_random("recovery")),
         step_timer_(runtime.loop) {
     core_->device.set_failure_handler(
         [this](const Error& error) { finish(tl::unexpected(error)); });

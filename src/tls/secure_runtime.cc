@@ -7,7 +7,8 @@ SecureRuntime::SecureRuntime(UringEventLoop& loop, tls::Credential::Pointer cred
                              const std::optional<NetworkProfile>& network_profile)
     : process_(loop) {
   if (network_profile) {
-    profiled_network_.emplace(loop, process_.get_runtime().random, get_transport());
+    profiled_network_.emplace(loop, process_.get_runtime().get_random("secure_runtime"),
+                              get_transport());
     set_network_profile(*network_profile);
   }
   if (credential) {

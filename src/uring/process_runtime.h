@@ -22,7 +22,7 @@ class ProcessRuntime {
 
   UringEventLoop& loop_;
   UringNetwork network_;
-  Random random_{draw_seed()};
+  RandomSource random_{draw_seed()};
   VersionState versions_;
 };
 

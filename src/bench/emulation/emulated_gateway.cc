@@ -8,7 +8,7 @@ constexpr Duration kGatewayHeartbeatInterval = 500ms;
 }  // namespace
 
 void EmulatedGateway::start_process(const std::vector<std::string>& manager_addresses) {
-  session_id_ = runtime_.random.draw_bits() | 1;
+  session_id_ = runtime_.get_random("emulated_gateway").draw_bits() | 1;
   link_.emplace(runtime_, manager_addresses,
                 ManagerLink::Handlers{[this] { send_registration(); },
                                       [this](const auto& message) { handle_message(message); }});

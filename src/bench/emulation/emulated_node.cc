@@ -29,7 +29,7 @@ Result<> EmulatedNode::start_listening() {
 
 void EmulatedNode::start_process(const std::vector<std::string>& manager_addresses) {
   is_paused_ = false;
-  registration_.set_session_id(runtime_.random.draw_bits() | 1);
+  registration_.set_session_id(runtime_.get_random("emulated_node").draw_bits() | 1);
   link_.emplace(runtime_, manager_addresses,
                 ManagerLink::Handlers{[this] { send_registration(); },
                                       [this](const auto& message) { handle_command(message); }});

@@ -25,7 +25,7 @@ class StoreHost {
   StoreHost();
 
   UringEventLoop& get_loop() { return *loop_; }
-  Random& get_random() { return runtime_.get_runtime().random; }
+  Random& get_random() { return runtime_.get_runtime().get_random("store_host"); }
   BlockStore& get_store() { return *store_; }
 
   // Returns once the store is recovered or formatted.

@@ -81,7 +81,7 @@ class VolumeSession final : public GroupClient::Owner {
   uint64_t size_;  // Of the last fence that has committed, or else of the first assignment.
   // Random for each session, not each process: a second session under one grant would restart the
   // sequence numbers, so the groups must refuse its fence.
-  uint64_t session_id_ = context_.pool.get_runtime().random.draw_bits() | 1;
+  uint64_t session_id_ = context_.pool.get_runtime().get_random("volume_session").draw_bits() | 1;
   Callback<> on_change_;
   std::optional<Attachment> attachment_;  // Empty for a snapshot.
   uint64_t handover_grant_ = 0;

@@ -198,7 +198,8 @@ bool CopyBalancer::start_moves(NodeLoad& source, Reason reason) {
            source.get_fraction(health.used_bytes) <=
                std::max(tolerance_, source.used_fraction - mean_fraction_);
   };
-  std::vector<GroupId> ids = sample_groups(*source.node, kGroupSampleSize, context_.runtime.random);
+  std::vector<GroupId> ids =
+      sample_groups(*source.node, kGroupSampleSize, context_.runtime.get_random("copy_balancer"));
   std::ranges::stable_partition(ids, is_small);
   for (const GroupId id : ids) {
     if (has_target && !is_small(id)) {

@@ -58,7 +58,7 @@ void PrimaryBalancer::run_tick() {
       sources.push_back(&node);
     }
   }
-  std::ranges::shuffle(sources, context_.runtime.random.get_engine());
+  std::ranges::shuffle(sources, context_.runtime.get_random("primary_balancer").get_engine());
   std::ranges::stable_partition(sources,
                                 [](const NodeState* node) { return should_lead_no_group(*node); });
   sources.resize(std::min(sources.size(), kMaxSourcesPerTick));
@@ -81,8 +81,8 @@ double PrimaryBalancer::get_primary_fraction(const NodeState& node, int change) 
 
 void PrimaryBalancer::start_transfers(const NodeState& source, size_t max_count) {
   const size_t final_count = std::min(kMaxTransferCount, transfers_.size() + max_count);
-  for (const GroupId id :
-       sample_groups(source, max_count * kGroupsSampledPerTransfer, context_.runtime.random)) {
+  for (const GroupId id : sample_groups(source, max_count * kGroupsSampledPerTransfer,
+                                        context_.runtime.get_random("primary_balancer"))) {
     if (transfers_.size() >= final_count) {
       return;
     }

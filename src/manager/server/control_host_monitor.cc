@@ -50,7 +50,8 @@ ControlHostMonitor::ControlHostMonitor(Runtime runtime, KeyValueStore& store, Co
 
 void ControlHostMonitor::start_checks() {
   // With a fixed period, a clone could always overwrite its original's verdict before reading it.
-  const Duration jitter = runtime_.random.draw_duration(0ns, options_.leader_timeout / 8);
+  const Duration jitter =
+      runtime_.get_random("control_host_monitor").draw_duration(0ns, options_.leader_timeout / 8);
   timer_.start(options_.leader_timeout + jitter, [this] { start_checks(); });
   if (pending_check_count_ > 0) {
     return;

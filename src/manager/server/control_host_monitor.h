@@ -70,7 +70,7 @@ class ControlHostMonitor {
   ControlServer& server_;
   const ManagerOptions& options_;
   Callback<const Error&> on_duplicate_;
-  uint64_t process_id_ = runtime_.random.draw_bits() | 1;
+  uint64_t process_id_ = runtime_.get_random("control_host_monitor").draw_bits() | 1;
   uint64_t start_count_ = 0;  // Zero until the first read.
   uint64_t duplicate_process_id_ = 0;
   DuplicateSighting duplicate_;

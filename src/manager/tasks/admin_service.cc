@@ -71,14 +71,15 @@ Result<> get_result(const proto::AdminReply& reply) {
 AdminService::AdminService(const AdminContext& context, const FailureDetector& detector)
     : context_(context),
       status_(context_, detector),
-      scheduler_(context_,
-                 [this](proto::AdminRequest request, Callback<Result<>> on_done) {
-                   request.set_request_id(context_.runtime.random.draw_bits() | 1);
-                   auto on_reply = [on_done = std::move(on_done)](const auto& reply) mutable {
-                     on_done(get_result(reply));
-                   };
-                   start_operation({.on_reply = std::move(on_reply)}, request);
-                 }),
+      scheduler_(
+          context_,
+          [this](proto::AdminRequest request, Callback<Result<>> on_done) {
+            request.set_request_id(context_.runtime.get_random("admin_service").draw_bits() | 1);
+            auto on_reply = [on_done = std::move(on_done)](const auto& reply) mutable {
+              on_done(get_result(reply));
+            };
+            start_operation({.on_reply = std::move(on_reply)}, request);
+          }),
       timer_(context.runtime.loop) {
   context_.ledger = &ledger_;
   context_.scheduler = &scheduler_;

@@ -88,7 +88,7 @@ Result<> RequestLedger::handle_request(ConnectionId id, const PeerIdentity& call
     record.set_sequence(entries_by_sequence_.empty() ? 1
                                                      : entries_by_sequence_.rbegin()->first + 1);
     record.set_created_unix_seconds(context_.get_unix_seconds());
-    record.set_request_id(context_.runtime.random.draw_bits() | 1);
+    record.set_request_id(context_.runtime.get_random("request_ledger").draw_bits() | 1);
     if (request.has_issue_clock()) {
       *record.mutable_issue_clock() = request.issue_clock();
     }

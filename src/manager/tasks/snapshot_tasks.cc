@@ -269,8 +269,9 @@ class CreateSnapshotsTask final : public AdminTask {
     if (import_grant_ != 0) {
       return get_volume(target).record.import_state().identity();
     }
-    const uint64_t high_bits = context_.runtime.random.draw_bits();
-    return fmt::format("{:016x}{:016x}", high_bits, context_.runtime.random.draw_bits());
+    const uint64_t high_bits = context_.runtime.get_random("snapshot_tasks").draw_bits();
+    return fmt::format("{:016x}{:016x}", high_bits,
+                       context_.runtime.get_random("snapshot_tasks").draw_bits());
   }
 
   // A gateway can learn of an epoch before it commits, so each commit advances by one margin at

@@ -30,7 +30,7 @@ void Candidate::start_attempt(Term replaced_term, LogPosition watermark, LogPosi
   best_hint_ = {};
   // Keeping the nonce lets a voter that is slower than the client's retries still count.
   if (nonce_ == 0 || replaced_term != replaced_term_) {
-    nonce_ = context_.node.runtime.random.draw_bits() | 1;
+    nonce_ = context_.node.runtime.get_random("candidate").draw_bits() | 1;
     probed_watermark_ = watermark;
   }
   replaced_term_ = replaced_term;

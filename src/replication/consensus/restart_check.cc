@@ -46,7 +46,7 @@ std::optional<LogPosition> find_position_before_tear(const MemberContext& contex
 
 RestartCheck::RestartCheck(MemberContext& context, StoreMark mark)
     : context_(context),
-      nonce_(context.node.runtime.random.draw_bits()),
+      nonce_(context.node.runtime.get_random("restart_check").draw_bits()),
       start_time_(context.node.get_time()),
       position_before_tear_(find_position_before_tear(context)),
       best_membership_(context.log.get_head().membership),

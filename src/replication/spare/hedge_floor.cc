@@ -23,7 +23,7 @@ Membership find_stored_membership(const StoredReplica& stored) {
 
 HedgeFloor::HedgeFloor(MemberContext& context)
     : context_(context),
-      nonce_(context.node.runtime.random.draw_bits()),
+      nonce_(context.node.runtime.get_random("hedge_floor").draw_bits()),
       membership_(find_stored_membership(context.stored)),
       confirmed_term_(context.get_promised_term()),
       stored_position_(context.stored.get_log_tail().empty()

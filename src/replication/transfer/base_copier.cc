@@ -74,7 +74,7 @@ BaseCopier::BaseCopier(MemberContext& context)
       transfer_(context),
       cursor_(context.get_metadata().base_cursor),
       // Spreads the clones over the origin's members.
-      source_index_(context.node.runtime.random.draw_below(kReplicaCount)),
+      source_index_(context.node.runtime.get_random("base_copier").draw_below(kReplicaCount)),
       timer_(context.node.runtime.loop) {}
 
 BaseCopier::~BaseCopier() { context_.node.copy_queue.remove(context_.self.id); }

@@ -51,7 +51,7 @@ void GapFiller::set_suspended(bool is_suspended) {
 }
 
 void GapFiller::send_probes() {
-  nonce_ = context_.node.runtime.random.draw_bits() | 1;
+  nonce_ = context_.node.runtime.get_random("gap_filler").draw_bits() | 1;
   answers_.clear();
   expected_reply_count_ = 0;
   for (const Member& member : context_.list_version_sources()) {
@@ -220,7 +220,7 @@ void GapFiller::update_scan() {
   std::vector<Member> members = list_usable_sources(get_active_scan());
   if (is_admitted_ && !members.empty()) {
     // The first step goes to the first source, so this spreads small groups over all survivors.
-    std::ranges::shuffle(members, context_.node.runtime.random.get_engine());
+    std::ranges::shuffle(members, context_.node.runtime.get_random("gap_filler").get_engine());
     get_active_scan().set_sources(std::move(members),
                                   is_critical_ ? WorkClass::kCriticalRebuild : WorkClass::kRebuild);
   }

@@ -47,7 +47,7 @@ void RepairRetrier::start_pass() {
   blocks_ = context_.unrepaired.get_blocks();
   cursor_ = {};
   start_time_ = context_.node.get_time();
-  nonce_ = context_.node.runtime.random.draw_bits() | 1;
+  nonce_ = context_.node.runtime.get_random("repair_retrier").draw_bits() | 1;
   probed_index_ = context_.log.get_applied_index();
   membership_version_ = context_.log.get_head().membership.get_version();
   sources_ = list_sources();

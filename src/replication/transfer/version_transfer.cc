@@ -57,7 +57,7 @@ void VersionTransfer::schedule_fetch() {
 }
 
 void VersionTransfer::send_fetch() {
-  nonce_ = context_.node.runtime.random.draw_bits() | 1;
+  nonce_ = context_.node.runtime.get_random("version_transfer").draw_bits() | 1;
   send_time_ = context_.node.get_time();
   FetchRequest request{context_.make_header(step_.source.id), nonce_,
                        step_.work_class == WorkClass::kCriticalRebuild, step_.query};

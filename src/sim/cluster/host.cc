@@ -18,7 +18,7 @@ constexpr Duration kOperatorDelay = 200ms;
 Host::Host(Environment& environment, std::string name)
     : environment_(environment),
       process_(environment.world, std::move(name)),
-      frame_tap_(link_, environment.world.get_random(),
+      frame_tap_(link_, environment.world.get_random("host"),
                  [this](MessageType type) { environment_.on_message(*this, type); }) {
   process_.set_max_wake_delay(environment.scenario.max_wake_delay);
   process_.crash();

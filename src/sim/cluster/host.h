@@ -70,7 +70,7 @@ class Host {
  private:
   Environment& environment_;
   SimulatedProcess process_;
-  ProfiledNetwork link_{process_, environment_.world.get_random(), process_};
+  ProfiledNetwork link_{process_, environment_.world.get_random("host"), process_};
   FrameTap frame_tap_;
   uint64_t start_count_ = 0;
 };

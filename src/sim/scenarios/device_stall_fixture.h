@@ -33,7 +33,7 @@ class DeviceStallFixture : public ClusterFixture {
   // Returns the latencies in ascending order, once all writes have completed.
   std::vector<Duration> run_writes(Duration duration, Duration mean_interval = 250us) {
     const auto latencies = std::make_shared<std::vector<Duration>>();
-    Random& random = world.get_random();
+    Random& random = world.get_random("test");
     for (const Duration end_time = world.get_elapsed_time() + duration;
          world.get_elapsed_time() < end_time;) {
       const uint64_t extent_offset = random.draw_below(8) * kExtentSize;
@@ -65,7 +65,7 @@ class DeviceStallFixture : public ClusterFixture {
 
  private:
   void schedule_stall(SimulatedDisk& disk, Duration mean_interval) {
-    const Duration delay = world.get_random().draw_duration(0ns, 2 * mean_interval);
+    const Duration delay = world.get_random("test").draw_duration(0ns, 2 * mean_interval);
     world.schedule_event(delay, lifetime_.bind([&disk] { disk.set_hanging(true); }));
     world.schedule_event(delay + 20ms, lifetime_.bind([this, &disk, mean_interval] {
       disk.set_hanging(false);

@@ -37,7 +37,7 @@ class GrayFixture : public ClusterFixture {
     for (const Duration end_time = world.get_elapsed_time() + duration;
          world.get_elapsed_time() < end_time;) {
       start_request(latencies);
-      world.run_for(world.get_random().draw_duration(0ns, 2 * mean_interval));
+      world.run_for(world.get_random("test").draw_duration(0ns, 2 * mean_interval));
     }
     EXPECT_TRUE(wait_for_requests());
     return *latencies;
@@ -86,7 +86,7 @@ class GrayFixture : public ClusterFixture {
   Lifetime cpu_limit_lifetime_;
 
   void start_request(const std::shared_ptr<Latencies>& latencies) {
-    Random& random = world.get_random();
+    Random& random = world.get_random("test");
     Volume& target = *volumes_[random.draw_below(volumes_.size())];
     const uint64_t extent_offset = random.draw_below(8) * kExtentSize;
     const uint64_t offset = extent_offset + random.draw_below(32) * data_.size();

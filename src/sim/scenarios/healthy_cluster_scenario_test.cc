@@ -9,7 +9,7 @@ using HealthyClusterTest = GrayFixture;
 // Virtual machines on a software network. A pause above the gateway's timeout causes takeovers.
 TEST_F(HealthyClusterTest, JitterAndShortPausesLeaveTheStatusOk) {
   world.get_network().get_options().latency = {1ms, 1500us, 0.01, 10ms};
-  Random& random = world.get_random();
+  Random& random = world.get_random("test");
   for (Duration time = 0s; time < 20s; time += 100ms) {
     SimulatedProcess& process = cluster.get_nodes()[random.draw_below(8)]->get_process();
     world.schedule_event(time, [&process] { process.set_paused(true); });

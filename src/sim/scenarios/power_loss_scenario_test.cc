@@ -179,7 +179,7 @@ class PowerLossTest : public ClusterFixture,
     }
   }
 
-  Random& random_ = world.get_random();
+  Random& random_ = world.get_random("test");
   // The last acknowledged write of each page, and the unanswered ones since.
   std::array<std::vector<uint64_t>, kPageCount> allowed_seeds_;
   std::set<uint32_t> writing_pages_;

@@ -102,7 +102,7 @@ TEST_F(SlowHostTest, DeviceStallsCauseNoHandoffAndNoLateWrite) {
 TEST_F(SlowHostTest, OverloadOfAllDevicesMovesNoPrimaryAndReplacesNoVoter) {
   for (int step = 0; step < 30; ++step) {
     for (NodeHost* voter : voters) {
-      set_device_latency(*voter, world.get_random().draw_duration(8ms, 16ms));
+      set_device_latency(*voter, world.get_random("test").draw_duration(8ms, 16ms));
     }
     write_for(100ms);
   }

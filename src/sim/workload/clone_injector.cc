@@ -17,7 +17,7 @@ CloneInjector::CloneInjector(Cluster& cluster, SimulatedProcess& process, Violat
     : cluster_(cluster),
       process_(process),
       violations_(violations),
-      random_(cluster.get_world().get_random()),
+      random_(cluster.get_world().get_random("clone_injector")),
       disk_(cluster.get_world(), cluster.get_scenario().device_size) {
   for (const auto& manager : cluster.get_managers()) {
     manager_addresses_.push_back(manager->get_address());

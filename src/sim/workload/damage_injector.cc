@@ -19,7 +19,7 @@ DamageInjector::DamageInjector(Cluster& cluster, TearMonitor& tear_monitor, Dama
     : cluster_(cluster),
       tear_monitor_(tear_monitor),
       world_(cluster.get_world()),
-      random_(world_.get_random()),
+      random_(world_.get_random("damage_injector")),
       damage_(damage),
       victim_(*draw_element(random_, cluster.get_nodes())),
       disk_(victim_.get_disk()),

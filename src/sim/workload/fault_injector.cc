@@ -31,7 +31,7 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload, DamageInjecto
       workload_(workload),
       damage_(damage),
       round_(round),
-      random_(cluster.get_world().get_random()),
+      random_(cluster.get_world().get_random("fault_injector")),
       network_(cluster.get_world().get_network()) {
   cluster.set_message_observer(
       [this](Host& receiver, MessageType type) { observe_message(receiver, type); });

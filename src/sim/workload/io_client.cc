@@ -21,7 +21,7 @@ IoClient::IoClient(const Scenario& scenario, Recorder& recorder, GatewayHost& ho
       recorder_(recorder),
       host_(host),
       gateway_index_(gateway_index),
-      random_(host.get_process().get_world().get_random()) {}
+      random_(host.get_process().get_world().get_random("io_client")) {}
 
 void IoClient::start_burst(size_t request_count) {
   remaining_request_count_ = request_count;

@@ -32,17 +32,17 @@ void RequestDelayer::send_request(const proto::AdminRequest& request,
   cluster_.get_world().schedule_event(kClockQueryDuration, [this] {
     set_links_blocked(/*is_outgoing_blocked=*/true, /*is_incoming_blocked=*/false);
   });
-  client_->send_request(
-      request, [this, on_done = std::move(on_done)](Result<proto::AdminReply> reply) mutable {
-        SimulatedWorld& world = cluster_.get_world();
-        world.schedule_event(draw_log_uniform(world.get_random(), 50ms, 2s), [this] {
-          spdlog::info("release the delayed request");
-          drop_requests_to_old_managers();
-          set_links_blocked(/*is_outgoing_blocked=*/false, /*is_incoming_blocked=*/false);
-          is_busy_ = false;
-        });
-        on_done(std::move(reply));
-      });
+  client_->send_request(request, [this, on_done = std::move(on_done)](
+                                     Result<proto::AdminReply> reply) mutable {
+    SimulatedWorld& world = cluster_.get_world();
+    world.schedule_event(draw_log_uniform(world.get_random("request_delayer"), 50ms, 2s), [this] {
+      spdlog::info("release the delayed request");
+      drop_requests_to_old_managers();
+      set_links_blocked(/*is_outgoing_blocked=*/false, /*is_incoming_blocked=*/false);
+      is_busy_ = false;
+    });
+    on_done(std::move(reply));
+  });
 }
 
 // A manager of version 1 has no catalog clock, and runs any request whenever it arrives. That is a

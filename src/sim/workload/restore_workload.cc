@@ -26,7 +26,9 @@ Buffer make_block(uint64_t version) {
 }  // namespace
 
 RestoreWorkload::RestoreWorkload(Cluster& cluster, ViolationLog& violations)
-    : cluster_(cluster), violations_(violations), random_(cluster.get_world().get_random()) {
+    : cluster_(cluster),
+      violations_(violations),
+      random_(cluster.get_world().get_random("restore_workload")) {
   for (size_t index = 0; index < cluster.get_gateways().size(); ++index) {
     cluster.get_gateways()[index]->add_crash_handler([this, index] { close_handles(index); });
   }

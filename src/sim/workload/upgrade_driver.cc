@@ -28,7 +28,7 @@ void UpgradeDriver::upgrade_all_hosts() {
 }
 
 void UpgradeDriver::start_steps(DamageInjector& damage, Duration round_duration) {
-  Random& random = cluster_.get_world().get_random();
+  Random& random = cluster_.get_world().get_random("upgrade_driver");
   const auto run_step = [this, &damage, &random, round_duration] {
     if (are_all_upgraded_) {
       cluster_.send_admin_request(make_finalize_request(), [](const auto& reply) {
@@ -50,7 +50,8 @@ void UpgradeDriver::start_steps(DamageInjector& damage, Duration round_duration)
 void UpgradeDriver::replace_release(Host& host, DamageInjector& damage) {
   const bool is_rollback = host.get_installed_version() == kNewestVersion;
   if (!host.is_running() || !damage.may_crash(host) ||
-      (is_rollback && !cluster_.get_world().get_random().draw_chance(kRollbackProbability))) {
+      (is_rollback &&
+       !cluster_.get_world().get_random("upgrade_driver").draw_chance(kRollbackProbability))) {
     return;
   }
   if (is_rollback) {

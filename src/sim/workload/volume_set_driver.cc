@@ -70,7 +70,7 @@ VolumeSetDriver::VolumeSetDriver(Cluster& cluster, Recorder& recorder, bool is_f
     : cluster_(cluster),
       recorder_(recorder),
       scenario_(cluster.get_scenario()),
-      random_(cluster.get_world().get_random()),
+      random_(cluster.get_world().get_random("volume_set_driver")),
       is_filler_(is_filler),
       send_request_(std::move(send_request)),
       on_export_(std::move(on_export)),

@@ -50,7 +50,7 @@ class RequestBatch {
 }  // namespace
 
 Workload::Workload(Cluster& cluster, Recorder& recorder)
-    : cluster_(cluster), recorder_(recorder), random_(cluster.get_world().get_random()) {
+    : cluster_(cluster), recorder_(recorder), random_(cluster.get_world().get_random("workload")) {
   const Scenario& scenario = cluster.get_scenario();
   for (size_t index = 0; index < scenario.gateway_count; ++index) {
     GatewayHost& host = *cluster.get_gateways()[index];
