@@ -37,12 +37,16 @@ TEST(GoldenTest, BinaryVersion1) {
 }
 
 TEST(GoldenTest, BinaryVersion2) {
-  static_assert(kNewestVersion == 2, "add golden files for the new version");
   expect_equal_examples(read_golden_file("binary-2.txt"), make_binary_examples<2>());
 }
 
 TEST(GoldenTest, StoreVersion3) {
   expect_equal_examples(read_golden_file("store-3.txt"), make_overflow_examples());
+}
+
+TEST(GoldenTest, BinaryVersion4) {
+  static_assert(kNewestVersion == 4, "add golden files for the new version");
+  expect_equal_examples(read_golden_file("binary-4.txt"), make_binary_examples<4>());
 }
 
 // Each file has the fields that its version has added. The fields of protobuf-2.1.txt need no new
@@ -51,6 +55,7 @@ TEST(GoldenTest, Protobuf) {
   Examples golden = read_golden_file("protobuf-1.txt");
   golden.merge(read_golden_file("protobuf-2.txt"));
   golden.merge(read_golden_file("protobuf-2.1.txt"));
+  golden.merge(read_golden_file("protobuf-4.txt"));
   expect_equal_examples(golden, make_protobuf_examples());
 }
 

@@ -7,7 +7,7 @@ using FinalizationTest = ManagerTest;
 
 // A finalization must see each standby anew, and the leader looks once in each leader_timeout.
 TEST_F(FinalizationTest, WaitsForTheStandbyBeyondTheRequestTimeout) {
-  manager_process_.get_runtime().versions = VersionState(kOldestVersion);
+  manager_process_.get_runtime().versions = VersionState(kPreviousVersion);
   start_cluster(3);
   manager_process_.crash();
   manager_.reset();
@@ -27,7 +27,7 @@ TEST_F(FinalizationTest, WaitsForTheStandbyBeyondTheRequestTimeout) {
   Manager standby(standby_process.get_runtime(), *standby_store, options, report_error);
   world_.run_for(3 * options.leader_timeout);
   ASSERT_EQ(get_status().managers_size(), 2);
-  ASSERT_EQ(get_status().upgrade().cluster_version(), kOldestVersion);
+  ASSERT_EQ(get_status().upgrade().cluster_version(), kPreviousVersion);
 
   const Duration start_time = world_.get_elapsed_time();
   EXPECT_EQ(get_failure("finalize_upgrade {}"), "");

@@ -32,7 +32,8 @@ void recover_input(std::span<const std::byte> input) {
   StoreTestHarness harness;
   const Geometry& geometry = harness.geometry;
   Superblock superblock{.store_id = 1, .block_count = Geometry::kMinBlockCount};
-  superblock.format_version = kNewestVersion - parameters.format_version % kNewestVersion;
+  superblock.format_version =
+      std::array{kNewestVersion, kPreviousVersion, kOldestVersion}[parameters.format_version % 3];
   std::vector<std::byte> frame;
   Encoder(frame).encode(std::vector(changes.begin(), changes.end()));
   superblock.log_end = count_pages(frame.size());

@@ -48,8 +48,8 @@ class NegotiationTest : public testing::Test {
 TEST_F(NegotiationTest, UsesTheNewestVersionAfterThePeersFirstFrame) {
   EXPECT_EQ(dialer.get_version(), 1);
   EXPECT_TRUE(send_message(Ping{}));
-  EXPECT_EQ(dialer.get_version(), 2);
-  EXPECT_EQ(channel->get_version(), 2);
+  EXPECT_EQ(dialer.get_version(), kNewestVersion);
+  EXPECT_EQ(channel->get_version(), kNewestVersion);
   EXPECT_TRUE(send_message(Echo{}));
   EXPECT_EQ(client_versions.get_cluster_version(), 1);
 }

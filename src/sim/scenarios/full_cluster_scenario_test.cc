@@ -111,15 +111,14 @@ TEST_F(RebuildSpaceTest, WritesFailOnceOnlyOriginalCopiesRemain) {
   verify_filler();
 }
 
-// At cluster version 1, a rebuilt member does not record failed_member_id.
 class UnfinalizedRebuildSpaceTest : public RebuildSpaceTest {
  protected:
   void SetUp() override {
-    install_on_all_hosts(kOldestVersion);
+    install_on_all_hosts(kPreviousVersion);
     ASSERT_EQ(wait_until_healthy(), std::nullopt);
     install_on_all_hosts(kNewestVersion);
     RebuildSpaceTest::SetUp();
-    ASSERT_EQ(get_status().upgrade().cluster_version(), kOldestVersion);
+    ASSERT_EQ(get_status().upgrade().cluster_version(), kPreviousVersion);
   }
 
   void install_on_all_hosts(FormatVersion version) {

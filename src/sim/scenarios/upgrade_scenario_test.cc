@@ -15,12 +15,12 @@ class UpgradeScenarioTest : public ClusterFixture {
   UpgradeScenarioTest() : ClusterFixture(4) {}
 
   void SetUp() override {
-    install_on_all_hosts(kOldestVersion);
+    install_on_all_hosts(kPreviousVersion);
     ClusterFixture::SetUp();
     volume.reset();
     install_on_all_hosts(kNewestVersion);
     ASSERT_EQ(wait_until_healthy(), std::nullopt);
-    ASSERT_EQ(get_status().upgrade().cluster_version(), kOldestVersion);
+    ASSERT_EQ(get_status().upgrade().cluster_version(), kPreviousVersion);
   }
 
   static void restart_host(Host& host, FormatVersion version = kNewestVersion) {
@@ -52,7 +52,7 @@ TEST_F(UpgradeScenarioTest, AbsentOrOldDaemonPreventsTheRise) {
   for (Host* host : std::initializer_list<Host*>{&node, &get_gateway(1)}) {
     host->crash(CrashKind::kPowerLoss);
     EXPECT_THAT(finalize_upgrade(), HasSubstr("started or removed: " + host->get_name()));
-    restart_host(*host, kOldestVersion);
+    restart_host(*host, kPreviousVersion);
     EXPECT_THAT(finalize_upgrade(), HasSubstr("older release: " + host->get_name()));
     restart_host(*host);
   }
@@ -60,12 +60,11 @@ TEST_F(UpgradeScenarioTest, AbsentOrOldDaemonPreventsTheRise) {
   EXPECT_EQ(get_status().upgrade().cluster_version(), kNewestVersion);
 }
 
-TEST_F(UpgradeScenarioTest, DelayedDetachIsRefusedByANewManagerAndWithheldFromAnOldOne) {
+TEST_F(UpgradeScenarioTest, DelayedDetachIsRefusedByTheManagersOfBothReleases) {
   RequestDelayer delayer(cluster);
-  for (const FormatVersion version : {kNewestVersion, kOldestVersion}) {
+  for (const FormatVersion version : {kNewestVersion, kPreviousVersion}) {
     restart_host(manager, version);
-    // Without a query of the clock, a request is held only if it has to wait for the election.
-    world.run_for(version < 2 ? 600ms : 5000ms);
+    world.run_for(5s);
     const uint64_t expired_count = rare_path_counter<"manager.expired_request">;
     proto::AdminRequest request;
     request.mutable_detach_volumes()->add_names("v");
@@ -73,7 +72,7 @@ TEST_F(UpgradeScenarioTest, DelayedDetachIsRefusedByANewManagerAndWithheldFromAn
     delayer.send_request(request, [](const auto& reply) { EXPECT_FALSE(reply); });
     world.run_for(10s);
     EXPECT_EQ(execute_request("list_volumes {}")->volumes(0).gateway(), "gateway0");
-    EXPECT_EQ(rare_path_counter<"manager.expired_request"> - expired_count, version < 2 ? 0 : 1);
+    EXPECT_EQ(rare_path_counter<"manager.expired_request"> - expired_count, 1);
   }
 }
 
@@ -81,7 +80,7 @@ TEST_F(UpgradeScenarioTest, AbsentOrOldStandbyManagerPreventsTheRise) {
   ViolationLog violations;
   Environment environment{world, cluster.get_scenario(), violations, {}, [](Host&, MessageType) {}};
   ManagerHost standby(environment, "standby", cluster.get_etcd());
-  restart_host(standby, kOldestVersion);
+  restart_host(standby, kPreviousVersion);
   EXPECT_THAT(finalize_upgrade(), HasSubstr("managers run an older release: standby"));
   restart_host(standby);
   world.run_for(5s);
@@ -101,7 +100,7 @@ TEST_F(UpgradeScenarioTest, StandbyThatHasJustStoppedPreventsTheRise) {
   ASSERT_EQ(get_status().upgrade().blockers_size(), 0);
   standby.crash(CrashKind::kKill);
   EXPECT_FALSE(execute_request("finalize_upgrade {}"));
-  EXPECT_EQ(get_status().upgrade().cluster_version(), kOldestVersion);
+  EXPECT_EQ(get_status().upgrade().cluster_version(), kPreviousVersion);
 }
 
 TEST_F(UpgradeScenarioTest, DaemonsRememberTheVersionWithoutAManager) {
@@ -137,7 +136,7 @@ TEST_F(UpgradeScenarioTest, CatalogRestoreDoesNotLowerTheVersion) {
     world.run_for(1s);
     cluster.get_etcd().set_items(backup);
 
-    restart_host(manager, kOldestVersion);
+    restart_host(manager, kPreviousVersion);
     world.run_for(10s);
     EXPECT_EQ(get_status().nodes(0).state(), "down");
 

@@ -6,9 +6,9 @@ namespace steadydisk {
 namespace {
 
 constexpr uint64_t kMagic = 0x4b53494459445453;  // "STDYDISK"
-// Of a superblock with an overflow index. The cluster version and the index follow its fields.
+// Of a superblock with an overflow index at cluster version 1 or 2. That version and the index
+// follow its fields.
 constexpr uint32_t kOverflowVersion = 3;
-static_assert(kNewestVersion < kOverflowVersion, "give every newer superblock that layout");
 constexpr size_t kHashedBytes = 512 - sizeof(uint64_t);
 constexpr uint64_t kMinJournalBlocks = 64;
 constexpr uint64_t kMaxJournalBlocks = 32768;
@@ -42,7 +42,8 @@ Buffer encode_superblock(const Superblock& superblock) {
   std::vector<std::byte> bytes;
   Encoder encoder(bytes, superblock.format_version);
   encoder.encode(kMagic);
-  const bool has_overflow = superblock.overflow_index.block != kNoSlot;
+  const bool has_overflow =
+      superblock.format_version < kOverflowVersion && superblock.overflow_index.block != kNoSlot;
   encoder.encode(has_overflow ? kOverflowVersion : uint32_t{superblock.format_version});
   encoder.encode(superblock);
   if (has_overflow) {
@@ -68,10 +69,10 @@ Result<Superblock> decode_superblock(std::span<const std::byte> block) {
     return make_error(ErrorCode::kCorruption, "the superblock does not match hash={:#x}", hash);
   }
   uint32_t version = 0;
-  if (!decoder.decode(version) || version < kOldestVersion || version > kOverflowVersion) {
+  if (!decoder.decode(version) || version < kOldestVersion || version > kNewestVersion) {
     return make_error(ErrorCode::kUnsupportedVersion,
                       "the store has format_version={}, and this program supports {}", version,
-                      kOverflowVersion);
+                      kNewestVersion);
   }
   const bool has_overflow = version == kOverflowVersion;
   Superblock superblock{.format_version = static_cast<FormatVersion>(version)};

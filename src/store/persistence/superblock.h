@@ -50,6 +50,7 @@ struct BlockReference {
   uint64_t hash = 0;  // Of the block's contents.
 
   STEADYDISK_FIELDS(block, hash)
+  bool operator==(const BlockReference&) const = default;
 };
 
 // The root of recovery. It fits one sector, so a write replaces it atomically.
@@ -66,11 +67,11 @@ struct Superblock {
   PassCursor pass_cursor;
   // The cluster version. It precedes the fields, so an older release refuses the store.
   FormatVersion format_version = kOldestVersion;
-  // See CheckpointSpace. A superblock with one has version 3, whatever the cluster version is.
-  BlockReference overflow_index;
+  BlockReference overflow_index;  // See CheckpointSpace.
 
   STEADYDISK_FIELDS(store_id, block_count, write_count, generation, journal_start, log_start,
                     log_end, last_page_hash, pass_cursor)
+  STEADYDISK_FIELDS_SINCE(4, overflow_index)
 };
 
 Buffer encode_superblock(const Superblock& superblock);
