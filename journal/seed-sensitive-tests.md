@@ -20,3 +20,14 @@ made the primary's node look slow. That part is an expected failure now, and no 
 [fault that a longer trace once showed](dispatcher.md#two-failures-of-the-restored-tests). That fault appeared in none of 15 seeds.
 The tests from before `2f7f848` also required that one small request cut a bulk flow to a quarter. That was the
 defect which the commit removed, so it is not restored. Their bound on the spread of the rates over the round trips is.
+
+## One generator for each component
+
+A process and the simulated world each had one generator, so a new draw anywhere shifted every later value. Now each
+component's generator is seeded from the run's seed and its name. A change of timing can still reorder the draws within
+one component, such as the network. All values changed once, which exposed two more tests:
+
+| Test | Cause | Now |
+| --- | --- | --- |
+| `RequestsNoTakeoverAfterTheGatewayWasPaused` | A reply that had waited for the paused gateway counted as a round trip of 5 s. A few of those made a healthy primary slow. | The product is fixed: a reply that has waited over 100 ms for its own process is no sample. |
+| `ReplacedVersionSurvivesLossOfTheRecordThatReleasesIt` | It needs the power loss to drop a write in flight, which the disk decides at random. | It keeps exactly the completed writes, which is the state that would show a reused slot. |

@@ -173,7 +173,12 @@ void NodeLink::handle_probe_reply(uint64_t token) {
   is_probe_pending_ &= send_time != probe_time_;
   // The probes that queued up during one pause count as one sample.
   const bool is_first_sample = !estimate_.sample_time;
-  if (send_time <= now && send_time >= estimate_.sample_time) {
+  // A reply that has waited for this process says nothing about the node.
+  const bool was_client_paused =
+      now - std::max(send_time,
+                     pool_.runtime_.loop.get_stall_detector().get_earliest_arrival_time(now)) >
+      kSlowPeriod;
+  if (send_time <= now && send_time >= estimate_.sample_time && !was_client_paused) {
     const bool is_prompt = now - send_time <= get_probe_timeout();
     pool_.estimator_.record_sample(estimate_.node_id, now, now - send_time);
     if (is_suspect() && is_prompt) {

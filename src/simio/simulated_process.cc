@@ -155,6 +155,7 @@ void SimulatedProcess::run_iteration() {
   const Instant due_time =
       std::min({get_time(), oldest_callback_time_,
                 timers_.empty() ? Instant::max() : timers_.begin()->first.first});
+  get_stall_detector().begin_iteration(due_time);
   run_callbacks(completions_);
   run_expired_timers();
   while (!deferred_.empty()) {

@@ -128,7 +128,11 @@ TEST_F(RecoveryTest, ReplacedVersionSurvivesLossOfTheRecordThatReleasesIt) {
   std::ignore = append_operation(make_write({1, 1}, 3));
   world.run_for(100ms);
 
-  ASSERT_TRUE(restart_store());
+  // Every completed write survives, and the record does not.
+  SimulatedDisk::Image image = disk.get_image();
+  crash_store();
+  disk.restore_image(std::move(image));
+  ASSERT_TRUE(open_store());
   ASSERT_EQ(get_applied_index(), index);
   EXPECT_TRUE(has_data({0, 1}, 1));
 }
