@@ -72,6 +72,29 @@ TEST_F(SnapshotCutTest, SeparateCutsOfOneRequestAreNotTakenTogether) {
   }
 }
 
+TEST_F(SnapshotCutTest, StoredSnapshotWithoutACutIdIsACutOfItsOwn) {
+  require_success("create_snapshots { snapshot: 's' }");
+  manager_.reset();
+  world_.run_for(100ms);
+  SimulatedEtcd::Items items = etcd_.get_items();
+  int snapshot_count = 0;
+  for (auto& [key, item] : items) {
+    if (proto::SnapshotRecord record;
+        key.find("/snapshot/") != std::string::npos && record.ParseFromString(item.value)) {
+      record.clear_cut_id();
+      item.value = record.SerializeAsString();
+      ++snapshot_count;
+    }
+  }
+  ASSERT_EQ(snapshot_count, 3);
+  etcd_.set_items(std::move(items));
+  restart_manager();
+  world_.run_for(5s);
+  require_success("set_consistency_group { names: 'other' consistency_group: 'g' }");
+  EXPECT_THAT(get_failure("revert_volumes { consistency_group: 'g' snapshot: 's' }"),
+              HasSubstr("not taken together"));
+}
+
 TEST_F(SnapshotCutTest, RepetitionDoesNotCompleteAGroupThatHasGrown) {
   const std::string request =
       "retry_key: 'k' create_snapshots { consistency_group: 'g' snapshot: 's' }";

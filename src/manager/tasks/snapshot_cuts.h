@@ -12,13 +12,8 @@ inline bool is_recovered_snapshot(const proto::SnapshotRecord& snapshot) {
 // True if the two snapshots are known to be one cut of a consistency group.
 inline bool were_taken_together(const proto::SnapshotRecord& first,
                                 const proto::SnapshotRecord& second) {
-  if (first.cut_id() != 0 || second.cut_id() != 0) {
-    return first.cut_id() == second.cut_id();
-  }
-  // The records of earlier releases have no better evidence.
-  return first.id() == second.id() ||
-         (!is_recovered_snapshot(first) && first.epoch() == second.epoch() &&
-          first.create_request_id() == second.create_request_id());
+  // A snapshot without a cut_id is a cut of its own.
+  return first.id() == second.id() || (first.cut_id() != 0 && first.cut_id() == second.cut_id());
 }
 
 }  // namespace steadydisk
