@@ -14,8 +14,8 @@ add_compile_options(
 option(BUILD_TESTING "Build the tests" ON)
 option(USE_TCMALLOC "Link steadydisk with tcmalloc. Sanitizers need their own allocator" ON)
 option(BUILD_FUZZERS "Link the fuzz targets with libFuzzer" OFF)
-# It shortens a Clang build several times, but hides a missing #include, so only the presets for
-# development turn it on. See journal/build-time.md.
+# It shortens a Clang build several times, but hides a missing #include, so the release preset leaves
+# it off. See journal/build-time.md.
 option(USE_PRECOMPILED_HEADERS "Precompile the headers of each layer" OFF)
 
 find_package(absl REQUIRED)

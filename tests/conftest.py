@@ -1,6 +1,7 @@
 """Fixtures that start local clusters and always stop and delete them."""
 
 import contextlib
+import os
 import shutil
 
 import pytest
@@ -9,6 +10,15 @@ pytest.register_assert_rewrite("support")
 
 from support.cluster import Cluster, run_steadydisk  # noqa: E402
 from support.process_cluster import ProcessCluster  # noqa: E402
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport():
+    """CI has everything that a test needs, so a skipped test fails there."""
+    report = (yield).get_result()
+    if os.environ.get("CI") and report.skipped and not hasattr(report, "wasxfail"):
+        report.outcome = "failed"
+        report.longrepr = f"no test may be skipped in CI: {report.longrepr}"
 
 
 @contextlib.contextmanager

@@ -1,27 +1,19 @@
 """A gateway answers a client only once its successor would know that client."""
 
-import contextlib
 import os
 import signal
 import socket
-import struct
 import subprocess
-from collections.abc import Callable
-from pathlib import Path
 
 import nbd
 import pytest
 
-from support.cluster import (BINARY, MIB, RELEASE_0_2_0_BINARY, Cluster, assert_failure,
-                             run_program, run_steadydisk, wait_until)
+from support.cluster import MIB, run_program, wait_until
 from support.nbd_client import NbdClient
 from support.process_cluster import UNWRITABLE_FILES_PREFIX, ProcessCluster
-from support.tls import TlsCluster, receive_exactly
 
 BLOCK = b"a" * 4096
 CONTAINER_PREFIX = ["unshare", "--pid", "--fork", "--kill-child", "--mount-proc"]
-FORGET_CLIENTS_OPTION = 0x53444643
-UNSUPPORTED_REPLY = 0x80000001
 
 
 def has_pidfs() -> bool:
@@ -92,32 +84,6 @@ def restart_manager(cluster: ProcessCluster, binary: str) -> None:
         cluster.kill_processes("manager-0", signal_number=signal.SIGTERM)
         cluster.binaries["manager-0"] = binary
         cluster.start_process("manager-0")
-
-
-@pytest.mark.parametrize("manager_binaries", [
-    (BINARY, BINARY), (BINARY, RELEASE_0_2_0_BINARY), (RELEASE_0_2_0_BINARY, RELEASE_0_2_0_BINARY)],
-    ids=["new_leader", "rolled_back_leader", "old_leader"])
-def test_client_of_an_older_release_is_refused_despite_the_client_file(
-        process_cluster: ProcessCluster, manager_binaries: tuple[str, str]) -> None:
-    cluster = process_cluster
-    cluster.binaries["manager-0"] = manager_binaries[0]
-    cluster.start_cluster(nodes=3)
-    cluster.create_attached_volume("disk", MIB)
-    cluster.write_export("disk", BLOCK)
-    attach_again(cluster)
-    kill_gateway(cluster)
-    restart_manager(cluster, manager_binaries[1])
-    cluster.binaries["gateway-0"] = RELEASE_0_2_0_BINARY
-    start_gateway(cluster, [])
-    attach_again(cluster)
-    with cluster.open_export("disk"):
-        kill_gateway(cluster)
-    restart_manager(cluster, BINARY)
-    cluster.erase_disk("gateway-0")
-    del cluster.binaries["gateway-0"]
-    start_gateway(cluster, [])
-    attach_again(cluster)
-    assert_only_this_process_refused(cluster)
 
 
 def test_client_file_alone_records_a_client(process_cluster: ProcessCluster) -> None:
@@ -205,54 +171,3 @@ def test_state_file_suffices_if_the_client_file_cannot_be_created(
     cluster.create_attached_volume("disk", MIB)
     cluster.kill_processes("manager-0")
     cluster.write_export("disk", BLOCK)
-
-
-def test_unwritable_files_stop_no_client_under_a_leader_of_release_0_2_0(
-        process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.binaries["manager-0"] = RELEASE_0_2_0_BINARY
-    cluster.start_cluster(nodes=3)
-    cluster.create_attached_volume("disk", MIB)
-    kill_gateway(cluster)
-    start_gateway(cluster, UNWRITABLE_FILES_PREFIX)
-    with cluster.open_export("disk") as handle:
-        handle.pwrite(BLOCK, 0)
-        restart_manager(cluster, BINARY)
-        cluster.wait_until_joined()
-        cluster.write_export("disk", BLOCK)  # A second connection of a client that has no record.
-
-
-def test_tcp_client_is_forgotten_under_a_leader_of_release_0_2_0(
-        make_cluster: Callable[[], Cluster]) -> None:
-    cluster = make_cluster()
-    run_program(RELEASE_0_2_0_BINARY, "cluster", "up", cluster.directory, "--tls", "--nodes", 3,
-                "--capacity", "256MiB")
-    with contextlib.ExitStack() as stack:
-        secure = TlsCluster(stack, cluster, is_running=True)
-        secure.start_tcp_gateway("tcp")
-        cluster.create_attached_volume("disk", MIB, "tcp")
-        credential = secure.issue_credential("nbd-client", "disk")
-
-        def write_block() -> None:  # It ends without NBD_CMD_DISC.
-            handle = nbd.NBD()
-            handle.set_uri_allow_local_file(True)
-            handle.connect_uri(secure.get_nbd_uri("disk", credential))
-            handle.pwrite(BLOCK, 0)
-
-        write_block()
-        cluster.run_command("volume", "detach", "disk", "--force")
-        attach_command = ["volume", "attach", "disk", "--gateway", "tcp"]
-        assert_failure(cluster.run_command(*attach_command, "--forget-clients", check=False),
-                       "gateway forget-clients")
-        cluster.run_command(*attach_command)
-        with secure.connect_tls("nbd", credential) as connection:
-            connection.sendall(b"IHAVEOPT" + struct.pack(">II", FORGET_CLIENTS_OPTION, 4) + b"disk")
-            assert struct.unpack(">QIII", receive_exactly(connection, 20))[2] == UNSUPPORTED_REPLY
-        with pytest.raises(nbd.Error):
-            write_block()
-
-        forget_command = ["gateway", "forget-clients", "--socket",
-                          Path(cluster.directory, "tcp/nbd.sock")]
-        assert_failure(run_steadydisk(*forget_command, "other", check=False), "not attached")
-        run_steadydisk(*forget_command, "disk")
-        write_block()

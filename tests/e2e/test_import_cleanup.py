@@ -3,14 +3,14 @@
 import subprocess
 from pathlib import Path
 
-from support.cluster import BINARY, MIB, RELEASE_0_2_0_BINARY, TIMEOUT_SECONDS
+from support.cluster import BINARY, MIB, OLD_BINARY, TIMEOUT_SECONDS
 from support.process_cluster import ProcessCluster
 
 
 def test_truncated_stream_leaves_no_volume_under_an_older_manager(
         process_cluster: ProcessCluster, tmp_path: Path) -> None:
     cluster = process_cluster
-    cluster.binaries["manager-0"] = RELEASE_0_2_0_BINARY
+    cluster.binaries["manager-0"] = OLD_BINARY
     cluster.start_cluster(nodes=3)
     cluster.create_attached_volume("db", MIB)
     cluster.write_export("db", b"1" * MIB)

@@ -7,14 +7,14 @@ from known_issues.steps import (
     wait_until_stored)
 from known_issues.store_copies import (
     COPY, LAGGING_NODE, ORIGINAL, THIRD_NODE, PausedOriginal, start_copy)
-from support.cluster import BINARY, OLD_BINARY, RELEASE_0_2_0_BINARY, wait_until
+from support.cluster import BINARY, OLD_BINARY, wait_until
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
 
 
 @pytest.mark.parametrize("has_voter_answered_copy, first_binary",
                          [(False, BINARY), (True, BINARY), (True, OLD_BINARY)],
-                         ids=["unanswered", "answered", "answered-at-version-1"])
+                         ids=["unanswered", "answered", "answered-at-version-2"])
 def test_original_of_a_cloned_node_serves_no_old_data(
         process_cluster: ProcessCluster, has_voter_answered_copy: bool, first_binary: str) -> None:
     scenario = PausedOriginal(process_cluster, has_voter_answered_copy, first_binary)
@@ -25,8 +25,8 @@ def test_original_of_a_cloned_node_serves_no_old_data(
     assert data in ((None, NEW_BLOCK) if is_acknowledged else (None, OLD_BLOCK, NEW_BLOCK))
 
 
-@pytest.mark.parametrize("original_binary", [BINARY, RELEASE_0_2_0_BINARY],
-                         ids=["current", "0.2.0"])
+@pytest.mark.parametrize("original_binary", [BINARY, OLD_BINARY],
+                         ids=["current", "previous"])
 def test_fenced_gateway_reads_no_old_data_from_the_original(
         process_cluster: ProcessCluster, original_binary: str) -> None:
     cluster = process_cluster
@@ -39,13 +39,6 @@ def test_fenced_gateway_reads_no_old_data_from_the_original(
     cluster.kill_processes(gateway)
     scenario.resume_original()
     assert try_read(scenario.client, BLOCK_BYTES) is None
-
-
-def test_restarted_gateway_reads_no_old_data_from_an_original_of_0_2_0(
-        process_cluster: ProcessCluster) -> None:
-    scenario = PausedOriginal(process_cluster, original_binary=RELEASE_0_2_0_BINARY)
-    assert scenario.try_write()
-    assert scenario.read_after_resumption() in (None, NEW_BLOCK)
 
 
 def start_waiting_copy(cluster: ProcessCluster) -> NbdClient:
@@ -71,7 +64,7 @@ def test_rollback_of_a_waiting_copy_leaves_no_later_wait(process_cluster: Proces
     cluster = process_cluster
     start_waiting_copy(cluster)
     cluster.kill_processes(COPY)
-    cluster.binaries[COPY] = RELEASE_0_2_0_BINARY
+    cluster.binaries[COPY] = OLD_BINARY
     cluster.start_process(COPY)
     cluster.start_process(LAGGING_NODE)
     cluster.wait_until_healthy()

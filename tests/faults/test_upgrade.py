@@ -1,4 +1,4 @@
-"""A rolling upgrade from the binaries of earlier releases, as docs/upgrades.md describes it."""
+"""A rolling upgrade from the binary of the previous release, as docs/upgrades.md describes it."""
 
 import hashlib
 import json
@@ -14,11 +14,10 @@ from faults.continuous import make_recorder
 from faults.history import DISCONNECTED, OK, Request, load_history
 from faults.injector import FaultInjector
 from faults.test_lifecycle import is_ok_to_stop, stop_process
-from support.cluster import (
-    BINARY, MIB, OLD_BINARY, RELEASE_0_2_0_BINARY, assert_failure, run_program, wait_until)
-from support.spares import assert_write_is_secured, list_groups, wait_for_spares
+from support.cluster import BINARY, MIB, OLD_BINARY, assert_failure, run_program, wait_until
+from support.spares import wait_for_spares
 
-OLD_SOFTWARE = {"release": "0.1.0", "supported_version": 1}
+OLD_SOFTWARE = {"release": "0.2.1", "supported_version": 2}
 
 
 @pytest.fixture
@@ -126,8 +125,8 @@ def test_rolling_upgrade_and_rollback_fail_no_request(start_old_cluster, roles):
 
 
 def start_unfinished_import(cluster, stream, volume):
-    """Leaves `volume` importing, as the death of a command of release 0.2.0 does."""
-    command = [RELEASE_0_2_0_BINARY, "--config", cluster.config_path, "snapshot", "import", "-"]
+    """Leaves `volume` importing, as the death of a command of the previous release does."""
+    command = [OLD_BINARY, "--config", cluster.config_path, "snapshot", "import", "-"]
     with subprocess.Popen([*command, volume], stdin=subprocess.PIPE, bufsize=0) as process:
         process.stdin.write(stream[:len(stream) * 3 // 4])
         process.kill()
@@ -136,17 +135,17 @@ def start_unfinished_import(cluster, stream, volume):
 
 @pytest.mark.parametrize("roles", [("manager", "node", "gateway"), ("gateway", "node", "manager")],
                          ids="-".join)
-def test_cluster_of_0_2_0_upgrades_and_rolls_back_whole(make_cluster, tmp_path, roles):
-    cluster, old_binary = make_cluster(), RELEASE_0_2_0_BINARY
+def test_cluster_upgrades_and_rolls_back_whole(make_cluster, tmp_path, roles):
+    cluster = make_cluster()
 
     def query_old_json(*arguments):
         return json.loads(
-            run_program(old_binary, "--config", cluster.config_path, *arguments, "--json").stdout)
+            run_program(OLD_BINARY, "--config", cluster.config_path, *arguments, "--json").stdout)
 
     def list_settings():
         return query_old_json("tenant", "list"), query_old_json("snapshot", "schedule", "list")
 
-    run_program(old_binary, "cluster", "up", cluster.directory, "--tls", "--nodes", 4,
+    run_program(OLD_BINARY, "cluster", "up", cluster.directory, "--tls", "--nodes", 4,
                 "--managers", 2, "--capacity", "384MiB")
     image, stream_path = os.urandom(16 * MIB), tmp_path / "monday.sdb"
     query_old_json("tenant", "set", "red", "--max-volumes", 5)
@@ -164,10 +163,10 @@ def test_cluster_of_0_2_0_upgrades_and_rolls_back_whole(make_cluster, tmp_path, 
 
     history_path = cluster.directory / "history.jsonl"
     recorder = make_recorder(cluster, history_path, seed=1)
-    recorder.command = [old_binary, "--config", cluster.config_path]
+    recorder.command = [OLD_BINARY, "--config", cluster.config_path]
     restarter = RollingRestarter(cluster, recorder)
     with recorder.record_load():
-        for binary in (BINARY, old_binary, BINARY):
+        for binary in (BINARY, OLD_BINARY, BINARY):
             for name in list_daemons(cluster, *roles):
                 restarter.roll_daemon(name, binary)
             assert list_settings() == settings
@@ -178,26 +177,13 @@ def test_cluster_of_0_2_0_upgrades_and_rolls_back_whole(make_cluster, tmp_path, 
     assert report_violations(history_path)
     restarter.assert_no_failed_request(history_path)
 
+    cluster.finalize_upgrade()
+    assert cluster.query_json("volume", "show", "imported")["state"] == "importing"
     cluster.run_command("snapshot", "import", stream_path, "imported")
     cluster.run_command("volume", "attach", "imported", "--gateway", "gateway-0")
     for export in ("red/disk", "red/disk@monday", "imported"):
         cluster.assert_contents(export, image)
     wait_for_spares(cluster, "red/disk")
-
-
-def test_groups_of_the_old_release_gain_a_spare_after_the_rise(start_old_cluster):
-    cluster = start_old_cluster("--nodes", 4, "--capacity", "128MiB", "--device-profile", "nvme")
-    cluster.create_attached_volume("disk", 32 * MIB)
-    cluster.write_export("disk", b"old" * 4096, MIB)
-    for name in list_daemons(cluster, "manager", "node", "gateway"):
-        replace_binary(cluster, name, BINARY)
-        cluster.wait_until_healthy()
-    assert [group["spare"] for group in list_groups(cluster, "disk")] == [None] * 8
-    assert cluster.get_status()["missing_spare_count"] == 0
-
-    cluster.finalize_upgrade()
-    assert_write_is_secured(cluster, "disk")
-    assert cluster.read_export("disk")[MIB:MIB + 3 * 4096] == b"old" * 4096
 
 
 def hash_files(directory):
@@ -212,23 +198,18 @@ def test_old_release_blocks_the_rise_and_is_refused_after_it(start_old_cluster, 
     cluster.write_export("disk", image)
     cluster.run_command("snapshot", "create", "disk@old")
     cluster.run_command("snapshot", "export", "disk@old", tmp_path / "by-new.sdb")
-    assert "upgrade the managers" in cluster.run_command("status").stdout
-    assert_failure(cluster.run_command("upgrade", "finalize", check=False), "upgrade the managers")
     assert_failure(cluster.run_command("snapshot", "create", "--all", "old", check=False),
                    "already exists")
     assert cluster.query_json("snapshot", "create", "--all", "new") == {"created": ["disk@new"]}
 
     for name in ("manager-0", "node-0", "node-1", "node-2", "gateway-0"):
-        assert_failure(cluster.run_command("snapshot", "delete", "disk@old", "--request-id", "a",
-                                           check=False), "needs cluster_version=2")
-        assert_failure(cluster.run_command("tenant", "set", "red", check=False))
         replace_binary(cluster, name, BINARY)
         cluster.wait_until_healthy()
     run_old_command(cluster, "snapshot", "import", tmp_path / "by-new.sdb", "imported")
     run_old_command(cluster, "volume", "attach", "imported", "--gateway", "gateway-1")
     cluster.assert_contents("imported", image, gateway="gateway-1")
     assert get_software(cluster, "gateway-1") == OLD_SOFTWARE
-    assert get_software(cluster, "node-0")["supported_version"] == 2
+    assert get_software(cluster, "node-0")["supported_version"] == 4
     assert_failure(cluster.run_command("upgrade", "finalize", check=False),
                    "gateways run an older release: gateway-1")
     replace_binary(cluster, "gateway-1", BINARY)
@@ -236,7 +217,7 @@ def test_old_release_blocks_the_rise_and_is_refused_after_it(start_old_cluster, 
 
     assert json.loads(run_old_command(cluster, "status", "--json").stdout)["volume_count"] == 2
     assert_failure(run_old_command(cluster, "snapshot", "export", "disk@old", tmp_path / "old.sdb",
-                                   check=False), "release 0.1.0 supports version=1")
+                                   check=False), "release 0.2.1 supports version=2")
 
     def run_old_daemon(name):
         return run_program(OLD_BINARY, name.split("-")[0], "--config",
@@ -248,16 +229,16 @@ def test_old_release_blocks_the_rise_and_is_refused_after_it(start_old_cluster, 
         stop_process(cluster, name)
         data_directory = cluster.directory / name
         hashes = hash_files(data_directory)
-        assert_failure(run_old_daemon(name), "version=2")
+        assert_failure(run_old_daemon(name), "version=4")
         assert hash_files(data_directory) == hashes
         # Without stored state, the manager refuses it.
         data_directory.rename(tmp_path / name)
-        assert_failure(run_old_daemon(name), "cluster_version=2", "install release")
+        assert_failure(run_old_daemon(name), "cluster_version=4", "install release")
         shutil.rmtree(data_directory)
         (tmp_path / name).rename(data_directory)
         cluster.start_process(name)
     stop_process(cluster, "manager-0")
-    assert_failure(run_old_daemon("manager-0"), "format_version=2")
+    assert_failure(run_old_daemon("manager-0"), "format_version=4")
     cluster.start_process("manager-0")
     cluster.wait_until_healthy()
     assert [node["id"] <= 3 for node in cluster.get_status()["nodes"]] == [True] * 3

@@ -1,36 +1,54 @@
-"""Stores of version 3 open whole, and older releases leave them alone."""
+"""Stores of version 3 open whole. Release 0.2.0 exhausted their checkpoint logs with 600 snapshots
+in each of 128 groups, and release 0.2.1 then opened them."""
 
 import tarfile
 from pathlib import Path
 from typing import Callable
 
-from formats.overflow_archive import (
-    DISK_DATA, NODE_NAMES, SNAPSHOT_NAMES, get_store_path, read_superblock_version)
-from support.cluster import OLD_BINARY, RELEASE_0_2_0_BINARY, Cluster, run_program, wait_until
+import pytest
+
+from support.cluster import MIB, OLD_BINARY, Cluster, run_program, wait_until
+
+NODE_NAMES = ("node-0", "node-1", "node-2")
+DISK_DATA = b"".join(str(sector).encode().ljust(512, b".") for sector in range(MIB // 512))
+SNAPSHOT_NAMES = [f"large@snapshot-{index}" for index in range(1200)]
 
 
-def test_overflowed_stores_open_whole(make_cluster: Callable[[str], Cluster],
-                                      tmp_path: Path) -> None:
+def read_superblock_version(cluster: Cluster, node: str) -> int:
+    with (cluster.directory / node / "store.data").open("rb") as file:
+        return int.from_bytes(file.read(12)[8:], "little")
+
+
+@pytest.mark.xdist_group("store-version-3")  # Every copy listens on the same address.
+@pytest.mark.parametrize("cluster_version", [2, 4])
+def test_overflowed_stores_open_whole(make_cluster: Callable[[str], Cluster], tmp_path: Path,
+                                      cluster_version: int) -> None:
     with tarfile.open(Path(__file__).parent / "store-version-3.tar.xz") as archive:
         archive.extractall(tmp_path)
     cluster = make_cluster("cluster")
-    path = get_store_path(cluster, "node-0")
-    contents = path.read_bytes()
-    for binary in (OLD_BINARY, RELEASE_0_2_0_BINARY):
-        result = run_program(binary, "node", "--name", "node-0", "--data-directory", path.parent,
-                             "--config", cluster.config_path, "--listen", "127.0.0.1:0",
-                             check=False)
-        assert result.returncode == 1 and "the store has format_version=3" in result.stderr
-        assert path.read_bytes() == contents
-
+    cluster.resume_cluster()
+    if cluster_version == 4:
+        cluster.finalize_upgrade()
+        wait_until(lambda: all(read_superblock_version(cluster, node) == 4 for node in NODE_NAMES),
+                   "every store has version 4")
+    cluster.kill_processes(*cluster.get_pids())
     cluster.resume_cluster()
     cluster.assert_contents("disk", DISK_DATA)
+    cluster.run_command("volume", "salvage", "disk", "--output", tmp_path / "salvaged.raw",
+                        "--allow-inexact")
+    assert (tmp_path / "salvaged.raw").read_bytes() == DISK_DATA
     assert len(cluster.query_json("snapshot", "list")) == len(SNAPSHOT_NAMES) // 2
     cluster.run_command("snapshot", "delete", *SNAPSHOT_NAMES[1::2])
-    wait_until(lambda: all(read_superblock_version(cluster, node) == 2 for node in NODE_NAMES),
-               "no checkpoint log overflows")
+    log_directory = cluster.directory / "logs"
+    wait_until(lambda: all("fits its ring again" in (log_directory / f"{node}.log").read_text()
+                           and read_superblock_version(cluster, node) == cluster_version
+                           for node in NODE_NAMES), "no checkpoint log overflows")
     cluster.wait_until_healthy()
     cluster.assert_contents("disk", DISK_DATA)
     for node in cluster.query_json("node", "list"):
         assert node["statistics"]["rebuild_received_bytes"] == 0
         assert node["statistics"]["corrupt_block_count"] == 0
+    if cluster_version == 2:
+        cluster.stop_cluster()
+        run_program(OLD_BINARY, "cluster", "up", cluster.directory)
+        cluster.assert_contents("disk", DISK_DATA)

@@ -11,7 +11,7 @@ from formats.archive import RECORDED_COMMAND, describe_catalog
 from support.cluster import MIB, assert_failure, run_steadydisk
 
 NODE_NAMES = ("node-0", "node-1", "node-2")
-EXPORT_COUNTS = {"version-1.tar.xz": 8, "version-2.tar.xz": 9}
+EXPORT_COUNTS = {"version-1.tar.xz": 8, "version-2.tar.xz": 9, "version-2.1.tar.xz": 9}
 
 pytestmark = pytest.mark.parametrize("archive_name", EXPORT_COUNTS)
 
@@ -49,15 +49,13 @@ def test_stored_cluster_opens_whole(archive_name, stored_cluster, tmp_path):
     assert describe_catalog(cluster) == json.loads((tmp_path / "catalog.json").read_text())
     cluster.run_command("volume", "attach", "clone", "--gateway", "gateway-0")
     verify_copies(cluster, images)
-    upgrade = cluster.get_status()["upgrade"]
-    assert archive_name == f"version-{upgrade['cluster_version']}.tar.xz"
-    if upgrade["cluster_version"] < upgrade["target_version"]:
-        cluster.finalize_upgrade()
-        cluster.kill_processes(*cluster.get_pids())
-        cluster.resume_cluster()
-        cluster.wait_until_healthy()
-        verify_copies(cluster, images)
-    if upgrade["cluster_version"] >= 2:
+    assert cluster.get_status()["upgrade"]["cluster_version"] == 2
+    cluster.finalize_upgrade()
+    cluster.kill_processes(*cluster.get_pids())
+    cluster.resume_cluster()
+    cluster.wait_until_healthy()
+    verify_copies(cluster, images)
+    if archive_name != "version-1.tar.xz":
         cluster.run_command(*RECORDED_COMMAND)
         assert_failure(cluster.run_command(
             "volume", "create", "tenant/second", "--size", "1M", check=False), "quota")

@@ -16,8 +16,6 @@ BINARY = os.path.abspath(
     os.environ.get("STEADYDISK_BINARY", REPOSITORY / "build/release/steadydisk"))
 OLD_BINARY = os.path.abspath(os.environ.get(
     "STEADYDISK_PREVIOUS_BINARY", REPOSITORY / "build/previous-release/steadydisk"))
-RELEASE_0_2_0_BINARY = os.path.abspath(os.environ.get(
-    "STEADYDISK_0_2_0_BINARY", REPOSITORY / "build/previous-release/steadydisk-0.2.0"))
 MIB = 1 << 20
 # Only ends a test that hangs. It is far above any expected duration.
 TIMEOUT_SECONDS = 180
