@@ -62,7 +62,8 @@ class ControlPlaneRun : private LoadRun {
         LocalCluster::start_cluster(directory_, {.manager_count = kManagerCount,
                                                  .capacity_bytes = 0,
                                                  .manager_settings = options_.manager_settings,
-                                                 .is_control_plane_only = true})
+                                                 .is_control_plane_only = true,
+                                                 .program_path = options_.program_path})
             .and_then([&](LocalCluster cluster) {
               cluster_ = std::move(cluster);
               return EmulatedFleet::create_fleet(cluster_->get_client_config().manager_addresses,
@@ -167,7 +168,8 @@ class ControlPlaneRun : private LoadRun {
       fleet_->kill_host(index);
     }
     const Instant start_time = get_time();
-    check_result(LocalCluster::start_cluster(directory_, {.is_control_plane_only = true}));
+    check_result(LocalCluster::start_cluster(
+        directory_, {.is_control_plane_only = true, .program_path = options_.program_path}));
     const Duration boot_spread = scale_duration(kBootSpread, options_);
     start_hosts(boot_spread);
     report_.setup["boot_spread_seconds"] = to_seconds(boot_spread);

@@ -57,21 +57,19 @@ void report_control_plane(Report& report, const StatusHistory& history, Instant 
 }  // namespace
 
 void run_fleet(Report& report, const BenchOptions& options) {
-  ClusterShape shape = scale_shape({.capacity_bytes = 192 * kMiB,
+  ClusterShape shape = scale_shape({.capacity_bytes = 128 * kMiB,
                                     .device_profile = "none",
                                     .gateway_count = 8,
                                     .disk_count = 12'000,
-                                    .disk_bytes = kMiB / 2,
+                                    .disk_bytes = kMiB / 4,
                                     .sparse_extent_count = 8,
                                     .iops = 20'000},
                                    options);
   shape.node_count = std::max(6U, scale_count(400, options));
   ClusterRun run(report, options, shape);
   const double idle_node_mebibytes = measure_memory_mebibytes(run, "node");
-  // Load on every disk would keep all processes waking up, and raise the idle latency.
-  const DiskRange active_disks{0, std::max(1U, shape.disk_count / 100)};
   run.snapshot_all_volumes("older");
-  run.start_traffic(shape.get_default_traffic(), active_disks);
+  run.start_traffic(shape.get_default_traffic(), run.get_disks());
   run.warm_up(scale_duration(kWarmUpDuration, options));
   run.measure_phase("idle", scale_duration(kPhaseDuration, options), run.get_disks());
   const Instant snapshot_start_time = run.mark_event("snapshots begin");
@@ -93,11 +91,13 @@ void run_fleet(Report& report, const BenchOptions& options) {
   }
   report.add_measurement("rebuild_target_percent",
                          compute_rebuild_target_percent(idle_status, run.get_latest_status()));
-  run.finish_run();
+  run.finish_run([&] {
+    report.add_target("cold_start_seconds", run.measure_cold_start(), Bound::kAtMost, 60);
+  });
   report_storm(report, run, events);
 
   report.add_target("snapshot_all_seconds", std::fmax(snapshot_seconds, events.snapshot_seconds),
-                    Bound::kAtMost, 600);
+                    Bound::kAtMost, 120);
   add_write_p99_target(report, "snapshot", "idle", 3);
   add_write_p99_target(report, "storm_snapshot", "idle", 3);
   add_write_p99_target(report, "storm", "idle", 1.25);

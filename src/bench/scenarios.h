@@ -18,9 +18,13 @@ void run_aged(Report& report, const BenchOptions& options);
 void run_commit(Report& report, const BenchOptions& options);
 void run_database(Report& report, const BenchOptions& options);
 void run_neighbor(Report& report, const BenchOptions& options);
+void run_rack(Report& report, const BenchOptions& options);
+void run_burst(Report& report, const BenchOptions& options);
+void run_hot(Report& report, const BenchOptions& options);
+void run_overload(Report& report, const BenchOptions& options);
 void run_gray(Report& report, const BenchOptions& options);
 void run_large(Report& report, const BenchOptions& options);
-void run_backup(Report& report, const BenchOptions& options);
+void run_export(Report& report, const BenchOptions& options);
 void run_restart(Report& report, const BenchOptions& options);
 void run_pacing(Report& report, const BenchOptions& options);
 void run_rebuild(Report& report, const BenchOptions& options);
@@ -35,7 +39,7 @@ struct Scenario {
   bool has_storm_fault;  // Whether is_victim_slow and pauses_second_node apply.
 };
 
-inline constexpr std::array<Scenario, 17> kScenarios = {{
+inline constexpr std::array<Scenario, 21> kScenarios = {{
     {"storm", "Lose a node, snapshot every disk and delete the older snapshots", run_storm, true},
     {"storm-disk", "The storm on the real disk, with 6 nodes", run_storm_disk, true},
     {"failover", "The longest write when a node dies, pauses or hangs", run_failover, false},
@@ -45,9 +49,14 @@ inline constexpr std::array<Scenario, 17> kScenarios = {{
     {"database", "The storm with log writes of any size, checkpoints and scans", run_database,
      true},
     {"neighbor", "Latency beside two disks that write or read at full speed", run_neighbor, false},
+    {"rack", "The storm when a host of two nodes stops, and two racks in turn", run_rack, false},
+    {"burst", "Latency while the disks of one gateway burst together", run_burst, false},
+    {"hot", "Latency of one disk at 100,000 IOPS, and of the others", run_hot, false},
+    {"overload", "Goodput, and the latency of quiet disks, far above the peak", run_overload,
+     false},
     {"gray", "Latency while one node has a bad link or little CPU time", run_gray, false},
     {"large", "The rebuild of groups of 1.5 GiB, beside two 64 TiB volumes", run_large, false},
-    {"backup", "Latency while four exports run at full speed", run_backup, false},
+    {"export", "Latency while four exports run at full speed", run_export, false},
     {"restart", "Latency while the nodes restart one after another", run_restart, false},
     {"pacing", "The rebuild rate while the load changes in steps", run_pacing, false},
     {"rebuild", "What pacing trades: rebuild time against latency", run_rebuild, false},

@@ -7,9 +7,9 @@ namespace {
 
 // The fiora profile slows node-1.
 constexpr const char* kSlowNode = "node-1";
-constexpr const char* kHealthyVictim = "node-2";
 constexpr const char* kSecondVictim = "node-3";
 constexpr Duration kSecondPauseDuration = 2s;
+constexpr Duration kSecondFailureDelay = 2s;
 
 void pause_second_node(ClusterRun& run) {
   run.signal_node(kSecondVictim, SIGSTOP);
@@ -70,6 +70,13 @@ StormEvents run_storm_phase(ClusterRun& run, const BenchOptions& options,
     events.fault_time = start_time;
     run.signal_node(victim, *fault_signal);
   }
+  if (options.has_second_failure) {
+    run.schedule_action(start_time + kSecondFailureDelay, [&run] {
+      run.signal_node(kSecondVictim, SIGSTOP);
+      run.mark_event(fmt::format("{} stopped", kSecondVictim));
+    });
+  }
+  const uint64_t down_node_count = (fault_signal ? 1 : 0) + (options.has_second_failure ? 1 : 0);
   const auto deletion = run.begin_deleting_snapshots("older");
   events.snapshot_seconds = run.snapshot_all_volumes("newer");
   run.mark_event("snapshots acknowledged");
@@ -79,12 +86,12 @@ StormEvents run_storm_phase(ClusterRun& run, const BenchOptions& options,
       pause_second_node(run);
     }
     on_rebuild();
-    run.wait_for_redundancy(1);
+    run.wait_for_redundancy(down_node_count);
     run.add_phase("rebuild", {start_time, run.mark_event("redundancy restored")}, run.get_disks());
   }
   events.deletion_seconds = run.await_request(deletion);
   run.sleep_until(start_time + duration);
-  run.wait_for_redundancy(fault_signal ? 1 : 0);
+  run.wait_for_redundancy(down_node_count);
   return events;
 }
 

@@ -11,6 +11,7 @@ namespace steadydisk::bench {
 
 inline constexpr Duration kWarmUpDuration = 10s;
 inline constexpr Duration kPhaseDuration = 30s;
+inline constexpr const char* kHealthyVictim = "node-2";
 
 // Both are unscaled.
 ClusterShape make_storm_shape();

@@ -53,32 +53,14 @@ std::pair<DiskRange, uint64_t> add_filler_volumes(ClusterRun& run, const BenchOp
   return {{0, shape.disk_count + filler_count}, loaded_bytes + filler_count * filler_bytes};
 }
 
-// The late writes that waited for a new primary, by the causes of docs/latency.md.
-uint64_t count_takeover_writes(const PhaseSummary& phase) {
-  uint64_t total_count = 0;
-  for (const auto& [cause, count] : phase.late_write_counts) {
-    if (cause == "election" || cause == "silent_primary" || cause == "lost_connection") {
-      total_count += count;
-    }
-  }
-  // The gateways' counters are polled, so they can include a write of an adjacent phase.
-  return std::min(total_count, phase.late_write_count);
-}
-
 void add_tail_targets(Report& report) {
   const PhaseSummary idle = report.get_phase("idle");
   const PhaseSummary storm = report.get_phase("storm");
-  double takeover_write_count = 0;
   for (const PhaseSummary& phase : {idle, storm}) {
-    const uint64_t count = count_takeover_writes(phase);
-    takeover_write_count += count;
-    report.add_target(phase.name + "_late_writes_per_million",
-                      1e6 * (phase.late_write_count - count) / phase.writes.count, Bound::kAtMost,
-                      1);
+    report.add_target(phase.name + "_late_writes_per_million", phase.late_writes_per_million,
+                      Bound::kAtMost, 1);
   }
-  report.add_target("takeover_late_write_count", takeover_write_count, Bound::kAtMost, 2);
-  report.add_target("storm_write_p999_to_idle_p99_ratio", storm.writes.p999 / idle.writes.p99,
-                    Bound::kAtMost, 2.5);
+  report.add_target("storm_write_p9999_ms", storm.writes.p9999, Bound::kAtMost, 5);
   report.add_target("worst_second_to_idle_write_p99_ratio",
                     storm.worst_second_write_p99 / idle.writes.p99, Bound::kAtMost, 2.5);
 }
@@ -110,8 +92,8 @@ void run_storm(Report& report, const BenchOptions& options) {
   quiet_shape.disk_bytes /= 4;
   measure_baseline(report, options, quiet_shape, "quiet");
 
-  const bool has_standard_load = options.load_factor == 1;
-  if (options.has_tls && has_standard_load) {
+  const bool is_standard_storm = options.load_factor == 1 && !options.has_second_failure;
+  if (options.has_tls && is_standard_storm) {
     BenchOptions plaintext_options = options;
     plaintext_options.has_tls = false;
     measure_baseline(report, plaintext_options, shape, "no_tls");
@@ -122,8 +104,13 @@ void run_storm(Report& report, const BenchOptions& options) {
   run.start_traffic(run.get_shape().get_default_traffic(), run.get_disks());
   const RebuildSummary rebuild = measure_storm(report, options, run, SIGSTOP).second;
 
-  if (has_standard_load) {
+  if (is_standard_storm) {
     add_storm_targets(report, options, rebuild);
+  } else if (options.has_second_failure) {
+    report.add_target("longest_write_ms",
+                      std::fmax(report.get_phase("storm").writes.maximum,
+                                report.get_phase("rebuild").writes.maximum),
+                      Bound::kAtMost, 20);
   } else {
     add_write_p99_target(report, "storm", "idle", 1.5);
   }
@@ -171,8 +158,11 @@ void run_aged(Report& report, const BenchOptions& options) {
   OpenLoopTraffic traffic = run.get_shape().get_default_traffic();
   traffic.max_offset_count =
       std::max<uint64_t>(1, run.get_shape().disk_bytes / traffic.request_bytes / 128);
-  run.schedule_traffic(get_time() + scale_duration(kSnapshotAge, options), traffic,
-                       run.get_disks());
+  run.schedule_action(get_time() + scale_duration(kSnapshotAge, options), [&] {
+    run.mark_event("the load changes");
+    run.stop_traffic();
+    run.start_traffic(traffic, run.get_disks());
+  });
   const StormEvents events = run_storm_phase(run, options, SIGSTOP);
   run.finish_run();
   report_storm(report, run, events);

@@ -115,6 +115,14 @@ void add_scenario_command(CLI::App& parent, CommandContext& context,
   command.add_option("--seed", options.seed, "Seed of arrivals and offsets")->capture_default_str();
   command.add_option("--threads", options.thread_count, "Threads of the load generator")
       ->check(CLI::Range(1, 256));
+  command
+      .add_option_function<std::string>(
+          "--program",
+          [&options](const std::string& path) {
+            options.program_path = std::filesystem::absolute(path);
+          },
+          "Run the daemons of this steadydisk binary")
+      ->check(CLI::ExistingFile);
   add_plot_option(command, *arguments);
   if (scenario.has_storm_fault) {
     command
@@ -135,6 +143,16 @@ void add_scenario_command(CLI::App& parent, CommandContext& context,
   if (scenario.run == bench::run_storm) {
     command.add_option("--load", options.load_factor, "Multiply the request rate")
         ->check(make_range_validator(1, 4));
+    command
+        .add_flag("--second-failure", options.has_second_failure,
+                  "Stop another node for good 2 s after the first")
+        ->excludes("--pause-second-node");
+  }
+  if (scenario.run == bench::run_overload) {
+    command
+        .add_option("--peak-iops", options.reference_peak_iops,
+                    "Compare the goodput with this peak, if the measured one is lower")
+        ->check(make_range_validator(0, 1e9));
   }
   if (scenario.run == bench::run_storm || scenario.run == bench::run_aged) {
     command.add_flag_callback(

@@ -96,6 +96,10 @@ void add_cluster_commands(CLI::App& app, CommandContext& context) {
   start.add_option("NAME", arguments->process_name, "Such as node-0")->required();
   ClusterOptions& options = arguments->options;
   up.add_option("--nodes", options.node_count, "Default: 6");
+  up.add_option("--nodes-per-host", options.nodes_per_host,
+                "Consecutive nodes that share a host label. Default: 1");
+  up.add_option("--racks", options.rack_count,
+                "Rack labels, which the hosts get in turn. Default: none");
   up.add_option("--gateways", options.gateway_count, "Default: 1");
   up.add_option("--managers", options.manager_count, "Default: 1");
   add_size_option(up, "--capacity", options.capacity_bytes, "Of each node. Default: 2GiB");

@@ -8,6 +8,7 @@
 #include <random>
 
 #include "base/random.h"
+#include "cluster/program_paths.h"
 #include "cluster/socket_probe.h"
 #include "io/profiled_device.h"
 #include "posix/files.h"
@@ -15,8 +16,9 @@
 namespace steadydisk {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterManifest, version, host, first_port, node_count,
-                                   gateway_count, manager_count, capacity_bytes, device_profile,
-                                   has_tls, node_settings, gateway_settings, manager_settings)
+                                   nodes_per_host, rack_count, gateway_count, manager_count,
+                                   capacity_bytes, device_profile, has_tls, node_settings,
+                                   gateway_settings, manager_settings)
 
 namespace {
 
@@ -32,6 +34,8 @@ constexpr int kMaxAddressAttemptCount = 50;
 template <typename Visitor>
 void visit_shape(const ClusterOptions& options, ClusterManifest& manifest, Visitor visit) {
   visit("--nodes", options.node_count, manifest.node_count);
+  visit("--nodes-per-host", options.nodes_per_host, manifest.nodes_per_host);
+  visit("--racks", options.rack_count, manifest.rack_count);
   visit("--gateways", options.gateway_count, manifest.gateway_count);
   visit("--managers", options.manager_count, manifest.manager_count);
   visit("--capacity", options.capacity_bytes, manifest.capacity_bytes);
@@ -57,8 +61,22 @@ Result<> check_count(std::string_view flag, uint32_t count, uint32_t minimum) {
   return {};
 }
 
+Result<> check_host_count(const ClusterManifest& manifest) {
+  const uint32_t host_count = (manifest.node_count - 1) / manifest.nodes_per_host + 1;
+  if (const uint32_t minimum = std::max(kMinNodeCount, manifest.rack_count); host_count < minimum) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--nodes {} with --nodes-per-host {} gives {} hosts, but {} are needed for "
+                      "three copies and --racks {}",
+                      manifest.node_count, manifest.nodes_per_host, host_count, minimum,
+                      manifest.rack_count);
+  }
+  return {};
+}
+
 Result<> check_manifest(const ClusterManifest& manifest) {
   return check_count("--nodes", manifest.node_count, kMinNodeCount)
+      .and_then([&] { return check_count("--nodes-per-host", manifest.nodes_per_host, 1); })
+      .and_then([&] { return check_host_count(manifest); })
       .and_then([&] { return check_count("--gateways", manifest.gateway_count, 1); })
       .and_then([&] { return check_count("--managers", manifest.manager_count, 1); })
       .and_then([&] { return parse_device_profile(manifest.device_profile).map([](auto) {}); });
@@ -78,6 +96,7 @@ Result<ClusterLayout> ClusterLayout::create_layout(const std::filesystem::path& 
               [](const char*, const auto& option, auto& field) { field = option.value_or(field); });
   merge_settings(options, manifest);
   ClusterLayout layout(directory, manifest);
+  layout.program_path_ = options.program_path.value_or(get_main_program_path());
   return check_manifest(manifest).and_then([&] { return layout.choose_addresses(); }).map([&] {
     return layout;
   });
@@ -86,6 +105,7 @@ Result<ClusterLayout> ClusterLayout::create_layout(const std::filesystem::path& 
 Result<ClusterLayout> ClusterLayout::load_layout(const std::filesystem::path& directory,
                                                  const ClusterOptions& options) {
   ClusterLayout layout(directory, {});
+  layout.program_path_ = options.program_path.value_or(get_main_program_path());
   const std::filesystem::path path = layout.get_manifest_path();
   const Result<std::string> contents = read_file(path);
   if (!contents) {
@@ -93,11 +113,14 @@ Result<ClusterLayout> ClusterLayout::load_layout(const std::filesystem::path& di
                       contents.error().message);
   }
   try {
-    const nlohmann::json json = nlohmann::json::parse(*contents);
+    nlohmann::json json = nlohmann::json::parse(*contents);
     if (json.at("version") != layout.manifest_.version) {
       return make_error(ErrorCode::kUnsupportedVersion, "{} has version {}, expected {}",
                         path.string(), json.at("version").dump(), layout.manifest_.version);
     }
+    // The manifests of earlier releases lack these keys.
+    json.emplace("nodes_per_host", layout.manifest_.nodes_per_host);
+    json.emplace("rack_count", layout.manifest_.rack_count);
     json.get_to(layout.manifest_);
   } catch (const nlohmann::json::exception& error) {
     return make_error(ErrorCode::kCorruption, "cannot parse {}: {}", path.string(), error.what());

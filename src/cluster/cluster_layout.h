@@ -30,6 +30,8 @@ struct ClusterManifest {
   std::string host;
   uint16_t first_port = 0;
   uint32_t node_count = 6;
+  uint32_t nodes_per_host = 1;
+  uint32_t rack_count = 0;
   uint32_t gateway_count = 1;
   uint32_t manager_count = 1;
   uint64_t capacity_bytes = uint64_t{2} << 30;
@@ -51,6 +53,7 @@ class ClusterLayout {
                                            const ClusterOptions& options = {});
   Result<> save_manifest() const;
 
+  const std::string& get_program_path() const { return program_path_; }
   const ClusterManifest& get_manifest() const { return manifest_; }
   std::vector<ProcessId> list_process_ids() const;
   Result<ProcessId> find_process(const std::string& name) const;
@@ -82,6 +85,7 @@ class ClusterLayout {
 
   std::filesystem::path directory_;
   ClusterManifest manifest_;
+  std::string program_path_;
 };
 
 }  // namespace steadydisk

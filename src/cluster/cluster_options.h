@@ -15,6 +15,8 @@ using SettingOverrides = std::map<std::string, std::string>;
 // different value is an error.
 struct ClusterOptions {
   std::optional<uint32_t> node_count;         // Default 6.
+  std::optional<uint32_t> nodes_per_host;     // Default 1.
+  std::optional<uint32_t> rack_count;         // Default 0, for no rack labels.
   std::optional<uint32_t> gateway_count;      // Default 1.
   std::optional<uint32_t> manager_count;      // Default 1.
   std::optional<uint64_t> capacity_bytes;     // Of each node. Default 2 GiB.
@@ -25,6 +27,8 @@ struct ClusterOptions {
   SettingOverrides manager_settings;
   // Starts only etcd and the managers, for a caller that brings its own nodes. It is not saved.
   bool is_control_plane_only = false;
+  // The binary of the daemons, by default this program's. It is not saved.
+  std::optional<std::string> program_path;
 };
 
 }  // namespace steadydisk

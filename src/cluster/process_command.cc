@@ -3,7 +3,6 @@
 #include <fmt/ostream.h>
 #include <toml++/toml.h>
 
-#include "cluster/program_paths.h"
 #include "config/setting_table.h"
 #include "posix/files.h"
 #include "tls/credential_files.h"
@@ -47,7 +46,11 @@ toml::table make_daemon_config(const ClusterLayout& layout, ProcessId id) {
     return table;
   }
   table.insert("listen", layout.get_address(id));
-  table.insert("host", fmt::format("host-{}", id.index));
+  const uint32_t host_index = id.index / manifest.nodes_per_host;
+  table.insert("host", fmt::format("host-{}", host_index));
+  if (manifest.rack_count > 0) {
+    table.insert("rack", fmt::format("rack-{}", host_index % manifest.rack_count));
+  }
   table.insert("capacity", static_cast<int64_t>(manifest.capacity_bytes));
   table.insert("device_profile", manifest.device_profile);
   table.insert("slow_device",
@@ -101,7 +104,7 @@ Result<std::vector<std::string>> prepare_command(const ClusterLayout& layout, Pr
     return make_etcd_command(layout, id);
   }
   const std::filesystem::path config_path = layout.get_config_path(id);
-  std::vector<std::string> command = {get_main_program_path(), id.get_role_name(), "--config",
+  std::vector<std::string> command = {layout.get_program_path(), id.get_role_name(), "--config",
                                       config_path};
   for (const auto& [key, value] : get_overrides(layout.get_manifest(), id.role)) {
     command.push_back(fmt::format("{}={}", get_flag_name(key), value));

@@ -12,8 +12,8 @@ from xml.etree import ElementTree
 
 import pytest
 
-BINARY = os.environ.get(
-    "STEADYDISK_BINARY", str(Path(__file__).parents[2] / "build/release/steadydisk"))
+from support.cluster import BINARY, OLD_BINARY, Cluster
+
 MERGE_TOOL = Path(__file__).parents[2] / "tools/merge_load_reports.py"
 IMAGE_BYTES = 8 << 20
 TIMEOUT_SECONDS = 600
@@ -69,7 +69,12 @@ def assert_cluster_removed(directory):
     (["neighbor"], "with_neighbors", True),
     (["gray", "--condition", "packet_loss"], "packet_loss", True),
     (["large"], "rtt2ms_rebuild", True),
-    (["backup"], "with_exports", True),
+    (["storm", "--second-failure", "--no-baselines"], "rebuild", True),
+    (["rack"], "second_rack", True),
+    (["burst"], "with_bursts", True),
+    (["hot"], "with_hot_disk", True),
+    (["overload"], "node_dead", False),
+    (["export"], "with_exports", True),
     (["restart"], "restarts", True),
     (["pacing"], "load_200", False),
     (["speed"], "one_disk", False),
@@ -96,6 +101,19 @@ def test_storm_options_select_load_transport_and_baselines(directory):
     assert list(report["phases"]) == ["idle", "storm", "rebuild"]
     assert report["phases"]["idle"]["tcp_segments_per_request"] >= 2
     assert report["targets"]["storm_to_idle_write_p99_ratio"]["limit"] == 1.5
+
+
+def test_burst_has_its_rate_against_the_previous_release(directory: Path) -> None:
+    with start_bench("burst", "--program", OLD_BINARY, "--scale", "0.02",
+                     "--directory", directory) as bench:
+        wait_for_step(bench, "idle")
+        cluster_directory, = directory.iterdir()
+        node_pid = Cluster(cluster_directory).get_pids()["node-0"]
+        assert os.path.samefile(f"/proc/{node_pid}/exe", OLD_BINARY)
+        phases = read_report(bench, expected_status=0)["phases"]
+    # Open-loop requests count at their intended time, however slow the machine is.
+    assert phases["idle"]["iops"] == pytest.approx(400, rel=0.15)
+    assert 2 * 400 < phases["bursts"]["iops"] < 1.2 * 1600
 
 
 def test_control_plane_scenario_completes_every_step(directory):

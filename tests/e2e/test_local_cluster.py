@@ -172,3 +172,13 @@ def test_node_started_with_flags_joins_under_the_hostname(cluster):
             daemon.kill()
     hosts = {node["name"]: node["host"] for node in cluster.get_status()["nodes"]}
     assert hosts["extra"] == os.uname().nodename
+
+
+def test_nodes_get_host_and_rack_labels(make_cluster):
+    cluster = make_cluster()
+    command = ["cluster", "up", cluster.directory, "--capacity", "32MiB", "--nodes-per-host", 2]
+    assert_failure(run_steadydisk(*command, "--nodes", 4, check=False), "gives 2 hosts")
+    run_steadydisk(*command, "--nodes", 7, "--racks", 3)
+    nodes = sorted(cluster.query_json("node", "list"), key=lambda node: node["name"])
+    assert [(node["host"], node["rack"]) for node in nodes] == [
+        (f"host-{index}", f"rack-{index % 3}") for index in (0, 0, 1, 1, 2, 2, 3)]

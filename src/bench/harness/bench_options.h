@@ -29,6 +29,9 @@ struct BenchOptions {
   std::vector<std::string> gray_conditions;  // By name. Empty selects all.
   bool is_victim_slow = false;
   bool pauses_second_node = false;
+  bool has_second_failure = false;
+  double reference_peak_iops = 0;           // Of another build, in the overload scenario.
+  std::optional<std::string> program_path;  // See ClusterOptions.
   SettingOverrides node_settings;
   SettingOverrides gateway_settings;
   SettingOverrides manager_settings;

@@ -103,6 +103,9 @@ void ClusterRun::start_cluster() {
       report_.setup[name] = settings;
     }
   }
+  if (options_.program_path) {
+    report_.setup["program"] = *options_.program_path;
+  }
   const uint64_t memory_bytes = (shape_.node_count + shape_.gateway_count) * kProcessMemoryBytes +
                                 static_cast<uint64_t>(options_.scale * kGiB);
   const auto directory =
@@ -116,13 +119,16 @@ void ClusterRun::start_cluster() {
                          shape_.device_profile, directory_.string()));
   auto cluster =
       LocalCluster::start_cluster(directory_, {.node_count = shape_.node_count,
+                                               .nodes_per_host = shape_.nodes_per_host,
+                                               .rack_count = shape_.rack_count,
                                                .gateway_count = shape_.gateway_count,
                                                .capacity_bytes = shape_.capacity_bytes,
                                                .device_profile = shape_.device_profile,
                                                .has_tls = options_.has_tls,
                                                .node_settings = shape_.node_settings,
                                                .gateway_settings = options_.gateway_settings,
-                                               .manager_settings = options_.manager_settings});
+                                               .manager_settings = options_.manager_settings,
+                                               .program_path = options_.program_path});
   if (!check_result(cluster)) {
     return;
   }
@@ -342,7 +348,20 @@ void ClusterRun::check_processes() {
   }
 }
 
-void ClusterRun::finish_run() {
+double ClusterRun::measure_cold_start() {
+  monitor_.reset();
+  if (is_aborted() || !check_result(cluster_->stop_cluster())) {
+    return kNotMeasured;
+  }
+  begin_step("cold start");
+  const Instant start_time = get_time();
+  return check_result(
+             LocalCluster::start_cluster(directory_, {.program_path = options_.program_path}))
+             ? to_seconds(get_time() - start_time)
+             : kNotMeasured;
+}
+
+void ClusterRun::finish_run(const std::function<void()>& on_disconnected) {
   stop_traffic();
   drain_traffic();
   verify_disks({0, volume_count_}, "verifying volumes");
@@ -358,6 +377,7 @@ void ClusterRun::finish_run() {
   }
   const size_t first_phase_index = report_.phases.size();
   LoadRun::finish_run(get_disks());
+  on_disconnected();
   destroy_cluster();
   report_history(first_phase_index);
 }

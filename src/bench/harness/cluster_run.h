@@ -64,7 +64,11 @@ class ClusterRun : public LoadRun {
   void wait_for_redundancy(uint64_t down_node_count, Duration hold_time = {});
 
   // Stops the traffic, verifies volumes and snapshots, ends the cluster and summarizes the phases.
-  void finish_run();
+  // `on_disconnected` runs once the load generator has closed its connections.
+  void finish_run(const std::function<void()>& on_disconnected = [] {});
+  // Only in `on_disconnected`. Stops all processes, and returns the seconds from their start until
+  // every volume is exported and available.
+  double measure_cold_start();
   // Valid after finish_run().
   const StatusHistory& get_history() const { return history_; }
 

@@ -13,6 +13,8 @@ inline constexpr uint64_t kGiB = uint64_t{1} << 30;
 
 struct ClusterShape {
   uint32_t node_count = 0;
+  uint32_t nodes_per_host = 1;
+  uint32_t rack_count = 0;
   uint64_t capacity_bytes = 0;  // Of each node.
   std::string device_profile;
   uint32_t gateway_count = 4;

@@ -73,9 +73,15 @@ void LoadRun::start_traffic(const TrafficPattern& pattern, DiskRange disks) {
 }
 
 void LoadRun::stop_traffic() {
-  scheduled_traffic_.time = Instant::max();
+  scheduled_time_ = Instant::max();
   for (const auto& state : traffic_) {
     state->is_stopped = true;
+  }
+}
+
+void LoadRun::stop_latest_traffic() {
+  if (!is_aborted_) {
+    traffic_.back()->is_stopped = true;
   }
 }
 
@@ -109,10 +115,9 @@ bool LoadRun::wait_until(const std::function<bool()>& condition, Instant deadlin
       return !is_aborted_;
     }
     const Instant now = get_time();
-    if (now >= scheduled_traffic_.time) {
-      mark_event("the load changes");
-      stop_traffic();
-      start_traffic(scheduled_traffic_.pattern, scheduled_traffic_.disks);
+    if (now >= scheduled_time_) {
+      scheduled_time_ = Instant::max();
+      scheduled_action_();
     }
     if (now >= deadline) {
       return false;

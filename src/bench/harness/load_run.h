@@ -46,10 +46,11 @@ class LoadRun {
   void start_traffic(const TrafficPattern& pattern, DiskRange disks);
   // Ends the arrivals of all traffic, without waiting for pending requests.
   void stop_traffic();
-  // A wait that reaches `time` replaces all traffic by this, unless stop_traffic() is called
-  // before.
-  void schedule_traffic(Instant time, const TrafficPattern& pattern, DiskRange disks) {
-    scheduled_traffic_ = {time, pattern, disks};
+  void stop_latest_traffic();
+  // A wait that reaches `time` runs `action`, unless this or stop_traffic() is called before.
+  void schedule_action(Instant time, std::function<void()> action) {
+    scheduled_time_ = time;
+    scheduled_action_ = std::move(action);
   }
   // Waits until all traffic has ended and its requests have completed.
   void drain_traffic();
@@ -94,12 +95,8 @@ class LoadRun {
   std::vector<Event> events_;
   std::vector<Sample> samples_;
   uint32_t scan_request_bytes_ = 128 << 10;
-  struct ScheduledTraffic {
-    Instant time = Instant::max();
-    TrafficPattern pattern;
-    DiskRange disks;
-  };
-  ScheduledTraffic scheduled_traffic_;
+  Instant scheduled_time_ = Instant::max();
+  std::function<void()> scheduled_action_;
   Instant last_poll_time_ = get_time();
   bool is_aborted_;
 };

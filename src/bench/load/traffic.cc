@@ -21,18 +21,20 @@ Operation draw_operation(Random& random, double write_fraction) {
 class PoissonSource : public TrafficSource {
  public:
   PoissonSource(std::vector<Disk*> disks, DiskRange range, double arrivals_per_second,
-                uint64_t seed)
+                uint64_t seed, uint32_t disk_stride = 1)
       : disks_(std::move(disks)), random_(seed) {
     const std::vector<double> all_shares = compute_disk_shares(range.count);
     std::vector<double> shares;
     shares.reserve(disks_.size());
     for (const Disk* disk : disks_) {
-      shares.push_back(all_shares[disk->get_index() - range.first_index]);
+      const uint32_t position = disk->get_index() - range.first_index;
+      shares.push_back(position % disk_stride == 0 ? all_shares[position] : 0);
     }
-    disk_distribution_ = {shares.begin(), shares.end()};
-    gap_distribution_ = std::exponential_distribution(arrivals_per_second *
-                                                      std::reduce(shares.begin(), shares.end()));
-    next_time_ = get_time() + draw_gap();
+    if (const double total_share = std::reduce(shares.begin(), shares.end()); total_share > 0) {
+      disk_distribution_ = {shares.begin(), shares.end()};
+      gap_distribution_ = std::exponential_distribution(arrivals_per_second * total_share);
+      next_time_ = get_time() + draw_gap();
+    }
   }
 
   Instant submit_due_requests(Instant now) override {
@@ -55,7 +57,7 @@ class PoissonSource : public TrafficSource {
 
   std::discrete_distribution<uint32_t> disk_distribution_;
   std::exponential_distribution<double> gap_distribution_;
-  Instant next_time_;
+  Instant next_time_ = Instant::max();
 };
 
 class OpenLoopSource : public PoissonSource {
@@ -63,7 +65,8 @@ class OpenLoopSource : public PoissonSource {
   OpenLoopSource(const OpenLoopTraffic& traffic, std::vector<Disk*> disks, DiskRange range,
                  uint64_t seed)
       : PoissonSource(std::move(disks), range,
-                      traffic.requests_per_second / traffic.burst_request_count, seed),
+                      traffic.requests_per_second / traffic.burst_request_count, seed,
+                      traffic.disk_stride),
         traffic_(traffic) {
     for (const Disk* disk : disks_) {
       const uint64_t block_count = disk->get_size_bytes() / traffic_.request_bytes;

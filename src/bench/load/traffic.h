@@ -27,6 +27,8 @@ struct OpenLoopTraffic {
   uint32_t burst_request_count = 1;  // How many requests each arrival sends to its disk.
   // Requests go only to this many offsets at the start of each disk.
   uint64_t max_offset_count = std::numeric_limits<uint64_t>::max();
+  // Only the disks at multiples of this position get their share of the requests.
+  uint32_t disk_stride = 1;
 };
 
 // Each completion sends the next request. Random offsets are uniform.

@@ -101,6 +101,19 @@ PhaseSummary summarize_phase(std::string name, std::span<const Sample> samples, 
   return summary;
 }
 
+PhaseSummary summarize_intervals(std::string name, std::span<const Sample> samples,
+                                 std::span<const Interval> intervals, DiskRange disks) {
+  std::vector<Sample> joined_samples;
+  Interval joined{intervals.front().start, intervals.front().start};
+  for (const Interval& interval : intervals) {
+    for (const Sample& sample : select_samples(samples, interval)) {
+      joined_samples.emplace_back(sample).intended_time -= interval.start - joined.end;
+    }
+    joined.end += interval.end - interval.start;
+  }
+  return summarize_phase(std::move(name), joined_samples, joined, disks);
+}
+
 uint64_t sum_written_bytes(std::span<const Sample> samples, Interval interval) {
   uint64_t written_bytes = 0;
   for (const Sample& sample : select_samples(samples, interval)) {

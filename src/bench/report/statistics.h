@@ -78,6 +78,9 @@ Distribution compute_distribution(std::vector<float> values);
 // `samples` is ascending by intended_time.
 PhaseSummary summarize_phase(std::string name, std::span<const Sample> samples, Interval interval,
                              DiskRange disks);
+// Summarizes the ascending `intervals` as if each began where its predecessor ends.
+PhaseSummary summarize_intervals(std::string name, std::span<const Sample> samples,
+                                 std::span<const Interval> intervals, DiskRange disks);
 uint64_t sum_written_bytes(std::span<const Sample> samples, Interval interval);
 // Has at most about 600 points, at least 100 ms apart.
 std::vector<TimelinePoint> compute_timeline(std::span<const Sample> samples, DiskRange disks);

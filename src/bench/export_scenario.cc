@@ -39,7 +39,7 @@ Result<> run_exporter(ExportLoad& load, const std::stop_token& stop) {
 
 }  // namespace
 
-void run_backup(Report& report, const BenchOptions& options) {
+void run_export(Report& report, const BenchOptions& options) {
   ClusterRun run(report, options, scale_shape(make_storm_shape(), options));
   run.snapshot_all_volumes(kSnapshotName);
   run.start_traffic(run.get_shape().get_default_traffic(), run.get_disks());
