@@ -42,4 +42,4 @@ Two deliberate faults show that they can fail:
 
 With a plain `<disk type='network'>`, the guest stopped answering after a gateway restart, and had
 not recovered 60 s later. Behind `qemu-storage-daemon`, pgbench continued through a gateway kill and
-through a restart of that daemon.
+through a restart of that daemon. That restart was luck, and the recipe is [withdrawn](bug-libvirt-recipe.md).
