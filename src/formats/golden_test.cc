@@ -1,3 +1,4 @@
+#include <google/protobuf/descriptor.pb.h>
 #include <gtest/gtest.h>
 
 #include <fstream>
@@ -55,8 +56,31 @@ TEST(GoldenTest, Protobuf) {
   Examples golden = read_golden_file("protobuf-1.txt");
   golden.merge(read_golden_file("protobuf-2.txt"));
   golden.merge(read_golden_file("protobuf-2.1.txt"));
+  const Examples actual = make_protobuf_examples();
+  std::erase_if(golden, [&](const auto& entry) {
+    return !actual.contains(entry.first) &&
+           is_reserved_example(*google::protobuf::DescriptorPool::generated_pool(), entry.first,
+                               entry.second);
+  });
   golden.merge(read_golden_file("protobuf-4.txt"));
-  expect_equal_examples(golden, make_protobuf_examples());
+  expect_equal_examples(golden, actual);
+}
+
+TEST(GoldenTest, RemovedProtobufFieldMustBeReserved) {
+  google::protobuf::FileDescriptorProto file;
+  ASSERT_TRUE(google::protobuf::TextFormat::ParseFromString(
+      "name: 'test.proto' message_type { name: 'Record' reserved_range { start: 2 end: 3 } "
+      "enum_type { name: 'Kind' value { name: 'KEPT' number: 0 } "
+      "reserved_range { start: 1 end: 1 } reserved_name: 'REMOVED' } }",
+      &file));
+  google::protobuf::DescriptorPool pool;
+  ASSERT_NE(pool.BuildFile(file), nullptr);
+  EXPECT_TRUE(is_reserved_example(pool, "Record.second", "1001 bool 1"));
+  EXPECT_FALSE(is_reserved_example(pool, "Record.first", "0801 bool 1"));
+  EXPECT_TRUE(is_reserved_example(pool, "Record.REMOVED", "01"));
+  EXPECT_FALSE(is_reserved_example(pool, "Record.REMOVED", "02"));
+  EXPECT_FALSE(is_reserved_example(pool, "Record.RENAMED", "01"));
+  EXPECT_TRUE(is_reserved_example(pool, "RemovedRecord.first", "0801 bool 1"));
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <google/protobuf/text_format.h>
+#include <google/protobuf/unknown_field_set.h>
 
 #include "api/steadydisk_v1.pb.h"
 #include "base/check.h"
@@ -70,6 +71,30 @@ inline Examples make_protobuf_examples() {
     }
   }
   return examples;
+}
+
+// True if the golden line with `name` and `value` describes a removed field whose number can never
+// be reused: its message reserves the number, or has been removed too. The name of a removed
+// enumerator must be reserved, by its enumeration together with its number, or else by the message.
+inline bool is_reserved_example(const google::protobuf::DescriptorPool& pool,
+                                const std::string& name, const std::string& value) {
+  const size_t separator = name.rfind('.');
+  const google::protobuf::Descriptor* type = pool.FindMessageTypeByName(name.substr(0, separator));
+  if (type == nullptr) {
+    return true;
+  }
+  if (const size_t hex_size = value.find(' '); hex_size != std::string::npos) {
+    google::protobuf::UnknownFieldSet fields;
+    return fields.ParseFromString(absl::HexStringToBytes(value.substr(0, hex_size))) &&
+           !fields.empty() && type->IsReservedNumber(fields.field(0).number());
+  }
+  const std::string enumerator = name.substr(separator + 1);
+  for (int index = 0; index < type->enum_type_count(); ++index) {
+    if (type->enum_type(index)->IsReservedName(enumerator)) {
+      return type->enum_type(index)->IsReservedNumber(std::stoi(value, nullptr, 16));
+    }
+  }
+  return type->IsReservedName(enumerator);
 }
 
 }  // namespace steadydisk
