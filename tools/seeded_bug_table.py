@@ -235,7 +235,7 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
     ],
     "fill_skips_corrupt_version": [
         Edit("replication/transfer/version_transfer.cc",
-             "reply.batch->append_placeholders(reply.corrupt_versions);", ""),
+             "reply.batch.append_placeholders(reply.corrupt_versions);", ""),
     ],
     "silent_copy_counts_as_lost": [
         Edit("replication/transfer/repair_retrier.cc", "has_asked_all && !may_have_intact_copy_",
@@ -307,7 +307,7 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
              "release_entries(request.previous,"),
     ],
     "spare_releases_uncommitted_entries": [
-        Edit(SPARE, "release_entries(reply.commit_position,",
+        Edit(SPARE, "release_entries(reply.release_position,",
              "release_entries(reply.last_position,"),
     ],
     "spare_ignores_seal": [
@@ -366,7 +366,7 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
     "awaited_spare_learns_commit": [
         disable_condition(
             "replication/replica.cc",
-            "contains_member(context_.list_awaited_spares(), request.header.sender.id)"),
+            "contains_member(context_.list_awaited_spares(), query.header.sender.id)"),
     ],
     "spare_deleted_before_final_membership": [
         disable_condition("manager/repair/group_reconciler.cc",
@@ -378,7 +378,7 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
              "!record.retired_spares().empty()"),
     ],
     "awaited_spare_gets_no_answer": [
-        Edit("replication/replica.cc", "reply.commit_position = {};", "return;"),
+        Edit("replication/replica.cc", "reply.release_position = {};", "return;"),
     ],
     "hedge_floor_awaits_incoming_voter": [
         disable_condition(HEDGE_FLOOR, "membership_.is_joint()"),

@@ -9,6 +9,7 @@
 #include "store/persistence/journal_format.h"
 #include "store/persistence/superblock.h"
 #include "wire/frame.h"
+#include "wire/version_2.h"
 
 namespace steadydisk {
 
@@ -81,7 +82,9 @@ Examples make_binary_examples() {
                                const auto& description) {
     examples[name] = encode_example<kVersion>(value) + " " + description;
   };
-  visit_alternative_examples<kVersion, Message>(add_example);
+  visit_alternative_examples<kVersion,
+                             std::conditional_t<(kVersion < 4), version_2::Message, Message>>(
+      add_example);
   visit_alternative_examples<kVersion, Operation>(add_example);
   visit_alternative_examples<kVersion, Change>(
       [&](const std::string& name, const Change& change, const std::string& description) {
@@ -100,10 +103,11 @@ Examples make_binary_examples() {
 static_assert(static_cast<int>(AppendReply::Status::kRefused) == 2);
 static_assert(static_cast<int>(BaseState::kCopied) == 2);
 static_assert(static_cast<int>(ErrorCode::kPermissionDenied) == 11);
+static_assert(static_cast<int>(FetchReply::Status::kFound) == 2);
 static_assert(static_cast<int>(Mutation::Kind::kEmpty) == 2);
-static_assert(static_cast<int>(ProbeRequest::Purpose::kFill) == 2);
 static_assert(static_cast<int>(ReadRequest::Kind::kSalvageGaps) == 7);
 static_assert(static_cast<int>(Rejection::Reason::kCorrupt) == 13);
 static_assert(static_cast<int>(SpaceLevel::kExhausted) == 3);
+static_assert(static_cast<int>(version_2::ProbeRequest::Purpose::kFill) == 2);
 
 }  // namespace steadydisk

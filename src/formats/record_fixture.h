@@ -72,7 +72,8 @@ std::string get_type_name() {
   const std::string_view signature = __PRETTY_FUNCTION__;
   const size_t begin = signature.find(kPrefix) + kPrefix.size();
   const std::string name(signature.substr(begin, signature.find_first_of(";]", begin) - begin));
-  return std::string(absl::StripPrefix(name, "steadydisk::"));  // Only Clang has the prefix.
+  // Only Clang has the first prefix.
+  return std::string(absl::StripPrefix(absl::StripPrefix(name, "steadydisk::"), "version_2::"));
 }
 
 // Calls `function` with the name, a filled value and the description of each alternative of

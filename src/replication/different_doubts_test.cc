@@ -36,8 +36,9 @@ TEST_F(DifferentDoubtsTest, InstallsDoNotPreventTheUndo) {
 
   // Member 1 does not hear member 2, nor member 2 member 3, which the spare's entry does not reach.
   is_dropped = [](NodeId source, NodeId destination, const Message& message) {
-    return (source == destination + 1 && std::holds_alternative<ProbeReply>(message)) ||
-           (destination == 3 && std::holds_alternative<SpareOffer>(message));
+    return (source == destination + 1 &&
+            is_any_of<PreVoteReply, RestartReply, FillReply>(message)) ||
+           (destination == 3 && is_any_of<SpareOffer, PartialEntry>(message));
   };
   restart_members({5, 1, 2, 3}, 14s);
   isolated_ids = {1, 2, 3};

@@ -131,7 +131,8 @@ TEST_F(GapTest, SourceRefusesIndexesThatItHasSkippedOrNotApplied) {
     get_member(3).deliver_message(2, FetchRequest{.header = {TestMember::kGroupId, 3, {2, 2}},
                                                   .query = {.indexes = {{index, index + 1}}}});
     ASSERT_TRUE(world.run_until([&] { return reply.has_value(); }));
-    EXPECT_EQ(reply->batch.has_value(), index < watermark.index) << "index=" << index;
+    EXPECT_EQ(reply->status == FetchReply::Status::kFound, index < watermark.index)
+        << "index=" << index;
   }
 }
 

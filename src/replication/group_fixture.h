@@ -46,10 +46,10 @@ class GroupFixture : public testing::Test {
   bool wait_until_complete(NodeId id) {
     return world.run_until([&] { return get_status(id).is_complete; }, 20s);
   }
-  template <typename T>
+  template <typename... Types>
   void drop_messages() {
     is_dropped = [](NodeId, NodeId, const Message& message) {
-      return std::holds_alternative<T>(message);
+      return is_any_of<Types...>(message);
     };
   }
   void deliver_all_messages() {

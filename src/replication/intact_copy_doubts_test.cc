@@ -26,7 +26,7 @@ class IntactCopyDoubtsTest : public UnreadableCopiesTest {
 
     // Member 2 does not hear member 3, nor member 3 member 1.
     is_dropped = [](NodeId source, NodeId destination, const Message& message) {
-      return std::holds_alternative<ProbeReply>(message) &&
+      return is_any_of<PreVoteReply, RestartReply, FillReply>(message) &&
              ((source == 3 && destination == 2) || (source == 1 && destination == 3));
     };
     restart_members({1, 2, 3}, 14s);

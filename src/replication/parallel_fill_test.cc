@@ -21,7 +21,7 @@ class ParallelFillTest : public GroupFixture {
         max_in_flight_count = std::max(max_in_flight_count, ++in_flight_count_);
       } else if (const auto* reply = std::get_if<FetchReply>(&message)) {
         --in_flight_count_;
-        sent_block_counts[source] += reply->batch->versions.size();
+        sent_block_counts[source] += reply->batch.versions.size();
         return drops_replies;
       }
       return false;

@@ -11,7 +11,6 @@
 
 namespace steadydisk {
 
-using Purpose = ProbeRequest::Purpose;
 using Reason = Rejection::Reason;
 
 // A revert's progress is reported in these steps, so that it causes few reports.
@@ -233,79 +232,127 @@ void Replica::handle_message(ChannelId /*channel*/, const AppendReply& reply) {
   }
 }
 
-void Replica::handle_message(ChannelId channel, const ProbeRequest& request) {
-  ReplicaLog& log = context_.log;
-  if (request.minimum_term > context_.get_promised_term()) {
-    promise_term(request.minimum_term, {});
-  }
-  if (request.purpose == Purpose::kRestart && primary_) {
-    primary_->handle_backup_restart(request.header.sender.id, request.nonce);
-  } else if (request.purpose == Purpose::kFill) {
-    log.learn_history(request.term_starts, request.applied_index);
-    context_.partial_copies.send_own_copies(request.header.sender, request.applied_index);
-  }
-  if (request.purpose == Purpose::kRestart) {
-    restart_probe_deadline_ = context_.node.get_time() + kRestartProbeLifetime;
-    context_.partial_copies.send_own_copies(request.header.sender);
-  }
+void Replica::record_contact(const Member& member) {
   if (restart_check_) {
-    restart_check_->add_contact(request.header.sender);
+    restart_check_->add_contact(member);
   }
-  const ReplicaMetadata& metadata = context_.get_metadata();
-  const bool awaits_election = request.purpose == Purpose::kPreVote && must_defer_election();
-  ProbeReply reply{.header = context_.make_header(request.header.sender.id),
-                   .purpose = request.purpose,
-                   .nonce = request.nonce,
-                   .promised_term = metadata.promised_term,
-                   .is_primary = primary_ != nullptr,
-                   .can_vote = may_participate() && !awaits_election,
-                   .is_rolled_back = metadata.restart && metadata.restart->is_rolled_back,
-                   .last_position = log.get_last_position(),
-                   .commit_position = log.get_position(log.get_commit_index()),
-                   .vote_floor = get_vote_floor(),
-                   .membership = log.get_head().membership,
-                   .gaps = metadata.gaps,
-                   .device_delay_us = context_.node.get_device_delay_us(),
-                   .hedged_position = restart_check_ ? restart_check_->find_hedged_position()
-                                                     : get_hedged_position(context_)};
-  if (request.purpose == Purpose::kFill && request.minimum_term != 0) {
-    history_trimmer_.report_held_indexes(reply);
-  }
-  if (request.purpose == Purpose::kRestart && restart_check_) {
-    reply.vote_floor = restart_check_->find_reported_floor();
-  }
-  // Such a spare must keep its entries, but still needs the last position to offer them.
-  if (contains_member(context_.list_awaited_spares(), request.header.sender.id)) {
-    reply.commit_position = {};
-  }
-  if (request.minimum_term == 0) {
-    context_.node.transport.send_reply(channel, std::move(reply));
-    return;
-  }
-  // The sender relies on the promise of minimum_term, so it must survive a power loss.
-  context_.node.store.sync(lifetime_.bind(
-      [this, channel, reply] { context_.node.transport.send_reply(channel, reply); }));
 }
 
-void Replica::handle_message(ChannelId /*channel*/, const ProbeReply& reply) {
-  if (reply.purpose == Purpose::kPreVote && candidate_) {
-    if (const std::optional<Term> term = candidate_->handle_probe_reply(reply)) {
-      // The promise ends every role but this one.
-      std::unique_ptr<Candidate> candidate = std::move(candidate_);
-      promise_term(*term, context_.self);
-      candidate_ = std::move(candidate);
-      candidate_->request_votes(*term);
-    }
-  } else if (reply.purpose == Purpose::kRestart && restart_check_) {
+void Replica::send_reply_after_sync(ChannelId channel, Message reply) {
+  context_.node.store.sync(lifetime_.bind([this, channel, reply = std::move(reply)] {
+    context_.node.transport.send_reply(channel, reply);
+  }));
+}
+
+void Replica::handle_message(ChannelId channel, const RestartQuery& query) {
+  const Member& sender = query.header.sender;
+  if (query.minimum_term > context_.get_promised_term()) {
+    promise_term(query.minimum_term, {});
+  }
+  if (primary_) {
+    primary_->handle_backup_restart(sender.id, query.nonce);
+  }
+  restart_probe_deadline_ = context_.node.get_time() + kRestartProbeLifetime;
+  context_.partial_copies.send_own_copies(sender);
+  record_contact(sender);
+  const ReplicaLog& log = context_.log;
+  const ReplicaMetadata& metadata = context_.get_metadata();
+  RestartReply reply{
+      .header = context_.make_header(sender.id),
+      .nonce = query.nonce,
+      .promised_term = metadata.promised_term,
+      .is_primary = primary_ != nullptr,
+      .can_vote = may_participate(),
+      .is_rolled_back = metadata.restart && metadata.restart->is_rolled_back,
+      .last_position = log.get_last_position(),
+      .commit_position = log.get_position(log.get_commit_index()),
+      .vote_floor = restart_check_ ? restart_check_->find_reported_floor() : LogPosition{},
+      .membership = log.get_head().membership,
+      .hedged_position =
+          restart_check_ ? restart_check_->find_hedged_position() : get_hedged_position(context_)};
+  if (query.minimum_term == 0) {
+    context_.node.transport.send_reply(channel, std::move(reply));
+  } else {
+    // The sender relies on the promise of minimum_term, so it must survive a power loss.
+    send_reply_after_sync(channel, std::move(reply));
+  }
+}
+
+void Replica::handle_message(ChannelId /*channel*/, const RestartReply& reply) {
+  if (restart_check_) {
     restart_check_->handle_probe_reply(reply);
-  } else if (reply.purpose == Purpose::kFill && gap_filler_) {
+  }
+}
+
+void Replica::learn_peer_history(const Member& peer, std::span<const LogPosition> term_starts,
+                                 LogIndex applied_index) {
+  context_.log.learn_history(term_starts, applied_index);
+  context_.partial_copies.send_own_copies(peer, applied_index);
+  record_contact(peer);
+}
+
+void Replica::handle_message(ChannelId channel, const FillQuery& query) {
+  learn_peer_history(query.header.sender, query.term_starts, query.applied_index);
+  context_.node.transport.send_reply(
+      channel, FillReply{context_.make_header(query.header.sender.id), query.nonce,
+                         context_.log.get_position(context_.log.get_commit_index()),
+                         context_.get_metadata().gaps});
+}
+
+void Replica::handle_message(ChannelId /*channel*/, const FillReply& reply) {
+  if (gap_filler_) {
     gap_filler_->handle_probe_reply(reply);
   }
-  if (reply.purpose == Purpose::kFill && repair_retrier_) {
+  if (repair_retrier_) {
     repair_retrier_->handle_probe_reply(reply);
   }
-  if (reply.purpose == Purpose::kFill) {
-    history_trimmer_.handle_probe_reply(reply);
+}
+
+void Replica::handle_message(ChannelId channel, const HeldIndexQuery& query) {
+  learn_peer_history(query.header.sender, query.term_starts, query.applied_index);
+  send_reply_after_sync(channel, history_trimmer_.report_held_indexes(query.header.sender.id));
+}
+
+void Replica::handle_message(ChannelId /*channel*/, const HeldIndexReply& reply) {
+  history_trimmer_.handle_reply(reply);
+}
+
+void Replica::handle_message(ChannelId channel, const LogPositionQuery& query) {
+  record_contact(query.header.sender);
+  const ReplicaLog& log = context_.log;
+  LogPositionReply reply{.header = context_.make_header(query.header.sender.id),
+                         .last_position = log.get_last_position(),
+                         .release_position = log.get_position(log.get_commit_index())};
+  // Such a spare must keep its entries, but still needs the last position to offer them.
+  if (contains_member(context_.list_awaited_spares(), query.header.sender.id)) {
+    reply.release_position = {};
+  }
+  context_.node.transport.send_reply(channel, reply);
+}
+
+void Replica::handle_message(ChannelId channel, const PreVoteRequest& request) {
+  record_contact(request.header.sender);
+  context_.node.transport.send_reply(
+      channel, PreVoteReply{.header = context_.make_header(request.header.sender.id),
+                            .nonce = request.nonce,
+                            .promised_term = context_.get_promised_term(),
+                            .is_primary = primary_ != nullptr,
+                            .can_vote = may_participate() && !must_defer_election(),
+                            .last_position = context_.log.get_last_position(),
+                            .vote_floor = get_vote_floor(),
+                            .membership = context_.log.get_head().membership});
+}
+
+void Replica::handle_message(ChannelId /*channel*/, const PreVoteReply& reply) {
+  if (!candidate_) {
+    return;
+  }
+  if (const std::optional<Term> term = candidate_->handle_pre_vote_reply(reply)) {
+    // The promise ends every role but this one.
+    std::unique_ptr<Candidate> candidate = std::move(candidate_);
+    promise_term(*term, context_.self);
+    candidate_ = std::move(candidate);
+    candidate_->request_votes(*term);
   }
 }
 
@@ -328,8 +375,7 @@ void Replica::handle_message(ChannelId channel, const VoteRequest& request) {
     context_.node.transport.send_reply(channel, reply);
     return;
   }
-  context_.node.store.sync(lifetime_.bind(
-      [this, channel, reply] { context_.node.transport.send_reply(channel, reply); }));
+  send_reply_after_sync(channel, reply);
 }
 
 void Replica::handle_message(ChannelId /*channel*/, const VoteReply& reply) {
@@ -379,14 +425,14 @@ void Replica::handle_message(ChannelId /*channel*/, const SealReply& reply) {
   }
 }
 
-void Replica::handle_message(ChannelId /*channel*/, SpareOffer&& offer) {
-  if (offer.is_partial_copy()) {
-    context_.partial_copies.add_copy(std::move(offer));
-    if (tail_restorer_) {
-      tail_restorer_->restore_from_partial_copies();
-    }
-    return;
+void Replica::handle_message(ChannelId /*channel*/, PartialEntry&& partial) {
+  context_.partial_copies.add_copy(std::move(partial));
+  if (tail_restorer_) {
+    tail_restorer_->restore_from_partial_copies();
   }
+}
+
+void Replica::handle_message(ChannelId /*channel*/, SpareOffer&& offer) {
   if (!may_adopt_entry(context_.log, offer)) {
     return;
   }

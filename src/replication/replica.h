@@ -85,8 +85,15 @@ class Replica {
   void handle_message(ChannelId channel, AppendRequest&& request);
   void handle_message(ChannelId channel, InstallRequest&& request);
   void handle_message(ChannelId channel, const AppendReply& reply);
-  void handle_message(ChannelId channel, const ProbeRequest& request);
-  void handle_message(ChannelId channel, const ProbeReply& reply);
+  void handle_message(ChannelId channel, const RestartQuery& query);
+  void handle_message(ChannelId channel, const RestartReply& reply);
+  void handle_message(ChannelId channel, const FillQuery& query);
+  void handle_message(ChannelId channel, const FillReply& reply);
+  void handle_message(ChannelId channel, const HeldIndexQuery& query);
+  void handle_message(ChannelId channel, const HeldIndexReply& reply);
+  void handle_message(ChannelId channel, const LogPositionQuery& query);
+  void handle_message(ChannelId channel, const PreVoteRequest& request);
+  void handle_message(ChannelId channel, const PreVoteReply& reply);
   void handle_message(ChannelId channel, const VoteRequest& request);
   void handle_message(ChannelId channel, const VoteReply& reply);
   void handle_message(ChannelId channel, FetchRequest&& request);
@@ -94,8 +101,14 @@ class Replica {
   void handle_message(ChannelId channel, const HedgeRequest& request);
   void handle_message(ChannelId channel, const HedgeReply& reply);
   void handle_message(ChannelId channel, const SealReply& reply);
+  void handle_message(ChannelId channel, PartialEntry&& partial);
   void handle_message(ChannelId channel, SpareOffer&& offer);
 
+  // Lets a restart check query a member that its own log does not name.
+  void record_contact(const Member& member);
+  void learn_peer_history(const Member& peer, std::span<const LogPosition> term_starts,
+                          LogIndex applied_index);
+  void send_reply_after_sync(ChannelId channel, Message reply);
   bool is_fenced(const CommitRequest& request) const;
   void dispatch_request(ChannelId channel, CommitRequest&& request);
   // Returns false, having refused the request, unless the member follows the sender in `term`.

@@ -461,7 +461,7 @@ TEST_F(SpareTest, SealOfALaggingVoterMakesTheSpareOfferANewerTerm) {
 TEST_F(SpareTest, DoubtNamesASealedSpareWhoseOffersAreLost) {
   secure_write_and_lose_power(1);
   corrupt_write(1, 2);
-  drop_messages<SpareOffer>();
+  drop_messages<SpareOffer, PartialEntry>();
   restart_members({1, 2, 3, 5});
   world.run_for(20s);
   ASSERT_TRUE(elect_primary(1));

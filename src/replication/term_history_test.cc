@@ -117,7 +117,8 @@ TEST_F(TermHistoryTest,
   isolated_ids.clear();
   is_dropped = [](NodeId, NodeId destination, const Message& message) {
     return std::holds_alternative<FetchRequest>(message) ||
-           (destination == 2 && !std::holds_alternative<ProbeRequest>(message));
+           (destination == 2 &&
+            !is_any_of<PreVoteRequest, RestartQuery, FillQuery, HeldIndexQuery>(message));
   };
   get_member(2).restart();
   get_member(3).restart();

@@ -40,12 +40,12 @@ void Channel::send(const Message& message) {
       (version < kNewestVersion && get_required_version<AddedFields::kOmit>(message) > version)) {
     return;
   }
-  const Buffer* payload =
+  Buffer payload =
       encode_frame(message, encoded_prefix_, version,
                    {versions_.get_supported_version(), versions_.get_cluster_version()});
   connection_->send(encoded_prefix_);
-  if (payload != nullptr) {
-    connection_->send(*payload);
+  if (!payload.empty()) {
+    connection_->send(std::move(payload));
   }
 }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "wire/version_2.h"
+
 namespace steadydisk {
 namespace {
 
@@ -24,28 +26,46 @@ std::span<const std::byte> take_bytes(std::span<const std::byte>& input, size_t 
   return bytes;
 }
 
+// Returns the payload.
+Buffer encode_body(const Message& message, FormatVersion version, std::vector<std::byte>& output) {
+  Encoder encoder(output, version);
+  const auto downgraded = version < 4 ? version_2::downgrade_message(message) : std::nullopt;
+  downgraded ? encoder.encode(*downgraded) : encoder.encode(message);
+  return encoder.get_payload() != nullptr ? *encoder.get_payload() : Buffer();
+}
+
+bool decode_body(Decoder& decoder, FormatVersion version, Message& message) {
+  if (version >= 4) {
+    return decoder.decode(message);
+  }
+  version_2::Message decoded;
+  auto upgraded =
+      decoder.decode(decoded) ? version_2::upgrade_message(std::move(decoded)) : std::nullopt;
+  if (!upgraded) {
+    return false;
+  }
+  message = std::move(*upgraded);
+  return true;
+}
+
 }  // namespace
 
-const Buffer* encode_frame(const Message& message, std::vector<std::byte>& output,
-                           FormatVersion version, SenderVersions sender) {
+Buffer encode_frame(const Message& message, std::vector<std::byte>& output, FormatVersion version,
+                    SenderVersions sender) {
   output.resize(sizeof(FrameHeader));
-  Encoder encoder(output, version);
-  encoder.encode(message);
-  const Buffer* payload = encoder.get_payload();
+  Buffer payload = encode_body(message, version, output);
 
   FrameHeader header{.version = version,
                      .body_size = static_cast<uint32_t>(output.size() - sizeof(FrameHeader)),
+                     .payload_size = static_cast<uint32_t>(payload.size()),
                      .payload_checksum = std::bit_cast<Checksum>(sender)};
-  if (payload != nullptr) {
-    header.payload_size = static_cast<uint32_t>(payload->size());
-    if (std::holds_alternative<ControlFrame>(message)) {
-      header.payload_checksum = compute_checksum(payload->get_bytes());
-    }
+  if (std::holds_alternative<ControlFrame>(message)) {
+    header.payload_checksum = compute_checksum(payload.get_bytes());
   }
   std::memcpy(output.data(), &header, sizeof(header));
   header.checksum = compute_prefix_checksum(output);
   std::memcpy(output.data(), &header, sizeof(header));
-  return header.payload_size > 0 ? payload : nullptr;
+  return payload;
 }
 
 Result<bool> FrameParser::parse_message(std::span<const std::byte>& input, Message& message) {
@@ -137,7 +157,7 @@ Result<> FrameParser::decode_message(std::span<const std::byte> prefix, Message&
                       "control frame with payload_size={} fails its checksum", payload_.size());
   }
   Decoder decoder(body, header_.version, std::exchange(payload_, {}));
-  if (!decoder.decode(message) || decoder.get_remaining_size() != 0) {
+  if (!decode_body(decoder, header_.version, message) || decoder.get_remaining_size() != 0) {
     return make_error(ErrorCode::kInvalidArgument, "frame with body_size={} is not a valid message",
                       body.size());
   }

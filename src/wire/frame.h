@@ -37,9 +37,9 @@ struct FrameHeader {
 };
 static_assert(sizeof(FrameHeader) == 20);
 
-// Replaces `output` with the header and body of `message`. Returns the payload, or null if empty.
-const Buffer* encode_frame(const Message& message, std::vector<std::byte>& output,
-                           FormatVersion version = kNewestVersion, SenderVersions sender = {});
+// Replaces `output` with the header and body of `message`. Returns the payload.
+Buffer encode_frame(const Message& message, std::vector<std::byte>& output,
+                    FormatVersion version = kNewestVersion, SenderVersions sender = {});
 
 // Splits a byte stream into messages. Safe on arbitrary input: it allocates a payload only after
 // the header and body have passed their checksum.

@@ -24,11 +24,9 @@ Bytes reencode_stream(std::span<const std::byte> stream, size_t chunk_size) {
         return output;
       }
       if (*is_complete) {
-        const Buffer* payload = encode_frame(message, prefix);
+        const Buffer payload = encode_frame(message, prefix);
         output.insert(output.end(), prefix.begin(), prefix.end());
-        if (payload != nullptr) {
-          output.insert(output.end(), payload->data(), payload->data() + payload->size());
-        }
+        output.insert(output.end(), payload.data(), payload.data() + payload.size());
       }
     }
   }
@@ -36,9 +34,11 @@ Bytes reencode_stream(std::span<const std::byte> stream, size_t chunk_size) {
 }
 
 // Mutation cannot find valid checksums, so this supplies them.
-Bytes wrap_in_frame(std::span<const std::byte> contents, size_t payload_size) {
+Bytes wrap_in_frame(std::span<const std::byte> contents, size_t payload_size,
+                    FormatVersion version) {
   const auto payload = contents.last(std::min(payload_size, contents.size()));
-  FrameHeader header{.body_size = static_cast<uint32_t>(contents.size() - payload.size()),
+  FrameHeader header{.version = version,
+                     .body_size = static_cast<uint32_t>(contents.size() - payload.size()),
                      .payload_size = static_cast<uint32_t>(payload.size()),
                      .payload_checksum = compute_checksum(payload)};
   Bytes frame(sizeof(header));
@@ -66,7 +66,10 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     const size_t chunk_size = data[0] + 1;
     const auto contents = std::as_bytes(std::span(data, size)).subspan(2);
     steadydisk::check_stream(contents, chunk_size);
-    steadydisk::check_stream(steadydisk::wrap_in_frame(contents, data[1]), chunk_size);
+    for (const auto version :
+         {steadydisk::kOldestVersion, steadydisk::kPreviousVersion, steadydisk::kNewestVersion}) {
+      steadydisk::check_stream(steadydisk::wrap_in_frame(contents, data[1], version), chunk_size);
+    }
   }
   return 0;
 }

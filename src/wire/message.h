@@ -31,9 +31,16 @@ struct Echo {
 // get_min_version(). access/node_policy.cc decides who may send each.
 using Message =
     std::variant<Hello, Ping, Pong, CommitRequest, CommitReply, ReadRequest, ReadReply, Rejection,
-                 AppendRequest, InstallRequest, AppendReply, ProbeRequest, ProbeReply, VoteRequest,
-                 VoteReply, FetchRequest, FetchReply, SpaceNotice, ControlFrame, AccessTicket, Echo,
-                 SpareAppend, HedgeRequest, HedgeReply, SealRequest, SealReply, SpareOffer>;
+                 AppendRequest, InstallRequest, AppendReply, PreVoteRequest, PreVoteReply,
+                 VoteRequest, VoteReply, FetchRequest, FetchReply, SpaceNotice, ControlFrame,
+                 AccessTicket, Echo, SpareAppend, HedgeRequest, HedgeReply, SealRequest, SealReply,
+                 SpareOffer, RestartQuery, RestartReply, FillQuery, FillReply, HeldIndexQuery,
+                 HeldIndexReply, LogPositionQuery, LogPositionReply, PartialEntry>;
+
+template <typename... Types>
+bool is_any_of(const Message& message) {
+  return (std::holds_alternative<Types>(message) || ...);
+}
 
 // Null unless `message` is a client's request to one member of a group.
 inline const RequestHeader* find_request_header(const Message& message) {

@@ -66,28 +66,40 @@ struct AppendReply {
   STEADYDISK_FIELDS(header, term, stream_id, status, index, commit_index, device_us)
 };
 
-// Asks for a member's state.
-struct ProbeRequest {
-  enum class Purpose : uint8_t { kPreVote, kRestart, kFill };
-
+// Asks whether a voter would vote for the sender. It changes nothing.
+struct PreVoteRequest {
   PeerHeader header;
-  Purpose purpose = Purpose::kPreVote;
   uint64_t nonce = 0;
-  // kFill only: the requester's applied index and term history, from which a member without a
-  // primary learns which of its entries are committed.
-  LogIndex applied_index = 0;
-  std::vector<LogPosition> term_starts;
-  // Unless it is zero, the receiver promises at least this term, and syncs, before it answers. To
-  // kFill it then reports its durably applied position as `commit_position`, and includes the
-  // indexes of pending repairs in `gaps`.
-  Term minimum_term = 0;
 
-  STEADYDISK_FIELDS(header, purpose, nonce, applied_index, term_starts, minimum_term)
+  STEADYDISK_FIELDS(header, nonce)
 };
 
-struct ProbeReply {
+struct PreVoteReply {
   PeerHeader header;
-  ProbeRequest::Purpose purpose = ProbeRequest::Purpose::kPreVote;
+  uint64_t nonce = 0;
+  Term promised_term = 0;
+  bool is_primary = false;
+  bool can_vote = false;
+  LogPosition last_position;
+  LogPosition vote_floor;  // The member votes only for a log that ends at or above it.
+  Membership membership;   // The newest in the log.
+
+  STEADYDISK_FIELDS(header, nonce, promised_term, is_primary, can_vote, last_position, vote_floor,
+                    membership)
+};
+
+// From a restarted voter, which must learn what it may have promised or acknowledged.
+struct RestartQuery {
+  PeerHeader header;
+  uint64_t nonce = 0;
+  // Unless it is zero, the receiver durably promises at least this term before it answers.
+  Term minimum_term = 0;
+
+  STEADYDISK_FIELDS(header, nonce, minimum_term)
+};
+
+struct RestartReply {
+  PeerHeader header;
   uint64_t nonce = 0;
   Term promised_term = 0;
   bool is_primary = false;
@@ -95,17 +107,54 @@ struct ProbeReply {
   bool is_rolled_back = false;
   LogPosition last_position;
   LogPosition commit_position;
-  // The member votes only for a log that ends at or above it.
+  // What the member may have acknowledged and lost in a restart of its own. The receiver's vote
+  // floor must cover it.
   LogPosition vote_floor;
   Membership membership;  // The newest in the log.
-  IntervalSet gaps;
-  uint32_t device_delay_us = 0;
   // As in ReplicaMetadata. None while the member may have lost that record.
   std::optional<LogPosition> hedged_position;
 
-  STEADYDISK_FIELDS(header, purpose, nonce, promised_term, is_primary, can_vote, is_rolled_back,
-                    last_position, commit_position, vote_floor, membership, gaps, device_delay_us)
-  STEADYDISK_FIELDS_SINCE(2, hedged_position)
+  STEADYDISK_FIELDS(header, nonce, promised_term, is_primary, can_vote, is_rolled_back,
+                    last_position, commit_position, vote_floor, membership, hedged_position)
+};
+
+// Asks which indexes a member can serve to a fill or a repair.
+struct FillQuery {
+  PeerHeader header;
+  uint64_t nonce = 0;  // Odd, which version_2.h requires.
+  // The sender's applied index and term history, from which a member without a primary learns which
+  // of its entries are committed.
+  LogIndex applied_index = 0;
+  std::vector<LogPosition> term_starts;
+
+  STEADYDISK_FIELDS(header, nonce, applied_index, term_starts)
+};
+
+struct FillReply {
+  PeerHeader header;
+  uint64_t nonce = 0;
+  LogPosition commit_position;  // Zero from a spare, which has no versions.
+  IntervalSet gaps;
+
+  STEADYDISK_FIELDS(header, nonce, commit_position, gaps)
+};
+
+// From a member that wants to drop old terms from its history. A late reply is still true.
+struct HeldIndexQuery {
+  PeerHeader header;
+  // Both are as in FillQuery.
+  LogIndex applied_index = 0;
+  std::vector<LogPosition> term_starts;
+
+  STEADYDISK_FIELDS(header, applied_index, term_starts)
+};
+
+struct HeldIndexReply {
+  PeerHeader header;
+  LogPosition applied_position;  // Durably applied.
+  IntervalSet missing_indexes;   // Of the member's gaps and pending repairs.
+
+  STEADYDISK_FIELDS(header, applied_position, missing_indexes)
 };
 
 struct VoteRequest {
@@ -147,25 +196,28 @@ struct FetchRequest {
 };
 
 struct FetchReply {
+  enum class Status : uint8_t {
+    kBusy,     // The source cannot answer now.
+    kMissing,  // The source does not hold every queried index.
+    kFound,
+  };
+
   PeerHeader header;
   uint64_t nonce = 0;
+  Status status = Status::kBusy;
   LogPosition applied_position;
-  uint32_t service_time_us = 0;  // From the request's arrival until a batch was sent.
+  // For a repair that finds its version corrupt or missing: the source may have stored the original
+  // of that write.
+  bool is_former_holder = false;
+  // The remaining fields are for kFound.
+  uint32_t service_time_us = 0;  // From the request's arrival until the reply was sent.
   uint32_t device_delay_us = 0;
-  // Absent if the source is busy or `is_missing`. It omits the corrupt versions.
-  std::optional<VersionBatch> batch;
-  bool is_missing = false;  // The source does not hold every queried index.
+  VersionBatch batch;  // It omits the corrupt versions.
   std::vector<BlockVersion> corrupt_versions;
   bool are_all_lost = false;  // No member that still exists holds a corrupt version intact.
 
-  STEADYDISK_FIELDS(header, nonce, applied_position, service_time_us, device_delay_us, batch,
-                    is_missing, corrupt_versions, are_all_lost)
-
-  // For a repair that finds its version corrupt or missing: the source may have stored the original
-  // of that write. It is a combination of flags that has no other meaning, so older peers ignore
-  // it.
-  void set_former_holder() { (batch ? is_missing : are_all_lost) = true; }
-  bool is_former_holder() const { return is_missing && (batch || are_all_lost); }
+  STEADYDISK_FIELDS(header, nonce, status, applied_position, is_former_holder, service_time_us,
+                    device_delay_us, batch, corrupt_versions, are_all_lost)
 };
 
 // Sent to a peer on connecting and on every change.

@@ -83,10 +83,6 @@ struct SealReply {
 
 // From a sealed spare to a voter whose log ends below `last_position`, the spare's. `entry` has no
 // data if it is unreadable.
-//
-// With a zero `last_position`, which older peers ignore, it is from any member that has restarted
-// with `entry` suspended. Only the blocks that match their checksums are then intact, and
-// `previous` is the sender's hedged position, or kUnknownPosition for a spare.
 struct SpareOffer {
   PeerHeader header;
   LogPosition last_position;
@@ -95,8 +91,33 @@ struct SpareOffer {
 
   STEADYDISK_FIELDS(header, last_position, previous, entry)
   static FormatVersion get_min_version() { return 2; }
+};
 
-  bool is_partial_copy() const { return last_position == LogPosition{}; }
+// From a spare that holds entries, to each voter.
+struct LogPositionQuery {
+  PeerHeader header;
+
+  STEADYDISK_FIELDS(header)
+};
+
+struct LogPositionReply {
+  PeerHeader header;
+  LogPosition last_position;
+  LogPosition release_position;  // It has committed, and the spare may drop the entries through it.
+
+  STEADYDISK_FIELDS(header, last_position, release_position)
+};
+
+// From any member that has restarted with `entry` suspended. Only the blocks that match their
+// checksums are intact.
+struct PartialEntry {
+  PeerHeader header;
+  bool is_from_spare = false;
+  LogPosition hedged_position;  // Of a voter, at its restart.
+  LogEntry entry;
+
+  STEADYDISK_FIELDS(header, is_from_spare, hedged_position, entry)
+  static FormatVersion get_min_version() { return 2; }
 };
 
 }  // namespace steadydisk

@@ -8,9 +8,8 @@ namespace {
 
 std::vector<std::byte> encode_whole_frame(const Message& message) {
   std::vector<std::byte> bytes;
-  if (const Buffer* payload = encode_frame(message, bytes)) {
-    bytes.insert(bytes.end(), payload->data(), payload->data() + payload->size());
-  }
+  const Buffer payload = encode_frame(message, bytes);
+  bytes.insert(bytes.end(), payload.data(), payload.data() + payload.size());
   return bytes;
 }
 

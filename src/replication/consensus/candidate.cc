@@ -38,9 +38,8 @@ void Candidate::start_attempt(Term replaced_term, LogPosition watermark, LogPosi
   best_position_ = context_.log.get_last_position();
   pre_votes_.clear();
   for (const Member& voter : context_.list_other_voters()) {
-    context_.node.transport.send_to_peer(
-        voter.node_id,
-        ProbeRequest{context_.make_header(voter.id), ProbeRequest::Purpose::kPreVote, nonce_});
+    context_.node.transport.send_to_peer(voter.node_id,
+                                         PreVoteRequest{context_.make_header(voter.id), nonce_});
   }
   // The handshake overlaps the election, so that the held writes can be hedged.
   context_.node.transport.open_link(context_.log.get_head().membership.spare.node_id);
@@ -55,7 +54,7 @@ void Candidate::hold_request(ChannelId channel, CommitRequest&& request) {
   held_requests_.push_back({channel, std::move(request)});
 }
 
-std::optional<Term> Candidate::handle_probe_reply(const ProbeReply& reply) {
+std::optional<Term> Candidate::handle_pre_vote_reply(const PreVoteReply& reply) {
   if (nonce_ == 0 || reply.nonce != nonce_) {
     record_late_answer();
     return std::nullopt;

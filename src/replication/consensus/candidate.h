@@ -31,7 +31,7 @@ class Candidate {
 
   // Returns a term if the pre-vote has just succeeded. The caller then promises that term and calls
   // request_votes().
-  std::optional<Term> handle_probe_reply(const ProbeReply& reply);
+  std::optional<Term> handle_pre_vote_reply(const PreVoteReply& reply);
   void request_votes(Term term);
   void handle_vote_reply(const VoteReply& reply);
 

@@ -86,7 +86,7 @@ void RestartCheck::record_lost_member(MemberId member_id) {
   update_vote_floor();
 }
 
-void RestartCheck::handle_probe_reply(const ProbeReply& reply) {
+void RestartCheck::handle_probe_reply(const RestartReply& reply) {
   if (reply.nonce != nonce_ || !contacts_.contains(reply.header.sender.id)) {
     return;
   }
@@ -173,8 +173,7 @@ void RestartCheck::clear_record() {
 void RestartCheck::send_probes() {
   for (const auto& [member_id, member] : contacts_) {
     context_.node.transport.send_to_peer(member.node_id,
-                                         ProbeRequest{.header = context_.make_header(member_id),
-                                                      .purpose = ProbeRequest::Purpose::kRestart,
+                                         RestartQuery{.header = context_.make_header(member_id),
                                                       .nonce = nonce_,
                                                       .minimum_term = minimum_term_});
   }

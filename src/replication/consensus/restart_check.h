@@ -27,7 +27,7 @@ class RestartCheck {
   void add_contact(const Member& member);
   // The manager reports that the disk of `member_id` is gone. It repeats that while it is true.
   void record_lost_member(MemberId member_id);
-  void handle_probe_reply(const ProbeReply& reply);
+  void handle_probe_reply(const RestartReply& reply);
   void handle_seal_reply(const SealReply& reply);
 
   // None until the member may vote and acknowledge. It can only fall afterwards.
@@ -41,7 +41,7 @@ class RestartCheck {
   // What another voter's restart check must cover. It also exists before the vote floor does.
   LogPosition find_reported_floor() const;
   Term get_highest_term() const { return highest_term_; }
-  // As in ProbeReply.
+  // As in RestartReply.
   std::optional<LogPosition> find_hedged_position() const;
   // Set if a quorum answers, but none of its logs has reached the vote floor for a long time.
   std::optional<Blockage> find_blockage() const;
@@ -83,7 +83,7 @@ class RestartCheck {
   bool is_second_round_ = false;
   Term minimum_term_ = 0;  // What the second round makes the voters promise.
   std::map<MemberId, Member> contacts_;
-  std::map<MemberId, ProbeReply> answers_;
+  std::map<MemberId, RestartReply> answers_;
   std::map<MemberId, LastAnswer> last_answers_;  // Of members that can vote, from any round.
   std::map<MemberId, Instant> loss_report_times_;
   Membership best_membership_;  // Of the best log among this member's and the answers.

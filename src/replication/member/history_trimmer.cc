@@ -10,10 +10,6 @@ namespace {
 
 constexpr Duration kMinProbeInterval = 200ms;
 constexpr Duration kMaxProbeInterval = 30s;
-// The nonces of other fill probes are odd. A late reply is still true, so one value is enough.
-constexpr uint64_t kNonce = 2;
-// Every log has reached this term, so it only makes the receiver sync.
-constexpr Term kMinimumTerm = 1;
 // A silent member's log ends in the history as it was when the member stopped, or just after it.
 // With that part, the member keeps its tail as a third copy, and a divergence is still detected.
 constexpr size_t kMaxUnmatchedTermCount = GroupState::kMaxTermStarts + 16;
@@ -65,28 +61,32 @@ void HistoryTrimmer::send_probes() {
                                                         list_lacking_indexes(context_))] {
         own_indexes_ = indexes;
         peer_indexes_ = {};
+        const GroupState& state = context_.log.get_applied_state();
         for (const Member& member : context_.list_version_sources()) {
-          context_.send_fill_probe(member, kNonce, kMinimumTerm);
+          context_.node.transport.send_to_peer(
+              member.node_id, HeldIndexQuery{context_.make_header(member.id),
+                                             state.head.position.index, state.list_known_terms()});
         }
       }));
 }
 
-void HistoryTrimmer::report_held_indexes(ProbeReply& reply) {
+HeldIndexReply HistoryTrimmer::report_held_indexes(MemberId receiver_id) {
   context_.flush_applied_entries();
-  reply.commit_position = context_.log.get_applied_state().head.position;
-  reply.gaps = list_lacking_indexes(context_);
+  return {context_.make_header(receiver_id), context_.log.get_applied_state().head.position,
+          list_lacking_indexes(context_)};
 }
 
-void HistoryTrimmer::handle_probe_reply(const ProbeReply& reply) {
+void HistoryTrimmer::handle_reply(const HeldIndexReply& reply) {
   const std::vector<Member> peers = context_.list_version_sources();
-  if (reply.nonce != kNonce || !contains_member(peers, reply.header.sender.id) ||
-      !reply.gaps.is_valid() || context_.log.contradicts_commit(reply.commit_position)) {
+  if (!contains_member(peers, reply.header.sender.id) || !reply.missing_indexes.is_valid() ||
+      context_.log.contradicts_commit(reply.applied_position)) {
     return;
   }
   std::erase_if(matched_indexes_,
                 [&](const auto& entry) { return !contains_member(peers, entry.first); });
-  matched_indexes_[reply.header.sender.id] = reply.commit_position.index;
-  const IntervalSet indexes = list_held_indexes(reply.commit_position.index, reply.gaps);
+  matched_indexes_[reply.header.sender.id] = reply.applied_position.index;
+  const IntervalSet indexes =
+      list_held_indexes(reply.applied_position.index, reply.missing_indexes);
   for (const Interval interval : indexes.get_intervals()) {
     peer_indexes_.insert(interval);
   }

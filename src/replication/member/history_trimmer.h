@@ -16,9 +16,9 @@ class HistoryTrimmer {
 
   // Call when the applied state may have changed.
   void schedule_probes();
-  // Makes `reply` report to another member's trimmer. Send it after a sync.
-  void report_held_indexes(ProbeReply& reply);
-  void handle_probe_reply(const ProbeReply& reply);
+  // The reply to another member's trimmer. Send it after a sync.
+  HeldIndexReply report_held_indexes(MemberId receiver_id);
+  void handle_reply(const HeldIndexReply& reply);
 
  private:
   bool has_excess_terms() const;

@@ -41,12 +41,11 @@ std::vector<Member> MemberContext::list_awaited_spares() const {
   return spares;
 }
 
-bool MemberContext::send_fill_probe(const Member& member, uint64_t nonce, Term minimum_term) const {
+bool MemberContext::send_fill_query(const Member& member, uint64_t nonce) const {
   const GroupState& state = log.get_applied_state();
   return node.transport.send_to_peer(
-      member.node_id,
-      ProbeRequest{make_header(member.id), ProbeRequest::Purpose::kFill, nonce,
-                   state.head.position.index, state.list_known_terms(), minimum_term});
+      member.node_id, FillQuery{make_header(member.id), nonce, state.head.position.index,
+                                state.list_known_terms()});
 }
 
 Rejection MemberContext::make_rejection(uint64_t request_id, Rejection::Reason reason) const {

@@ -41,8 +41,8 @@ struct MemberContext {
   // The spares that may hold the only intact copy of a doubtful write that is not yet resolved
   // here. They must not learn that its position has committed, or they would drop it.
   std::vector<Member> list_awaited_spares() const;
-  // Returns false if `member` is unreachable. `minimum_term` is as in ProbeRequest.
-  bool send_fill_probe(const Member& member, uint64_t nonce, Term minimum_term = 0) const;
+  // Returns false if `member` is unreachable.
+  bool send_fill_query(const Member& member, uint64_t nonce) const;
   // Makes the next sync of the store cover the applied entries, which are recorded lazily.
   void flush_applied_entries() { stored.set_metadata(get_metadata()); }
 

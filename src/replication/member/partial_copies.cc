@@ -86,23 +86,25 @@ void PartialCopies::send_own_copies(const Member& receiver, LogIndex last_index)
     const auto copy = copies.find(self.id);
     if (copy != copies.end() && position.index <= last_index &&
         node_.transport.has_send_capacity(receiver.node_id)) {
-      node_.transport.send_to_peer(receiver.node_id,
-                                   SpareOffer{.header = {stored_.get_group_id(), receiver.id, self},
-                                              .previous = hedged_position_,
-                                              .entry = {position, copy->second.write}});
+      node_.transport.send_to_peer(
+          receiver.node_id, PartialEntry{.header = {stored_.get_group_id(), receiver.id, self},
+                                         .is_from_spare = stored_.get_metadata().is_spare,
+                                         .hedged_position = hedged_position_,
+                                         .entry = {position, copy->second.write}});
     }
   }
 }
 
-void PartialCopies::add_copy(SpareOffer offer) {
-  auto* write = std::get_if<Mutation>(&offer.entry.operation);
+void PartialCopies::add_copy(PartialEntry partial) {
+  auto* write = std::get_if<Mutation>(&partial.entry.operation);
   if (is_original_write(write) && write->blocks.is_valid(kMaxTransferBlocks) &&
       write->checksums.size() == write->blocks.count &&
       write->data.size() == size_t{write->blocks.count} * kBlockSize &&
-      (copies_.size() < kMaxWriteCount || copies_.contains(offer.entry.position))) {
+      (copies_.size() < kMaxWriteCount || copies_.contains(partial.entry.position))) {
     // The received buffer can share its memory with many other messages.
     write->data = Buffer::copy_from(write->data.get_bytes());
-    store_copy(offer.header.sender.id, offer.entry.position, std::move(*write), offer.previous);
+    store_copy(partial.header.sender.id, partial.entry.position, std::move(*write),
+               partial.is_from_spare ? kUnknownPosition : partial.hedged_position);
   }
 }
 

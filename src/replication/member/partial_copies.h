@@ -19,8 +19,8 @@ class PartialCopies {
   // Sends this member's own copies through `last_index` to `receiver`.
   void send_own_copies(const Member& receiver,
                        LogIndex last_index = std::numeric_limits<LogIndex>::max()) const;
-  // `offer.is_partial_copy()` is true. An invalid one is ignored.
-  void add_copy(SpareOffer offer);
+  // Ignores an invalid entry.
+  void add_copy(PartialEntry partial);
   // Drops the copies that the applied versions can no longer need.
   void release_copies();
 
@@ -40,7 +40,7 @@ class PartialCopies {
   struct Copy {
     Mutation write;  // A block of its data is intact if it matches its checksum.
     uint32_t intact_mask = 0;
-    LogPosition hedged_position;  // As in SpareOffer::previous.
+    LogPosition hedged_position;  // The holder's, or kUnknownPosition for a spare.
   };
 
   void read_own_copy(const LogEntry& entry);
@@ -52,7 +52,7 @@ class PartialCopies {
 
   NodeContext& node_;
   StoredReplica& stored_;
-  const LogPosition hedged_position_;  // At the restart, as in SpareOffer::previous.
+  const LogPosition hedged_position_;  // At the restart, or kUnknownPosition for a spare.
   std::map<LogPosition, std::map<MemberId, Copy>> copies_;  // By the member that stored the write.
   Lifetime lifetime_;
 };

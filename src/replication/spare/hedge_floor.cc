@@ -72,13 +72,13 @@ void HedgeFloor::update_floor(const Evidence& evidence) {
 // An answer shows only its newest membership. If that is joint, a final one with its active spare
 // precedes it. A better log has the committed joint configuration that introduced this voter's
 // spare, so there a final one with another spare is a later one. In a worse log it may be older.
-bool HedgeFloor::has_later_final_membership(const ProbeReply& answer) const {
+bool HedgeFloor::has_later_final_membership(const RestartReply& answer) const {
   return answer.membership.get_version() > membership_.get_version() &&
          (!answer.membership.is_joint() || (answer.membership.get_active_spare() != get_spare() &&
                                             answer.last_position > stored_position_));
 }
 
-void HedgeFloor::use_single_answer(const ProbeReply& answer) {
+void HedgeFloor::use_single_answer(const RestartReply& answer) {
   // Its joint configuration has committed, and with it every entry secured under `membership_`.
   if (has_later_final_membership(answer)) {
     lower_floor({});
@@ -106,7 +106,7 @@ void HedgeFloor::use_all_answers(const Evidence& evidence) {
     if (entry == evidence.answers.end()) {
       return;
     }
-    const ProbeReply& answer = entry->second;
+    const RestartReply& answer = entry->second;
     has_all_hedged_positions &= answer.hedged_position.has_value();
     can_all_vote &= answer.can_vote;
     is_any_rolled_back |= answer.is_rolled_back;

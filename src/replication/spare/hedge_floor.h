@@ -19,7 +19,7 @@ class HedgeFloor {
     bool awaits_manager;
     const Membership& best_membership;
     Term highest_term;
-    const std::map<MemberId, ProbeReply>& answers;
+    const std::map<MemberId, RestartReply>& answers;
   };
 
   explicit HedgeFloor(MemberContext& context);
@@ -45,8 +45,8 @@ class HedgeFloor {
 
  private:
   void lower_floor(LogPosition position) { floor_ = std::min(floor_.value_or(position), position); }
-  bool has_later_final_membership(const ProbeReply& answer) const;
-  void use_single_answer(const ProbeReply& answer);
+  bool has_later_final_membership(const RestartReply& answer) const;
+  void use_single_answer(const RestartReply& answer);
   void use_all_answers(const Evidence& evidence);
 
   MemberContext& context_;

@@ -103,8 +103,8 @@ void Spare::handle_message(ChannelId channel, const SealRequest& request) {
   }
 }
 
-void Spare::handle_message(ChannelId /*channel*/, const ProbeReply& reply) {
-  release_entries(reply.commit_position, get_voters());
+void Spare::handle_message(ChannelId /*channel*/, const LogPositionReply& reply) {
+  release_entries(reply.release_position, get_voters());
   // Until a seal, the primary that sent the entries also sends them to the voters.
   if (is_sealed_ && reply.last_position < get_last_position()) {
     offer_entries(reply);
@@ -112,10 +112,7 @@ void Spare::handle_message(ChannelId /*channel*/, const ProbeReply& reply) {
 }
 
 // A voter with a doubtful write sends its term history, and then fetches that write by its index.
-void Spare::handle_message(ChannelId channel, const ProbeRequest& request) {
-  if (request.purpose != ProbeRequest::Purpose::kFill) {
-    return;
-  }
+void Spare::handle_message(ChannelId channel, const FillQuery& request) {
   partial_copies_.send_own_copies(request.header.sender, request.applied_index);
   const auto conflict = std::ranges::find_if(get_entries(), [&](const LogEntry& entry) {
     const Term term = find_term(request.term_starts, entry.position.index).value_or(0);
@@ -125,7 +122,7 @@ void Spare::handle_message(ChannelId channel, const ProbeRequest& request) {
   if (conflict != get_entries().end()) {
     stored_.truncate_log(conflict->position.index);
   }
-  const ProbeReply reply{make_header(request.header.sender.id), request.purpose, request.nonce};
+  const FillReply reply{make_header(request.header.sender.id), request.nonce};
   node_.store.sync(
       lifetime_.bind([this, channel, reply] { node_.transport.send_reply(channel, reply); }));
 }
@@ -133,11 +130,11 @@ void Spare::handle_message(ChannelId channel, const ProbeRequest& request) {
 void Spare::handle_message(ChannelId channel, const FetchRequest& request) {
   FetchReply reply{.header = make_header(request.header.sender.id),
                    .nonce = request.nonce,
-                   .is_missing = get_integrity() == SpareIntegrity::kIntact};
+                   .status = get_integrity() == SpareIntegrity::kIntact
+                                 ? FetchReply::Status::kMissing
+                                 : FetchReply::Status::kBusy};
   // A voter whose doubt does not name this spare may have made it drop the entry.
-  if (request.query.start.index <= get_base().index) {
-    reply.set_former_holder();
-  }
+  reply.is_former_holder = request.query.start.index <= get_base().index;
   const BlockNumber block = request.query.start.block;
   for (const LogEntry& entry : get_entries()) {
     const Mutation* write = entry.get_mutation();
@@ -148,17 +145,18 @@ void Spare::handle_message(ChannelId channel, const FetchRequest& request) {
     }
     if (!entry.is_readable()) {
       if (!may_be_torn(entry)) {
-        reply.set_former_holder();
+        reply.is_former_holder = true;
       }
       continue;
     }
     const size_t offset = block - write->blocks.first;
-    reply.is_missing = false;
+    reply.status = FetchReply::Status::kFound;
+    reply.is_former_holder = false;
     reply.batch = {
         .versions = {
             {{block, 1}, entry.position.index, false, write->get_version_checksum(offset)}}};
-    reply.batch->data = write->data.get_slice(offset * kBlockSize, kBlockSize);
-    reply.batch->next = {.block = block + 1};
+    reply.batch.data = write->data.get_slice(offset * kBlockSize, kBlockSize);
+    reply.batch.next = {.block = block + 1};
   }
   node_.transport.send_reply(channel, reply);
 }
@@ -260,12 +258,11 @@ bool Spare::store_entry(LogPosition previous, LogEntry entry) {
 
 void Spare::probe_voters() {
   for (const Member& voter : get_voters()) {
-    node_.transport.send_to_peer(voter.node_id,
-                                 ProbeRequest{make_header(voter.id), ProbeRequest::Purpose::kFill});
+    node_.transport.send_to_peer(voter.node_id, LogPositionQuery{make_header(voter.id)});
   }
 }
 
-void Spare::offer_entries(const ProbeReply& voter_state) {
+void Spare::offer_entries(const LogPositionReply& voter_state) {
   const Member& voter = voter_state.header.sender;
   LogIndex index = contains_position(voter_state.last_position) ? voter_state.last_position.index
                                                                 : get_base().index;

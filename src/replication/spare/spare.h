@@ -39,8 +39,8 @@ class Spare {
  private:
   void handle_message(ChannelId channel, SpareAppend&& request);
   void handle_message(ChannelId channel, const SealRequest& request);
-  void handle_message(ChannelId channel, const ProbeReply& reply);
-  void handle_message(ChannelId channel, const ProbeRequest& request);
+  void handle_message(ChannelId channel, const LogPositionReply& reply);
+  void handle_message(ChannelId channel, const FillQuery& request);
   void handle_message(ChannelId channel, const FetchRequest& request);
   void handle_message(ChannelId channel, const ReadRequest& request);
 
@@ -62,7 +62,7 @@ class Spare {
   // Returns true if each entry through `entry` has committed, or is in the log and readable.
   bool store_entry(LogPosition previous, LogEntry entry);
   void probe_voters();
-  void offer_entries(const ProbeReply& voter_state);
+  void offer_entries(const LogPositionReply& voter_state);
   void update_account_and_timer();
 
   NodeContext& node_;

@@ -55,7 +55,7 @@ void GapFiller::send_probes() {
   answers_.clear();
   expected_reply_count_ = 0;
   for (const Member& member : context_.list_version_sources()) {
-    expected_reply_count_ += context_.send_fill_probe(member, nonce_) ? 1 : 0;
+    expected_reply_count_ += context_.send_fill_query(member, nonce_) ? 1 : 0;
   }
 }
 
@@ -64,7 +64,7 @@ void GapFiller::probe_sources() {
   timer_.start(2 * retry_delay_, [this] { start_fill(); });
 }
 
-void GapFiller::handle_probe_reply(const ProbeReply& reply) {
+void GapFiller::handle_probe_reply(const FillReply& reply) {
   if (nonce_ == 0 || reply.nonce != nonce_ || !reply.gaps.is_valid()) {
     return;
   }

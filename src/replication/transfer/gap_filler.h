@@ -17,7 +17,7 @@ class GapFiller {
   explicit GapFiller(MemberContext& context);
   ~GapFiller();
 
-  void handle_probe_reply(const ProbeReply& reply);
+  void handle_probe_reply(const FillReply& reply);
   void handle_fetch_reply(FetchReply& reply);
   // A filler starts suspended, and keeps its progress while it is.
   void set_suspended(bool is_suspended);

@@ -52,12 +52,12 @@ void RepairRetrier::start_pass() {
   membership_version_ = context_.log.get_head().membership.get_version();
   sources_ = list_sources();
   for (const Source& source : sources_) {
-    context_.send_fill_probe(source.member, nonce_);
+    context_.send_fill_query(source.member, nonce_);
   }
   timer_.start(pass_delay_, [this] { scan_next_step(); });
 }
 
-void RepairRetrier::handle_probe_reply(const ProbeReply& reply) {
+void RepairRetrier::handle_probe_reply(const FillReply& reply) {
   const auto source = std::ranges::find(sources_, reply.header.sender, &Source::member);
   if (nonce_ == 0 || reply.nonce != nonce_ || source == sources_.end()) {
     return;

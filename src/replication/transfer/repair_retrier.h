@@ -14,7 +14,7 @@ class RepairRetrier {
  public:
   explicit RepairRetrier(MemberContext& context);
 
-  void handle_probe_reply(const ProbeReply& reply);
+  void handle_probe_reply(const FillReply& reply);
   void handle_fetch_reply(FetchReply& reply) { transfer_.handle_reply(reply); }
   // The manager reports that `member_id` no longer exists. Its next answer cancels that.
   void record_lost_member(MemberId member_id);

@@ -24,9 +24,10 @@ bool is_valid_query(const VersionQuery& query) {
 void add_write_evidence(const MemberContext& context, LogIndex index, FetchReply& reply) {
   const WriteEvidence evidence = find_committed_write_evidence(context, index);
   if (evidence == WriteEvidence::kMaybeStored) {
-    reply.set_former_holder();
-  } else if (evidence == WriteEvidence::kUnverified) {
-    reply.is_missing = false;  // The source then counts as busy.
+    reply.is_former_holder = true;
+  } else if (evidence == WriteEvidence::kUnverified &&
+             reply.status == FetchReply::Status::kMissing) {
+    reply.status = FetchReply::Status::kBusy;
   }
 }
 
@@ -62,7 +63,7 @@ void VersionSource::handle_fetch(ChannelId channel, FetchRequest&& request) {
           reply.applied_position = context_.log.get_applied_state().head.position;
         }
         if (!resolve_query(query, origin)) {
-          reply.is_missing = true;
+          reply.status = FetchReply::Status::kMissing;
           add_write_evidence(context_, query.start.index, reply);
           context_.node.transport.send_reply(channel, reply);
           return;
@@ -133,6 +134,7 @@ void VersionSource::fill_reply(VersionData versions, const std::optional<OriginF
     count_rare_path<"replication.fetch_awaits_own_copy">();
     return;  // The source counts as busy.
   }
+  reply.status = FetchReply::Status::kFound;
   reply.batch = std::move(versions.batch);
   reply.are_all_lost = context_.unrepaired.are_all_lost(versions.corrupt_versions);
   for (const BlockVersion& version : versions.corrupt_versions) {

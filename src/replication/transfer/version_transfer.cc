@@ -82,7 +82,7 @@ void VersionTransfer::handle_reply(FetchReply& reply) {
   }
   nonce_ = 0;
   timer_.cancel();
-  if (reply.batch) {
+  if (reply.status == FetchReply::Status::kFound) {
     const Instant now = context_.node.get_time();
     get_window().record_reply(
         std::max<Duration>(0s, now - send_time_ - std::chrono::microseconds(reply.service_time_us)),
@@ -91,10 +91,11 @@ void VersionTransfer::handle_reply(FetchReply& reply) {
   window_slot_.reset();
   context_.log.learn_commit(reply.applied_position);
   const bool is_corrupt = !reply.corrupt_versions.empty();
-  if (step_.is_repair && (is_corrupt || reply.is_missing)) {
+  const bool is_missing = reply.status == FetchReply::Status::kMissing;
+  if (step_.is_repair && (is_corrupt || is_missing)) {
     finish_step(Outcome{.is_corrupt = is_corrupt,
-                        .is_missing = !is_corrupt && reply.is_missing,
-                        .is_former_holder = reply.is_former_holder()});
+                        .is_missing = is_missing,
+                        .is_former_holder = reply.is_former_holder});
     return;
   }
   if (!is_expected_reply(reply) ||
@@ -103,19 +104,19 @@ void VersionTransfer::handle_reply(FetchReply& reply) {
     finish_step(std::nullopt);
     return;
   }
-  const Outcome outcome{reply.batch->next, reply.applied_position.index, reply.batch->data.size()};
+  const Outcome outcome{reply.batch.next, reply.applied_position.index, reply.batch.data.size()};
   UnrepairedBlocks::Pin pin;
   if (step_.is_trim_only) {
-    *reply.batch = select_trims(context_, std::move(*reply.batch));
+    reply.batch = select_trims(context_, std::move(reply.batch));
   } else if (is_corrupt) {
     count_rare_path<"replication.placeholder_stored">();
     pin = context_.unrepaired.add_versions(reply.corrupt_versions);
-    reply.batch->append_placeholders(reply.corrupt_versions);
+    reply.batch.append_placeholders(reply.corrupt_versions);
   }
-  if (reply.batch->versions.empty()) {
+  if (reply.batch.versions.empty()) {
     finish_step(outcome);
   } else {
-    merge_batch(std::move(*reply.batch), outcome, std::move(pin));
+    merge_batch(std::move(reply.batch), outcome, std::move(pin));
   }
 }
 
@@ -123,8 +124,8 @@ bool VersionTransfer::is_expected_reply(const FetchReply& reply) const {
   const auto is_queried = [&](const BlockVersion& version) {
     return step_.query.indexes.contains(version.index);
   };
-  return reply.batch && reply.batch->next > step_.query.start && reply.batch->is_valid() &&
-         std::ranges::all_of(reply.batch->versions, is_queried) &&
+  return reply.status == FetchReply::Status::kFound && reply.batch.next > step_.query.start &&
+         reply.batch.is_valid() && std::ranges::all_of(reply.batch.versions, is_queried) &&
          reply.corrupt_versions.size() <= kMaxTransferBlocks &&
          std::ranges::all_of(reply.corrupt_versions, [&](const BlockVersion& version) {
            return is_queried(version) && !version.is_tombstone && version.blocks.is_valid(1);

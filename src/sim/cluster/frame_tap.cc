@@ -92,9 +92,9 @@ class FrameTap::TappedConnection final : public Connection {
     is_duplicated_ = tap_.duplication_probability_ > 0 && is_group_message(type) &&
                      tap_.random_.draw_chance(tap_.duplication_probability_);
     is_logged_ = spdlog::should_log(spdlog::level::trace) && is_group_message(type);
-    const bool is_write = type == get_message_type<CommitRequest>() ||
-                          type == get_message_type<AppendRequest>() ||
-                          type == get_message_type<SpareOffer>();
+    const bool is_write =
+        type == get_message_type<CommitRequest>() || type == get_message_type<AppendRequest>() ||
+        type == get_message_type<SpareOffer>() || type == get_message_type<PartialEntry>();
     write_size_ = is_write && tap_.on_write_ ? header.payload_size : 0;
     tap_.on_message_(type);
   }

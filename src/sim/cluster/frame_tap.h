@@ -28,7 +28,7 @@ class FrameTap final : public Network {
 
   // The chance that a group message is delivered a second time, after any number of later ones.
   void set_duplication_probability(double probability) { duplication_probability_ = probability; }
-  // Reports the data of each CommitRequest, AppendRequest and SpareOffer that the process receives.
+  // Reports the data of each received CommitRequest, AppendRequest, SpareOffer and PartialEntry.
   void set_write_observer(Callback<MessageType, std::span<const std::byte>> observer) {
     on_write_ = std::move(observer);
   }

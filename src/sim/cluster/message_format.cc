@@ -8,12 +8,14 @@ namespace steadydisk::sim {
 namespace {
 
 constexpr auto kMessageNames = std::to_array<std::string_view>(
-    {"Hello",        "Ping",         "Pong",         "CommitRequest", "CommitReply",
-     "ReadRequest",  "ReadReply",    "Rejection",    "AppendRequest", "InstallRequest",
-     "AppendReply",  "ProbeRequest", "ProbeReply",   "VoteRequest",   "VoteReply",
-     "FetchRequest", "FetchReply",   "SpaceNotice",  "ControlFrame",  "AccessTicket",
-     "Echo",         "SpareAppend",  "HedgeRequest", "HedgeReply",    "SealRequest",
-     "SealReply",    "SpareOffer"});
+    {"Hello",        "Ping",           "Pong",           "CommitRequest",    "CommitReply",
+     "ReadRequest",  "ReadReply",      "Rejection",      "AppendRequest",    "InstallRequest",
+     "AppendReply",  "PreVoteRequest", "PreVoteReply",   "VoteRequest",      "VoteReply",
+     "FetchRequest", "FetchReply",     "SpaceNotice",    "ControlFrame",     "AccessTicket",
+     "Echo",         "SpareAppend",    "HedgeRequest",   "HedgeReply",       "SealRequest",
+     "SealReply",    "SpareOffer",     "RestartQuery",   "RestartReply",     "FillQuery",
+     "FillReply",    "HeldIndexQuery", "HeldIndexReply", "LogPositionQuery", "LogPositionReply",
+     "PartialEntry"});
 static_assert(kMessageNames.size() == std::variant_size_v<Message>);
 
 template <typename T>

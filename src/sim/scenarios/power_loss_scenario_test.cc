@@ -45,7 +45,7 @@ class PowerLossTest : public ClusterFixture,
     lose_site_power(variant != Variant::kGatewaySurvives);
     if (variant == Variant::kSecondPowerLoss) {
       run_until_message(draw_one_of(
-          random_, {get_message_type<ProbeRequest>(), get_message_type<VoteRequest>(),
+          random_, {get_message_type<RestartQuery>(), get_message_type<VoteRequest>(),
                     get_message_type<AppendRequest>(), get_message_type<FetchRequest>()}));
       lose_site_power(true);
     }

@@ -15,9 +15,10 @@ MessageType draw_trigger(Random& random, const Scenario& scenario) {
   if (scenario.has_feature(Feature::kStallingDisks) && random.draw_chance(0.5)) {
     return draw_one_of(random, {get_message_type<HedgeRequest>(), get_message_type<SpareAppend>(),
                                 get_message_type<HedgeReply>(), get_message_type<SealReply>(),
-                                get_message_type<SpareOffer>()});
+                                get_message_type<SpareOffer>(), get_message_type<PartialEntry>()});
   }
-  return draw_one_of(random, {get_message_type<ProbeReply>(), get_message_type<VoteRequest>(),
+  return draw_one_of(random, {get_message_type<PreVoteReply>(), get_message_type<RestartReply>(),
+                              get_message_type<FillReply>(), get_message_type<VoteRequest>(),
                               get_message_type<VoteReply>(), get_message_type<InstallRequest>(),
                               get_message_type<FetchRequest>(), get_message_type<FetchReply>(),
                               get_message_type<AppendRequest>(), get_message_type<CommitReply>()});
