@@ -29,7 +29,8 @@ bool is_commit_covered(const AccessTicket& ticket, const CommitRequest& request)
           [](const Barrier&) { return true; },
           [&](const Mutation&) { return is_grant_covered(ticket, request.attachment); },
           [&](const Fence& fence) {
-            return !fence.revert_epoch && is_grant_covered(ticket, fence.attachment);
+            return !fence.revert_epoch && !fence.revert_intent &&
+                   is_grant_covered(ticket, fence.attachment);
           },
           [](const auto&) { return false; },
       },

@@ -9,6 +9,11 @@
 namespace steadydisk {
 namespace {
 
+// `holder` is a GroupHead or a SnapshotUpdate.
+uint64_t get_mark_revision(const auto& holder) {
+  return holder.catalog_mark ? holder.catalog_mark->revision : holder.import_mark.version;
+}
+
 void update_snapshots(std::vector<SnapshotCut>& snapshots, const SnapshotUpdate& update) {
   IntervalSet live_epochs = update.live_epochs;
   live_epochs.insert({update.epoch + 1, std::numeric_limits<SnapshotEpoch>::max()});
@@ -93,8 +98,9 @@ void GroupHead::apply_entry(const LogEntry& entry) {
                         [&](const SnapshotUpdate& update) {
                           snapshot_epoch = std::max(snapshot_epoch, update.epoch);
                           volume_size_bytes = std::max(volume_size_bytes, update.volume_size_bytes);
-                          if (update.import_mark.version > import_mark.version) {
+                          if (get_mark_revision(update) > get_mark_revision(*this)) {
                             import_mark = update.import_mark;
+                            catalog_mark = update.catalog_mark;
                           }
                         },
                         [&](const Membership& new_membership) { membership = new_membership; }},

@@ -45,13 +45,16 @@ struct GroupHead {
   // The fence's revert has restored the blocks below this one. An empty mutation ends it.
   BlockNumber revert_cursor = 0;
   uint64_t volume_size_bytes = 0;  // The largest of any SnapshotUpdate.
-  ImportMark import_mark;          // The newest of any SnapshotUpdate.
+  // The newest mark of any SnapshotUpdate is in one of these two.
+  ImportMark import_mark;
+  std::optional<CatalogMark> catalog_mark;
   // Ascending. A member that has applied the original write has no record of its substitute.
   std::vector<DoubtfulWrite> doubtful_writes;
 
   STEADYDISK_FIELDS(position, fence, last_sequence, snapshot_epoch, membership, base_state,
                     revert_cursor, volume_size_bytes, import_mark)
   STEADYDISK_FIELDS_SINCE(2, doubtful_writes)
+  STEADYDISK_FIELDS_SINCE(4, catalog_mark)
 
   bool is_reverting() const { return fence.revert_epoch && revert_cursor < kBlocksPerGroup; }
   // Null unless the entry at `index` is doubtful.

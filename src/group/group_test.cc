@@ -81,6 +81,17 @@ TEST_F(GroupStateTest, SnapshotExcludesItsMutationAndStaysDeleted) {
   EXPECT_FALSE(state.is_version_retained(2, 3));
 }
 
+TEST_F(GroupStateTest, KeepsTheNewestMarkOfEitherForm) {
+  const SnapshotUpdate packed{.import_mark = {.version = 7, .base_epoch = 1}};
+  const CatalogMark mark{.revision = 8, .pending_grant = PendingGrant{5, 6}};
+  apply_operation(packed);
+  EXPECT_EQ(get_required_version(state), kOldestVersion);
+  apply_operation(SnapshotUpdate{.catalog_mark = mark});
+  apply_operation(packed);
+  EXPECT_EQ(state.head.catalog_mark, mark);
+  EXPECT_EQ(state.head.import_mark, ImportMark{});
+}
+
 TEST_F(GroupStateTest, FenceRestartsSequenceNumbers) {
   apply_mutation(1, 0);
   apply_operation(Fence{{2, 0}, 7});

@@ -80,6 +80,21 @@ struct Mutation {
   }
 };
 
+// Volumes that are reverted together commit in two phases. Their fences tell a restored catalog how
+// far that had come.
+struct RevertIntent {
+  enum class Phase : uint8_t {
+    kPrepared,  // The fence changes no block. The revert may have started in another volume.
+    kStarted,   // Every group of every volume has committed kPrepared.
+  };
+
+  uint64_t revert_id = 0;  // Random, and equal in all the volumes.
+  Phase phase = Phase::kPrepared;
+
+  STEADYDISK_FIELDS(revert_id, phase)
+  bool operator==(const RevertIntent&) const = default;
+};
+
 // Makes `attachment` the group's only writer, and restarts the sequence numbers.
 struct Fence {
   AttachmentEpoch attachment;
@@ -91,8 +106,10 @@ struct Fence {
   std::optional<SnapshotEpoch> revert_epoch;
   // The reverted snapshot, also in a group that is newer. Only kept for a catalog restore.
   SnapshotEpoch volume_revert_epoch = 0;
+  std::optional<RevertIntent> revert_intent;
 
   STEADYDISK_FIELDS(attachment, session_id, revert_epoch, volume_revert_epoch)
+  STEADYDISK_FIELDS_SINCE(4, revert_intent)
 };
 
 // The voters of `generation` have copied the clone's origin, which may be deleted from here on.
@@ -103,16 +120,35 @@ struct BaseCopyEnd {
   STEADYDISK_FIELDS(generation)
 };
 
-// Tells a restored catalog whether the volume holds part of a backup stream.
+// A grant that the manager gives to a gateway once a group has committed this record.
+struct PendingGrant {
+  uint64_t grant = 0;
+  uint32_t gateway_hash = 0;  // Of the gateway's name. Zero if any gateway may get the grant.
+
+  STEADYDISK_FIELDS(grant, gateway_hash)
+  bool operator==(const PendingGrant&) const = default;
+};
+
+// What a volume's groups keep of its catalog record, so that a restored catalog can learn it.
+struct CatalogMark {
+  uint64_t revision = 0;  // Rises with each mark. A catalog with a lower one is out of date.
+  // Is set in every group before an import writes, and cleared in every group before it ends.
+  bool is_import_unfinished = false;
+  SnapshotEpoch import_base_epoch = 0;        // Zero for a full stream.
+  std::optional<PendingGrant> pending_grant;  // The latest.
+
+  STEADYDISK_FIELDS(revision, is_import_unfinished, import_base_epoch, pending_grant)
+  bool operator==(const CatalogMark&) const = default;
+};
+
+// A CatalogMark from below cluster version 4.
 struct ImportMark {
-  // Becomes odd in every group before an import writes, and even in every group before it ends.
-  uint64_t version = 0;
-  SnapshotEpoch base_epoch = 0;  // Zero for a full stream.
+  uint64_t version =
+      0;  // The revision, from which catalog/packed_fields.h derives the other facts.
+  SnapshotEpoch base_epoch = 0;
 
   STEADYDISK_FIELDS(version, base_epoch)
   bool operator==(const ImportMark&) const = default;
-
-  static bool is_unfinished(uint64_t version) { return version % 2 == 1; }
 };
 
 // Takes the snapshots up to `epoch` that the group has not yet taken, then deletes those up to
@@ -123,9 +159,11 @@ struct SnapshotUpdate {
   IntervalSet live_epochs;
   // These are only kept for a catalog restore.
   uint64_t volume_size_bytes = 0;
-  ImportMark import_mark;
+  ImportMark import_mark;  // Unless there is a `catalog_mark`.
+  std::optional<CatalogMark> catalog_mark;
 
   STEADYDISK_FIELDS(epoch, live_epochs, volume_size_bytes, import_mark)
+  STEADYDISK_FIELDS_SINCE(4, catalog_mark)
   bool operator==(const SnapshotUpdate&) const = default;
 };
 

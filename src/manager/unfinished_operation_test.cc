@@ -143,7 +143,7 @@ TEST_F(UnfinishedOperationTest, AbortByTheSecondReleaseIsReported) {
     record.set_revert_request_id(1);
     record.clear_revert();
     record.set_is_revert_aborted(true);
-    *record.mutable_attachment_stamp() = {};
+    record.clear_latest_revert();
   });
   EXPECT_TRUE(get_volume().is_revert_aborted());
 }
@@ -151,7 +151,7 @@ TEST_F(UnfinishedOperationTest, AbortByTheSecondReleaseIsReported) {
 TEST_F(UnfinishedOperationTest, RevertByTheFirstReleaseEndsAnAbortByTheSecond) {
   start_revert();
   require_success(std::string("abort_reverts ") + kSelection);
-  change_record([](proto::VolumeRecord& record) { *record.mutable_attachment_stamp() = {}; });
+  change_record([](proto::VolumeRecord& record) { record.clear_latest_revert(); });
   ASSERT_TRUE(get_volume().is_revert_aborted());
   change_record([](proto::VolumeRecord& record) { record.set_revert_request_id(1); });
   const bool is_aborted = get_volume().is_revert_aborted();

@@ -24,6 +24,21 @@ GroupState make_latest_state(const StoredReplica& stored) {
   return state;
 }
 
+// `report` is a ReplicaReport or a ReplicaInventory.
+void add_catalog_mark(const GroupHead& head, auto& report) {
+  report.set_import_version(head.import_mark.version);
+  if (!head.catalog_mark) {
+    return;
+  }
+  proto::CatalogMark& mark = *report.mutable_catalog_mark();
+  mark.set_revision(head.catalog_mark->revision);
+  mark.set_is_import_unfinished(head.catalog_mark->is_import_unfinished);
+  if (const std::optional<PendingGrant>& pending = head.catalog_mark->pending_grant) {
+    mark.mutable_pending_grant()->set_grant(pending->grant);
+    mark.mutable_pending_grant()->set_gateway_hash(pending->gateway_hash);
+  }
+}
+
 void describe_replica(const StoredReplica& stored, proto::ReplicaInventory& replica) {
   const GroupState state = make_latest_state(stored);
   const GroupHead& head = state.head;
@@ -56,8 +71,17 @@ void describe_replica(const StoredReplica& stored, proto::ReplicaInventory& repl
   replica.set_grant(head.fence.attachment.grant);
   replica.set_revert_epoch(head.fence.volume_revert_epoch);
   replica.set_is_reverting(head.is_reverting());
-  replica.set_import_version(head.import_mark.version);
-  replica.set_import_base_epoch(head.import_mark.base_epoch);
+  if (const std::optional<RevertIntent>& intent = head.fence.revert_intent) {
+    proto::RevertIntent& reported = *replica.mutable_revert_intent();
+    reported.set_revert_id(intent->revert_id);
+    reported.set_phase(intent->phase == RevertIntent::Phase::kStarted
+                           ? proto::RevertIntent::STARTED
+                           : proto::RevertIntent::PREPARED);
+    reported.set_grant(head.fence.attachment.grant);
+  }
+  add_catalog_mark(head, replica);
+  replica.set_import_base_epoch(head.catalog_mark ? head.catalog_mark->import_base_epoch
+                                                  : head.import_mark.base_epoch);
   replica.set_is_copying(head.base_state == BaseState::kCopying);
   replica.set_snapshot_epoch(head.snapshot_epoch);
   for (const SnapshotCut& cut : state.snapshots) {
@@ -78,7 +102,7 @@ void add_catalog_versions(const StoredReplica& stored, proto::ReplicaReport& rep
   report.set_snapshot_epoch(state.head.snapshot_epoch);
   report.set_grant(state.head.fence.attachment.grant);
   report.set_volume_size_bytes(state.head.volume_size_bytes);
-  report.set_import_version(state.head.import_mark.version);
+  add_catalog_mark(state.head, report);
   for (const SnapshotCut& cut : state.snapshots) {
     report.set_live_snapshot_count(report.live_snapshot_count() + cut.epochs.end -
                                    cut.epochs.begin);

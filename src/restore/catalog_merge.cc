@@ -37,15 +37,16 @@ class CatalogMerge {
     unpack_volumes();
     merge_processes(catalog_, inventory_);
     collect_evidence();
+    const auto version = static_cast<FormatVersion>(catalog_.cluster->format_version());
     for (auto entry = volumes_.begin(); entry != volumes_.end();) {
       const VolumeEvidence& evidence = evidence_[entry->first];
       const std::vector<proto::GroupRecord> old_groups = entry->second.groups;
       const bool is_kept = !was_deleted(entry->second, evidence) &&
-                           merge_volume(entry->second, evidence, unix_seconds);
+                           merge_volume(entry->second, evidence, unix_seconds, version);
       restore_failure_marks(catalog_, old_groups, entry->second.groups);
       entry = is_kept ? std::next(entry) : volumes_.erase(entry);
     }
-    complete_joint_reverts(volumes_);
+    complete_joint_reverts(volumes_, version);
     merge_origins();
     detach_unknown_volumes();
     name_volumes();

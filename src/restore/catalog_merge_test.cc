@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "base/check.h"
+#include "catalog/catalog_mark.h"
 #include "catalog/grant_margin.h"
 #include "catalog/record_checker.h"
 
@@ -125,18 +126,27 @@ TEST_F(CatalogMergeTest, VacantVoterStaysVacant) {
 
 // An earlier restore has lost the version in the older log, and the two catalogs have diverged.
 TEST_F(CatalogMergeTest, ImportMarkOfASupersededLogDecidesNothing) {
-  for (const uint64_t version : {1, 2}) {
-    get_catalog().volumes[0].clear_import_version();
-    for (const uint32_t node_id : {1, 2, 3}) {
-      add_answer(node_id, fmt::format("replicas {{ group_id: 20 member_id: {} last_term: {} "
-                                      "import_version: {} voters {{ id: 21 node_id: 1 }} "
-                                      "label {{ volume_id: 10 }} }}",
-                                      20 + node_id, node_id == 3 ? 1 : 2,
-                                      node_id == 3 ? version + 1 : version));
+  for (const bool is_packed : {true, false}) {
+    const auto format_mark = [&](uint64_t revision) {
+      return is_packed ? fmt::format("import_version: {}", revision)
+                       : fmt::format("catalog_mark {{ revision: {} is_import_unfinished: {} }}",
+                                     revision, revision % 2 == 1);
+    };
+    for (const uint64_t version : {1, 2}) {
+      get_catalog().volumes[0].clear_import_version();
+      get_catalog().volumes[0].clear_catalog_mark();
+      for (const uint32_t node_id : {1, 2, 3}) {
+        add_answer(node_id, fmt::format("replicas {{ group_id: 20 member_id: {} last_term: {} "
+                                        "{} voters {{ id: 21 node_id: 1 }} "
+                                        "label {{ volume_id: 10 }} }}",
+                                        20 + node_id, node_id == 3 ? 1 : 2,
+                                        format_mark(node_id == 3 ? version + 1 : version)));
+      }
+      const proto::VolumeRecord volume = merge_volumes().at(0);
+      EXPECT_EQ(volume.import_state().is_started(), version == 1);
+      EXPECT_EQ(is_import_unfinished(volume), version == 1);
+      EXPECT_GT(get_mark_revision(volume), version + 1);
     }
-    const proto::VolumeRecord volume = merge_volumes().at(0);
-    EXPECT_EQ(volume.import_state().is_started(), version == 1);
-    EXPECT_EQ(volume.import_version(), version + 2);
   }
 }
 

@@ -4,11 +4,11 @@
 #include <ranges>
 #include <set>
 
+#include "catalog/catalog_mark.h"
 #include "catalog/grant_margin.h"
 #include "catalog/id_ranges.h"
-#include "catalog/revert_grants.h"
+#include "catalog/revert_intent.h"
 #include "group/layout.h"
-#include "group/log_entry.h"
 #include "restore/unique_name.h"
 
 namespace steadydisk {
@@ -224,18 +224,19 @@ void end_operations(proto::VolumeRecord& volume) {
 
 // The groups' mark decides. It is set before an import's first write, and reset only when the
 // volume equals the stream's snapshot or its base.
-void merge_import(VolumeRecords& records, const VolumeEvidence& evidence, bool was_incomplete) {
+void merge_import(VolumeRecords& records, const VolumeEvidence& evidence, bool was_incomplete,
+                  FormatVersion cluster_version) {
   proto::VolumeRecord& volume = records.volume;
   const proto::ReplicaInventory* newest = nullptr;
   for (const auto& [index, group] : evidence.groups) {
-    if (newest == nullptr || group.newest->import_version() > newest->import_version()) {
+    if (newest == nullptr || get_mark_revision(*group.newest) > get_mark_revision(*newest)) {
       newest = group.newest;
     }
   }
   if (newest != nullptr) {
-    const bool is_newer = newest->import_version() > volume.import_version();
+    const bool is_newer = get_mark_revision(*newest) > get_mark_revision(volume);
     if (is_newer) {
-      volume.set_import_version(newest->import_version());
+      copy_catalog_mark(*newest, volume);
       volume.set_is_snapshot_update_pending(true);
       // The catalog's import may have been for another stream.
       volume.clear_import_state();
@@ -250,14 +251,16 @@ void merge_import(VolumeRecords& records, const VolumeEvidence& evidence, bool w
     }
   }
   // A mark that only an older log has was never committed, and may stem from another catalog. The
-  // record's version must cover it all the same.
+  // record's revision must cover it all the same.
   for (const proto::ReplicaInventory* replica : evidence.replicas) {
-    if (const uint64_t version = replica->import_version(); version > volume.import_version()) {
-      volume.set_import_version(version + (version - volume.import_version()) % 2);
+    if (get_mark_revision(*replica) > get_mark_revision(volume)) {
+      const bool is_unfinished = is_import_unfinished(volume);
+      copy_catalog_mark(*replica, volume);
+      set_import_unfinished(volume, is_unfinished, cluster_version);
       volume.set_is_snapshot_update_pending(true);
     }
   }
-  if (volume.import_state().is_started() && !ImportMark::is_unfinished(volume.import_version())) {
+  if (volume.import_state().is_started() && !is_import_unfinished(volume)) {
     volume.clear_import_state();
   }
 }
@@ -286,11 +289,21 @@ const proto::SnapshotRecord* find_unfinished_revert(const VolumeRecords& records
              : nullptr;
 }
 
+proto::RevertIntent find_revert_intent(const VolumeEvidence& evidence, uint64_t grant,
+                                       FormatVersion cluster_version) {
+  for (const auto& [index, group] : evidence.groups) {
+    if (proto::RevertIntent intent = get_revert_intent(*group.newest, cluster_version);
+        intent.grant() == grant) {
+      return intent;
+    }
+  }
+  return {};
+}
+
 // A waiting `snapshot revert` compares the epoch with that of its own snapshot.
-void set_latest_revert(proto::VolumeRecord& volume, uint64_t epoch) {
-  proto::LatestRevert& revert = *volume.mutable_attachment_stamp()->mutable_latest_revert() = {};
-  revert.set_request_id(volume.revert_request_id());
-  revert.set_snapshot_epoch(epoch);
+void record_merged_revert(proto::VolumeRecord& volume, uint64_t epoch,
+                          FormatVersion cluster_version) {
+  set_latest_revert(volume, /*snapshot_id=*/0, epoch, cluster_version);
   if (epoch != 0) {
     volume.clear_is_revert_aborted();
   }
@@ -298,15 +311,22 @@ void set_latest_revert(proto::VolumeRecord& volume, uint64_t epoch) {
 
 // For a volume whose groups have a later grant than the record.
 void merge_latest_revert(proto::VolumeRecord& volume, const VolumeEvidence& evidence,
-                         uint64_t grant) {
+                         uint64_t grant, FormatVersion cluster_version) {
   uint64_t epoch = 0;
+  volume.clear_revert_intent();
   for (const auto& [index, group] : evidence.groups) {
     epoch = std::max(epoch, group.newest->grant() == grant ? group.newest->revert_epoch() : 0);
+    if (group.newest->revert_intent().grant() == grant) {
+      *volume.mutable_revert_intent() = group.newest->revert_intent();
+    }
   }
-  set_latest_revert(volume, epoch);
-  if (epoch != 0 && is_started_grant(grant)) {
-    volume.mutable_merged_joint_revert()->set_grant(grant);
-    volume.mutable_merged_joint_revert()->set_snapshot_epoch(epoch);
+  record_merged_revert(volume, epoch, cluster_version);
+  if (epoch != 0 && find_revert_intent(evidence, grant, cluster_version).phase() ==
+                        proto::RevertIntent::STARTED) {
+    proto::VolumeRecord::JointRevert& revert = *volume.mutable_merged_joint_revert();
+    revert.set_grant(grant);
+    revert.set_snapshot_epoch(epoch);
+    revert.set_revert_id(volume.revert_intent().revert_id());
   }
 }
 
@@ -335,7 +355,8 @@ void merge_limits(proto::VolumeRecord& volume, const VolumeEvidence& evidence) {
   }
 }
 
-void merge_attachment(VolumeRecords& records, const VolumeEvidence& evidence, bool was_incomplete) {
+void merge_attachment(VolumeRecords& records, const VolumeEvidence& evidence, bool was_incomplete,
+                      FormatVersion cluster_version) {
   proto::VolumeRecord& volume = records.volume;
   uint64_t fenced_grant = 0;
   for (const auto& [index, group] : evidence.groups) {
@@ -364,15 +385,16 @@ void merge_attachment(VolumeRecords& records, const VolumeEvidence& evidence, bo
     return;
   }
   if (highest_grant > volume.grant()) {
-    merge_latest_revert(volume, evidence, highest_grant);
+    merge_latest_revert(volume, evidence, highest_grant, cluster_version);
   }
   end_operations(volume);
   if (owner == nullptr) {
     // A revert continues under its own grant, so it cannot undo a later writer's data. Without a
     // quorum, a higher grant could abandon a revert that only the silent members know.
     const proto::SnapshotRecord* revert = find_unfinished_revert(records, evidence, highest_grant);
-    const bool keeps_grant =
-        revert != nullptr || volume.has_incomplete_merge() || is_prepared_grant(highest_grant);
+    const bool keeps_grant = revert != nullptr || volume.has_incomplete_merge() ||
+                             find_revert_intent(evidence, highest_grant, cluster_version).phase() ==
+                                 proto::RevertIntent::PREPARED;
     volume.set_grant(highest_grant + (keeps_grant ? 0 : kLostGrantReach));
     volume.set_is_fence_pending(true);
     if (revert != nullptr) {
@@ -402,7 +424,8 @@ void merge_attachment(VolumeRecords& records, const VolumeEvidence& evidence, bo
 
 }  // namespace
 
-bool merge_volume(VolumeRecords& records, const VolumeEvidence& evidence, int64_t unix_seconds) {
+bool merge_volume(VolumeRecords& records, const VolumeEvidence& evidence, int64_t unix_seconds,
+                  FormatVersion cluster_version) {
   proto::VolumeRecord& volume = records.volume;
   if (have_pending_groups_served(records, evidence)) {
     presume_groups_ready(records);
@@ -440,30 +463,31 @@ bool merge_volume(VolumeRecords& records, const VolumeEvidence& evidence, int64_
     volume.mutable_incomplete_merge()->set_lacks_groups(lacks_groups);
   }
   merge_snapshots(records, evidence, recorded_epoch, unix_seconds);
-  merge_import(records, evidence, was_incomplete);
-  merge_attachment(records, evidence, was_incomplete);
+  merge_import(records, evidence, was_incomplete, cluster_version);
+  merge_attachment(records, evidence, was_incomplete, cluster_version);
   merge_limits(volume, evidence);
   record_superseded_logs(volume, evidence);
   return true;
 }
 
-void complete_joint_reverts(std::map<uint64_t, VolumeRecords>& volumes) {
-  std::map<uint64_t, uint64_t> epochs;  // By started grant.
+void complete_joint_reverts(std::map<uint64_t, VolumeRecords>& volumes,
+                            FormatVersion cluster_version) {
+  std::map<uint64_t, uint64_t> epochs;  // By revert id.
   for (const auto& [id, records] : volumes) {
     const proto::VolumeRecord::JointRevert& revert = records.volume.merged_joint_revert();
-    epochs[revert.grant()] = revert.snapshot_epoch();
+    epochs[get_revert_id(revert)] = revert.snapshot_epoch();
   }
   for (auto& [id, records] : volumes) {
     proto::VolumeRecord& volume = records.volume;
-    const auto started = epochs.find(get_started_grant(volume.grant()));
-    if (is_prepared_grant(volume.grant()) && started != epochs.end() &&
+    const auto started = epochs.find(get_revert_intent(volume, cluster_version).revert_id());
+    if (is_revert_prepared(volume, cluster_version) && started != epochs.end() &&
         records.snapshots.contains(started->second)) {
-      const auto& [grant, epoch] = *started;
-      volume.set_grant(grant);
+      const uint64_t epoch = started->second;
+      set_revert_started(volume);
       volume.set_is_fence_pending(true);
       volume.mutable_revert()->set_volume_id(id);
       volume.mutable_revert()->set_name(records.snapshots.at(epoch).name());
-      set_latest_revert(volume, epoch);
+      record_merged_revert(volume, epoch, cluster_version);
     }
   }
 }

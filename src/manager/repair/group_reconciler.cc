@@ -43,10 +43,19 @@ bool has_hung_device(const NodeState& node) {
 SnapshotUpdate make_snapshot_update(const VolumeState& volume) {
   const proto::VolumeRecord& record = volume.record;
   const auto base = volume.snapshots.find(record.import_state().base_snapshot());
-  return {record.snapshot_epoch(),
-          volume.live_epochs,
-          record.size_bytes(),
-          {record.import_version(), base == volume.snapshots.end() ? 0 : base->second.epoch()}};
+  const SnapshotEpoch base_epoch = base == volume.snapshots.end() ? 0 : base->second.epoch();
+  SnapshotUpdate update{record.snapshot_epoch(), volume.live_epochs, record.size_bytes()};
+  if (!record.has_catalog_mark()) {
+    update.import_mark = {record.import_version(), base_epoch};
+    return update;
+  }
+  const proto::CatalogMark& mark = record.catalog_mark();
+  update.catalog_mark = {mark.revision(), mark.is_import_unfinished(), base_epoch};
+  if (mark.has_pending_grant()) {
+    update.catalog_mark->pending_grant = {mark.pending_grant().grant(),
+                                          mark.pending_grant().gateway_hash()};
+  }
+  return update;
 }
 
 // Restarted voters may need the answer of the spare that their membership names, so it must exist.

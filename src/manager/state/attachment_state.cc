@@ -20,7 +20,7 @@ std::vector<VolumeState*> reserve_attached_peers(ClusterState& state, VolumeStat
 bool must_fence_lost_grants(const ClusterState& state, const VolumeState& volume) {
   const proto::VolumeRecord& record = volume.record;
   return !record.former_gateways().empty() && may_have_lost_grant(volume) &&
-         !is_grant_in_use(volume) &&
+         !is_grant_in_use(state, volume) &&
          (record.gateway().empty() || record.is_renewal_pending() ||
           has_lost_grant_evidence(volume) || should_renew_as_precaution(state, volume) ||
           std::ranges::any_of(record.former_gateways(), [&](const std::string& name) {

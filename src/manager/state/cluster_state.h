@@ -59,6 +59,9 @@ class ClusterState {
     cluster_.set_setting_deletion_id(id);
     writer_.put_record(cluster_);
   }
+  FormatVersion get_cluster_version() const {
+    return static_cast<FormatVersion>(get_cluster_record().format_version());
+  }
   // Only for raise_cluster_version().
   void set_format_version(uint32_t version) {
     cluster_.set_format_version(version);

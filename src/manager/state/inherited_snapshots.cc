@@ -1,6 +1,7 @@
 #include "manager/state/inherited_snapshots.h"
 
 #include "base/rare_path.h"
+#include "catalog/catalog_mark.h"
 #include "manager/state/rollback_evidence.h"
 
 namespace steadydisk {
@@ -19,7 +20,7 @@ void finish_snapshot(ClusterState& state, VolumeState& volume, const std::string
   snapshot.set_is_ready(true);
   state.put_snapshot(volume, snapshot);
   if (volume.record.import_state().identity() == snapshot.identity() &&
-      !ImportMark::is_unfinished(volume.record.import_version())) {
+      !is_import_unfinished(volume.record)) {
     volume.record.clear_import_state();
     state.save_volume(volume);
   }

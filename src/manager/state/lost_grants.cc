@@ -1,34 +1,25 @@
 #include "manager/state/lost_grants.h"
 
 #include "base/checksum.h"
-#include "catalog/revert_grants.h"
+#include "catalog/catalog_mark.h"
+#include "catalog/revert_intent.h"
 #include "manager/state/attachment_state.h"
-#include "manager/state/rollback_evidence.h"
 
 namespace steadydisk {
 namespace {
 
-// From the lowest bit up, an import_version has the import's parity, the low bits of the grant and
-// a hash of its gateway's name. Each piece of evidence raises the counter above those.
-constexpr int kGrantShift = 1;
-constexpr int kGatewayShift = 16;
-constexpr uint64_t kGrantModulus = uint64_t{1} << (kGatewayShift - kGrantShift);
-constexpr uint16_t kNoGateway = 0;
-constexpr uint16_t kAnyGateway = 0xffff;
+constexpr uint32_t kAnyGateway = 0;
 
-uint16_t hash_gateway_name(const std::string& name) {
-  return compute_hash(std::as_bytes(std::span(name))) % (kAnyGateway - 1) + 1;
+// From 1 to 0xfffe, so that it fits a packed mark.
+uint32_t hash_gateway_name(const std::string& name) {
+  return compute_hash(std::as_bytes(std::span(name))) % 0xfffe + 1;
 }
 
-uint16_t get_evidence_gateway(const VolumeState& volume) {
-  return static_cast<uint16_t>(volume.record.import_version() >> kGatewayShift);
-}
-
-// How far the grant in the evidence is above the highest in the record. Zero if it is not.
+// How far the pending grant is above the highest in the record. Zero if it is not.
 uint64_t get_evidence_distance(const VolumeState& volume) {
   const uint64_t distance =
-      ((volume.record.import_version() >> kGrantShift) - get_highest_grant(volume)) % kGrantModulus;
-  return get_evidence_gateway(volume) != kNoGateway && distance < kLostGrantMargin ? distance : 0;
+      get_catalog_mark(volume.record).pending_grant().grant() - get_highest_grant(volume);
+  return distance < kLostGrantMargin ? distance : 0;
 }
 
 }  // namespace
@@ -68,26 +59,27 @@ SnapshotEpoch get_unused_epoch(ClusterState& state, VolumeState& volume) {
   return epoch;
 }
 
-bool is_grant_in_use(const VolumeState& volume) {
+bool is_grant_in_use(const ClusterState& state, const VolumeState& volume) {
   const proto::VolumeRecord& record = volume.record;
-  return record.has_revert() || record.has_import_state() || is_prepared_grant(record.grant());
+  return record.has_revert() || record.has_import_state() ||
+         is_revert_prepared(record, state.get_cluster_version());
 }
 
 void add_grant_evidence(ClusterState& state, VolumeState& volume, const std::string& gateway_name) {
-  uint64_t gateway = hash_gateway_name(gateway_name);
+  proto::CatalogMark mark = get_catalog_mark(volume.record);
+  proto::CatalogMark::PendingGrant& pending = *mark.mutable_pending_grant();
+  const uint32_t gateway_hash = hash_gateway_name(gateway_name);
   // A concurrent request may still give the grant to the gateway that it has named.
-  if (get_evidence_distance(volume) == 1 && get_evidence_gateway(volume) != gateway) {
-    gateway = kAnyGateway;
-  }
-  const uint64_t version = volume.record.import_version();
-  volume.record.set_import_version(
-      version - version % kEvidenceVersionStep + (gateway << kGatewayShift) +
-      ((volume.record.grant() + 1) % kGrantModulus << kGrantShift) + version % 2);
+  const bool is_contested =
+      get_evidence_distance(volume) == 1 && pending.gateway_hash() != gateway_hash;
+  pending.set_gateway_hash(is_contested ? kAnyGateway : gateway_hash);
+  pending.set_grant(volume.record.grant() + 1);
+  store_catalog_mark(volume.record, std::move(mark), state.get_cluster_version());
   volume.is_grant_evidence_own = true;
   if (!may_have_lost_grant(volume)) {
     volume.record.set_grant_order_epoch(state.get_writer().get_order_epoch());
   }
-  add_rollback_evidence(state, volume);
+  state.request_snapshot_update(volume);
 }
 
 bool may_have_lost_standby(const VolumeState& volume) {
@@ -96,8 +88,11 @@ bool may_have_lost_standby(const VolumeState& volume) {
 }
 
 bool has_lost_grant_evidence(const VolumeState& volume, const std::string& gateway_name) {
-  const uint16_t gateway = get_evidence_gateway(volume);
-  const bool is_named = gateway == kAnyGateway || gateway == hash_gateway_name(gateway_name);
+  const proto::CatalogMark mark = get_catalog_mark(volume.record);
+  const uint32_t gateway_hash = mark.pending_grant().gateway_hash();
+  const bool is_named =
+      mark.has_pending_grant() &&
+      (gateway_hash == kAnyGateway || gateway_hash == hash_gateway_name(gateway_name));
   if (!volume.record.gateway().empty()) {
     return is_named && has_lost_grant_evidence(volume);
   }

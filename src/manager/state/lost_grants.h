@@ -39,7 +39,7 @@ bool should_renew_as_precaution(const ClusterState& state, const VolumeState& vo
 // A registration with a lost grant or epoch would have caused a merge.
 bool is_gateway_unregistered(const ClusterState& state, const std::string& name);
 // True while a revert or an import depends on the record's grant.
-bool is_grant_in_use(const VolumeState& volume);
+bool is_grant_in_use(const ClusterState& state, const VolumeState& volume);
 
 // Evidence of the next grant, which `gateway_name` is about to get. It is in the record at once,
 // and in the groups after their next snapshot update, so a backup from any time shows it after a

@@ -3,7 +3,8 @@
 #include <set>
 #include <utility>
 
-#include "catalog/revert_grants.h"
+#include "catalog/catalog_mark.h"
+#include "catalog/revert_intent.h"
 #include "group/layout.h"
 #include "manager/state/attachment_state.h"
 #include "manager/state/names.h"
@@ -60,7 +61,7 @@ bool is_newer_replica(const ClusterState& state, const proto::ReplicaReport& rep
   return is_full_report &&
          (report.snapshot_epoch() > volume.snapshot_epoch() ||
           (lacks_snapshot(*group, report) && !is_superseded) ||
-          report.import_version() > volume.import_version() ||
+          get_mark_revision(report) > get_mark_revision(volume) ||
           // Only a ready group gets a snapshot update.
           (!group->is_ready() && report.volume_size_bytes() != 0) ||
           // The merge cannot always adopt a size that needs more groups, and their ids reveal it.
@@ -128,9 +129,8 @@ bool is_record_confirmed(const VolumeState& volume) {
   return !volume.record.has_incomplete_merge() && has_reported_quorum(volume);
 }
 
-// Every release stores this version and compares it with its catalog. The low bits are kept.
 void add_rollback_evidence(ClusterState& state, VolumeState& volume) {
-  volume.record.set_import_version(volume.record.import_version() + kEvidenceVersionStep);
+  store_catalog_mark(volume.record, get_catalog_mark(volume.record), state.get_cluster_version());
   state.request_snapshot_update(volume);
 }
 
@@ -187,7 +187,8 @@ Result<> check_no_clone_is_unlisted(const ClusterState& state) {
 }
 
 bool is_revert_in_doubt(const ClusterState& state, const VolumeState& volume) {
-  return is_prepared_grant(volume.record.grant()) && count_silent_nodes(state) >= 2;
+  return is_revert_prepared(volume.record, state.get_cluster_version()) &&
+         count_silent_nodes(state) >= 2;
 }
 
 bool is_quorum_lost(const ClusterState& state, const VolumeState& volume) {

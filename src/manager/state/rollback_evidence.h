@@ -21,8 +21,6 @@ std::optional<std::string> find_mergeable_volume(const ClusterState& state, Node
 // committed entry is on one of them, so no epoch or grant above the record's has been committed.
 bool is_record_confirmed(const VolumeState& volume);
 
-inline constexpr uint64_t kEvidenceVersionStep = uint64_t{1} << 32;
-
 // Has the volume's groups commit something by which a restored catalog notices that it is old.
 void add_rollback_evidence(ClusterState& state, VolumeState& volume);
 // The same for a task that polls. `revision` is zero at first. True once one group has the commit,

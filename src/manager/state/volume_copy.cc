@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/revert_intent.h"
 #include "group/layout.h"
 #include "group/space_level.h"
 #include "manager/state/names.h"
@@ -96,6 +97,12 @@ Fence make_manager_fence(const ClusterState& state, const GroupEntry& group) {
     fence.revert_epoch =
         group.index < get_group_count(snapshot.size_bytes()) ? snapshot.epoch() : 0;
   }
+  if (const proto::RevertIntent& intent = record.revert_intent();
+      record.has_revert_intent() && intent.grant() == record.grant()) {
+    fence.revert_intent = {intent.revert_id(), intent.phase() == proto::RevertIntent::STARTED
+                                                   ? RevertIntent::Phase::kStarted
+                                                   : RevertIntent::Phase::kPrepared};
+  }
   return fence;
 }
 
@@ -136,10 +143,9 @@ proto::CopyProgress make_copy_progress(const ClusterState& state, const VolumeSt
 
 // Release 0.1.0 does not know the flag, so its reverts leave it set.
 bool is_revert_aborted(const proto::VolumeRecord& volume) {
-  const proto::RequestStamp& stamp = volume.attachment_stamp();
+  const uint64_t request_id = get_latest_revert(volume).request_id();
   return volume.is_revert_aborted() && !volume.has_revert() &&
-         (!stamp.has_latest_revert() ||
-          stamp.latest_revert().request_id() == volume.revert_request_id());
+         (request_id == 0 || request_id == volume.revert_request_id());
 }
 
 }  // namespace steadydisk

@@ -336,7 +336,7 @@ class DetachTask final : public AdminTask {
       check_.end_query();
       gateway_wait_.add_gateways(context_, gateway_names);
     } else if (is_forced_ && volume->record.gateway().empty() && has_lost_grant_evidence(*volume) &&
-               !is_grant_in_use(*volume)) {
+               !is_grant_in_use(state_, *volume)) {
       return wait_for_lost_grant_fence(*volume, is_expired);
     }
     if (export_.snapshot_id == 0 && volume->record.is_fence_pending()) {

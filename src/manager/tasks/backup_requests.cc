@@ -1,5 +1,6 @@
 #include "manager/tasks/backup_requests.h"
 
+#include "catalog/catalog_mark.h"
 #include "control/volume_access.pb.h"
 #include "manager/registry/assignment_stream.h"
 #include "manager/registry/node_registry.h"
@@ -248,7 +249,7 @@ class ImportTask final : public AdminTask {
         state_.save_volume(*volume);
       }
       is_applied_ = true;
-      import_version_ = volume->record.import_version();
+      expects_unfinished_ = is_import_unfinished(volume->record);
       grant_ = volume->record.grant();
     }
     if (issues_grant && volume->record.is_fence_pending()) {
@@ -287,8 +288,7 @@ class ImportTask final : public AdminTask {
 
  private:
   Outcome wait_for_mark(const VolumeState& volume, bool is_expired) const {
-    if (ImportMark::is_unfinished(volume.record.import_version()) !=
-        ImportMark::is_unfinished(import_version_)) {
+    if (is_import_unfinished(volume.record) != expects_unfinished_) {
       return make_error(ErrorCode::kFenced, "another request has changed the import of volume '{}'",
                         get_subject());
     }
@@ -302,7 +302,7 @@ class ImportTask final : public AdminTask {
   proto::ChangeImport request_;
   bool has_volume_id_;
   bool is_applied_ = false;
-  uint64_t import_version_ = 0;
+  bool expects_unfinished_ = false;
   uint64_t grant_ = 0;
 };
 
@@ -349,8 +349,7 @@ Result<AdminTasks> plan_import_change(const AdminContext& context,
 }
 
 void set_import_mark(ClusterState& state, VolumeState& volume, bool is_unfinished) {
-  if (ImportMark::is_unfinished(volume.record.import_version()) != is_unfinished) {
-    volume.record.set_import_version(volume.record.import_version() + 1);
+  if (set_import_unfinished(volume.record, is_unfinished, state.get_cluster_version())) {
     volume.record.set_import_mark_count(volume.record.import_mark_count() + 1);
     state.request_snapshot_update(volume);
   }

@@ -11,7 +11,7 @@ Result<> access_snapshots(const LeaderContext& context, const proto::AccessSnaps
 Result<AdminTasks> plan_import_change(const AdminContext& context,
                                       const proto::AdminRequest& request);
 
-// Has the volume's groups commit a new ImportMark, unless the latest one says the same.
+// Has the volume's groups commit a new CatalogMark, unless the latest one says the same.
 void set_import_mark(ClusterState& state, VolumeState& volume, bool is_unfinished);
 
 // Fails unless the volume has an unfinished import whose latest grant is `grant`.

@@ -5,6 +5,7 @@
 
 #include "base/export_name.h"
 #include "base/tenant_name.h"
+#include "catalog/revert_intent.h"
 #include "manager/state/group_health.h"
 #include "manager/state/names.h"
 #include "manager/state/volume_copy.h"
@@ -207,7 +208,7 @@ proto::VolumeInfo make_volume_info(const ClusterState& state, const VolumeState&
   *info.mutable_limits() = volume.record.limits();
   info.set_snapshot_count(volume.snapshots.size());
   info.set_is_revert_aborted(is_revert_aborted(volume.record));
-  if (const proto::LatestRevert& revert = volume.record.attachment_stamp().latest_revert();
+  if (const proto::LatestRevert& revert = get_latest_revert(volume.record);
       revert.request_id() == volume.record.revert_request_id()) {
     info.set_revert_snapshot_id(revert.snapshot_id());
     info.set_revert_epoch(revert.snapshot_epoch());

@@ -523,10 +523,10 @@ class FenceGatewayTask final : public AdminTask {
       fence_lost_grant(volume);
       return true;
     }
-    return !may_hold_any_grant_ || is_grant_in_use(volume) || fence_as_precaution(volume);
+    return !may_hold_any_grant_ || is_grant_in_use(state_, volume) || fence_as_precaution(volume);
   }
   bool has_evidence(const VolumeState& volume) const {
-    return !is_grant_in_use(volume) && has_lost_grant_evidence(volume, gateway_.name);
+    return !is_grant_in_use(state_, volume) && has_lost_grant_evidence(volume, gateway_.name);
   }
 
   void fence_lost_grant(VolumeState& volume) {

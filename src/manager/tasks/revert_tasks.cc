@@ -3,7 +3,7 @@
 #include <map>
 
 #include "base/rare_path.h"
-#include "catalog/revert_grants.h"
+#include "catalog/revert_intent.h"
 #include "manager/state/attachment_state.h"
 #include "manager/state/names.h"
 #include "manager/state/node_space.h"
@@ -51,11 +51,8 @@ Result<> check_revertible(const ClusterState& state, const VolumeState& volume) 
 }
 
 void record_latest_revert(const ClusterState& state, proto::VolumeRecord& volume) {
-  proto::LatestRevert& revert = *volume.mutable_attachment_stamp()->mutable_latest_revert();
-  revert.set_request_id(volume.revert_request_id());
   const proto::SnapshotRecord& snapshot = get_referenced_snapshot(state, volume.revert());
-  revert.set_snapshot_id(snapshot.id());
-  revert.set_snapshot_epoch(snapshot.epoch());
+  set_latest_revert(volume, snapshot.id(), snapshot.epoch(), state.get_cluster_version());
 }
 
 // Reverts volumes of one consistency group. They start in one transaction. A restored catalog
@@ -156,19 +153,20 @@ class RevertTask final : public AdminTask {
   Outcome prepare_volumes(bool is_expired) {
     std::vector<VolumeState*> volumes;
     bool are_all_started = true;
-    uint64_t highest_grant = 0;
     for (const proto::SnapshotRecord& snapshot : snapshots_) {
-      const proto::VolumeRecord& record =
-          volumes.emplace_back(state_.find_volume(snapshot.volume_id()))->record;
-      are_all_started &= record.revert().name() == snapshot.name();
-      highest_grant = std::max(highest_grant, record.grant());
+      volumes.push_back(state_.find_volume(snapshot.volume_id()));
+      are_all_started &= volumes.back()->record.revert().name() == snapshot.name();
     }
-    const bool are_grants_equal = std::ranges::all_of(
-        volumes, [&](const auto* volume) { return volume->record.grant() == highest_grant; });
+    const proto::RevertIntent newest = get_intent(*std::ranges::max(
+        volumes, {}, [](const VolumeState* volume) { return volume->record.grant(); }));
+    const bool are_all_prepared = newest.phase() == proto::RevertIntent::PREPARED &&
+                                  std::ranges::all_of(volumes, [&](const VolumeState* volume) {
+                                    return get_intent(*volume).revert_id() == newest.revert_id();
+                                  });
     // A request for some of the volumes has issued a higher prepared grant. It must start or fail
     // first, or each request would replace the other's grant before a fence commits.
-    if (prepared_grant_ != 0 && highest_grant > prepared_grant_ &&
-        is_prepared_grant(highest_grant) && !are_grants_equal) {
+    if (prepared_grant_ != 0 && newest.grant() > prepared_grant_ &&
+        newest.phase() == proto::RevertIntent::PREPARED && !are_all_prepared) {
       return wait_or_fail(is_expired, [] {
         return std::string("no volume was reverted, because a concurrent revert has not started");
       });
@@ -179,21 +177,34 @@ class RevertTask final : public AdminTask {
             std::ssize(snapshots_)) {
       return Result<>{};
     }
-    prepared_grant_ = highest_grant;  // That of an equal request, or of an earlier attempt.
-    if (!is_prepared_grant(highest_grant) || !are_grants_equal) {
-      prepared_grant_ = make_prepared_grant(highest_grant, hash_id(request_id_));
-      state_.get_writer().reserve_changes(volumes.size());
-      for (VolumeState* volume : volumes) {
-        volume->record.set_grant(prepared_grant_);
-        request_fence(state_, *volume);
-      }
+    // An equal request, or an earlier attempt, may have prepared them.
+    if (!are_all_prepared) {
+      issue_prepared_grant(volumes);
     }
+    prepared_grant_ = volumes.front()->record.grant();
     for (const VolumeState* volume : volumes) {
       if (volume->record.is_fence_pending()) {
         return wait_for_volume(*volume, is_expired);
       }
     }
     return Result<>{};
+  }
+
+  proto::RevertIntent get_intent(const VolumeState& volume) const {
+    return get_revert_intent(volume.record, state_.get_cluster_version());
+  }
+
+  void issue_prepared_grant(const std::vector<VolumeState*>& volumes) {
+    uint64_t min_grant = 0;
+    for (const VolumeState* volume : volumes) {
+      min_grant = std::max(min_grant, get_unused_grant(*volume));
+    }
+    const uint64_t revert_id = context_.runtime.get_random("revert_tasks").draw_bits() | 1;
+    state_.get_writer().reserve_changes(volumes.size());
+    for (VolumeState* volume : volumes) {
+      set_revert_prepared(volume->record, min_grant, revert_id, state_.get_cluster_version());
+      request_fence(state_, *volume);
+    }
   }
 
   Outcome wait_for_volume(const VolumeState& volume, bool is_expired) const {
@@ -223,8 +234,7 @@ class RevertTask final : public AdminTask {
     record.set_revert_request_id(request_id_);
     record.clear_is_revert_aborted();
     record_latest_revert(state_, record);
-    record.set_grant(prepared_grant_ != 0 ? get_started_grant(prepared_grant_)
-                                          : get_unused_grant(volume));
+    prepared_grant_ != 0 ? set_revert_started(record) : record.set_grant(get_unused_grant(volume));
     request_fence(state_, volume);
   }
 

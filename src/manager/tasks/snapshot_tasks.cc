@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/rare_path.h"
+#include "catalog/catalog_mark.h"
 #include "manager/state/attachment_state.h"
 #include "manager/state/names.h"
 #include "manager/state/volume_guards.h"
@@ -344,7 +345,7 @@ class CreateSnapshotsTask final : public AdminTask {
       if (Result<> allowed = check_writer(target); !allowed) {
         return allowed;
       }
-      if (ImportMark::is_unfinished(get_volume(target).record.import_version())) {
+      if (is_import_unfinished(get_volume(target).record)) {
         return make_error(ErrorCode::kFailedPrecondition, "the import of '{}' has restarted",
                           target.format_name());
       }

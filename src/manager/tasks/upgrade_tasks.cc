@@ -1,5 +1,6 @@
 #include "manager/tasks/upgrade_tasks.h"
 
+#include "catalog/revert_intent.h"
 #include "manager/registry/cluster_version.h"
 #include "manager/state/names.h"
 
@@ -81,6 +82,12 @@ proto::UpgradeStatus assess_upgrade(const LeaderContext& context) {
     }
   }
   gateways.add_blockers("gateways", status);
+
+  for (const auto& [name, volume] : context.state.get_volumes()) {
+    if (is_packed_revert_starting(volume->record)) {
+      status.add_blockers(fmt::format("a revert has not reached every group of volume '{}'", name));
+    }
+  }
   return status;
 }
 

@@ -1,6 +1,7 @@
 // Restored catalogs that act before a node or gateway has revealed that they are old.
 #include <gmock/gmock.h>
 
+#include "catalog/catalog_mark.h"
 #include "catalog/id_ranges.h"
 #include "sim/scenarios/restore_evidence_fixture.h"
 
@@ -644,8 +645,8 @@ TEST_F(RestoreMigrationTest, FenceOfAGatewayThatHasReportedWaitsForNoOtherGatewa
 }
 
 TEST_F(RestoreMigrationTest, BackupDuringTheEvidenceCommit) {
-  take_backup_once([version = get_record().import_version()](const auto& record) {
-    return record.import_version() > version;
+  take_backup_once([revision = get_mark_revision(get_record())](const auto& record) {
+    return get_mark_revision(record) > revision;
   });
   ASSERT_TRUE(start_migration("gateway1"));
   volume = open_export("v", 1);
@@ -679,8 +680,8 @@ TEST_F(RestoreMigrationTest, BackupDuringThePreviousMigration) {
 
 TEST_F(RestoreMigrationTest, BackupDuringTheEvidenceCommitOfAnAttach) {
   detach_volume("v");
-  take_backup_once([version = get_record().import_version()](const auto& record) {
-    return record.import_version() > version;
+  take_backup_once([revision = get_mark_revision(get_record())](const auto& record) {
+    return get_mark_revision(record) > revision;
   });
   for (NodeHost* node : list_nodes()) {
     world.get_network().set_partitioned("gateway1", node->get_name(), true);
@@ -739,12 +740,17 @@ INSTANTIATE_TEST_SUITE_P(
                     "resize_volume { name: 'v' size_bytes: 8388608 }",
                     "migrate_volumes { names: 'v' action: ABORT force: true }"));
 
-// The parameter says whether the nodes that have the revert are down at the restore.
+// The parameters are whether the nodes that have the revert are down at the restore, and the
+// cluster version.
 class RestoreJointRevertTest : public RestoreEvidenceTest,
-                               public testing::WithParamInterface<bool> {
+                               public testing::WithParamInterface<std::tuple<bool, FormatVersion>> {
  protected:
   // "a" keeps a quorum without `nodes`, which are two voters of "b" and include its primary.
   void SetUp() override {
+    Host& manager = *cluster.get_managers().front();
+    manager.crash(CrashKind::kKill);
+    manager.install_version(std::get<FormatVersion>(GetParam()));
+    manager.start();
     ASSERT_NO_FATAL_FAILURE(RestoreEvidenceTest::SetUp());
     while (nodes.size() != 2 ||
            std::ranges::count(nodes, get_volume("b").groups(0).primary(), &Host::get_name) == 0) {
@@ -783,14 +789,14 @@ TEST_P(RestoreJointRevertTest, VolumeThatHasMissedTheStartIsRevertedToo) {
   take_backup();
   crash_nodes_once_reverting();
   ASSERT_FALSE(execute_request("revert_volumes { consistency_group: 'g' snapshot: 's' }"));
-  if (GetParam()) {
+  if (std::get<bool>(GetParam())) {
     crash_nodes(other_nodes);
     std::ranges::for_each(nodes, &Host::start);
   }
   start_restore();
   wait_for_merge();
   EXPECT_FALSE(attach_volume("b"));
-  ASSERT_NO_FATAL_FAILURE(start_nodes(GetParam() ? other_nodes : nodes));
+  ASSERT_NO_FATAL_FAILURE(start_nodes(std::get<bool>(GetParam()) ? other_nodes : nodes));
   world.run_for(10s);
   for (const char* name : {"a", "b"}) {
     EXPECT_EQ(get_volume(name).revert_epoch(), epoch) << name;
@@ -799,7 +805,9 @@ TEST_P(RestoreJointRevertTest, VolumeThatHasMissedTheStartIsRevertedToo) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(AreRevertedNodesDown, RestoreJointRevertTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(AreRevertedNodesDown, RestoreJointRevertTest,
+                         testing::Combine(testing::Bool(),
+                                          testing::Values(kPreviousVersion, kNewestVersion)));
 
 TEST_F(RestoreEvidenceTest, UncommittedDeletionInAnOlderLogDoesNotRepeatTheMerge) {
   ASSERT_TRUE(create_snapshot("s"));

@@ -1,5 +1,6 @@
 // Grants and snapshot epochs that a restore has lost, and that only a silent gateway holds.
 
+#include "catalog/catalog_mark.h"
 #include "sim/scenarios/restore_evidence_fixture.h"
 #include "simio/expected_failure.h"
 
@@ -37,8 +38,8 @@ class RestoreGrantTest : public RestoreEvidenceFixture {
     world.run_for(10s);
   }
   void take_backup_during_evidence_commit() {
-    take_backup_once([version = get_record().import_version()](const auto& record) {
-      return record.import_version() > version;
+    take_backup_once([revision = get_mark_revision(get_record())](const auto& record) {
+      return get_mark_revision(record) > revision;
     });
   }
 

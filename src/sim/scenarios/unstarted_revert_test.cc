@@ -1,4 +1,4 @@
-#include "catalog/revert_grants.h"
+#include "catalog/revert_intent.h"
 #include "sim/scenarios/restore_evidence_fixture.h"
 #include "simio/expected_failure.h"
 
@@ -17,7 +17,7 @@ class UnstartedRevertTest : public RestoreEvidenceFixture {
     world.run_for(1s);
     for (proto::VolumeRecord& record : list_records<proto::VolumeRecord>("volume")) {
       if (record.consistency_group() == "g") {
-        record.set_grant(make_prepared_grant(/*highest_grant=*/0, /*random_bits=*/7));
+        set_revert_prepared(record, /*min_grant=*/1, /*revert_id=*/7, kNewestVersion);
         record.set_is_fence_pending(true);
         put_record(record);
       }

@@ -26,9 +26,17 @@ size_t get_image_bytes(const Doubt& doubt) {
   return sizeof(DoubtfulWrite) + sizeof(MemberId) * doubt.silent_voter_ids.size();
 }
 
+template <typename T>
+size_t get_image_bytes(const std::optional<T>& value) {
+  return value ? sizeof(T) : 0;
+}
+
 VersionUsage get_entry_usage(const LogEntry& entry, const SlotList& slots) {
   const size_t variable_bytes = std::visit(
-      Overloaded{[](const SnapshotUpdate& update) { return get_image_bytes(update.live_epochs); },
+      Overloaded{[](const SnapshotUpdate& update) {
+                   return get_image_bytes(update.live_epochs) +
+                          get_image_bytes(update.catalog_mark);
+                 },
                  [](const Membership& membership) { return get_image_bytes(membership); },
                  [&](const auto&) { return slots.size() * sizeof(StoredVersion); }},
       entry.operation);
@@ -73,6 +81,8 @@ VersionUsage ReplicaState::get_usage() const {
   VersionUsage usage = versions_.get_usage();
   usage.replace_part({}, tail_usage_);
   size_t record_bytes = kReplicaImageBytes + get_image_bytes(applied_state_.head.membership) +
+                        get_image_bytes(applied_state_.head.catalog_mark) +
+                        get_image_bytes(applied_state_.head.fence.revert_intent) +
                         get_history_bytes(applied_state_) + get_image_bytes(metadata_.gaps) +
                         get_image_bytes(metadata_.fill.indexes) +
                         get_image_bytes(metadata_.unrepaired_blocks);
