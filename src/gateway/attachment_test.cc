@@ -37,12 +37,12 @@ TEST_F(AttachmentTest, RenewsOnlyAfterTheGrantIsDurable) {
   EXPECT_TRUE(write_bytes(0, 512, 'a'));
   EXPECT_EQ(group.fence.attachment, (AttachmentEpoch{1, 1}));
   EXPECT_THAT(heartbeat.fencing_volume_ids(), ElementsAre(1));
-  EXPECT_EQ(heartbeat.alarms_size(), 1);
+  EXPECT_EQ(heartbeat.typed_alarms_size(), 1);
 
   state_file.get_options().save_error_probability = 0;
   world.run_for(1s);
   EXPECT_EQ(heartbeat.applied_revision(), assignments.revision());
-  EXPECT_EQ(heartbeat.fencing_volume_ids_size() + heartbeat.alarms_size(), 0);
+  EXPECT_EQ(heartbeat.fencing_volume_ids_size() + heartbeat.typed_alarms_size(), 0);
 }
 
 TEST_F(AttachmentTest, RaisesTheRestartCountAfterLosingTheStateFile) {

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/rare_path.h"
+#include "control/alarms.h"
 #include "control/health_report.h"
 #include "control/link_monitor.h"
 #include "control/manager_link.h"
@@ -416,7 +417,7 @@ class ManagedGateway final : public Gateway {
       applied_revision_ = received_revision_;
     }
     // Finding a new alarm takes a scan of all volumes, which waits for the periodic heartbeat.
-    if (!faults_.alarms().empty()) {
+    if (!faults_.typed_alarms().empty()) {
       const proto::GatewayHeartbeat previous = std::exchange(faults_, exports_->detect_faults());
       *faults_.mutable_links() = previous.links();
     }
@@ -523,7 +524,11 @@ class ManagedGateway final : public Gateway {
       heartbeat.set_is_client_waiting(exports_->get_clients().has_waiting_client());
     }
     if (save_error_) {
-      heartbeat.add_alarms("cannot save the state file: " + save_error_->message);
+      add_alarm(heartbeat, proto::Alarm::STATE_FILE_UNWRITABLE, /*volume_id=*/0,
+                "cannot save the state file: " + save_error_->message);
+    }
+    if (manager_link_->get_version() < 4) {
+      downgrade_alarms(heartbeat);
     }
     if (announcer_) {
       heartbeat.set_duplicate_location(announcer_->get_duplicate_location());

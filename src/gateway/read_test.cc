@@ -90,7 +90,7 @@ TEST_F(ReadTest, CommitsABarrierWhenMembersStayBehind) {
 TEST_F(ReadTest, StallsAndAlarmsWhenTheWatermarkIsMissing) {
   nodes.find_refusal = [](NodeId, const Message&) { return Reason::kWatermarkMissing; };
   expect_stall();
-  EXPECT_EQ(heartbeat.alarms_size(), 1);
+  EXPECT_EQ(heartbeat.typed_alarms_size(), 1);
 }
 
 TEST_F(ReadTest, ReportsCorruptionOnlyIfEveryCopyStaysCorrupt) {

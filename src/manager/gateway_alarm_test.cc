@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "control/alarms.h"
 #include "manager/manager_fixture.h"
 
 namespace steadydisk {
@@ -19,12 +20,14 @@ class GatewayAlarmTest : public ManagerTest {
 
   // The volume "v0" never finishes its fence on `gateway`.
   void stall_gateway(FakeGateway& gateway) {
-    gateway.heartbeat.add_fencing_volume_ids(run_request("list_volumes {}").volumes(0).id());
-    gateway.heartbeat.add_alarms("export v0 has ended: it is fenced");
-    gateway.heartbeat.add_alarms("export other/v0 has ended: it is fenced");
-    gateway.heartbeat.add_alarms(
-        "volume other/v1 is stalled: group_id=9 has lost committed writes");
-    gateway.heartbeat.add_alarms("cannot save the state file: no space");
+    const uint64_t volume_id = run_request("list_volumes {}").volumes(0).id();
+    proto::GatewayHeartbeat& heartbeat = gateway.heartbeat;
+    heartbeat.add_fencing_volume_ids(volume_id);
+    add_alarm(heartbeat, proto::Alarm::EXPORT_ENDED, volume_id, "export v0 has ended");
+    add_alarm(heartbeat, proto::Alarm::EXPORT_ENDED, volume_id + 1, "export other/v0 has ended");
+    add_alarm(heartbeat, proto::Alarm::COMMITTED_WRITES_LOST, volume_id + 2, "other/v1 is stalled");
+    add_alarm(heartbeat, proto::Alarm::STATE_FILE_UNWRITABLE, 0, "cannot save the state file");
+    heartbeat.add_alarms("release 0.2.1 reports other/v2");
     world_.run_for(1s);
   }
 

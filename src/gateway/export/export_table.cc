@@ -6,6 +6,7 @@
 
 #include "base/export_name.h"
 #include "base/rare_path.h"
+#include "control/alarms.h"
 #include "control/volume_availability.h"
 #include "group/layout.h"
 
@@ -475,7 +476,7 @@ proto::GatewayHeartbeat ExportTable::detect_faults() {
     }
   }
   if (const std::optional<std::string> alarm = clients_.describe_exhaustion()) {
-    report.add_alarms(*alarm);
+    add_alarm(report, proto::Alarm::CLIENT_LEDGER_FULL, /*volume_id=*/0, *alarm);
   }
   return report;
 }

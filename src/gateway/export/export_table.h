@@ -48,7 +48,7 @@ class ExportTable {
   Result<std::unique_ptr<Volume>> open_volume(const std::string& name);
   // Adds `fencing_volume_ids`, `promotions`, `displaced_grants` and `open_snapshots`.
   void describe_attachments(proto::GatewayHeartbeat& heartbeat) const;
-  // Returns `volume_faults`, `alarms` and `has_stalled_volume`. It visits every volume.
+  // Returns `volume_faults`, `typed_alarms` and `has_stalled_volume`. It visits every volume.
   proto::GatewayHeartbeat detect_faults();
 
   // Includes the group ids of every export that has waited for a group since `threshold`.

@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/rare_path.h"
+#include "control/alarms.h"
 #include "control/volume_availability.h"
 #include "gateway/export/name_checker.h"
 #include "group/layout.h"
@@ -381,7 +382,8 @@ std::optional<VolumeSession::Wait> VolumeSession::find_oldest_wait() const {
 
 std::optional<ExportFault> VolumeSession::detect_fault(proto::GatewayHeartbeat& report) {
   if (has_ended()) {
-    report.add_alarms(requests_.get_failure()->message);
+    add_alarm(report, proto::Alarm::EXPORT_ENDED, assignment_->header.volume_id(),
+              requests_.get_failure()->message);
     return ExportFault{unavailability::kExportFenced, requests_.get_failure()->message};
   }
   const std::optional<Wait> wait = find_oldest_wait();
@@ -393,8 +395,9 @@ std::optional<ExportFault> VolumeSession::detect_fault(proto::GatewayHeartbeat& 
       clients[*rolled_back_group_index_]->get_stream().is_watermark_missing()) {
     const GroupId group_id = get_group_id(*rolled_back_group_index_);
     report.set_has_stalled_volume(true);
-    report.add_alarms(fmt::format("volume {} is stalled: group_id={} has lost committed writes",
-                                  name_, group_id));
+    add_alarm(report, proto::Alarm::COMMITTED_WRITES_LOST, assignment_->header.volume_id(),
+              fmt::format("volume {} is stalled: group_id={} has lost committed writes", name_,
+                          group_id));
     return ExportFault{unavailability::kRequestsStalled,
                        fmt::format("group {} has lost committed writes", group_id)};
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "control/alarms.h"
 #include "control/control_frame.h"
 #include "control/volume_availability.h"
 #include "manager/state/attachment_state.h"
@@ -119,6 +120,7 @@ void GatewayRegistry::handle_heartbeat(ConnectionId id, const proto::GatewayHear
     gateway->presence.record_duplicate_report(heartbeat.duplicate_location());
     proto::GatewayStatistics statistics = std::move(*gateway->heartbeat.mutable_statistics());
     gateway->heartbeat = heartbeat;
+    upgrade_alarms(gateway->heartbeat);
     if (!heartbeat.has_statistics()) {
       *gateway->heartbeat.mutable_statistics() = std::move(statistics);
     }

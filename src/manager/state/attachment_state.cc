@@ -65,16 +65,15 @@ std::string describe_pending_fence(ClusterState& state, const VolumeState& volum
 
 std::vector<std::string> list_gateway_alarms(const GatewayState& gateway,
                                              std::span<const VolumeState* const> volumes) {
-  const auto is_visible = [&](const std::string& alarm) {
-    return std::ranges::none_of(std::array{"export ", "volume "}, [&](auto kind) {
-      return alarm.starts_with(kind) &&
-             std::ranges::none_of(volumes, [&](const VolumeState* volume) {
-               return alarm.starts_with(kind + volume->record.name() + " ");
-             });
-    });
-  };
   std::vector<std::string> alarms;
-  std::ranges::copy_if(gateway.heartbeat.alarms(), std::back_inserter(alarms), is_visible);
+  for (const proto::Alarm& alarm : gateway.heartbeat.typed_alarms()) {
+    const bool is_about_gateway = alarm.volume_id() == 0 && alarm.kind() != proto::Alarm::UNKNOWN;
+    if (is_about_gateway || std::ranges::any_of(volumes, [&](const VolumeState* volume) {
+          return volume->record.id() == alarm.volume_id();
+        })) {
+      alarms.push_back(alarm.text());
+    }
+  }
   return alarms;
 }
 

@@ -35,7 +35,7 @@ void set_lost_number_limits(VolumeState& volume) {
 
 bool should_renew_as_precaution(const ClusterState& state, const VolumeState& volume) {
   const GatewayState& owner = state.get_gateways().at(volume.record.gateway());
-  return owner.is_up() && owner.heartbeat.alarms().empty() &&
+  return owner.is_up() && owner.heartbeat.typed_alarms().empty() &&
          (volume.record.grant_order_epoch() != state.get_writer().get_order_epoch() ||
           std::ranges::any_of(state.get_gateways(), [&](const auto& entry) {
             return may_hold_any_grant(state, entry.second);

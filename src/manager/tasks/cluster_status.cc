@@ -186,15 +186,15 @@ class StatusService::StatusBuilder {
       info.set_name(name);
       info.set_state(gateway.is_up() ? "up" : "down");
       info.set_volume_count(gateway.volume_ids.size());
-      *info.mutable_alarms() = gateway.heartbeat.alarms();
       *info.mutable_statistics() = gateway.heartbeat.statistics();
       if (gateway.is_down && !gateway.volume_ids.empty()) {
         is_degraded_ = true;
         add_cause("gateway {} is down, with {} volumes attached", name, gateway.volume_ids.size());
       }
       has_stalled_volume_ |= gateway.is_up() && gateway.heartbeat.has_stalled_volume();
-      for (const std::string& alarm : gateway.heartbeat.alarms()) {
-        add_cause("gateway {} reports: {}", name, alarm);
+      for (const proto::Alarm& alarm : gateway.heartbeat.typed_alarms()) {
+        info.add_alarms(alarm.text());
+        add_cause("gateway {} reports: {}", name, alarm.text());
       }
     }
   }
