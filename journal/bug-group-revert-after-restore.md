@@ -26,3 +26,5 @@ The request with the lower grant now waits until the other has started or failed
 **Tests.** `JointRevertsOfOverlappingVolumesBothSucceed`, `ConsistencyGroupIsRevertedAsAWholeOrNotAtAll` and `RestoreJointRevertTest` in `restore_evidence_test.cc`.
 
 **Cost.** Two more commits in each group. A revert of several volumes is refused while one of them is unavailable. A volume's grants suffice for 2^23 such reverts.
+
+**Later.** Version 4 has [a field for the phase](bug-grant-equals-revert-marker.md), which also ends that limit.
