@@ -45,7 +45,23 @@ TEST_F(DamagedBlockTest, OverwriteOvertakesWaitingPartialWrites) {
   for (const auto& write : partial_writes) {
     EXPECT_TRUE(succeeds_within(write, 5s));
   }
-  EXPECT_EQ(read_sectors(0, 2048), "acbc");
+  EXPECT_EQ(read_sectors(0, 2048), "cccc");
+}
+
+TEST_F(DamagedBlockTest, OvertakenWritesChangeOnlyTheBytesThatNoLaterWriteCovers) {
+  ASSERT_TRUE(write_bytes(kBlockSize, 2 * kBlockSize, 'o'));
+  await_repair_of_first_block();
+  Future<void> zeroing;
+  volume->write_zeroes(kBlockSize - 1024, kBlockSize + 1536, make_callback(zeroing));
+  const auto write = start_write(*volume, kBlockSize - 512, 2560, 'a');
+  world.run_for(1s);
+  ASSERT_TRUE(write_bytes(kBlockSize + 512, 512, 'b'));
+  ASSERT_TRUE(write_zeroes(kBlockSize + 1024, 512));
+  ASSERT_TRUE(write_bytes(2 * kBlockSize - 512, 512, 'c'));
+  ASSERT_TRUE(write_bytes(0, kBlockSize, 'd'));
+  ASSERT_TRUE(wait_for(zeroing));
+  ASSERT_TRUE(wait_for(write));
+  EXPECT_EQ(read_sectors(kBlockSize - 1024, kBlockSize + 2048).value(), "ddab.a...c.o");
 }
 
 TEST_F(DamagedBlockTest, ConcurrentPartialWritesToALostBlockFail) {

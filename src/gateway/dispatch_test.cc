@@ -63,6 +63,89 @@ TEST_F(DispatchTest, ASmallWriteDoesNotOvertakeAnOverlappingWriteOrAppend) {
   }
 }
 
+// An append ends at kBoundary, where an ordinary write begins. Both wait in their flows, and the
+// first group delays the append.
+class TwoFlowOverlapTest : public DispatchTest {
+ protected:
+  static constexpr uint64_t kLogOffset = kExtentSize / 2;
+  static constexpr uint64_t kBoundary = kExtentSize + kMaxPieceBytes;
+
+  TwoFlowOverlapTest() {
+    EXPECT_TRUE(write_bytes(kLogOffset - kBlockSize, kBlockSize, 'l'));
+    refuse_requests<CommitRequest>(
+        Reason::kBusy, [this, end_time = process.get_time() + 1s](NodeId, const auto& request) {
+          return request.header.group_id == 1000 && process.get_time() < end_time;
+        });
+    writes.push_back(start_write(*old_client, kLogOffset, kBoundary - kLogOffset, 'a'));
+    for (uint64_t index = 0; index <= kBurstPieceCount; ++index) {
+      start_write(*volume, kBoundary + (2 + index) * kMaxPieceBytes, kMaxPieceBytes, 'x');
+    }
+    writes.push_back(start_write(*old_client, kBoundary, kMaxPieceBytes, 'b'));
+  }
+  std::string read_boundary() {
+    return read_sectors(kBoundary - 2 * kSectorSize, 4 * kSectorSize).value();
+  }
+
+  std::unique_ptr<Volume> old_client = open_volume("v1");
+  std::vector<Future<void>> writes;
+};
+
+TEST_F(TwoFlowOverlapTest, WritesKeepTheirArrivalOrder) {
+  writes.push_back(start_write(*volume, kBoundary - kBlockSize, 2 * kBlockSize, 'c'));
+  writes.push_back(start_write(*volume, kBoundary - kSectorSize, kSectorSize, 'd'));
+  writes.push_back(start_write(*volume, kBoundary, kSectorSize, 'e'));
+  for (const auto& write : writes) {
+    ASSERT_TRUE(wait_for(write));
+  }
+  EXPECT_EQ(read_boundary(), "cdec");
+}
+
+TEST_F(TwoFlowOverlapTest, HeldWriteStartsWhenTheEarlierWritesAreCancelled) {
+  const auto write = start_write(*volume, kBoundary - kSectorSize, 2 * kSectorSize, 'c');
+  old_client.reset();
+  ASSERT_TRUE(wait_for(write));
+  EXPECT_EQ(read_boundary(), ".cc.");
+}
+
+TEST_F(TwoFlowOverlapTest, CancelledHeldWriteHasNoEffect) {
+  std::unique_ptr<Volume> closed_client = open_volume("v1");
+  start_write(*closed_client, kBoundary - kBlockSize, 2 * kBlockSize + kMaxPieceBytes, 'c');
+  writes.push_back(start_write(*volume, kBoundary, kSectorSize, 'd'));
+  closed_client.reset();
+  for (const auto& write : writes) {
+    ASSERT_TRUE(wait_for(write));
+  }
+  EXPECT_EQ(read_boundary(), "aadb");
+}
+
+TEST_F(DispatchTest, RandomOverlappingWritesKeepTheirArrivalOrder) {
+  constexpr uint64_t kSectorCount = 2 * kExtentSize / kSectorSize;
+  auto& random = world.get_random("test");
+  std::string expected(kSectorCount, '.');
+  for (int round = 0; round < 20; ++round) {
+    std::vector<Future<void>> writes;
+    const auto submit_write = [&](uint64_t first_sector, uint64_t sector_count) {
+      sector_count = std::min(sector_count, kSectorCount - first_sector);
+      const auto fill = static_cast<char>('A' + writes.size());
+      expected.replace(first_sector, sector_count, sector_count, fill);
+      writes.push_back(
+          start_write(*volume, first_sector * kSectorSize, sector_count * kSectorSize, fill));
+    };
+    // The writes that cross the end of an acknowledged write are appends.
+    const uint64_t log_sector = random.draw_below(kSectorCount / 2);
+    submit_write(log_sector, 1);
+    ASSERT_TRUE(wait_for(writes.back()));
+    submit_write(log_sector + 1, 4096);
+    while (writes.size() < 24) {
+      submit_write(random.draw_below(kSectorCount), 1 + random.draw_below(2048));
+    }
+    for (const auto& write : writes) {
+      ASSERT_TRUE(wait_for(write));
+    }
+    ASSERT_TRUE(read_sectors(0, 2 * kExtentSize) == expected) << "round=" << round;
+  }
+}
+
 TEST_F(DispatchTest, AppendsAndReadsDoNotWaitForOtherWrites) {
   for (const uint64_t offset : {0, 8192, 2 << 20, (2 << 20) + 8192}) {
     ASSERT_TRUE(write_bytes(offset, 8192, 'a'));

@@ -143,29 +143,43 @@ void RequestQueue::request_promotion() {
   }
 }
 
-RequestQueue::FlowIndex RequestQueue::select_flow(const Request& request) {
+bool RequestQueue::overlaps_flow(const Request& write, FlowIndex index) const {
+  return std::ranges::any_of(flows_[index].waiting, [&](const WaitingRequest& earlier) {
+    return earlier.request->overlaps(write);
+  });
+}
+
+std::optional<RequestQueue::FlowIndex> RequestQueue::select_flow(const Request& request) {
   if (!request.is_write()) {
     return request.is_background ? kBackgroundFlow : kReadFlow;
   }
-  // Another flow would let it overtake an earlier write to the same bytes.
-  for (const FlowIndex index : {kWriteFlow, kAppendFlow}) {
-    if (std::ranges::any_of(flows_[index].waiting, [&](const WaitingRequest& earlier) {
-          return earlier.request->overlaps(request);
-        })) {
-      return index;
-    }
+  const bool overlaps_write = overlaps_flow(request, kWriteFlow);
+  const bool overlaps_append = overlaps_flow(request, kAppendFlow);
+  if ((overlaps_write && overlaps_append) ||
+      std::ranges::any_of(held_writes_, [&](auto held) { return held->overlaps(request); })) {
+    return std::nullopt;
+  }
+  if (overlaps_write || overlaps_append) {
+    return overlaps_write ? kWriteFlow : kAppendFlow;
   }
   return !request.data.empty() && append_detector_.detect_append(request.unsplit) ? kAppendFlow
                                                                                   : kWriteFlow;
 }
 
-void RequestQueue::admit_request(std::list<Request>::iterator request, Instant now) {
-  request->times.release_time = now;
-  Flow& flow = flows_[select_flow(*request)];
+void RequestQueue::enqueue_request(std::list<Request>::iterator request, Flow& flow) {
   request->flow = &flow;
   flow.waiting.push_back(
       {request->end_offset - request->offset, get_turn(*request, request->offset), request});
-  dispatch_pieces(flow);
+}
+
+void RequestQueue::admit_request(std::list<Request>::iterator request, Instant now) {
+  request->times.release_time = now;
+  if (const std::optional<FlowIndex> index = select_flow(*request)) {
+    enqueue_request(request, flows_[*index]);
+    dispatch_pieces(flows_[*index]);
+  } else {
+    held_writes_.push_back(request);
+  }
   // A volume that has recently waited for a window is limited by throughput.
   if (!request->is_background && std::ranges::all_of(flows_, [&](const Flow& other) {
         return now - other.wait_time >= RecentRate::kTimeConstant;
@@ -270,6 +284,16 @@ RequestQueue::Selection RequestQueue::select_request(Flow& flow) {
 }
 
 void RequestQueue::dispatch_pieces(Flow& flow) {
+  fill_window(flow);
+  // The write flow orders a write after the earlier ones in that flow.
+  while (!held_writes_.empty() && !overlaps_flow(*held_writes_.front(), kAppendFlow)) {
+    enqueue_request(held_writes_.front(), flows_[kWriteFlow]);
+    held_writes_.pop_front();
+    fill_window(flows_[kWriteFlow]);
+  }
+}
+
+void RequestQueue::fill_window(Flow& flow) {
   while (is_serving_ && !flow.waiting.empty()) {
     const auto [waiting, is_overtaking] = select_request(flow);
     const auto request = waiting->request;
@@ -423,7 +447,8 @@ void RequestQueue::stop_splitting(std::list<Request>::iterator request) {
   }
   request->unsplit = {};
   if (request->flow == nullptr) {
-    unadmitted_requests_.erase(std::ranges::find(unadmitted_requests_, request));
+    std::erase(unadmitted_requests_, request);
+    std::erase(held_writes_, request);
   } else {
     std::deque<WaitingRequest>& waiting = request->flow->waiting;
     waiting.erase(std::ranges::find(waiting, request, &WaitingRequest::request));
@@ -470,6 +495,7 @@ void RequestQueue::fail_requests(const Error& error) {
   standby_.reset();
   on_idle_ = nullptr;
   unadmitted_requests_.clear();
+  held_writes_.clear();
   for (Flow& flow : flows_) {
     flow.waiting.clear();
   }

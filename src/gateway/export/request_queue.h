@@ -18,6 +18,7 @@ namespace steadydisk {
 // Executes one export's requests. They wait in FIFO order for the volume's IOPS and bandwidth
 // limits, and are then split into pieces of one message, as fast as their flow's window allows.
 // Within a flow, smaller requests overtake larger ones, which keep a quarter of the window.
+// Overlapping writes take effect in the order of their submission.
 class RequestQueue {
  public:
   // Of a piece or a fence.
@@ -103,7 +104,7 @@ class RequestQueue {
     }
 
     uint64_t barrier_round = 0;  // The first that started after the request arrived.
-    Flow* flow = nullptr;        // Null until the admission.
+    Flow* flow = nullptr;        // Null until the admission, and in `held_writes_`.
     size_t piece_count = 0;
     std::list<Piece> pieces;
   };
@@ -118,9 +119,14 @@ class RequestQueue {
   void admit_requests();
   void start_barrier_round();
   void admit_request(std::list<Request>::iterator request, Instant now);
-  FlowIndex select_flow(const Request& request);
+  bool overlaps_flow(const Request& write, FlowIndex index) const;
+  // None if every flow would let the request overtake an earlier write to the same bytes.
+  std::optional<FlowIndex> select_flow(const Request& request);
+  void enqueue_request(std::list<Request>::iterator request, Flow& flow);
   static Selection select_request(Flow& flow);
+  // Also releases the held writes that no longer overlap a waiting write.
   void dispatch_pieces(Flow& flow);
+  void fill_window(Flow& flow);
   void start_piece(std::list<Request>::iterator request, Interval bytes, size_t cost);
   void record_latency(const Piece& piece, BaseLatency& base_latency, Duration latency);
   void handle_read(std::list<Piece>::iterator piece, Result<ReadReply> reply);
@@ -147,6 +153,8 @@ class RequestQueue {
   Timer repair_check_timer_{context_.pool.get_runtime().loop};
   std::unique_ptr<Standby> standby_;
   std::deque<std::list<Request>::iterator> unadmitted_requests_;
+  // Admitted writes without a flow, oldest first. A write in a flow that overlaps one is older.
+  std::deque<std::list<Request>::iterator> held_writes_;
   std::array<Flow, kFlowCount> flows_;
   AppendDetector append_detector_;
   std::list<Request> requests_;

@@ -71,8 +71,9 @@ class GroupClient final : private CommitStream::Observer {
   }
   void raise_snapshot_clock(SnapshotEpoch epoch) { owner_.raise_snapshot_clock(epoch); }
 
-  // GroupWrite maintains both. The writes are oldest first, and the volume's window bounds them.
+  // GroupWrite maintains these. The writes are oldest first, and the volume's window bounds them.
   std::vector<GroupWrite*> writes;
+  uint64_t next_arrival_index = 0;
   PartialBlockCache partial_blocks;
 
  private:

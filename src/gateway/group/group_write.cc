@@ -158,7 +158,7 @@ void GroupWrite::collect_followers() {
     GroupWrite& write = **later;
     // It must start inside the last block, exactly where the entry ends, and await no other block.
     if (write.range_.offset == 0 ||
-        write.range_.get_first_byte() != last_write->range_.get_end_byte() || write.data_.empty() ||
+        write.range_.get_first_byte() != last_write->range_.get_end_byte() || write.is_zeroing_ ||
         (write.partial_blocks_.size() > 1 && write.partial_blocks_.back().old_data.empty())) {
       continue;
     }
@@ -225,6 +225,14 @@ void GroupWrite::handle_commit(const CommitReply& reply, const Result<>& result)
       }
     }
   }
+  for (GroupWrite* write : group_.writes) {
+    if (result && write->has_yielded_) {
+      write->adopt_overlap(*this, *this);
+      for (const GroupWrite* follower : followers_) {
+        write->adopt_overlap(*follower, *this);
+      }
+    }
+  }
   if (result && try_trim_zeroed_blocks()) {
     return;
   }
@@ -240,6 +248,26 @@ void GroupWrite::handle_commit(const CommitReply& reply, const Result<>& result)
   for (GroupWrite* follower : followers) {
     follower->on_done_(result);
   }
+}
+
+void GroupWrite::adopt_overlap(const GroupWrite& later, const GroupWrite& entry_owner) {
+  const uint64_t first_byte = std::max(range_.get_first_byte(), later.range_.get_first_byte());
+  const uint64_t end_byte = std::min(range_.get_end_byte(), later.range_.get_end_byte());
+  if (later.arrival_index_ <= arrival_index_ || first_byte >= end_byte) {
+    return;
+  }
+  // The client's request shares the buffer.
+  data_ =
+      data_.empty() ? Buffer::allocate_zeroed(range_.size) : Buffer::copy_from(data_.get_bytes());
+  std::byte* const destination = data_.data() + (first_byte - range_.get_first_byte());
+  if (entry_owner.data_.empty()) {
+    std::memset(destination, 0, end_byte - first_byte);
+  } else {
+    const uint64_t entry_first_byte = uint64_t{entry_owner.entry_blocks_.first} * kBlockSize;
+    std::memcpy(destination, entry_owner.data_.data() + (first_byte - entry_first_byte),
+                end_byte - first_byte);
+  }
+  is_zeroing_ = is_zeroing_ && later.is_zeroing_;
 }
 
 // Unaligned zeroing is one write, and so atomic. This trim frees its whole blocks, and changes no

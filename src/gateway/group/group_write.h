@@ -35,8 +35,8 @@ class GroupWrite {
 
   // True if it needs the contents of a partial block of which no intact copy is reachable.
   bool is_waiting_for_repair() const;
-  // Lets the later writes to its blocks go first, since one may replace that block. The write must
-  // not be sequenced.
+  // Lets the later writes to its blocks go first, since one may replace that block. Their bytes
+  // then replace its own, so the result is that of the arrival order. It must not be sequenced.
   void yield_blocks();
   // While it is held, a write takes no sequence number.
   void set_held(bool is_held);
@@ -57,12 +57,16 @@ class GroupWrite {
   void collect_followers();
   Buffer merge_blocks() const;
   void handle_commit(const CommitReply& reply, const Result<>& result);
+  // Copies the bytes that `later` shares with this write from the committed entry of `entry_owner`
+  // into `data_`. Does nothing unless `later` arrived after this write.
+  void adopt_overlap(const GroupWrite& later, const GroupWrite& entry_owner);
   bool try_trim_zeroed_blocks();
 
   GroupClient& group_;
   ByteRange range_;
   Buffer data_;
   Callback<Result<>> on_done_;
+  uint64_t arrival_index_ = group_.next_arrival_index++;
   State state_ = State::kBlocked;
   bool is_zeroing_ = data_.empty();
   bool is_held_ = false;
