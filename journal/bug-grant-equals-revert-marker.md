@@ -11,13 +11,17 @@ multiple. The manager then believes that a revert depends on the grant, and leav
 **Fix.** From cluster version 4 on, the fence and the volume's record have a `RevertIntent`: a random 64-bit id and a phase. A grant's value means nothing.
 
 - The record's intent names its grant, so any later grant ends it. No other task has to clear it.
-- Prepared grants are now small, and can be equal in unrelated volumes. `are_revert_peers_confirmed()` compared grants, and now compares ids.
+- Prepared grants have no random bits now, and can be equal in unrelated volumes. `are_revert_peers_confirmed()` compared grants, and now compares ids.
 - A revert that is in its first phase at the rise prepares its volumes again, with an intent.
 - `upgrade finalize` is refused while a revert of version 2 has started and has not reached every group. After the rise, every group of such a revert
   therefore has it, and a restored catalog needs no old marker.
 
 **Rejected.** Reading a grant without an intent as an old marker, also after the rise: that keeps the bug. Skipping the markers when a grant is issued:
 a migration's destination must get exactly the next grant, and 0.2.1 would not skip them.
+
+**Wrong guess.** With the phase in its own field, the first version prepared under the next unused grant. But the large step had a second use. A restored catalog
+that force-detaches a silent volume raises its grant by up to 4, which could reach the prepared one. The merge then saw nothing newer, and left that volume unreverted
+(`ForcedDetachOfASilentVolumeDoesNotHideItsPreparedGrant`). Each phase now raises the grant by 2^19.
 
 **Tests.** `PackedFieldsTest.FenceCoversALostAttachAfterAnyGrant` and `PackedRevertTest`. `RestoreJointRevertTest` runs at both versions.
 

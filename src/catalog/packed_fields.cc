@@ -19,7 +19,7 @@ constexpr uint16_t kAnyGateway = 0xffff;
 // A prepared grant is a nonzero multiple of kPreparedGrantStep, plus an id times kRevertIdUnit.
 constexpr uint64_t kRevertIdUnit = uint64_t{1} << 20;
 constexpr uint64_t kPreparedGrantStep = kRevertIdUnit * kRevertIdUnit;
-static_assert(kRevertStartMargin == kRevertIdUnit / 2);
+static_assert(kJointRevertMargin == kRevertIdUnit / 2);
 
 }  // namespace
 
@@ -50,7 +50,7 @@ uint64_t pack_catalog_mark(const proto::CatalogMark& mark, uint64_t previous_rev
 proto::RevertIntent unpack_revert_intent(uint64_t grant) {
   proto::RevertIntent intent;
   const uint64_t offset = grant % kRevertIdUnit;
-  if (grant >= kPreparedGrantStep && (offset == 0 || offset == kRevertStartMargin)) {
+  if (grant >= kPreparedGrantStep && (offset == 0 || offset == kJointRevertMargin)) {
     intent.set_revert_id(grant - offset);
     intent.set_phase(offset == 0 ? proto::RevertIntent::PREPARED : proto::RevertIntent::STARTED);
     intent.set_grant(grant);

@@ -23,7 +23,7 @@ void set_revert_prepared(proto::VolumeRecord& volume, uint64_t min_grant, uint64
 }
 
 void set_revert_started(proto::VolumeRecord& volume) {
-  const uint64_t started_grant = volume.grant() + kRevertStartMargin;
+  const uint64_t started_grant = volume.grant() + kJointRevertMargin;
   if (volume.revert_intent().grant() == volume.grant()) {
     volume.mutable_revert_intent()->set_phase(proto::RevertIntent::STARTED);
     volume.mutable_revert_intent()->set_grant(started_grant);

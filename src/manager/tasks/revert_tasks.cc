@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/rare_path.h"
+#include "catalog/grant_margin.h"
 #include "catalog/revert_intent.h"
 #include "manager/state/attachment_state.h"
 #include "manager/state/names.h"
@@ -197,7 +198,7 @@ class RevertTask final : public AdminTask {
   void issue_prepared_grant(const std::vector<VolumeState*>& volumes) {
     uint64_t min_grant = 0;
     for (const VolumeState* volume : volumes) {
-      min_grant = std::max(min_grant, get_unused_grant(*volume));
+      min_grant = std::max(min_grant, volume->record.grant() + kJointRevertMargin);
     }
     const uint64_t revert_id = context_.runtime.get_random("revert_tasks").draw_bits() | 1;
     state_.get_writer().reserve_changes(volumes.size());

@@ -805,6 +805,28 @@ TEST_P(RestoreJointRevertTest, VolumeThatHasMissedTheStartIsRevertedToo) {
   }
 }
 
+// The forced detach raises the grant as far as the lost handover, detach and one more fence did.
+TEST_P(RestoreJointRevertTest, ForcedDetachOfASilentVolumeDoesNotHideItsPreparedGrant) {
+  const std::vector<NodeHost*> voters = list_group_nodes(get_volume("b").groups(0), 3);
+  ASSERT_TRUE(attach_volume("a") && attach_volume("b"));
+  ASSERT_TRUE(execute_request("migrate_volumes { names: ['a', 'b'] gateway: 'gateway1' }"));
+  take_backup();
+  ASSERT_TRUE(execute_request("migrate_volumes { names: ['a', 'b'] action: FINISH }"));
+  ASSERT_TRUE(execute_request("detach_volumes { names: ['a', 'b'] }"));
+  get_gateway(0).crash(CrashKind::kKill);
+  crash_nodes_once_reverting();
+  ASSERT_FALSE(execute_request("revert_volumes { consistency_group: 'g' snapshot: 's' }"));
+  crash_nodes(voters);
+  start_restore();
+  wait_for_merge();
+  ASSERT_FALSE(execute_request("detach_volumes { names: 'b' force: true }"));
+  get_gateway(0).start();
+  ASSERT_NO_FATAL_FAILURE(start_nodes(voters));
+  world.run_for(10s);
+  ASSERT_TRUE(attach_volume("b"));
+  EXPECT_TRUE(verify_export("b", 0));
+}
+
 INSTANTIATE_TEST_SUITE_P(AreRevertedNodesDown, RestoreJointRevertTest,
                          testing::Combine(testing::Bool(),
                                           testing::Values(kPreviousVersion, kNewestVersion)));
