@@ -209,6 +209,8 @@ struct FetchReply {
   // For a repair that finds its version corrupt or missing: the source may have stored the original
   // of that write.
   bool is_former_holder = false;
+  // For such a repair: the source's Doubt can undo that write without the receiver's denial.
+  bool may_undo_write = false;
   // The remaining fields are for kFound.
   uint32_t service_time_us = 0;  // From the request's arrival until the reply was sent.
   uint32_t device_delay_us = 0;
@@ -216,8 +218,8 @@ struct FetchReply {
   std::vector<BlockVersion> corrupt_versions;
   bool are_all_lost = false;  // No member that still exists holds a corrupt version intact.
 
-  STEADYDISK_FIELDS(header, nonce, status, applied_position, is_former_holder, service_time_us,
-                    device_delay_us, batch, corrupt_versions, are_all_lost)
+  STEADYDISK_FIELDS(header, nonce, status, applied_position, is_former_holder, may_undo_write,
+                    service_time_us, device_delay_us, batch, corrupt_versions, are_all_lost)
 };
 
 // Sent to a peer on connecting and on every change.

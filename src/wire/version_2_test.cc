@@ -116,10 +116,11 @@ TEST(Version2Test, TranslatesEachFetchStatus) {
                                              .is_missing = true,
                                              .are_all_lost = is_former_holder});
     for (const bool are_all_lost : {false, true}) {
-      expect_translation(FetchReply{kHeader, 7, Status::kFound, kCommitPosition, is_former_holder,
-                                    11, 12, batch, corrupt_versions, are_all_lost},
-                         version_2::FetchReply{kHeader, 7, kCommitPosition, 11, 12, batch,
-                                               is_former_holder, corrupt_versions, are_all_lost});
+      expect_translation(
+          FetchReply{kHeader, 7, Status::kFound, kCommitPosition, is_former_holder,
+                     /*may_undo_write=*/false, 11, 12, batch, corrupt_versions, are_all_lost},
+          version_2::FetchReply{kHeader, 7, kCommitPosition, 11, 12, batch, is_former_holder,
+                                corrupt_versions, are_all_lost});
     }
   }
 }
