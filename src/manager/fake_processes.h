@@ -42,6 +42,9 @@ struct FakeStore {
   bool is_fill_stalled = false;
   uint64_t rebuild_bytes_per_heartbeat = 0;
   bool refuses_creations = false;
+  bool is_device_unreadable = false;
+  std::set<NodeId> unreachable_node_ids;  // It reports them, and they answer no requested ping.
+  bool ignores_ping_requests = false;
 };
 
 class FakeNode {
@@ -103,6 +106,11 @@ class FakeNode {
         spare->second.set_is_deleted(true);
       } else {
         store_.replicas[deletion.member_id()].set_is_deleted(true);
+      }
+    }
+    for (const NodeId id : message.node_commands().ping_node_ids()) {
+      if (!store_.ignores_ping_requests && !store_.unreachable_node_ids.contains(id)) {
+        answered_ping_node_ids_.push_back(id);
       }
     }
     store_.fill_deferral_count += message.node_commands().fill_deferrals_size();
@@ -200,6 +208,16 @@ class FakeNode {
         store_.capacity_bytes / 100 * 95);
     message.mutable_node_heartbeat()->mutable_statistics()->set_background_rate_bytes_per_second(
         store_.has_foreground_load ? 100'000'000 : 0);
+    proto::NodeHeartbeat& heartbeat = *message.mutable_node_heartbeat();
+    heartbeat.mutable_statistics()->set_is_device_unreadable(store_.is_device_unreadable);
+    proto::LinkReport& links = *heartbeat.mutable_links();
+    for (const NodeId id : store_.unreachable_node_ids) {
+      links.add_silent_node_ids(id);
+      links.add_unreachable_node_ids(id);
+    }
+    for (const NodeId id : std::exchange(answered_ping_node_ids_, {})) {
+      heartbeat.add_answered_ping_node_ids(id);
+    }
     rebuild_received_bytes_ += store_.rebuild_bytes_per_heartbeat;
     message.mutable_node_heartbeat()->mutable_statistics()->set_rebuild_received_bytes(
         rebuild_received_bytes_);
@@ -246,6 +264,7 @@ class FakeNode {
   proto::RegisterNode registration_;
   uint64_t start_count_ = 0;
   uint64_t rebuild_received_bytes_ = 0;
+  std::vector<NodeId> answered_ping_node_ids_;
   bool is_refused_ = false;
   std::unique_ptr<Listener> listener_;
   std::list<std::unique_ptr<Channel>> channels_;

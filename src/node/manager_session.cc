@@ -157,6 +157,10 @@ void ManagerSession::relay_heartbeat(const proto::RelayedHeartbeat& heartbeat) {
   }
 }
 
+void ManagerSession::record_pong(NodeId node_id) {
+  answered_ping_node_ids_.insert(pinged_node_ids_.extract(node_id));
+}
+
 void ManagerSession::send_registration() {
   relayed_heartbeats_.clear();
   is_registered_ = false;
@@ -284,6 +288,10 @@ void ManagerSession::handle_commands(const proto::NodeCommands& commands) {
   }
   if (commands.space_wait_ms() != 0) {
     parts_.context.space_wait_deadline = parts_.context.get_time() + 1ms * commands.space_wait_ms();
+  }
+  for (const NodeId node_id : commands.ping_node_ids()) {
+    pinged_node_ids_.insert(node_id);
+    parts_.transport.send_to_peer(node_id, Ping{.token = node_id});
   }
   for (const proto::FillDeferral& deferral : commands.fill_deferrals()) {
     if (Replica* replica = parts_.replicas.find_replica(deferral.member_id())) {
@@ -434,6 +442,9 @@ void ManagerSession::send_heartbeat(proto::NodeHeartbeat heartbeat) {
   *heartbeat.mutable_links() = parts_.link_monitor.make_report();
   for (auto& [sender, relayed] : std::exchange(relayed_heartbeats_, {})) {
     *heartbeat.add_relayed_heartbeats() = std::move(relayed);
+  }
+  for (const NodeId node_id : std::exchange(answered_ping_node_ids_, {})) {
+    heartbeat.add_answered_ping_node_ids(node_id);
   }
   heartbeat.set_duplicate_location(parts_.announcer.get_duplicate_location());
   *heartbeat.mutable_health() = prober_.make_report();

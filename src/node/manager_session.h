@@ -34,6 +34,8 @@ class ManagerSession {
   void report_store_failure(const Error& error);
   // Sends `heartbeat` with the node's next one, if it has a manager.
   void relay_heartbeat(const proto::RelayedHeartbeat& heartbeat);
+  // Answers the manager's request to ping `node_id`, if there is one.
+  void record_pong(NodeId node_id);
 
  private:
   struct ReportedSizes {
@@ -67,6 +69,8 @@ class ManagerSession {
   // By gateway name and node id.
   std::map<std::pair<std::string, NodeId>, proto::RelayedHeartbeat> relayed_heartbeats_;
   std::set<MemberId> changed_member_ids_;
+  std::set<NodeId> pinged_node_ids_;
+  std::set<NodeId> answered_ping_node_ids_;  // Until the next heartbeat.
   std::map<MemberId, ReportedSizes> reported_sizes_;
   MemberId next_refreshed_member_id_ = 0;
   uint64_t refresh_pass_count_ = 0;

@@ -34,6 +34,9 @@ struct Node::Services {
                       discovery.handle_message(channel, message);
                     } else if (const auto* pong = std::get_if<Pong>(&message)) {
                       link_monitor.record_reply(static_cast<NodeId>(pong->token));
+                      if (session) {
+                        session->record_pong(static_cast<NodeId>(pong->token));
+                      }
                     } else if (memory_monitor.admit_message(channel, message)) {
                       replicas.dispatch_message(channel, std::move(message));
                     }

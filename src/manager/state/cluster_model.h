@@ -49,6 +49,15 @@ struct ReportedReplica {
   bool is_spare = false;
 };
 
+// Why a node whose heartbeats arrive cannot serve its copies.
+enum class NodeFault : uint8_t { kNone, kDevice, kUnreachable };
+
+// The manager's latest request that a node ping one peer, and the latest answer.
+struct LinkCheck {
+  Instant request_time = Instant::min();
+  Instant answer_time = Instant::min();
+};
+
 struct NodeState {
   enum class Liveness : uint8_t {
     kUnknown,  // It has not timed out, but has no connection on which it has reported.
@@ -66,6 +75,11 @@ struct NodeState {
   bool is_late = false;         // Silent for a third of the timeout, or longer after jitter.
   // Of the last RelayedHeartbeat, while it is down and that is recent.
   std::optional<Instant> relay_time;
+  NodeFault fault = NodeFault::kNone;  // As of its last heartbeat. See node_fault.h.
+  Instant fault_start_time;
+  absl::InlinedVector<NodeId, 6> observer_ids;     // The nodes that are assigned to probe it.
+  absl::btree_map<NodeId, LinkCheck> link_checks;  // By peer.
+  bool has_undeleted_members = false;              // The catalog has dropped them during its fault.
   bool is_slow = false;
   SlowCause slow_cause = SlowCause::kNone;
   Duration slow_delay{};  // The measurement that shows slow_cause.
@@ -98,6 +112,10 @@ struct NodeState {
 
   bool is_up() const { return liveness == Liveness::kUp; }
   bool is_down() const { return liveness == Liveness::kDown || liveness == Liveness::kFailed; }
+  bool is_faulty() const { return is_up() && fault != NodeFault::kNone; }
+  // Only such a node's copies count, and only it gains members.
+  bool is_working() const { return is_up() && fault == NodeFault::kNone; }
+  bool is_out_of_service() const { return is_down() || is_faulty(); }
   bool is_in_maintenance() const { return record.maintenance_end_unix_seconds() != 0; }
   // The operator is about to stop it, so it should gain no member and lead no group.
   bool is_leaving() const { return record.is_draining() || is_in_maintenance(); }
@@ -234,6 +252,7 @@ struct GroupEntry {
   std::array<CommitProgress, kCommitKindCount> commits;
   Instant next_barrier_time;
   Instant spare_wait_start_time = Instant::max();  // Since when a commit waits for its creation.
+  Instant move_wait_start_time = Instant::max();   // Since when a move waits for its link checks.
   Instant stall_start_time = Instant::max();  // Since when it cannot commit. See group_stall.h.
   Instant incomplete_start_time = Instant::max();  // Since when it has no complete copy.
   SnapshotEpoch reported_snapshot_epoch = 0;       // The highest in a full report.
