@@ -59,6 +59,8 @@ TEST_F(NodePolicyTest, FormerGatewayCannotNameALaterGrantOrSnapshot) {
   EXPECT_FALSE(is_permitted(make_read(4)));
   EXPECT_FALSE(is_permitted(make_commit(Mutation{}, 4)));
   EXPECT_FALSE(is_permitted(make_commit(Fence{{4, 0}}, 3)));
+  EXPECT_FALSE(
+      is_permitted(make_commit(Fence{.attachment = {3, 100}, .revert_intent = RevertIntent{}})));
   EXPECT_TRUE(is_permitted(make_read(0, 9)));
   EXPECT_FALSE(is_permitted(make_read(3, 10)));
 }
