@@ -35,6 +35,9 @@ The packed form has only 15 bits of the grant. The first design dropped a pendin
 `gateway fence` still reads the gateway of a grant that a merge's fence has exceeded. So the grant is the nearest one with those bits.
 The gateway remains a 16-bit hash, because a name cannot be recovered. A collision costs one more fence.
 
+Equal steps exposed a missing wait. An import changed the mark before the groups had reported to the leader. Its step of 1 could not reach a lost attach's step of 2^32,
+but now it repeated that revision, and hid the pending grant (`ImportUnderARestoredCatalogDoesNotHideALostAttach`). Every new mark now waits for the reports.
+
 ## The wire
 
 The plan was three queries: pre-vote, restart and fill. The fill probe turned out to be three itself. With nonce 2 and `minimum_term` 1, it was the history

@@ -14,7 +14,8 @@ uint64_t get_mark_revision(const auto& holder) {
 }
 
 proto::CatalogMark get_catalog_mark(const proto::VolumeRecord& volume);
-// Stores `mark` under a new revision.
+// Stores `mark` under the next revision. Outside a merge, a quorum of each group must have
+// reported, or a restored catalog could repeat the revision of a mark that it lacks.
 void store_catalog_mark(proto::VolumeRecord& volume, proto::CatalogMark mark,
                         FormatVersion cluster_version);
 void copy_catalog_mark(const proto::ReplicaInventory& replica, proto::VolumeRecord& volume);

@@ -227,7 +227,10 @@ class ImportTask final : public AdminTask {
     const bool issues_grant =
         action == proto::ChangeImport::BEGIN || action == proto::ChangeImport::TAKE_OVER;
     if (!is_applied_) {
-      if (issues_grant) {
+      const auto marking_action = is_import_unfinished(volume->record)
+                                      ? proto::ChangeImport::CANCEL
+                                      : proto::ChangeImport::START_WRITES;
+      if (issues_grant || action == marking_action) {
         if (Outcome confirmed = wait_for_confirmation(*volume, is_expired);
             !confirmed || !*confirmed) {
           return confirmed;

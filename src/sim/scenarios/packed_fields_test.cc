@@ -50,15 +50,22 @@ class PackedFieldsTest : public RestoreEvidenceFixture {
     ASSERT_EQ(get_record().grant(), grant);
   }
 
-  // Restores the backup after an attach that has reached no node, and then fences that gateway.
-  bool is_lost_attach_fenced() {
+  // Returns the grant of an attach to gateway1, which has reached no node and is then killed.
+  uint64_t lose_attach() {
     for (NodeHost* node : list_nodes()) {
       world.get_network().set_partitioned("gateway1", node->get_name(), true);
     }
     EXPECT_FALSE(execute_request("attach_volumes { names: 'v' gateway: 'gateway1' }"));
     const uint64_t lost_grant = get_record().grant();
     get_gateway(1).crash(CrashKind::kKill);
+    return lost_grant;
+  }
+  bool is_lost_attach_fenced() {
+    const uint64_t lost_grant = lose_attach();
     start_restore();
+    return does_fence_exceed(lost_grant);
+  }
+  bool does_fence_exceed(uint64_t lost_grant) {
     wait_for_merge();
     world.run_for(10s);
     EXPECT_TRUE(execute_request("fence_gateway { name: 'gateway1' }"));
@@ -96,6 +103,25 @@ TEST_F(PackedFieldsTest, BackupWithAPackedMarkLearnsOfAnAttachAfterTheRise) {
   finalize_upgrade();
   EXPECT_TRUE(is_lost_attach_fenced());
   EXPECT_TRUE(get_record().has_catalog_mark());
+}
+
+// A new mark under the restored catalog would get the revision of the lost attach's mark.
+TEST_F(PackedFieldsTest, ImportUnderARestoredCatalogDoesNotHideALostAttach) {
+  detach_volume("v");
+  finalize_upgrade();
+  ASSERT_TRUE(execute_request(
+      "change_import { volume: 'v' snapshot: 's' identity: 'i' size_bytes: 4194304 }"));
+  const uint64_t grant = get_record().grant();
+  take_backup();
+  ASSERT_TRUE(run_request("change_import {{ action: CANCEL volume: 'v' grant: {} }}", grant));
+  const uint64_t lost_grant = lose_attach();
+  crash_nodes(list_nodes());
+  start_restore();
+  wait_for_merge();
+  EXPECT_FALSE(
+      run_request("change_import {{ action: START_WRITES volume: 'v' grant: {} }}", grant));
+  std::ranges::for_each(list_nodes(), &Host::start);
+  EXPECT_TRUE(does_fence_exceed(lost_grant));
 }
 
 TEST_F(PackedFieldsTest, ImportThatSpansTheRiseIsFinishedAfterARestore) {
