@@ -5,23 +5,17 @@
 namespace steadydisk {
 namespace {
 
-bool is_backup_request(const proto::AdminRequest& request) {
-  const proto::SnapshotSelection& creation = request.create_snapshots();
-  return is_read_only_request(request) || request.has_access_snapshots() ||
-         (request.has_create_snapshots() && creation.schedule().empty() &&
-          creation.import_grant() == 0);
-}
-
 bool is_request_permitted(const PeerIdentity& caller, const proto::AdminRequest& request) {
+  const RequestDescriptor descriptor = describe_request(request);
   switch (caller.role) {
     case PeerRole::kAdmin:
       return true;
     case PeerRole::kReadOnly:
-      return is_read_only_request(request);
+      return descriptor.is_read_only();
     case PeerRole::kBackup:
-      return is_backup_request(request);
+      return descriptor.required_role <= RequiredRole::kBackup;
     case PeerRole::kProvisioner:
-      return is_tenant_request(caller.name, request);
+      return is_tenant_request(caller.name, descriptor);
     case PeerRole::kApi:
       return request.has_get_catalog_clock();
     default:
@@ -57,23 +51,6 @@ std::string get_body_name(const google::protobuf::Message& message) {
 }
 
 }  // namespace
-
-bool is_read_only_request(const proto::AdminRequest& request) {
-  switch (request.body_case()) {
-    case proto::AdminRequest::kCheckNodeStop:
-    case proto::AdminRequest::kGetCatalogClock:
-    case proto::AdminRequest::kGetStatus:
-    case proto::AdminRequest::kListLateWrites:
-    case proto::AdminRequest::kListSnapshots:
-    case proto::AdminRequest::kListTenants:
-    case proto::AdminRequest::kListVolumes:
-      return true;
-    case proto::AdminRequest::kChangeSchedules:
-      return request.change_schedules().ByteSizeLong() == 0;
-    default:
-      return false;
-  }
-}
 
 PeerIdentity identify_caller(const PeerIdentity& peer, const proto::AdminRequest& request) {
   const proto::Caller& caller = request.caller();

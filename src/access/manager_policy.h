@@ -6,10 +6,6 @@
 
 namespace steadydisk {
 
-// True if `request` changes nothing and returns no volume data. Any other request needs the admin
-// role, and goes to the audit log.
-bool is_read_only_request(const proto::AdminRequest& request);
-
 // The name of the field of the body that `message` has, such as "create_volumes".
 std::string get_request_name(const proto::ToManager& message);
 

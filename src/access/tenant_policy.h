@@ -2,13 +2,14 @@
 
 #include <string>
 
+#include "access/request_descriptor.h"
 #include "control/admin.pb.h"
 
 namespace steadydisk {
 
-// Whether a provisioner of `tenant` may send `request`. The answer depends only on the names in the
+// Whether a provisioner of `tenant` may send a request. The answer depends only on the names in the
 // request, so a denial does not reveal whether a volume exists.
-bool is_tenant_request(const std::string& tenant, const proto::AdminRequest& request);
+bool is_tenant_request(const std::string& tenant, const RequestDescriptor& descriptor);
 
 // Makes a request for a list select only what belongs to `tenant`.
 void restrict_listing(const std::string& tenant, proto::AdminRequest& request);

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "access/manager_policy.h"
+#include "access/request_descriptor.h"
 
 namespace steadydisk {
 namespace {
@@ -16,14 +16,6 @@ constexpr uint64_t kRequestIdBit = 1;
 
 double convert_to_seconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
-}
-
-// Such a request can end an attachment, or destroy data, that is newer than itself.
-bool is_destructive(const proto::AdminRequest& request) {
-  return request.has_delete_volumes() || request.has_delete_snapshots() ||
-         request.has_detach_volumes() || request.has_fence_gateway() ||
-         request.has_revert_volumes() || request.has_abort_reverts() ||
-         request.migrate_volumes().action() != proto::MigrateVolumes::START;
 }
 
 }  // namespace
@@ -64,10 +56,10 @@ void AdminClient::repeat_requests() {
 void AdminClient::start_attempt(PendingRequest& pending) {
   const proto::AdminRequest& request = pending.message.admin_request();
   if (!link_.is_connected()) {
-    return;  // The next leader's version is not yet known.
+    return;
   }
-  if (is_read_only_request(request) || link_.get_version() < 2) {
-    send_or_refuse(pending, nullptr);
+  if (describe_request(request).is_read_only()) {
+    send_unless_cancelled(pending);
     return;
   }
   proto::ToManager message;
@@ -82,43 +74,16 @@ void AdminClient::send_with_clock(PendingRequest& pending, const proto::CatalogC
     *request.mutable_issue_clock() = clock;
   }
   request.mutable_issue_clock()->set_leader_time_ns(clock.leader_time_ns());
-  request.mutable_issue_clock()->set_is_resent(pending.was_sent);
-  send_or_refuse(pending, &clock);
+  request.mutable_issue_clock()->set_is_resent(std::exchange(pending.was_sent, true));
+  send_unless_cancelled(pending);
 }
 
-void AdminClient::send_or_refuse(PendingRequest& pending, const proto::CatalogClock* clock) {
-  const proto::AdminRequest& request = pending.message.admin_request();
-  const auto refuse_request = [&](ErrorCode code, const char* message) {
-    complete_request(request.request_id(), make_error(code, "{}", message));
-  };
-  // A clock that was read after the caller had left would order the request after its later ones.
+// A clock that was read after the caller had left would order the request after its later ones.
+void AdminClient::send_unless_cancelled(PendingRequest& pending) {
   if (pending.is_cancelled && pending.is_cancelled()) {
-    refuse_request(ErrorCode::kUnavailable, "the request was cancelled");
-  } else if (clock == nullptr && !request.retry_key().empty() && !is_read_only_request(request)) {
-    // Such a manager would ignore the retry_key, and run a repetition as a new request.
-    refuse_request(
-        ErrorCode::kFailedPrecondition,
-        "a request id needs cluster_version=2, but the leading manager runs release 0.1.0");
-  } else if (request.subject_id() != 0 && (clock == nullptr || !clock->checks_subject_id()) &&
-             (request.has_delete_volumes() || request.has_delete_snapshots() ||
-              request.has_detach_volumes())) {
-    refuse_request(ErrorCode::kUnsupportedVersion,
-                   "a deletion or detach by id needs a leading manager of release 0.2.1 or later");
-  } else if ((clock == nullptr || !clock->checks_subject_id()) &&
-             (request.attach_volumes().forget_clients() ||
-              request.migrate_volumes().forget_clients())) {
-    refuse_request(ErrorCode::kUnsupportedVersion,
-                   "--forget-clients needs a leading manager of release 0.2.1 or later; omit it, "
-                   "and then run `gateway forget-clients` on the gateway's machine");
-  } else if (pending.was_sent && is_destructive(request) &&
-             (clock == nullptr || pending.order_epoch != clock->order_epoch())) {
-    refuse_request(ErrorCode::kUnavailable,
-                   "the request was interrupted, and is not repeated because a manager of an older "
-                   "release has led; check whether it has taken effect");
+    complete_request(pending.message.admin_request().request_id(),
+                     make_error(ErrorCode::kUnavailable, "the request was cancelled"));
   } else {
-    if (!std::exchange(pending.was_sent, true) && clock != nullptr) {
-      pending.order_epoch = clock->order_epoch();
-    }
     link_.send(pending.message);
   }
 }
@@ -141,14 +106,8 @@ void AdminClient::handle_message(const proto::FromManager& message) {
   } else if (reply.has_failure()) {
     complete_request(request_id, make_error(static_cast<ErrorCode>(reply.failure().code()), "{}",
                                             reply.failure().message()));
-  } else if (const auto pending = pending_requests_.find(reply.request_id());
-             pending != pending_requests_.end()) {
-    proto::AdminReply success = reply;
-    if (const proto::AdminRequest& request = pending->second.message.admin_request();
-        request.has_issue_clock()) {
-      *success.mutable_catalog_clock() = request.issue_clock();
-    }
-    complete_request(reply.request_id(), std::move(success));
+  } else {
+    complete_request(reply.request_id(), reply);
   }
 }
 

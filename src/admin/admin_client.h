@@ -3,7 +3,6 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -29,7 +28,7 @@ class AdminClient {
   // with a failure becomes an error. After a timeout, which is kUnavailable, the request may still
   // take effect, unless a later one has changed its subjects. `on_done` never runs inside this
   // call. Once `is_cancelled` returns true, the request fails instead of being sent or repeated.
-  // A success has the request's issue_clock, if any. A request that already has one keeps it.
+  // A request that already has an issue_clock keeps it.
   void send_request(proto::AdminRequest request, Callback<Result<proto::AdminReply>> on_done,
                     std::function<bool()> is_cancelled = nullptr);
   std::vector<proto::EtcdMemberInfo> list_alarmed_etcd_members() const {
@@ -43,14 +42,12 @@ class AdminClient {
     Callback<Result<proto::AdminReply>> on_done;
     std::function<bool()> is_cancelled;
     bool was_sent = false;
-    std::optional<uint64_t> order_epoch;  // Of the first send. None under release 0.1.0.
   };
 
   void repeat_requests();
   void start_attempt(PendingRequest& pending);
   void send_with_clock(PendingRequest& pending, const proto::CatalogClock& clock);
-  // `clock` is null for a manager of release 0.1.0, and for a read-only request.
-  void send_or_refuse(PendingRequest& pending, const proto::CatalogClock* clock);
+  void send_unless_cancelled(PendingRequest& pending);
   void handle_message(const proto::FromManager& message);
   void check_timeouts();
   void complete_request(uint64_t request_id, Result<proto::AdminReply> result);

@@ -49,7 +49,9 @@ class AdminClientTest : public testing::Test {
     client.emplace(administrator.get_runtime(),
                    std::vector<std::string>{"absent:1", kManagerAddress},
                    AdminTimeouts{.leader_timeout = 5s, .request_timeout = 30s});
-    client->send_request({}, [this](Result<proto::AdminReply> reply) {
+    proto::AdminRequest request;
+    request.mutable_get_status();
+    client->send_request(request, [this](Result<proto::AdminReply> reply) {
       result = std::move(reply);
       client.reset();
     });

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <grpcpp/security/server_credentials.h>
 #include <grpcpp/server_context.h>
 
 #include <map>
@@ -9,23 +10,26 @@
 
 namespace steadydisk::api {
 
-// Knows the verified identity of each connection's client. Like every daemon, it reads its TLS
-// directory again each second. Thread-safe.
+// Mutual TLS 1.3 for a gRPC server. Like every daemon, it reads its TLS directory again each
+// second. Thread-safe.
 class Authenticator {
  public:
   // Without a `credential` there is no TLS, and every caller is an administrator.
   explicit Authenticator(tls::Credential::Pointer credential) : reloader_(std::move(credential)) {}
 
-  // `peer` is the ServerContext::peer() of the connection's calls, and is never reused.
-  void add_peer(const std::string& peer, const PeerIdentity& identity);
-  void remove_peer(const std::string& peer);
-  // Fails if the caller's certificate is revoked, or its connection has closed.
+  // Call once. The server must not outlive this object.
+  std::shared_ptr<grpc::ServerCredentials> make_server_credentials();
+  // Fails if the caller's certificate is revoked or has no role.
   Result<PeerIdentity> identify_caller(const grpc::ServerContext& context);
 
  private:
+  Result<PeerIdentity> parse_identity(const std::string& certificate);
+
   tls::CredentialReloader reloader_;
+  std::shared_ptr<grpc::ServerCredentials> server_credentials_;
   std::mutex mutex_;
-  std::map<std::string, PeerIdentity> identities_;  // By peer.
+  // By the PEM text of a verified certificate. It saves parsing one for each request.
+  std::map<std::string, PeerIdentity> identities_;
 };
 
 }  // namespace steadydisk::api

@@ -156,25 +156,27 @@ proto::AdminRequest convert_request(const v1::DeleteSnapshotRequest& input) {
   return request;
 }
 
-// gRPC calls the handler of a streamed method before it has received the request.
-using ServiceBase = v1::Provisioning::WithStreamedUnaryMethod_CreateVolume<
-    v1::Provisioning::WithStreamedUnaryMethod_ResizeVolume<
-        v1::Provisioning::WithStreamedUnaryMethod_DeleteVolume<
-            v1::Provisioning::WithStreamedUnaryMethod_AttachVolume<
-                v1::Provisioning::WithStreamedUnaryMethod_DetachVolume<
-                    v1::Provisioning::WithStreamedUnaryMethod_CreateSnapshot<
-                        v1::Provisioning::WithStreamedUnaryMethod_DeleteSnapshot<
-                            v1::Provisioning::Service>>>>>>>;
-template <typename Request, typename Response>
-using Stream = grpc::ServerUnaryStreamer<Request, Response>;
+void set_revisions(uint64_t revision, auto& response) {
+  if constexpr (requires { response.set_revision(revision); }) {
+    response.set_revision(revision);
+  } else if constexpr (requires { response.volumes(); }) {
+    for (v1::Volume& volume : *response.mutable_volumes()) {
+      volume.set_revision(revision);
+    }
+  } else if constexpr (requires { response.snapshots(); }) {
+    for (v1::Snapshot& snapshot : *response.mutable_snapshots()) {
+      snapshot.set_revision(revision);
+    }
+  }
+}
 
-class ProvisioningService final : public ServiceBase {
+class ProvisioningService final : public v1::Provisioning::Service {
  public:
   explicit ProvisioningService(RequestForwarder& forwarder) : forwarder_(forwarder) {}
 
-  Status StreamedCreateVolume(ServerContext* context,
-                              Stream<v1::CreateVolumeRequest, v1::Volume>* stream) override {
-    return run_change(*context, *stream);
+  Status CreateVolume(ServerContext* context, const v1::CreateVolumeRequest* input,
+                      v1::Volume* response) override {
+    return run_change(*context, *input, *response);
   }
 
   Status GetVolume(ServerContext* context, const v1::GetVolumeRequest* input,
@@ -184,42 +186,39 @@ class ProvisioningService final : public ServiceBase {
     }
     proto::AdminRequest request;
     request.mutable_list_volumes()->set_name(input->name());
-    return run_query(*context, std::move(request), *response);
+    return run_request(*context, std::move(request), *response);
   }
 
   Status ListVolumes(ServerContext* context, const v1::ListVolumesRequest* input,
                      v1::ListVolumesResponse* response) override {
     proto::AdminRequest request;
     select_page(*input, *request.mutable_list_volumes()->mutable_page());
-    return run_query(*context, std::move(request), *response);
+    return run_request(*context, std::move(request), *response);
   }
 
-  Status StreamedResizeVolume(ServerContext* context,
-                              Stream<v1::ResizeVolumeRequest, v1::Volume>* stream) override {
-    return run_change(*context, *stream);
+  Status ResizeVolume(ServerContext* context, const v1::ResizeVolumeRequest* input,
+                      v1::Volume* response) override {
+    return run_change(*context, *input, *response);
   }
 
-  Status StreamedDeleteVolume(
-      ServerContext* context,
-      Stream<v1::DeleteVolumeRequest, v1::DeleteVolumeResponse>* stream) override {
-    return run_change(*context, *stream);
+  Status DeleteVolume(ServerContext* context, const v1::DeleteVolumeRequest* input,
+                      v1::DeleteVolumeResponse* response) override {
+    return run_change(*context, *input, *response);
   }
 
-  Status StreamedAttachVolume(
-      ServerContext* context,
-      Stream<v1::AttachVolumeRequest, v1::AttachVolumeResponse>* stream) override {
-    return run_change(*context, *stream);
+  Status AttachVolume(ServerContext* context, const v1::AttachVolumeRequest* input,
+                      v1::AttachVolumeResponse* response) override {
+    return run_change(*context, *input, *response);
   }
 
-  Status StreamedDetachVolume(
-      ServerContext* context,
-      Stream<v1::DetachVolumeRequest, v1::DetachVolumeResponse>* stream) override {
-    return run_change(*context, *stream);
+  Status DetachVolume(ServerContext* context, const v1::DetachVolumeRequest* input,
+                      v1::DetachVolumeResponse* response) override {
+    return run_change(*context, *input, *response);
   }
 
-  Status StreamedCreateSnapshot(ServerContext* context,
-                                Stream<v1::CreateSnapshotRequest, v1::Snapshot>* stream) override {
-    return run_change(*context, *stream);
+  Status CreateSnapshot(ServerContext* context, const v1::CreateSnapshotRequest* input,
+                        v1::Snapshot* response) override {
+    return run_change(*context, *input, *response);
   }
 
   Status ListSnapshots(ServerContext* context, const v1::ListSnapshotsRequest* input,
@@ -227,58 +226,48 @@ class ProvisioningService final : public ServiceBase {
     proto::AdminRequest request;
     request.mutable_list_snapshots()->set_volume(input->volume());
     select_page(*input, *request.mutable_list_snapshots()->mutable_page());
-    return run_query(*context, std::move(request), *response);
+    return run_request(*context, std::move(request), *response);
   }
 
-  Status StreamedDeleteSnapshot(
-      ServerContext* context,
-      Stream<v1::DeleteSnapshotRequest, v1::DeleteSnapshotResponse>* stream) override {
-    return run_change(*context, *stream);
+  Status DeleteSnapshot(ServerContext* context, const v1::DeleteSnapshotRequest* input,
+                        v1::DeleteSnapshotResponse* response) override {
+    return run_change(*context, *input, *response);
   }
 
   Status ListTenants(ServerContext* context, const v1::ListTenantsRequest* /*input*/,
                      v1::ListTenantsResponse* response) override {
     proto::AdminRequest request;
     request.mutable_list_tenants();
-    return run_query(*context, std::move(request), *response);
+    return run_request(*context, std::move(request), *response);
   }
 
   Status GetStatus(ServerContext* context, const v1::GetStatusRequest* /*input*/,
                    v1::Status* response) override {
     proto::AdminRequest request;
     request.mutable_get_status();
-    return run_query(*context, std::move(request), *response);
+    return run_request(*context, std::move(request), *response);
   }
 
  private:
-  template <typename Request, typename Response>
-  Status run_change(ServerContext& context, Stream<Request, Response>& stream) {
-    const auto receive_request = [&]() -> std::optional<proto::AdminRequest> {
-      Request input;
-      if (!stream.Read(&input)) {
-        return std::nullopt;
-      }
-      proto::AdminRequest request = convert_request(input);
-      request.set_retry_key(input.request_id());
-      if constexpr (requires { input.id(); }) {
-        request.set_subject_id(input.id());
-      }
-      return request;
-    };
-    proto::AdminReply reply;
-    Status status = forwarder_.forward_change(context, receive_request, reply);
-    if (status.ok()) {
-      Response response;
-      fill_response(reply, response);
-      stream.WriteLast(response, {});
+  Status run_change(const ServerContext& context, const auto& input, auto& response) {
+    proto::AdminRequest request = convert_request(input);
+    request.set_retry_key(input.request_id());
+    if constexpr (requires { input.id(); }) {
+      request.set_subject_id(input.id());
     }
-    return status;
+    // Every object is newer than revision 0, so a manager of release 0.2.1 refuses that too.
+    if constexpr (requires { input.expected_revision(); }) {
+      request.mutable_issue_clock()->set_next_id(input.expected_revision());
+      request.mutable_issue_clock()->set_is_expected_revision(true);
+    }
+    return run_request(context, std::move(request), response);
   }
 
-  Status run_query(const ServerContext& context, proto::AdminRequest request, auto& response) {
+  Status run_request(const ServerContext& context, proto::AdminRequest request, auto& response) {
     proto::AdminReply reply;
     Status status = forwarder_.forward_request(context, std::move(request), reply);
     fill_response(reply, response);
+    set_revisions(reply.revision(), response);
     return status;
   }
 

@@ -8,9 +8,6 @@ namespace steadydisk::api {
 namespace {
 
 constexpr Duration kCancellationCheckInterval = 100ms;
-// A silent client without a deadline would keep its admission. The manager remembers deleted names
-// for longer.
-constexpr Duration kReceiveTimeout = 10s;
 
 // Lets the event loop check a call, whose context ends when its gRPC thread returns.
 class CallMonitor {
@@ -46,38 +43,16 @@ grpc::Status RequestForwarder::forward_request(const grpc::ServerContext& contex
     return admission.error();
   }
   *request.mutable_caller() = **admission;
-  return send_request(context, *admission, std::move(request), reply);
-}
-
-grpc::Status RequestForwarder::forward_change(
-    grpc::ServerContext& context,
-    absl::FunctionRef<std::optional<proto::AdminRequest>()> receive_request,
-    proto::AdminReply& reply) {
-  const auto admission = admit_call(context);
-  if (!admission) {
-    return admission.error();
+  grpc::Status status = send_request(context, *admission, std::move(request), reply);
+  // A manager of release 0.2.1 reports no revision.
+  if (status.ok() && reply.revision() == 0) {
+    proto::AdminRequest clock_request;
+    clock_request.mutable_get_catalog_clock();
+    proto::AdminReply clock_reply;
+    status = send_request(context, *admission, std::move(clock_request), clock_reply);
+    reply.set_revision(clock_reply.catalog_clock().next_id());
   }
-  proto::AdminRequest clock_request;
-  clock_request.mutable_get_catalog_clock();
-  proto::AdminReply clock_reply;
-  // A manager of release 0.1.0 has no clock.
-  if (grpc::Status status = send_request(context, *admission, clock_request, clock_reply);
-      !status.ok() && status.error_code() != grpc::UNIMPLEMENTED) {
-    return status;
-  }
-  auto reception = std::async(std::launch::async, receive_request);
-  if (reception.wait_for(kReceiveTimeout) != std::future_status::ready) {
-    context.TryCancel();
-  }
-  std::optional<proto::AdminRequest> request = reception.get();
-  if (!request) {
-    return {grpc::INTERNAL, "the call has no valid request"};
-  }
-  if (clock_reply.has_catalog_clock()) {
-    *request->mutable_issue_clock() = clock_reply.catalog_clock();
-  }
-  *request->mutable_caller() = **admission;
-  return send_request(context, *admission, std::move(*request), reply);
+  return status;
 }
 
 tl::expected<RequestForwarder::Admission, grpc::Status> RequestForwarder::admit_call(

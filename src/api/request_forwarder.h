@@ -1,10 +1,7 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <map>
 #include <mutex>
-#include <optional>
 
 #include "admin/admin_client.h"
 #include "api/authenticator.h"
@@ -29,12 +26,6 @@ class RequestForwarder {
   // sent again. Thread-safe.
   grpc::Status forward_request(const grpc::ServerContext& context, proto::AdminRequest request,
                                proto::AdminReply& reply);
-  // The same for a change. It reads the catalog's clock before `receive_request`, which blocks, so
-  // the change is ordered by a moment at which its client was still sending it.
-  grpc::Status forward_change(
-      grpc::ServerContext& context,
-      absl::FunctionRef<std::optional<proto::AdminRequest>()> receive_request,
-      proto::AdminReply& reply);
 
  private:
   // Is released when its last copy is destroyed.

@@ -37,7 +37,7 @@ Result<> DirectClient::apply_access(const proto::AdminReply& reply) {
   if (!access.ParseFromString(reply.volume_access()) || !access.has_assignment()) {
     return make_error(ErrorCode::kCorruption, "the manager's reply has no valid volume_access");
   }
-  // A manager before release 0.2.1 ignores subject_id.
+  // AccessSnapshots selects its volume only by name.
   if (exports_ && access.assignment().volume_id() != volume_id_) {
     return make_error(ErrorCode::kNotFound, "volume '{}' with id={} has been deleted",
                       access.assignment().name(), volume_id_);

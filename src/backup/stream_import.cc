@@ -135,7 +135,6 @@ class ImportSession {
     return client_.request_access(request)
         .and_then([&](const proto::AdminReply& reply) {
           state_ = reply.import_state();
-          grant_clock_ = reply.catalog_clock();
           client_.start_renewals([this] {
             return make_request(is_applying_ ? proto::ChangeImport::RECORD_PROGRESS
                                              : proto::ChangeImport::REFRESH);
@@ -213,17 +212,7 @@ class ImportSession {
     client_.stop_renewals();
     proto::AdminRequest request = make_request(proto::ChangeImport::CANCEL);
     request.mutable_change_import()->set_deletes_volume(deletes_volume);
-    return send_request(request).map([&] {
-      // A manager of 0.2.0 ignores the flag. It refuses this deletion, and the volume then stays,
-      // if another command has created or used the volume since the grant. Release 0.1.0 has no
-      // clock.
-      if (deletes_volume && grant_clock_.next_id() != 0 && !grant_clock_.checks_subject_id()) {
-        proto::AdminRequest deletion;
-        deletion.mutable_delete_volumes()->add_names(volume_name_);
-        *deletion.mutable_issue_clock() = grant_clock_;
-        send_request(deletion);
-      }
-    });
+    return send_request(request);
   }
 
   tl::unexpected<Error> make_refusal_error(const Error& cause, const Result<>& cleanup) const {
@@ -247,7 +236,6 @@ class ImportSession {
   DirectClient client_;
   std::string volume_name_;
   proto::ImportState state_;
-  proto::CatalogClock grant_clock_;  // Read just before the manager issued the latest grant.
   std::unique_ptr<Volume> volume_;
   std::unique_ptr<Volume> base_;
   bool is_volume_created_ = false;

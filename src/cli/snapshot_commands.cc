@@ -67,61 +67,6 @@ Result<> change_snapshots(const CommandContext& context, proto::AdminRequest req
   });
 }
 
-// For `--all`, a manager of release 0.1.0 skips the volumes that already have the snapshot, and
-// reports a success. Returns the volumes that it could skip, which is none for a newer manager.
-Result<std::set<std::string>> list_skippable_volumes(const CommandContext& context) {
-  std::set<std::string> names;
-  const Result<proto::ClusterStatus> status = context.fetch_status();
-  if (!status || status->has_upgrade()) {
-    return status.map([&](const auto&) { return names; });
-  }
-  proto::AdminRequest request;
-  request.mutable_list_volumes();
-  return context.send_request(request).map([&](const proto::AdminReply& reply) {
-    for (const proto::VolumeInfo& volume : reply.volumes()) {
-      if (volume.snapshot_count() > 0) {
-        names.insert(volume.name());
-      }
-    }
-    return names;
-  });
-}
-
-Result<> create_all_snapshots(const CommandContext& context, const proto::AdminRequest& request) {
-  return list_skippable_volumes(context).and_then([&](std::set<std::string> skipped_names) {
-    return context.send_request(request).and_then([&](const proto::AdminReply& reply) -> Result<> {
-      for (const proto::SnapshotInfo& snapshot : reply.snapshots()) {
-        skipped_names.erase(snapshot.volume());
-      }
-      if (!skipped_names.empty()) {
-        return make_error(ErrorCode::kAlreadyExists,
-                          "snapshot '{}' already exists in {} volumes, such as '{}', and lacks "
-                          "their later writes: use a new name",
-                          request.create_snapshots().snapshot(), skipped_names.size(),
-                          *skipped_names.begin());
-      }
-      print_changed_snapshots(context, reply, "created");
-      return {};
-    });
-  });
-}
-
-// Release 0.2.0 answers a request for one existing snapshot as if it had created that.
-Result<bool> has_conditional_snapshot(const CommandContext& context,
-                                      const proto::SnapshotSelection& selection) {
-  if (!selection.if_not_exists() || selection.names_size() != 1) {
-    return false;
-  }
-  proto::AdminRequest request;
-  request.mutable_list_snapshots()->set_volume(selection.names(0).volume());
-  const Result<proto::AdminReply> reply = context.send_request(std::move(request));
-  if (!reply && reply.error().code == ErrorCode::kUnavailable) {
-    return tl::unexpected(reply.error());
-  }
-  return reply && std::ranges::count(reply->snapshots(), selection.names(0).snapshot(),
-                                     &proto::SnapshotInfo::name) > 0;
-}
-
 // Reports as created only the snapshots that contain every write which preceded the command.
 void print_new_snapshots(const CommandContext& context, proto::AdminReply reply) {
   if (!reply.existing_snapshots().empty()) {
@@ -146,26 +91,14 @@ void print_new_snapshots(const CommandContext& context, proto::AdminReply reply)
   print_changed_snapshots(context, reply, "created");
 }
 
-Result<> create_snapshots(const CommandContext& context, const proto::AdminRequest& request) {
-  const proto::SnapshotSelection& selection = request.create_snapshots();
-  return has_conditional_snapshot(context, selection).and_then([&](bool has_existed) {
-    return context.send_request(request).map([&](proto::AdminReply reply) {
-      if (has_existed && !reply.catalog_clock().checks_subject_id()) {
-        *reply.mutable_existing_snapshots() = selection.names();
-      }
-      print_new_snapshots(context, std::move(reply));
-    });
-  });
-}
-
 Result<> run_create(const CommandContext& context, const SnapshotArguments& arguments) {
   return parse_selection(arguments).and_then([&](const proto::SnapshotSelection& selection) {
     proto::AdminRequest request;
     *request.mutable_create_snapshots() = selection;
     request.mutable_create_snapshots()->set_resume(arguments.is_resumed);
-    return arguments.selects_all && !arguments.is_resumed && !arguments.if_not_exists
-               ? create_all_snapshots(context, request)
-               : create_snapshots(context, request);
+    return context.send_request(std::move(request)).map([&](proto::AdminReply reply) {
+      print_new_snapshots(context, std::move(reply));
+    });
   });
 }
 

@@ -16,10 +16,6 @@ std::vector<PeerRole> list_client_roles(PeerRole server_role) {
               PeerRole::kBackup};
     case PeerRole::kReadOnly:  // The exporter.
       return {PeerRole::kAdmin, PeerRole::kReadOnly};
-    case PeerRole::kApi:  // Every role, because the manager refuses and audits the calls.
-      return {PeerRole::kAdmin,       PeerRole::kReadOnly,  PeerRole::kManager, PeerRole::kNode,
-              PeerRole::kGateway,     PeerRole::kNbdClient, PeerRole::kEtcd,    PeerRole::kApi,
-              PeerRole::kProvisioner, PeerRole::kBackup};
     default:
       return {};
   }

@@ -7,7 +7,6 @@
 #include "catalog/id_ranges.h"
 #include "manager/registry/cluster_version.h"
 #include "manager/state/rollback_evidence.h"
-#include "manager/tasks/request_order.h"
 
 namespace steadydisk {
 namespace {
@@ -92,12 +91,7 @@ void Leader::start_leading() {
   admin_.load_records(std::exchange(remaining_contents_, {}));
 }
 
-void Leader::handle_open(ConnectionId id) {
-  opening_clocks_[id] = read_catalog_clock(state_, context_.get_time());
-}
-
 void Leader::handle_message(ConnectionId id, const proto::ToManager& message) {
-  const auto opening_clock = opening_clocks_.extract(id);
   prefetch_reported_groups(state_, message.node_heartbeat());
   // A node of this cluster has a higher version only if the catalog was restored from a backup.
   if (const proto::RegisterNode& node = message.register_node();
@@ -133,18 +127,9 @@ void Leader::handle_message(ConnectionId id, const proto::ToManager& message) {
     case proto::ToManager::kReleaseReply:
       gateways_.handle_release_reply(id, message.release_reply());
       break;
-    case proto::ToManager::kAdminRequest: {
-      proto::AdminRequest request = message.admin_request();
-      // A command of release 0.1.0 reads no clock, but sends its request only after the first
-      // KeepAlive. It would not repeat an expired request, so the time is the present.
-      if (opening_clock && context_.server.find_software(id)->supported_version() < 2) {
-        *request.mutable_issue_clock() = opening_clock.mapped();
-        request.mutable_issue_clock()->set_leader_time_ns(context_.get_time().time_since_epoch() /
-                                                          1ns);
-      }
-      admin_.handle_request(id, std::move(request));
+    case proto::ToManager::kAdminRequest:
+      admin_.handle_request(id, message.admin_request());
       break;
-    }
     case proto::ToManager::kNodeInventory:
     case proto::ToManager::kGatewayInventory:
     case proto::ToManager::BODY_NOT_SET:
@@ -173,7 +158,6 @@ void Leader::start_restore(const std::string& evidence) {
 
 void Leader::handle_close(ConnectionId id) {
   undecided_registrations_.erase(id);
-  opening_clocks_.erase(id);
   if (nodes_.find_node(id) != nullptr) {
     nodes_.handle_close(id);
     detector_.advance_tick();

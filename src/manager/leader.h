@@ -29,7 +29,6 @@ class Leader final : public ControlServer::Observer {
   // Call after the election and a successful load, before the first message.
   void start_leading();
 
-  void handle_open(ConnectionId id) override;
   void handle_message(ConnectionId id, const proto::ToManager& message) override;
   void handle_close(ConnectionId id) override;
 
@@ -65,7 +64,6 @@ class Leader final : public ControlServer::Observer {
   PrimaryBalancer primary_balancer_;
   AdminService admin_;
   std::map<ConnectionId, Registration> undecided_registrations_;
-  std::map<ConnectionId, proto::CatalogClock> opening_clocks_;  // Until the first message.
   CatalogContents remaining_contents_;  // For `admin_`, from the load until start_leading().
   int admission_count_ = 0;             // In the current interval.
   Timer load_timer_;

@@ -63,10 +63,22 @@ class ManagerTest : public testing::Test {
     }
   }
 
+  // A request with this clock follows every other request, and never expires.
+  static proto::CatalogClock make_latest_clock() {
+    proto::CatalogClock clock;
+    clock.set_next_id(UINT64_MAX);
+    clock.set_node_count(UINT32_MAX);
+    clock.set_leader_time_ns(INT64_MAX);
+    return clock;
+  }
+
   void start_request(const std::string& text) {
     proto::AdminRequest& request = *request_.mutable_admin_request();
     EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &request));
     request.set_request_id(world_.get_random("test").draw_bits());
+    if (!request.has_issue_clock()) {
+      *request.mutable_issue_clock() = make_latest_clock();
+    }
     reply_.reset();
     send_unanswered_request();
   }

@@ -14,6 +14,7 @@ constexpr const char* kDelete = "delete_volumes { names: 'v' if_exists: true }";
 constexpr const char* kSnapshot = "create_snapshots { names { volume: 'v' snapshot: 's' } }";
 constexpr const char* kDeleteSnapshot = "delete_snapshots { names { volume: 'v' snapshot: 's' } }";
 constexpr const char* kAttach = "attach_volumes { names: 'v' gateway: 'gateway' }";
+constexpr const char* kResize = "resize_volume { name: 'v' size_bytes: 8192 }";
 constexpr const char* kOutdated = "since this one was issued";
 constexpr const char* kDetach = "detach_volumes { names: 'v' force: true }";
 
@@ -88,18 +89,45 @@ class RequestOrderTest : public ManagerTest {
   }
 };
 
-TEST_F(RequestOrderTest, DestructiveApiCallNeedsARequestIdOrTheSubjectId) {
+TEST_F(RequestOrderTest, ChangeWithoutAClockIsRefused) {
+  *request_.mutable_admin_request() = make_request(kDelete, {}, 1);
+  request_.mutable_admin_request()->clear_issue_clock();
+  reply_.reset();
+  send_unanswered_request();
+  EXPECT_THAT(wait_for_reply().failure().message(), HasSubstr("without an issue_clock"));
+  EXPECT_EQ(get_status().volume_count(), 1);
+}
+
+TEST_F(RequestOrderTest, ApiChangeOfAnExistingObjectNeedsARevision) {
   require_success(kSnapshot);
   const std::string caller = "caller { role: 'admin' } ";
-  for (const char* request :
-       {kDelete, kDeleteSnapshot, kDetach,
-        "attach_volumes { names: 'v' gateway: 'gateway' forget_clients: true }"}) {
-    EXPECT_THAT(get_failure(caller + request), HasSubstr("needs a request_id")) << request;
+  proto::CatalogClock clock;
+  clock.set_is_expected_revision(true);
+  for (const char* request : {kAttach, kDetach, kResize, kDeleteSnapshot, kDelete}) {
+    const uint64_t request_id = world_.get_random("test").draw_bits();
+    clock.set_next_id(0);
+    EXPECT_THAT(get_delayed_failure(caller + request, clock, request_id),
+                HasSubstr("needs expected_revision"));
+    clock.set_next_id(run_request("list_volumes {}").revision());
+    EXPECT_EQ(get_delayed_failure(caller + request, clock, request_id), "") << request;
   }
-  require_success(caller + "retry_key: 'a' " + kDetach);
-  require_success(caller + "retry_key: 'b' " + kDeleteSnapshot);
-  require_success(fmt::format("{} subject_id: {} {}", caller, get_volume_id(), kDelete));
   EXPECT_EQ(get_status().volume_count(), 0);
+}
+
+TEST_F(RequestOrderTest, DelayedDeletionSparesAVolumeWithANewSizeOrLimit) {
+  for (const char* request : {kResize, "limit_volumes { names: 'v' iops: 100 }"}) {
+    const proto::CatalogClock clock = read_clock();
+    require_success(request);
+    EXPECT_THAT(get_delayed_failure(kDelete, clock), HasSubstr(kOutdated)) << request;
+  }
+}
+
+TEST_F(RequestOrderTest, DetachWithoutAnEffectRefusesAnEarlierAttachAfterAFailover) {
+  const proto::CatalogClock clock = read_clock();
+  require_success(kDetach);
+  restart_manager();
+  read_clock();
+  EXPECT_THAT(get_delayed_failure(kAttach, clock), HasSubstr(kOutdated));
 }
 
 TEST_F(RequestOrderTest, DeletionWithASubjectIdSparesALaterObjectOfThatName) {
@@ -119,9 +147,8 @@ TEST_F(RequestOrderTest, DeletionWithASubjectIdSparesALaterObjectOfThatName) {
 
 TEST_F(RequestOrderTest, DetachWithAnAttachmentIdSparesALaterAttachment) {
   require_success(kAttach);
-  const std::string detachment =
-      fmt::format("caller {{ role: 'admin' }} subject_id: {} {}",
-                  run_request("list_volumes {}").volumes(0).attachment_id(), kDetach);
+  const std::string detachment = fmt::format(
+      "subject_id: {} {}", run_request("list_volumes {}").volumes(0).attachment_id(), kDetach);
   require_success(detachment);
   require_success(detachment);
   require_success(kAttach);
@@ -310,7 +337,7 @@ TEST_F(RequestOrderTest, CreationReportsASnapshotThatIsDeletedBeforeItsReply) {
   ManagerLink link(admin_process_.get_runtime(), addresses_, {[] {}, [](auto&) {}});
   proto::ToManager deletion;
   *deletion.mutable_admin_request() = make_request(kDeleteSnapshot, {}, 1);
-  deletion.mutable_admin_request()->clear_issue_clock();
+  *deletion.mutable_admin_request()->mutable_issue_clock() = make_latest_clock();
   world_.schedule_event(200ms, [&] { link.send(deletion); });
   const proto::AdminReply reply = run_request(kSnapshot);
   ASSERT_EQ(count_snapshots(), 0);

@@ -159,29 +159,10 @@ TEST_F(ResentRequestTest, DeposedLeaderAnswersNoQuery) {
 class UnfinalizedRequestTest : public ResentRequestTest {
  protected:
   void SetUp() override {
-    manager_process_.get_runtime().versions = VersionState(kOldestVersion);
+    manager_process_.get_runtime().versions = VersionState(kPreviousVersion);
     ResentRequestTest::SetUp();
     install_manager(kNewestVersion);
     require_success(kAttach);
-  }
-
-  // Does what a leader of release 0.1.0 does for a detach and an attach. It writes no stamp.
-  void attach_again_without_stamp() {
-    proto::VolumeRecord volume;
-    volume.set_id(run_request("list_volumes {}").volumes(0).id());
-    manager_.reset();
-    world_.run_for(100ms);
-    SimulatedEtcd::Items items = etcd_.get_items();
-    std::string& value = items.at(make_key(volume)).value;
-    ASSERT_TRUE(volume.ParseFromString(value));
-    volume.set_gateway("gateway");
-    volume.set_grant(volume.grant() + 2);
-    volume.set_first_grant(volume.grant());
-    value = volume.SerializeAsString();
-    proto::LeaderRecord leader;
-    leader.set_sequence(get_leader_record().sequence() + 1);
-    items.at(kLeaderKey).value = leader.SerializeAsString();
-    etcd_.set_items(std::move(items));
   }
 };
 
@@ -189,50 +170,6 @@ TEST_F(UnfinalizedRequestTest, DetachIsRepeatedAfterAFailoverWithinTheRelease) {
   ASSERT_NO_FATAL_FAILURE(lose_reply(kDetach));
   install_manager(kNewestVersion);
   EXPECT_EQ(resend_request(), "");
-}
-
-TEST_F(UnfinalizedRequestTest, DetachSparesAnAttachmentOfAnInterveningOldLeader) {
-  ASSERT_NO_FATAL_FAILURE(lose_reply(kDetach));
-  ASSERT_NO_FATAL_FAILURE(attach_again_without_stamp());
-  install_manager(kNewestVersion);
-  EXPECT_THAT(resend_request(), HasSubstr("is not repeated"));
-  EXPECT_EQ(get_gateway(), "gateway");
-}
-
-TEST_F(UnfinalizedRequestTest, DetachThatAnOldLeaderHasReceivedSparesALaterAttachment) {
-  for (const FormatVersion next_version : {kOldestVersion, kNewestVersion}) {
-    install_manager(kOldestVersion);
-    ASSERT_NO_FATAL_FAILURE(lose_reply(kDetach));
-    require_success(kAttach);
-    install_manager(next_version);
-    EXPECT_THAT(resend_request(), HasSubstr("is not repeated"));
-    EXPECT_EQ(get_gateway(), "gateway");
-  }
-}
-
-TEST_F(UnfinalizedRequestTest, DelayedCommandOfTheFirstReleaseSparesLaterObjects) {
-  client_process_.get_runtime().versions = VersionState(kOldestVersion);
-  const auto send_late = [&](const char* text,
-                             const std::vector<const char*>& overtaking_requests) {
-    std::optional<std::string> failure;
-    ManagerLink link(
-        client_process_.get_runtime(), addresses_,
-        {[] {}, [&](auto& message) { failure = message.admin_reply().failure().message(); }});
-    world_.run_for(10s);
-    for (const char* request : overtaking_requests) {
-      require_success(request);
-    }
-    proto::ToManager message;
-    *message.mutable_admin_request() = parse_request(text);
-    message.mutable_admin_request()->set_request_id(world_.get_random("test").draw_bits());
-    link.send(message);
-    EXPECT_TRUE(world_.run_until([&] { return failure.has_value(); }));
-    return failure.value_or("");
-  };
-  EXPECT_THAT(send_late(kDetach, {kDetach, kAttach}), HasSubstr(kOutdated));
-  EXPECT_THAT(send_late(kDeleteSnapshot, {kSnapshot}), HasSubstr(kOutdated));
-  EXPECT_EQ(send_late(kDeleteSnapshot, {}), "");
-  EXPECT_EQ(send_late(kDetach, {}), "");
 }
 
 }  // namespace

@@ -24,16 +24,6 @@ void configure_context(SSL_CTX* context) {
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
 }
 
-// gRPC clients require the ALPN protocol h2.
-int select_http2(SSL* /*ssl*/, const uint8_t** selection, uint8_t* selection_size,
-                 const uint8_t* offer, unsigned offer_size, void* /*argument*/) {
-  static constexpr std::array<uint8_t, 3> kProtocols{2, 'h', '2'};
-  return SSL_select_next_proto(const_cast<uint8_t**>(selection), selection_size, kProtocols.data(),
-                               kProtocols.size(), offer, offer_size) == OPENSSL_NPN_NEGOTIATED
-             ? SSL_TLSEXT_ERR_OK
-             : SSL_TLSEXT_ERR_ALERT_FATAL;
-}
-
 // Peers would refuse the certificate for the same reason, with less detail.
 Result<> verify_own_certificate(SSL_CTX* context, const CertificateInfo& info) {
   STACK_OF(X509)* intermediates = nullptr;
@@ -82,9 +72,6 @@ Result<Credential::Pointer> Credential::parse_files(CredentialFiles files) {
   if (!result) {
     return make_error(result.error().code, "cannot use {}: {}", path.string(),
                       result.error().message);
-  }
-  if (credential->has_role(PeerRole::kApi)) {
-    SSL_CTX_set_alpn_select_cb(context, select_http2, nullptr);
   }
   for (const std::string& serial_number : list_first_words(files.revocations)) {
     credential->revoked_.insert(absl::AsciiStrToUpper(serial_number));

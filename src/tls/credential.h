@@ -21,7 +21,6 @@ class Credential {
 
   const CredentialFiles& get_files() const { return files_; }
   const CertificateInfo& get_info() const { return info_; }
-  bool has_role(PeerRole role) const { return info_.identity.role == role; }
   // Allows TLS 1.3 only, and no session resumption.
   SSL_CTX& get_context() const { return *context_; }
   bool is_revoked(const PeerIdentity& peer) const { return revoked_.contains(peer.serial_number); }

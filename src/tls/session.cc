@@ -21,7 +21,6 @@ Session::Session(Credential::Pointer credential, std::vector<PeerRole> peer_role
                  const std::string& server_address)
     : credential_(std::move(credential)),
       peer_roles_(std::move(peer_roles)),
-      is_api_server_(server_address.empty() && credential_->has_role(PeerRole::kApi)),
       ssl_(SSL_new(&credential_->get_context())) {
   BIO* stream = BIO_new(get_bio_method());
   STEADYDISK_CHECK(ssl_ && stream != nullptr, "{}", take_openssl_error());
@@ -31,7 +30,7 @@ Session::Session(Credential::Pointer credential, std::vector<PeerRole> peer_role
   SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, verify_certificate);
   if (server_address.empty()) {
     // The NBD specification requires TLS 1.2, and nbd-client offers nothing newer.
-    if (!is_api_server_ && std::ranges::count(peer_roles_, PeerRole::kNbdClient) > 0) {
+    if (std::ranges::count(peer_roles_, PeerRole::kNbdClient) > 0) {
       SSL_set_min_proto_version(ssl_.get(), TLS1_2_VERSION);
       // TLS 1.2 cannot update a key, so it prefers the cipher without a limit on records.
       // AES-128-GCM comes from cipher_provider.h, which serves TLS 1.3 only.
@@ -108,7 +107,7 @@ Result<> Session::check_peer(X509_STORE_CTX& verification, bool is_chain_valid) 
   if (!info) {
     return refuse(X509_V_ERR_CERT_REJECTED, info.error().message);
   }
-  if (!is_api_server_ && credential_->is_revoked(info->identity)) {
+  if (credential_->is_revoked(info->identity)) {
     return refuse(X509_V_ERR_CERT_REVOKED, "it is revoked");
   }
   if (std::ranges::count(peer_roles_, info->identity.role) == 0) {

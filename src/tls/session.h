@@ -21,10 +21,6 @@ class Session {
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
 
-  // A listener with the role `api` negotiates HTTP/2. It accepts revoked clients, so that it can
-  // refuse each of their calls with a status code.
-  bool is_api_server() const { return is_api_server_; }
-
   // Where the records go. It is called from inside the methods below.
   void set_output(Callback<std::span<const std::byte>> output) { output_ = std::move(output); }
 
@@ -49,7 +45,6 @@ class Session {
 
   Credential::Pointer credential_;
   std::vector<PeerRole> peer_roles_;
-  bool is_api_server_;
   Owner<SSL, SSL_free> ssl_;
   std::span<const std::byte>* input_ = nullptr;  // During a call.
   Callback<std::span<const std::byte>> output_;

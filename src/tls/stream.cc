@@ -263,8 +263,7 @@ void Stream::flush_plaintext() {
 }
 
 void Stream::close_if_revoked() {
-  if (state_ == State::kOpen && !session_->is_api_server() &&
-      context_.credential->is_revoked(get_peer())) {
+  if (state_ == State::kOpen && context_.credential->is_revoked(get_peer())) {
     fail_stream({ErrorCode::kPermissionDenied,
                  fmt::format("the certificate of {} is revoked", get_peer().format_identity())});
   }

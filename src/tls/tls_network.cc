@@ -123,8 +123,7 @@ std::unique_ptr<Connection> TlsNetwork::connect_to_role(const std::string& addre
 
 Result<std::unique_ptr<Listener>> TlsNetwork::listen(
     const std::string& address, Callback<std::unique_ptr<Connection>> on_accept) {
-  // The API identifies its callers by their certificates on every kind of socket.
-  if (is_unix_address(address) && !context_->credential->has_role(PeerRole::kApi)) {
+  if (is_unix_address(address)) {
     return transport_.listen(address, std::move(on_accept));
   }
   auto listener = std::make_unique<TlsListener>(*context_, client_roles_, std::move(on_accept));

@@ -85,10 +85,13 @@ int bind_and_listen(const FileDescriptor& descriptor, const SocketAddress& addre
   return error_number == 0 && listen(descriptor.get(), SOMAXCONN) != 0 ? errno : error_number;
 }
 
+// Receives an accepted socket, and the address of its listener.
+using AcceptHandler = Callback<FileDescriptor, const SocketAddress&>;
+
 class UringListener final : public Listener {
  public:
   UringListener(UringEventLoop& loop, FileDescriptor descriptor, const SocketAddress& address,
-                Callback<std::unique_ptr<Connection>> on_accept, bool is_inherited = false)
+                AcceptHandler on_accept, bool is_inherited = false)
       : loop_(loop),
         shared_(std::make_shared<SharedState>(
             SharedState{std::move(descriptor), std::move(on_accept)})),
@@ -119,7 +122,7 @@ class UringListener final : public Listener {
   // Shared with the poll operation, during whose handler the listener may be destroyed.
   struct SharedState {
     FileDescriptor descriptor;
-    Callback<std::unique_ptr<Connection>> on_accept;
+    AcceptHandler on_accept;
   };
 
   void check_socket_file() {
@@ -170,9 +173,7 @@ class UringListener final : public Listener {
     } else {
       wait_for_connection();
     }
-    auto socket = std::make_shared<Socket>(loop_, "accepted on " + get_address());
-    socket->adopt_descriptor(std::move(descriptor), address_);
-    shared_->on_accept(std::make_unique<UringConnection>(std::move(socket)));
+    shared_->on_accept(std::move(descriptor), address_);
   }
 
   void handle_accept_error(int error_number) {
@@ -205,7 +206,7 @@ class UringListener final : public Listener {
 };
 
 Result<std::unique_ptr<Listener>> adopt_listener(UringEventLoop& loop, int number,
-                                                 Callback<std::unique_ptr<Connection>> on_accept) {
+                                                 AcceptHandler on_accept) {
   FileDescriptor descriptor(fcntl(number, F_DUPFD_CLOEXEC, 0));
   SocketAddress address;
   int is_listening = 0;
@@ -223,19 +224,11 @@ Result<std::unique_ptr<Listener>> adopt_listener(UringEventLoop& loop, int numbe
                                          /*is_inherited=*/true);
 }
 
-}  // namespace
-
-std::unique_ptr<Connection> UringNetwork::connect(const std::string& address) {
-  auto socket = std::make_shared<Socket>(loop_, "to " + address);
-  socket->connect_to_address(address);
-  return std::make_unique<UringConnection>(std::move(socket));
-}
-
-Result<std::unique_ptr<Listener>> UringNetwork::listen(
-    const std::string& address, Callback<std::unique_ptr<Connection>> on_accept) {
+Result<std::unique_ptr<Listener>> create_listener(UringEventLoop& loop, const std::string& address,
+                                                  AcceptHandler on_accept) {
   if (int number = 0; address.starts_with(kDescriptorPrefix) &&
                       absl::SimpleAtoi(address.substr(kDescriptorPrefix.size()), &number)) {
-    return adopt_listener(loop_, number, std::move(on_accept));
+    return adopt_listener(loop, number, std::move(on_accept));
   }
   const auto addresses = resolve_address(address, NameLookup::kAllowed);
   if (!addresses) {
@@ -250,15 +243,38 @@ Result<std::unique_ptr<Listener>> UringNetwork::listen(
   }
   getsockname(descriptor.get(), reinterpret_cast<sockaddr*>(&bound_address.storage),
               &bound_address.size);
-  return std::make_unique<UringListener>(loop_, std::move(descriptor), bound_address,
+  return std::make_unique<UringListener>(loop, std::move(descriptor), bound_address,
                                          std::move(on_accept));
 }
 
-std::unique_ptr<Connection> adopt_unix_socket(UringEventLoop& loop, FileDescriptor descriptor,
-                                              std::string description) {
-  auto socket = std::make_shared<Socket>(loop, std::move(description));
-  socket->adopt_descriptor(std::move(descriptor), {.storage = {.ss_family = AF_UNIX}});
+}  // namespace
+
+std::unique_ptr<Connection> UringNetwork::connect(const std::string& address) {
+  auto socket = std::make_shared<Socket>(loop_, "to " + address);
+  socket->connect_to_address(address);
   return std::make_unique<UringConnection>(std::move(socket));
+}
+
+Result<std::unique_ptr<Listener>> UringNetwork::listen(
+    const std::string& address, Callback<std::unique_ptr<Connection>> on_accept) {
+  return create_listener(loop_, address,
+                         [&loop = loop_, on_accept = std::move(on_accept)](
+                             FileDescriptor descriptor, const SocketAddress& local) mutable {
+                           auto socket = std::make_shared<Socket>(
+                               loop, "accepted on " + local.format_address());
+                           socket->adopt_descriptor(std::move(descriptor), local);
+                           on_accept(std::make_unique<UringConnection>(std::move(socket)));
+                         });
+}
+
+Result<std::unique_ptr<Listener>> listen_for_sockets(UringEventLoop& loop,
+                                                     const std::string& address,
+                                                     Callback<FileDescriptor> on_accept) {
+  return create_listener(
+      loop, address,
+      [on_accept = std::move(on_accept)](FileDescriptor descriptor, const SocketAddress&) mutable {
+        on_accept(std::move(descriptor));
+      });
 }
 
 bool is_loopback_address(const std::string& address) {

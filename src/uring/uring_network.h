@@ -26,9 +26,10 @@ class UringNetwork final : public Network {
   UringEventLoop& loop_;
 };
 
-// Takes over a connected Unix socket. `description` names its peer in errors.
-std::unique_ptr<Connection> adopt_unix_socket(UringEventLoop& loop, FileDescriptor descriptor,
-                                              std::string description);
+// Listens as UringNetwork does, for a library that does its own I/O. The sockets are blocking.
+Result<std::unique_ptr<Listener>> listen_for_sockets(UringEventLoop& loop,
+                                                     const std::string& address,
+                                                     Callback<FileDescriptor> on_accept);
 
 // Whether only this host can reach `address`: a Unix socket, or a host that resolves to loopback
 // addresses only. False if it is malformed. Blocks to resolve a host name.

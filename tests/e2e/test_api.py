@@ -30,15 +30,15 @@ def test_volume_lifecycle_with_typed_errors_and_pages(secure):
     cluster, client = secure.cluster, secure.add_tenant("red")
     volume = client.call_method("CreateVolume", name="red/a", size_bytes=MIB)
     assert (volume.name, volume.size_bytes, volume.state) == ("red/a", MIB, "detached")
-    client.call_method("AttachVolume", name="red/a", gateway="gateway-0")
+    client.change_volume("AttachVolume", name="red/a", gateway="gateway-0")
     cluster.write_export("red/a", b"1" * MIB)
     assert client.call_method("CreateSnapshot", volume="red/a", name="s").is_ready
     cluster.write_export("red/a", b"2" * MIB)
     client.call_method("CreateVolume", name="red/a-clone", source_volume="red/a",
                        source_snapshot="s")
-    client.call_method("AttachVolume", name="red/a-clone", gateway="gateway-0")
+    client.change_volume("AttachVolume", name="red/a-clone", gateway="gateway-0")
     cluster.assert_contents("red/a-clone", b"1" * MIB)
-    client.call_method("ResizeVolume", name="red/a", size_bytes=2 * MIB)
+    client.change_volume("ResizeVolume", name="red/a", size_bytes=2 * MIB)
     volume = client.call_method("GetVolume", name="red/a")
     assert (volume.size_bytes, volume.gateway, volume.snapshot_count) == (2 * MIB, "gateway-0", 1)
 
@@ -52,7 +52,8 @@ def test_volume_lifecycle_with_typed_errors_and_pages(secure):
         ("NOT_FOUND", "GetVolume", dict(name="red/b")),
         ("NOT_FOUND", "DeleteVolume", dict(request_id="1", name="red/b")),
         ("OK", "DeleteVolume", dict(request_id="2", name="red/b", if_exists=True)),
-        ("FAILED_PRECONDITION", "DeleteVolume", dict(request_id="3", name="red/a")),
+        ("FAILED_PRECONDITION", "DeleteVolume",
+         dict(request_id="3", name="red/a", expected_revision=volume.revision)),
         ("ALREADY_EXISTS", "CreateSnapshot", dict(volume="red/a", name="s")),
         ("OK", "CreateSnapshot", dict(volume="red/a", name="s", if_not_exists=True)),
         ("NOT_FOUND", "DeleteSnapshot", dict(request_id="4", volume="red/a", name="t")),
@@ -82,7 +83,7 @@ def test_volume_lifecycle_with_typed_errors_and_pages(secure):
         connection.sendall(b"GET /metrics HTTP/1.0\r\n\r\n")
         metrics = connection.makefile().read()
     assert f'steadydisk_tenant_provisioned_bytes{{tenant="red"}} {5 * MIB}\n' in metrics
-    assert "steadydisk_cluster_version 2\n" in metrics
+    assert "steadydisk_cluster_version 4\n" in metrics
     assert 'steadydisk_supported_version{role="node",name="node-0",release=' in metrics
 
 
@@ -100,7 +101,12 @@ def test_repeated_request_has_one_effect_and_the_same_answer(secure):
     ]
 
     def send_request(index):
-        call = client.start_call(requests[index][0], request_id=str(index), **requests[index][1])
+        method, fields = requests[index]
+        if not method.startswith("Create"):
+            # A repetition gets the first answer, although its revision is newer.
+            revisions = [volume.revision for volume in client.list_items("volumes")]
+            fields = dict(fields, expected_revision=max(revisions, default=0))
+        call = client.start_call(method, request_id=str(index), **fields)
         return call.code().name, call.details() if call.exception() else call.result()
     answers = [send_request(index) for index in range(len(requests))]
     assert [code for code, _ in answers] == ["NOT_FOUND"] + ["OK"] * 7
@@ -194,7 +200,9 @@ def test_concurrent_requests_cannot_exceed_a_quota(secure):
              for index in range(30)]
     assert count_codes(calls) == {"OK": 10, "RESOURCE_EXHAUSTED": 20}
     names = [volume.name for volume in client.list_items("volumes")]
-    calls = [client.start_call("ResizeVolume", name=name, size_bytes=2 * MIB) for name in names]
+    revision = client.read_revision(names[0])
+    calls = [client.start_call("ResizeVolume", name=name, size_bytes=2 * MIB,
+                               expected_revision=revision) for name in names]
     assert count_codes(calls) == {"OK": 3, "RESOURCE_EXHAUSTED": 7}
     calls = [client.start_call("CreateSnapshot", volume=name, name="s") for name in names]
     assert count_codes(calls) == {"OK": 4, "RESOURCE_EXHAUSTED": 6}

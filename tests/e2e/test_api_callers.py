@@ -29,13 +29,13 @@ def test_cancelled_call_is_not_sent_after_a_partition(secure: ApiCluster) -> Non
                         "--managers", relay.address, "--listen", "%s:%d" % address)
     client = ApiClient(address, secure.issue_credential("admin", "platform"))
     secure.stack.callback(client.channel.close)
-    client.retry_call("CreateVolume", request_id="1", name="db", size_bytes=MIB)
+    volume = client.retry_call("CreateVolume", request_id="1", name="db", size_bytes=MIB)
 
     relay.start_partition()
-    call = client.start_call("DeleteVolume", timeout=0.5, request_id="2", name="db")
+    call = client.start_call("DeleteVolume", timeout=0.5, request_id="2", name="db",
+                             expected_revision=volume.revision)
     assert call.code().name == "DEADLINE_EXCEEDED"
-    secure.cluster.run_command("volume", "delete", "db")
-    secure.cluster.run_command("volume", "create", "db", "--size", MIB)
+    time.sleep(0.5)  # The daemon's deadline follows the client's.
     relay.resume_forwarding()
     # The daemon would have sent the deletion before this request.
     client.retry_call("CreateVolume", request_id="3", name="later", size_bytes=MIB)
@@ -47,11 +47,12 @@ def test_call_that_is_delayed_before_the_daemon_undoes_no_later_one(secure: ApiC
     host, port = relay.address.rsplit(":", 1)
     client = ApiClient((host, int(port)), secure.issue_credential("admin", "platform"))
     secure.stack.callback(client.channel.close)
-    client.call_method("CreateVolume", name="db", size_bytes=MIB)
+    volume = client.call_method("CreateVolume", name="db", size_bytes=MIB)
     time.sleep(0.5)  # The connection becomes idle, so the next chunk is the call.
 
     relay.pause_pattern = b"\x17\x03\x03"  # Each TLS record starts with it.
-    call = client.start_call("DeleteVolume", timeout=1, request_id="1", name="db")
+    call = client.start_call("DeleteVolume", timeout=1, request_id="1", name="db",
+                             expected_revision=volume.revision)
     assert call.code().name == "DEADLINE_EXCEEDED"
     secure.cluster.run_command("volume", "delete", "db")
     secure.cluster.run_command("volume", "create", "db", "--size", MIB)
@@ -60,23 +61,23 @@ def test_call_that_is_delayed_before_the_daemon_undoes_no_later_one(secure: ApiC
     assert [volume["name"] for volume in secure.cluster.query_json("volume", "list")] == ["db"]
 
 
-def test_destructive_call_needs_a_request_id_or_the_id_of_its_object(secure: ApiCluster) -> None:
+def test_call_with_an_id_acts_only_on_that_object(secure: ApiCluster) -> None:
     client = secure.connect_client("admin", "platform")
     old_volume = client.call_method("CreateVolume", name="db", size_bytes=MIB)
     snapshot = client.call_method("CreateSnapshot", volume="db", name="s")
-    assert client.get_code("DetachVolume", name="db", force=True) == "INVALID_ARGUMENT"
-    assert client.get_code("DeleteSnapshot", volume="db", name="s") == "INVALID_ARGUMENT"
-    client.call_method("DeleteSnapshot", volume="db", name="s", id=snapshot.id)
-    assert client.get_code("DeleteVolume", name="db", if_exists=True) == "INVALID_ARGUMENT"
-    client.call_method("DeleteVolume", name="db", id=old_volume.id)
+    client.call_method("DeleteSnapshot", volume="db", name="s", id=snapshot.id,
+                       expected_revision=snapshot.revision)
+    assert client.get_code("DeleteVolume", name="db", id=old_volume.id) == "INVALID_ARGUMENT"
+    client.change_volume("DeleteVolume", name="db", id=old_volume.id)
 
     volume = client.call_method("CreateVolume", name="db", size_bytes=MIB)
-    assert client.get_code("DeleteVolume", name="db", id=old_volume.id) == "NOT_FOUND"
-    client.call_method("DeleteVolume", name="db", id=old_volume.id, if_exists=True)
-    client.call_method("AttachVolume", name="db", gateway="gateway-0")
+    assert client.get_code("DeleteVolume", name="db", id=old_volume.id,
+                           expected_revision=volume.revision) == "NOT_FOUND"
+    client.change_volume("DeleteVolume", name="db", id=old_volume.id, if_exists=True)
+    client.change_volume("AttachVolume", name="db", gateway="gateway-0")
     attached_volume = client.call_method("GetVolume", name="db")
     assert attached_volume.id == volume.id
-    client.call_method("DetachVolume", name="db", force=True, id=attached_volume.attachment_id)
+    client.change_volume("DetachVolume", name="db", force=True, id=attached_volume.attachment_id)
 
 
 def test_certificate_name_in_another_encoding_is_converted(secure: ApiCluster,

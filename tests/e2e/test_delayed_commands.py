@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from support.cluster import BINARY, MIB, OLD_BINARY, RELEASE_0_2_0_BINARY, wait_until
+from support.cluster import BINARY, MIB, OLD_BINARY, wait_until
 from support.process_cluster import ProcessCluster
 from support.relay import Relay
 
@@ -34,7 +34,7 @@ def test_delayed_command_of_the_old_release_deletes_no_newer_snapshot(
         "first", "second"]
 
 
-@pytest.mark.parametrize("manager_binary", [BINARY, RELEASE_0_2_0_BINARY], ids=["new", "0.2.0"])
+@pytest.mark.parametrize("manager_binary", [BINARY, OLD_BINARY], ids=["new", "old"])
 def test_existing_snapshot_is_not_reported_as_created(process_cluster: ProcessCluster,
                                                       manager_binary: str) -> None:
     cluster = process_cluster
@@ -45,7 +45,7 @@ def test_existing_snapshot_is_not_reported_as_created(process_cluster: ProcessCl
     assert cluster.query_json(*command) == {"created": ["disk@first"]}
     assert cluster.query_json(*command) == {"created": []}
     resumption = ["snapshot", "create", "--all", "first", "--resume"]
-    for arguments in (command, resumption) if manager_binary == BINARY else (command,):
+    for arguments in (command, resumption):
         result = cluster.run_command(*arguments)
         assert result.stdout == "created 0 snapshots\n"
         assert "kept the existing snapshot disk@first" in result.stderr

@@ -25,6 +25,9 @@ def test_blind_retries_duplicate_nothing_and_leave_nothing_behind(make_cluster):
 
         def change(method, **fields):
             fields["request_id"] = str(uuid.uuid4())
+            if not method.startswith("Create"):
+                fields["expected_revision"] = client.read_revision(
+                    fields.get("volume", fields["name"]))
             answers.append((method, fields, client.retry_call(method, **fields)))
 
         def create_pair(name):

@@ -7,7 +7,7 @@ import sys
 import tempfile
 import time
 from pathlib import Path
-from typing import Any, Iterator
+from typing import Any, Iterator, Optional
 
 import grpc
 
@@ -31,13 +31,17 @@ def generate_modules() -> tuple[Any, Any]:
 
 
 class ApiClient:
-    def __init__(self, address: tuple[str, int], credential: Path,
+    def __init__(self, address: tuple[str, int], credential: Optional[Path],
                  *channel_options: tuple[str, object]) -> None:
         self.messages, service = generate_modules()
-        credentials = grpc.ssl_channel_credentials(
-            *((credential / name).read_bytes() for name in ("ca-cert.pem", "key.pem", "cert.pem")))
-        self.channel = grpc.secure_channel(
-            "%s:%d" % address, credentials, [("grpc.enable_http_proxy", 0), *channel_options])
+        target, options = "%s:%d" % address, [("grpc.enable_http_proxy", 0), *channel_options]
+        if credential:
+            credentials = grpc.ssl_channel_credentials(*(
+                (credential / name).read_bytes()
+                for name in ("ca-cert.pem", "key.pem", "cert.pem")))
+            self.channel = grpc.secure_channel(target, credentials, options)
+        else:
+            self.channel = grpc.insecure_channel(target, options)
         self.stub = service.ProvisioningStub(self.channel)
         self.retry_count = 0
 
@@ -60,6 +64,14 @@ class ApiClient:
             self.retry_count += 1
             time.sleep(0.05)
         return call.result()
+
+    def read_revision(self, volume: str) -> int:
+        return int(self.retry_call("GetVolume", name=volume).revision)
+
+    def change_volume(self, method: str, name: str, **fields: Any) -> Any:
+        """Calls `method` with the current revision."""
+        return self.call_method(method, name=name, expected_revision=self.read_revision(name),
+                                **fields)
 
     def list_items(self, kind: str, **fields: Any) -> Iterator[Any]:
         """Yields all "volumes" or "snapshots", page by page."""

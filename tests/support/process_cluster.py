@@ -80,6 +80,14 @@ class ProcessCluster(Cluster):
         self.start_process(name)
         return name
 
+    def add_api_daemon(self) -> tuple[str, int]:
+        """Returns its address, once it listens."""
+        self.settings["api-0"] = {"name": None, "managers": self.manager_addresses,
+                                  "listen": f"{self.host}:7301"}
+        self.start_process("api-0")
+        wait_until(lambda: self.is_listening("api-0"), "the API listens")
+        return parse_address(self.settings["api-0"]["listen"])
+
     def add_node(self, capacity_bytes: int = 64 * MIB, has_fault_device: bool = False,
                  has_relay: bool = False, **settings: Any) -> str:
         """With `has_relay`, all connections to the node pass through its entry in `relays`."""
@@ -111,7 +119,7 @@ class ProcessCluster(Cluster):
         path = self.directory / f"config/{name}.toml"
         settings = {"name": name, "max_poll_duration": "0s", **self.settings[name]}
         path.write_text("".join(f"{key} = {json.dumps(value, default=str)}\n"
-                                for key, value in settings.items()))
+                                for key, value in settings.items() if value is not None))
         return [self.binaries.get(name, BINARY), name.split("-")[0], "--config", str(path)]
 
     def start_process(self, name: str) -> None:

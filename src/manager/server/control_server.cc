@@ -32,15 +32,13 @@ void ControlServer::set_observer(Observer* observer) {
     if (!peer.is_waiting && !peer.rejection_time) {
       peer.rejection_time = runtime_.loop.get_time();
     }
-    announce_role(id, peer);
+    announce_role(peer);
   }
 }
 
-void ControlServer::announce_role(ConnectionId id, Peer& peer) {
+void ControlServer::announce_role(Peer& peer) {
   if (observer_ != nullptr && !peer.rejection_time) {
-    if (std::exchange(peer.is_waiting, false)) {
-      observer_->handle_open(id);
-    }
+    peer.is_waiting = false;
     peer.channel->send(make_keep_alive_frame(runtime_.versions));
     return;
   }
@@ -115,7 +113,7 @@ void ControlServer::accept_connection(std::unique_ptr<Connection> connection) {
       Channel::Handlers{
           .on_message = [this, id](Message&& message) { handle_message(id, message); },
           .on_close = [this, id](const Error&) { drop_connection(id); }});
-  announce_role(id, peers_[id]);
+  announce_role(peers_[id]);
   if (!timer_.is_pending()) {
     timer_.start(kKeepAliveInterval, [this] { send_keep_alives(); });
   }
@@ -200,7 +198,7 @@ void ControlServer::send_keep_alives() {
                             : peer.channel->get_queued_bytes() > kMaxQueuedBytes) {
       expired_ids.push_back(id);
     } else if (!peer.rejection_time) {
-      announce_role(id, peer);
+      announce_role(peer);
     }
   }
   for (const ConnectionId id : expired_ids) {

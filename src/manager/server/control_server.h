@@ -19,8 +19,6 @@ class ControlServer {
  public:
   class Observer {
    public:
-    // Precedes the connection's first KeepAlive.
-    virtual void handle_open(ConnectionId /*id*/) {}
     virtual void handle_message(ConnectionId id, const proto::ToManager& message) = 0;
     // Not called for close_connection().
     virtual void handle_close(ConnectionId id) = 0;
@@ -76,7 +74,7 @@ class ControlServer {
                            const Result<>& result);
   void send_failure(ConnectionId id, const proto::ToManager& request, const Error& error);
   void drop_connection(ConnectionId id);
-  void announce_role(ConnectionId id, Peer& peer);
+  void announce_role(Peer& peer);
   void send_keep_alives();
 
   Runtime runtime_;

@@ -1,12 +1,13 @@
 #include "manager/server/request_auditor.h"
 
 #include "access/manager_policy.h"
+#include "access/request_descriptor.h"
 
 namespace steadydisk {
 
 bool RequestAuditor::needs_record(const proto::ToManager& message) const {
   return log_ != nullptr && message.has_admin_request() &&
-         !is_read_only_request(message.admin_request());
+         !describe_request(message.admin_request()).is_read_only();
 }
 
 void RequestAuditor::record_request(const PeerIdentity* peer, const proto::ToManager& message,

@@ -115,8 +115,12 @@ Result<> AdminService::admit_request(ConnectionId id, proto::AdminRequest& reque
       return result;
     }
   }
-  if (Result<> bound = check_api_call_is_bound(request); !bound) {
-    return bound;
+  const bool is_change = !describe_request(request).is_read_only();
+  if (is_change && !request.has_issue_clock()) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "the request with body_case={} is unknown, or is a change without an "
+                      "issue_clock; use the managers' release of steadydisk",
+                      static_cast<int>(request.body_case()));
   }
   const PeerIdentity* peer = context_.server.find_identity(id);
   const PeerIdentity caller =
@@ -129,7 +133,7 @@ Result<> AdminService::admit_request(ConnectionId id, proto::AdminRequest& reque
     }
     restrict_listing(tenant, request);
   }
-  if (!request.retry_key().empty() && !is_read_only_request(request)) {
+  if (!request.retry_key().empty() && is_change) {
     return ledger_.handle_request(id, caller, request, [&](const auto& attempt, auto on_reply) {
       start_operation({.tenant = tenant, .on_reply = std::move(on_reply)}, attempt);
     });
@@ -149,17 +153,22 @@ void AdminService::start_operation(Operation operation, const proto::AdminReques
   operation.reply.set_request_id(request.request_id());
   operation.is_snapshot_deletion = request.has_delete_snapshots();
   operation.is_listing = request.has_list_volumes() && request.list_volumes().name().empty();
-  if (const Result<> found = check_subject_id(context_.state, request); !found) {
+  const RequestDescriptor descriptor = describe_request(request);
+  if (descriptor.is_read_only()) {
+    operation.reply.set_revision(context_.state.get_next_id());
+  }
+  if (const Result<> found = check_subject_id(context_.state, request, descriptor); !found) {
     if (!request.delete_volumes().if_exists() && !request.delete_snapshots().if_exists()) {
       operation.first_error = found.error();
     }
   } else if (Result<AdminTasks> tasks =
                  recent_deletions_
-                     .order_request(context_.state, request, !operation.tenant.empty(),
+                     .order_request(context_.state, request, descriptor, !operation.tenant.empty(),
                                     context_.get_time())
-                     .and_then([&] { return check_request_order(context_.state, request); })
+                     .and_then(
+                         [&] { return check_request_order(context_.state, request, descriptor); })
                      .and_then([&] { return plan_request(request, operation.reply); })) {
-    stamp_subjects(context_.state, request);
+    stamp_subjects(context_.state, request, descriptor);
     operation.tasks = std::move(*tasks);
   } else {
     operation.first_error = tasks.error();
@@ -255,7 +264,8 @@ Result<AdminTasks> AdminService::plan_request(const proto::AdminRequest& request
     case proto::AdminRequest::BODY_NOT_SET:
       break;
   }
-  return make_error(ErrorCode::kUnsupportedVersion, "this manager does not know the request");
+  return make_error(ErrorCode::kUnsupportedVersion, "plan_request: body_case={} is not supported",
+                    static_cast<int>(request.body_case()));
 }
 
 void AdminService::poll_operations() {
@@ -383,6 +393,8 @@ void AdminService::send_reply(Operation& operation) {
       error.message += "; the request failed for: " + format_name_list(subjects, subjects.size());
     }
     *operation.reply.mutable_failure() = make_failure(error);
+  } else if (operation.reply.revision() == 0) {
+    operation.reply.set_revision(context_.state.get_next_id());
   }
   if (operation.on_reply) {
     operation.on_reply(std::move(operation.reply));

@@ -1,5 +1,7 @@
 #include "manager/tasks/recent_deletions.h"
 
+#include <algorithm>
+
 #include "manager/tasks/request_order.h"
 
 namespace steadydisk {
@@ -8,22 +10,31 @@ namespace {
 // Also covers a client that repeats its request after AdminTimeouts::leader_timeout.
 constexpr Duration kRetention = 4 * kMaxRequestDelay;
 
+using Scope = RequestSubject::Scope;
+using Access = RequestSubject::Access;
+
+bool is_setting(const RequestSubject& subject) {
+  return subject.scope == Scope::kSchedule || subject.scope == Scope::kTenant;
+}
+
+// For a subject that a request creates or deletes.
+const char* get_kind_name(const RequestSubject& subject) {
+  return subject.snapshot                    ? "snapshot"
+         : subject.scope == Scope::kSchedule ? "schedule"
+         : subject.scope == Scope::kTenant   ? "tenant"
+                                             : "volume";
+}
+
 // The catalog keeps no deleted names, only evidence that one of them may be this request's.
-Result<> check_resent_creation(ClusterState& state, const proto::AdminRequest& request) {
+Result<> check_resent_creation(ClusterState& state, const proto::AdminRequest& request,
+                               const RequestDescriptor& descriptor) {
   const proto::ClusterRecord& cluster = state.get_cluster_record();
-  for (const std::string& name : request.create_volumes().names()) {
-    if (is_resent_across(request, cluster.highest_deleted_volume_id()) &&
-        state.find_volume(name) == nullptr) {
-      return refuse_outdated_request("volume", name, "possibly deleted");
-    }
-  }
-  if (is_resent_across(request, cluster.setting_deletion_id())) {
-    if (request.has_change_tenant() && !request.change_tenant().is_deletion()) {
-      return refuse_outdated_request("tenant", request.change_tenant().name(), "possibly deleted");
-    }
-    if (request.change_schedules().has_set_schedule()) {
-      return refuse_outdated_request("schedule", request.change_schedules().set_schedule().name(),
-                                     "possibly deleted");
+  for (const RequestSubject& subject : descriptor.subjects) {
+    if (subject.access == Access::kCreate && !subject.snapshot &&
+        (is_setting(subject) ? is_resent_across(request, cluster.setting_deletion_id())
+                             : is_resent_across(request, cluster.highest_deleted_volume_id()) &&
+                                   state.find_volume(subject.name) == nullptr)) {
+      return refuse_outdated_request(get_kind_name(subject), subject.name, "possibly deleted");
     }
   }
   return {};
@@ -32,32 +43,24 @@ Result<> check_resent_creation(ClusterState& state, const proto::AdminRequest& r
 }  // namespace
 
 Result<> RecentDeletions::order_request(ClusterState& state, const proto::AdminRequest& request,
-                                        bool is_from_tenant, Instant now) {
+                                        const RequestDescriptor& descriptor, bool is_from_tenant,
+                                        Instant now) {
   first_remembered_id_ = first_remembered_id_.value_or(state.get_next_id());
   while (!deletions_.empty() && now - deletions_.front().time > kRetention) {
     first_remembered_id_ = deletions_.front().id + 1;
     deletions_.pop_front();
   }
-  const proto::ChangeTenant& tenant = request.change_tenant();
-  std::set<Name> deleted_names = collect_names(
-      state, request.delete_volumes().names(), request.delete_snapshots(),
-      request.change_schedules().delete_name(), tenant.is_deletion() ? tenant.name() : "");
-  if (request.change_import().deletes_volume()) {
-    deleted_names.insert({"volume", request.change_import().volume()});
-  }
+  std::set<Name> deleted_names = collect_names(state, descriptor, Access::kDelete);
   if (!deleted_names.empty()) {
     deletions_.push_back({now, state.allocate_id(), is_from_tenant, std::move(deleted_names)});
-    if (tenant.is_deletion() || !request.change_schedules().delete_name().empty()) {
+    if (std::ranges::any_of(descriptor.subjects, is_setting)) {
       state.record_setting_deletion(deletions_.back().id);
     }
   }
   if (!request.has_issue_clock()) {
     return {};
   }
-  for (const Name& name :
-       collect_names(state, request.create_volumes().names(), request.create_snapshots(),
-                     request.change_schedules().set_schedule().name(),
-                     tenant.is_deletion() ? "" : tenant.name())) {
+  for (const Name& name : collect_names(state, descriptor, Access::kCreate)) {
     for (auto deletion = deletions_.rbegin();
          deletion != deletions_.rend() && deletion->id >= request.issue_clock().next_id();
          ++deletion) {
@@ -69,33 +72,27 @@ Result<> RecentDeletions::order_request(ClusterState& state, const proto::AdminR
     }
   }
   return request.issue_clock().next_id() < *first_remembered_id_
-             ? check_resent_creation(state, request)
+             ? check_resent_creation(state, request, descriptor)
              : Result<>();
 }
 
-std::set<RecentDeletions::Name> RecentDeletions::collect_names(
-    ClusterState& state, const google::protobuf::RepeatedPtrField<std::string>& volumes,
-    const proto::SnapshotSelection& snapshots, const std::string& schedule,
-    const std::string& tenant) {
+std::set<RecentDeletions::Name> RecentDeletions::collect_names(ClusterState& state,
+                                                               const RequestDescriptor& descriptor,
+                                                               Access access) {
   std::set<Name> names;
-  for (const std::string& volume : volumes) {
-    names.insert({"volume", volume});
-  }
-  for (const proto::SnapshotName& name : snapshots.names()) {
-    names.insert({"snapshot", name.snapshot(), name.volume()});
-  }
-  for (const VolumeState* volume : state.list_consistency_group(snapshots.consistency_group())) {
-    names.insert({"snapshot", snapshots.snapshot(), volume->record.name()});
-  }
-  if (!snapshots.snapshot().empty() && snapshots.names().empty() &&
-      snapshots.consistency_group().empty()) {
-    names.insert({"snapshot", snapshots.snapshot()});
-  }
-  if (!schedule.empty()) {
-    names.insert({"schedule", schedule});
-  }
-  if (!tenant.empty()) {
-    names.insert({"tenant", tenant});
+  for (const RequestSubject& subject : descriptor.subjects) {
+    if (subject.access != access) {
+      continue;
+    }
+    if (!subject.snapshot) {
+      names.insert({get_kind_name(subject), subject.name});
+    } else if (subject.scope == Scope::kConsistencyGroup) {
+      for (const VolumeState* volume : state.list_consistency_group(subject.name)) {
+        names.insert({get_kind_name(subject), *subject.snapshot, volume->record.name()});
+      }
+    } else {
+      names.insert({get_kind_name(subject), *subject.snapshot, subject.name});
+    }
   }
   return names;
 }

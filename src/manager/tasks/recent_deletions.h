@@ -5,6 +5,7 @@
 #include <set>
 #include <string>
 
+#include "access/request_descriptor.h"
 #include "manager/state/cluster_state.h"
 
 namespace steadydisk {
@@ -16,7 +17,7 @@ class RecentDeletions {
  public:
   // Records a deletion, whether or not it will find anything. Fails for an overtaken creation.
   Result<> order_request(ClusterState& state, const proto::AdminRequest& request,
-                         bool is_from_tenant, Instant now);
+                         const RequestDescriptor& descriptor, bool is_from_tenant, Instant now);
 
  private:
   struct Name {
@@ -33,10 +34,8 @@ class RecentDeletions {
     std::set<Name> names;
   };
 
-  static std::set<Name> collect_names(
-      ClusterState& state, const google::protobuf::RepeatedPtrField<std::string>& volumes,
-      const proto::SnapshotSelection& snapshots, const std::string& schedule,
-      const std::string& tenant);
+  static std::set<Name> collect_names(ClusterState& state, const RequestDescriptor& descriptor,
+                                      RequestSubject::Access access);
   static bool has_overlap(const std::set<Name>& names, const Name& name);
 
   std::deque<Deletion> deletions_;               // Oldest first.

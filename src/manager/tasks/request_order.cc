@@ -1,44 +1,44 @@
 #include "manager/tasks/request_order.h"
 
+#include <algorithm>
 #include <functional>
 
 #include "base/checksum.h"
-#include "base/export_name.h"
 #include "base/rare_path.h"
+#include "base/version.h"
 
 namespace steadydisk {
 namespace {
 
 using Request = proto::AdminRequest;
+using Scope = RequestSubject::Scope;
+using Access = RequestSubject::Access;
 
-// An object that a request concerns.
+// A request can name thousands of volumes. Its tasks then save their stamps at the catalog's pace.
+constexpr size_t kMaxVolumesSavedAtOnce = 64;
+
+// An existing object that a request concerns.
 struct Subject {
   const char* kind;
   std::string name;
   uint64_t id = 0;                       // Of a volume or snapshot.
   bool is_newer = false;                 // It was created after the request was issued.
   proto::RequestStamp* stamp = nullptr;  // Null if the request commutes with the others.
-  // Saves the record. A volume has none, because a request can name thousands, and its tasks save
-  // them at the catalog's pace.
   std::function<void(CatalogWriter&)> save_record;
-  bool has_joined = false;  // A consistency group has gained a volume since the request was issued.
+  const char* later_event = nullptr;          // For refuse_outdated_request(), if it has no stamp.
   PendingChanges* pending_changes = nullptr;  // Of a volume, or a snapshot's volume.
   uint64_t snapshot_id = 0;
+  bool is_volume = false;
 };
 
 // Names that do not exist are omitted. Planning the request reports them.
-class SubjectCollector {
+class SubjectResolver {
  public:
-  SubjectCollector(ClusterState& state, const Request& request)
+  SubjectResolver(ClusterState& state, const Request& request, const RequestDescriptor& descriptor)
       : state_(state), clock_(request.issue_clock()) {
-    add_volume_subjects(request);
-    add_snapshot_subjects(request);
-    for (NodeState& node : state.get_nodes()) {
-      if (!node.record.is_replaced() &&
-          std::ranges::count(request.change_nodes().names(), node.record.name()) > 0) {
-        subjects_.push_back({"node", node.record.name(), 0, node.record.id() > clock_.node_count(),
-                             node.record.mutable_stamp(),
-                             [&node](CatalogWriter& writer) { writer.put_record(node.record); }});
+    for (const RequestSubject& named : descriptor.subjects) {
+      if (named.access != Access::kName && named.access != Access::kCreate) {
+        resolve_subject(named);
       }
     }
   }
@@ -46,120 +46,128 @@ class SubjectCollector {
   std::vector<Subject> take_subjects() { return std::move(subjects_); }
 
  private:
-  using VolumeStamp = proto::RequestStamp* (proto::VolumeRecord::*)();
-  using SnapshotStamp = proto::RequestStamp* (proto::SnapshotRecord::*)();
-  static constexpr VolumeStamp kAttachment = &proto::VolumeRecord::mutable_attachment_stamp;
-
-  // The bodies that `request` does not have are empty, and add nothing.
-  void add_volume_subjects(const Request& request) {
-    for (const auto* names :
-         {&request.attach_volumes().names(), &request.detach_volumes().names(),
-          &request.delete_volumes().names(), &request.set_consistency_group().names()}) {
-      for (const std::string& name : *names) {
-        add_export(name, kAttachment, &proto::SnapshotRecord::mutable_attachment_stamp);
-      }
-    }
-    for (const std::string& name : request.migrate_volumes().names()) {
-      if (VolumeState* volume = state_.find_volume(name)) {
-        for (VolumeState* peer : state_.list_epoch_peers(*volume)) {
-          add_volume(peer, kAttachment);
-        }
-      }
-    }
-    if (const GatewayState* gateway = state_.find_gateway(request.fence_gateway().name())) {
-      for (const VolumeId id : gateway->volume_ids) {
-        VolumeState* volume = state_.find_volume(id);
-        add_volume(volume, kAttachment);
-        for (const auto& [name, snapshot] : volume->snapshots) {
-          if (std::ranges::count(snapshot.gateways(), gateway->name) > 0) {
-            add_snapshot(volume, name, &proto::SnapshotRecord::mutable_attachment_stamp);
+  void resolve_subject(const RequestSubject& named) {
+    switch (named.scope) {
+      case Scope::kVolume:
+        return add_object(state_.find_volume(named.name), named);
+      case Scope::kVolumeAndPeers:
+        if (VolumeState* volume = state_.find_volume(named.name)) {
+          for (VolumeState* peer : state_.list_epoch_peers(*volume)) {
+            add_object(peer, named);
           }
         }
-      }
-    }
-    for (const std::string& name : request.limit_volumes().names()) {
-      add_volume(state_.find_volume(name), &proto::VolumeRecord::mutable_limit_stamp);
-    }
-    add_volume(state_.find_volume(request.resize_volume().name()), nullptr);
-    // A grant orders the steps of one volume's imports.
-    add_volume(state_.find_volume(request.change_import().volume()),
-               request.change_import().grant() == 0 ? kAttachment : nullptr);
-    for (const proto::SnapshotName& name : request.create_snapshots().names()) {
-      add_volume(state_.find_volume(name.volume()), nullptr);
-    }
-    for (VolumeState* volume :
-         state_.list_consistency_group(request.create_snapshots().consistency_group())) {
-      add_volume(volume, nullptr);
-    }
-  }
-
-  void add_snapshot_subjects(const Request& request) {
-    const proto::SnapshotName& origin = request.create_volumes().origin();
-    add_snapshot(state_.find_volume(origin.volume()), origin.snapshot(), nullptr);
-    for (const std::string& name : request.protect_snapshots().names()) {
-      add_export(name, nullptr, &proto::SnapshotRecord::mutable_protection_stamp);
-    }
-    visit_selection(request.delete_snapshots(), [&](VolumeState* volume, const std::string& name) {
-      add_snapshot(volume, name, nullptr);
-    });
-    visit_selection(request.abort_reverts(), [&](VolumeState* volume, const std::string&) {
-      add_volume(volume, kAttachment);
-    });
-    visit_selection(request.revert_volumes(), [&](VolumeState* volume, const std::string& name) {
-      add_volume(volume, kAttachment);
-      add_snapshot(volume, name, nullptr);
-    });
-  }
-
-  void visit_selection(const proto::SnapshotSelection& selection,
-                       absl::FunctionRef<void(VolumeState*, const std::string&)> visit) {
-    for (const proto::SnapshotName& name : selection.names()) {
-      visit(state_.find_volume(name.volume()), name.snapshot());
-    }
-    if (!selection.consistency_group().empty()) {
-      for (VolumeState* volume : state_.list_consistency_group(selection.consistency_group())) {
-        if (volume->record.join_id() >= clock_.next_id()) {
-          subjects_.push_back({.kind = "consistency group",
-                               .name = selection.consistency_group(),
-                               .has_joined = true});
+        return;
+      case Scope::kConsistencyGroup:
+        return add_consistency_group(named);
+      case Scope::kAllVolumes:
+        for (const auto& [name, volume] : state_.get_volumes()) {
+          add_object(volume, named);
         }
-        visit(volume, selection.snapshot());
+        return;
+      case Scope::kGateway:
+        return add_gateway(named);
+      case Scope::kNode:
+        return add_node(named.name);
+      case Scope::kSchedule:  // Their services call check_stamp().
+      case Scope::kTenant:
+        return;
+    }
+  }
+
+  void add_consistency_group(const RequestSubject& named) {
+    // A new snapshot must cover the volumes that have joined, and does them no harm.
+    const bool accepts_new_members = named.access == Access::kUse && !named.snapshot;
+    for (VolumeState* volume : state_.list_consistency_group(named.name)) {
+      if (volume->record.join_id() >= clock_.next_id() && !accepts_new_members) {
+        subjects_.push_back(
+            {.kind = "consistency group", .name = named.name, .later_event = "changed"});
       }
-    } else if (!selection.snapshot().empty()) {
-      for (const auto& [name, volume] : state_.get_volumes()) {
-        visit(volume, selection.snapshot());
+      add_object(volume, named);
+    }
+  }
+
+  void add_gateway(const RequestSubject& named) {
+    const GatewayState* gateway = state_.find_gateway(named.name);
+    if (gateway == nullptr) {
+      return;
+    }
+    if (named.access == Access::kUse) {
+      if (gateway->fence_id != 0 && gateway->fence_id >= clock_.next_id()) {
+        subjects_.push_back({.kind = "gateway", .name = named.name, .later_event = "fenced"});
+      }
+      return;
+    }
+    for (const VolumeId id : gateway->volume_ids) {
+      VolumeState& volume = *state_.find_volume(id);
+      add_volume(volume, named.access);
+      for (auto& [name, snapshot] : volume.snapshots) {
+        if (std::ranges::count(snapshot.gateways(), gateway->name) > 0) {
+          add_snapshot(volume, snapshot, named.access);
+        }
       }
     }
   }
 
-  void add_export(const std::string& name, VolumeStamp volume_stamp, SnapshotStamp snapshot_stamp) {
-    const ExportName parts = split_export_name(name);
-    if (parts.snapshot) {
-      add_snapshot(state_.find_volume(parts.volume), *parts.snapshot, snapshot_stamp);
-    } else {
-      add_volume(state_.find_volume(name), volume_stamp);
+  void add_node(const std::string& name) {
+    for (NodeState& node : state_.get_nodes()) {
+      if (!node.record.is_replaced() && node.record.name() == name) {
+        subjects_.push_back({"node", name, 0, node.record.id() > clock_.node_count(),
+                             node.record.mutable_stamp(),
+                             [&node](CatalogWriter& writer) { writer.put_record(node.record); }});
+      }
     }
   }
 
-  void add_volume(VolumeState* volume, VolumeStamp get_stamp) {
-    if (volume != nullptr) {
-      proto::VolumeRecord& record = volume->record;
-      subjects_.push_back({"volume", record.name(), record.id(), record.id() >= clock_.next_id(),
-                           get_stamp != nullptr ? (record.*get_stamp)() : nullptr});
-      subjects_.back().pending_changes = &volume->pending_changes;
+  void add_object(VolumeState* volume, const RequestSubject& named) {
+    if (volume != nullptr && !named.snapshot) {
+      add_volume(*volume, named.access);
+    } else if (volume != nullptr && volume->snapshots.contains(*named.snapshot)) {
+      add_snapshot(*volume, volume->snapshots.at(*named.snapshot), named.access);
     }
   }
 
-  void add_snapshot(VolumeState* volume, const std::string& name, SnapshotStamp get_stamp) {
-    if (volume != nullptr && volume->snapshots.contains(name)) {
-      proto::SnapshotRecord& record = volume->snapshots.at(name);
-      subjects_.push_back({"snapshot", volume->record.name() + "@" + name, record.id(),
-                           record.id() >= clock_.next_id(),
-                           get_stamp != nullptr ? (record.*get_stamp)() : nullptr,
-                           [&record](CatalogWriter& writer) { writer.put_record(record); }});
-      subjects_.back().pending_changes = &volume->pending_changes;
-      subjects_.back().snapshot_id = record.id();
+  // A deletion would undo every kind of change.
+  void add_volume(VolumeState& volume, Access access) {
+    proto::VolumeRecord& record = volume.record;
+    const auto add_stamp = [&](proto::RequestStamp* stamp) {
+      subjects_.push_back(
+          {.kind = "volume",
+           .name = record.name(),
+           .id = record.id(),
+           .is_newer = record.id() >= clock_.next_id(),
+           .stamp = stamp,
+           .save_record = [&record](CatalogWriter& writer) { writer.put_record(record); },
+           .pending_changes = &volume.pending_changes,
+           .is_volume = true});
+    };
+    const bool is_deletion = access == Access::kDelete;
+    if (access == Access::kUse) {
+      add_stamp(nullptr);
     }
+    if (access == Access::kChangeAttachment || is_deletion) {
+      add_stamp(record.mutable_attachment_stamp());
+    }
+    if (access == Access::kChangeSize || is_deletion) {
+      add_stamp(record.mutable_size_stamp());
+    }
+    if (access == Access::kChangeSettings || is_deletion) {
+      add_stamp(record.mutable_limit_stamp());
+    }
+  }
+
+  // A deletion needs no stamp, because it is refused while the snapshot is attached or protected.
+  void add_snapshot(VolumeState& volume, proto::SnapshotRecord& record, Access access) {
+    subjects_.push_back(
+        {.kind = "snapshot",
+         .name = volume.record.name() + "@" + record.name(),
+         .id = record.id(),
+         .is_newer = record.id() >= clock_.next_id(),
+         .stamp = access == Access::kChangeAttachment ? record.mutable_attachment_stamp()
+                  : access == Access::kChangeSettings ? record.mutable_protection_stamp()
+                                                      : nullptr,
+         .save_record = [&record](CatalogWriter& writer) { writer.put_record(record); },
+         .pending_changes = &volume.pending_changes,
+         .snapshot_id = record.id()});
   }
 
   ClusterState& state_;
@@ -167,20 +175,74 @@ class SubjectCollector {
   std::vector<Subject> subjects_;
 };
 
+bool has_access(const RequestDescriptor& descriptor, Access access) {
+  return std::ranges::count(descriptor.subjects, access, &RequestSubject::access) > 0;
+}
+
+// A merge changes records without a stamp, and a lost catalog's ids say nothing about this one's.
+bool is_revision_current(const ClusterState& state, uint64_t revision) {
+  const uint64_t min_revision = state.get_cluster_record().next_id_after_merge();
+  return revision == state.get_next_id() || revision == min_revision ||
+         (revision > min_revision && state.was_id_issued(revision - 1));
+}
+
+// An API daemon of release 0.2.1 passes on no expected_revision. It reads the clock when a call
+// arrives, which does not reveal an earlier delay.
+Result<> check_call_without_revision(const ClusterState& state, const Request& request) {
+  if (state.get_cluster_record().format_version() > kPreviousVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "this API daemon ignores expected_revision, which cluster_version={} needs; "
+                      "upgrade it",
+                      state.get_cluster_record().format_version());
+  }
+  const bool is_destructive = request.has_delete_volumes() || request.has_delete_snapshots() ||
+                              request.detach_volumes().force();
+  if (request.retry_key().empty() && (request.attach_volumes().forget_clients() ||
+                                      (is_destructive && request.subject_id() == 0))) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the call needs a request_id{}, because it could otherwise be delayed and "
+                      "undo a later one",
+                      is_destructive ? ", or the id of its object or attachment" : "");
+  }
+  return {};
+}
+
+Result<> check_expected_revision(const ClusterState& state, const Request& request,
+                                 const Subject& subject) {
+  const uint64_t revision = request.issue_clock().next_id();
+  if (!request.issue_clock().is_expected_revision()) {
+    return check_call_without_revision(state, request);
+  }
+  if (revision == 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a change of {} '{}' needs expected_revision: pass the `revision` of the "
+                      "latest response about it",
+                      subject.kind, subject.name);
+  }
+  if (!is_revision_current(state, revision)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "expected_revision={} is unknown, or precedes a catalog restore; read {} "
+                      "'{}' again",
+                      revision, subject.kind, subject.name);
+  }
+  return {};
+}
+
 // The task of such a request ends no attachment that begins later.
 bool is_redundant_detach(ClusterState& state, const Request& request, const Subject& subject) {
   const VolumeState* volume = state.find_volume(subject.name);
   return request.has_detach_volumes() && volume != nullptr && volume->record.gateway().empty();
 }
 
-// Identifies the state that the request asks for. Zero if equal requests conflict too.
+// Identifies the state that the request asks for. Zero if equal requests conflict too. A volume
+// only grows, so no resize undoes another.
 uint64_t hash_target(const Request& request) {
   std::string target;
   if (request.has_attach_volumes()) {
     target = request.attach_volumes().gateway();
   } else if (request.has_change_tenant()) {
     target = request.change_tenant().SerializeAsString();
-  } else if (!request.has_detach_volumes()) {
+  } else if (!request.has_detach_volumes() && !request.has_resize_volume()) {
     return 0;
   }
   target = fmt::format("{} {}", static_cast<int>(request.body_case()), target);
@@ -236,9 +298,6 @@ Result<> refuse_outdated_request(std::string_view kind, std::string_view name,
 
 proto::CatalogClock read_catalog_clock(const ClusterState& state, Instant now) {
   proto::CatalogClock clock;
-  if (state.get_cluster_record().format_version() < 2) {
-    clock.set_order_epoch(state.get_writer().get_order_epoch());
-  }
   clock.set_leader_time_ns(now.time_since_epoch() / 1ns);
   clock.set_next_id(state.get_next_id());
   clock.set_node_count(state.get_nodes().size());
@@ -256,23 +315,6 @@ Result<> check_request_delay(const Request& request, Instant now) {
   return {};
 }
 
-Result<> check_api_call_is_bound(const Request& request) {
-  if (request.has_caller() && request.retry_key().empty() &&
-      request.attach_volumes().forget_clients()) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "forget_clients needs a request_id, because a delayed call could otherwise "
-                      "forget a later client");
-  }
-  if (request.has_caller() && request.retry_key().empty() && request.subject_id() == 0 &&
-      (request.has_delete_volumes() || request.has_delete_snapshots() ||
-       request.detach_volumes().force())) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "a deletion or forced detach needs a request_id, or the id of its object or "
-                      "attachment, because a delayed call could otherwise undo a later one");
-  }
-  return {};
-}
-
 uint64_t compute_attachment_id(const proto::VolumeRecord& volume) {
   const std::string text = fmt::format("{} {} {} {}", volume.id(),
                                        std::max(volume.first_grant(), volume.handover_grant()),
@@ -280,11 +322,12 @@ uint64_t compute_attachment_id(const proto::VolumeRecord& volume) {
   return volume.gateway().empty() ? 0 : compute_hash(std::as_bytes(std::span(text))) | 1;
 }
 
-Result<> check_subject_id(ClusterState& state, const Request& request) {
+Result<> check_subject_id(ClusterState& state, const Request& request,
+                          const RequestDescriptor& descriptor) {
   if (request.subject_id() == 0) {
     return {};
   }
-  for (const Subject& subject : SubjectCollector(state, request).take_subjects()) {
+  for (const Subject& subject : SubjectResolver(state, request, descriptor).take_subjects()) {
     const VolumeState* volume = state.find_volume(subject.name);
     const bool is_attachment = request.has_detach_volumes() && volume != nullptr;
     const uint64_t id = is_attachment ? compute_attachment_id(volume->record) : subject.id;
@@ -297,23 +340,22 @@ Result<> check_subject_id(ClusterState& state, const Request& request) {
   return {};
 }
 
-Result<> check_request_order(ClusterState& state, const Request& request) {
+Result<> check_request_order(ClusterState& state, const Request& request,
+                             const RequestDescriptor& descriptor) {
   if (!request.has_issue_clock()) {
     return {};
   }
-  for (const std::string& name :
-       {request.attach_volumes().gateway(), request.migrate_volumes().gateway()}) {
-    if (const GatewayState* gateway = state.find_gateway(name);
-        gateway != nullptr && gateway->fence_id != 0 &&
-        gateway->fence_id >= request.issue_clock().next_id()) {
-      return refuse_outdated_request("gateway", name, "fenced");
+  const std::vector<Subject> subjects = SubjectResolver(state, request, descriptor).take_subjects();
+  if (request.has_caller() && !subjects.empty() && !has_access(descriptor, Access::kCreate)) {
+    if (Result<> valid = check_expected_revision(state, request, subjects.back()); !valid) {
+      return valid;
     }
   }
   // A deletion that has been accepted before skips the newer objects by itself.
   const bool skips_newer_subjects = state.find_deletion(request.request_id()) != nullptr;
-  for (const Subject& subject : SubjectCollector(state, request).take_subjects()) {
-    if (subject.has_joined) {
-      return refuse_outdated_request(subject.kind, subject.name, "changed");
+  for (const Subject& subject : subjects) {
+    if (subject.later_event != nullptr) {
+      return refuse_outdated_request(subject.kind, subject.name, subject.later_event);
     }
     if (subject.is_newer && !skips_newer_subjects) {
       return refuse_outdated_request(subject.kind, subject.name, "created");
@@ -334,9 +376,10 @@ bool is_resent_across(const Request& request, uint64_t id) {
          id >= request.issue_clock().next_id();
 }
 
-void stamp_subjects(ClusterState& state, const Request& request) {
-  // A deleted volume has no stamp, and until then one would only refuse an equal request.
-  if (request.has_delete_volumes()) {
+void stamp_subjects(ClusterState& state, const Request& request,
+                    const RequestDescriptor& descriptor) {
+  // A deleted object has no stamp, and until then one would only refuse an equal request.
+  if (has_access(descriptor, Access::kDelete)) {
     return;
   }
   if (GatewayState* gateway = state.find_gateway(request.fence_gateway().name());
@@ -345,7 +388,8 @@ void stamp_subjects(ClusterState& state, const Request& request) {
     state.save_gateway(*gateway);
   }
   uint64_t id = 0;
-  for (const Subject& subject : SubjectCollector(state, request).take_subjects()) {
+  const std::vector<Subject> subjects = SubjectResolver(state, request, descriptor).take_subjects();
+  for (const Subject& subject : subjects) {
     if (subject.stamp != nullptr) {
       id = id != 0 ? id : state.allocate_id();
       // A delayed detach is admitted for a detached volume, but has preceded a pending attach.
@@ -353,7 +397,7 @@ void stamp_subjects(ClusterState& state, const Request& request) {
         cancel_opposite_changes(request, subject);
       }
       update_stamp(request, id, *subject.stamp);
-      if (subject.save_record) {
+      if (!subject.is_volume || subjects.size() <= kMaxVolumesSavedAtOnce) {
         subject.save_record(state.get_writer());
       }
     }

@@ -1,10 +1,12 @@
 #pragma once
 
+#include "access/request_descriptor.h"
 #include "manager/state/cluster_state.h"
 
 // Makes a request act only on what it was issued against, however long the network delays it. The
 // client reads the catalog's clock before it sends the request. Each object records when it was
-// created, and when a request was last accepted for it.
+// created, and when a request was last accepted for it. An API client reads the clock as the
+// `revision` of a response, and sends it as `expected_revision`.
 namespace steadydisk {
 
 // Below AdminTimeouts::leader_timeout, for which a client waits after it has received the clock.
@@ -14,21 +16,23 @@ proto::CatalogClock read_catalog_clock(const ClusterState& state, Instant now);
 
 // Fails if the request's client may have timed out. A client that is still waiting sends it again.
 Result<> check_request_delay(const proto::AdminRequest& request, Instant now);
-// The API daemon reads the clock only when a call arrives, so `issue_clock` does not reveal an
-// earlier delay. Fails for a destructive call that has neither a retry_key nor a subject_id.
-Result<> check_api_call_is_bound(const proto::AdminRequest& request);
 // Identifies the attachment, with its gateways. Zero while the volume is detached.
 uint64_t compute_attachment_id(const proto::VolumeRecord& volume);
 // Fails if the request's name now belongs to another object than `subject_id`.
-Result<> check_subject_id(ClusterState& state, const proto::AdminRequest& request);
+Result<> check_subject_id(ClusterState& state, const proto::AdminRequest& request,
+                          const RequestDescriptor& descriptor);
 // Fails if another request has created or changed one of the subjects since `issue_clock`.
-// Requests for the same attachment, or the same tenant's quotas, do not conflict.
-Result<> check_request_order(ClusterState& state, const proto::AdminRequest& request);
+// Requests for the same attachment, or the same tenant's quotas, do not conflict. Also fails for
+// an API call that changes an existing object without a valid expected_revision.
+Result<> check_request_order(ClusterState& state, const proto::AdminRequest& request,
+                             const RequestDescriptor& descriptor);
 // True if an earlier attempt of the request may have preceded the allocation of `id`, and the
 // ledger has no record of that attempt.
 bool is_resent_across(const proto::AdminRequest& request, uint64_t id);
-// Call once the request is accepted. A volume's stamp becomes durable with its next change.
-void stamp_subjects(ClusterState& state, const proto::AdminRequest& request);
+// Call once the request is accepted. If it names many volumes, their stamps become durable with
+// their next changes.
+void stamp_subjects(ClusterState& state, const proto::AdminRequest& request,
+                    const RequestDescriptor& descriptor);
 
 // The same for a subject that is not in the ClusterState.
 Result<> check_stamp(const proto::AdminRequest& request, const proto::RequestStamp& stamp,
