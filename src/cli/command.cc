@@ -19,9 +19,13 @@ CLI::App& CommandContext::add_command(CLI::App& parent, const std::string& name,
   });
 }
 
-Result<ClientConfig> CommandContext::load_config() const {
+std::string CommandContext::get_config_path() const {
   const char* environment_path = std::getenv("STEADYDISK_CONFIG");
-  const std::string path = config_path.value_or(environment_path ? environment_path : "");
+  return config_path.value_or(environment_path ? environment_path : "");
+}
+
+Result<ClientConfig> CommandContext::load_config() const {
+  const std::string path = get_config_path();
   if (path.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "no cluster is selected: pass --config FILE or set STEADYDISK_CONFIG "

@@ -36,6 +36,7 @@ struct CommandContext {
   }
 
   // These use the cluster that --config or STEADYDISK_CONFIG names.
+  std::string get_config_path() const;  // Empty if neither is set.
   Result<ClientConfig> load_config() const;
   Result<proto::AdminReply> send_request(proto::AdminRequest request) const;
   Result<proto::ClusterStatus> fetch_status() const;

@@ -10,6 +10,7 @@
 #include <system_error>
 
 #include "base/version.h"
+#include "cli/catalog_commands.h"
 #include "cli/command.h"
 #include "cli/late_writes_command.h"
 #include "cli/tenant_commands.h"
@@ -102,6 +103,7 @@ int run_command_line(int argc, char** argv,
   add_status_command(app, context);
   add_top_command(app, context);
   add_upgrade_commands(app, context);
+  add_catalog_commands(app, context);
   add_deploy_commands(app, context);
   add_tls_commands(app, context);
   add_generate_commands(app, context);

@@ -15,18 +15,18 @@ constexpr Duration kMaxPollInterval = 250ms;
 
 Result<> check_revert_target(const proto::VolumeInfo& volume, const proto::SnapshotInfo& snapshot) {
   const std::string name = snapshot.volume() + "@" + snapshot.name();
-  // Managers before release 0.2.1 report no ids or epochs. A snapshot is newer than its own volume.
-  // A catalog restore can change its name, but not its epoch.
-  const bool has_epochs = snapshot.epoch() != 0 && volume.revert_epoch() != 0;
-  if ((snapshot.id() != 0 && volume.id() > snapshot.id()) ||
-      (has_epochs ? volume.revert_epoch() != snapshot.epoch()
-                  : volume.has_copy() && volume.copy().snapshot() != name)) {
+  // A snapshot is newer than its own volume. A catalog restore can change its name, but not its
+  // epoch.
+  const bool has_epoch = volume.revert_epoch() != 0;
+  if (volume.id() > snapshot.id() ||
+      (has_epoch ? volume.revert_epoch() != snapshot.epoch()
+                 : volume.has_copy() && volume.copy().snapshot() != name)) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "another request has replaced the revert of volume '{}' to '{}', or a "
                       "catalog restore has lost it",
                       volume.name(), name);
   }
-  if (snapshot.epoch() != 0 && volume.id() != 0 && !has_epochs && !volume.has_copy()) {
+  if (!has_epoch && !volume.has_copy()) {
     return make_error(ErrorCode::kUnavailable,
                       "the catalog has no record of the revert of volume '{}' to '{}', as after a "
                       "restore; repeat the command",
@@ -55,6 +55,11 @@ Result<> follow_copies(const CommandContext& context, const std::vector<std::str
     if (reply->volumes(0).is_revert_aborted()) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "the latest revert of volume '{}' was aborted before its end",
+                        names[index]);
+    }
+    if (reply->volumes(0).state() == "failed") {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the origin of clone '{}' was deleted before a catalog restore",
                         names[index]);
     }
     if (!reply->volumes(0).has_copy()) {

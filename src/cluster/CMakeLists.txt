@@ -1,3 +1,3 @@
 find_package(nlohmann_json REQUIRED)
-add_component(cluster DEPENDS steadydisk_admin steadydisk_config steadydisk_tls absl::cleanup
-                              nlohmann_json::nlohmann_json steadydisk_nbd)
+add_component(cluster DEPENDS steadydisk_admin steadydisk_catalog steadydisk_config steadydisk_tls
+                              absl::cleanup nlohmann_json::nlohmann_json steadydisk_nbd)

@@ -50,9 +50,7 @@ std::optional<ProcessStatus> read_process_status(pid_t pid) {
 
 }  // namespace
 
-Result<> DetachedProcess::spawn_process(const std::vector<std::string>& command,
-                                        const std::filesystem::path& log_path,
-                                        const std::filesystem::path& pid_path) {
+Result<pid_t> spawn_child(const std::vector<std::string>& command, const ChildFiles& files) {
   posix_spawn_file_actions_t actions;
   posix_spawnattr_t attributes;
   posix_spawn_file_actions_init(&actions);
@@ -61,10 +59,11 @@ Result<> DetachedProcess::spawn_process(const std::vector<std::string>& command,
     posix_spawn_file_actions_destroy(&actions);
     posix_spawnattr_destroy(&attributes);
   };
-  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, log_path.c_str(),
+  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, files.input_path.c_str(), O_RDONLY, 0);
+  posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, files.output_path.c_str(),
                                    O_WRONLY | O_CREAT | O_APPEND, 0600);
-  posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
+  posix_spawn_file_actions_addopen(&actions, STDERR_FILENO, files.error_path.c_str(),
+                                   O_WRONLY | O_CREAT | O_APPEND, 0600);
   posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
   sigset_t signals;
   sigemptyset(&signals);
@@ -87,6 +86,17 @@ Result<> DetachedProcess::spawn_process(const std::vector<std::string>& command,
     return make_error(ErrorCode::kFailedPrecondition, "cannot run {}: {}", command[0],
                       std::strerror(error));
   }
+  return pid;
+}
+
+Result<> DetachedProcess::spawn_process(const std::vector<std::string>& command,
+                                        const std::filesystem::path& log_path,
+                                        const std::filesystem::path& pid_path) {
+  const Result<pid_t> child = spawn_child(command, {"/dev/null", log_path, log_path});
+  if (!child) {
+    return tl::unexpected(child.error());
+  }
+  const pid_t pid = *child;
   const std::string identity = read_process_status(pid).value_or(ProcessStatus{}).identity;
   Result<> result = replace_file(pid_path, identity, kPublicFileMode);
   if (!result) {

@@ -13,12 +13,22 @@
 
 namespace steadydisk {
 
+// The files of a child's standard streams. Both outputs are appended.
+struct ChildFiles {
+  std::filesystem::path input_path;
+  std::filesystem::path output_path;
+  std::filesystem::path error_path;
+};
+
+// Runs `command` in a new session, with default signal handling and no inherited descriptor.
+// `command[0]` is looked up in PATH.
+Result<pid_t> spawn_child(const std::vector<std::string>& command, const ChildFiles& files);
+
 // A handle on a background process that is recorded in a pid file. The file also holds the boot id
 // and the start time, and signals go through a pidfd, so a reused pid is never mistaken for it.
 class DetachedProcess {
  public:
-  // Runs `command` in a new session, with default signal handling, no inherited descriptor, and its
-  // output appended to `log_path`. `command[0]` is looked up in PATH.
+  // Starts it with spawn_child(), and appends its output to `log_path`.
   static Result<> spawn_process(const std::vector<std::string>& command,
                                 const std::filesystem::path& log_path,
                                 const std::filesystem::path& pid_path);

@@ -42,7 +42,12 @@ CatalogRestorer::CatalogRestorer(EventLoop& loop, ControlServer& server, Catalog
       writer_(writer),
       catalog_(std::move(catalog)),
       on_done_(std::move(on_done)),
-      timer_(loop) {}
+      timer_(loop) {
+  // The cluster may never have had a node that could answer.
+  if (catalog_.nodes.empty()) {
+    timer_.start(kQuietPeriod, [this] { write_catalog(); });
+  }
+}
 
 void CatalogRestorer::handle_message(ConnectionId id, const proto::ToManager& message) {
   proto::FromManager reply;

@@ -18,10 +18,9 @@
 namespace steadydisk {
 namespace {
 
-// For a clone whose origin is gone. True if it was never acknowledged, attached or fully copied, as
-// when a restored catalog has created it from a deleted snapshot.
-bool is_failed_clone(const proto::VolumeRecord& volume, const VolumeEvidence& evidence) {
-  return volume.lacks_origin_evidence() && volume.grant() == 0 && !volume.has_incomplete_merge() &&
+// Fewer than three members could be rolled-back copies of a finished clone.
+bool is_failure_proved(const proto::VolumeRecord& volume, const VolumeEvidence& evidence) {
+  return volume.has_lost_origin() && !volume.has_incomplete_merge() &&
          std::ranges::any_of(evidence.groups, [](const auto& entry) {
            return entry.second.newest->is_copying() &&
                   entry.second.member_ids.size() >= kReplicaCount;
@@ -34,8 +33,8 @@ class CatalogMerge {
       : catalog_(std::move(catalog)), inventory_(inventory) {}
 
   CatalogContents merge_catalog(int64_t unix_seconds, uint64_t random_bits) {
-    unpack_volumes();
     merge_processes(catalog_, inventory_);
+    unpack_volumes();
     collect_evidence();
     const auto version = static_cast<FormatVersion>(catalog_.cluster->format_version());
     for (auto entry = volumes_.begin(); entry != volumes_.end();) {
@@ -60,6 +59,8 @@ class CatalogMerge {
     for (proto::Schedule& schedule : catalog_.schedules) {
       schedule.set_is_retention_paused(true);
     }
+    catalog_.cluster->set_next_id_after_merge(catalog_.cluster->next_id());
+    catalog_.cluster->clear_is_from_backup();
     catalog_.cluster->clear_is_restoring();
     return std::move(catalog_);
   }
@@ -206,6 +207,10 @@ class CatalogMerge {
       const auto labeled = std::ranges::find_if(evidence.replicas, [](const auto* replica) {
         return replica->label().origin_volume_id() != 0;
       });
+      // A restored catalog can create a clone from a deleted snapshot, but never acknowledges it.
+      const bool is_unused_clone =
+          volume.has_lost_origin() || ((volume.has_origin() || may_be_copying) &&
+                                       volume.lacks_origin_evidence() && volume.grant() == 0);
       if (volume.has_origin()) {
         // Only a ready clone ends its copy, so its groups must not be created again.
         if (!bind_origin(volume, volume.origin().volume_id(), origin_epochs_[volume.id()]) &&
@@ -217,8 +222,10 @@ class CatalogMerge {
         const proto::ReplicaLabel& label = (*labeled)->label();
         bind_origin(volume, label.origin_volume_id(), label.origin_snapshot_epoch());
       }
+      volume.set_has_lost_origin(is_unused_clone && !volume.has_origin() &&
+                                 (may_be_copying || volume.has_incomplete_merge()));
       const bool is_dropped = may_be_copying && !volume.has_origin() &&
-                              (volume.name().empty() || is_failed_clone(volume, evidence));
+                              (volume.name().empty() || is_failure_proved(volume, evidence));
       entry = is_dropped ? volumes_.erase(entry) : std::next(entry);
     }
   }

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "base/check.h"
+#include "base/version.h"
 #include "catalog/catalog_mark.h"
 #include "catalog/grant_margin.h"
 #include "catalog/record_checker.h"
@@ -263,6 +264,14 @@ TEST_F(CatalogMergeTest, UnusedCloneOfADeletedSnapshotIsRemoved) {
   EXPECT_EQ(merge_volumes().size(), 0);
   clone.set_grant(1);
   EXPECT_EQ(merge_volumes().size(), 1);
+}
+
+TEST_F(CatalogMergeTest, AdoptsTheClusterVersionOfItsNodes) {
+  get_catalog().cluster->set_format_version(kPreviousVersion);
+  ClusterInventory inventory;
+  inventory.registrations[1].set_cluster_version(kNewestVersion);
+  EXPECT_EQ(merge_inventory(get_catalog(), inventory, 0, 0).cluster->format_version(),
+            kNewestVersion);
 }
 
 TEST_F(CatalogMergeTest, RecoveredNameDisplacesNoOtherName) {

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/version.h"
 #include "catalog/id_ranges.h"
 
 namespace steadydisk {
@@ -51,6 +52,13 @@ void merge_nodes(std::vector<proto::NodeRecord>& nodes, const ClusterInventory& 
 
 void merge_processes(CatalogContents& catalog, const ClusterInventory& inventory) {
   merge_nodes(catalog.nodes, inventory);
+  // The upgrade may have been finalized since the backup.
+  for (const auto& [store_id, request] : inventory.registrations) {
+    if (request.cluster_version() <= kNewestVersion) {
+      catalog.cluster->set_format_version(
+          std::max(catalog.cluster->format_version(), request.cluster_version()));
+    }
+  }
   catalog.cluster->clear_silent_node_ids();
   for (const proto::NodeRecord& node : catalog.nodes) {
     if (!inventory.nodes.contains(node.store_id()) && !node.is_replaced()) {
@@ -60,6 +68,20 @@ void merge_processes(CatalogContents& catalog, const ClusterInventory& inventory
   for (const auto& [name, gateway] : inventory.gateways) {
     if (std::ranges::count(catalog.gateways, name, &proto::GatewayRecord::name) == 0) {
       catalog.gateways.emplace_back().set_name(name);
+    }
+  }
+  // Only a gateway that has missed an earlier merge can have a lost limit that precedes the backup.
+  auto& silent_names = *catalog.cluster->mutable_silent_gateway_names();
+  for (proto::VolumeRecord& volume : catalog.volumes) {
+    if (catalog.cluster->is_from_backup() && volume.are_limits_newest() &&
+        std::ranges::count(silent_names, volume.gateway()) == 0) {
+      volume.clear_are_limits_newest();
+    }
+  }
+  silent_names.Clear();
+  for (const proto::GatewayRecord& gateway : catalog.gateways) {
+    if (!inventory.gateways.contains(gateway.name())) {
+      *silent_names.Add() = gateway.name();
     }
   }
 }

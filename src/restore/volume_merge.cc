@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <ranges>
 #include <set>
+#include <utility>
 
 #include "catalog/catalog_mark.h"
+#include "catalog/deleted_runs.h"
 #include "catalog/grant_margin.h"
 #include "catalog/id_ranges.h"
 #include "catalog/revert_intent.h"
@@ -152,6 +154,11 @@ void merge_snapshots(VolumeRecords& records, const VolumeEvidence& evidence,
     if (is_erased && records.volume.import_state().base_snapshot() == snapshot.name()) {
       records.volume.clear_import_state();
     }
+    if (is_erased) {
+      proto::SnapshotRecord finished = snapshot;  // The backup may precede its end.
+      finished.set_is_ready(true);
+      record_deleted_run(records.volume, finished);
+    }
     return is_erased;
   });
   uint64_t highest_epoch = records.volume.snapshot_epoch();
@@ -199,6 +206,12 @@ void merge_snapshots(VolumeRecords& records, const VolumeEvidence& evidence,
   }
   for (const auto& [gateway, assignment] : evidence.assignments) {
     highest_epoch = std::max(highest_epoch, assignment->snapshot_epoch());
+  }
+  const uint64_t former_epoch = records.volume.snapshot_epoch();
+  if (std::cmp_less(
+          std::distance(records.snapshots.upper_bound(former_epoch), records.snapshots.end()),
+          highest_epoch - former_epoch)) {
+    records.volume.set_lost_snapshot_unix_seconds(unix_seconds);
   }
   records.volume.set_snapshot_epoch(highest_epoch);
 }

@@ -1,5 +1,6 @@
 #include "sim/restore_simulation.h"
 
+#include "sim/cluster/marked_backup.h"
 #include "sim/cluster/random_choice.h"
 #include "sim/cluster/simulation_log.h"
 #include "sim/workload/restore_workload.h"
@@ -103,7 +104,11 @@ class RestoreSimulation {
     world_.run_for(1s);
     const size_t index = random_.draw_below(backups_.size());
     spdlog::info("restore backup {} of {}", index, backups_.size());
-    cluster_.get_etcd().set_items(backups_[index]);
+    SimulatedEtcd::Items backup = backups_[index];
+    if (world_.get_random("restore_marker").draw_chance(0.5)) {
+      add_restore_marker(backup);
+    }
+    cluster_.get_etcd().set_items(std::move(backup));
     manager.start();
     while (!down_hosts.empty() || random_.draw_chance(0.5)) {
       if (random_.draw_chance(0.3)) {

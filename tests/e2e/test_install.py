@@ -4,11 +4,13 @@ import contextlib
 import json
 import os
 import random
+import shutil
 import socket
 import ssl
 import subprocess
 import urllib.request
 from pathlib import Path
+from typing import Callable
 
 import nbd
 import pytest
@@ -20,6 +22,7 @@ from support.cluster import (
 from support.tls import can_connect
 
 ACTIVATION = 'exec 3<&0; LISTEN_PID=$$ LISTEN_FDS=1 exec "$@"'  # Passes the socket as systemd does.
+Starter = Callable[..., subprocess.Popen[bytes]]
 
 
 @pytest.fixture
@@ -46,19 +49,81 @@ def check_frontends(address: str, credential: Path) -> None:
         assert f"steadydisk_provisioned_bytes {MIB}\n" in response.read().decode()
 
 
-def test_deployment_survives_a_control_host_and_a_gateway_restart(tmp_path, start_process):
+def create_deployment(deployment: Path) -> dict[str, str]:
+    """Returns the address of each of its three control hosts."""
     subnet = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}"
     hosts = {f"host-{index}": f"{subnet}.{index}" for index in (1, 2, 3)}
-    deployment = tmp_path / "deployment"
     run_steadydisk("init", deployment, "--control",
                    ",".join(f"{host}={address}" for host, address in hosts.items()))
-    run_steadydisk("join", "gateway", deployment, "compute")
+    return hosts
 
-    def start_etcd(host, **overrides):
-        etc = deployment / "hosts" / host
+
+@pytest.fixture
+def start_etcd(tmp_path: Path, start_process: Starter) -> Starter:
+    def start_etcd(host: str, **overrides: str) -> subprocess.Popen[bytes]:
+        etc = tmp_path / "deployment/hosts" / host
         settings = dict(line.split("=", 1) for line in (etc / "etcd.env").read_text().split())
         return start_process(f"etcd-{host}", "etcd", cwd=etc,
                              env={**os.environ, **settings, **overrides})
+    return start_etcd
+
+
+def test_catalog_is_restored_on_three_control_hosts(tmp_path: Path, start_process: Starter,
+                                                    start_etcd: Starter) -> None:
+    cluster = Cluster(tmp_path / "deployment")
+    hosts = create_deployment(cluster.directory)
+    directories = {host: cluster.directory / "hosts" / host for host in hosts}
+    for host, etc in directories.items():
+        (etc / "etcd.env").write_text((etc / "etcd.env").read_text().replace(
+            "/var/lib/steadydisk/etcd", str(tmp_path / f"etcd-{host}")))
+        run_steadydisk("format", tmp_path / f"{host}.data", "--size", "64MiB")
+        run_steadydisk("join", "node", cluster.directory, host, "--address", hosts[host],
+                       "--device", tmp_path / f"{host}.data")
+        start_process(f"node-{host}", BINARY, "node", "--config", etc / f"node-{host}.toml")
+
+    def start_control_hosts() -> list[subprocess.Popen[bytes]]:
+        return [*map(start_etcd, hosts), *(
+            start_process(host, BINARY, "manager", "--config", etc / "manager.toml",
+                          "--audit-log", tmp_path / "audit.log")
+            for host, etc in directories.items())]
+
+    def create_volume(name: str) -> None:
+        wait_until(lambda: cluster.run_command("volume", "create", name, "--size", MIB,
+                                               "--if-not-exists", check=False).returncode == 0,
+                   "the volume exists")
+
+    def restore_host(host: str, check: bool = True) -> subprocess.CompletedProcess[str]:
+        return run_steadydisk("catalog", "restore", tmp_path / "catalog.db",
+                              "--host-directory", directories[host], check=check)
+
+    processes = start_control_hosts()
+    create_volume("earlier")
+    run_program(REPOSITORY / "packaging/steadydisk-etcdctl", "snapshot", "save",
+                tmp_path / "catalog.db",
+                environment={"STEADYDISK_HOST_DIRECTORY": str(directories["host-1"])})
+    create_volume("later")
+    for cause, running in (("etcd still", processes[:3]), ("the manager still", processes[3:])):
+        assert_failure(restore_host("host-1", check=False), cause, "systemctl stop")
+        for process in running:
+            process.kill()
+            process.wait()
+    shutil.rmtree(tmp_path / "etcd-host-3")
+    for host in hosts:
+        restore_host(host)
+    start_control_hosts()
+
+    create_volume("restored")
+    assert [volume["name"].split("-")[0] for volume in cluster.query_json("volume", "list")] == [
+        "earlier", "recovered", "restored"]
+    wait_until(lambda: cluster.get_status()["health"] == "ok", "all etcd members are up")
+    assert (tmp_path / "etcd-host-1.old-1/member").is_dir()
+
+
+def test_deployment_survives_a_control_host_and_a_gateway_restart(
+        tmp_path: Path, start_process: Starter, start_etcd: Starter) -> None:
+    deployment = tmp_path / "deployment"
+    hosts = create_deployment(deployment)
+    run_steadydisk("join", "gateway", deployment, "compute")
 
     control_processes = {}
     for host, address in hosts.items():

@@ -1,19 +1,34 @@
 """Restores etcd from an old snapshot under a running cluster, as docs/disasters.md describes."""
 
+import contextlib
 import random
 import shutil
+import subprocess
+from pathlib import Path
+from typing import Callable
 
-from support.catalog_backup import back_up_catalog, restore_catalog
-from support.cluster import MIB, wait_until
+import pytest
+
+from support.catalog_backup import back_up_catalog, restore_catalog, run_etcdctl
+from support.cluster import BINARY, MIB, Cluster, assert_failure, wait_until
 
 VOLUME_BYTES = 8 * MIB
+Restore = Callable[[Cluster, Path], object]
+
+
+@pytest.fixture(params=["command", "etcdctl"])
+def restore_backup(request: pytest.FixtureRequest) -> Restore:
+    if request.param == "command":
+        return lambda cluster, path: cluster.run_command("catalog", "restore", path)
+    return restore_catalog
 
 
 def make_data(seed):
     return random.Random(seed).randbytes(VOLUME_BYTES)
 
 
-def test_old_catalog_is_merged_while_a_client_keeps_writing(cluster):
+def test_old_catalog_is_merged_while_a_client_keeps_writing(cluster: Cluster,
+                                                            restore_backup: Restore) -> None:
     cluster.create_attached_volume("old", VOLUME_BYTES)
     cluster.write_export("old", make_data(1))
     backup_path = back_up_catalog(cluster)
@@ -27,7 +42,7 @@ def test_old_catalog_is_merged_while_a_client_keeps_writing(cluster):
     cluster.wait_until_healthy()
 
     with cluster.open_export("old") as handle:
-        restore_catalog(cluster, backup_path)
+        restore_backup(cluster, backup_path)
 
         def is_merged():
             handle.pwrite(make_data(3), 0)
@@ -40,3 +55,53 @@ def test_old_catalog_is_merged_while_a_client_keeps_writing(cluster):
     for export, seed in {"old@later": 1, "new": 2, "old@restored": 3, "old": 4}.items():
         cluster.assert_contents(export, make_data(seed))
     assert [node["state"] for node in cluster.query_json("node", "list")] == ["up"] * 4
+
+
+def test_fence_fails_while_silent_nodes_may_hold_a_lost_volume(make_cluster: Callable[[], Cluster],
+                                                               restore_backup: Restore) -> None:
+    cluster = make_cluster()
+    cluster.start_cluster(nodes=3)
+    backup_path = back_up_catalog(cluster)
+    cluster.create_attached_volume("new", VOLUME_BYTES)
+    cluster.write_export("new", make_data(1))
+    nodes = ["node-0", "node-1", "node-2"]
+    cluster.kill_processes("gateway-0", *nodes)
+    restore_backup(cluster, backup_path)
+
+    with subprocess.Popen([BINARY, "--config", cluster.config_path, "gateway", "fence",
+                           "gateway-0"]) as fence:
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            assert fence.wait(15) != 0
+        fence.kill()
+
+    for name in nodes:
+        cluster.start_process(name)
+    wait_until(lambda: cluster.run_command("gateway", "fence", "gateway-0",
+                                           check=False).returncode == 0, "the gateway is fenced")
+    cluster.start_process("gateway-0")
+    volume, = cluster.query_json("volume", "list")
+    assert volume["state"] == "detached"
+    wait_until(lambda: cluster.run_command("volume", "attach", volume["name"], "--gateway",
+                                           "gateway-0", check=False).returncode == 0,
+               "the volume is attached")
+    cluster.assert_contents(volume["name"], make_data(1))
+
+
+def test_unusable_backup_changes_nothing(cluster: Cluster, tmp_path: Path) -> None:
+    contents = back_up_catalog(cluster).read_bytes()
+    middle = len(contents) // 2
+    cluster.run_command("volume", "create", "disk", "--size", MIB)
+    pids, names = cluster.get_pids(), sorted(cluster.directory.iterdir())
+    path = tmp_path / "bad.db"
+    assert_failure(cluster.run_command("catalog", "restore", path, check=False), path)
+    for bad_contents in (b"", b"text", contents[:middle], contents[:-32],
+                         contents[:middle] + bytes([contents[middle] ^ 1]) + contents[middle + 1:]):
+        path.write_bytes(bad_contents)
+        assert_failure(cluster.run_command("catalog", "restore", path, check=False), path)
+    assert (cluster.get_pids(), sorted(cluster.directory.iterdir())) == (pids, names)
+    assert len(cluster.query_json("volume", "list")) == 1
+
+    cluster.kill_processes("manager-0")
+    run_etcdctl(cluster, "del", "--prefix", "steadydisk/")
+    assert_failure(cluster.run_command("catalog", "restore", back_up_catalog(cluster), check=False),
+                   "holds no steadydisk catalog")

@@ -1,14 +1,11 @@
-"""An etcd restore loses a grant that a manager of release 0.2.0 has given to a silent gateway."""
-
-import subprocess
+"""An etcd restore loses a grant that a manager of release 0.2.1 has given to a silent gateway."""
 
 import nbd
 import pytest
 
-from known_issues.expectations import STALL_SECONDS
 from known_issues.steps import EXTENT_BYTES, NEW_BLOCK, OLD_BLOCK, create_disk
 from support.catalog_backup import back_up_catalog, restore_catalog
-from support.cluster import BINARY, RELEASE_0_2_0_BINARY, wait_until
+from support.cluster import BINARY, OLD_BINARY, wait_until
 from support.nbd_client import NbdClient
 from support.process_cluster import ProcessCluster
 
@@ -24,40 +21,9 @@ def fence_and_verify_destination(cluster: ProcessCluster) -> None:
         client.write_range(NEW_BLOCK)
 
 
-def test_fence_covers_a_lost_attach_of_an_older_manager(process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.binaries["manager-0"] = RELEASE_0_2_0_BINARY
-    cluster.start_cluster(nodes=3, gateways=2)
-    cluster.create_attached_volume("database", EXTENT_BYTES)
-    cluster.write_export("database", OLD_BLOCK)
-    cluster.run_command("volume", "detach", "database")
-    backup_path = back_up_catalog(cluster)
-    # The gateway saves its grant, and no node receives its fence.
-    cluster.kill_processes(*cluster.list_names("node"))
-    state_path = cluster.directory / "gateway-1/gateway.state"
-    with subprocess.Popen([BINARY, "--config", cluster.config_path, "volume", "attach", "database",
-                           "--gateway", "gateway-1"]) as command:
-        wait_until(lambda: b"database" in state_path.read_bytes(), "the grant is saved")
-        cluster.kill_processes("gateway-1", "manager-0")
-        command.kill()
-    cluster.binaries["manager-0"] = BINARY
-    restore_catalog(cluster, backup_path)
-    for name in cluster.list_names("node"):
-        cluster.start_process(name)
-    cluster.wait_until_joined()
-    wait_until(lambda: cluster.run_command("gateway", "fence", "gateway-1",
-                                           check=False).returncode == 0, "the gateway is fenced")
-    cluster.kill_processes("manager-0")
-    cluster.start_process("gateway-1")
-    client = NbdClient(cluster, "database", "gateway-1")
-
-    with pytest.raises((nbd.Error, TimeoutError)):
-        client.write_range(NEW_BLOCK, 0, STALL_SECONDS)
-
-
 def test_fence_covers_a_lost_migration_of_an_older_manager(process_cluster: ProcessCluster) -> None:
     cluster = process_cluster
-    cluster.binaries["manager-0"] = RELEASE_0_2_0_BINARY
+    cluster.binaries["manager-0"] = OLD_BINARY
     cluster.start_cluster(nodes=3, gateways=2)
     create_disk(cluster, EXTENT_BYTES, OLD_BLOCK)
     backup_path = back_up_catalog(cluster)
@@ -65,23 +31,6 @@ def test_fence_covers_a_lost_migration_of_an_older_manager(process_cluster: Proc
     cluster.kill_processes("gateway-1")
     cluster.binaries["manager-0"] = BINARY
     restore_catalog(cluster, backup_path)
-
-    fence_and_verify_destination(cluster)
-
-
-def test_fence_covers_a_lost_migration_after_a_rollback(process_cluster: ProcessCluster) -> None:
-    cluster = process_cluster
-    cluster.start_cluster(nodes=3, gateways=2)
-    create_disk(cluster, EXTENT_BYTES, OLD_BLOCK)
-    backup_path = back_up_catalog(cluster)
-    cluster.kill_processes("manager-0")
-    cluster.binaries["manager-0"] = RELEASE_0_2_0_BINARY
-    cluster.start_process("manager-0")
-    wait_until(lambda: cluster.run_command("volume", "migrate", "disk", "--to", "gateway-1",
-                                           check=False).returncode == 0, "the migration starts")
-    cluster.kill_processes("gateway-1")
-    cluster.binaries["manager-0"] = BINARY
-    restore_catalog(cluster, backup_path, deletes_leader_key=True)
 
     fence_and_verify_destination(cluster)
 

@@ -1,4 +1,4 @@
-"""Backs up and restores the etcd of a cluster without TLS, as docs/disasters.md describes."""
+"""Backs up and restores the etcd of a cluster without TLS, with etcd's tools alone."""
 
 import shutil
 import tomllib
@@ -20,8 +20,11 @@ def back_up_catalog(cluster: Cluster) -> Path:
     return path
 
 
-def restore_catalog(cluster: Cluster, backup_path: Path, deletes_leader_key: bool = False) -> None:
-    """Kills etcd and the managers unless they are down, and starts them on the backup."""
+def restore_catalog(cluster: Cluster, backup_path: Path) -> None:
+    """Kills etcd and the managers unless they are down, and starts them on the backup.
+
+    Unlike `steadydisk catalog restore`, it writes no marker.
+    """
     processes = cluster.get_processes()
     names = ["etcd-0", *(name for name in processes if name.startswith("manager-"))]
     cluster.kill_processes(*(name for name in names if processes[name]["pid"]))
@@ -30,7 +33,5 @@ def restore_catalog(cluster: Cluster, backup_path: Path, deletes_leader_key: boo
     run_program(shutil.which("etcdutl") or "etcdctl", "snapshot", "restore", backup_path,
                 "--data-dir", data_directory)
     cluster.start_process("etcd-0")
-    if deletes_leader_key:
-        run_etcdctl(cluster, "del", "steadydisk/leader")
     for name in names[1:]:
         cluster.start_process(name)

@@ -192,6 +192,7 @@ void GatewayRegistry::save_all_clients() {
 
 // The first revision has every limit that was set in the gateway's absence.
 void GatewayRegistry::record_applied_limits(const GatewayState& gateway) {
+  context_.state.record_current_gateway(gateway.name);
   for (const VolumeId id : gateway.volume_ids) {
     VolumeState& volume = *context_.state.find_volume(id);
     if (volume.record.are_limits_newest() && volume.record.gateway() == gateway.name) {

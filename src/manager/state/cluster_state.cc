@@ -148,6 +148,14 @@ void ClusterState::record_complete_report(NodeId node_id) {
   writer_.put_record(cluster_);
 }
 
+void ClusterState::record_current_gateway(const std::string& name) {
+  auto& names = *cluster_.mutable_silent_gateway_names();
+  if (const auto entry = std::ranges::find(names, name); entry != names.end()) {
+    names.erase(entry);
+    writer_.put_record(cluster_);
+  }
+}
+
 NodeState& ClusterState::add_node() {
   NodeState& node = nodes_.emplace_back();
   node.record.set_id(nodes_.size());

@@ -50,6 +50,8 @@ class ClusterState {
   void request_restore();
   // Call after a node's full report that needs no merge. See ClusterRecord.silent_node_ids.
   void record_complete_report(NodeId node_id);
+  // Call once the gateway has applied an assignment. See ClusterRecord.silent_gateway_names.
+  void record_current_gateway(const std::string& name);
   // These keep a resent creation from undoing a user's deletion. See ClusterRecord.
   void record_volume_deletion(VolumeId id) {
     cluster_.set_highest_deleted_volume_id(std::max(id, cluster_.highest_deleted_volume_id()));

@@ -123,6 +123,28 @@ bool is_export_open(const ClusterState& state, const VolumeState& volume) {
              0;
 }
 
+// Fails if the last merge is incomplete, or nodes on `host_count` hosts are silent.
+Result<> check_silent_hosts(const ClusterState& state, size_t host_count, std::string_view period,
+                            absl::FunctionRef<bool(const NodeState&)> is_silent) {
+  std::set<std::string_view> hosts;
+  std::vector<std::string> names;
+  for (const NodeState& node : state.get_nodes()) {
+    if (is_silent(node) && !node.record.is_replaced()) {
+      hosts.insert(node.record.host());
+      names.push_back(node.record.name());
+    }
+  }
+  return check_merge_is_complete(state).and_then([&]() -> Result<> {
+    if (hosts.size() >= host_count) {
+      return make_error(ErrorCode::kUnavailable,
+                        "nodes {} have not reported {}, and may hold a volume that a catalog "
+                        "restore has lost; start them, or use `node remove --force`",
+                        format_name_list(names), period);
+    }
+    return {};
+  });
+}
+
 }  // namespace
 
 bool is_record_confirmed(const VolumeState& volume) {
@@ -165,25 +187,16 @@ Result<> check_merge_is_complete(const ClusterState& state) {
 }
 
 Result<> check_no_clone_is_unlisted(const ClusterState& state) {
-  std::set<std::string_view> hosts;
-  std::vector<std::string> names;
-  for (const NodeState& node : state.get_nodes()) {
-    if (node.record.order_epoch() != state.get_writer().get_order_epoch() &&
-        !node.record.is_replaced()) {
-      hosts.insert(node.record.host());
-      names.push_back(node.record.name());
-    }
-  }
-  return check_merge_is_complete(state).and_then([&]() -> Result<> {
-    if (hosts.size() >= kReplicaCount) {
-      return make_error(ErrorCode::kUnavailable,
-                        "nodes {} have not reported since the managers' upgrade, and may hold a "
-                        "volume that a catalog restore has lost; start them, or use `node remove "
-                        "--force`",
-                        format_name_list(names));
-    }
-    return {};
-  });
+  return check_silent_hosts(
+      state, kReplicaCount, "since the managers' upgrade", [&](const NodeState& node) {
+        return node.record.order_epoch() != state.get_writer().get_order_epoch();
+      });
+}
+
+// A volume accepts writes only on two hosts, and the report of either would have caused a merge.
+Result<> check_no_volume_is_unlisted(const ClusterState& state) {
+  return check_silent_hosts(state, 2, "to the leading manager",
+                            [](const NodeState& node) { return node.presence.session_id == 0; });
 }
 
 bool is_revert_in_doubt(const ClusterState& state, const VolumeState& volume) {
@@ -207,11 +220,13 @@ bool is_volume_missing(const ClusterState& state, const VolumeState& volume) {
              return node.replicas.contains(voter.id());
            });
   };
-  return volume.record.is_ready() && !is_export_open(state, volume) &&
+  const bool is_restored = volume.record.has_incomplete_merge();
+  const size_t max_copy_count = is_restored ? 1 : 0;
+  return volume.record.is_ready() && (is_restored || !is_export_open(state, volume)) &&
          std::ranges::all_of(volume.groups, [&](const auto& group) {
            return !group.is_ready() ||
-                  (group.is_inherited && group.reports.size() < 2 &&
-                   group.reports.size() + count_silent_nodes(state) < 2 &&
+                  (group.is_inherited && group.reports.size() <= max_copy_count &&
+                   group.reports.size() + count_silent_nodes(state) <= max_copy_count &&
                    std::ranges::count_if(group.record.voters(), is_missing) >= 2);
          });
 }

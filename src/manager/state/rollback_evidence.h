@@ -37,6 +37,9 @@ Result<> check_merge_is_complete(const ClusterState& state);
 // Its clones leave no evidence, so a restore may have lost one without any merge.
 Result<> check_no_clone_is_unlisted(const ClusterState& state);
 
+// Fails while a gateway that has not registered could write to a volume that the catalog lacks.
+Result<> check_no_volume_is_unlisted(const ClusterState& state);
+
 // True if the volume is prepared for a joint revert, whose start in another volume a restore may
 // have lost, and only silent nodes would report.
 bool is_revert_in_doubt(const ClusterState& state, const VolumeState& volume);
@@ -45,9 +48,9 @@ bool is_revert_in_doubt(const ClusterState& state, const VolumeState& volume);
 // cannot be confirmed, as for a volume that was deleted after the catalog's backup.
 bool is_quorum_lost(const ClusterState& state, const VolumeState& volume);
 
-// True if that holds for every group, and two voters' own stores lack it without having been rolled
-// back, and no running gateway has opened it. The volume was then most likely deleted after the
-// catalog's backup.
+// True if the volume was most likely deleted after the catalog's backup: in each group, two voters'
+// own stores lack it without a known rollback. One stale copy or silent node, and a gateway that
+// has it open, are tolerated only if a merge has shown that the catalog was restored.
 bool is_volume_missing(const ClusterState& state, const VolumeState& volume);
 
 // True if `group` is not ready, and cannot have become ready under a newer catalog that a restore

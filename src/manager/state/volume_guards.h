@@ -4,6 +4,16 @@
 
 namespace steadydisk {
 
+inline Result<> check_origin_not_lost(const proto::VolumeRecord& record) {
+  if (record.has_lost_origin()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "volume '{}' is an unfinished clone of a snapshot that was deleted before a "
+                      "catalog restore; delete it",
+                      record.name());
+  }
+  return {};
+}
+
 // Fails while an operation that rewrites the volume is unfinished. Its contents are then a mixture,
 // which no client may see and no snapshot may keep.
 inline Result<> check_volume_is_idle(const VolumeState& volume) {
@@ -27,7 +37,7 @@ inline Result<> check_volume_is_idle(const VolumeState& volume) {
         "wait {0}` shows the progress, and `steadydisk snapshot revert --abort {0}@{1}` stops it",
         record.name(), record.revert().name());
   }
-  return {};
+  return check_origin_not_lost(record);
 }
 
 }  // namespace steadydisk

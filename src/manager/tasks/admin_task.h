@@ -11,6 +11,7 @@
 #include "manager/state/attachment_state.h"
 #include "manager/state/revert_peers.h"
 #include "manager/state/rollback_evidence.h"
+#include "manager/state/volume_guards.h"
 
 namespace steadydisk {
 
@@ -141,8 +142,8 @@ class AdminTask {
   // Precedes a clone's use. A restore that loses the clone, while its copies are silent, would
   // otherwise run no merge, and allow the deletion of its origin.
   Outcome wait_for_clone_evidence(VolumeState& volume, bool is_expired) {
-    if (!volume.record.lacks_origin_evidence()) {
-      return Result<>{};
+    if (!volume.record.lacks_origin_evidence() || volume.record.has_lost_origin()) {
+      return check_origin_not_lost(volume.record);
     }
     VolumeState* origin = state_.find_volume(volume.record.origin().volume_id());
     if (origin == nullptr || commit_rollback_evidence(state_, *origin, origin_revision_)) {

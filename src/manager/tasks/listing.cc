@@ -62,6 +62,9 @@ const char* get_state_name(const proto::VolumeRecord& volume) {
   if (!volume.is_ready()) {
     return "creating";
   }
+  if (volume.has_lost_origin()) {
+    return "failed";
+  }
   if (volume.has_import_state()) {
     return "importing";
   }

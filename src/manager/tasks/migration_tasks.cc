@@ -489,7 +489,7 @@ class FenceGatewayTask final : public AdminTask {
       precaution_deadline_ = context_.get_time() + kPrecautionTimeout;
     }
     return unexamined_volume_ids_.empty() && precaution_volume_ids_.empty() &&
-           check_no_clone_is_unlisted(state_);
+           check_no_volume_is_unlisted(state_);
   }
 
   std::string describe_lost_grant_wait() const {
@@ -501,7 +501,7 @@ class FenceGatewayTask final : public AdminTask {
                                describe_stalled_volume(state_, volume));
     }
     return precaution_volume_ids_.empty()
-               ? check_no_clone_is_unlisted(state_).error().message
+               ? check_no_volume_is_unlisted(state_).error().message
                : describe_pending_fence(state_, state_.get_volume(precaution_volume_ids_.front()));
   }
 

@@ -4,9 +4,9 @@
 #include <spdlog/spdlog.h>
 
 #include "base/utf8.h"
+#include "catalog/deleted_runs.h"
 #include "manager/state/names.h"
 #include "manager/state/rollback_evidence.h"
-#include "manager/tasks/deleted_runs.h"
 #include "manager/tasks/listing.h"
 #include "manager/tasks/request_ledger.h"
 #include "manager/tasks/request_order.h"
@@ -99,13 +99,15 @@ bool is_from_latest_run(const proto::Schedule& schedule, const proto::SnapshotRe
           (snapshot->schedule() == schedule.name() && snapshot->id() >= schedule.run_first_id()));
 }
 
-// A merge names a snapshot "recovered-EPOCH" unless a gateway reports its name, and records its own
-// time as the creation time.
-bool may_have_recovered_run(const VolumeState& volume, int64_t due_time) {
-  return std::ranges::any_of(volume.snapshots, [&](const auto& entry) {
-    return is_recovered_snapshot(entry.second) && entry.first.starts_with("recovered-") &&
-           entry.second.created_unix_seconds() >= due_time;
-  });
+// True if the run may have happened under a catalog that a restore has lost. A merge names a
+// snapshot "recovered-EPOCH" unless a gateway reports its name, and records its own time as the
+// creation time.
+bool may_have_lost_run(const VolumeState& volume, int64_t due_time) {
+  return volume.record.lost_snapshot_unix_seconds() >= due_time ||
+         std::ranges::any_of(volume.snapshots, [&](const auto& entry) {
+           return is_recovered_snapshot(entry.second) && entry.first.starts_with("recovered-") &&
+                  entry.second.created_unix_seconds() >= due_time;
+         });
 }
 
 // The schedule's snapshots of `volume` beyond the newest keep_count.
@@ -313,7 +315,7 @@ Result<> SnapshotScheduler::select_missing_snapshots(const proto::Schedule& sche
   std::vector<std::string> foreign_names;
   absl::btree_set<uint64_t> recovered_group_ids;
   for (const VolumeState* volume : volumes) {
-    if (may_have_recovered_run(*volume, due_time)) {
+    if (may_have_lost_run(*volume, due_time)) {
       recovered_group_ids.insert(volume->record.consistency_group_id());
     }
     if (const proto::SnapshotRecord* snapshot = find_snapshot_if_ready(*volume, name)) {
@@ -353,10 +355,11 @@ Result<> SnapshotScheduler::select_missing_snapshots(const proto::Schedule& sche
                       name, format_name_list(omitted_names));
   }
   if (!recovered_names.empty()) {
-    return make_error(ErrorCode::kAlreadyExists,
-                      "snapshot '{}' was not taken, because a catalog restore may have renamed it "
-                      "to 'recovered-EPOCH' in these volumes: {}",
-                      name, format_name_list(recovered_names));
+    return make_error(
+        ErrorCode::kAlreadyExists,
+        "snapshot '{}' was not taken, because it may have existed before a catalog "
+        "restore, and been deleted or renamed to 'recovered-EPOCH', in these volumes: {}",
+        name, format_name_list(recovered_names));
   }
   return {};
 }

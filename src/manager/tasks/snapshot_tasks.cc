@@ -4,11 +4,11 @@
 
 #include "base/rare_path.h"
 #include "catalog/catalog_mark.h"
+#include "catalog/deleted_runs.h"
 #include "manager/state/attachment_state.h"
 #include "manager/state/names.h"
 #include "manager/state/volume_guards.h"
 #include "manager/tasks/backup_requests.h"
-#include "manager/tasks/deleted_runs.h"
 #include "manager/tasks/growth_checks.h"
 #include "manager/tasks/listing.h"
 #include "manager/tasks/request_ledger.h"

@@ -1,7 +1,6 @@
 // Clones that a restore has lost, and volumes that it lists again after their deletion.
 
 #include "sim/scenarios/restore_evidence_fixture.h"
-#include "simio/expected_failure.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -44,6 +43,7 @@ class RestoreCloneTest : public RestoreEvidenceFixture {
     ASSERT_NO_FATAL_FAILURE(detach_volume("clone"));
 
     crash_nodes(other_nodes);
+    mark_backup();
     start_restore();
   }
 
@@ -92,18 +92,14 @@ TEST_F(RestoreCloneTest, NodesThatOnlyAnOlderReleaseHasHeardMayHoldAClone) {
   EXPECT_TRUE(delete_origin());
 }
 
-TEST_F(RestoreCloneTest, CloneOfAManagerThatWasRolledBackKeepsItsOrigin) {
-  ASSERT_NO_FATAL_FAILURE(lose_clone_after_rollback());
-  std::ranges::for_each(voters, &Host::start);
-  wait_for_merge();
-  ASSERT_EQ(list_volume_names(), std::vector<std::string>{"v"});
-  const bool is_origin_deleted = delete_origin();
-  run_expected_failure([&] { EXPECT_FALSE(is_origin_deleted); });
-}
+// Only such a cluster can return to release 0.2.0.
+class UnfinalizedRestoreCloneTest : public RestoreCloneTest {
+ protected:
+  UnfinalizedRestoreCloneTest() { select_cluster_version(kPreviousVersion); }
+};
 
-TEST_F(RestoreCloneTest, CloneAfterARollbackKeepsItsOriginOnceTheLeaderKeyIsDeleted) {
+TEST_F(UnfinalizedRestoreCloneTest, CloneOfAManagerThatWasRolledBackKeepsItsOrigin) {
   ASSERT_NO_FATAL_FAILURE(lose_clone_after_rollback());
-  delete_leader_key();
   std::ranges::for_each(voters, &Host::start);
   wait_for_merge();
   EXPECT_FALSE(delete_origin());
@@ -125,6 +121,7 @@ TEST_F(RestoreCloneTest, VolumeWithTwoRolledBackCopiesDoesNotCountAsDeleted) {
   }
   ASSERT_NO_FATAL_FAILURE(create_filled_volume("w", 4 << 20, 2));
   const std::vector<NodeHost*> holders = list_group_nodes(get_volume("w").groups(0), 2);
+  const std::vector<NodeHost*> all_holders = list_group_nodes(get_volume("w").groups(0), 3);
   cluster.get_managers().front()->crash(CrashKind::kKill);
   crash_nodes(holders);
   for (size_t index = 0; index < images.size(); ++index) {
@@ -134,6 +131,23 @@ TEST_F(RestoreCloneTest, VolumeWithTwoRolledBackCopiesDoesNotCountAsDeleted) {
     }
   }
   cluster.get_managers().front()->start();
+  world.run_for(20s);
+  EXPECT_EQ(get_volume("w").gateway(), "gateway0");
+
+  // Now neither the catalog, the gateway nor the third copy shows that the volume exists.
+  cluster.get_managers().front()->crash(CrashKind::kKill);
+  volume.reset();
+  get_gateway(0).crash(CrashKind::kKill);
+  for (NodeHost* node : all_holders) {
+    node->get_process().set_paused(std::ranges::count(holders, node) == 0);
+  }
+  world.run_for(1s);
+  for (proto::NodeRecord& record : list_records<proto::NodeRecord>("node")) {
+    record.clear_rollback_start_count();
+    put_record(record);
+  }
+  cluster.get_managers().front()->start();
+  get_gateway(0).start();
   world.run_for(20s);
   EXPECT_EQ(get_volume("w").gateway(), "gateway0");
 }
@@ -148,7 +162,57 @@ TEST_F(RestoreCloneTest, RollbackEvidenceIsNoRewriteForASalvage) {
   EXPECT_EQ(get_version(), version);
 }
 
-// The parameters say whether a merge runs, and whether a node is down.
+// The parameter says whether the restore writes its marker.
+class RestoreUnlistedVolumeTest : public RestoreCloneTest,
+                                  public testing::WithParamInterface<bool> {};
+
+TEST_P(RestoreUnlistedVolumeTest, FenceSucceedsOnlyOnceItsNodesHaveReported) {
+  take_backup();
+  if (GetParam()) {
+    mark_backup();
+  }
+  crash_nodes(voters);
+  world.run_for(10s);
+  ASSERT_NO_FATAL_FAILURE(create_filled_volume("w", 4 << 20, 2));
+  world.get_network().set_partitioned("gateway0", "manager0", true);
+  for (const NodeHost* node : other_nodes) {
+    world.get_network().set_partitioned(node->get_name(), "manager0", true);
+  }
+  start_restore();
+  std::ranges::for_each(voters, &Host::start);
+  wait_for_merge();
+  ASSERT_EQ(list_volume_names(), std::vector<std::string>{"v"});
+
+  EXPECT_FALSE(execute_request("fence_gateway { name: 'gateway0' }"));
+  EXPECT_TRUE(write_block(0));
+  for (const NodeHost* node : other_nodes) {
+    world.get_network().set_partitioned(node->get_name(), "manager0", false);
+  }
+  wait_for_merge();
+  EXPECT_TRUE(execute_request("fence_gateway { name: 'gateway0' }"));
+  EXPECT_FALSE(write_block(0));
+}
+
+INSTANTIATE_TEST_SUITE_P(Markers, RestoreUnlistedVolumeTest, testing::Bool());
+
+TEST_F(RestoreCloneTest, CloneOfADeletedSnapshotFailsAlthoughANodeMissesTheMerge) {
+  take_backup();
+  ASSERT_TRUE(delete_origin());
+  world.run_for(2s);
+  crash_nodes(voters);
+  start_restore();
+  wait_for_merge();
+  ASSERT_FALSE(create_clone());
+  crash_nodes({other_nodes.front()});
+  std::ranges::for_each(voters, &Host::start);
+  wait_for_merge();
+
+  EXPECT_EQ(get_volume("clone").state(), "failed");
+  EXPECT_FALSE(attach_volume("clone"));
+  EXPECT_TRUE(execute_request("delete_volumes { names: 'clone' }"));
+}
+
+// The parameters say whether a change causes a merge, and whether a node is down.
 class RestoreDeletedPeerTest : public RestoreEvidenceFixture,
                                public testing::WithParamInterface<std::tuple<bool, bool>> {};
 
@@ -165,6 +229,8 @@ TEST_P(RestoreDeletedPeerTest, GatewayThatRegistersFirstDoesNotKeepIt) {
   ASSERT_TRUE(execute_request("delete_volumes { names: 'w' }"));
   if (has_merge) {
     ASSERT_TRUE(execute_request("protect_snapshots { names: 'v@s' is_protected: true }"));
+  } else if (is_node_down) {
+    mark_backup();  // Otherwise the volume looks like one whose other two disks are rolled back.
   }
   world.run_for(2s);
   std::vector<NodeHost*> nodes = list_nodes();
@@ -197,6 +263,7 @@ TEST_F(RestoreStaleCopyTest, DeletedVolumeDoesNotStayAttached) {
   ASSERT_TRUE(attach_volume("w"));
   const std::vector<NodeHost*> stale_nodes = list_group_nodes(get_volume("w").groups(0), 1);
   take_backup();
+  mark_backup();
   crash_nodes(stale_nodes);
   ASSERT_NO_FATAL_FAILURE(detach_volume("w"));
   ASSERT_TRUE(execute_request("delete_volumes { names: 'w' }"));
@@ -209,6 +276,27 @@ TEST_F(RestoreStaleCopyTest, DeletedVolumeDoesNotStayAttached) {
   const bool is_attached =
       std::ranges::count(list_volume_names(), "w") > 0 && !get_volume("w").gateway().empty();
   EXPECT_FALSE(is_attached);
+}
+
+TEST_F(RestoreStaleCopyTest, GatewayThatMissedTheDeletionDoesNotKeepTheVolume) {
+  ASSERT_TRUE(execute_request("create_volumes { names: 'w' size_bytes: 4194304 }"));
+  ASSERT_TRUE(attach_volume("w"));
+  ASSERT_TRUE(
+      execute_request("set_consistency_group { names: ['v', 'w'] consistency_group: 'g' }"));
+  take_backup();
+  mark_backup();
+  world.get_network().set_partitioned("gateway0", "manager0", true);
+  ASSERT_TRUE(execute_request("detach_volumes { names: 'w' force: true }"));
+  ASSERT_TRUE(execute_request("delete_volumes { names: 'w' }"));
+  world.run_for(10s);
+  crash_nodes({list_nodes().back()});
+  start_restore();
+  world.get_network().heal_partitions();
+  wait_for_merge();
+  world.run_for(30s);
+
+  EXPECT_EQ(get_volume("w").gateway(), "");
+  EXPECT_TRUE(execute_request("create_snapshots { names { volume: 'v' snapshot: 't' } }"));
 }
 
 }  // namespace

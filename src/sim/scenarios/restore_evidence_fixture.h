@@ -113,12 +113,6 @@ class RestoreEvidenceFixture : public RestoreFixture {
     items.at(kLeaderKey).value = leader.SerializeAsString();
     cluster.get_etcd().set_items(std::move(items));
   }
-  // The operator's step after a restore, if an earlier release has led since the backup.
-  void delete_leader_key() {
-    SimulatedEtcd::Items items = cluster.get_etcd().get_items();
-    items.erase(kLeaderKey);
-    cluster.get_etcd().set_items(std::move(items));
-  }
   void take_backup_once(const std::function<bool(const proto::VolumeRecord&)>& is_reached) {
     if (std::ranges::any_of(list_records<proto::VolumeRecord>("volume"), is_reached)) {
       return take_backup();

@@ -747,10 +747,7 @@ class RestoreJointRevertTest : public RestoreEvidenceTest,
  protected:
   // "a" keeps a quorum without `nodes`, which are two voters of "b" and include its primary.
   void SetUp() override {
-    Host& manager = *cluster.get_managers().front();
-    manager.crash(CrashKind::kKill);
-    manager.install_version(std::get<FormatVersion>(GetParam()));
-    manager.start();
+    select_cluster_version(std::get<FormatVersion>(GetParam()));
     ASSERT_NO_FATAL_FAILURE(RestoreEvidenceTest::SetUp());
     while (nodes.size() != 2 ||
            std::ranges::count(nodes, get_volume("b").groups(0).primary(), &Host::get_name) == 0) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sim/cluster/marked_backup.h"
 #include "sim/scenarios/backup_fixture.h"
 
 namespace steadydisk::sim {
@@ -9,7 +10,18 @@ class RestoreFixture : public BackupFixture {
  protected:
   explicit RestoreFixture(size_t node_count = 5) : BackupFixture(node_count, 64 << 20) {}
 
+  // Call before SetUp().
+  void select_cluster_version(FormatVersion version) {
+    Host& manager = *cluster.get_managers().front();
+    manager.crash(CrashKind::kKill);
+    manager.install_version(version);
+    manager.start();
+  }
+
   void take_backup() { backup_ = cluster.get_etcd().get_items(); }
+
+  // The next restore is then that of `steadydisk catalog restore`.
+  void mark_backup() { add_restore_marker(backup_); }
 
   void start_restore() {
     for (const auto& manager : cluster.get_managers()) {

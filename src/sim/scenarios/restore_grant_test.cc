@@ -340,14 +340,6 @@ TEST_F(RestoreGrantTest, MigrationExceedsALostMigrationOfAnOlderReleaseToANewGat
   EXPECT_GT(get_record().grant(), lost_grant);
 }
 
-TEST_F(RestoreGrantTest, FenceCoversALostMigrationOfAManagerThatWasRolledBack) {
-  take_backup_and_migrate_after_rollback();
-  restore_and_wait();
-  ASSERT_TRUE(fence_gateway("gateway1"));
-  const bool has_written = write_chunk(0, 2);
-  run_expected_failure([&] { EXPECT_FALSE(has_written); });
-}
-
 TEST_F(RestoreGrantTest, FenceCoversALostMigrationOfAnOlderReleaseFromASilentSource) {
   take_backup_and_change_as_older_release(
       [](proto::VolumeRecord& record) { record.set_standby_gateway("gateway1"); });
@@ -374,10 +366,16 @@ TEST_F(RestoreGrantTest, FenceCoversALostMigrationOfAVolumeWithoutAQuorum) {
   EXPECT_FALSE(has_written);
 }
 
-TEST_F(RestoreGrantTest, FenceCoversAMigrationAfterARollbackOnceTheLeaderKeyIsDeleted) {
+// Only such a cluster can return to release 0.2.0.
+class UnfinalizedRestoreGrantTest : public RestoreGrantTest {
+ protected:
+  UnfinalizedRestoreGrantTest() { select_cluster_version(kPreviousVersion); }
+};
+
+TEST_F(UnfinalizedRestoreGrantTest, FenceCoversALostMigrationOfAManagerThatWasRolledBack) {
   take_backup_and_migrate_after_rollback();
+  mark_backup();
   start_restore();
-  delete_leader_key();
   wait_for_merge();
   ASSERT_TRUE(fence_gateway("gateway1"));
   EXPECT_FALSE(write_chunk(0, 2));

@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "sim/scenarios/restore_evidence_fixture.h"
-#include "simio/expected_failure.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -58,8 +57,20 @@ TEST_F(RestoreScheduleTest, RunWhoseSnapshotWasDeletedIsNotRepeated) {
   world.run_for(1s);
   restore_backup();
   world.run_for(2s);
-  const std::vector<std::string> names = list_snapshot_names();
-  run_expected_failure([&] { EXPECT_THAT(names, ElementsAre()); });
+  EXPECT_THAT(list_snapshot_names(), ElementsAre());
+  EXPECT_THAT(get_last_error(), HasSubstr("was not taken"));
+  world.run_for(60s);
+  EXPECT_EQ(list_snapshot_names().size(), 1);
+}
+
+TEST_F(RestoreScheduleTest, RunThatWasDueDuringTheOutageIsTaken) {
+  cluster.get_managers().front()->crash(CrashKind::kKill);
+  world.run_for(61s);
+  mark_backup();
+  cluster.get_managers().front()->start();
+  restore_backup();
+  world.run_for(2s);
+  EXPECT_FALSE(list_snapshot_names().empty());
 }
 
 }  // namespace

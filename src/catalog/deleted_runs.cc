@@ -1,4 +1,4 @@
-#include "manager/tasks/deleted_runs.h"
+#include "catalog/deleted_runs.h"
 
 #include <algorithm>
 

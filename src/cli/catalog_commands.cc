@@ -1,0 +1,81 @@
+#include "cli/catalog_commands.h"
+
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include "cli/output.h"
+#include "cluster/etcd_restore.h"
+#include "cluster/local_cluster.h"
+
+namespace steadydisk {
+namespace {
+
+constexpr const char* kDefaultHostDirectory = "/etc/steadydisk";
+
+struct CatalogArguments {
+  std::string backup_path;
+  std::optional<std::string> host_directory;
+};
+
+// The leader answers this request only after its merge.
+Result<> wait_for_merge(const CommandContext& context) {
+  proto::AdminRequest request;
+  request.mutable_get_catalog_clock();
+  return context.send_request(request).map([](const auto&) {}).map_error([](const Error& error) {
+    return Error{error.code, "etcd is restored, but the merge has not ended: " + error.message};
+  });
+}
+
+Result<> run_restore(const CommandContext& context, const CatalogArguments& arguments) {
+  const std::filesystem::path config_path = context.get_config_path();
+  const std::filesystem::path directory = config_path.parent_path() / ".";
+  const Result<LocalCluster> cluster = LocalCluster::open_cluster(directory);
+  const bool is_local = cluster && !config_path.empty() && !arguments.host_directory;
+  const Result<std::filesystem::path> former_path =
+      is_local ? restore_local_cluster(directory, arguments.backup_path)
+               : restore_control_host(arguments.host_directory.value_or(kDefaultHostDirectory),
+                                      arguments.backup_path);
+  // The merge needs the answer of at least one node.
+  const bool can_merge =
+      is_local && std::ranges::any_of(cluster->list_processes(), [](const ClusterProcess& process) {
+        return process.role == "node" && process.pid;
+      });
+  return former_path
+      .and_then([&](const auto&) { return can_merge ? wait_for_merge(context) : Result<>(); })
+      .map([&] {
+        if (context.is_json) {
+          print_json({{"restored", arguments.backup_path},
+                      {"former_data_directory", former_path->string()}});
+          return;
+        }
+        fmt::print("restored {}\n", arguments.backup_path);
+        if (!former_path->empty()) {
+          fmt::print("etcd's former data is now in {}\n", former_path->string());
+        }
+        if (!is_local) {
+          fmt::print(
+              "restore the same file on every control host, then start etcd and the managers\n");
+        }
+      });
+}
+
+}  // namespace
+
+void add_catalog_commands(CLI::App& app, CommandContext& context) {
+  const auto arguments = std::make_shared<CatalogArguments>();
+  CLI::App& group = add_command_group(app, "catalog", "Recover the catalog in etcd");
+  CLI::App& restore = context.bind_command_group(group, arguments)(
+      "restore", "Restore etcd from a backup, on this control host or in a local cluster",
+      run_restore);
+  restore.add_option("FILE", arguments->backup_path, "From `steadydisk-etcdctl snapshot save`")
+      ->required()
+      ->check(make_name_validator())
+      ->check(CLI::ExistingFile);
+  restore
+      .add_option("--host-directory", arguments->host_directory,
+                  fmt::format("Of the control host; default: {}", kDefaultHostDirectory))
+      ->type_name("DIR");
+}
+
+}  // namespace steadydisk
