@@ -96,8 +96,12 @@ void Leader::handle_message(ConnectionId id, const proto::ToManager& message) {
   // A node of this cluster has a higher version only if the catalog was restored from a backup.
   if (const proto::RegisterNode& node = message.register_node();
       node.cluster_id() == state_.get_cluster_id() &&
+      node.cluster_version() > state_.get_cluster_version() &&
       node.cluster_version() <= versions_.get_supported_version()) {
     raise_cluster_version(context_, static_cast<FormatVersion>(node.cluster_version()));
+    start_restore(
+        fmt::format("node '{}' has cluster_version={}", node.name(), node.cluster_version()));
+    return;
   }
   if (const std::optional<std::string> evidence = find_rollback_evidence(state_, message)) {
     start_restore(*evidence);

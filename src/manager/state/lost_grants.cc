@@ -35,6 +35,11 @@ void set_lost_number_limits(VolumeState& volume) {
 
 bool should_renew_as_precaution(const ClusterState& state, const VolumeState& volume) {
   const GatewayState& owner = state.get_gateways().at(volume.record.gateway());
+  // No such release leads a finalized catalog, and a backup from before the finalization is merged.
+  if (state.get_cluster_version() > kPreviousVersion &&
+      state.get_cluster_record().next_id_after_merge() == 0) {
+    return false;
+  }
   return owner.is_up() && owner.heartbeat.typed_alarms().empty() &&
          (volume.record.grant_order_epoch() != state.get_writer().get_order_epoch() ||
           std::ranges::any_of(state.get_gateways(), [&](const auto& entry) {

@@ -19,7 +19,7 @@ bool is_unknown_node(const ClusterState& state, const proto::RegisterNode& reque
           state.get_node(request.node_id()).record.store_id() == 0);
 }
 
-// A snapshot leaves the catalog before it leaves any group.
+// A snapshot, even an unfinished one, leaves the catalog before it leaves any group.
 bool lacks_snapshot(const GroupEntry& group, const proto::ReplicaReport& report) {
   if (report.live_snapshot_count() >= group.volume->snapshots.size()) {
     return false;
@@ -27,7 +27,7 @@ bool lacks_snapshot(const GroupEntry& group, const proto::ReplicaReport& report)
   const auto expected_count =
       std::ranges::count_if(group.volume->snapshots, [&](const auto& entry) {
         const proto::SnapshotRecord& snapshot = entry.second;
-        return snapshot.is_ready() && snapshot.epoch() <= report.snapshot_epoch() &&
+        return snapshot.epoch() <= report.snapshot_epoch() &&
                group.index < get_group_count(snapshot.size_bytes());
       });
   return std::cmp_less(report.live_snapshot_count(), expected_count);

@@ -91,18 +91,33 @@ class RestoreGrantTest : public RestoreEvidenceFixture {
     EXPECT_GT(record.grant(), lost_grant);
     EXPECT_FALSE(record.is_fence_pending() || record.is_renewal_pending());
   }
+  // The attachment stems from release 0.2.0.
+  bool migrate_from_paused_source() {
+    cluster.get_managers().front()->crash(CrashKind::kKill);
+    world.run_for(1s);
+    clear_order_epoch();
+    cluster.get_managers().front()->start();
+    wait_for_merge();
+    world.run_for(5s);
+    get_gateway(0).get_process().set_paused(true);
+    const bool has_started = start_migration("gateway1");
+    get_gateway(0).get_process().set_paused(false);
+    return has_started;
+  }
+};
+
+// Only such a cluster can return to release 0.2.0.
+class UnfinalizedRestoreGrantTest : public RestoreGrantTest {
+ protected:
+  UnfinalizedRestoreGrantTest() { select_cluster_version(kPreviousVersion); }
 };
 
 TEST_F(RestoreGrantTest, FirstMigrationAfterAnUpgradeLeavesASourceThatHasJustPaused) {
-  cluster.get_managers().front()->crash(CrashKind::kKill);
-  world.run_for(1s);
-  clear_order_epoch();
-  cluster.get_managers().front()->start();
-  wait_for_merge();
-  world.run_for(5s);
-  get_gateway(0).get_process().set_paused(true);
-  const bool has_started = start_migration("gateway1");
-  get_gateway(0).get_process().set_paused(false);
+  EXPECT_TRUE(migrate_from_paused_source());
+}
+
+TEST_F(UnfinalizedRestoreGrantTest, FirstMigrationAfterAnUpgradeLeavesASourceThatHasJustPaused) {
+  const bool has_started = migrate_from_paused_source();
   run_expected_failure([&] { EXPECT_TRUE(has_started); });
 }
 
@@ -143,7 +158,7 @@ TEST_F(RestoreGrantTest, AttachExceedsTheLostAttachOfALaterLeader) {
   expect_fenced(lost_grant);
 }
 
-TEST_F(RestoreGrantTest, AttachExceedsALostAttachOfAnOlderRelease) {
+TEST_F(UnfinalizedRestoreGrantTest, AttachExceedsALostAttachOfAnOlderRelease) {
   detach_volume("v");
   partition_from_nodes("gateway1");
   take_backup_and_change_as_older_release([](proto::VolumeRecord& record) {
@@ -169,7 +184,7 @@ TEST_F(RestoreGrantTest, ImportExceedsALostAttach) {
   expect_fenced(lost_grant);
 }
 
-TEST_F(RestoreGrantTest, FenceCoversALostMigrationOfAnOlderRelease) {
+TEST_F(UnfinalizedRestoreGrantTest, FenceCoversALostMigrationOfAnOlderRelease) {
   take_backup_and_change_as_older_release(
       [](proto::VolumeRecord& record) { record.set_standby_gateway("gateway1"); });
   std::unique_ptr<Volume> source = std::exchange(volume, open_export("v", 1));
@@ -181,7 +196,7 @@ TEST_F(RestoreGrantTest, FenceCoversALostMigrationOfAnOlderRelease) {
   EXPECT_TRUE(write_chunk(0, 3));
 }
 
-TEST_F(RestoreGrantTest, MigrationExceedsALostMigrationOfAnOlderRelease) {
+TEST_F(UnfinalizedRestoreGrantTest, MigrationExceedsALostMigrationOfAnOlderRelease) {
   proto::GatewayRecord silent_gateway;
   silent_gateway.set_name("silent");
   take_backup_and_change_as_older_release(
@@ -297,7 +312,7 @@ TEST_F(RestoreGrantTest, FenceAfterAFailoverRenewsNoOtherAttachment) {
   EXPECT_EQ(get_record().grant(), grant);
 }
 
-TEST_F(RestoreGrantTest, ForcedFenceAfterAnUpgradeWaitsForNoOtherGateway) {
+TEST_F(UnfinalizedRestoreGrantTest, ForcedFenceAfterAnUpgradeWaitsForNoOtherGateway) {
   volume.reset();
   get_gateway(0).crash(CrashKind::kKill);
   get_gateway(1).crash(CrashKind::kKill);
@@ -308,7 +323,8 @@ TEST_F(RestoreGrantTest, ForcedFenceAfterAnUpgradeWaitsForNoOtherGateway) {
   }
 }
 
-TEST_F(RestoreGrantTest, ForcedFenceAfterAnUpgradeSucceedsDespiteAVolumeThatCannotBeRenewed) {
+TEST_F(UnfinalizedRestoreGrantTest,
+       ForcedFenceAfterAnUpgradeSucceedsDespiteAVolumeThatCannotBeRenewed) {
   get_gateway(1).crash(CrashKind::kKill);
   take_backup_and_change_as_older_release([](const proto::VolumeRecord&) {});
   partition_from_nodes("gateway0");
@@ -318,7 +334,7 @@ TEST_F(RestoreGrantTest, ForcedFenceAfterAnUpgradeSucceedsDespiteAVolumeThatCann
   }
 }
 
-TEST_F(RestoreGrantTest, FenceAfterAnUpgradeExceedsTheSuccessorOfAnInheritedRenewal) {
+TEST_F(UnfinalizedRestoreGrantTest, FenceAfterAnUpgradeExceedsTheSuccessorOfAnInheritedRenewal) {
   get_gateway(1).crash(CrashKind::kKill);
   partition_from_nodes("gateway0");
   take_backup_and_change_as_older_release([](proto::VolumeRecord& record) {
@@ -331,7 +347,7 @@ TEST_F(RestoreGrantTest, FenceAfterAnUpgradeExceedsTheSuccessorOfAnInheritedRene
   expect_fenced(lost_grant);
 }
 
-TEST_F(RestoreGrantTest, MigrationExceedsALostMigrationOfAnOlderReleaseToANewGateway) {
+TEST_F(UnfinalizedRestoreGrantTest, MigrationExceedsALostMigrationOfAnOlderReleaseToANewGateway) {
   take_backup_and_change_as_older_release([](const proto::VolumeRecord&) {});
   const uint64_t lost_grant = get_record().grant() + 1;  // Of a gateway that the backup lacks.
   restore_and_wait();
@@ -340,7 +356,7 @@ TEST_F(RestoreGrantTest, MigrationExceedsALostMigrationOfAnOlderReleaseToANewGat
   EXPECT_GT(get_record().grant(), lost_grant);
 }
 
-TEST_F(RestoreGrantTest, FenceCoversALostMigrationOfAnOlderReleaseFromASilentSource) {
+TEST_F(UnfinalizedRestoreGrantTest, FenceCoversALostMigrationOfAnOlderReleaseFromASilentSource) {
   take_backup_and_change_as_older_release(
       [](proto::VolumeRecord& record) { record.set_standby_gateway("gateway1"); });
   volume = open_export("v", 1);
@@ -365,12 +381,6 @@ TEST_F(RestoreGrantTest, FenceCoversALostMigrationOfAVolumeWithoutAQuorum) {
   const bool has_written = is_fenced && write_chunk(0, 2);
   EXPECT_FALSE(has_written);
 }
-
-// Only such a cluster can return to release 0.2.0.
-class UnfinalizedRestoreGrantTest : public RestoreGrantTest {
- protected:
-  UnfinalizedRestoreGrantTest() { select_cluster_version(kPreviousVersion); }
-};
 
 TEST_F(UnfinalizedRestoreGrantTest, FenceCoversALostMigrationOfAManagerThatWasRolledBack) {
   take_backup_and_migrate_after_rollback();

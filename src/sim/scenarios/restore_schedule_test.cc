@@ -63,6 +63,17 @@ TEST_F(RestoreScheduleTest, RunWhoseSnapshotWasDeletedIsNotRepeated) {
   EXPECT_EQ(list_snapshot_names().size(), 1);
 }
 
+TEST_F(RestoreScheduleTest, RunThatWasUnfinishedInTheBackupIsNotRepeatedAfterADeletion) {
+  ASSERT_TRUE(world.run_until(
+      [&] { return !list_records<proto::SnapshotRecord>("snapshot").empty(); }, 70s));
+  take_backup();
+  ASSERT_TRUE(run_request("delete_snapshots {{ snapshot: '{}' }}", wait_for_first_run()));
+  world.run_for(1s);
+  restore_backup();
+  world.run_for(2s);
+  EXPECT_THAT(list_snapshot_names(), ElementsAre());
+}
+
 TEST_F(RestoreScheduleTest, RunThatWasDueDuringTheOutageIsTaken) {
   cluster.get_managers().front()->crash(CrashKind::kKill);
   world.run_for(61s);
