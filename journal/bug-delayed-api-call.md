@@ -1,5 +1,7 @@
 # A timed-out API call deleted a newer volume
 
+[Preconditions](api-preconditions.md) have since replaced the stream window and the relay.
+
 **Found by** an independent tester (a model) of the API.
 
 **How it showed.** `DeleteVolume(if_exists)` timed out on one API daemon and succeeded on another. The client created and

@@ -8,7 +8,7 @@ delete the snapshots that it does not list, and gateways would drop the volumes 
 
 ## Options
 
-Only the last was built.
+Only the last was built at first. [The command](explicit-restore.md) came later, in addition.
 
 | Option | Verdict |
 | --- | --- |
