@@ -32,6 +32,7 @@ bool is_permitted(const PeerIdentity& peer, const proto::ToManager& message) {
     // These concern only the process that has registered on the connection.
     case proto::ToManager::kNodeHeartbeat:
     case proto::ToManager::kNodeInventory:
+    case proto::ToManager::kVersionQuery:
       return peer.role == PeerRole::kNode;
     case proto::ToManager::kGatewayHeartbeat:
     case proto::ToManager::kGatewayInventory:

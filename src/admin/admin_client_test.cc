@@ -38,6 +38,7 @@ class AdminClientTest : public testing::Test {
   void send_keep_alives() {
     proto::FromManager message;
     message.mutable_keep_alive();
+    *message.mutable_software() = describe_software(VersionState());
     if (channel) {
       channel->send(make_control_frame(message));
     }

@@ -7,17 +7,21 @@
 namespace steadydisk {
 namespace {
 
-constexpr const char* kOldLeaderMessage =
-    "the leading manager runs release 0.1.0, which reports no versions: upgrade the managers";
-
 Result<> run_finalize(const CommandContext& context) {
   proto::AdminRequest request;
-  request.mutable_finalize_upgrade();
+  request.mutable_get_status();
   return context.send_request(request)
-      .map_error([](const Error& error) {
-        return error.code == ErrorCode::kUnsupportedVersion
-                   ? Error{ErrorCode::kFailedPrecondition, kOldLeaderMessage}
-                   : error;
+      .and_then([&](const proto::AdminReply& reply) -> Result<proto::AdminReply> {
+        if (const proto::UpgradeStatus& upgrade = reply.status().upgrade();
+            upgrade.target_version() == upgrade.cluster_version() &&
+            upgrade.cluster_version() < kNewestVersion) {
+          return make_error(ErrorCode::kFailedPrecondition,
+                            "the leading manager supports only version={}: upgrade the managers",
+                            upgrade.target_version());
+        }
+        request.mutable_finalize_upgrade()->set_target_version(
+            reply.status().upgrade().target_version());
+        return context.send_request(request);
       })
       .map([&](const proto::AdminReply& reply) {
         const uint32_t version = reply.status().upgrade().cluster_version();
@@ -29,9 +33,6 @@ Result<> run_finalize(const CommandContext& context) {
 }  // namespace
 
 std::vector<TableRow> make_version_rows(const proto::ClusterStatus& status) {
-  if (!status.has_upgrade()) {
-    return {{"Upgrade:", kOldLeaderMessage}};
-  }
   std::map<std::pair<std::string, uint32_t>, int> daemon_counts;
   visit_daemon_software(status, [&](auto /*role*/, auto& /*name*/, const auto& software) {
     ++daemon_counts[{software.release(), software.supported_version()}];
@@ -41,6 +42,9 @@ std::vector<TableRow> make_version_rows(const proto::ClusterStatus& status) {
   for (const auto& [software, count] : daemon_counts) {
     rows.push_back({"Release:", fmt::format("{} on {} daemons (supports version {})",
                                             software.first, count, software.second)});
+  }
+  if (upgrade.cluster_version() < kPreviousVersion) {
+    rows.push_back({"Upgrade:", "no node or gateway serves at this version"});
   }
   for (const std::string& blocker : upgrade.blockers()) {
     rows.push_back({"Upgrade:", blocker});

@@ -20,6 +20,7 @@ namespace {
 
 constexpr Duration kPollInterval = 20ms;
 constexpr Duration kBaseTimeout = 60s;
+constexpr Duration kUsualStartTime = 5s;
 // Formatting writes the whole capacity, so the timeout allows for a disk as slow as this.
 constexpr uint64_t kMinFormatBytesPerSecond = 20 << 20;
 constexpr size_t kLogTailLineCount = 10;
@@ -126,17 +127,33 @@ Result<> check_serving(const ClusterLayout& layout) {
       .and_then([&](const proto::AdminReply& listing) { return check_exports(layout, listing); });
 }
 
+// The nodes of a cluster of version 1 listen only after `upgrade finalize`. The caller retries.
+void finalize_first_version(const ClusterLayout& layout) {
+  const ClientConfig managers = layout.get_client_config();
+  if (const auto status = get_cluster_status(managers, kProbeTimeouts);
+      status && status->upgrade().cluster_version() < kPreviousVersion) {
+    proto::AdminRequest request;
+    request.mutable_finalize_upgrade()->set_target_version(kPreviousVersion);
+    std::ignore = send_admin_request(managers, request, kProbeTimeouts);
+  }
+}
+
 }  // namespace
 
 Result<> wait_until_listening(const ClusterLayout& layout, const std::vector<ProcessId>& ids) {
   const Duration timeout =
       kBaseTimeout + 1s * (layout.get_manifest().capacity_bytes / kMinFormatBytesPerSecond + 1) *
                          static_cast<int64_t>(ids.size());
+  const Instant version_check_time = std::chrono::steady_clock::now() + kUsualStartTime;
   size_t listening_count = 0;
   return wait_until_ready(layout, ids, timeout, [&]() -> Result<> {
     for (; listening_count < ids.size(); ++listening_count) {
       const ProcessId id = ids[listening_count];
       if (!can_connect(layout.get_address(id))) {
+        if (id.role == ProcessRole::kNode &&
+            std::chrono::steady_clock::now() > version_check_time) {
+          finalize_first_version(layout);
+        }
         return make_error(ErrorCode::kUnavailable, "{} does not listen on {}", id.get_name(),
                           layout.get_address(id));
       }

@@ -104,6 +104,12 @@ void ManagerLink::handle_message(Endpoint& endpoint, const Message& message) {
 
 void ManagerLink::handle_leader_message(Endpoint& endpoint, const proto::FromManager& message) {
   if (leader_ == nullptr) {
+    if (!is_compatible_release(message.software())) {
+      reopen_channel(endpoint,
+                     fmt::format("it runs the incompatible release {}: upgrade it to 0.2.1 first",
+                                 get_announced_software(message).release()));
+      return;
+    }
     version_ = negotiate_version(runtime_.versions, message.software());
   }
   // An older manager can lead only with a catalog that was restored from before the rise.

@@ -30,6 +30,7 @@ struct FakeManager {
     proto::FromManager message;
     if (is_leader) {
       message.mutable_keep_alive();
+      *message.mutable_software() = describe_software(VersionState());
     } else {
       message.mutable_not_leader();
     }

@@ -41,6 +41,7 @@ struct FakeStore {
   uint64_t metadata_limit_bytes = 0;  // It reports no use of them.
   bool is_fill_stalled = false;
   uint64_t rebuild_bytes_per_heartbeat = 0;
+  uint32_t recovering_member_count = 0;
   bool refuses_creations = false;
   bool is_device_unreadable = false;
   std::set<NodeId> unreachable_node_ids;  // It reports them, and they answer no requested ping.
@@ -209,6 +210,7 @@ class FakeNode {
     message.mutable_node_heartbeat()->mutable_statistics()->set_background_rate_bytes_per_second(
         store_.has_foreground_load ? 100'000'000 : 0);
     proto::NodeHeartbeat& heartbeat = *message.mutable_node_heartbeat();
+    heartbeat.mutable_statistics()->set_recovering_member_count(store_.recovering_member_count);
     heartbeat.mutable_statistics()->set_is_device_unreadable(store_.is_device_unreadable);
     proto::LinkReport& links = *heartbeat.mutable_links();
     for (const NodeId id : store_.unreachable_node_ids) {

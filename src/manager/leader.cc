@@ -87,6 +87,11 @@ void Leader::load_catalog(CatalogContents contents, Callback<Result<>> on_done) 
 }
 
 void Leader::start_leading() {
+  version_subscription_ = versions_.subscribe_to_rise([this] {
+    for (const ConnectionId id : std::exchange(unserved_connection_ids_, {})) {
+      context_.server.close_connection(id);  // The daemon repeats its message on the next one.
+    }
+  });
   detector_.start_detection();
   admin_.load_records(std::exchange(remaining_contents_, {}));
 }
@@ -101,6 +106,11 @@ void Leader::handle_message(ConnectionId id, const proto::ToManager& message) {
     raise_cluster_version(context_, static_cast<FormatVersion>(node.cluster_version()));
     start_restore(
         fmt::format("node '{}' has cluster_version={}", node.name(), node.cluster_version()));
+    return;
+  }
+  // A refusal would stop a daemon that still serves with the others of its release.
+  if (!message.has_admin_request() && !may_serve_daemon(context_, id)) {
+    unserved_connection_ids_.insert(id);
     return;
   }
   if (const std::optional<std::string> evidence = find_rollback_evidence(state_, message)) {
@@ -118,6 +128,11 @@ void Leader::handle_message(ConnectionId id, const proto::ToManager& message) {
       }
       undecided_registrations_[id] = {message, context_.get_time()};
       decide_registrations();
+      break;
+    case proto::ToManager::kVersionQuery:
+      if (message.version_query().cluster_id() == state_.get_cluster_id()) {
+        send_cluster_version(context_, id);
+      }
       break;
     case proto::ToManager::kNodeHeartbeat:
       handle_node_heartbeat(id, message.node_heartbeat());
@@ -162,6 +177,7 @@ void Leader::start_restore(const std::string& evidence) {
 
 void Leader::handle_close(ConnectionId id) {
   undecided_registrations_.erase(id);
+  unserved_connection_ids_.erase(id);
   if (nodes_.find_node(id) != nullptr) {
     nodes_.handle_close(id);
     detector_.advance_tick();

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
+#include <set>
 
 #include "manager/registry/gateway_registry.h"
 #include "manager/repair/copy_balancer.h"
@@ -64,6 +66,8 @@ class Leader final : public ControlServer::Observer {
   PrimaryBalancer primary_balancer_;
   AdminService admin_;
   std::map<ConnectionId, Registration> undecided_registrations_;
+  std::set<ConnectionId> unserved_connection_ids_;
+  std::shared_ptr<void> version_subscription_;
   CatalogContents remaining_contents_;  // For `admin_`, from the load until start_leading().
   int admission_count_ = 0;             // In the current interval.
   Timer load_timer_;

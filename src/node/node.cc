@@ -8,6 +8,7 @@
 #include "node/manager_session.h"
 #include "node/memory_monitor.h"
 #include "node/scrubber.h"
+#include "node/version_gate.h"
 
 namespace steadydisk {
 namespace {
@@ -133,6 +134,16 @@ Result<> Node::start_identity_check() {
   }
   runtime_.versions.raise_cluster_version(identity->cluster_version);
   identity->cluster_version = runtime_.versions.get_cluster_version();
+  if (identity->cluster_version < kPreviousVersion && !store_->list_replicas().empty()) {
+    version_gate_ = std::make_unique<VersionGate>(
+        runtime_, options_.manager_addresses, identity->cluster_id, [this] {
+          version_gate_.reset();
+          if (const Result<> result = start_identity_check(); !result) {
+            report_fatal_error(result.error());
+          }
+        });
+    return {};
+  }
   const auto finish_check = [this, loaded = *identity](bool is_duplicate) {
     identity_check_.reset();
     if (is_duplicate) {

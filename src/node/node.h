@@ -44,6 +44,7 @@ class Node {
   Callback<const Error&> on_fatal_error_;
   std::shared_ptr<void> opening_store_;
   std::unique_ptr<BlockStore> store_;
+  std::unique_ptr<class VersionGate> version_gate_;
   std::unique_ptr<IdentityCheck> identity_check_;
   std::unique_ptr<Services> services_;
   Lifetime lifetime_;

@@ -27,6 +27,9 @@ class NodeTest : public testing::Test {
                                       [this](Message&& message) { handle_node_message(message); },
                                       [](const Error&) {}});
                               manager_channel_->send(make_keep_alive_frame());
+                              proto::FromManager version;
+                              version.set_cluster_version(kNewestVersion);
+                              manager_channel_->send(make_control_frame(version));
                             })
                     .value();
     restart_node();

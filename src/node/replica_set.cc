@@ -90,6 +90,13 @@ bool ReplicaSet::needs_copy_flag() const {
          std::ranges::any_of(spares_, [](const auto& entry) { return entry.second.is_copied(); });
 }
 
+uint32_t ReplicaSet::count_recovering_members() const {
+  return std::ranges::count_if(context_.store.list_replicas(), [&](const StoredReplica* stored) {
+    const auto replica = index_.find(stored->get_member_id());
+    return replica != index_.end() && replica->second->get_status().repair.is_pending;
+  });
+}
+
 void ReplicaSet::stop_replicas() {
   is_stopped_ = true;
   index_.clear();

@@ -33,6 +33,8 @@ class ReplicaSet {
   bool needs_copy_flag() const;
   // After a store failure: every member falls silent, and clients are refused.
   void stop_replicas();
+  // The members with a recovery that must not span a rise of the cluster version.
+  uint32_t count_recovering_members() const;
 
   void dispatch_message(ChannelId channel, Message&& message);
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "control/software_version.h"
+
 namespace steadydisk {
 
 void raise_cluster_version(const LeaderContext& context, FormatVersion version) {
@@ -25,9 +27,12 @@ void raise_cluster_version(const LeaderContext& context, FormatVersion version) 
 void send_cluster_version(const LeaderContext& context, ConnectionId id) {
   proto::FromManager message;
   message.set_cluster_version(context.state.get_cluster_record().format_version());
-  if (message.cluster_version() > kOldestVersion) {
-    context.send_when_durable(id, std::move(message));
-  }
+  context.send_when_durable(id, std::move(message));
+}
+
+bool may_serve_daemon(const LeaderContext& context, ConnectionId id) {
+  return context.state.get_cluster_version() >= kPreviousVersion &&
+         is_compatible_release(*context.server.find_software(id));
 }
 
 Result<> require_cluster_version(const LeaderContext& context, FormatVersion version,

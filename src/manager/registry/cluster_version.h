@@ -11,6 +11,9 @@ void raise_cluster_version(const LeaderContext& context, FormatVersion version);
 // Tells a node or gateway the cluster version. Call it after the check of its cluster_id.
 void send_cluster_version(const LeaderContext& context, ConnectionId id);
 
+// False below kPreviousVersion, and for a daemon that is older than the previous release.
+bool may_serve_daemon(const LeaderContext& context, ConnectionId id);
+
 // Fails with kFailedPrecondition while the cluster version is below `version`. `feature` is the
 // subject of the error message.
 Result<> require_cluster_version(const LeaderContext& context, FormatVersion version,

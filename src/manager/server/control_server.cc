@@ -103,6 +103,13 @@ size_t ControlServer::count_daemons(absl::FunctionRef<bool(const Peer&)> is_sele
   return anonymous_count + identities.size();
 }
 
+size_t ControlServer::count_incompatible_peers() const {
+  return std::ranges::count_if(peers_, [](const auto& entry) {
+    const Peer& peer = entry.second;
+    return peer.last_message_time != Instant::min() && !is_compatible_release(peer.software);
+  });
+}
+
 void ControlServer::accept_connection(std::unique_ptr<Connection> connection) {
   const ConnectionId id = next_id_++;
   peers_[id].identity = connection->get_peer_identity();

@@ -51,6 +51,8 @@ class ControlServer {
   // `threshold`, and those that have sent the observer a message after it.
   size_t count_waiting_daemons(Instant threshold) const;
   size_t count_served_daemons(Instant threshold) const;
+  // The connected programs that are older than the previous release.
+  size_t count_incompatible_peers() const;
   // What a connection gets while there is no observer.
   void set_not_leader_message(proto::FromManager::NotLeader message) {
     not_leader_ = std::move(message);

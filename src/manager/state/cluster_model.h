@@ -243,6 +243,7 @@ struct GroupEntry {
   uint32_t snapshot_count = 0;      // Of the volume's snapshots that include this group.
   std::array<bool, 2> is_queued{};  // By Urgency.
   bool is_settled = false;
+  bool has_passed_upgrade_check = false;
   bool is_inherited = false;                      // A former leader has placed it.
   SpareReport spare_report = SpareReport::kNone;  // Of record.spare().
   // Of each voter: it has applied every snapshot update, so its node's statistics include that.

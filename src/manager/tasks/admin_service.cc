@@ -256,7 +256,7 @@ Result<AdminTasks> AdminService::plan_request(const proto::AdminRequest& request
                                                 *reply.mutable_tenants());
       return AdminTasks{};
     case proto::AdminRequest::kFinalizeUpgrade:
-      return plan_upgrade_finalization(context_);
+      return plan_upgrade_finalization(context_, request.finalize_upgrade());
     case proto::AdminRequest::kGetCatalogClock:
       *reply.mutable_catalog_clock() = read_catalog_clock(context_.state, context_.get_time());
       return AdminTasks{};

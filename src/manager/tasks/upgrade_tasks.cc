@@ -1,11 +1,16 @@
 #include "manager/tasks/upgrade_tasks.h"
 
 #include "catalog/revert_intent.h"
+#include "control/software_version.h"
 #include "manager/registry/cluster_version.h"
+#include "manager/state/group_health.h"
 #include "manager/state/names.h"
 
 namespace steadydisk {
 namespace {
+
+// Within this time, each running daemon has connected to a new leader.
+constexpr Duration kConnectionTime = 3s;
 
 // Collects the daemons of one kind that prevent a rise to `target_version`.
 class BlockingDaemons {
@@ -20,6 +25,8 @@ class BlockingDaemons {
       outdated_names_.push_back(name);
     }
   }
+
+  bool has_outdated_daemon() const { return !outdated_names_.empty(); }
 
   void add_blockers(std::string_view kind, proto::UpgradeStatus& status) const {
     if (!outdated_names_.empty()) {
@@ -49,10 +56,51 @@ const proto::SoftwareVersion* find_software(const LeaderContext& context,
   return gateway.is_up() ? context.server.find_software(gateway.presence.connection_id) : nullptr;
 }
 
+// What earlier releases can have left in a group ends once it has had three complete voters on
+// three hosts, and no retired one. Each group records that, because the groups of a large cluster
+// are never all in that state at once.
+void add_group_blockers(ClusterState& state, bool has_outdated_node, proto::UpgradeStatus& status) {
+  std::vector<std::string> volume_names;
+  for (const auto& [name, volume] : state.get_volumes()) {
+    bool have_all_passed = true;
+    for (GroupEntry& group : volume->groups) {
+      group.has_passed_upgrade_check =
+          !has_outdated_node &&
+          (group.has_passed_upgrade_check ||
+           (group.record.retired().empty() && count_colocated_voters(state, group.record) == 0 &&
+            assess_group(state, group).is_complete()));
+      have_all_passed &= group.has_passed_upgrade_check || !group.is_ready();
+    }
+    if (!have_all_passed && !has_outdated_node) {
+      volume_names.push_back(name);
+    }
+  }
+  if (!volume_names.empty()) {
+    status.add_blockers("volumes have not yet had three complete copies on three hosts: " +
+                        format_name_list(volume_names));
+  }
+}
+
+void add_recovery_blockers(const ClusterState& state, proto::UpgradeStatus& status) {
+  std::vector<std::string> node_names;
+  for (const NodeState& node : state.get_nodes()) {
+    if (node.presence.connection_id != 0 &&
+        (!node.has_full_report || node.statistics.recovering_member_count() > 0)) {
+      node_names.push_back(node.record.name());
+    }
+  }
+  if (!node_names.empty()) {
+    status.add_blockers("nodes have not finished their recovery: " + format_name_list(node_names));
+  }
+}
+
 proto::UpgradeStatus assess_upgrade(const LeaderContext& context) {
   proto::UpgradeStatus status;
   status.set_cluster_version(context.state.get_cluster_record().format_version());
-  status.set_target_version(context.runtime.versions.get_supported_version());
+  // No member runs below kPreviousVersion, and the checks for the next version need them.
+  const bool is_serving = status.cluster_version() >= kPreviousVersion;
+  status.set_target_version(is_serving ? context.runtime.versions.get_supported_version()
+                                       : kPreviousVersion);
   if (status.cluster_version() == status.target_version()) {
     return status;
   }
@@ -65,6 +113,13 @@ proto::UpgradeStatus assess_upgrade(const LeaderContext& context) {
   managers.add_blockers("managers", status);
   if (!context.control_hosts.has_listed_managers()) {
     status.add_blockers("the leader has not yet read the list of managers");
+  }
+  if (const size_t count = context.server.count_incompatible_peers(); count > 0) {
+    status.add_blockers(
+        fmt::format("{} daemons run a release before 0.2.1, and the manager ignores them", count));
+  }
+  if (!is_serving) {
+    return status;
   }
 
   BlockingDaemons nodes(status.target_version());
@@ -82,6 +137,8 @@ proto::UpgradeStatus assess_upgrade(const LeaderContext& context) {
     }
   }
   gateways.add_blockers("gateways", status);
+  add_recovery_blockers(context.state, status);
+  add_group_blockers(context.state, nodes.has_outdated_daemon(), status);
 
   for (const auto& [name, volume] : context.state.get_volumes()) {
     if (is_packed_revert_starting(volume->record)) {
@@ -94,10 +151,14 @@ proto::UpgradeStatus assess_upgrade(const LeaderContext& context) {
 // A standby that has stopped counts as present for three more checks, so each must be seen anew.
 class FinalizeTask final : public AdminTask {
  public:
-  explicit FinalizeTask(const AdminContext& context) : AdminTask(context, "upgrade") {}
+  FinalizeTask(const AdminContext& context, uint32_t target_version)
+      : AdminTask(context, "upgrade"), target_version_(target_version) {}
 
   Outcome advance_task(bool /*is_expired*/) override {
     const proto::UpgradeStatus status = assess_upgrade(context_);
+    if (target_version_ != 0 && status.cluster_version() >= target_version_) {
+      return Result<>{};
+    }
     if (!status.blockers().empty()) {
       return make_error(ErrorCode::kFailedPrecondition, "cluster_version={} cannot rise to {}: {}",
                         status.cluster_version(), status.target_version(),
@@ -106,6 +167,10 @@ class FinalizeTask final : public AdminTask {
     if (status.cluster_version() != status.target_version() &&
         !context_.control_hosts.have_standbys_written_since(check_count_)) {
       // Those checks bound the wait. With a long leader_timeout they outlast request_timeout.
+      return std::nullopt;
+    }
+    if (status.cluster_version() < kPreviousVersion &&
+        context_.get_time() < start_time_ + kConnectionTime) {
       return std::nullopt;
     }
     raise_cluster_version(context_, static_cast<FormatVersion>(status.target_version()));
@@ -117,6 +182,8 @@ class FinalizeTask final : public AdminTask {
   }
 
  private:
+  uint32_t target_version_;
+  Instant start_time_ = context_.get_time();
   uint64_t check_count_ = context_.control_hosts.get_check_count();
 };
 
@@ -136,9 +203,10 @@ void add_upgrade_status(const LeaderContext& context, proto::ClusterStatus& stat
   *status.mutable_upgrade() = assess_upgrade(context);
 }
 
-AdminTasks plan_upgrade_finalization(const AdminContext& context) {
+AdminTasks plan_upgrade_finalization(const AdminContext& context,
+                                     const proto::FinalizeUpgrade& request) {
   AdminTasks tasks;
-  tasks.push_back(std::make_unique<FinalizeTask>(context));
+  tasks.push_back(std::make_unique<FinalizeTask>(context, request.target_version()));
   return tasks;
 }
 

@@ -10,6 +10,7 @@ void add_upgrade_status(const LeaderContext& context, proto::ClusterStatus& stat
 // Raises the cluster version to the newest that this manager supports, if every daemon is running
 // and supports it too. An absent daemon prevents that whatever it last reported, because it may
 // have returned to the older release since, and may be serving without a manager.
-AdminTasks plan_upgrade_finalization(const AdminContext& context);
+AdminTasks plan_upgrade_finalization(const AdminContext& context,
+                                     const proto::FinalizeUpgrade& request);
 
 }  // namespace steadydisk

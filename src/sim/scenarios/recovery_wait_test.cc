@@ -218,33 +218,5 @@ TEST_F(CorruptWriteWaitTest, SavedBlocksAreReadAfterTheLossOfAVotersDisk) {
   run_expected_failure([&] { EXPECT_TRUE(has_succeeded); });
 }
 
-class UnfinalizedCorruptWriteWaitTest : public CorruptWriteWaitTest {
- protected:
-  void SetUp() override {
-    install_on_all_hosts(kOldestVersion);
-    ASSERT_NO_FATAL_FAILURE(CorruptWriteWaitTest::SetUp());
-    volume.reset();
-    install_on_all_hosts(kNewestVersion);
-    volume = open_export("v");
-    ASSERT_TRUE(write_chunk(1, 1));
-    ASSERT_EQ(wait_until_healthy(), std::nullopt);
-    ASSERT_EQ(get_status().upgrade().cluster_version(), kOldestVersion);
-    voters = list_voters();
-  }
-  void install_on_all_hosts(FormatVersion version) {
-    for (Host* host : cluster.get_hosts()) {
-      host->crash(CrashKind::kKill);
-      host->install_version(version);
-      host->start();
-    }
-  }
-};
-
-TEST_F(UnfinalizedCorruptWriteWaitTest, OtherBlocksAreReadWithoutTheSilentVoter) {
-  ASSERT_NO_FATAL_FAILURE(corrupt_unanswered_write());
-  start_site({voters[0]});
-  expect_read_without(*voters[0]);
-}
-
 }  // namespace
 }  // namespace steadydisk::sim

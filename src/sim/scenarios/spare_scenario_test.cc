@@ -415,31 +415,5 @@ TEST_F(SpareScenarioTest, ReplacementOfADeadSpareSecuresWrites) {
   expect_secured_write_to_survive_loss_of_primary();
 }
 
-class SpareUpgradeTest : public SpareScenarioTest {
- protected:
-  void SetUp() override {
-    install_on_all_hosts(kOldestVersion);
-    create_volume();
-  }
-  void install_on_all_hosts(FormatVersion version) {
-    for (Host* host : cluster.get_hosts()) {
-      host->crash(CrashKind::kKill);
-      host->install_version(version);
-      host->start();
-    }
-  }
-};
-
-TEST_F(SpareUpgradeTest, GroupOfThePreviousReleaseGetsASpareWhenTheClusterVersionRises) {
-  volume.reset();
-  install_on_all_hosts(kNewestVersion);
-  volume = open_export("v");
-  world.run_for(60s);
-  EXPECT_EQ(find_spare(), nullptr);
-  ASSERT_TRUE(execute_request("finalize_upgrade {}"));
-  world.run_for(60s);
-  expect_secured_write_to_survive_loss_of_primary();
-}
-
 }  // namespace
 }  // namespace steadydisk::sim

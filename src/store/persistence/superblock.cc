@@ -85,8 +85,9 @@ Result<Superblock> decode_superblock(std::span<const std::byte> block) {
       superblock.block_count > Geometry::kMaxBlockCount ||
       superblock.log_start > superblock.log_end ||
       superblock.log_end - superblock.log_start >
-          (has_overflow ? Geometry::kMaxBlockCount
-                        : Geometry(superblock.block_count).checkpoint_log.block_count)) {
+          (superblock.overflow_index.block != kNoSlot
+               ? Geometry::kMaxBlockCount
+               : Geometry(superblock.block_count).checkpoint_log.block_count)) {
     return make_error(ErrorCode::kCorruption,
                       "the superblock is inconsistent: block_count={} log_start={} log_end={}",
                       superblock.block_count, superblock.log_start, superblock.log_end);
