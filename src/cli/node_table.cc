@@ -26,6 +26,7 @@ std::vector<TableRow> make_node_rows(const proto::ClusterStatus& status) {
                                  "MEMORY", "RELEASE", "NOTE"}};
   for (const proto::NodeInfo& node : status.nodes()) {
     std::vector<std::string> notes = {describe_mode(node), node.failure(),
+                                      node.fault().empty() ? "" : "fault: " + node.fault(),
                                       node.is_slow() ? "slow: " + node.slow_cause() : "",
                                       node.statistics().is_full() ? "full" : ""};
     std::erase(notes, "");

@@ -166,8 +166,12 @@ Result<> run_show(const CommandContext& context, const VolumeArguments& argument
     }
     std::vector<TableRow> rows = {{"GROUP", "NODES", "PRIMARY", "COMPLETE COPIES", "SPARE"}};
     for (const proto::GroupInfo& group : volume.groups()) {
-      rows.push_back({fmt::to_string(group.group_id()), absl::StrJoin(group.nodes(), ","),
-                      group.primary(), fmt::to_string(group.complete_copy_count()),
+      std::string nodes = absl::StrJoin(group.nodes(), ",");
+      if (!group.outgoing_nodes().empty()) {
+        nodes += fmt::format(" (still voting: {})", absl::StrJoin(group.outgoing_nodes(), ","));
+      }
+      rows.push_back({fmt::to_string(group.group_id()), nodes, group.primary(),
+                      fmt::to_string(group.complete_copy_count()),
                       group.spare() +
                           (group.spare().empty() || group.is_spare_ready() ? "" : " (not ready)")});
     }

@@ -193,7 +193,12 @@ void add_node(const proto::NodeInfo& node, MetricSet& metrics) {
                      {"rack", node.rack()},
                      {"state", node.state()},
                      {"mode", node.mode()}});
-  metrics.add_value("node_up", "1 if the node is serving.", node.state() == "up", labels);
+  metrics.add_value("node_up", "1 if the node is serving.",
+                    node.state() == "up" && node.fault().empty(), labels);
+  if (!node.fault().empty()) {
+    metrics.add_value("node_fault", "Always 1. Present while the node runs, but cannot serve.", 1,
+                      {labels[0], {"fault", node.fault()}});
+  }
   if (!node.slow_cause().empty()) {
     metrics.add_value("node_slow_cause", "Always 1. Present while the node is slow.", 1,
                       {labels[0], {"cause", node.slow_cause()}});

@@ -13,9 +13,14 @@
 namespace steadydisk {
 namespace {
 
-bool are_other_voters_voting(const GroupHealth& health, int voter_index) {
-  const auto voting_count = std::ranges::count_if(health.voters, &MemberHealth::is_voting);
-  return voting_count - (health.voters[voter_index].is_voting() ? 1 : 0) == kReplicaCount - 1;
+// The group needs both other voters until a successor has joined. A voter that is gone gives it
+// nothing, so its replacement is also attempted with voters that may fail to commit it.
+bool can_replace_voter(const GroupHealth& health, int voter_index) {
+  const MemberHealth& replaced = health.voters[voter_index];
+  return std::ranges::all_of(health.voters, [&](const MemberHealth& voter) {
+    return &voter == &replaced ||
+           (replaced.is_gone() ? voter.may_acknowledge() : voter.is_working());
+  });
 }
 
 int64_t count_other_complete_copies(const GroupHealth& health, int voter_index) {
@@ -38,7 +43,7 @@ proto::GroupRecord swap_voter(proto::GroupRecord group, int voter_index,
   return group;
 }
 
-// The member whose return cancels the replacement of `voter`. A voter that is replaced on a live
+// The member whose return cancels the replacement of `voter`. A voter that is replaced on a working
 // node passes on its own, or it would be reinstated at once.
 MemberId get_returnable_member_id(const proto::MemberRecord& voter, bool is_absent) {
   return is_absent ? voter.id() : voter.replaced_member_id();
@@ -126,7 +131,7 @@ proto::MemberRecord MembershipPlanner::make_new_member(NodeId node_id) {
 proto::MemberRecord MembershipPlanner::mark_successor(const proto::MemberRecord& voter,
                                                       proto::MemberRecord successor) const {
   const NodeState& node = state_.get_node(voter.node_id());
-  const bool has_failed = node.is_down() || node.is_late;
+  const bool has_failed = node.is_out_of_service() || node.is_late;
   successor.set_failed_node_id(has_failed ? voter.node_id() : voter.failed_node_id());
   successor.set_failed_start_count(has_failed ? node.record.start_count()
                                               : voter.failed_start_count());
@@ -149,20 +154,21 @@ std::optional<proto::GroupRecord> MembershipPlanner::plan_repair(const GroupEntr
   };
   for (int index = 0; index < group.voters_size(); ++index) {
     const MemberHealth& voter = health.voters[index];
+    const NodeState& node = state_.get_node(group.voters(index).node_id());
     const bool is_absent = voter.is_gone() || needs_early_replacement(state_, group, index);
     if (!is_absent && group.voters(index).id() != expired_member_id) {
       continue;
     }
-    const MemberId returnable_id = get_returnable_member_id(group.voters(index), is_absent);
+    const MemberId returnable_id =
+        get_returnable_member_id(group.voters(index), is_absent || node.is_faulty());
     // Reinstating needs no quorum of the catalog's voters: their generation may never have
     // committed, and then the retired member still votes.
-    const bool is_evicting = group.voters(index).is_vacant() &&
-                             !state_.get_node(group.voters(index).node_id()).is_up() &&
-                             is_voter_redundant(health, index);
+    const bool is_evicting =
+        group.voters(index).is_vacant() && !node.is_working() && is_voter_redundant(health, index);
     // Two members whose fills stall would otherwise replace each other for ever.
-    const bool is_fill_stalled = !is_absent && voter.is_voting() && !is_slow(group.voters(index));
+    const bool is_fill_stalled = !is_absent && voter.is_working() && !is_slow(group.voters(index));
     for (const proto::MemberRecord& retired : group.retired()) {
-      if (!is_evicting && (is_absent || !is_slow(retired)) &&
+      if (!is_evicting && (is_absent || node.is_faulty() || !is_slow(retired)) &&
           can_reinstate(entry, index, retired) &&
           (!is_fill_stalled || entry.find_report(retired)->is_complete)) {
         count_rare_path<"manager.retired_member_reinstated">();
@@ -179,7 +185,7 @@ std::optional<proto::GroupRecord> MembershipPlanner::plan_repair(const GroupEntr
         return record;
       }
     }
-    if (!are_other_voters_voting(health, index) ||
+    if (!can_replace_voter(health, index) ||
         (is_replacement_deferred && voter.condition != MemberCondition::kLost)) {
       continue;
     }
@@ -195,7 +201,7 @@ std::optional<proto::GroupRecord> MembershipPlanner::plan_repair(const GroupEntr
     const bool is_rebuilding = voter.report == nullptr
                                    ? voter.condition == MemberCondition::kUncreated
                                    : !voter.report->is_complete;
-    if (!is_rebuilding || !are_other_voters_voting(health, index)) {
+    if (!is_rebuilding || !can_replace_voter(health, index)) {
       continue;
     }
     const std::vector<const proto::MemberRecord*> predecessors = list_predecessors(group, index);
@@ -241,7 +247,7 @@ std::optional<proto::GroupRecord> MembershipPlanner::plan_host_separation(
   for (const int index : indexes) {
     if (!shares_host_with_voter(state_, group, index,
                                 state_.get_node(group.voters(index).node_id())) ||
-        !are_other_voters_voting(health, index)) {
+        !can_replace_voter(health, index)) {
       continue;
     }
     PlacementRequest request = make_placement_request(group, health, index);
@@ -282,16 +288,16 @@ proto::GroupRecord MembershipPlanner::plan_move(const proto::GroupRecord& group,
 
 proto::GroupRecord MembershipPlanner::plan_move_cancellation(const proto::GroupRecord& group,
                                                              int voter_index) {
-  const proto::MemberRecord& original = group.retired(0);
-  STEADYDISK_CHECK(group.voters(voter_index).moved_member_id() == original.id(), "group_id={}",
-                   group.id());
-  return swap_voter(group, voter_index, original, /*replaced_member_id=*/0);
+  const proto::MemberRecord* original = find_move_original(group, voter_index);
+  STEADYDISK_CHECK(original != nullptr, "group_id={}", group.id());
+  return swap_voter(group, voter_index, *original, /*replaced_member_id=*/0);
 }
 
 proto::GroupRecord MembershipPlanner::plan_eviction(const proto::GroupRecord& group,
                                                     int voter_index) {
   const NodeId failed_node_id = group.voters(voter_index).failed_node_id();
-  STEADYDISK_CHECK(state_.get_node(failed_node_id).is_down(), "failed_node_id={}", failed_node_id);
+  STEADYDISK_CHECK(state_.get_node(failed_node_id).is_out_of_service(), "failed_node_id={}",
+                   failed_node_id);
   proto::MemberRecord vacancy;
   // Under its former id, the failed node's copy votes as soon as the node returns.
   const MemberId failed_member_id = group.voters(voter_index).failed_member_id();
@@ -306,7 +312,7 @@ bool MembershipPlanner::can_reinstate(const GroupEntry& entry, int voter_index,
                                       const proto::MemberRecord& retired) const {
   const NodeState& node = state_.get_node(retired.node_id());
   return !shares_host_with_voter(state_, entry.record, voter_index, node) &&
-         assess_member(state_, entry, retired).is_voting() && !node.is_late;
+         assess_member(state_, entry, retired).is_working() && !node.is_late;
 }
 
 PlacementRequest MembershipPlanner::make_placement_request(const proto::GroupRecord& group,

@@ -48,6 +48,9 @@ class MembershipPlanner {
   // The constraints on a successor of the voter.
   PlacementRequest make_placement_request(const proto::GroupRecord& group,
                                           const GroupHealth& health, int voter_index) const;
+  // True if the retired member can vote, and shares a host with no voter but `voter_index`.
+  bool can_reinstate(const GroupEntry& entry, int voter_index,
+                     const proto::MemberRecord& retired) const;
   const Placement& get_placement() const { return placement_; }
 
  private:
@@ -60,9 +63,6 @@ class MembershipPlanner {
                                                          const GroupHealth& health);
   std::optional<proto::GroupRecord> plan_move_resumption(const GroupEntry& entry,
                                                          const GroupHealth& health) const;
-  // True if the retired member can vote, and shares a host with no voter but `voter_index`.
-  bool can_reinstate(const GroupEntry& entry, int voter_index,
-                     const proto::MemberRecord& retired) const;
 
   ClusterState& state_;
   Placement placement_;

@@ -110,7 +110,7 @@ uint64_t get_rebuild_margin_bytes(const NodeState& node) {
 }
 
 bool Placement::is_eligible(const NodeState& node, const PlacementRequest& request) const {
-  return node.is_up() && has_capacity_for_copy(node, request) &&
+  return node.is_working() && has_capacity_for_copy(node, request) &&
          std::ranges::count(request.excluded_node_ids, node.record.id()) == 0 &&
          std::ranges::none_of(request.peer_node_ids, [&](NodeId peer_id) {
            return get_node(peer_id).record.host() == node.record.host();

@@ -40,7 +40,7 @@ class Placement {
   Result<std::vector<NodeId>> choose_group_nodes(std::vector<NodeId> excluded_node_ids = {});
   // Succeeds only if the next `group_count` calls of choose_group_nodes() will.
   Result<> check_capacity(uint32_t group_count);
-  // True if `node` is up, has space, and shares no host with a peer.
+  // True if `node` works, has space, and shares no host with a peer.
   bool is_eligible(const NodeState& node, const PlacementRequest& request) const;
   bool shares_rack(const NodeState& node, const PlacementRequest& request) const;
 

@@ -25,7 +25,7 @@ size_t get_search_stride(size_t node_count) {
 }  // namespace
 
 bool can_accept_spare(const NodeState& node) {
-  return node.is_up() && !node.is_late && !node.is_slow && !node.is_leaving() &&
+  return node.is_working() && !node.is_late && !node.is_slow && !node.is_leaving() &&
          !node.statistics.is_full() && count_free_copies(node) > 0;
 }
 

@@ -44,7 +44,7 @@ Duration find_median(std::vector<Duration>& values) {
 // Nodes without voters do not: their failure has already been repaired.
 bool is_silent(const NodeState& node) {
   const bool is_unregistered = node.presence.session_id == 0;  // By this leader.
-  return (node.is_late || node.is_down() || is_unregistered) && node.voter_count > 0 &&
+  return (node.is_late || node.is_out_of_service() || is_unregistered) && node.voter_count > 0 &&
          !node.record.is_replaced();
 }
 

@@ -177,9 +177,12 @@ void HealthMonitor::apply_verdict(NodeState& node, HealthVerdict verdict) {
 // up and on distinct other hosts, so a change of one node changes few assignments.
 void HealthMonitor::assign_probe_targets() {
   constexpr uint32_t kGoldenRatio = 0x9e3779b9;  // Separates consecutive ids.
-  std::vector<const NodeState*> ring;
-  for (const NodeState& node : context_.state.get_nodes()) {
-    histories_[node.record.id() - 1].probe_target_ids.clear();
+  std::vector<NodeState*> ring;
+  for (NodeState& node : context_.state.get_nodes()) {
+    NodeHistory& history = histories_[node.record.id() - 1];
+    history.previous_probe_target_ids.swap(history.probe_target_ids);
+    history.probe_target_ids.clear();
+    node.observer_ids.clear();
     if (!node.record.is_replaced()) {
       ring.push_back(&node);
     }
@@ -195,7 +198,12 @@ void HealthMonitor::assign_probe_targets() {
       const NodeState& observer = *ring[(index + offset) % ring.size()];
       if (observer.is_up() && std::ranges::count(hosts, observer.record.host()) == 0) {
         hosts.push_back(observer.record.host());
-        histories_[observer.record.id() - 1].probe_target_ids.push_back(ring[index]->record.id());
+        NodeHistory& history = histories_[observer.record.id() - 1];
+        history.probe_target_ids.push_back(ring[index]->record.id());
+        // The LinkReport of a new observer covers the node only once its notice has arrived.
+        if (std::ranges::count(history.previous_probe_target_ids, ring[index]->record.id()) > 0) {
+          ring[index]->observer_ids.push_back(observer.record.id());
+        }
       }
     }
   }

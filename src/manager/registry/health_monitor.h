@@ -33,6 +33,7 @@ class HealthMonitor {
   };
   struct NodeHistory {
     std::vector<NodeId> probe_target_ids;
+    std::vector<NodeId> previous_probe_target_ids;  // Of the last tick.
     // When the node may get primaries and copies again after it was last slow.
     std::optional<Instant> probation_end_time;
     uint32_t relapse_count = 0;

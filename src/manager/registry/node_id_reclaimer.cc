@@ -79,7 +79,7 @@ void NodeIdReclaimer::advance_exchange() {
   for (const auto& [member_id, holder_id] : holder_ids_) {
     NodeState& holder = state.get_node(holder_id);
     const GroupEntry* group = state.find_group(holder.replicas.at(member_id).group_id);
-    if (!holder.is_up() || group == nullptr || assess_group(state, *group).has_voting_quorum()) {
+    if (!holder.is_up() || group == nullptr || assess_group(state, *group).may_commit()) {
       continue;
     }
     const auto voter =

@@ -8,6 +8,7 @@
 #include "base/rare_path.h"
 #include "control/control_frame.h"
 #include "manager/registry/failure_detector.h"
+#include "manager/registry/node_fault.h"
 #include "manager/state/group_stall.h"
 #include "manager/state/volume_copy.h"
 
@@ -20,6 +21,8 @@ constexpr int kMaxRecentStarts = 4;
 constexpr Duration kMinDirectoryInterval = 200ms;
 // A node does not answer a creation that its store refuses, and ignores a repeated one.
 constexpr Duration kCreationRetryInterval = 2s;
+constexpr Duration kLinkCheckInterval = 500ms;
+constexpr Duration kLinkCheckLifetime = 1s;
 // An original that has been absent for this long counts as gone. It covers a reboot.
 constexpr std::chrono::minutes kOriginalTimeout = 10min;
 
@@ -457,6 +460,11 @@ void NodeRegistry::handle_heartbeat(ConnectionId id, const proto::NodeHeartbeat&
   if (heartbeat.has_links()) {
     node->presence.links = heartbeat.links();
   }
+  for (const NodeId peer_id : heartbeat.answered_ping_node_ids()) {
+    if (const auto check = node->link_checks.find(peer_id); check != node->link_checks.end()) {
+      check->second.answer_time = context_.get_time();
+    }
+  }
   for (const proto::RelayedHeartbeat& relayed : heartbeat.relayed_heartbeats()) {
     if (GatewayState* gateway = context_.state.find_gateway(relayed.gateway_name());
         gateway != nullptr && gateway->is_down) {
@@ -487,6 +495,10 @@ void NodeRegistry::handle_heartbeat(ConnectionId id, const proto::NodeHeartbeat&
     set_liveness(context_, *node, NodeState::Liveness::kFailed);
   } else if (node->has_full_report) {
     set_liveness(context_, *node, NodeState::Liveness::kUp);
+    update_node_fault(context_, *node);
+    if (node->is_working() && std::exchange(node->has_undeleted_members, false)) {
+      disconnect_node(*node);  // Only a full report lists those members again.
+    }
   }
 }
 
@@ -620,6 +632,22 @@ void NodeRegistry::defer_fill(Member member, Duration duration) {
     deferral.set_member_id(member.id);
     deferral.set_duration_ms(static_cast<uint32_t>(duration / 1ms));
   }
+}
+
+bool NodeRegistry::check_link(NodeId source_id, NodeId target_id) {
+  NodeState& source = context_.state.get_node(source_id);
+  // Release 0.2.1 ignores the request, so only the node's periodic pings can show a broken link.
+  if (context_.state.get_cluster_record().format_version() <= kPreviousVersion) {
+    return !source.presence.links ||
+           !std::ranges::binary_search(source.presence.links->silent_node_ids(), target_id);
+  }
+  const Instant now = context_.get_time();
+  LinkCheck& check = source.link_checks[target_id];
+  if (source.has_full_report && check.request_time <= now - kLinkCheckInterval) {
+    check.request_time = now;
+    get_commands(source).add_ping_node_ids(target_id);
+  }
+  return check.answer_time > now - kLinkCheckLifetime;
 }
 
 void NodeRegistry::announce_space_wait(Duration duration) {

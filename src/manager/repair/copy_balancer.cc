@@ -83,7 +83,7 @@ void CopyBalancer::run_tick() {
   remaining_check_count_ = kMaxChecksPerTick;
   std::vector<NodeLoad*> full_sources;
   for (NodeLoad& load : loads_) {
-    if (load.node->is_up() && load.node->record.is_draining()) {
+    if (load.node->is_working() && load.node->record.is_draining()) {
       start_moves(load, Reason::kDrain);
     } else if (is_stable(*load.node) &&
                load.used_fraction > targets_.front()->used_fraction + tolerance_) {
@@ -110,7 +110,8 @@ void CopyBalancer::forget_finished_moves() {
   std::erase_if(moves_, [&](const Move& move) {
     const NodeState& source = context_.state.get_node(move.original.node_id);
     const GroupEntry* group = context_.state.find_group(move.group_id);
-    return !source.is_up() || !source.replicas.contains(move.original.id) || group == nullptr ||
+    return !source.is_working() || !source.replicas.contains(move.original.id) ||
+           group == nullptr ||
            (contains_member(make_members(group->record.voters()), move.original.id) &&
             find_interrupted_move(group->record) == nullptr);
   });
@@ -121,7 +122,7 @@ void CopyBalancer::compute_loads() {
   targets_.clear();
   has_absent_node_ = false;
   for (const NodeState& node : context_.state.get_nodes()) {
-    has_absent_node_ |= node.is_late || node.is_down();
+    has_absent_node_ |= node.is_late || node.is_out_of_service();
     NodeLoad& load = loads_.emplace_back(NodeLoad{.node = &node});
     load.used_fraction = node.get_used_fraction(node.incoming_bytes) -
                          load.get_fraction(node.statistics.reclaim_backlog_bytes());
@@ -151,7 +152,7 @@ void CopyBalancer::account_move(const Move& move) {
 }
 
 bool CopyBalancer::is_stable(const NodeState& node) const {
-  return node.is_up() && !node.is_leaving() &&
+  return node.is_working() && !node.is_leaving() &&
          context_.get_time() - node.last_absence_time >= context_.options.rebalance_delay;
 }
 
@@ -163,7 +164,7 @@ CopyBalancer::NodeLoad* CopyBalancer::choose_slow_source() {
   size_t slow_count = 0;
   for (NodeLoad& load : loads_) {
     const NodeState& node = *load.node;
-    if (node.is_slow && node.is_up()) {
+    if (node.is_slow && node.is_working()) {
       ++slow_count;
       if (node.voter_count > 0 && !node.is_leaving() && node.slow_start_time <= start_time) {
         source = &load;

@@ -21,7 +21,7 @@ constexpr size_t kMaxGroupsPerTick = 8192;
 
 // A removed or replaced node counts only until all its copies have been rebuilt.
 bool is_capacity_missing(const NodeState& node) {
-  return node.is_down() && (!node.record.is_replaced() || node.voter_count > 0);
+  return node.is_out_of_service() && (!node.record.is_replaced() || node.voter_count > 0);
 }
 
 // Eviction starts halfway between the end of a rebuild and the write limit, and frees the whole
@@ -66,10 +66,10 @@ const NodeState* find_substituted_node(const ClusterState& state, const proto::G
   }
   const NodeState& node = state.get_node(voter.failed_node_id());
   const int voter_index = find_voter_index(group, state.get_node(voter.node_id()));
-  const bool is_substituted = (node.is_down() ? is_capacity_missing(node) : node.is_late) &&
-                              node.record.start_count() == voter.failed_start_count() &&
-                              find_voter_index(group, node) < 0 &&
-                              !shares_host_with_voter(state, group, voter_index, node);
+  const bool is_substituted =
+      (node.is_out_of_service() ? is_capacity_missing(node) : node.is_late) &&
+      node.record.start_count() == voter.failed_start_count() &&
+      find_voter_index(group, node) < 0 && !shares_host_with_voter(state, group, voter_index, node);
   return is_substituted ? &node : nullptr;
 }
 
@@ -108,7 +108,7 @@ void CopyEvictor::run_tick() {
     if (examined_group_count_ < kMaxGroupsPerTick) {
       first_node_index_ = (index + 1) % nodes.size();
     }
-    if (node.is_up() && !free_space(node) && node.statistics.is_full()) {
+    if (node.is_working() && !free_space(node) && node.statistics.is_full()) {
       can_free_space = false;
     }
   }
@@ -257,7 +257,7 @@ bool CopyEvictor::evict_copies(const NodeState& node, uint64_t required_bytes) {
 bool CopyEvictor::is_substitute(const proto::GroupRecord& group,
                                 const proto::MemberRecord& voter) const {
   const NodeState* node = find_substituted_node(context_.state, group, voter);
-  return node != nullptr && node->is_down();
+  return node != nullptr && node->is_out_of_service();
 }
 
 uint64_t CopyEvictor::count_evicted_bytes(const NodeState& node) const {

@@ -7,15 +7,15 @@
 
 namespace steadydisk {
 
-// Returns the late or down node whose copy `voter` replaces, or null. Once that node is down,
-// `voter` is evictable.
+// Returns the late, down or faulty node whose copy `voter` replaces, or null. Once that node is out
+// of service, `voter` is evictable.
 const NodeState* find_substituted_node(const ClusterState& state, const proto::GroupRecord& group,
                                        const proto::MemberRecord& voter);
 
 // Returns the space of a rebuild to the guests. When a node is about to refuse writes, it gives up
-// third copies that it holds in place of a node which is still down. Their groups then wait for
-// space with two copies, as if the rebuild had never reached them. It also cancels the unfinished
-// moves of a drain or a rebalance to that node.
+// third copies that it holds in place of a node which is still out of service. Their groups then
+// wait for space with two copies, as if the rebuild had never reached them. It also cancels the
+// unfinished moves of a drain or a rebalance to that node.
 //
 // Once a group has begun an eviction, it needs both other voters, and nothing can undo that without
 // them. So they must first apply an empty generation, which a host that has just died cannot.

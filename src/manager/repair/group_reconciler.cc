@@ -35,9 +35,12 @@ constexpr uint64_t kHungDeviceDelayUs = 1'000'000;
 constexpr int kStalledFillProbationFactor = 5;
 // The fill's source may be at fault, and each replacement retires one more member.
 constexpr int kMaxRetiredCountForStalledFill = 4;
+// The original votes meanwhile, so the wait costs the group nothing.
+constexpr Duration kMoveVerificationTimeout = 10s;
 
-bool has_hung_device(const NodeState& node) {
-  return node.is_up() && node.statistics.device_delay_us() >= kHungDeviceDelayUs;
+bool is_unresponsive(const NodeState& node) {
+  return node.is_faulty() ||
+         (node.is_up() && node.statistics.device_delay_us() >= kHungDeviceDelayUs);
 }
 
 SnapshotUpdate make_snapshot_update(const VolumeState& volume) {
@@ -92,7 +95,7 @@ void start_probation(const LeaderContext& context, NodeId node_id) {
 // complete. The commit of the final membership has committed every entry that it holds.
 void delete_copied_spares(ClusterState& state, NodeRegistry& nodes, GroupEntry& group,
                           const GroupHealth& health) {
-  if (group.dropped_members.empty() || !health.has_voting_quorum() || is_repair_pending(health) ||
+  if (group.dropped_members.empty() || !health.may_commit() || is_repair_pending(health) ||
       health.membership_version != Membership::get_final_version(group.record.generation())) {
     return;
   }
@@ -231,12 +234,12 @@ std::vector<NodeId> GroupReconciler::list_stalled_nodes(GroupEntry& group,
   // While several members are missing, the nodes may only be busy with a large volume.
   const bool is_expired = time_impairment(group, awaited.size() == 1 ? awaited.front().id : 0) != 0;
   const bool is_stalled = is_expired || std::ranges::any_of(awaited, [&](Member member) {
-                            return has_hung_device(state_.get_node(member.node_id));
+                            return is_unresponsive(state_.get_node(member.node_id));
                           });
   std::vector<NodeId> node_ids;
   if (is_stalled && group.commits[GroupEntry::kBarrier].requested == 0) {
     for (const NodeState& node : state_.get_nodes()) {
-      if (has_hung_device(node) || (is_expired && node.record.id() == awaited.front().node_id)) {
+      if (is_unresponsive(node) || (is_expired && node.record.id() == awaited.front().node_id)) {
         node_ids.push_back(node.record.id());
       }
     }
@@ -260,13 +263,16 @@ void GroupReconciler::reconcile_group(GroupEntry& group) {
     change_voters(group, std::move(*record));
     health = assess_group(state_, group);
   }
+  const bool are_targets_verified = verify_move_targets(group, health);
   state_.set_incoming_bytes(group, {health.get_missing_bytes(0), health.get_missing_bytes(1),
                                     health.get_missing_bytes(2)});
   const bool is_spare_settled = reconcile_spare(group, health);
   delete_copied_spares(state_, nodes_, group, health);
   create_members(group, health);
   defer_backfills(group, health);
-  commit_membership(group, health);
+  if (are_targets_verified) {
+    commit_membership(group, health);
+  }
   if (group.index == 0 && !health.has_primary()) {
     detach_if_missing(state_, *group.volume);
   }
@@ -290,7 +296,7 @@ void GroupReconciler::reconcile_group(GroupEntry& group) {
       });
   if ((!health.has_primary() || has_empty_voter) && !is_busy &&
       context_.get_time() >= group.next_barrier_time &&
-      health.count_voters(MemberCondition::kUnreported) == 0 && health.has_voting_quorum()) {
+      health.count_voters(MemberCondition::kUnreported) == 0 && health.may_commit()) {
     start_commit(group, GroupEntry::kBarrier, group.commits[GroupEntry::kBarrier].requested + 1,
                  Barrier{});
   }
@@ -317,10 +323,12 @@ MemberId GroupReconciler::track_impairment(GroupEntry& group, const GroupHealth&
     for (int index = 0; index < group.record.voters_size(); ++index) {
       const NodeState& node = state_.get_node(group.record.voters(index).node_id());
       // No entry with data can reach a node whose link drops large packets.
-      const Duration grace_period =
-          node.slow_cause == SlowCause::kPacketSize ? 0ns : context_.options.member_timeout / 3;
+      const Duration grace_period = node.slow_cause == SlowCause::kPacketSize
+                                        ? 0ns
+                                        : get_node_fault_timeout(context_.options);
       if (node.is_slow && health.voters[index].condition >= MemberCondition::kLagging &&
-          !health.voters[index].has_all_data() &&
+          health.voters[index].condition != MemberCondition::kFaulty &&
+          !health.voters[index].has_no_gaps() &&
           context_.get_time() - node.slow_start_time >= grace_period) {
         count_rare_path<"manager.slow_member_expired">();
         return group.record.voters(index).id();
@@ -329,7 +337,7 @@ MemberId GroupReconciler::track_impairment(GroupEntry& group, const GroupHealth&
   }
   MemberId member_id = 0;
   // While a second voter is unusable, the first may be waiting for it through no fault of its own.
-  if (std::ranges::count_if(health.voters, &MemberHealth::is_voting) == kReplicaCount - 1) {
+  if (std::ranges::count_if(health.voters, &MemberHealth::is_working) == kReplicaCount - 1) {
     const auto voter = std::ranges::min_element(health.voters, {}, &MemberHealth::condition);
     if (voter->condition >= MemberCondition::kUncreated) {
       member_id = group.record.voters(static_cast<int>(voter - health.voters.begin())).id();
@@ -342,13 +350,13 @@ MemberId GroupReconciler::track_impairment(GroupEntry& group, const GroupHealth&
 MemberId GroupReconciler::find_stalled_fill(const GroupEntry& group,
                                             const GroupHealth& health) const {
   if (group.record.retired_size() >= kMaxRetiredCountForStalledFill ||
-      !std::ranges::all_of(health.voters, &MemberHealth::is_voting) ||
-      std::ranges::none_of(health.voters, &MemberHealth::has_all_data)) {
+      !std::ranges::all_of(health.voters, &MemberHealth::is_working) ||
+      std::ranges::none_of(health.voters, &MemberHealth::has_no_gaps)) {
     return 0;
   }
   for (int index = 0; index < group.record.voters_size(); ++index) {
     const proto::MemberRecord& voter = group.record.voters(index);
-    if (!health.voters[index].has_all_data() &&
+    if (!health.voters[index].has_no_gaps() &&
         state_.get_node(voter.node_id()).rebuild_bytes_per_second == 0 &&
         get_fill_deferral(group, health, index) <= Duration::zero()) {
       return voter.id();
@@ -362,7 +370,66 @@ MemberId GroupReconciler::time_impairment(GroupEntry& group, MemberId member_id)
     group.impairment = {member_id, context_.get_time()};
   }
   const Duration duration = context_.get_time() - group.impairment.start_time;
-  return duration >= context_.options.member_timeout ? member_id : 0;
+  const auto voter = std::ranges::find(group.record.voters(), member_id, &proto::MemberRecord::id);
+  const bool is_faulty =
+      voter != group.record.voters().end() && state_.get_node(voter->node_id()).is_faulty();
+  const Duration timeout =
+      is_faulty ? get_node_fault_timeout(context_.options) : context_.options.member_timeout;
+  return duration >= timeout ? member_id : 0;
+}
+
+bool GroupReconciler::verify_move_targets(GroupEntry& group, GroupHealth& health) {
+  const proto::GroupRecord& record = group.record;
+  const Instant now = context_.get_time();
+  const Instant wait_start_time =
+      std::min(now, std::exchange(group.move_wait_start_time, Instant::max()));
+  // The first generation that neither this leader has requested nor the group has begun.
+  const uint64_t next_generation = 1 + std::max(group.commits[GroupEntry::kMembership].requested,
+                                                (health.membership_version + 1) / 2);
+  for (int index = 0; index < record.voters_size(); ++index) {
+    const proto::MemberRecord* original = find_move_original(record, index);
+    if (original == nullptr || health.voters[index].is_voting() ||
+        !planner_.can_reinstate(group, index, *original)) {
+      continue;
+    }
+    NodeState& target = state_.get_node(record.voters(index).node_id());
+    if (!target.is_faulty()) {
+      if (get_voter_generation(record) < next_generation ||
+          !assess_member(state_, group, *original).is_voting() ||
+          check_voter_links(group, health, index)) {
+        continue;
+      }
+      if (now - wait_start_time < kMoveVerificationTimeout) {
+        group.move_wait_start_time = wait_start_time;
+        return false;
+      }
+    }
+    count_rare_path<"manager.move_cancelled">();
+    spdlog::warn(
+        "the move of a copy to node '{}' is cancelled, because that node does not store it or is "
+        "not connected to the other copies (group_id={})",
+        target.record.name(), record.id());
+    target.probation_end_time =
+        std::max(target.probation_end_time, now + context_.options.member_timeout);
+    change_voters(group, MembershipPlanner::plan_move_cancellation(record, index));
+    health = assess_group(state_, group);
+    return false;
+  }
+  return true;
+}
+
+bool GroupReconciler::check_voter_links(const GroupEntry& group, const GroupHealth& health,
+                                        int voter_index) {
+  const NodeId node_id = group.record.voters(voter_index).node_id();
+  bool is_connected = health.has_primary() && health.voters[voter_index].is_working();
+  for (int index = 0; index < group.record.voters_size(); ++index) {
+    const NodeId peer_id = group.record.voters(index).node_id();
+    if (index != voter_index && health.voters[index].is_working()) {
+      is_connected &= nodes_.check_link(node_id, peer_id);
+      is_connected &= index != health.primary_index || nodes_.check_link(peer_id, node_id);
+    }
+  }
+  return is_connected;
 }
 
 void GroupReconciler::change_voters(GroupEntry& group, proto::GroupRecord record) {
@@ -388,7 +455,7 @@ bool GroupReconciler::reconcile_spare(GroupEntry& group, const GroupHealth& heal
   const bool is_colocated =
       record.has_spare() &&
       shares_voter_host(state_.get_nodes(), record, state_.get_node(record.spare().node_id()));
-  if ((condition == MemberCondition::kLost || is_colocated) && health.has_voting_quorum()) {
+  if ((condition == MemberCondition::kLost || is_colocated) && health.may_commit()) {
     count_rare_path<"manager.lost_spare_replaced">();
     change_spare(group, planner_.find_spare_node(record));
     return false;
@@ -415,14 +482,14 @@ bool GroupReconciler::reconcile_spare(GroupEntry& group, const GroupHealth& heal
 bool GroupReconciler::is_spare_overdue(GroupEntry& group, const GroupHealth& health) {
   const proto::GroupRecord& record = group.record;
   if (!is_spare_awaited(group) || health.has_applied_generation(record.generation()) ||
-      !health.has_voting_quorum()) {
+      !health.may_commit()) {
     group.spare_wait_start_time = Instant::max();
     return false;
   }
   group.spare_wait_start_time = std::min(group.spare_wait_start_time, context_.get_time());
   const bool are_voters_waiting = !health.has_applied_generation(get_voter_generation(record));
   const NodeState& node = state_.get_node(record.spare().node_id());
-  return node.is_down() || (are_voters_waiting && node.is_late) ||
+  return node.is_out_of_service() || (are_voters_waiting && node.is_late) ||
          context_.get_time() - group.spare_wait_start_time >=
              (are_voters_waiting ? context_.options.node_timeout : context_.options.member_timeout);
 }
@@ -444,7 +511,7 @@ Duration GroupReconciler::get_fill_deferral(const GroupEntry& group, const Group
                                             int voter_index) const {
   const proto::GroupRecord& record = group.record;
   if (record.retired().empty() || group.volume->record.has_revert() ||
-      health.voters[voter_index].has_all_data() ||
+      health.voters[voter_index].has_no_gaps() ||
       std::ranges::count_if(health.voters, &MemberHealth::has_all_data) != kReplicaCount - 1) {
     return {};
   }
@@ -480,7 +547,7 @@ void GroupReconciler::commit_membership(GroupEntry& group, const GroupHealth& he
   if (record.generation() > std::max<uint64_t>(1, health.membership_version / 2) &&
       record.generation() > group.commits[GroupEntry::kMembership].requested &&
       std::ranges::all_of(record.voters(), is_created) && !is_spare_awaited(group) &&
-      health.has_voting_quorum()) {
+      health.may_commit()) {
     start_commit(group, GroupEntry::kMembership, record.generation(),
                  Membership{.generation = record.generation(),
                             .voters = make_members(record.voters()),
@@ -585,13 +652,11 @@ void GroupReconciler::answer_repair_reports(const GroupEntry& group, const Group
 void GroupReconciler::update_failure_marks(GroupEntry& group) {
   for (int index = 0; index < group.record.voters_size(); ++index) {
     const proto::MemberRecord& voter = group.record.voters(index);
-    const auto source = std::ranges::find(group.record.retired(), voter.moved_member_id(),
-                                          &proto::MemberRecord::id);
+    const proto::MemberRecord* source = find_move_original(group.record, index);
     const bool is_filled =
         voter.is_vacant() && assess_member(state_, group, voter).report != nullptr;
-    if (is_filled ||
-        (source != group.record.retired().end() && source->node_id() != voter.failed_node_id() &&
-         state_.get_node(source->node_id()).is_down())) {
+    if (is_filled || (source != nullptr && source->node_id() != voter.failed_node_id() &&
+                      state_.get_node(source->node_id()).is_out_of_service())) {
       proto::GroupRecord record = group.record;
       if (is_filled) {
         record.mutable_voters(index)->clear_is_vacant();
@@ -654,7 +719,9 @@ void GroupReconciler::delete_retired_members(GroupEntry& group, NodeId kept_node
     if (node.liveness == NodeState::Liveness::kDown && node.has_full_report) {
       nodes_.disconnect_node(node);
     }
-    if (node.is_up() && node.is_late) {
+    if (node.is_faulty()) {
+      node.has_undeleted_members = true;  // An eviction can make the member a voter again.
+    } else if (node.is_up() && node.is_late) {
       group.dropped_members.push_back(member);
     } else if (node.has_full_report && !group.has_member(member)) {
       forget_failed_member(group, member.id);

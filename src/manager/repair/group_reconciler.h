@@ -7,6 +7,11 @@
 
 namespace steadydisk {
 
+// How long a slow or faulty node keeps the members that do not work on it.
+inline Duration get_node_fault_timeout(const ManagerOptions& options) {
+  return options.member_timeout / 3;
+}
+
 // Drives each dirty group towards what the catalog records: it creates, replaces and deletes
 // members, and commits memberships, fences, snapshot updates and barriers. Every decision follows
 // from the catalog and the reports, so a new leader continues where the last one stopped.
@@ -34,6 +39,11 @@ class GroupReconciler {
   MemberId time_impairment(GroupEntry& group, MemberId member_id);
   // Returns a voter that could fill its gaps now, but whose node receives no data, or zero.
   MemberId find_stalled_fill(const GroupEntry& group, const GroupHealth& health) const;
+  // Gives a move's position back to its working original, if the target has failed or is overdue.
+  // Returns false while a target that is about to take a vote has not shown that it works.
+  bool verify_move_targets(GroupEntry& group, GroupHealth& health);
+  // True if the voter exists, its primary reaches it, and it reaches the other working voters.
+  bool check_voter_links(const GroupEntry& group, const GroupHealth& health, int voter_index);
   // Gives the current voters to the commands in flight, once they are durable.
   void update_candidates(const GroupEntry& group);
   void create_members(GroupEntry& group, const GroupHealth& health);

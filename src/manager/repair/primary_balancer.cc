@@ -22,14 +22,16 @@ constexpr size_t kGroupsSampledPerTransfer = 32;
 // Two nodes are balanced if their primary fractions differ by less than 8% of the even one.
 constexpr double kTolerance = 0.08 / kReplicaCount;
 
-bool should_lead_no_group(const NodeState& node) { return node.is_leaving() || node.is_slow; }
+bool should_lead_no_group(const NodeState& node) {
+  return node.is_leaving() || node.is_slow || node.is_faulty();
+}
 
 // A transfer ends the primary's term at once, but the election needs the durable promises of two
 // voters. The primary needs only one voter's device, and the spare's.
 bool can_finish_election(const ClusterState& state, const proto::GroupRecord& group) {
   return std::ranges::count_if(group.voters(), [&](const proto::MemberRecord& voter) {
            const NodeState& node = state.get_node(voter.node_id());
-           return node.is_up() && !node.is_late &&
+           return node.is_working() && !node.is_late &&
                   std::cmp_less(node.statistics.device_delay_us(), kSlowPeriod / 1us);
          }) > kReplicaCount / 2;
 }
@@ -69,7 +71,8 @@ void PrimaryBalancer::run_tick() {
 }
 
 bool PrimaryBalancer::is_stable(const NodeState& node) const {
-  return node.is_up() && !node.is_leaving() && context_.get_time() >= node.probation_end_time &&
+  return node.is_working() && !node.is_leaving() &&
+         context_.get_time() >= node.probation_end_time &&
          context_.get_time() - node.last_absence_time >= context_.options.rebalance_delay;
 }
 
@@ -123,7 +126,8 @@ const proto::MemberRecord* PrimaryBalancer::choose_successor(const GroupEntry& e
          (remaining_fraction > 0 && get_primary_fraction(node) == 0));
     const std::pair rank(is_slow, get_primary_fraction(node));
     const bool is_better = !is_slow && (improves_balance || source.is_slow);
-    if ((source.is_leaving() || is_better) && (successor == nullptr || rank < lowest_rank)) {
+    if ((source.is_leaving() || source.is_faulty() || is_better) &&
+        (successor == nullptr || rank < lowest_rank)) {
       successor = &group.voters(index);
       lowest_rank = rank;
     }

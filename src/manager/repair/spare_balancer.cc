@@ -53,9 +53,10 @@ void SpareBalancer::run_tick() {
 }
 
 bool SpareBalancer::must_vacate(const NodeState& node) const {
+  const Instant expiry_time = context_.get_time() - get_node_fault_timeout(context_.options);
   return node.is_down() || node.is_leaving() ||
-         (node.is_slow &&
-          context_.get_time() - node.slow_start_time >= context_.options.member_timeout / 3);
+         (node.is_slow && node.slow_start_time <= expiry_time) ||
+         (node.is_faulty() && node.fault_start_time <= expiry_time);
 }
 
 void SpareBalancer::vacate_node(const NodeState& node) {
@@ -63,7 +64,7 @@ void SpareBalancer::vacate_node(const NodeState& node) {
   for (const GroupId id : std::vector(node.spare_group_ids.begin(), node.spare_group_ids.end())) {
     GroupEntry& group = *state_.find_group(id);
     if (group.is_ready() && group.record.spare().node_id() == node.record.id() &&
-        assess_group(state_, group).has_voting_quorum()) {
+        assess_group(state_, group).may_commit()) {
       count_rare_path<"manager.spare_vacated">();
       reconciler_.change_spare(group, planner_.find_spare_node(group.record));
       if (--remaining_change_count_ == 0) {
@@ -118,7 +119,7 @@ void SpareBalancer::improve_placement(GroupEntry& group) {
   if (target_id == 0) {
     remaining_check_count_ -= kChecksPerFailedSearch;
   } else if (const GroupHealth health = assess_group(state_, group);
-             health.has_voting_quorum() && health.has_applied_generation(record.generation())) {
+             health.may_commit() && health.has_applied_generation(record.generation())) {
     count_rare_path<"manager.spare_placed">();
     reconciler_.change_spare(group, target_id);
     --remaining_change_count_;

@@ -1,11 +1,22 @@
 #include "manager/state/group_health.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "manager/state/names.h"
 #include "manager/state/waiting_copies.h"
 
 namespace steadydisk {
+namespace {
+
+// A member applies only committed entries, so the last report of an absent member counts too.
+uint64_t get_committed_version(const GroupEntry& group) {
+  const auto* newest =
+      std::ranges::max_element(group.reports, {}, &MemberReport::membership_version);
+  return newest == group.reports.end() ? 0 : newest->membership_version;
+}
+
+}  // namespace
 
 int GroupHealth::count_voters(MemberCondition condition) const {
   return static_cast<int>(std::ranges::count(voters, condition, &MemberHealth::condition));
@@ -32,6 +43,47 @@ bool has_applied_voters(const proto::GroupRecord& group, const MemberReport& rep
          report.membership_version <= Membership::get_final_version(group.generation());
 }
 
+bool is_committed_voter(const GroupEntry& group, const MemberReport& report) {
+  const bool is_listed =
+      std::ranges::count(group.record.voters(), report.member.id, &proto::MemberRecord::id) > 0;
+  if (has_applied_voters(group.record, report)) {
+    return is_listed;
+  }
+  if (!report.is_committed_voter) {
+    return false;
+  }
+  const uint64_t version = get_committed_version(group);
+  const uint64_t generation = (report.membership_version + 1) / 2;
+  // The voters of a final membership are the outgoing voters of the next, joint one.
+  if (!is_listed) {
+    return generation >= version / 2;
+  }
+  const uint64_t voter_generation = get_voter_generation(group.record);
+  return version / 2 >= voter_generation || generation == (version + 1) / 2 ||
+         (generation == version / 2 && (version + 1) / 2 == voter_generation);
+}
+
+std::vector<const proto::MemberRecord*> list_outgoing_voters(const GroupEntry& group) {
+  std::vector<const proto::MemberRecord*> members;
+  if (get_committed_version(group) / 2 >= get_voter_generation(group.record)) {
+    return members;
+  }
+  // Each voter that has yet to join replaces one of the members that were retired last.
+  const auto incoming_count =
+      std::ranges::count_if(group.record.voters(), [&](const proto::MemberRecord& voter) {
+        const MemberReport* report = group.find_report(voter);
+        return report == nullptr || !is_committed_voter(group, *report);
+      });
+  for (const proto::MemberRecord& retired : std::views::reverse(group.record.retired())) {
+    const MemberReport* report = group.find_report(retired);
+    if (std::ssize(members) < incoming_count &&
+        (report == nullptr || report->is_committed_voter || report->membership_version % 2 == 1)) {
+      members.push_back(&retired);
+    }
+  }
+  return members;
+}
+
 MemberHealth assess_member(const ClusterState& state, const GroupEntry& group,
                            const proto::MemberRecord& member) {
   const NodeState& node = state.get_node(member.node_id());
@@ -41,6 +93,10 @@ MemberHealth assess_member(const ClusterState& state, const GroupEntry& group,
   if (!node.is_up()) {
     return {node.is_down() ? MemberCondition::kDown : MemberCondition::kUnreported};
   }
+  // The node reports a vacant voter only after its fault.
+  if (member.is_vacant() && node.is_faulty()) {
+    return {MemberCondition::kDown};
+  }
   const MemberReport* report = group.find_report(member);
   if (report == nullptr) {
     return {member.start_count() == node.record.start_count() ? MemberCondition::kUncreated
@@ -48,6 +104,12 @@ MemberHealth assess_member(const ClusterState& state, const GroupEntry& group,
   }
   if (!report->is_verified) {
     return {MemberCondition::kUnverified, report};
+  }
+  if (node.is_faulty()) {
+    return {MemberCondition::kFaulty, report};
+  }
+  if (!is_committed_voter(group, *report)) {
+    return {MemberCondition::kNonVoter, report};
   }
   const bool is_complete = report->is_complete && has_applied_voters(group.record, *report);
   return {is_complete ? MemberCondition::kComplete : MemberCondition::kIncomplete, report};
@@ -69,9 +131,14 @@ GroupHealth assess_group(const ClusterState& state, const GroupEntry& group) {
       health.primary_index = index;
     }
   }
-  for (int index = 0; health.has_primary() && index < group.record.voters_size(); ++index) {
+  // An unreachable primary reports its own fault as the lag of both backups.
+  const bool has_lag_report =
+      health.has_primary() &&
+      state.get_node(group.record.voters(health.primary_index).node_id()).fault !=
+          NodeFault::kUnreachable;
+  for (int index = 0; has_lag_report && index < group.record.voters_size(); ++index) {
     const auto& lagging_ids = health.voters[health.primary_index].report->lagging_member_ids;
-    if (health.voters[index].is_voting() &&
+    if (health.voters[index].may_acknowledge() &&
         std::ranges::count(lagging_ids, group.record.voters(index).id()) > 0) {
       health.voters[index].condition = MemberCondition::kLagging;
     }
@@ -93,8 +160,11 @@ MemberCondition assess_spare(const ClusterState& state, const GroupEntry& group)
   if (group.spare_report == SpareReport::kIncomplete) {
     return MemberCondition::kLost;
   }
-  return group.spare_report == SpareReport::kReady ? MemberCondition::kComplete
-                                                   : MemberCondition::kUnverified;
+  if (group.spare_report == SpareReport::kUnverified) {
+    return MemberCondition::kUnverified;
+  }
+  return state.get_node(spare.node_id()).is_faulty() ? MemberCondition::kFaulty
+                                                     : MemberCondition::kComplete;
 }
 
 bool is_spare_ready(const ClusterState& state, const GroupEntry& group, const GroupHealth& health) {
@@ -107,7 +177,7 @@ bool has_unusable_spare(const ClusterState& state, const GroupEntry& group) {
       group.record.has_spare() ? assess_spare(state, group) : MemberCondition::kUncreated;
   return (condition != MemberCondition::kUncreated && condition != MemberCondition::kComplete) ||
          std::ranges::any_of(group.record.retired_spares(), [&](const proto::MemberRecord& spare) {
-           return !state.get_node(spare.node_id()).is_up();
+           return !state.get_node(spare.node_id()).is_working();
          });
 }
 
@@ -156,6 +226,12 @@ std::vector<const proto::MemberRecord*> list_predecessors(const proto::GroupReco
   }
 }
 
+const proto::MemberRecord* find_move_original(const proto::GroupRecord& group, int voter_index) {
+  const auto original = std::ranges::find(
+      group.retired(), group.voters(voter_index).moved_member_id(), &proto::MemberRecord::id);
+  return original == group.retired().end() ? nullptr : &*original;
+}
+
 bool is_moving(const ClusterState& state, const GroupEntry& group, const GroupHealth& health) {
   if (group.record.retired_size() != 1) {
     return false;
@@ -173,8 +249,8 @@ bool is_moving(const ClusterState& state, const GroupEntry& group, const GroupHe
       target.condition >= MemberCondition::kUncreated &&
       !health.has_applied_generation(get_voter_generation(group.record));
   const bool is_target_served =
-      target.has_all_data() || ((target.is_voting() || is_original_current) &&
-                                assess_member(state, group, original).has_all_data() &&
+      target.has_all_data() || ((target.is_working() || is_original_current) &&
+                                assess_member(state, group, original).has_no_gaps() &&
                                 !shares_host_with_voter(state, group.record, target_index,
                                                         state.get_node(original.node_id())));
   return is_target_served && std::ranges::all_of(health.voters, [&](const MemberHealth& voter) {
@@ -202,14 +278,20 @@ std::string describe_missing_quorum(const ClusterState& state, const GroupEntry&
   std::vector<std::string> absent_names;
   const auto add_absent_node = [&](const proto::MemberRecord& member) {
     const NodeState& node = state.get_node(member.node_id());
-    if (!node.is_up() && !node.record.is_replaced()) {
+    if (!node.is_working() && !node.record.is_replaced()) {
       absent_names.push_back(node.record.name());
     }
   };
   for (int index = 0; index < group.record.voters_size(); ++index) {
-    if (!health.voters[index].is_voting()) {
+    if (!health.voters[index].is_working()) {
       names.push_back(state.get_node(group.record.voters(index).node_id()).record.name());
       add_absent_node(group.record.voters(index));
+    }
+  }
+  for (const proto::MemberRecord* voter : list_outgoing_voters(group)) {
+    if (!assess_member(state, group, *voter).is_working()) {
+      names.push_back(state.get_node(voter->node_id()).record.name());
+      add_absent_node(*voter);
     }
   }
   visit_spares(group.record, add_absent_node);
@@ -236,7 +318,12 @@ std::string describe_missing_quorum(const ClusterState& state, const GroupEntry&
 std::string describe_stalled_volume(const ClusterState& state, const VolumeState& volume) {
   for (const GroupEntry& group : volume.groups) {
     const GroupHealth health = assess_group(state, group);
-    if (std::ranges::count_if(health.voters, &MemberHealth::is_voting) < 2) {
+    const auto is_working = [&](const proto::MemberRecord* voter) {
+      return assess_member(state, group, *voter).is_working();
+    };
+    if (std::ranges::count_if(health.voters, &MemberHealth::is_voting) +
+            std::ranges::count_if(list_outgoing_voters(group), is_working) <
+        2) {
       return describe_missing_quorum(state, group, health);
     }
   }

@@ -14,6 +14,8 @@ enum class MemberCondition : uint8_t {
   kUncreated,
   kUnverified,
   kLagging,
+  kFaulty,      // Its last report is fine, but its node has a NodeFault.
+  kNonVoter,    // It works, but no report shows it as a voter of the committed membership.
   kIncomplete,  // It votes, but has gaps or has not applied the catalog's voters.
   kComplete,
 };
@@ -24,9 +26,16 @@ struct MemberHealth {
   const MemberReport* report = nullptr;
 
   bool is_gone() const { return condition <= MemberCondition::kDown; }
+  // Justifies an attempt to commit, but no decision may depend on such a member.
+  bool may_acknowledge() const { return condition >= MemberCondition::kFaulty; }
+  // It would count if the committed membership had it as a voter.
+  bool is_working() const { return condition >= MemberCondition::kNonVoter; }
+  // It counts towards the quorum.
   bool is_voting() const { return condition >= MemberCondition::kIncomplete; }
-  // Unlike kComplete, this holds while it has only a membership change to apply.
+  // It counts as a copy. Unlike kComplete, this holds while it has a membership change to apply.
   bool has_all_data() const { return is_voting() && report->is_complete; }
+  // It has nothing to fill, and is a source for other members, whether or not it votes.
+  bool has_no_gaps() const { return is_working() && report->is_complete; }
 };
 
 struct GroupHealth {
@@ -40,8 +49,8 @@ struct GroupHealth {
   int count_voters(MemberCondition condition) const;
   bool has_primary() const { return primary_index >= 0; }
   bool is_complete() const { return count_voters(MemberCondition::kComplete) == kReplicaCount; }
-  bool has_voting_quorum() const {
-    return std::ranges::count_if(voters, &MemberHealth::is_voting) > 1;
+  bool may_commit() const {
+    return std::ranges::count_if(voters, &MemberHealth::may_acknowledge) > 1;
   }
   bool has_applied_generation(uint64_t generation) const {
     return membership_version >= Membership::get_final_version(generation);
@@ -55,7 +64,14 @@ struct GroupHealth {
 // A later change of the spare may be pending.
 bool has_applied_voters(const proto::GroupRecord& group, const MemberReport& report);
 
-// These judge by the latest reports alone.
+// True if the reports show that the member votes in the group's last committed membership.
+bool is_committed_voter(const GroupEntry& group, const MemberReport& report);
+// The retired members that the group may still need for a quorum, because their replacement has
+// not committed.
+std::vector<const proto::MemberRecord*> list_outgoing_voters(const GroupEntry& group);
+
+// The one definition of whether a copy counts, from its device, its reachability by peers and the
+// committed membership. Every planner, check and status uses it. See journal/copy-health.md.
 MemberHealth assess_member(const ClusterState& state, const GroupEntry& group,
                            const proto::MemberRecord& member);
 GroupHealth assess_group(const ClusterState& state, const GroupEntry& group);
@@ -79,6 +95,9 @@ int count_colocated_voters(const ClusterState& state, const proto::GroupRecord& 
 // The retired members that had the voter's position in turn until they fell silent, oldest first.
 std::vector<const proto::MemberRecord*> list_predecessors(const proto::GroupRecord& group,
                                                           int voter_index);
+
+// The retired member whose copy the voter takes over in a planned move, or null.
+const proto::MemberRecord* find_move_original(const proto::GroupRecord& group, int voter_index);
 
 // True if the group is incomplete only because of a planned move, whose original copy is intact.
 bool is_moving(const ClusterState& state, const GroupEntry& group, const GroupHealth& health);

@@ -27,12 +27,15 @@ bool are_connected(const NodeState& first, const NodeState& second) {
 bool may_vote(const ClusterState& state, const GroupEntry& group,
               const proto::MemberRecord& voter) {
   const MemberCondition condition = assess_member(state, group, voter).condition;
+  const NodeState& node = state.get_node(voter.node_id());
+  if (node.is_faulty() && (node.fault == NodeFault::kUnreachable || voter.is_vacant())) {
+    return false;
+  }
   if (condition != MemberCondition::kDown) {
     return condition != MemberCondition::kLost && condition != MemberCondition::kUnverified;
   }
   const MemberReport* report = group.find_report(voter);
   // A node that relays its links has reported its members, if only to an earlier leader.
-  const NodeState& node = state.get_node(voter.node_id());
   return node.failure.empty() &&
          (report != nullptr ? report->is_verified : node.relay_time.has_value());
 }
@@ -69,7 +72,7 @@ bool has_reachable_complete_copy(const ClusterState& state, const GroupEntry& gr
     return node.liveness == NodeState::Liveness::kUnknown ||
            (report == nullptr && node.relay_time) ||
            (report != nullptr && report->is_complete && node.failure.empty() &&
-            !node.statistics.is_device_unreadable() &&
+            node.fault == NodeFault::kNone &&
             (node.is_up() || node.relay_time ||
              std::ranges::any_of(group.record.voters(), reaches_node)));
   };
@@ -99,6 +102,9 @@ std::string describe_broken_links(const ClusterState& state, const GroupEntry& g
     if (const NodeState& node = state.get_node(voter.node_id()); node.is_down()) {
       parts.push_back(fmt::format("node {} is down", node.record.name()));
     } else {
+      if (node.fault == NodeFault::kUnreachable) {
+        parts.push_back(fmt::format("node {} is unreachable", node.record.name()));
+      }
       add_observer("node " + node.record.name(), node.presence);
     }
   }

@@ -31,11 +31,38 @@ bool may_commit(const ClusterState& state, const GroupEntry& group) {
            backup.membership_version != 0 &&
            std::ranges::count(primary->lagging_member_ids, backup.member.id) == 0;
   };
+  // In a joint membership, an incoming and an outgoing voter together replace a voter of both.
+  const auto completes_quorum = [&](const MemberReport& backup) {
+    return is_acknowledging(backup) && (is_committed_voter(group, backup) ||
+                                        std::ranges::count_if(group.reports, is_acknowledging) > 1);
+  };
   const auto is_unreported = [&](const proto::MemberRecord& voter) {
     return state.get_node(voter.node_id()).liveness == NodeState::Liveness::kUnknown;
   };
-  return (primary != nullptr && std::ranges::any_of(group.reports, is_acknowledging)) ||
+  return (primary != nullptr && std::ranges::any_of(group.reports, completes_quorum)) ||
          std::ranges::any_of(group.record.voters(), is_unreported);
+}
+
+// The catalog's voters are the plan, which the group cannot adopt without its former quorum.
+std::string describe_outgoing_voters(const ClusterState& state, const GroupEntry& group) {
+  std::vector<std::string> names;
+  const auto add_if_unusable = [&](const proto::MemberRecord& voter) {
+    const MemberHealth member = assess_member(state, group, voter);
+    if (!member.is_working() && member.condition != MemberCondition::kLost &&
+        member.condition != MemberCondition::kUncreated) {
+      names.push_back(state.get_node(voter.node_id()).record.name());
+    }
+  };
+  for (const proto::MemberRecord* voter : list_outgoing_voters(group)) {
+    add_if_unusable(*voter);
+  }
+  if (names.empty()) {
+    return "";
+  }
+  std::ranges::for_each(group.record.voters(), add_if_unusable);
+  std::ranges::sort(names);
+  return fmt::format("; its change of voters has not committed, and waits for one of {}",
+                     format_name_list(names));
 }
 
 }  // namespace
@@ -62,16 +89,17 @@ std::optional<std::string> describe_group_stall(const ClusterState& state, const
     return std::nullopt;
   }
   if (const MemberReport* primary = find_primary(state, group)) {
-    return fmt::format("no copy of group {} acknowledges its primary on {}", group.record.id(),
-                       state.get_node(primary->member.node_id).record.name());
+    return fmt::format("no copy of group {} acknowledges its primary on {}{}", group.record.id(),
+                       state.get_node(primary->member.node_id).record.name(),
+                       describe_outgoing_voters(state, group));
   }
   std::vector<std::string> names;
   for (const proto::MemberRecord& voter : group.record.voters()) {
     const NodeState& node = state.get_node(voter.node_id());
     names.push_back(node.record.name() + (node.is_up() ? "" : " (down)"));
   }
-  return fmt::format("the copies of group {} on {} have elected no primary", group.record.id(),
-                     format_name_list(names));
+  return fmt::format("the copies of group {} on {} have elected no primary{}", group.record.id(),
+                     format_name_list(names), describe_outgoing_voters(state, group));
 }
 
 }  // namespace steadydisk

@@ -32,6 +32,9 @@ std::string describe_stalled_copy(const ClusterState& state, const GroupEntry& g
     if (is_clone && node.is_down()) {
       return fmt::format("node '{}' is down", node.record.name());
     }
+    if (is_clone && node.is_faulty()) {
+      return fmt::format("node '{}' has a failed device, or is unreachable", node.record.name());
+    }
   }
   if (const GroupEntry* source = is_clone ? find_origin_group(state, group) : &group) {
     if (const GroupHealth health = assess_group(state, *source); is_repair_pending(health)) {

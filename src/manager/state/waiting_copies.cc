@@ -23,7 +23,8 @@ std::optional<std::string> describe_waiting_copy(const ClusterState& state, cons
     for (const proto::MemberRecord& member : *members) {
       const auto [condition, report] = assess_member(state, group, member);
       const proto::NodeRecord& node = state.get_node(member.node_id()).record;
-      if (condition == MemberCondition::kDown) {
+      if (condition == MemberCondition::kDown ||
+          (condition == MemberCondition::kFaulty && !node.is_store_copy())) {
         down_names.insert(node.name());
       } else if (report != nullptr && node.is_store_copy()) {
         copy_names.insert(node.name());

@@ -111,7 +111,8 @@ bool AvailabilityAssessment::add_next_processes(size_t work_limit, Instant now) 
 }
 
 size_t AvailabilityAssessment::add_node(const NodeState& node) {
-  const bool is_partitioned = has_broken_link(state_, node.presence);
+  const bool is_partitioned =
+      node.fault == NodeFault::kUnreachable || has_broken_link(state_, node.presence);
   const bool is_unreadable = node.statistics.is_device_unreadable();
   if (!node.is_up() || !(node.statistics.is_full() || is_partitioned || is_unreadable)) {
     return 0;

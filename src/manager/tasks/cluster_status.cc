@@ -5,6 +5,7 @@
 #include <set>
 
 #include "control/duplicate_report.h"
+#include "manager/registry/node_fault.h"
 #include "manager/state/group_health.h"
 #include "manager/state/group_links.h"
 #include "manager/state/group_stall.h"
@@ -60,6 +61,9 @@ class StatusService::StatusBuilder {
       const GroupHealth health = assess_group(state_, group);
       availability_.add_group(group, health, context_.get_time());
       spares_.add_group(group, health);
+      for (const proto::MemberRecord* voter : list_outgoing_voters(group)) {
+        ++outgoing_voter_counts_[voter->node_id()];
+      }
       if (has_unrepaired_versions(health)) {
         add_unrepaired_group(group, health);
       }
@@ -81,11 +85,17 @@ class StatusService::StatusBuilder {
         continue;
       }
       add_degraded_group(health, group.volume->record.name());
+      const bool has_faulty_voter =
+          std::ranges::any_of(group.record.voters(), [&](const proto::MemberRecord& voter) {
+            return state_.get_node(voter.node_id()).is_faulty();
+          });
       if ((health.may_have_quorum() ? !describe_group_stall(state_, group, context_.get_time())
                                     : has_connected_quorum(state_, group, nullptr)) &&
+          (!has_faulty_voter || has_connected_quorum(state_, group, nullptr)) &&
           !lacks_complete_copy(state_, group, context_.get_time())) {
-        ++(std::ranges::any_of(health.voters, &MemberHealth::is_gone) ? unreplaced_count_
-                                                                      : rebuilding_count_);
+        ++(has_faulty_voter || std::ranges::any_of(health.voters, &MemberHealth::is_gone)
+               ? unreplaced_count_
+               : rebuilding_count_);
       } else {
         status_.set_unavailable_group_count(status_.unavailable_group_count() + 1);
         unavailable_volume_names_.insert(group.volume->record.name());
@@ -148,9 +158,13 @@ class StatusService::StatusBuilder {
         add_cause("node {} is slow: {}", node.record.name(),
                   describe_cause(node.slow_cause, node.slow_delay));
       }
-      if (node.is_up()) {
+      if (node.is_faulty()) {
         up_hosts.insert(node.record.host());
-        add_live_node(node);
+        is_degraded_ = true;
+        status_.add_causes(describe_node_fault(node));
+      } else if (node.is_up()) {
+        up_hosts.insert(node.record.host());
+        add_working_node(node);
       } else if (node.liveness == NodeState::Liveness::kFailed) {
         add_cause("the store of node {} has failed: {}", node.record.name(), node.failure);
       } else {
@@ -280,10 +294,13 @@ class StatusService::StatusBuilder {
       info.set_state(node.is_up() ? "up" : "down");
     }
     info.set_failure(node.failure);
+    info.set_fault(std::string(get_node_fault_name(node)));
     info.set_mode(std::string(get_node_mode(node)));
     info.set_maintenance_remaining_seconds(std::max<int64_t>(
         0, node.record.maintenance_end_unix_seconds() - context_.get_unix_seconds()));
-    info.set_replica_count(node.voter_count);
+    const auto outgoing = outgoing_voter_counts_.find(node.record.id());
+    info.set_replica_count(node.voter_count +
+                           (outgoing == outgoing_voter_counts_.end() ? 0 : outgoing->second));
     info.set_spare_count(node.spare_count);
     info.set_primary_count(node.is_up() ? node.primary_count : 0);
     info.set_is_slow(node.is_slow);
@@ -292,7 +309,7 @@ class StatusService::StatusBuilder {
     return info;
   }
 
-  void add_live_node(const NodeState& node) {
+  void add_working_node(const NodeState& node) {
     const std::string& name = node.record.name();
     status_.set_used_bytes(status_.used_bytes() + node.statistics.used_bytes());
     status_.set_reclaim_backlog_bytes(status_.reclaim_backlog_bytes() +
@@ -312,10 +329,6 @@ class StatusService::StatusBuilder {
       add_cause("node {} is full ({}), so its groups refuse writes", name,
                 find_scarcest_resource(node).name);
     }
-    if (node.statistics.is_device_unreadable()) {
-      is_degraded_ = true;
-      add_cause("the device of node {} hangs, or fails every read", name);
-    }
     if (node.record.is_store_copy()) {
       add_cause("node {} runs a copy of its store, whose members wait for every voter; {}", name,
                 describe_move_confirmation({name}));
@@ -332,6 +345,7 @@ class StatusService::StatusBuilder {
   AvailabilityAssessment availability_{state_};
   SpareAssessment spares_{state_};
   GroupId last_group_id_ = 0;
+  std::map<NodeId, uint32_t> outgoing_voter_counts_;
   uint64_t rebuilding_count_ = 0;
   uint64_t unreplaced_count_ = 0;
   uint64_t colocated_count_ = 0;

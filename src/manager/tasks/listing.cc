@@ -239,6 +239,9 @@ proto::VolumeInfo make_volume_info(const ClusterState& state, const VolumeState&
       group_info.set_spare(state.get_node(group.record.spare().node_id()).record.name());
       group_info.set_is_spare_ready(is_spare_ready(state, group, health));
     }
+    for (const proto::MemberRecord* voter : list_outgoing_voters(group)) {
+      group_info.add_outgoing_nodes(state.get_node(voter->node_id()).record.name());
+    }
     group_info.set_complete_copy_count(health.count_voters(MemberCondition::kComplete));
   }
   return info;

@@ -66,11 +66,11 @@ Result<> check_drain(const ClusterState& state, const Nodes& nodes) {
   std::map<std::string_view, uint64_t> remaining_hosts;  // The capacity of each.
   uint64_t used_bytes = 0;
   for (const NodeState& node : state.get_nodes()) {
-    if (!node.is_up()) {
+    if (!node.is_up() || (node.is_faulty() && node.voter_count == 0)) {
       continue;
     }
     used_bytes += node.statistics.used_bytes();
-    if (!node.record.is_draining() && std::ranges::count(nodes, &node) == 0) {
+    if (node.is_working() && !node.record.is_draining() && std::ranges::count(nodes, &node) == 0) {
       remaining_hosts[node.record.host()] += node.record.capacity_bytes();
     }
   }
@@ -101,7 +101,7 @@ Result<> check_drain(const ClusterState& state, const Nodes& nodes) {
 bool may_lack_secured_writes(const ClusterState& state, const GroupEntry& group,
                              const GroupHealth& health) {
   const auto is_unusable = [&](const proto::MemberRecord& member) {
-    return !assess_member(state, group, member).is_voting();
+    return !assess_member(state, group, member).is_working();
   };
   return !health.has_primary() &&
          (has_unusable_spare(state, group) || !list_lost_spare_ids(state, group).empty()) &&
@@ -109,8 +109,9 @@ bool may_lack_secured_writes(const ClusterState& state, const GroupEntry& group,
           std::ranges::any_of(group.record.retired(), is_unusable));
 }
 
-bool may_vote_after_removal(const MemberHealth& member) {
-  return member.report != nullptr &&
+// A voter that lags or waits as a copy may be waiting only for the removed node.
+bool may_vote_after_removal(const ClusterState& state, const MemberHealth& member) {
+  return member.report != nullptr && state.get_node(member.report->member.node_id).is_working() &&
          (member.report->is_verified || member.report->is_waiting_as_copy);
 }
 
@@ -119,11 +120,10 @@ bool may_vote_after_removal(const MemberHealth& member) {
 // vote of any member, so the list is empty unless all that are not on `removed_node` may vote.
 std::vector<MemberHealth> list_retired_waiting_copies(const ClusterState& state,
                                                       const GroupEntry& group,
-                                                      const GroupHealth& health,
                                                       const NodeState& removed_node) {
   const auto is_available = [&](const proto::MemberRecord& member) {
     return member.node_id() == removed_node.record.id() ||
-           may_vote_after_removal(assess_member(state, group, member));
+           may_vote_after_removal(state, assess_member(state, group, member));
   };
   std::vector<MemberHealth> copies;
   if (!std::ranges::all_of(group.record.voters(), is_available) ||
@@ -132,11 +132,8 @@ std::vector<MemberHealth> list_retired_waiting_copies(const ClusterState& state,
   }
   for (const proto::MemberRecord& retired : group.record.retired()) {
     const MemberHealth member = assess_member(state, group, retired);
-    // The voters of a final membership also vote in the joint one, which has the next version.
     if (member.report != nullptr && member.report->is_waiting_as_copy &&
-        member.report->is_committed_voter &&
-        (member.report->membership_version + 1) / 2 >= health.membership_version / 2 &&
-        member.report->membership_version <= health.membership_version) {
+        is_committed_voter(group, *member.report)) {
       copies.push_back(member);
     }
   }
@@ -153,13 +150,9 @@ Result<> check_forced_removal(const ClusterState& state, const NodeState& node) 
     // Until the catalog's membership has committed, the group also needs a quorum of the last
     // committed one, to which a replacement does not belong.
     const auto is_current = [&](const MemberHealth& voter) {
-      const MemberReport* report = voter.report;
-      return may_vote_after_removal(voter) &&
-             (has_applied_voters(group.record, *report) ||
-              (report->is_committed_voter &&
-               (report->membership_version + 1) / 2 == (health.membership_version + 1) / 2));
+      return may_vote_after_removal(state, voter) && is_committed_voter(group, *voter.report);
     };
-    std::vector<MemberHealth> survivors = list_retired_waiting_copies(state, group, health, node);
+    std::vector<MemberHealth> survivors = list_retired_waiting_copies(state, group, node);
     std::ranges::copy_if(health.voters, std::back_inserter(survivors), is_current);
     if (survivors.size() < 2 || std::ranges::none_of(survivors, [](const MemberHealth& member) {
           return member.report->is_complete;
@@ -203,7 +196,7 @@ Result<> check_unlisted_copies(const ClusterState& state, const NodeState& node)
 }
 
 Result<> check_removal(const ClusterState& state, const NodeState& node, bool is_forced) {
-  if (is_forced && node.is_down()) {
+  if (is_forced && node.is_out_of_service()) {
     if (Result<> allowed = check_forced_removal(state, node); !allowed) {
       return allowed;
     }
@@ -212,8 +205,9 @@ Result<> check_removal(const ClusterState& state, const NodeState& node, bool is
         ErrorCode::kFailedPrecondition,
         "node '{}' still holds copies of {} groups, and {} spares; {}", node.record.name(),
         node.group_ids.size(), node.spare_group_ids.size(),
-        node.is_up() ? "drain it first"
-                     : "wait until they are rebuilt elsewhere, or use --force if its disk is lost");
+        node.is_working()
+            ? "drain it first"
+            : "wait until they are rebuilt elsewhere, or use --force if its disk is lost");
   }
   if (!is_forced) {
     if (Result<> allowed = check_unlisted_copies(state, node); !allowed) {
@@ -319,7 +313,7 @@ bool survives_stop(ClusterState& state, const GroupEntry& group, const Nodes& no
   const auto is_remaining = [&](int index) {
     const NodeState& node = state.get_node(group.record.voters(index).node_id());
     return health.voters[index].condition == MemberCondition::kComplete && !node.is_late &&
-           !node.statistics.is_device_unreadable() && std::ranges::count(nodes, &node) == 0;
+           std::ranges::count(nodes, &node) == 0;
   };
   const GatewayState* gateway = state.find_gateway(group.volume->record.gateway());
   return health.has_primary() && count_colocated_voters(state, group.record) == 0 &&

@@ -98,7 +98,7 @@ void add_rebuild_space_cause(proto::ClusterStatus& status, std::string_view reso
   std::map<std::string, FailureDomain> domains;
   uint64_t used_bytes = unbuilt_bytes;
   for (const proto::NodeInfo& node : status.nodes()) {
-    if (node.state() != "up") {
+    if (node.state() != "up" || !node.fault().empty()) {
       continue;
     }
     used_bytes += (node.statistics().*get_used_bytes)();

@@ -16,8 +16,8 @@ bool has_known_store(const NodeState& node) {
 }
 
 Result<> check_node_space(const NodeState& node, const VolumeState& volume, uint64_t cut_count) {
-  if (node.is_up() && (node.statistics.is_full() ||
-                       100 * find_scarcest_resource(node).used_fraction >= kMaxUsedPercent)) {
+  if (node.is_working() && (node.statistics.is_full() ||
+                            100 * find_scarcest_resource(node).used_fraction >= kMaxUsedPercent)) {
     return make_error(ErrorCode::kNoSpace, "no space for a snapshot of volume '{}': {}",
                       volume.record.name(), describe_fullness(node));
   }

@@ -1,3 +1,4 @@
+#include "sim/scenarios/commit_trigger.h"
 #include "sim/scenarios/copied_store_fixture.h"
 
 namespace steadydisk::sim {
@@ -133,11 +134,13 @@ TEST_F(ConfirmedMoveAfterChangeTest, EndsTheWaitOfACopyThatHasMissedAChange) {
   const std::vector<NodeHost*> voters = list_voters();
   NodeHost& original = *voters[2];
   // The manager still hears this voter, but no entry reaches it.
-  for (const auto& node : cluster.get_nodes()) {
-    if (node.get() != &original) {
-      world.get_network().set_link_blocked(node->get_name(), original.get_name(), true);
+  run_before_next_commit(cluster, [&] {
+    for (const auto& node : cluster.get_nodes()) {
+      if (node.get() != &original) {
+        world.get_network().set_link_blocked(node->get_name(), original.get_name(), true);
+      }
     }
-  }
+  });
   ASSERT_TRUE(execute_request(
       fmt::format("change_nodes {{ names: '{}' action: DRAIN }}", voters[1]->get_name())));
   NodeHost* silent_voter = wait_for_new_voter(voters);

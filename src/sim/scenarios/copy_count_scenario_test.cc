@@ -1,4 +1,7 @@
+#include <gmock/gmock.h>
+
 #include "sim/scenarios/cluster_fixture.h"
+#include "sim/scenarios/commit_trigger.h"
 
 // Which copies `status`, `node ok-to-stop` and `node remove --force` count.
 namespace steadydisk::sim {
@@ -50,9 +53,9 @@ TEST_F(CopyCountTest, MoveToATargetThatStoresNoWritesIsDegraded) {
   world.run_for(30s);
   const std::vector<NodeHost*> voters = list_voters();
   const std::string target_name = get_group().spare();
-  for (const NodeHost* voter : voters) {
-    world.get_network().set_partitioned(voter->get_name(), target_name, true);
-  }
+  run_before_next_commit(cluster, [&] {
+    world.get_network().set_partitioned(voters[0]->get_name(), target_name, true);
+  });
   ASSERT_TRUE(
       execute_request("change_nodes { names: '" + voters[2]->get_name() + "' action: DRAIN }"));
   world.run_for(5s);
@@ -60,6 +63,75 @@ TEST_F(CopyCountTest, MoveToATargetThatStoresNoWritesIsDegraded) {
   ASSERT_TRUE(write_chunk(0, 2));
   world.run_for(3s);
   EXPECT_EQ(get_status().degraded_group_count(), 1);
+}
+
+// The drain of voters[2] has one possible target.
+class MoveTargetTest : public CopyCountTest {
+ protected:
+  void SetUp() override {
+    CopyCountTest::SetUp();
+    world.run_for(30s);
+    voters = list_voters();
+    target_name = get_group().spare();
+  }
+  void partition_target_from_voters(size_t voter_count) {
+    for (size_t index = 0; index < voter_count; ++index) {
+      world.get_network().set_partitioned(voters[index]->get_name(), target_name, true);
+    }
+  }
+  void expect_drain_to_tolerate_a_failure() {
+    ASSERT_TRUE(
+        execute_request("change_nodes { names: '" + voters[2]->get_name() + "' action: DRAIN }"));
+    world.run_for(6s);
+    ASSERT_TRUE(write_chunk(0, 2));
+    world.run_for(2s);
+    EXPECT_EQ(get_status().degraded_group_count(), 0);
+    voters[1]->crash(CrashKind::kPowerLoss);
+    start_write(1, 2);
+    EXPECT_TRUE(wait_for_requests(3s));
+    EXPECT_TRUE(verify_volume());
+  }
+
+  std::vector<NodeHost*> voters;
+  std::string target_name;
+};
+
+TEST_F(MoveTargetTest, TargetThatNoVoterReachesTakesNoVote) {
+  partition_target_from_voters(kReplicaCount);
+  expect_drain_to_tolerate_a_failure();
+}
+
+TEST_F(MoveTargetTest, TargetThatOnlyThePrimaryCannotReachTakesNoVote) {
+  partition_target_from_voters(1);
+  expect_drain_to_tolerate_a_failure();
+}
+
+TEST_F(MoveTargetTest, OriginalVotesAgainIfTheTargetBecomesUnreachableAfterItsVerification) {
+  run_before_next_commit(cluster, [&] { partition_target_from_voters(kReplicaCount); });
+  expect_drain_to_tolerate_a_failure();
+}
+
+class UncommittedReplacementTest : public ClusterFixture {
+ protected:
+  UncommittedReplacementTest() : ClusterFixture(6) {}
+};
+
+TEST_F(UncommittedReplacementTest, StatusNamesTheVotersThatTheGroupStillNeeds) {
+  const std::vector<NodeHost*> voters = list_voters();
+  run_before_next_commit(cluster, [&] { voters[2]->get_process().set_paused(true); });
+  voters[1]->get_process().set_paused(true);
+  world.run_for(12s);
+  const proto::ClusterStatus status = get_status();
+  ASSERT_EQ(status.unavailable_volume_count(), 1);
+  for (const NodeHost* voter : {voters[1], voters[2]}) {
+    EXPECT_THAT(status.unavailable_volumes(0).cause(), testing::HasSubstr(voter->get_name()));
+    EXPECT_EQ(std::ranges::find(status.nodes(), voter->get_name(), &proto::NodeInfo::name)
+                  ->replica_count(),
+              1);
+    EXPECT_THAT(get_group().outgoing_nodes(), testing::Contains(voter->get_name()));
+  }
+  voters[1]->get_process().set_paused(false);
+  EXPECT_TRUE(write_chunk(0, 2));
 }
 
 }  // namespace
