@@ -22,7 +22,8 @@ def disable_condition(path: str, condition: str) -> Edit:
 ADOPTION = "replication/spare/adoption.cc"
 HEDGE_FLOOR = "replication/spare/hedge_floor.cc"
 HEDGER = "replication/spare/hedger.cc"
-RESTART_CHECK = "replication/consensus/restart_check.cc"
+RESTART_CHECK = "replication/recovery/restart_check.cc"
+RESTART_POLICY = "replication/recovery/restart_policy.cc"
 SPARE = "replication/spare/spare.cc"
 
 SEEDED_BUGS: dict[str, list[Edit]] = {
@@ -115,9 +116,8 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
              "snapshots.back().index <= index)"),
     ],
     "vote_with_old_disk": [
-        Edit("replication/consensus/restart_check.cc",
-             "floor = compute_vote_floor()",
-             "floor = LogPosition{}"),
+        Edit(RESTART_POLICY, "RestartFloors floors = inputs.floors;",
+             "RestartFloors floors{LogPosition{}, LogPosition{}, inputs.floors.vote_floor};"),
     ],
     "corrupt_entry_counts_as_torn": [
         Edit("store/recovery.cc", "torn_write_detector_->is_torn(id, entry.position)", "id != 0"),
@@ -347,7 +347,7 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
         Edit(HEDGE_FLOOR, "answer.last_position > stored_position_", "stored_position_.index > 0"),
     ],
     "old_disk_reports_hedged_position": [
-        Edit(RESTART_CHECK, "if (is_store_intact())", "if (true)"),
+        Edit(RESTART_CHECK, "if (collect_inputs().store.is_intact())", "if (true)"),
     ],
     "old_disk_loses_hedged_position": [
         Edit(RESTART_CHECK, "metadata.hedged_position = hedged_position.value_or(LogPosition{});",
@@ -361,7 +361,7 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
         Edit(ADOPTION, "offer.last_position > log.get_last_position()", "true"),
     ],
     "doubt_omits_spare": [
-        disable_condition(RESTART_CHECK, "hedge_floor_.may_spare_hold_next_entry()"),
+        disable_condition(RESTART_POLICY, "inputs.spare.may_hold_next_entry"),
     ],
     "awaited_spare_learns_commit": [
         disable_condition(

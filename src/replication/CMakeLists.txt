@@ -1,6 +1,8 @@
 add_subdirectory(member)
 add_subdirectory(consensus)
+add_subdirectory(recovery)
 add_subdirectory(spare)
 add_subdirectory(transfer)
-add_component(replication DEPENDS steadydisk_replication_consensus steadydisk_replication_transfer
+add_component(replication DEPENDS steadydisk_replication_consensus steadydisk_replication_recovery
+                                  steadydisk_replication_transfer
                           TEST_DEPENDS steadydisk_simio)

@@ -561,16 +561,16 @@ void Replica::update_restart_check() {
   }
   // Recovery drops a torn entry without a trace, so the record stays until the floor is durable.
   ReplicaLog& log = context_.log;
-  const std::optional<LogPosition> end_position = restart_check_->find_end_position();
+  const std::optional<LogPosition> end_position = restart_check_->get_end_position();
   if (end_position && log.get_durable_index() >= log.get_applied_index() &&
       log.get_position(log.get_durable_index()) >= *end_position) {
     restart_check_->clear_record();
     restart_check_.reset();
     tail_restorer_.reset();
-  } else if (std::optional<RestartCheck::Blockage> blockage = restart_check_->find_blockage()) {
-    tail_restorer_->substitute_entries(get_vote_floor(), std::move(blockage->doubt),
-                                       std::move(blockage->answering_voters),
-                                       blockage->are_silent_members_lost);
+  } else if (std::optional<UnrecoverableTail> tail = restart_check_->find_unrecoverable_tail()) {
+    tail_restorer_->substitute_entries(get_vote_floor(), std::move(tail->doubt),
+                                       std::move(tail->answering_voters),
+                                       tail->are_silent_members_lost);
   }
 }
 

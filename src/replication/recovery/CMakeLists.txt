@@ -1,0 +1,1 @@
+add_component(replication_recovery DEPENDS steadydisk_replication_spare)

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "replication/recovery/restart_policy.h"
+#include "replication/spare/hedge_floor.h"
+
+namespace steadydisk {
+
+// Establishes what a restarted member may have promised and acknowledged, in case its disk is old
+// or damaged. It sends the probes and keeps the answers. restart_policy.h has the rules.
+class RestartCheck {
+ public:
+  // Records `mark`, the store's mark at this start, unless an earlier restart is still unverified.
+  RestartCheck(MemberContext& context, StoreMark mark);
+
+  // Call with the manager's record, before the node reports a new mark. Only the first call counts.
+  void compare_with_record(StoreMark recorded_mark);
+  // A member with an outdated membership learns of the current voters when they contact it.
+  void add_contact(const Member& member);
+  // The manager reports that the disk of `member_id` is gone. It repeats that while it is true.
+  void record_lost_member(MemberId member_id);
+  void handle_probe_reply(const RestartReply& reply);
+  void handle_seal_reply(const SealReply& reply);
+
+  // None until the member may vote and acknowledge. It can only fall afterwards.
+  std::optional<LogPosition> get_vote_floor() const { return decision_.floors.vote_floor; }
+  // True if the member would have a vote floor, were its store not a copy.
+  bool is_waiting_as_copy() const;
+  std::optional<Member> find_awaited_voter() const;
+  // True while a later restart, or a later update of the vote floor, must know of a copied store.
+  bool needs_copy_flag() const;
+  LogPosition find_reported_floor() const;
+  Term get_highest_term() const { return answers_.highest_term; }
+  // As in RestartReply.
+  std::optional<LogPosition> find_hedged_position() const;
+  std::optional<UnrecoverableTail> find_unrecoverable_tail() const;
+  std::optional<LogPosition> get_end_position() const { return decision_.end_position; }
+  // Ends the check in the store. Destroy it next.
+  void clear_record();
+
+ private:
+  RestartInputs collect_inputs() const;
+  void send_probes();
+  void start_second_round();
+  void update_decision();
+
+  MemberContext& context_;
+  uint64_t nonce_;  // Of the current round of probes.
+  const Instant start_time_;
+  const std::optional<LogPosition> position_before_tear_;
+  std::optional<Instant> comparison_time_;
+  Term minimum_term_ = 0;  // What the second round makes the voters promise.
+  std::map<MemberId, Member> contacts_;
+  RestartAnswers answers_;
+  HedgeFloor hedge_floor_{context_};
+  RestartDecision decision_;
+  bool has_primary_answered_probe_ = false;  // Since the last probes were sent.
+  Timer probe_timer_;
+};
+
+}  // namespace steadydisk
