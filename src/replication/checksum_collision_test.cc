@@ -75,6 +75,18 @@ TEST_F(ChecksumCollisionTest, DelayedDuplicateDoesNotReplaceANewerWrite) {
   EXPECT_EQ(read_text(2), kCollidingText);
 }
 
+// After kNoSpace, the gateway commits the write's sequence number as an empty mutation.
+TEST_F(ChecksumCollisionTest, DelayedCopyOfARefusedWriteHasNoEffect) {
+  ASSERT_TRUE(commit_operation(1, first_write));
+  ASSERT_TRUE(elect_primary(2));
+  const LogPosition request_watermark = watermark;
+  ASSERT_TRUE(commit_operation(2, Mutation{.sequence = colliding_write.sequence}));
+  world.run_for(1s);
+  watermark = request_watermark;
+  ASSERT_TRUE(commit_operation(2, colliding_write));
+  EXPECT_EQ(read_text(2), kFirstText);
+}
+
 TEST_F(ChecksumCollisionTest, DelayedDuplicateDoesNotReplaceANewerWriteThatIsCorrupt) {
   ASSERT_TRUE(commit_operation(1, first_write));
   const LogPosition first_position = watermark;
@@ -101,6 +113,22 @@ TEST_F(ChecksumCollisionTest, WriteDuringTheComparisonIsKeptAndAnsweredAfterTheR
   EXPECT_FALSE(wait_for_reply(write_id, 50ms));
   ASSERT_TRUE(wait_for_commit(resend_id) && wait_for_commit(write_id));
   EXPECT_EQ(read_text(2), kCollidingText);
+}
+
+TEST_F(ChecksumCollisionTest, SlowerOfTwoComparisonsWaitsForTheRewriteOfTheFasterOne) {
+  ASSERT_TRUE(commit_operation(1, first_write));
+  ASSERT_TRUE(commit_operation(1, Barrier{}));  // The next mutation ends the remembered run.
+  ASSERT_TRUE(commit_operation(1, Mutation{.sequence = colliding_write.sequence}));
+  elect_member_2_unnoticed();
+  get_member(2).get_disk().get_options().extra_read_delay = 100ms;
+  const uint64_t slow_request_id = send_operation(2, first_write);
+  world.run_for(1ms);
+  get_member(2).get_disk().get_options().extra_read_delay = {};
+  drop_messages<AppendRequest>();
+  send_operation(2, first_write);
+  EXPECT_FALSE(wait_for_reply(slow_request_id, 500ms));
+  deliver_all_messages();
+  EXPECT_TRUE(wait_for_commit(slow_request_id));
 }
 
 TEST_F(ChecksumCollisionTest, ResendThatNoWriteCanHaveReplacedRewritesACorruptBlock) {

@@ -115,6 +115,7 @@ RULE_CONFIGURATIONS = {
     "REWRITE_COMPARES_BYTES": "resend",
     "CORRUPT_RESEND_IS_REFUSED": "resend",
     "REWRITE_NEEDS_COVERING_WATERMARK": "resend",
+    "WATERMARK_REPLACES_ONLY_CORRUPT_BLOCK": "resend",
     "SECURING_NEEDS_SPARE": "spare",
     "SECURING_NEEDS_DURABLE_VOTER": "spare",
     "SECURING_NEEDS_BACKUP_RECEIPT": "spare",
@@ -193,6 +194,7 @@ RULE_CONFIGURATIONS = {
 PROPERTY_VIOLATION = re.compile(
     r"assertion violated "
     r"(committed_entries_survive|one_primary_per_term|two_copies|no_stale_read|logs_match"
+    r"|answered_write_is_final"
     r"|writers_do_not_interleave|fenced_writer_is_silent|successor_is_not_fenced|one_writer"
     r"|writes_are_atomic|sole_copy_is_undone)\b"
 )

@@ -80,8 +80,7 @@ void Primary::handle_request(ChannelId channel, CommitRequest&& request) {
     refusal =
         request.header.watermark.term > term_ ? Reason::kNotPrimary : Reason::kWatermarkMissing;
   } else if (mutation != nullptr) {
-    refusal =
-        admit_mutation(request.attachment, request.header.watermark, std::move(*mutation), resend);
+    refusal = admit_mutation(request.attachment, std::move(*mutation), resend);
   } else {
     refusal = admit_control_operation(std::move(request.operation));
   }
@@ -109,14 +108,13 @@ void Primary::handle_request(ChannelId channel, CommitRequest&& request) {
     control_waiter_count_ += waiter.is_mutation ? 0 : 1;
     waiters_.push_back(waiter);
     if (resend) {
-      compare_resend(waiters_.back(), std::move(*resend));
+      compare_resend(waiters_.back(), std::move(*resend), request.header.watermark);
     }
     answer_waiters();
   }
 }
 
-std::optional<Reason> Primary::admit_mutation(AttachmentEpoch attachment, LogPosition watermark,
-                                              Mutation&& mutation,
+std::optional<Reason> Primary::admit_mutation(AttachmentEpoch attachment, Mutation&& mutation,
                                               std::optional<Mutation>& resend) {
   const ReplicaLog& log = context_.log;
   if (attachment != log.get_head().fence.attachment) {
@@ -130,7 +128,7 @@ std::optional<Reason> Primary::admit_mutation(AttachmentEpoch attachment, LogPos
     if (!may_need_rewrite(context_, mutation, first_index_)) {
       return std::nullopt;
     }
-    if (!is_newest_write(context_, mutation, watermark)) {
+    if (!is_stored_write(context_, mutation)) {
       resend = std::move(mutation);
       return std::nullopt;
     }
@@ -148,14 +146,16 @@ Reason Primary::get_busy_reason(const Mutation& mutation) const {
                                                                    : Reason::kBusy;
 }
 
-void Primary::compare_resend(Waiter& waiter, Mutation resend) {
+void Primary::compare_resend(Waiter& waiter, Mutation resend, LogPosition watermark) {
   waiter.is_comparing = true;
+  const bool is_newest = is_newest_write(context_, resend, watermark);
   const BlockRange blocks = resend.blocks;
   context_.stored.read_blocks(
       blocks, context_.log.get_applied_index(),
-      lifetime_.bind([this, &waiter, attachment = context_.log.get_head().fence.attachment,
+      lifetime_.bind([this, &waiter, is_newest,
+                      attachment = context_.log.get_head().fence.attachment,
                       resend = std::move(resend)](const BlockData& stored) mutable {
-        if (!stored.corrupt_versions.empty()) {
+        if (!stored.corrupt_versions.empty() && !is_newest) {
           // The resend is either the only intact copy, or a delayed duplicate that would replace a
           // newer write. A gateway that still awaits it proves that with a higher watermark.
           count_rare_path<"replication.resend_of_corrupt_block">();
@@ -165,6 +165,8 @@ void Primary::compare_resend(Waiter& waiter, Mutation resend) {
                    needs_rewrite(context_, resend, first_index_, stored)) {
           rewrite_resend(waiter, std::move(resend));
         }
+        // Another copy of the resend may have been rewritten during the read.
+        waiter.threshold = context_.log.get_last_index();
         waiter.is_comparing = false;
         answer_waiters();
         context_.on_change();
@@ -178,7 +180,6 @@ void Primary::rewrite_resend(Waiter& waiter, Mutation resend) {
     return;
   }
   count_rare_path<"replication.resend_rewritten">();
-  waiter.threshold = context_.log.get_last_index();
   waiter.appended_bytes = size;
   space_credit_.charge_bytes(size);
 }

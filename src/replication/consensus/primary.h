@@ -52,15 +52,14 @@ class Primary {
 
   // These return why the operation is refused. Otherwise it is in the log.
   // A duplicate whose data must be compared is moved to `resend`.
-  std::optional<Rejection::Reason> admit_mutation(AttachmentEpoch attachment, LogPosition watermark,
-                                                  Mutation&& mutation,
+  std::optional<Rejection::Reason> admit_mutation(AttachmentEpoch attachment, Mutation&& mutation,
                                                   std::optional<Mutation>& resend);
   std::optional<Rejection::Reason> append_mutation(Mutation&& mutation);
   std::optional<Rejection::Reason> admit_control_operation(Operation&& operation);
   Rejection::Reason get_busy_reason(const Mutation& mutation) const;
-  // Appends `resend` again if the stored blocks equal its data, and refuses it if they are corrupt.
-  // `waiter` is in `waiters_`.
-  void compare_resend(Waiter& waiter, Mutation resend);
+  // Appends `resend` again if the stored blocks equal its data, or are corrupt and no later write.
+  // Refuses it for other corrupt blocks. `waiter` is in `waiters_`.
+  void compare_resend(Waiter& waiter, Mutation resend, LogPosition watermark);
   void rewrite_resend(Waiter& waiter, Mutation resend);
   void refuse_resend(Waiter& waiter, Rejection::Reason reason);
   bool has_space_credit(size_t size) const;

@@ -18,12 +18,17 @@ std::vector<Mutation> list_doubt_notices(const GroupHead& head);
 // since. This is true if the checksums of the newest versions permit that.
 bool may_need_rewrite(const MemberContext& context, const Mutation& mutation, LogIndex first_index);
 
-// True if no later write can have replaced the blocks of `mutation`, so that a rewrite needs no
-// comparison. The log contains `watermark`, that of its request, and may_need_rewrite() is true.
+// True if the entry with the sequence number of `mutation` wrote the newest version of each of its
+// blocks, so that a rewrite needs no comparison.
+bool is_stored_write(const MemberContext& context, const Mutation& mutation);
+
+// True if no later write can have replaced the blocks of `mutation`, so that it may replace corrupt
+// ones. The log contains `watermark`, that of its request, and may_need_rewrite() is true.
 bool is_newest_write(const MemberContext& context, const Mutation& mutation, LogPosition watermark);
 
-// `stored` is intact, and was read for `mutation` while may_need_rewrite() was true. A newer write
-// can have the same checksums, so only equal bytes prove that a rewrite changes no block.
+// `stored` was read for `mutation` while may_need_rewrite() was true, and is intact unless
+// is_newest_write() was true too. Another write can have the same checksums, so only equal bytes
+// prove that a rewrite changes no intact block.
 bool needs_rewrite(const MemberContext& context, const Mutation& mutation, LogIndex first_index,
                    const BlockData& stored);
 
