@@ -25,7 +25,11 @@ std::string get_end_key() { return std::string(kLeaderKey) + '\0'; }
 }  // namespace
 
 CatalogMirror::CatalogMirror(EventLoop& loop, KeyValueStore& store, Callback<bool> on_update)
-    : store_(store), on_update_(std::move(on_update)), retry_timer_(loop), stall_timer_(loop) {
+    : loop_(loop),
+      store_(store),
+      on_update_(std::move(on_update)),
+      retry_timer_(loop),
+      stall_timer_(loop) {
   unread_ranges_.push_back({kLeaderKey, get_end_key()});
   read_pages();
 }
@@ -125,6 +129,7 @@ bool CatalogMirror::apply_change(KeyValueStore::Change change, KeyValueStore::Re
   if (change.key >= kRecordKeyEnd) {
     return false;
   }
+  verification_.reset();
   if (change.value) {
     records_.insert_or_assign(std::move(change.key), std::move(*change.value));
   } else {
@@ -138,6 +143,31 @@ void CatalogMirror::expect_revision(KeyValueStore::Revision revision) {
   if (watch_ && (!stall_timer_.is_pending() || revision == leader_key_.revision)) {
     start_stall_timer();
   }
+}
+
+void CatalogMirror::verify_records(Callback<> on_verified) {
+  verification_.emplace(loop_, std::move(on_verified));
+  count_stored_records();
+}
+
+// A compaction keeps the last put of each existing key. So a copy without a skipped revision has
+// every stored record, and an equal count proves that it has no other.
+void CatalogMirror::count_stored_records() {
+  store_.read_range(
+      kRecordKeyBegin, kRecordKeyEnd, 1,
+      verification_->lifetime.bind([this](const Result<KeyValueStore::Page>& page) {
+        if (!page) {
+          verification_->retry_timer.start(kRetryDelay, [this] { count_stored_records(); });
+        } else if (page->range_key_count != records_.size()) {
+          spdlog::info("reading the catalog again: the copy has record_count={}, expected {}",
+                       records_.size(), page->range_key_count);
+          restart_copy();
+        } else {
+          Callback<> on_verified = std::move(verification_->on_verified);
+          verification_.reset();
+          on_verified();
+        }
+      }));
 }
 
 void CatalogMirror::start_stall_timer() {
@@ -156,6 +186,7 @@ void CatalogMirror::start_stall_timer() {
 void CatalogMirror::restart_copy() {
   count_rare_path<"catalog.mirror_restarted">();
   watch_.reset();
+  verification_.reset();
   stall_timer_.cancel();
   records_.clear();
   leader_key_ = {};

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "io/event_loop.h"
@@ -17,8 +18,8 @@ using EncodedCatalog = absl::btree_map<std::string, std::string>;
 // It starts over after any interruption, because the store may have been restored meanwhile.
 //
 // The copy can be arbitrarily old. Every transaction rewrites the leader key with the next sequence
-// number, so a gap in the watch is evident, and the copy is current exactly if its leader key
-// equals the store's.
+// number, so a skipped revision is evident. A watch can also omit a revision's deletions, so the
+// copy is current only if its leader key equals the store's and verify_records() succeeds.
 class CatalogMirror {
  public:
   // `on_update` is called after each update of a consistent copy, and when the copy is discarded.
@@ -31,11 +32,22 @@ class CatalogMirror {
 
   // Reports the leader key's revision in the store, which reveals a watch that has stalled.
   void expect_revision(KeyValueStore::Revision revision);
+  // Compares the number of records with the store's, and starts over if they differ. The copy must
+  // be consistent. Another call, or a change of the records, drops `on_verified`.
+  void verify_records(Callback<> on_verified);
 
  private:
   struct KeyRange {
     std::string begin_key;
     std::string end_key;
+  };
+  struct Verification {
+    Verification(EventLoop& loop, Callback<> callback)
+        : on_verified(std::move(callback)), retry_timer(loop) {}
+
+    Callback<> on_verified;
+    Timer retry_timer;
+    Lifetime lifetime;
   };
 
   void read_pages();
@@ -44,9 +56,11 @@ class CatalogMirror {
   void handle_update(Result<KeyValueStore::Update> update);
   // Returns true if `change` concerns a record.
   bool apply_change(KeyValueStore::Change change, KeyValueStore::Revision revision);
+  void count_stored_records();
   void start_stall_timer();
   void restart_copy();
 
+  EventLoop& loop_;
   KeyValueStore& store_;
   Callback<bool> on_update_;
   EncodedCatalog records_;
@@ -59,6 +73,7 @@ class CatalogMirror {
   KeyValueStore::Revision highest_page_revision_ = 0;
   KeyValueStore::Revision expected_revision_ = 0;
   std::shared_ptr<void> watch_;
+  std::optional<Verification> verification_;
   Timer retry_timer_;
   Timer stall_timer_;
   Lifetime lifetime_;

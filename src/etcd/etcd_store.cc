@@ -49,7 +49,9 @@ Result<EtcdAddress> parse_endpoint(const std::string& endpoint,
 }
 
 KeyValueStore::Page convert_page(RangeResponse&& response) {
-  KeyValueStore::Page page{.has_more = response.more(), .revision = response.header().revision()};
+  KeyValueStore::Page page{.has_more = response.more(),
+                           .revision = response.header().revision(),
+                           .range_key_count = static_cast<size_t>(response.count())};
   for (KeyValue& item : *response.mutable_kvs()) {
     page.items.push_back(
         {std::move(*item.mutable_key()), std::move(*item.mutable_value()), item.mod_revision()});
@@ -125,7 +127,8 @@ class EtcdStore final : public KeyValueStore {
         [limit, on_done = std::move(on_done)](Result<RangeResponse> response) mutable {
           Result<Page> page = std::move(response).map(convert_page);
           if (page && page->items.size() > limit) {
-            page = Page{.has_more = true, .revision = page->revision};
+            page->items.clear();
+            page->has_more = true;
           }
           on_done(std::move(page));
         });

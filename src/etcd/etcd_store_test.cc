@@ -131,6 +131,7 @@ TEST_F(EtcdStoreTest, ReadsPagesAboveTheDefaultMessageLimit) {
   const Page page = read_range("a", "z", 5).value();
   EXPECT_EQ(page.items.size(), 5);
   EXPECT_TRUE(page.has_more);
+  EXPECT_EQ(page.range_key_count, 6);
   EXPECT_FALSE(read_range("b", "d", 2).value().has_more);
   EXPECT_TRUE(read_range("a", "").value().items.empty());
   EXPECT_TRUE(read_range("a", "z", 0).value().items.empty());

@@ -30,7 +30,8 @@ class KeyValueStore {
   struct Page {
     std::vector<Item> items;
     bool has_more = false;
-    Revision revision = 0;  // Of the store.
+    Revision revision = 0;       // Of the store.
+    size_t range_key_count = 0;  // Includes the keys beyond the limit.
   };
   struct Condition {
     std::string key;
@@ -64,7 +65,8 @@ class KeyValueStore {
   virtual void commit_transaction(std::vector<Condition> conditions, std::vector<Change> changes,
                                   Callback<Result<Revision>> on_done) = 0;
   // Reports every change in [begin_key, end_key) from `first_revision` on, until it reports a
-  // failure or the handle is destroyed. A watch can also stall without a failure.
+  // failure or the handle is destroyed. Without a failure, a watch can also stall, skip compacted
+  // revisions, or omit the deletions of the revision at which the history was compacted.
   [[nodiscard]] virtual std::shared_ptr<void> watch_range(std::string begin_key,
                                                           std::string end_key,
                                                           Revision first_revision,

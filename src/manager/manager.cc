@@ -94,7 +94,7 @@ void Manager::handle_mirror_update(bool are_records_changed) {
 
 void Manager::start_preparation() {
   const KeyValueStore::Item* leader_key = mirror_->get_leader_key();
-  if (loader_ || leader_key == nullptr) {
+  if (preparation_ || leader_key == nullptr) {
     return;
   }
   proto::LeaderRecord holder;
@@ -102,15 +102,19 @@ void Manager::start_preparation() {
       session_id_ ? holder.ParseFromString(leader_key->value) && holder.session_id() == session_id_
                   : leader_key->value == silent_leader_value_;
   if (is_current) {
-    loader_ = std::make_unique<CatalogLoader>(
-        runtime_.loop, mirror_->get_records(), [this](Result<CatalogContents> contents) {
-          contents_ = std::make_unique<Result<CatalogContents>>(std::move(contents));
-          const Result<CatalogContents>& catalog = *contents_;
-          if (session_id_ || (catalog && catalog->cluster && !catalog->cluster->is_restoring())) {
-            load_catalog();
-          }
-        });
+    mirror_->verify_records(preparation_.emplace().bind([this] { decode_mirror(); }));
   }
+}
+
+void Manager::decode_mirror() {
+  loader_ = std::make_unique<CatalogLoader>(
+      runtime_.loop, mirror_->get_records(), [this](Result<CatalogContents> contents) {
+        contents_ = std::make_unique<Result<CatalogContents>>(std::move(contents));
+        const Result<CatalogContents>& catalog = *contents_;
+        if (session_id_ || (catalog && catalog->cluster && !catalog->cluster->is_restoring())) {
+          load_catalog();
+        }
+      });
 }
 
 void Manager::load_catalog() {
@@ -154,6 +158,7 @@ void Manager::load_catalog() {
 
 // An elected manager gets here only while it decodes, because it then destroys the mirror.
 void Manager::discard_preparation() {
+  preparation_.reset();
   loader_.reset();
   contents_.reset();
   load_result_.reset();

@@ -44,6 +44,7 @@ class Manager {
   void handle_poll(const KeyValueStore::Item& leader_key, bool is_leader_silent);
   void handle_mirror_update(bool are_records_changed);
   void start_preparation();
+  void decode_mirror();
   void load_catalog();
   void discard_preparation();
   void finish_takeover();
@@ -62,8 +63,9 @@ class Manager {
   std::optional<std::string> silent_leader_value_;
   std::unique_ptr<CatalogMirror> mirror_;
   std::unique_ptr<CatalogWriter> writer_;
-  // A preparation decodes the mirror and loads it into `leader_`. Before the election it is valid
-  // only while the leader key, which the election replaces, has `silent_leader_value_`.
+  // A preparation verifies and decodes the mirror, and loads it into `leader_`. Before the election
+  // it is valid only while the leader key, which the election replaces, has `silent_leader_value_`.
+  std::optional<Lifetime> preparation_;
   std::unique_ptr<CatalogLoader> loader_;
   std::unique_ptr<Result<CatalogContents>> contents_;  // If they have to wait for the election.
   std::unique_ptr<Leader> leader_;

@@ -62,6 +62,19 @@ TEST_F(StandbyTest, NeverLeadsWithAMirrorWhoseWatchHadAGap) {
   fail_over_and_check_catalog(5s);
 }
 
+TEST_F(StandbyTest, NeverLeadsWithARecordWhoseDeletionItsWatchOmitted) {
+  ASSERT_EQ(get_failure("change_schedules { set_schedule { name: 'nightly' "
+                        "interval_seconds: 86400 keep_count: 1 } }"),
+            "");
+  etcd_.set_watches_omitting_deletions(true);
+  const std::string deletion = "change_schedules { delete_name: 'nightly' }";
+  ASSERT_EQ(get_failure(deletion), "");
+  create_second_volume();
+  etcd_.set_watches_omitting_deletions(false);
+  fail_over_and_check_catalog(5s);
+  EXPECT_NE(get_failure(deletion), "");
+}
+
 TEST_F(StandbyTest, NoticesAGapThatEndsWithItsOwnElection) {
   etcd_.set_watches_skipping(true);
   create_second_volume();

@@ -72,6 +72,10 @@ class SimulatedEtcd::Client final : public KeyValueStore {
   }
   void compact_history(Revision revision) override {
     server_.history_.erase(server_.history_.begin(), server_.history_.lower_bound(revision));
+    // As in etcd before 3.4.34 and 3.5.16 (etcd-io/etcd#18089).
+    if (const auto entry = server_.history_.find(revision); entry != server_.history_.end()) {
+      std::erase_if(entry->second, [](const Change& change) { return !change.value; });
+    }
     server_.compacted_revision_ = std::max(server_.compacted_revision_, revision);
   }
   void probe_servers(Callback<std::vector<ServerStatus>> on_done) override {
@@ -148,7 +152,8 @@ void SimulatedEtcd::send_history(const std::shared_ptr<Watch>& watch) {
   Result<KeyValueStore::Update> update;
   for (auto entry = history_.lower_bound(watch->next_revision); entry != history_.end(); ++entry) {
     for (const KeyValueStore::Change& change : entry->second) {
-      if (change.key >= watch->begin_key && change.key < watch->end_key) {
+      if (change.key >= watch->begin_key && change.key < watch->end_key &&
+          (change.value || !are_deletions_omitted_)) {
         update->changes.push_back(change);
         update->revision = entry->first;
       }
@@ -185,12 +190,11 @@ KeyValueStore::Page SimulatedEtcd::read_range(const std::string& begin_key,
   KeyValueStore::Page page{.revision = revision_};
   for (auto entry = items_.lower_bound(begin_key); entry != items_.end() && entry->first < end_key;
        ++entry) {
-    if (page.items.size() == limit) {
-      page.has_more = true;
-      break;
+    if (++page.range_key_count <= limit) {
+      page.items.push_back(entry->second);
     }
-    page.items.push_back(entry->second);
   }
+  page.has_more = page.range_key_count > limit;
   return page;
 }
 

@@ -42,6 +42,8 @@ class SimulatedEtcd {
   void stall_watches();
   // While set, watches skip every revision, and report no failure.
   void set_watches_skipping(bool is_skipping) { are_watches_skipping_ = is_skipping; }
+  // While set, watches omit every deletion, as those of a revision that was compacted.
+  void set_watches_omitting_deletions(bool is_omitting) { are_deletions_omitted_ = is_omitting; }
   // What the clients' probes return. It has no effect on their other requests.
   std::vector<KeyValueStore::ServerStatus>& get_server_statuses() { return server_statuses_; }
 
@@ -66,6 +68,7 @@ class SimulatedEtcd {
   Options options_;
   bool is_available_ = true;
   bool are_watches_skipping_ = false;
+  bool are_deletions_omitted_ = false;
   std::vector<KeyValueStore::ServerStatus> server_statuses_;
   Items items_;
   Revision revision_ = 1;
