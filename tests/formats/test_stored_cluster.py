@@ -1,14 +1,17 @@
 """Clusters stored by earlier releases open whole. Never regenerate a released archive."""
 
 import json
+import subprocess
 import tarfile
+import tomllib
 from pathlib import Path
 from urllib.parse import unquote
 
 import pytest
 
 from formats.archive import RECORDED_COMMAND, describe_catalog
-from support.cluster import MIB, assert_failure, run_steadydisk
+from support.cluster import BINARY, MIB, Cluster, assert_failure, run_steadydisk
+from support.spares import wait_for_spares
 
 NODE_NAMES = ("node-0", "node-1", "node-2")
 EXPORT_COUNTS = {"version-1.tar.xz": 8, "version-2.tar.xz": 9, "version-2.1.tar.xz": 9}
@@ -36,6 +39,17 @@ def verify_copies(cluster, images):
                 assert node["statistics"]["corrupt_block_count"] == 0
         cluster.start_process(stopped_node)
         cluster.wait_until_healthy()
+
+
+def assert_new_node_gets_spares(cluster: Cluster, data_directory: Path) -> None:
+    host = tomllib.loads(cluster.config_path.read_text())["managers"][0].split(":")[0]
+    with subprocess.Popen([BINARY, "node", "--name", "node-3", "--host", "new", "--config",
+                           cluster.config_path, "--listen", f"{host}:7104", "--data-directory",
+                           data_directory, "--capacity", "64MiB"]) as process:
+        try:
+            wait_for_spares(cluster, "data")
+        finally:
+            process.kill()
 
 
 def test_stored_cluster_opens_whole(archive_name, stored_cluster, tmp_path):
@@ -72,3 +86,4 @@ def test_stored_cluster_opens_whole(archive_name, stored_cluster, tmp_path):
     cluster.run_command("volume", "attach", "imported", "--gateway", "gateway-0")
     for snapshot in ("monday", "tuesday"):
         cluster.assert_contents(f"imported@{snapshot}", images[f"data@{snapshot}"])
+    assert_new_node_gets_spares(cluster, tmp_path / "node-3")
