@@ -39,6 +39,7 @@ if(USE_PRECOMPILED_HEADERS)
   add_precompiled_header(scenario_test sim_scenarios sim/scenarios/cluster_fixture.h)
   add_precompiled_header(sim "sim(_cluster|_workload|_test|$)" sim/cluster/cluster.h)
   add_precompiled_header(manager_test manager_test manager/manager_fixture.h)
+  add_precompiled_header(manager_volume manager_volume catalog/catalog.pb.h)
   add_precompiled_header(manager_state "manager_(state|placement|server)"
                          manager/state/cluster_state.h)
   add_precompiled_header(manager manager manager/server/leader_context.h)

@@ -193,7 +193,8 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
              "stream_.set_attachment(fence.attachment); stream_.submit(fence,"),
     ],
     "resize_reuses_old_grant": [
-        Edit("manager/state/attachment_state.cc", "start_renewal(state, volume);", ""),
+        Edit("manager/state/attachment_state.cc",
+             "change_attachment(state, volume, attachment_event::StartRenewal{});", ""),
     ],
     "resize_grows_snapshots": [
         Edit("manager/registry/assignment_stream.cc",

@@ -1,3 +1,4 @@
+add_subdirectory(volume)
 add_subdirectory(state)
 add_subdirectory(placement)
 add_subdirectory(server)

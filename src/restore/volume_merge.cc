@@ -220,6 +220,7 @@ void merge_snapshots(VolumeRecords& records, const VolumeEvidence& evidence,
 void end_operations(proto::VolumeRecord& volume) {
   volume.clear_gateway();
   volume.clear_standby_gateway();
+  volume.clear_abort_grant();
   volume.clear_is_fence_pending();
   volume.clear_is_renewal_pending();
   volume.clear_consistency_group_change();

@@ -215,13 +215,14 @@ void GatewayRegistry::record_attachment_progress(GatewayState& gateway) {
     VolumeState* volume = state.find_volume(promotion.volume_id());
     if (volume != nullptr && volume->record.standby_gateway() == gateway.name &&
         get_standby_grant(*volume) == promotion.grant()) {
-      finish_migration(state, *volume);
+      change_migration(state, *volume, attachment_event::FinishMigration{});
     }
   }
   absl::erase_if(gateway.renewal_revisions, [&](const auto& entry) {
     const auto& [id, revision] = entry;
     VolumeState* volume = state.find_volume(id);
-    if (volume == nullptr || volume->record.gateway() != gateway.name) {
+    if (volume == nullptr || volume->record.gateway() != gateway.name ||
+        get_attachment_state(volume->record) != AttachmentState::kRenewing) {
       return true;
     }
     // A dirty volume may have a newer grant than the gateway has seen.
@@ -230,13 +231,9 @@ void GatewayRegistry::record_attachment_progress(GatewayState& gateway) {
         !can_finish_fence(state, *volume)) {
       return false;
     }
-    const uint64_t abort_grant = volume->record.abort_grant();
-    for (const proto::VolumeGrant& displaced : heartbeat.displaced_grants()) {
-      if (displaced.volume_id() == id && displaced.grant() == abort_grant) {
-        volume->record.set_late_abort_grant(abort_grant);
-      }
-    }
-    finish_fence(state, *volume);
+    const auto& grants = heartbeat.displaced_grants();
+    const auto displaced = std::ranges::find(grants, id, &proto::VolumeGrant::volume_id);
+    finish_fence(state, *volume, displaced == grants.end() ? 0 : displaced->grant());
     return true;
   });
 }

@@ -91,7 +91,6 @@ void GroupReconciler::finish_volume_operations(VolumeState& volume) {
   if (record.is_fence_pending() &&
       volume.have_groups_committed(GroupEntry::kFence, record.grant()) &&
       can_finish_fence(state_, volume)) {
-    record.set_is_fence_pending(false);
     finish_fence(state_, volume);
   }
   if (record.has_origin() && volume.have_groups_committed(GroupEntry::kBaseCopyEnd, 1, 0,

@@ -1,1 +1,1 @@
-add_component(manager_state DEPENDS steadydisk_catalog steadydisk_client)
+add_component(manager_state DEPENDS steadydisk_client steadydisk_manager_volume)

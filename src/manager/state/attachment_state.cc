@@ -2,19 +2,11 @@
 
 #include "base/check.h"
 #include "base/rare_path.h"
-#include "manager/state/client_copy.h"
 #include "manager/state/group_health.h"
 #include "manager/state/rollback_evidence.h"
 
 namespace steadydisk {
 namespace {
-
-std::vector<VolumeState*> reserve_attached_peers(ClusterState& state, VolumeState& volume) {
-  std::vector<VolumeState*> peers = state.list_epoch_peers(volume);
-  std::erase_if(peers, [](const VolumeState* peer) { return peer->record.gateway().empty(); });
-  state.get_writer().reserve_changes(peers.size());
-  return peers;
-}
 
 // A migration's destination may be unable to renew, so it has to only if a gateway is suspect.
 bool must_fence_lost_grants(const ClusterState& state, const VolumeState& volume) {
@@ -28,15 +20,13 @@ bool must_fence_lost_grants(const ClusterState& state, const VolumeState& volume
           }));
 }
 
-void renew_with_grant(ClusterState& state, VolumeState& volume, uint64_t grant) {
-  const bool lacks_handover =
-      is_migrating(volume) || volume.record.grant_without_handover() == volume.record.grant();
-  volume.record.set_grant(grant);
-  volume.record.set_grant_without_handover(lacks_handover ? grant : 0);
-  volume.record.clear_standby_gateway();
-  volume.record.set_is_renewal_pending(true);
-  state.save_volume(volume);
-  state.publish_volume(volume);
+// The gateway gets its grant before that commits, so a renewal advances by one margin at most.
+uint64_t choose_grant_above_lost_grants(const VolumeState& volume) {
+  count_rare_path<"manager.lost_grants_fenced">();
+  const uint64_t grant = std::max(get_standby_grant(volume) + 1, get_unused_grant(volume));
+  return volume.record.gateway().empty()
+             ? grant
+             : std::min(grant, volume.record.grant() + kLostGrantMargin);
 }
 
 }  // namespace
@@ -94,128 +84,66 @@ std::optional<uint64_t> find_consistency_group_id(const std::vector<VolumeState*
   return std::nullopt;
 }
 
-void start_attachment(ClusterState& state, VolumeState& volume, const std::string& gateway_name) {
-  proto::VolumeRecord& record = volume.record;
-  STEADYDISK_CHECK(
-      record.gateway().empty() && !record.is_fence_pending() && !may_have_lost_grant(volume),
-      "volume={} gateway={}", record.name(), record.gateway());
-  record.set_gateway(gateway_name);
-  record.set_grant(record.grant() + 1);
-  record.set_first_grant(record.grant());
-  record.set_grant_without_handover(record.grant());
-  state.save_volume(volume);
-  state.publish_volume(volume);
+std::vector<VolumeState*> list_attached_peers(ClusterState& state, VolumeState& volume) {
+  std::vector<VolumeState*> peers = state.list_epoch_peers(volume);
+  std::erase_if(peers, [](const VolumeState* peer) { return peer->record.gateway().empty(); });
+  return peers;
+}
+
+void change_attachment(ClusterState& state, VolumeState& volume, const AttachmentEvent& event) {
+  const Result<VolumeEdit> edit = step_attachment(volume.record, event);
+  STEADYDISK_CHECK(edit.has_value(), "{}", edit.error().message);
+  state.apply_edit(volume, *edit);
 }
 
 void request_fence(ClusterState& state, VolumeState& volume) {
-  volume.record.set_is_fence_pending(true);
-  state.save_volume(volume);
-  state.mark_volume_dirty(volume);
-  state.publish_volume(volume);
+  change_attachment(state, volume, attachment_event::StartFence{});
 }
 
 void revoke_attachment(ClusterState& state, VolumeState& volume) {
-  STEADYDISK_CHECK(!volume.record.gateway().empty(), "volume={}", volume.record.name());
   if (is_migrating(volume)) {
-    abort_migration(state, volume);
+    change_migration(state, volume, attachment_event::AbortMigration{});
   }
-  const std::string gateway_name = volume.record.gateway();
-  volume.record.add_former_gateways(gateway_name);
-  volume.record.clear_gateway();
-  // A migration that a catalog restore has lost may have given out the standby's grant.
-  volume.record.set_grant(std::max(get_standby_grant(volume) + 1,
-                                   is_record_confirmed(volume) ? get_unused_grant(volume) : 0));
-  request_fence(state, volume);
-  record_unreported_clients(state, gateway_name, volume);
+  change_attachment(
+      state, volume,
+      attachment_event::Detach{is_record_confirmed(volume) ? get_unused_grant(volume) : 0});
 }
 
 void detach_if_missing(ClusterState& state, VolumeState& volume) {
   const GatewayState* gateway = state.find_gateway(volume.record.gateway());
   if (gateway != nullptr && gateway->is_up() && is_volume_missing(state, volume)) {
-    volume.record.set_grant(get_standby_grant(volume) + 1);
-    volume.record.clear_gateway();
-    volume.record.clear_standby_gateway();
-    volume.record.clear_is_fence_pending();
-    finish_renewal(state, volume);
-    state.publish_volume(volume);
+    change_attachment(state, volume, attachment_event::DetachMissing{});
   }
-}
-
-void start_renewal(ClusterState& state, VolumeState& volume) {
-  renew_with_grant(state, volume, get_standby_grant(volume) + 1);  // As in revoke_attachment().
-}
-
-void finish_renewal(ClusterState& state, VolumeState& volume) {
-  if (volume.record.consistency_group_change() == proto::VolumeRecord::LEAVING) {
-    state.set_consistency_group(volume, "");
-  }
-  volume.record.clear_consistency_group_change();
-  volume.record.set_is_renewal_pending(false);
-  volume.record.clear_former_gateways();
-  state.save_volume(volume);
 }
 
 bool can_finish_fence(const ClusterState& state, const VolumeState& volume) {
   return !must_fence_lost_grants(state, volume) || is_record_confirmed(volume);
 }
 
-void finish_fence(ClusterState& state, VolumeState& volume) {
-  must_fence_lost_grants(state, volume) ? fence_lost_grants(state, volume)
-                                        : finish_renewal(state, volume);
+void finish_fence(ClusterState& state, VolumeState& volume, uint64_t displaced_grant) {
+  const uint64_t next_grant =
+      must_fence_lost_grants(state, volume) ? choose_grant_above_lost_grants(volume) : 0;
+  change_attachment(state, volume, attachment_event::CommitFence{next_grant, displaced_grant});
 }
 
-// The gateway gets its grant before that commits, so a renewal advances by one margin at most.
 void fence_lost_grants(ClusterState& state, VolumeState& volume) {
-  count_rare_path<"manager.lost_grants_fenced">();
-  const uint64_t grant = std::max(get_standby_grant(volume) + 1, get_unused_grant(volume));
+  const uint64_t grant = choose_grant_above_lost_grants(volume);
   if (volume.record.gateway().empty()) {
-    volume.record.set_grant(grant);
-    request_fence(state, volume);
+    change_attachment(state, volume, attachment_event::StartFence{grant});
   } else {
-    renew_with_grant(state, volume, std::min(grant, volume.record.grant() + kLostGrantMargin));
+    change_attachment(state, volume, attachment_event::StartRenewal{grant});
   }
 }
 
-void start_migration(ClusterState& state, VolumeState& volume, const std::string& gateway_name) {
-  const proto::VolumeRecord& record = volume.record;
-  // A pending fence or renewal would take the standby's grant.
-  STEADYDISK_CHECK(
-      !record.gateway().empty() && record.gateway() != gateway_name && !is_migrating(volume) &&
-          !record.is_fence_pending() && !record.is_renewal_pending(),
-      "volume={} gateway={} standby={}", record.name(), record.gateway(), gateway_name);
-  for (VolumeState* peer : reserve_attached_peers(state, volume)) {
-    peer->record.set_standby_gateway(gateway_name);
-    state.save_volume(*peer);
-    state.publish_volume(*peer);
-  }
-}
-
-// A fence by the manager would end the source's attachment too, so the source fences the standby.
-void abort_migration(ClusterState& state, VolumeState& volume, bool is_requested) {
-  STEADYDISK_CHECK(is_migrating(volume), "volume={}", volume.record.name());
-  count_rare_path<"manager.migration_aborted">();
-  for (VolumeState* peer : reserve_attached_peers(state, volume)) {
-    // An earlier migration's abort says nothing about this one's destination.
-    peer->record.set_abort_grant(is_requested ? get_standby_grant(*peer) + 1 : 0);
-    const std::string standby_name = peer->record.standby_gateway();
-    peer->record.add_former_gateways(standby_name);
-    start_renewal(state, *peer);
-    record_unreported_clients(state, standby_name, *peer);
-  }
-}
-
-void finish_migration(ClusterState& state, VolumeState& volume) {
-  STEADYDISK_CHECK(is_migrating(volume), "volume={}", volume.record.name());
-  count_rare_path<"manager.migration_finished">();
-  for (VolumeState* peer : reserve_attached_peers(state, volume)) {
-    peer->record.set_grant(get_standby_grant(*peer));
-    peer->record.set_handover_grant(peer->record.grant());
-    const std::string source_name = peer->record.gateway();
-    peer->record.add_former_gateways(source_name);
-    peer->record.set_gateway(peer->record.standby_gateway());
-    peer->record.clear_standby_gateway();
-    request_fence(state, *peer);
-    record_unreported_clients(state, source_name, *peer);
+void change_migration(ClusterState& state, VolumeState& volume, const AttachmentEvent& event) {
+  std::vector<VolumeState*> peers = list_attached_peers(state, volume);
+  std::erase_if(peers, [&migration = volume.record.migration()](const VolumeState* peer) {
+    return !has_migration_outcome(peer->record, migration.outcome()) ||
+           peer->record.migration().destination() != migration.destination();
+  });
+  state.get_writer().reserve_changes(peers.size());
+  for (VolumeState* peer : peers) {
+    change_attachment(state, *peer, event);
   }
 }
 
@@ -225,7 +153,7 @@ void finish_resize(ClusterState& state, VolumeState& volume) {
   volume.record.clear_target_size_bytes();
   // With its old assignment, a restarted gateway would miss the epochs of the new groups.
   if (!volume.record.gateway().empty()) {
-    start_renewal(state, volume);
+    change_attachment(state, volume, attachment_event::StartRenewal{});
   }
   // The new groups have missed the epochs that were issued since their creation.
   state.request_snapshot_update(volume);

@@ -23,10 +23,9 @@ uint64_t get_served_grant(const VolumeState& volume, const std::string& gateway_
   if (record.gateway() != gateway_name) {
     return record.standby_gateway() == gateway_name ? get_standby_grant(volume) : 0;
   }
-  const bool is_abort_pending =
-      record.is_renewal_pending() && !record.former_gateways().empty() &&
-      record.abort_grant() > std::max(record.first_grant(), record.handover_grant());
-  return is_abort_pending ? record.abort_grant() - 2 : record.grant();
+  return has_migration_outcome(record, proto::MigrationRecord::ABORTING)
+             ? record.last_standby_grant() - 1
+             : record.grant();
 }
 
 void add_unreported_clients(ClusterState& state, const GatewayState& gateway,

@@ -9,6 +9,7 @@
 #include "group/replica_cost.h"
 #include "manager/state/assignment_size.h"
 #include "manager/state/client_copy.h"
+#include "manager/volume/stored_migration.h"
 
 namespace steadydisk {
 namespace {
@@ -269,6 +270,24 @@ VolumeState& ClusterState::add_volume(proto::VolumeRecord record,
   }
   place_new_groups(volume, place_group);
   return volume;
+}
+
+void ClusterState::apply_edit(VolumeState& volume, const VolumeEdit& edit) {
+  if (edit.record.consistency_group() != volume.record.consistency_group()) {
+    set_consistency_group(volume, edit.record.consistency_group());
+  }
+  volume.record = edit.record;
+  store_migration(volume.record, get_cluster_version());
+  save_volume(volume);
+  if (edit.starts_fence) {
+    mark_volume_dirty(volume);
+  }
+  if (edit.changes_assignments) {
+    publish_volume(volume);
+  }
+  for (const std::string& name : edit.revoked_gateway_names) {
+    record_unreported_clients(*this, name, volume);
+  }
 }
 
 void ClusterState::grow_volume(VolumeState& volume, uint64_t size_bytes,

@@ -13,6 +13,7 @@
 #include "catalog/id_ranges.h"
 #include "manager/state/cluster_model.h"
 #include "manager/state/tenant_table.h"
+#include "manager/volume/volume_edit.h"
 
 namespace steadydisk {
 
@@ -101,11 +102,12 @@ class ClusterState {
   VolumeState& add_volume(proto::VolumeRecord record,
                           absl::FunctionRef<proto::GroupRecord()> place_group);
   void save_volume(const VolumeState& volume) { writer_.put_record(volume.record); }
+  // Saves, indexes and publishes the result of step_attachment() for `volume.record`.
+  void apply_edit(VolumeState& volume, const VolumeEdit& edit);
   // Sets the target size, and adds the groups that it needs.
   void grow_volume(VolumeState& volume, uint64_t size_bytes,
                    absl::FunctionRef<proto::GroupRecord()> place_group);
-  // These change the record and the indexes. The caller saves the volume.
-  void set_consistency_group(VolumeState& volume, const std::string& name);
+  // Changes the record and the index. The caller saves the volume.
   void clear_origin(VolumeState& volume);
   // Returns the members that were dropped with it. The volume may have one snapshot.
   std::vector<Member> erase_volume(VolumeState& volume);
@@ -150,6 +152,7 @@ class ClusterState {
 
  private:
   VolumeState& insert_volume(proto::VolumeRecord record);
+  void set_consistency_group(VolumeState& volume, const std::string& name);
   Result<> load_processes(CatalogContents& contents);
   Result<> load_snapshot(proto::SnapshotRecord snapshot);
   Result<> load_stripe(proto::StripeRecord stripe);

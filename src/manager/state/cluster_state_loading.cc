@@ -8,6 +8,7 @@
 #include "base/rare_path.h"
 #include "manager/state/cluster_state.h"
 #include "manager/state/lost_grants.h"
+#include "manager/volume/stored_migration.h"
 
 namespace steadydisk {
 namespace {
@@ -152,6 +153,7 @@ Result<> ClusterState::finish_loading_volume(VolumeState& volume) {
       volume.inherited_snapshot_names[snapshot.epoch()] = name;
     }
   }
+  load_migration(volume.record);
   set_lost_number_limits(volume);
   account_snapshots(volume);
   tenants_.account_volume(volume);

@@ -2,8 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <algorithm>
-#include <array>
+#include <cstdint>
 #include <memory>
 #include <string>
 #include <vector>
@@ -12,65 +11,42 @@
 
 namespace steadydisk {
 
-// A change of a volume's attachment that has been accepted, and that its record does not show yet.
+// A request to change a volume's attachment, which has been accepted and has no effect yet.
 struct PendingChange {
   enum Kind : uint8_t { kAttach, kDetach, kMigration, kAbort };
 
   Kind kind = kAttach;
-  std::string gateway_name;  // That would get a grant.
+  std::string gateway_name;  // Of the gateway that receives the grant.
   uint64_t snapshot_id = 0;  // Zero for the volume itself.
   bool is_cancelled = false;
+  bool has_suspended_attach = false;
+  // The later unforced detaches for whose outcome this attach waits.
+  std::vector<std::weak_ptr<const PendingChange>> suspending_detaches;
 
-  Result<> check_not_cancelled(const std::string& export_name) const {
-    constexpr std::array kNames{"attach", "detach", "migration", "abort of the migration"};
-    if (is_cancelled) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "a later request has cancelled the {} of {} '{}'", kNames[kind],
-                        snapshot_id == 0 ? "volume" : "snapshot", export_name);
-    }
-    return {};
-  }
+  Result<> check_not_cancelled(const std::string& export_name) const;
+  bool is_suspended() const;
 };
 
-// Those of one volume and its snapshots. A later request for the opposite cancels them, or they
-// would undo it.
+// The pending changes of one volume and its snapshots. A later request for the opposite cancels
+// them, or they would undo it.
 class PendingChanges {
  public:
   // The change is pending until the caller releases the result.
-  std::shared_ptr<const PendingChange> add_change(PendingChange change) {
-    std::erase_if(changes_, [](const auto& other) { return other.expired(); });
-    const auto added = std::make_shared<PendingChange>(std::move(change));
-    changes_.push_back(added);
-    return added;
-  }
+  std::shared_ptr<const PendingChange> add_change(PendingChange change);
 
-  // A migration to `source_name` itself is bound to fail.
-  bool has_migration_from(const std::string& source_name) const {
-    return std::ranges::any_of(changes_, [&](const auto& reference) {
-      const std::shared_ptr<PendingChange> change = reference.lock();
-      return change && change->kind == PendingChange::kMigration &&
-             change->gateway_name != source_name;
-    });
-  }
+  bool has_migration_to(const std::string& gateway_name) const;
 
-  void cancel_changes(PendingChange::Kind kind, uint64_t snapshot_id = 0) {
-    cancel_selected([&](const PendingChange& change) {
-      return change.kind == kind && change.snapshot_id == snapshot_id;
-    });
-  }
-  void cancel_grants(const std::string& gateway_name) {
-    cancel_selected(
-        [&](const PendingChange& change) { return change.gateway_name == gateway_name; });
-  }
+  void cancel_changes(PendingChange::Kind kind, uint64_t snapshot_id = 0);
+  void cancel_grants(const std::string& gateway_name);
+
+  // An unforced detach can still be refused. So the earlier attaches wait for the latest detach,
+  // which calls cancel_suspended_attaches() once it is certain to succeed.
+  void suspend_attaches(uint64_t snapshot_id);
+  void cancel_suspended_attaches(const PendingChange& detach);
 
  private:
-  void cancel_selected(absl::FunctionRef<bool(const PendingChange&)> is_selected) {
-    for (const std::weak_ptr<PendingChange>& reference : changes_) {
-      if (const auto change = reference.lock(); change && is_selected(*change)) {
-        change->is_cancelled = true;
-      }
-    }
-  }
+  // In the order of their addition.
+  void visit_changes(absl::FunctionRef<void(const std::shared_ptr<PendingChange>&)> visit) const;
 
   std::vector<std::weak_ptr<PendingChange>> changes_;
 };

@@ -10,6 +10,7 @@
 #include "manager/tasks/attachment_tasks.h"
 #include "manager/tasks/backup_requests.h"
 #include "manager/tasks/consistency_group_task.h"
+#include "manager/tasks/gateway_fence_task.h"
 #include "manager/tasks/limit_tasks.h"
 #include "manager/tasks/listing.h"
 #include "manager/tasks/migration_tasks.h"

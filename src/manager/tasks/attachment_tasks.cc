@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/check.h"
 #include "base/export_name.h"
 #include "manager/state/attachment_state.h"
 #include "manager/state/names.h"
@@ -122,7 +123,7 @@ class AttachTask final : public AdminTask {
           !allowed) {
         return allowed;
       }
-      if (Outcome granted = export_.snapshot_id != 0 ? attach_snapshot(*volume)
+      if (Outcome granted = export_.snapshot_id != 0 ? attach_snapshot(*volume, is_expired)
                                                      : grant_volume(*volume, is_expired);
           !granted || !*granted) {
         return granted;
@@ -136,10 +137,20 @@ class AttachTask final : public AdminTask {
   }
 
  private:
-  Outcome attach_snapshot(VolumeState& volume) {
+  Outcome wait_for_later_detaches(bool is_expired) const {
+    if (Result<> current = pending_change_->check_not_cancelled(export_.name);
+        !current || !pending_change_->is_suspended()) {
+      return current;
+    }
+    return wait_or_fail(is_expired, [&] {
+      return fmt::format("a later detach of '{}' has not ended", export_.name);
+    });
+  }
+
+  Outcome attach_snapshot(VolumeState& volume, bool is_expired) {
     proto::SnapshotRecord snapshot = volume.snapshots.at(export_.snapshot_name);
     if (std::ranges::count(snapshot.gateways(), gateway_.name) == 0) {
-      if (Result<> current = pending_change_->check_not_cancelled(export_.name); !current) {
+      if (Outcome current = wait_for_later_detaches(is_expired); !current || !*current) {
         return current;
       }
       snapshot.add_gateways(gateway_.name);
@@ -153,7 +164,7 @@ class AttachTask final : public AdminTask {
       return attachable;
     }
     if (volume.record.gateway().empty()) {
-      if (Result<> current = pending_change_->check_not_cancelled(export_.name); !current) {
+      if (Outcome current = wait_for_later_detaches(is_expired); !current || !*current) {
         return current;
       }
       if (Result<> ended = check_former_clients(gateway_, volume); !ended && !forgets_clients_) {
@@ -179,7 +190,8 @@ class AttachTask final : public AdminTask {
           !recorded || !*recorded) {
         return recorded;
       }
-      start_attachment(state_, volume, gateway_.name);
+      STEADYDISK_CHECK(!may_have_lost_grant(volume), "volume={}", export_.name);
+      change_attachment(state_, volume, attachment_event::Attach{gateway_.name});
     }
     // Until the cancelled detach has ended its query, the gateway may refuse new clients.
     if (gateway_.releases.contains(export_.volume_id) && !is_expired) {
@@ -252,6 +264,7 @@ class DetachCheck {
                : release_volume(*volume, is_expired);
   }
   void end_query() { release_query_.reset(); }
+  const PendingChange& get_pending_change() const { return *pending_change_; }
 
  private:
   Result<> check_snapshot_is_unused(const VolumeState& volume) const {
@@ -338,6 +351,10 @@ class DetachTask final : public AdminTask {
     } else if (is_forced_ && volume->record.gateway().empty() && has_lost_grant_evidence(*volume) &&
                !is_grant_in_use(state_, *volume)) {
       return wait_for_lost_grant_fence(*volume, is_expired);
+    } else if (!have_checks_passed_ && check_.get_pending_change().has_suspended_attach) {
+      if (Outcome allowed = poll_checks(is_expired); !allowed || !*allowed) {
+        return allowed;
+      }
     }
     if (export_.snapshot_id == 0 && volume->record.is_fence_pending()) {
       return wait_or_fail(is_expired, [&] {
@@ -353,7 +370,13 @@ class DetachTask final : public AdminTask {
     if (Result<> current = check_.check_not_cancelled(); !current || is_forced_) {
       return current;
     }
-    return checks_->poll_checks(check_, is_expired);
+    Outcome outcome = checks_->poll_checks(check_, is_expired);
+    have_checks_passed_ = outcome && *outcome;
+    if (have_checks_passed_) {
+      export_.find_volume(state_)->pending_changes.cancel_suspended_attaches(
+          check_.get_pending_change());
+    }
+    return outcome;
   }
 
   void detach_snapshot(VolumeState& volume) {
@@ -371,6 +394,7 @@ class DetachTask final : public AdminTask {
   uint64_t first_grant_;  // Of the attachment to end. A later one is not this request's concern.
   std::shared_ptr<UnanimousCheck<DetachCheck>> checks_;
   DetachCheck& check_;
+  bool have_checks_passed_ = false;
   bool is_snapshot_detached_ = false;
   GatewayWait gateway_wait_;
 };

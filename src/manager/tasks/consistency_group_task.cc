@@ -80,19 +80,6 @@ Result<> check_change(ClusterState& state, const Volumes& volumes, const std::st
   return {};
 }
 
-// The gateway keeps one snapshot clock for each consistency_group_id. Snapshots wait until it has
-// renewed the attachment, and so has merged or split the clocks for good.
-void change_snapshot_clock(ClusterState& state, VolumeState& volume, uint64_t consistency_group_id,
-                           proto::VolumeRecord::ConsistencyGroupChange change) {
-  volume.record.set_consistency_group_id(consistency_group_id);
-  volume.record.set_consistency_group_change(change);
-  if (volume.record.gateway().empty()) {
-    finish_renewal(state, volume);
-  } else {
-    start_renewal(state, volume);
-  }
-}
-
 void join_group(ClusterState& state, const Volumes& volumes, const std::string& group) {
   const Volumes members = list_involved_volumes(state, volumes, group);
   const uint64_t consistency_group_id = members.front()->record.consistency_group_id();
@@ -105,9 +92,9 @@ void join_group(ClusterState& state, const Volumes& volumes, const std::string& 
   for (VolumeState* member : members) {
     member->record.set_snapshot_epoch(epoch);
     if (member->record.consistency_group().empty()) {
-      state.set_consistency_group(*member, group);
       member->record.set_join_id(join_id);
-      change_snapshot_clock(state, *member, consistency_group_id, proto::VolumeRecord::JOINING);
+      change_attachment(state, *member,
+                        attachment_event::ChangeSnapshotClock{group, consistency_group_id});
     }
     // The groups would otherwise retain the epochs that they skip.
     state.request_snapshot_update(*member);
@@ -120,7 +107,9 @@ void leave_group(ClusterState& state, VolumeState& volume) {
   for (VolumeState* peer : state.list_epoch_peers(volume)) {
     state.publish_volume(*peer);
   }
-  change_snapshot_clock(state, volume, state.allocate_id(), proto::VolumeRecord::LEAVING);
+  change_attachment(
+      state, volume,
+      attachment_event::ChangeSnapshotClock{.consistency_group_id = state.allocate_id()});
 }
 
 class ConsistencyGroupTask final : public AdminTask {

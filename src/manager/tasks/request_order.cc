@@ -6,6 +6,7 @@
 #include "base/checksum.h"
 #include "base/rare_path.h"
 #include "base/version.h"
+#include "manager/volume/attachment.h"
 
 namespace steadydisk {
 namespace {
@@ -263,8 +264,10 @@ void cancel_opposite_changes(const Request& request, const Subject& subject) {
   PendingChanges& changes = *subject.pending_changes;
   if (request.has_attach_volumes()) {
     changes.cancel_changes(PendingChange::kDetach, subject.snapshot_id);
-  } else if (request.has_detach_volumes()) {
+  } else if (request.detach_volumes().force()) {
     changes.cancel_changes(PendingChange::kAttach, subject.snapshot_id);
+  } else if (request.has_detach_volumes()) {
+    changes.suspend_attaches(subject.snapshot_id);
   } else if (request.has_migrate_volumes() &&
              request.migrate_volumes().action() == proto::MigrateVolumes::START) {
     changes.cancel_changes(PendingChange::kAbort);
@@ -313,13 +316,6 @@ Result<> check_request_delay(const Request& request, Instant now) {
                       delay / 1ms);
   }
   return {};
-}
-
-uint64_t compute_attachment_id(const proto::VolumeRecord& volume) {
-  const std::string text = fmt::format("{} {} {} {}", volume.id(),
-                                       std::max(volume.first_grant(), volume.handover_grant()),
-                                       volume.gateway(), volume.standby_gateway());
-  return volume.gateway().empty() ? 0 : compute_hash(std::as_bytes(std::span(text))) | 1;
 }
 
 Result<> check_subject_id(ClusterState& state, const Request& request,

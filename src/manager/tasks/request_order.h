@@ -16,8 +16,6 @@ proto::CatalogClock read_catalog_clock(const ClusterState& state, Instant now);
 
 // Fails if the request's client may have timed out. A client that is still waiting sends it again.
 Result<> check_request_delay(const proto::AdminRequest& request, Instant now);
-// Identifies the attachment, with its gateways. Zero while the volume is detached.
-uint64_t compute_attachment_id(const proto::VolumeRecord& volume);
 // Fails if the request's name now belongs to another object than `subject_id`.
 Result<> check_subject_id(ClusterState& state, const proto::AdminRequest& request,
                           const RequestDescriptor& descriptor);

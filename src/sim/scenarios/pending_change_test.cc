@@ -1,7 +1,6 @@
 // A change of an attachment waits, while a later request asks for the opposite.
 
 #include "sim/scenarios/restore_evidence_fixture.h"
-#include "simio/expected_failure.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -62,6 +61,10 @@ class PendingChangeTest : public RestoreEvidenceFixture {
     EXPECT_FALSE(results->at(first_text));
     EXPECT_TRUE(results->at(later_text));
   }
+  void hand_over_volume() {
+    ASSERT_TRUE(execute_request("migrate_volumes { names: 'v' gateway: 'gateway1' }"));
+    ASSERT_TRUE(execute_request("migrate_volumes { names: 'v' action: FINISH }"));
+  }
   proto::VolumeRecord get_record() { return list_records<proto::VolumeRecord>("volume").at(0); }
   int count_snapshot_gateways() {
     return list_records<proto::SnapshotRecord>("snapshot").at(0).gateways_size();
@@ -70,6 +73,7 @@ class PendingChangeTest : public RestoreEvidenceFixture {
 
 constexpr const char* kAttach = "attach_volumes { names: 'v' gateway: 'gateway1' }";
 constexpr const char* kMigration = "migrate_volumes { names: 'v' gateway: 'gateway1' }";
+constexpr const char* kReturn = "migrate_volumes { names: 'v' gateway: 'gateway0' }";
 constexpr const char* kFence = "fence_gateway { name: 'gateway1' }";
 constexpr const char* kAbort = "migrate_volumes { names: 'v' action: ABORT }";
 constexpr const char* kFinish = "migrate_volumes { names: 'v' action: FINISH }";
@@ -156,21 +160,81 @@ TEST_F(PendingChangeTest, FinishFailsAfterAnAbortHasCancelledTheNextMigration) {
   ASSERT_TRUE(execute_request(kFinish));
   EXPECT_FALSE(execute_request(kAbort));
   ASSERT_TRUE(execute_request(kFinish));
-  ASSERT_FALSE(run_during_stall("migrate_volumes { names: 'v' gateway: 'gateway0' }", kAbort));
+  ASSERT_FALSE(run_during_stall(kReturn, kAbort));
   EXPECT_FALSE(execute_request(kFinish));
 }
 
+TEST_F(PendingChangeTest, FinishFailsAfterAFenceHasCancelledTheNextMigration) {
+  hand_over_volume();
+  ASSERT_FALSE(run_during_stall(kReturn, "fence_gateway { name: 'gateway0' }"));
+  EXPECT_FALSE(execute_request(kFinish));
+  EXPECT_TRUE(execute_request(kAbort));
+}
+
+TEST_F(PendingChangeTest, FinishFailsWhileTheNextMigrationWaitsAndAfterItsTimeout) {
+  hand_over_volume();
+  set_nodes_paused(true);
+  ASSERT_FALSE(run_waiting_request(kReturn, [&] { EXPECT_FALSE(execute_request(kFinish)); }));
+  set_nodes_paused(false);
+  EXPECT_FALSE(execute_request(kFinish));
+  EXPECT_EQ(get_record().migration().outcome(), proto::MigrationRecord::CANCELLED);
+}
+
+TEST_F(PendingChangeTest, TimeoutOfAMigrationDoesNotCancelItsRepetition) {
+  std::optional<bool> has_started;
+  set_nodes_paused(true);
+  ASSERT_FALSE(run_waiting_request(kMigration, [&] {
+    world.run_for(5s);
+    proto::AdminRequest request;
+    ASSERT_TRUE(google::protobuf::TextFormat::ParseFromString(kMigration, &request));
+    cluster.send_admin_request(request, [&](const auto& reply) { has_started = !!reply; });
+  }));
+  EXPECT_EQ(get_record().migration().outcome(), proto::MigrationRecord::PENDING);
+  set_nodes_paused(false);
+  ASSERT_TRUE(world.run_until([&] { return has_started.has_value(); }, 60s));
+  EXPECT_EQ(has_started, true);
+}
+
 TEST_F(PendingChangeTest, EarlierAbortDoesNotCountForAMigrationThatAFenceHasEnded) {
-  for (const char* text : {kMigration, kAbort, kAbort, kMigration, kFence}) {
+  for (const char* text : {kMigration, kAbort, kAbort, kMigration}) {
     ASSERT_TRUE(execute_request(text)) << text;
   }
+  world.get_network().set_partitioned("gateway1", "manager0", true);
+  volume = open_export("v", 1);
+  ASSERT_TRUE(write_chunk(0, 2));
+  ASSERT_TRUE(execute_request(kFence));
   EXPECT_FALSE(execute_request(kAbort));
+}
+
+TEST_F(PendingChangeTest, AbortSucceedsIfAFencedDestinationHasNotWritten) {
+  for (const char* text : {kMigration, kFence, kAbort}) {
+    ASSERT_TRUE(execute_request(text)) << text;
+  }
+  EXPECT_TRUE(write_chunk(0, 2));
 }
 
 TEST_F(PendingChangeTest, AbortOfAWaitingMigrationCanBeRepeated) {
   ASSERT_FALSE(run_during_stall(kMigration, kAbort));
-  const bool is_successful = execute_request(kAbort).has_value();
-  run_expected_failure([&] { EXPECT_TRUE(is_successful); });
+  EXPECT_TRUE(execute_request(kAbort));
+  cluster.get_managers().front()->crash(CrashKind::kKill);
+  cluster.get_managers().front()->start();
+  EXPECT_TRUE(execute_request(kAbort));
+  EXPECT_TRUE(write_chunk(0, 2));
+}
+
+TEST_F(PendingChangeTest, DetachOfSeveralVolumesCancelsAnAttachThatCouldProceedMeanwhile) {
+  volume.reset();
+  ASSERT_TRUE(execute_request("create_volumes { names: 'w' size_bytes: 4194304 }"));
+  set_nodes_paused(true);
+  EXPECT_FALSE(run_waiting_request("attach_volumes { names: 'w' gateway: 'gateway1' }", [&] {
+    world.get_network().set_link_blocked("manager0", "gateway0", true);
+    world.schedule_event(100ms, [this] { set_nodes_paused(false); });
+    world.schedule_event(900ms, [this] { world.get_network().heal_partitions(); });
+    EXPECT_TRUE(execute_request("detach_volumes { names: ['v', 'w'] }"));
+  }));
+  for (const proto::VolumeRecord& record : list_records<proto::VolumeRecord>("volume")) {
+    EXPECT_EQ(record.gateway(), "") << record.name();
+  }
 }
 
 TEST_F(PendingChangeTest, RefusedDetachCancelsNoAttach) {
@@ -181,7 +245,7 @@ TEST_F(PendingChangeTest, RefusedDetachCancelsNoAttach) {
         EXPECT_FALSE(execute_request("detach_volumes { names: ['v', 'w'] }"));
         set_nodes_paused(false);
       });
-  run_expected_failure([&] { EXPECT_TRUE(is_attached); });
+  EXPECT_TRUE(is_attached);
 }
 
 }  // namespace

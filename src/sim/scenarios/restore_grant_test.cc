@@ -117,8 +117,7 @@ TEST_F(RestoreGrantTest, FirstMigrationAfterAnUpgradeLeavesASourceThatHasJustPau
 }
 
 TEST_F(UnfinalizedRestoreGrantTest, FirstMigrationAfterAnUpgradeLeavesASourceThatHasJustPaused) {
-  const bool has_started = migrate_from_paused_source();
-  run_expected_failure([&] { EXPECT_TRUE(has_started); });
+  EXPECT_TRUE(migrate_from_paused_source());
 }
 
 TEST_F(RestoreGrantTest, FenceCoversALostAttach) {

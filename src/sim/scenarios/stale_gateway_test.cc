@@ -49,6 +49,19 @@ class StaleGatewayTest : public BackupFixture {
   bool wait_for_reply() {
     return world.run_until([&] { return reply.has_value(); }, 60s);
   }
+  // The abort waits for the source, and the destination forgets its release in a restart.
+  void write_through_destination_during_abort() {
+    ASSERT_TRUE(execute_request(kMigrateRequest));
+    const std::string standby_state = get_gateway(1).get_state_file().get_contents();
+    world.get_network().set_link_blocked("manager0", "gateway0", true);
+    send_request(kAbortRequest);
+    world.run_for(100ms);
+    world.get_network().set_partitioned("manager0", "gateway1", true);
+    get_gateway(1).get_state_file().set_contents(standby_state);
+    restart_gateway(1);
+    volume = open_export("v", 1);
+    ASSERT_TRUE(write_chunk(0, 2));
+  }
   void attach_group_peer() {
     ASSERT_TRUE(execute_request("create_volumes { names: 'w' size_bytes: 4194304 }"));
     ASSERT_TRUE(execute_request("attach_volumes { names: 'w' gateway: 'gateway0' }"));
@@ -119,18 +132,16 @@ TEST_F(StaleGatewayTest, AbortFailsIfTheDestinationHasForgottenItsWrite) {
   EXPECT_EQ(execute_request("list_volumes {}").value().volumes(0).gateway(), "gateway1");
 }
 
-TEST_F(StaleGatewayTest, AbortFailsIfTheDestinationWritesAfterForgettingItsRelease) {
-  ASSERT_TRUE(execute_request(kMigrateRequest));
-  const std::string standby_state = get_gateway(1).get_state_file().get_contents();
-  world.get_network().set_link_blocked("manager0", "gateway0", true);
-  send_request(kAbortRequest);
-  world.run_for(100ms);
-  world.get_network().set_partitioned("manager0", "gateway1", true);
-  get_gateway(1).get_state_file().set_contents(standby_state);
-  restart_gateway(1);
-  volume = open_export("v", 1);
-  ASSERT_TRUE(write_chunk(0, 2));
+TEST_F(StaleGatewayTest, AbortFailsIfTheSourceIsFencedBeforeItReportsALateWrite) {
+  ASSERT_NO_FATAL_FAILURE(write_through_destination_during_abort());
+  ASSERT_TRUE(execute_request("fence_gateway { name: 'gateway0' }"));
+  ASSERT_TRUE(wait_for_reply());
+  ASSERT_FALSE(reply.value());
+  EXPECT_THAT(reply.value().error().message, HasSubstr("may have written"));
+}
 
+TEST_F(StaleGatewayTest, AbortFailsIfTheDestinationWritesAfterForgettingItsRelease) {
+  ASSERT_NO_FATAL_FAILURE(write_through_destination_during_abort());
   world.get_network().heal_partitions();
   ASSERT_TRUE(wait_for_reply());
   ASSERT_FALSE(reply.value());

@@ -1,0 +1,1 @@
+add_component(manager_volume DEPENDS steadydisk_catalog)
