@@ -36,9 +36,13 @@ Each has a test that failed before its fix.
 | A deleted volume stayed attached to a gateway that missed the deletion | After a merge that found no quorum, an open export no longer shows that the volume exists. | Yes |
 | An older limit came back | The flag that prefers the catalog's limit is dropped, unless that gateway had missed an earlier merge. | Yes |
 
+An independent tester (a model) found two more. Another cluster's backup made the command wait without a cause, which `status` and the command now name. And a clone that
+may have finished was `failed` while its nodes were down, with the advice to delete it; it is now `unknown`.
+
 ## Costs
 
 - If a gateway and the leader fail together while two hosts are down and not removed, `gateway fence` takes the listed volumes at once, but needs `--force` to report success. Applying the rule only after the command
   would avoid that, and was rejected because the default must be safe.
 - After a restore without the command and without a merge, a deleted volume stays attached while a node is down. That state equals two rolled-back disks, and a stall is the smaller error. Two tests of it now use the marker.
 - The command always causes a merge, so schedules always pause their retention.
+- The hosts share nothing but the file, so a second restore of one backup has the same token. A member that missed it is not refused, as with etcd's own procedure.

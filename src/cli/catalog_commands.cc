@@ -1,9 +1,13 @@
 #include "cli/catalog_commands.h"
 
+#include <algorithm>
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <string>
+#include <thread>
 
+#include "base/time.h"
 #include "cli/output.h"
 #include "cluster/etcd_restore.h"
 #include "cluster/local_cluster.h"
@@ -12,17 +16,23 @@ namespace steadydisk {
 namespace {
 
 constexpr const char* kDefaultHostDirectory = "/etc/steadydisk";
+constexpr Duration kMergeTimeout = 2min;
+constexpr Duration kPollInterval = 200ms;
 
 struct CatalogArguments {
   std::string backup_path;
   std::optional<std::string> host_directory;
 };
 
-// The leader answers this request only after its merge.
 Result<> wait_for_merge(const CommandContext& context) {
-  proto::AdminRequest request;
-  request.mutable_get_catalog_clock();
-  return context.send_request(request).map([](const auto&) {}).map_error([](const Error& error) {
+  const auto deadline = std::chrono::steady_clock::now() + kMergeTimeout;
+  Result<proto::ClusterStatus> status = context.fetch_status();
+  while (!status && status.error().code == ErrorCode::kUnavailable &&
+         std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(kPollInterval);
+    status = context.fetch_status();
+  }
+  return status.map([](const auto&) {}).map_error([](const Error& error) {
     return Error{error.code, "etcd is restored, but the merge has not ended: " + error.message};
   });
 }

@@ -57,10 +57,12 @@ Result<> follow_copies(const CommandContext& context, const std::vector<std::str
                         "the latest revert of volume '{}' was aborted before its end",
                         names[index]);
     }
-    if (reply->volumes(0).state() == "failed") {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "the origin of clone '{}' was deleted before a catalog restore",
-                        names[index]);
+    if (const std::string& state = reply->volumes(0).state();
+        state == "failed" || state == "unknown") {
+      return make_error(
+          ErrorCode::kFailedPrecondition,
+          "clone '{}' has state={}, because its origin was deleted before a catalog restore",
+          names[index], state);
     }
     if (!reply->volumes(0).has_copy()) {
       ++index;

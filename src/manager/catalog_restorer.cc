@@ -61,19 +61,31 @@ void CatalogRestorer::handle_message(ConnectionId id, const proto::ToManager& me
     partial_inventories_.erase(id);
     reply.mutable_inventory_request()->set_accepts_parts(true);
     server_.send_message(id, reply);
+  } else if (message.register_node().cluster_id() != 0) {
+    foreign_cluster_id_ = message.register_node().cluster_id();
   } else if (message.admin_request().has_get_status()) {
     // Other requests wait: their clients repeat them to the next leader.
     reply.mutable_admin_reply()->set_request_id(message.admin_request().request_id());
-    *reply.mutable_admin_reply()->mutable_failure() = make_failure(
-        {ErrorCode::kUnavailable,
-         fmt::format("the catalog is older than the cluster, and is being brought up to date; {} "
-                     "nodes and {} gateways have answered",
-                     inventory_.nodes.size(), inventory_.gateways.size())});
+    *reply.mutable_admin_reply()->mutable_failure() = make_failure(describe_progress());
     server_.send_message(id, reply);
   } else if (const auto registration = registrations_.find(id);
              registration != registrations_.end()) {
     record_inventory(id, registration->second, message);
   }
+}
+
+Error CatalogRestorer::describe_progress() const {
+  if (foreign_cluster_id_ != 0 && inventory_.registrations.empty() &&
+      loop_.get_time() - start_time_ >= kQuietPeriod) {
+    return {ErrorCode::kFailedPrecondition,
+            fmt::format("the restored catalog has cluster_id={}, but the running nodes have "
+                        "cluster_id={}; restore a backup of their cluster",
+                        catalog_.cluster->cluster_id(), foreign_cluster_id_)};
+  }
+  return {ErrorCode::kUnavailable,
+          fmt::format("the catalog is older than the cluster, and is being brought up to date; {} "
+                      "nodes and {} gateways have answered",
+                      inventory_.nodes.size(), inventory_.gateways.size())};
 }
 
 void CatalogRestorer::record_inventory(ConnectionId id, const proto::ToManager& registration,

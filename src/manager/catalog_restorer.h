@@ -25,6 +25,7 @@ class CatalogRestorer final : public ControlServer::Observer {
   }
 
  private:
+  Error describe_progress() const;
   void record_inventory(ConnectionId id, const proto::ToManager& registration,
                         const proto::ToManager& message);
   void write_catalog();
@@ -38,6 +39,8 @@ class CatalogRestorer final : public ControlServer::Observer {
   std::map<ConnectionId, proto::ToManager> registrations_;
   std::map<ConnectionId, proto::NodeInventory> partial_inventories_;
   ClusterInventory inventory_;
+  Instant start_time_ = loop_.get_time();
+  uint64_t foreign_cluster_id_ = 0;  // Of a node that has tried to register.
   Timer timer_;
 };
 

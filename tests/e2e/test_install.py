@@ -92,21 +92,35 @@ def test_catalog_is_restored_on_three_control_hosts(tmp_path: Path, start_proces
                                                "--if-not-exists", check=False).returncode == 0,
                    "the volume exists")
 
-    def restore_host(host: str, check: bool = True) -> subprocess.CompletedProcess[str]:
-        return run_steadydisk("catalog", "restore", tmp_path / "catalog.db",
+    def save_backup(name: str) -> None:
+        run_program(REPOSITORY / "packaging/steadydisk-etcdctl", "snapshot", "save",
+                    tmp_path / name,
+                    environment={"STEADYDISK_HOST_DIRECTORY": str(directories["host-1"])})
+
+    def restore_host(host: str, name: str = "catalog.db",
+                     check: bool = True) -> subprocess.CompletedProcess[str]:
+        return run_steadydisk("catalog", "restore", tmp_path / name,
                               "--host-directory", directories[host], check=check)
 
-    processes = start_control_hosts()
-    create_volume("earlier")
-    run_program(REPOSITORY / "packaging/steadydisk-etcdctl", "snapshot", "save",
-                tmp_path / "catalog.db",
-                environment={"STEADYDISK_HOST_DIRECTORY": str(directories["host-1"])})
-    create_volume("later")
-    for cause, running in (("etcd still", processes[:3]), ("the manager still", processes[3:])):
-        assert_failure(restore_host("host-1", check=False), cause, "systemctl stop")
+    def kill_processes(running: list[subprocess.Popen[bytes]]) -> None:
         for process in running:
             process.kill()
             process.wait()
+
+    processes = start_control_hosts()
+    create_volume("earlier")
+    save_backup("catalog.db")
+    create_volume("later")
+    save_backup("other.db")
+    for cause, running in (("etcd still", processes[:3]), ("the manager still", processes[3:])):
+        assert_failure(restore_host("host-1", check=False), cause, "systemctl stop")
+        kill_processes(running)
+    restore_host("host-1")
+    restore_host("host-2", "other.db")
+    processes = [start_etcd("host-1"), start_etcd("host-2")]
+    wait_until(lambda: "cluster ID mismatch" in (tmp_path / "etcd-host-1.log").read_text(),
+               "members with different backups refuse each other")
+    kill_processes(processes)
     shutil.rmtree(tmp_path / "etcd-host-3")
     for host in hosts:
         restore_host(host)

@@ -10,7 +10,8 @@ from typing import Callable
 import pytest
 
 from support.catalog_backup import back_up_catalog, restore_catalog, run_etcdctl
-from support.cluster import BINARY, MIB, Cluster, assert_failure, wait_until
+from support.cluster import (
+    BINARY, MIB, OLD_BINARY, Cluster, assert_failure, run_program, wait_until)
 
 VOLUME_BYTES = 8 * MIB
 Restore = Callable[[Cluster, Path], object]
@@ -105,3 +106,44 @@ def test_unusable_backup_changes_nothing(cluster: Cluster, tmp_path: Path) -> No
     run_etcdctl(cluster, "del", "--prefix", "steadydisk/")
     assert_failure(cluster.run_command("catalog", "restore", back_up_catalog(cluster), check=False),
                    "holds no steadydisk catalog")
+
+
+def test_backup_of_the_previous_release_is_restored_after_the_upgrade(
+        make_cluster: Callable[[], Cluster]) -> None:
+    cluster = make_cluster()
+    run_program(OLD_BINARY, "cluster", "up", cluster.directory, "--nodes", 3, "--capacity", "256M")
+    cluster.create_attached_volume("disk", VOLUME_BYTES)
+    cluster.write_export("disk", make_data(1))
+    backup_path = back_up_catalog(cluster)
+    cluster.stop_cluster()
+    cluster.resume_cluster()
+    wait_until(lambda: cluster.run_command("upgrade", "finalize", check=False).returncode == 0,
+               "the upgrade is finalized")
+    cluster.run_command("snapshot", "create", "disk@later")
+    cluster.run_command("volume", "detach", "disk")
+    cluster.run_command("volume", "attach", "disk", "--gateway", "gateway-0", "--forget-clients")
+    cluster.write_export("disk", make_data(2))
+    upgrade = cluster.get_status()["upgrade"]
+
+    cluster.run_command("catalog", "restore", backup_path)
+
+    assert cluster.get_status()["upgrade"]["cluster_version"] == upgrade["cluster_version"]
+    cluster.run_command("snapshot", "create", "disk@restored")
+    for export, seed in {"disk@later": 1, "disk@restored": 2, "disk": 2}.items():
+        cluster.assert_contents(export, make_data(seed))
+
+
+def test_backup_of_another_cluster_is_named_as_the_cause(
+        cluster: Cluster, make_cluster: Callable[[str], Cluster]) -> None:
+    other = make_cluster("other")
+    other.start_cluster(nodes=3)
+    cluster.create_attached_volume("disk", VOLUME_BYTES)
+    backup_path = back_up_catalog(cluster)
+
+    assert_failure(cluster.run_command("catalog", "restore", back_up_catalog(other), check=False),
+                   "the running nodes have cluster_id=")
+
+    cluster.write_export("disk", make_data(1))
+    cluster.run_command("catalog", "restore", backup_path)
+    cluster.run_command("snapshot", "create", "disk@restored")
+    cluster.assert_contents("disk@restored", make_data(1))

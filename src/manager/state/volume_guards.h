@@ -5,6 +5,12 @@
 namespace steadydisk {
 
 inline Result<> check_origin_not_lost(const proto::VolumeRecord& record) {
+  if (record.has_lost_origin() && record.has_incomplete_merge()) {
+    return make_error(ErrorCode::kUnavailable,
+                      "too few copies of clone '{}' have reported since a catalog restore to show "
+                      "whether it was finished; start its nodes",
+                      record.name());
+  }
   if (record.has_lost_origin()) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "volume '{}' is an unfinished clone of a snapshot that was deleted before a "

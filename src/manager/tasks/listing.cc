@@ -63,7 +63,7 @@ const char* get_state_name(const proto::VolumeRecord& volume) {
     return "creating";
   }
   if (volume.has_lost_origin()) {
-    return "failed";
+    return volume.has_incomplete_merge() ? "unknown" : "failed";
   }
   if (volume.has_import_state()) {
     return "importing";
