@@ -32,7 +32,7 @@ Each has a test that failed before its fix.
 | A schedule repeated a run whose snapshot was deleted | The merge notes a new epoch that has no snapshot, and the run is reported as not taken. A run that was merely due during the outage is still taken. | No |
 | A snapshot that was unfinished in the backup, and deleted since, came back as ready | Found by a second test for the previous row. A group that has passed its epoch without it is now evidence. | No |
 | A clone of a deleted snapshot counted as finished | It is `failed` unless three members prove that it can be removed. | No |
-| Two disks on old images detached a live volume | Without a merge, a volume counts as deleted only if no node is silent and no copy exists. | No |
+| Two disks on old images detached a live volume | Without a merge, a volume counts as deleted only if no voter can have a copy. | No |
 | A deleted volume stayed attached to a gateway that missed the deletion | After a merge that found no quorum, an open export no longer shows that the volume exists. | Yes |
 | An older limit came back | The flag that prefers the catalog's limit is dropped, unless that gateway had missed an earlier merge. | Yes |
 
@@ -43,6 +43,6 @@ may have finished was `failed` while its nodes were down, with the advice to del
 
 - If a gateway and the leader fail together while two hosts are down and not removed, `gateway fence` takes the listed volumes at once, but needs `--force` to report success. Applying the rule only after the command
   would avoid that, and was rejected because the default must be safe.
-- After a restore without the command and without a merge, a deleted volume stays attached while a node is down. That state equals two rolled-back disks, and a stall is the smaller error. Two tests of it now use the marker.
+- After a restore without the command and without a merge, a deleted volume stays attached while a voter is down or has a stale copy. The first version waited for any silent node, which the tester showed to be needless. That state equals two rolled-back disks, and a stall is the smaller error. Two tests of it now use the marker, and `UnmarkedRestoreTest` is the expected failure.
 - The command always causes a merge, so schedules always pause their retention.
 - The hosts share nothing but the file, so a second restore of one backup has the same token. A member that missed it is not refused, as with etcd's own procedure.

@@ -221,13 +221,19 @@ bool is_volume_missing(const ClusterState& state, const VolumeState& volume) {
            });
   };
   const bool is_restored = volume.record.has_incomplete_merge();
-  const size_t max_copy_count = is_restored ? 1 : 0;
+  const auto is_group_missing = [&](const GroupEntry& group) {
+    if (!group.is_inherited || group.reports.size() >= 2) {
+      return false;
+    }
+    const size_t possible_copy_count = group.reports.size() + count_silent_nodes(state);
+    // Two rolled-back disks beside a voter with the data would otherwise look like a deletion.
+    const int required_count = is_restored || possible_copy_count == 0 ? 2 : 3;
+    return possible_copy_count < 2 &&
+           std::ranges::count_if(group.record.voters(), is_missing) >= required_count;
+  };
   return volume.record.is_ready() && (is_restored || !is_export_open(state, volume)) &&
-         std::ranges::all_of(volume.groups, [&](const auto& group) {
-           return !group.is_ready() ||
-                  (group.is_inherited && group.reports.size() <= max_copy_count &&
-                   group.reports.size() + count_silent_nodes(state) <= max_copy_count &&
-                   std::ranges::count_if(group.record.voters(), is_missing) >= 2);
+         std::ranges::all_of(volume.groups, [&](const GroupEntry& group) {
+           return !group.is_ready() || is_group_missing(group);
          });
 }
 

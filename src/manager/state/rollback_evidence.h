@@ -49,7 +49,7 @@ bool is_revert_in_doubt(const ClusterState& state, const VolumeState& volume);
 bool is_quorum_lost(const ClusterState& state, const VolumeState& volume);
 
 // True if the volume was most likely deleted after the catalog's backup: in each group, two voters'
-// own stores lack it without a known rollback. One stale copy or silent node, and a gateway that
+// own stores lack it without a known rollback. A third voter that may have it, and a gateway that
 // has it open, are tolerated only if a merge has shown that the catalog was restored.
 bool is_volume_missing(const ClusterState& state, const VolumeState& volume);
 

@@ -1,6 +1,7 @@
 // Clones that a restore has lost, and volumes that it lists again after their deletion.
 
 #include "sim/scenarios/restore_evidence_fixture.h"
+#include "simio/expected_failure.h"
 
 namespace steadydisk::sim {
 namespace {
@@ -277,6 +278,37 @@ TEST_F(RestoreStaleCopyTest, DeletedVolumeDoesNotStayAttached) {
       std::ranges::count(list_volume_names(), "w") > 0 && !get_volume("w").gateway().empty();
   EXPECT_FALSE(is_attached);
 }
+
+// The parameter says whether the node that is down was a voter of the deleted volume.
+class UnmarkedRestoreTest : public RestoreEvidenceFixture,
+                            public testing::WithParamInterface<bool> {};
+
+TEST_P(UnmarkedRestoreTest, DeletedVolumeDoesNotStayAttachedWhileANodeIsDown) {
+  ASSERT_TRUE(execute_request("create_volumes { names: 'w' size_bytes: 4194304 }"));
+  ASSERT_TRUE(attach_volume("w"));
+  const std::vector<NodeHost*> voters = list_group_nodes(get_volume("w").groups(0), 3);
+  std::vector<NodeHost*> nodes = list_nodes();
+  std::erase_if(
+      nodes, [&](NodeHost* node) { return (std::ranges::count(voters, node) > 0) != GetParam(); });
+  take_backup();
+  ASSERT_NO_FATAL_FAILURE(detach_volume("w"));
+  ASSERT_TRUE(execute_request("delete_volumes { names: 'w' }"));
+  world.run_for(2s);
+  crash_nodes({nodes.front()});
+  start_restore();
+  world.run_for(30s);
+
+  const std::string gateway = get_volume("w").gateway();
+  if (GetParam()) {
+    (void)execute_request("detach_volumes { names: 'w' force: true }");
+    ASSERT_TRUE(execute_request("delete_volumes { names: 'w' }"));
+    run_expected_failure([&] { EXPECT_EQ(gateway, ""); });
+  } else {
+    EXPECT_EQ(gateway, "");
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Voters, UnmarkedRestoreTest, testing::Bool());
 
 TEST_F(RestoreStaleCopyTest, GatewayThatMissedTheDeletionDoesNotKeepTheVolume) {
   ASSERT_TRUE(execute_request("create_volumes { names: 'w' size_bytes: 4194304 }"));
