@@ -14,7 +14,7 @@ namespace {
 // One answered observer refutes the verdict, so that a broken link, or an observer that reaches
 // nobody, takes no other node's copies out of the count.
 bool is_unreachable(const LeaderContext& context, const NodeState& node) {
-  const bool was_unreachable = node.fault == NodeFault::kUnreachable;
+  const bool was_unreachable = node.record.is_unreachable();
   bool has_observer = false;
   for (const NodeId observer_id : node.observer_ids) {
     const NodeState& observer = context.state.get_node(observer_id);
@@ -46,6 +46,10 @@ NodeFault find_node_fault(const LeaderContext& context, const NodeState& node) {
 
 void update_node_fault(const LeaderContext& context, NodeState& node) {
   const NodeFault previous_fault = std::exchange(node.fault, find_node_fault(context, node));
+  if (node.record.is_unreachable() != (node.fault == NodeFault::kUnreachable)) {
+    node.record.set_is_unreachable(node.fault == NodeFault::kUnreachable);
+    context.state.get_writer().put_record(node.record);
+  }
   if (node.fault == previous_fault) {
     return;
   }
