@@ -45,6 +45,63 @@ TEST_F(GrowthLimitTest, VolumeAboveTheSnapshotLimitKeepsWorkingAndCanShrink) {
   EXPECT_EQ(change_snapshot("create", "v0", "d"), "");
 }
 
+TEST_F(GrowthLimitTest, RequestAboveALimitCreatesNoneOfItsVolumes) {
+  set_limits({.volume_count = 3});
+  EXPECT_THAT(get_failure("create_volumes { names: ['a', 'b'] size_bytes: 4096 }"),
+              HasSubstr("4 volumes, and the limit is 3"));
+  set_limits({.group_count = 17});
+  EXPECT_THAT(get_failure("create_volumes { names: ['a', 'b'] size_bytes: 4096 }"),
+              HasSubstr("18 replica groups, and the limit is 17"));
+  EXPECT_EQ(get_status().volume_count(), 2);
+}
+
+// Each node has 1 TiB. The three copies of the origin, and those of each clone, take 384 GiB.
+class CloneSpaceTest : public ManagerTest {
+ protected:
+  void create_origin(int node_count) {
+    constexpr uint64_t kSizeBytes = uint64_t{128} << 30;
+    start_cluster(node_count);
+    ASSERT_EQ(
+        get_failure(fmt::format("create_volumes {{ names: 'origin' size_bytes: {} }}", kSizeBytes)),
+        "");
+    for (const auto& [id, state] : groups_.states) {
+      groups_.used_bytes[id] = kSizeBytes / groups_.states.size();
+    }
+    ASSERT_EQ(get_failure("create_snapshots { names { volume: 'origin' snapshot: 's' } }"), "");
+    world_.run_for(1s);
+  }
+  // The fake nodes never copy a clone's data.
+  std::string create_clones(int count) {
+    std::string names;
+    for (int index = 0; index < count; ++index) {
+      names += fmt::format("names: 'clone-{}' ", next_clone_index_++);
+    }
+    return get_failure("create_volumes { " + names + "origin { volume: 'origin' snapshot: 's' } }");
+  }
+
+ private:
+  int next_clone_index_ = 0;
+};
+
+TEST_F(CloneSpaceTest, ClonesLeaveTheSpaceForTheRebuildOfAHost) {
+  create_origin(5);
+  const std::string failure = create_clones(9);
+  EXPECT_THAT(failure, HasSubstr(fmt::format("required_bytes={}", uint64_t{9} * 384 << 30)));
+  EXPECT_THAT(failure, HasSubstr("8 would fit"));
+  EXPECT_EQ(get_status().volume_count(), 1);
+  EXPECT_EQ(create_clones(8), "");
+}
+
+TEST_F(CloneSpaceTest, UnfinishedClonesKeepTheirSpaceAfterAFailover) {
+  create_origin(3);
+  ASSERT_EQ(create_clones(4), "");
+  restart_manager();
+  EXPECT_THAT(create_clones(2), HasSubstr("1 would fit"));
+  EXPECT_EQ(create_clones(1), "");
+  EXPECT_THAT(create_clones(1), HasSubstr("0 would fit"));
+  EXPECT_EQ(get_failure("create_volumes { names: 'empty' size_bytes: 4096 }"), "");
+}
+
 TEST_F(GrowthLimitTest, VolumesAndGroupsAreLimited) {
   set_limits({.volume_count = 3, .group_count = 20});
   EXPECT_THAT(get_failure("create_volumes { names: 'a' size_bytes: 1073741824 }"),

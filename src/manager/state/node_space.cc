@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
+#include <span>
 
 namespace steadydisk {
 namespace {
@@ -44,6 +46,19 @@ uint64_t get_metadata_limit_bytes(const NodeState& node, ResourceThreshold thres
           ? reported_bytes / static_cast<uint64_t>(ResourceThreshold::kFull)
           : get_metadata_capacity_bytes(node.record.capacity_bytes() / kBlockSize) / 100;
   return percent_bytes * static_cast<uint64_t>(threshold);
+}
+
+double compute_highest_fraction(uint64_t used_bytes, std::vector<uint64_t> host_capacities) {
+  std::ranges::sort(host_capacities, std::greater());
+  double fraction = 0;
+  for (size_t large_count = 0; large_count < kReplicaCount; ++large_count) {
+    const auto others = std::span(host_capacities).subspan(large_count);
+    fraction = std::max(
+        fraction,
+        static_cast<double>(used_bytes * (kReplicaCount - large_count)) /
+            static_cast<double>(kReplicaCount * std::reduce(others.begin(), others.end())));
+  }
+  return fraction;
 }
 
 std::string describe_fullness(const NodeState& node) {

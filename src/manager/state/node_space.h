@@ -2,6 +2,7 @@
 
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "group/replica_cost.h"
 #include "manager/state/cluster_model.h"
@@ -23,6 +24,9 @@ ResourceFraction find_scarcest_resource(const NodeState& node);
 uint64_t get_reserved_metadata_bytes(const NodeState& node);
 // For a node that has not reported its limit, this is a lower bound.
 uint64_t get_metadata_limit_bytes(const NodeState& node, ResourceThreshold threshold);
+// The used fraction of the fullest of at least three hosts, in the best placement. A host holds at
+// most one copy of each group, so the capacity of the two largest can be unusable.
+double compute_highest_fraction(uint64_t used_bytes, std::vector<uint64_t> host_capacities);
 // Such as "node 'a' is 97% full (metadata)".
 std::string describe_fullness(const NodeState& node);
 

@@ -38,7 +38,7 @@ Result<> check_assignment_growth(const LeaderContext& context, const VolumeState
   return {};
 }
 
-Result<> check_group_capacity(const AdminContext& context, uint32_t group_count) {
+Result<> check_group_capacity(const AdminContext& context, size_t group_count) {
   return check_cluster_count("replica groups", context.state.get_group_count() + group_count,
                              context.options.limits.group_count)
       .and_then([&] { return context.planner.check_capacity(group_count); });
@@ -46,10 +46,12 @@ Result<> check_group_capacity(const AdminContext& context, uint32_t group_count)
 
 }  // namespace
 
-Result<> check_new_volume(const AdminContext& context, uint64_t size_bytes) {
-  return check_cluster_count("volumes", context.state.get_volumes().size() + 1,
+Result<> check_new_volumes(const AdminContext& context, uint64_t size_bytes, size_t volume_count) {
+  return check_cluster_count("volumes", context.state.get_volumes().size() + volume_count,
                              context.options.limits.volume_count)
-      .and_then([&] { return check_group_capacity(context, get_group_count(size_bytes)); });
+      .and_then([&] {
+        return check_group_capacity(context, volume_count * get_group_count(size_bytes));
+      });
 }
 
 Result<> check_new_groups(const AdminContext& context, const VolumeState& volume,

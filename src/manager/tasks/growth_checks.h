@@ -5,8 +5,8 @@
 // Each of these fails with kFailedPrecondition if a change would exceed the ClusterLimits.
 namespace steadydisk {
 
-// Also fails unless the groups can be placed.
-Result<> check_new_volume(const AdminContext& context, uint64_t size_bytes);
+// Both also fail unless the groups can be placed.
+Result<> check_new_volumes(const AdminContext& context, uint64_t size_bytes, size_t volume_count);
 Result<> check_new_groups(const AdminContext& context, const VolumeState& volume,
                           uint32_t group_count);
 

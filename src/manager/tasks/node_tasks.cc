@@ -2,14 +2,13 @@
 
 #include <iterator>
 #include <map>
-#include <numeric>
 #include <ranges>
 #include <set>
-#include <span>
 
 #include "manager/registry/failure_detector.h"
 #include "manager/state/group_links.h"
 #include "manager/state/names.h"
+#include "manager/state/node_space.h"
 #include "manager/state/waiting_copies.h"
 
 namespace steadydisk {
@@ -45,21 +44,6 @@ Result<Nodes> find_nodes(ClusterState& state,
     nodes.push_back(found);
   }
   return nodes;
-}
-
-// The used fraction of the fullest host in the best placement. A host holds at most one copy of
-// each group, so the capacity of the two largest can be unusable.
-double compute_highest_fraction(uint64_t used_bytes, std::vector<uint64_t> host_capacities) {
-  std::ranges::sort(host_capacities, std::greater());
-  double fraction = 0;
-  for (size_t large_count = 0; large_count < kReplicaCount; ++large_count) {
-    const auto others = std::span(host_capacities).subspan(large_count);
-    fraction = std::max(
-        fraction,
-        static_cast<double>(used_bytes * (kReplicaCount - large_count)) /
-            static_cast<double>(kReplicaCount * std::reduce(others.begin(), others.end())));
-  }
-  return fraction;
 }
 
 Result<> check_drain(const ClusterState& state, const Nodes& nodes) {

@@ -3,6 +3,7 @@
 #include "manager/state/attachment_state.h"
 #include "manager/state/names.h"
 #include "manager/state/volume_copy.h"
+#include "manager/tasks/clone_space.h"
 #include "manager/tasks/growth_checks.h"
 #include "manager/tasks/listing.h"
 #include "manager/tasks/request_ledger.h"
@@ -108,13 +109,17 @@ Result<> check_deletable(const VolumeState& volume, bool is_forced) {
   return {};
 }
 
+// What the tasks of one request share.
+struct CreationBatch {
+  proto::CreateVolumes request;
+  std::optional<Result<>> admission;  // Of all its volumes, decided before the first is added.
+};
+
 class CreateVolumeTask final : public AdminTask {
  public:
-  CreateVolumeTask(const AdminContext& context, std::shared_ptr<const proto::CreateVolumes> request,
+  CreateVolumeTask(const AdminContext& context, std::shared_ptr<CreationBatch> batch,
                    proto::VolumeRecord record)
-      : AdminTask(context, record.name()),
-        request_(std::move(request)),
-        record_(std::move(record)) {
+      : AdminTask(context, record.name()), batch_(std::move(batch)), record_(std::move(record)) {
     if (record_.has_origin()) {
       origin_id_ = get_referenced_snapshot(state_, record_.origin()).id();
     }
@@ -184,15 +189,28 @@ class CreateVolumeTask final : public AdminTask {
     });
   }
 
+  Result<> admit_batch() {
+    if (!batch_->admission) {
+      const size_t count = std::ranges::count_if(
+          batch_->request.names(),
+          [&](const std::string& name) { return state_.find_volume(name) == nullptr; });
+      batch_->admission = check_new_volumes(context_, record_.size_bytes(), count).and_then([&] {
+        return record_.has_origin() ? check_clone_space(state_, record_.origin(), count)
+                                    : Result<>();
+      });
+    }
+    return *batch_->admission;
+  }
+
   Result<> add_volume() {
     if (const VolumeState* existing = state_.find_volume(record_.name())) {
       record_.set_id(existing->record.id());
-      return check_name_is_free(state_, existing, *request_, record_.create_request_id());
+      return check_name_is_free(state_, existing, batch_->request, record_.create_request_id());
     }
     Result<> allowed =
-        check_consistency_group_size(state_, record_.consistency_group(), 1).and_then([&] {
-          return check_new_volume(context_, record_.size_bytes());
-        });
+        check_consistency_group_size(state_, record_.consistency_group(), 1)
+            .and_then([&] { return admit_batch(); })
+            .and_then([&] { return check_new_volumes(context_, record_.size_bytes(), 1); });
     allowed = allowed.and_then([&] {
       return state_.get_tenants().check_quota(
           record_.name(), {.provisioned_bytes = record_.size_bytes(), .volume_count = 1});
@@ -213,7 +231,7 @@ class CreateVolumeTask final : public AdminTask {
     return {};
   }
 
-  std::shared_ptr<const proto::CreateVolumes> request_;
+  std::shared_ptr<CreationBatch> batch_;
   proto::VolumeRecord record_;
   uint64_t origin_id_ = 0;
 };
@@ -299,7 +317,7 @@ Result<AdminTasks> plan_volume_creation(const AdminContext& context,
   return validate_name_list({request.names().begin(), request.names().end()})
       .and_then([&] { return validate_creation(context.state, request, request_id); })
       .and_then([&]() -> Result<AdminTasks> {
-        const auto shared_request = std::make_shared<proto::CreateVolumes>(request);
+        const auto batch = std::make_shared<CreationBatch>(CreationBatch{.request = request});
         AdminTasks tasks;
         for (const std::string& name : request.names()) {
           // If an earlier attempt has created the volume, its origin may be gone by now.
@@ -311,8 +329,7 @@ Result<AdminTasks> plan_volume_creation(const AdminContext& context,
           }
           record->set_name(name);
           record->set_create_request_id(request_id);
-          tasks.push_back(
-              std::make_unique<CreateVolumeTask>(context, shared_request, std::move(*record)));
+          tasks.push_back(std::make_unique<CreateVolumeTask>(context, batch, std::move(*record)));
         }
         return tasks;
       });

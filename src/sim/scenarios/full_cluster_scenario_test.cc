@@ -235,10 +235,15 @@ TEST_F(FullClusterOperationTest, StalledRevertFinishesOnceSpaceIsFreed) {
 }
 
 TEST_F(FullClusterOperationTest, DeletingAStalledCloneReleasesItsOrigin) {
-  fill_all_but_one_mebibyte();
+  // The filler takes the space that was free at the clone's admission.
+  for (const auto& node : cluster.get_nodes()) {
+    node->get_disk().get_options().extra_read_delay = 2s;
+  }
   ASSERT_EQ(get_failure("create_volumes { names: 'a' origin { volume: 'v' snapshot: 'old' } }"),
             "");
   fill_cluster();
+  world.run_for(10s);
+  ASSERT_THAT(get_volume("a").copy().stall_cause(), HasSubstr("full"));
   EXPECT_THAT(get_failure("delete_snapshots" + kOld), HasSubstr("clones: a"));
   EXPECT_EQ(get_failure("delete_volumes { names: 'a' }"), "");
   EXPECT_EQ(get_failure("delete_snapshots" + kOld), "");

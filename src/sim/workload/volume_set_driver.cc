@@ -212,8 +212,9 @@ void VolumeSetDriver::create_volumes() {
     if (is_done(reply, ErrorCode::kAlreadyExists)) {
       state_ = State::kAttaching;
       attach_volumes();  // At once, to meet a clone whose copy is unfinished.
-    } else if (reply.error().code == ErrorCode::kNotFound) {
-      state_ = State::kDeleted;  // The origin has been deleted.
+    } else if (reply.error().code == ErrorCode::kNotFound ||
+               (clone_source_ && reply.error().code == ErrorCode::kNoSpace)) {
+      state_ = State::kDeleted;  // The origin has been deleted, or its clone may never fit.
       volumes_.clear();
     }
   });
