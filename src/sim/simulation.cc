@@ -4,10 +4,12 @@
 
 #include "base/rare_path.h"
 #include "sim/cluster/availability_checker.h"
+#include "sim/cluster/decision_checker.h"
 #include "sim/cluster/redundancy_checker.h"
 #include "sim/cluster/replica_checker.h"
 #include "sim/cluster/simulation_log.h"
 #include "sim/cluster/space_checker.h"
+#include "sim/cluster/status_checker.h"
 #include "sim/cluster/tear_monitor.h"
 #include "sim/history/atomicity_checker.h"
 #include "sim/history/change_checker.h"
@@ -87,6 +89,8 @@ class Simulation {
     wait_until_passing("start", [&] { return check_health(); });
     for (const Round& round : scenario_.rounds) {
       AvailabilityChecker availability_checker(cluster_, violations_);
+      StatusChecker status_checker(cluster_, violations_);
+      DecisionChecker decision_checker(cluster_, violations_);
       run_round(round);
     }
     if (scenario_.has_feature(Feature::kUpgrade) && !has_lost_blocks_) {

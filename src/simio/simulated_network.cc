@@ -39,7 +39,16 @@ void SimulatedNetwork::set_partitioned(const std::string& host, const std::strin
   set_link_blocked(other_host, host, is_partitioned);
 }
 
+void SimulatedNetwork::set_ports_blocked(const std::string& host, bool is_blocked) {
+  if (is_blocked) {
+    port_blocked_hosts_.insert(host);
+  } else if (port_blocked_hosts_.erase(host) > 0) {
+    resume_transmission();
+  }
+}
+
 void SimulatedNetwork::heal_partitions() {
+  port_blocked_hosts_.clear();
   blocked_links_.clear();
   resume_transmission();
 }
@@ -115,7 +124,8 @@ void SimulatedNetwork::complete_handshake(const std::shared_ptr<SimulatedSocket>
     return;
   }
   const std::string& host = hosts_by_address_[address];
-  if (!is_reachable(client->get_host(), host) || !is_reachable(host, client->get_host())) {
+  if (are_ports_blocked(host) || !is_reachable(client->get_host(), host) ||
+      !is_reachable(host, client->get_host())) {
     blocked_handshakes_.emplace_back(
         [this, client, address] { complete_handshake(client, address); });
     return;

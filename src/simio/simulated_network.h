@@ -37,6 +37,11 @@ class SimulatedNetwork {
   void set_link_blocked(const std::string& source, const std::string& destination, bool is_blocked);
   // Blocks or unblocks both directions.
   void set_partitioned(const std::string& host, const std::string& other_host, bool is_partitioned);
+  // Holds back, in both directions, the connections that `host` accepts. Those that it opens work.
+  void set_ports_blocked(const std::string& host, bool is_blocked);
+  bool are_ports_blocked(const std::string& host) const {
+    return port_blocked_hosts_.contains(host);
+  }
   void heal_partitions();
   // Breaks the connections of `host`, with `other_host` or by default with anyone. Bytes in
   // flight are lost, and both ends get on_close.
@@ -72,6 +77,7 @@ class SimulatedNetwork {
   std::set<std::pair<std::string, std::string>> blocked_links_;
   std::map<std::string, Duration> host_delays_;
   std::set<std::string> powered_off_hosts_;
+  std::set<std::string> port_blocked_hosts_;
   std::map<std::string, std::shared_ptr<Binding>> bindings_;
   std::map<std::string, std::string> hosts_by_address_;  // Also of closed listeners.
   std::vector<std::shared_ptr<SimulatedSocket>> sockets_;

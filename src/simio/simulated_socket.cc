@@ -63,6 +63,7 @@ void SimulatedSocket::join_sockets(const std::shared_ptr<SimulatedSocket>& clien
   client->peer_ = server;
   client->peer_host_ = server->host_;
   server->peer_ = client;
+  server->is_accepted_ = true;
   server->peer_host_ = client->host_;
   server->peer_identity_ = client->process_->get_identity();
   client->schedule_transmission();
@@ -169,7 +170,8 @@ void SimulatedSocket::transmit_segment(Bytes bytes) {
 
 void SimulatedSocket::move_arrived_segments() {
   const auto peer = peer_.lock();
-  if (peer == nullptr || !network_.is_reachable(host_, peer_host_)) {
+  if (peer == nullptr || !network_.is_reachable(host_, peer_host_) ||
+      network_.are_ports_blocked(is_accepted_ ? host_ : peer_host_)) {
     return;
   }
   while (!in_flight_.empty() && in_flight_.front().arrival_time <= world_.get_elapsed_time()) {

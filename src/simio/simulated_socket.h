@@ -60,6 +60,7 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   SimulatedProcess* process_;  // Null once closed.
   std::string host_;
   std::string peer_host_;
+  bool is_accepted_ = false;
   std::optional<PeerIdentity> peer_identity_;
   std::weak_ptr<SimulatedSocket> peer_;
   std::shared_ptr<Connection::Handlers> handlers_;

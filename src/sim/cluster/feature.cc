@@ -27,6 +27,7 @@ constexpr auto kDefinitions = std::to_array<FeatureDefinition>({
     {Feature::kClonedDaemons, "cloned_daemons", 0.03},
     {Feature::kStallingDisks, "stalling_disks", 0.5},
     {Feature::kSharedHosts, "shared_hosts", 0.15},
+    {Feature::kPartialFailures, "partial_failures", 0.05},
 });
 
 }  // namespace

@@ -24,6 +24,7 @@ enum class Feature : uint8_t {
   kStallingDisks,      // Several disks stall together, often and just before other faults.
   kSharedHosts,        // The first two nodes have one host label.
   kTailRot,            // In a site power loss, a second node's latest writes are corrupted.
+  kPartialFailures,    // The first round is long, and has hung devices and blocked ports.
   kCatalogRestores,    // A scenario of its own, which only a required feature selects.
   kNoWaivers,          // Known issues count as violations. Only a required feature selects it.
 };

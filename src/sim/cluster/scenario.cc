@@ -32,7 +32,9 @@ constexpr std::array<std::string_view, static_cast<size_t>(Fault::kCount)> kFaul
     "node_leave",
     "slow_disk",
     "transient_device_errors",
-    "stalled_power_loss"};
+    "stalled_power_loss",
+    "hung_device",
+    "blocked_port"};
 
 constexpr std::array<std::string_view, static_cast<size_t>(Damage::kCount)> kDamageNames = {
     "none",        "data_rot",        "bit_rot",    "lost_writes",    "misdirected_writes",
@@ -52,6 +54,19 @@ Round draw_round(Random& random) {
        ++index) {
     if (random.draw_chance(fault_probability)) {
       round.faults.push_back(Fault(index));
+    }
+  }
+  return round;
+}
+
+// Long enough for the manager to rebuild a faulty node's copies, and to move copies again.
+Round draw_partial_failure_round(Random& random) {
+  Round round{.duration = random.draw_duration(30s, 60s),
+              .faults = {Fault::kHungDevice, Fault::kBlockedPort, Fault::kNodeLeave}};
+  round.mean_fault_interval = round.duration / draw_between(random, 3, 10);
+  for (const Fault fault : {Fault::kKill, Fault::kPause, Fault::kManagerOutage}) {
+    if (random.draw_chance(0.3)) {
+      round.faults.push_back(fault);
     }
   }
   return round;
@@ -79,6 +94,10 @@ void draw_workload(Random& random, Scenario& scenario) {
 
 // Overrides the choices under which a feature would have no effect or no defined result.
 void apply_features(Random& random, Scenario& scenario) {
+  if (scenario.has_feature(Feature::kPartialFailures)) {
+    scenario.features.erase(Feature::kStallingDisks);  // The end of a stall would end a hang.
+    scenario.rounds.front() = draw_partial_failure_round(random);
+  }
   if (scenario.has_feature(Feature::kStallingDisks)) {
     scenario.node_count = std::max<size_t>(scenario.node_count, 4);  // The fourth has the spare.
   }

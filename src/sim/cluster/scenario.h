@@ -36,6 +36,8 @@ enum class Fault : uint8_t {
   kTransientDeviceErrors,  // EAGAIN, EINTR and short transfers.
   // Nodes lose power while their disks stall, and return while another node is unreachable.
   kStalledPowerLoss,
+  kHungDevice,   // For up to 40 s, while the node's heartbeats arrive.
+  kBlockedPort,  // A node accepts no connection for up to 40 s, while those that it opens work.
   kCount,
 };
 

@@ -37,8 +37,10 @@ void SpaceChecker::schedule_check() {
       const BlockStore* store = node->get_store();
       if (store != nullptr && store->get_space_level() != SpaceLevel::kAvailable &&
           get_fill_ratio(*store) < kMinFillRatioOfFullStore) {
-        violations_.report(fmt::format("space: {} refuses writes at fill_ratio={:.2f}",
-                                       node->get_name(), get_fill_ratio(*store)));
+        violations_.report(fmt::format(
+            "space: {} refuses writes at fill_ratio={:.2f} metadata_bytes={} replica_count={}",
+            node->get_name(), get_fill_ratio(*store), store->get_statistics().metadata_bytes,
+            node->get_store()->list_replicas().size()));
       }
     }
     schedule_check();

@@ -45,6 +45,9 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload, DamageInjecto
   if (cluster.get_scenario().has_feature(Feature::kStallingDisks)) {
     schedule_stall();
   }
+  if (cluster.get_scenario().has_feature(Feature::kPartialFailures)) {
+    schedule_idle_period();
+  }
 }
 
 FaultInjector::~FaultInjector() {
@@ -106,6 +109,18 @@ void FaultInjector::schedule_stall() {
     stall_disks();
     workload_.start_burst();
     schedule_stall();
+  });
+}
+
+// No primary notices a failed copy while its group is idle.
+void FaultInjector::schedule_idle_period() {
+  schedule_event(random_.draw_duration(200ms, 1500ms), [this] {
+    workload_.stop_load();
+    schedule_event(random_.draw_duration(0s, 15s), [this] {
+      workload_.start_load();
+      workload_.start_burst();
+      schedule_idle_period();
+    });
   });
 }
 
@@ -172,7 +187,11 @@ void FaultInjector::inject_fault(Fault fault, Host& host) {
     case Fault::kDuplication:
       return duplicate_messages();
     case Fault::kDiskHang:
-      return hang_disk();
+      return hang_disk(draw_fault_duration());
+    case Fault::kHungDevice:
+      return hang_disk(random_.draw_duration(2s, 40s));
+    case Fault::kBlockedPort:
+      return block_port();
     case Fault::kClockJump:
       host.get_process().shift_wall_clock(random_.draw_duration(-24h, 24h));
       return host.get_process().advance_clock(draw_log_uniform(random_, 1ms, 100s));
@@ -297,14 +316,28 @@ void FaultInjector::duplicate_messages() {
   schedule_undo(round_.duration / 2, [set_probability] { set_probability(0); });
 }
 
-void FaultInjector::hang_disk() {
+void FaultInjector::hang_disk(Duration duration) {
   NodeHost& node = *draw_element(random_, cluster_.get_nodes());
   spdlog::info("hang the disk of {}", node.get_name());
   node.get_disk().set_hanging(true);
-  schedule_undo(draw_fault_duration(), [&node] {
+  schedule_undo(duration, [&node] {
     spdlog::info("resume the disk of {}", node.get_name());
     node.get_disk().set_hanging(false);
   });
+}
+
+void FaultInjector::block_port() {
+  const std::string& name = draw_element(random_, cluster_.get_nodes())->get_name();
+  spdlog::info("block the port of {}", name);
+  network_.set_ports_blocked(name, true);
+  schedule_undo(random_.draw_duration(2s, 40s), [this, name] {
+    spdlog::info("unblock the port of {}", name);
+    network_.set_ports_blocked(name, false);
+  });
+  // A drain can then choose the node before the manager has found it unreachable.
+  if (random_.draw_chance(0.5)) {
+    schedule_event(random_.draw_duration(0s, 3s), [this] { start_node_leave(); });
+  }
 }
 
 // With half of the disks stalled, a quarter to a half of the groups need their spare.

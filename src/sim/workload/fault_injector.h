@@ -19,6 +19,7 @@ class FaultInjector {
   void schedule_damage();
   void await_exposed_write(int remaining_attempt_count);
   void schedule_stall();
+  void schedule_idle_period();
   // Starts requests, and returns a delay after which some are probably in flight.
   Duration start_burst(Duration max_delay);
   void observe_message(Host& receiver, MessageType type);
@@ -31,7 +32,8 @@ class FaultInjector {
   void cut_off_gateway();
   void delay_network();
   void duplicate_messages();
-  void hang_disk();
+  void hang_disk(Duration duration);
+  void block_port();
   void stall_disks(Duration max_duration = 300ms);
   void power_off_stalled_nodes();
   void lose_power_during_stall();

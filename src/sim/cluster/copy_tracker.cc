@@ -1,0 +1,168 @@
+#include "sim/cluster/copy_tracker.h"
+
+#include <algorithm>
+#include <set>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "base/check.h"
+#include "catalog/catalog_keys.h"
+#include "group/layout.h"
+
+namespace steadydisk::sim {
+namespace {
+
+constexpr Duration kUpdateInterval = 20ms;
+
+template <typename Record>
+std::vector<Record> read_records(const SimulatedEtcd& etcd, std::string_view kind) {
+  const std::string prefix = fmt::format("{}{}/", kRecordKeyBegin, kind);
+  std::vector<Record> records;
+  for (auto item = etcd.get_items().lower_bound(prefix);
+       item != etcd.get_items().end() && item->first.starts_with(prefix); ++item) {
+    STEADYDISK_CHECK(records.emplace_back().ParseFromString(item->second.value), "key={}",
+                     item->first);
+  }
+  return records;
+}
+
+}  // namespace
+
+CopyTracker::CopyTracker(Cluster& cluster, Callback<> on_update)
+    : cluster_(cluster),
+      on_update_(std::move(on_update)),
+      time_(cluster.get_world().get_elapsed_time()),
+      histories_(cluster.get_nodes().size(), {.start_time = time_}) {
+  cluster_.get_world().schedule_event(0ns, lifetime_.bind([this] { run_update(); }));
+}
+
+void CopyTracker::run_update() {
+  cluster_.get_world().schedule_event(kUpdateInterval, lifetime_.bind([this] { run_update(); }));
+  time_ = cluster_.get_world().get_elapsed_time();
+  if (revision_ != cluster_.get_etcd().get_revision()) {
+    read_catalog();
+  }
+  for (size_t index = 0; index < histories_.size(); ++index) {
+    read_node(index);
+  }
+  if (on_update_) {
+    on_update_();
+  }
+}
+
+void CopyTracker::read_catalog() {
+  const SimulatedEtcd& etcd = cluster_.get_etcd();
+  revision_ = etcd.get_revision();
+  const auto& hosts = cluster_.get_nodes();
+  node_indexes_.clear();
+  for (const proto::NodeRecord& node : read_records<proto::NodeRecord>(etcd, "node")) {
+    if (const auto host = std::ranges::find(hosts, node.name(), &NodeHost::get_name);
+        host != hosts.end() && !node.is_replaced()) {
+      node_indexes_[node.id()] = host - hosts.begin();
+    }
+  }
+  std::map<uint64_t, uint32_t> ready_counts;  // By volume id.
+  for (const proto::VolumeRecord& volume : read_records<proto::VolumeRecord>(etcd, "volume")) {
+    ready_counts[volume.id()] = volume.is_ready() ? get_group_count(volume.size_bytes()) : 0;
+  }
+  std::map<GroupId, Group> previous_groups = std::exchange(groups_, {});
+  for (const proto::StripeRecord& stripe : read_records<proto::StripeRecord>(etcd, "stripe")) {
+    uint32_t index = stripe.index() * kGroupsPerStripe;
+    for (const proto::GroupRecord& record : stripe.groups()) {
+      Group& group = groups_[record.id()] = std::move(previous_groups[record.id()]);
+      group.record = record;
+      group.is_ready = index++ < ready_counts[stripe.volume_id()];
+    }
+  }
+}
+
+CopyTracker::Failure CopyTracker::find_failure(NodeHost& node) const {
+  if (node.get_store() == nullptr || node.get_process().is_paused()) {
+    return Failure::kStopped;
+  }
+  if (cluster_.get_world().get_network().are_ports_blocked(node.get_name())) {
+    return Failure::kBlockedPort;
+  }
+  return node.get_disk().is_hanging() ? Failure::kHungDevice : Failure::kNone;
+}
+
+void CopyTracker::read_node(size_t node_index) {
+  NodeHost& node = *cluster_.get_nodes()[node_index];
+  const Failure failure = find_failure(node);
+  if (failure != histories_[node_index].failure) {
+    histories_[node_index] = {failure, time_};
+    if (node.get_store() == nullptr) {
+      assume_voters_complete(node_index);
+    }
+  }
+  if (node.get_store() == nullptr) {
+    return;
+  }
+  // The detection starts anew when one kind of failure follows another.
+  const Duration working_time =
+      failure == Failure::kNone ? time_ : histories_[node_index].start_time;
+  for (const StoredReplica* replica : node.get_store()->list_replicas()) {
+    const auto entry = groups_.find(replica->get_group_id());
+    if (entry == groups_.end() || replica->get_metadata().is_spare) {
+      continue;
+    }
+    Group& group = entry->second;
+    const Membership& membership = replica->get_applied_state().head.membership;
+    if (membership.get_version() > group.membership.get_version()) {
+      group.membership = membership;
+    }
+    Copy& copy = group.copies[replica->get_member_id()];
+    copy.node_index = node_index;
+    copy.last_working_time = working_time;
+    if (membership.generation != 0 && replica->get_metadata().gaps.empty()) {
+      copy.last_complete_time = working_time;
+    }
+  }
+}
+
+void CopyTracker::assume_voters_complete(size_t node_index) {
+  for (auto& [id, group] : groups_) {
+    for (const proto::MemberRecord& voter : group.record.voters()) {
+      if (find_history(voter.node_id()) == &histories_[node_index]) {
+        group.copies[voter.id()] = {node_index, time_, time_};
+      }
+    }
+  }
+}
+
+const CopyTracker::NodeHistory* CopyTracker::find_history(NodeId node_id) const {
+  const auto entry = node_indexes_.find(node_id);
+  return entry == node_indexes_.end() ? nullptr : &histories_[entry->second];
+}
+
+bool CopyTracker::has_worked_since(NodeId node_id, Duration start_time) const {
+  const NodeHistory* history = find_history(node_id);
+  return history != nullptr && history->failure == Failure::kNone &&
+         history->start_time <= start_time;
+}
+
+bool CopyTracker::has_failed_since(NodeId node_id, Duration start_time) const {
+  const NodeHistory* history = find_history(node_id);
+  return history != nullptr && history->failure != Failure::kNone &&
+         history->start_time <= start_time;
+}
+
+int64_t CopyTracker::count_working_voters(const Group& group) const {
+  return std::ranges::count_if(group.copies, [&](const auto& entry) {
+    return contains_member(group.membership.voters, entry.first) &&
+           entry.second.last_working_time > time_ - kDetectionTimeout;
+  });
+}
+
+int64_t CopyTracker::count_complete_copies(const Group& group, MemberId ignored_id) const {
+  std::set<std::string> hosts;
+  for (const auto& [id, copy] : group.copies) {
+    if (id != ignored_id && copy.last_complete_time > time_ - kDetectionTimeout) {
+      hosts.insert(cluster_.get_nodes()[copy.node_index]->get_host_label());
+    }
+  }
+  return std::ssize(hosts);
+}
+
+}  // namespace steadydisk::sim

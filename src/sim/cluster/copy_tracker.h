@@ -1,0 +1,69 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "catalog/catalog.pb.h"
+#include "sim/cluster/cluster.h"
+
+namespace steadydisk::sim {
+
+// Records which copies really exist and work, from the hosts, their stores and etcd. It uses none
+// of the manager's code or reports.
+class CopyTracker {
+ public:
+  // The manager must know of a failure that has lasted this long.
+  static constexpr Duration kDetectionTimeout = 8s;
+
+  // All times are the world's elapsed time.
+  struct Copy {
+    size_t node_index = 0;  // In Cluster::get_nodes().
+    Duration last_working_time = Duration::min();
+    Duration last_complete_time = Duration::min();  // At which it worked and had no gap.
+  };
+  struct Group {
+    proto::GroupRecord record;
+    bool is_ready = false;
+    Membership membership;            // The newest that a member has applied.
+    std::map<MemberId, Copy> copies;  // Also those that no longer exist.
+  };
+
+  // `cluster` must outlive the tracker. `on_update` runs after each periodic update.
+  explicit CopyTracker(Cluster& cluster, Callback<> on_update = nullptr);
+
+  const std::map<GroupId, Group>& get_groups() const { return groups_; }
+  // Of the last update.
+  Duration get_time() const { return time_; }
+  // Both are false if the tracker started after `start_time`.
+  bool has_worked_since(NodeId node_id, Duration start_time) const;
+  bool has_failed_since(NodeId node_id, Duration start_time) const;
+  // Both include the copies whose failure is younger than kDetectionTimeout.
+  int64_t count_working_voters(const Group& group) const;
+  int64_t count_complete_copies(const Group& group, MemberId ignored_id = 0) const;
+
+ private:
+  enum class Failure : uint8_t { kNone, kStopped, kHungDevice, kBlockedPort };
+  struct NodeHistory {
+    Failure failure = Failure::kNone;
+    Duration start_time;  // Of that value.
+  };
+
+  void run_update();
+  void read_catalog();
+  void read_node(size_t node_index);
+  // A fill can end between the last update and the crash of its node.
+  void assume_voters_complete(size_t node_index);
+  Failure find_failure(NodeHost& node) const;
+  const NodeHistory* find_history(NodeId node_id) const;
+
+  Cluster& cluster_;
+  Callback<> on_update_;
+  Duration time_;
+  std::vector<NodeHistory> histories_;  // In the order of Cluster::get_nodes().
+  std::map<NodeId, size_t> node_indexes_;
+  SimulatedEtcd::Revision revision_ = 0;
+  std::map<GroupId, Group> groups_;
+  Lifetime lifetime_;
+};
+
+}  // namespace steadydisk::sim
