@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <functional>
+
 #include "base/rare_path.h"
 #include "discovery/identity_check.h"
 #include "node/discovery_service.h"
@@ -52,7 +54,7 @@ struct Node::Services {
                 .node_id = identity.node_id},
         replicas(context, {identity.start_count, node.store_->get_journal_sequence()}),
         scrubber(context, replicas, node.options_.scrub_interval),
-        announcer(node.runtime_, node.make_daemon_identity(identity),
+        announcer(node.runtime_, node.make_daemon_identity(identity, node.store_->get_store_id()),
                   [this] { return list_peer_addresses(identity); }),
         memory_monitor(node.runtime_.loop, node.options_, *node.store_, transport) {
     for (const PeerAddress& peer : identity.peers) {
@@ -101,6 +103,7 @@ Node::Node(Runtime runtime, Device& device, BackgroundScheduler& scheduler, Node
   store_options.format_if_blank = options_.format_if_blank;
   store_options.memory = options_.memory;
   store_options.memory.process_bytes += MemoryMonitor::get_process_bytes(options_);
+  store_options.confirm_ownership = std::bind_front(&Node::confirm_ownership, this);
   opening_store_ = open_block_store(runtime, device, scheduler, std::move(store_options),
                                     [this](Result<std::unique_ptr<BlockStore>> store) {
                                       if (!store) {
@@ -108,7 +111,7 @@ Node::Node(Runtime runtime, Device& device, BackgroundScheduler& scheduler, Node
                                         return;
                                       }
                                       store_ = std::move(*store);
-                                      if (const Result<> result = start_identity_check(); !result) {
+                                      if (const Result<> result = load_identity(); !result) {
                                         report_fatal_error(result.error());
                                       }
                                     });
@@ -116,13 +119,38 @@ Node::Node(Runtime runtime, Device& device, BackgroundScheduler& scheduler, Node
 
 Node::~Node() = default;
 
-DaemonIdentity Node::make_daemon_identity(const NodeIdentity& identity) const {
-  return {identity.cluster_id, DaemonIdentity::make_node_key(store_->get_store_id()),
-          options_.location};
+DaemonIdentity Node::make_daemon_identity(const NodeIdentity& identity, uint64_t store_id) const {
+  return {identity.cluster_id, DaemonIdentity::make_node_key(store_id), options_.location};
 }
 
-// The members of a cloned store would announce a restart to their groups, and depose primaries.
-Result<> Node::start_identity_check() {
+// A second process would corrupt a shared device. With a copy, its members would depose primaries.
+void Node::confirm_ownership(uint64_t store_id, const std::string& node_metadata,
+                             Callback<Result<>> on_done) {
+  const Result<NodeIdentity> identity = NodeIdentity::decode_from(node_metadata);
+  if (!identity) {
+    on_done(tl::unexpected(identity.error()));
+    return;
+  }
+  auto finish_check = [this, store_id, on_done = std::move(on_done)](bool is_duplicate) mutable {
+    identity_check_.reset();
+    if (!is_duplicate) {
+      on_done({});
+      return;
+    }
+    count_rare_path<"node.duplicate_refused">();
+    on_done(
+        make_error(ErrorCode::kAlreadyExists,
+                   "another running process has this store (store_id={}), and nothing was written; "
+                   "this may be a second path to that node's device, so do not erase or format it "
+                   "unless it is a separate copy",
+                   store_id));
+  };
+  identity_check_ =
+      std::make_unique<IdentityCheck>(runtime_, make_daemon_identity(*identity, store_id),
+                                      list_peer_addresses(*identity), std::move(finish_check));
+}
+
+Result<> Node::load_identity() {
   Result<NodeIdentity> identity = NodeIdentity::load_from(*store_);
   if (!identity) {
     return tl::unexpected(identity.error());
@@ -138,27 +166,13 @@ Result<> Node::start_identity_check() {
     version_gate_ = std::make_unique<VersionGate>(
         runtime_, options_.manager_addresses, identity->cluster_id, [this] {
           version_gate_.reset();
-          if (const Result<> result = start_identity_check(); !result) {
+          if (const Result<> result = load_identity(); !result) {
             report_fatal_error(result.error());
           }
         });
     return {};
   }
-  const auto finish_check = [this, loaded = *identity](bool is_duplicate) {
-    identity_check_.reset();
-    if (is_duplicate) {
-      count_rare_path<"node.duplicate_refused">();
-      report_fatal_error({ErrorCode::kAlreadyExists,
-                          fmt::format("another running process has this store (store_id={}); "
-                                      "erase a cloned store, and give its node its own name",
-                                      store_->get_store_id())});
-    } else if (const Result<> result = start_services(loaded); !result) {
-      report_fatal_error(result.error());
-    }
-  };
-  identity_check_ = std::make_unique<IdentityCheck>(runtime_, make_daemon_identity(*identity),
-                                                    list_peer_addresses(*identity), finish_check);
-  return {};
+  return start_services(std::move(*identity));
 }
 
 Result<> Node::start_services(NodeIdentity identity) {
@@ -179,8 +193,8 @@ Result<> Node::start_services(NodeIdentity identity) {
 
 void Node::handle_store_failure(const Error& error) {
   spdlog::error("the store is out of service: {}", error.message);
-  if (!services_) {
-    identity_check_.reset();
+  // A process that has lost its store must not hold the node's registration.
+  if (!services_ || error.code == ErrorCode::kAlreadyExists) {
     report_fatal_error(error);
     return;
   }

@@ -32,8 +32,10 @@ class Node {
  private:
   struct Services;
 
-  DaemonIdentity make_daemon_identity(const NodeIdentity& identity) const;
-  Result<> start_identity_check();
+  DaemonIdentity make_daemon_identity(const NodeIdentity& identity, uint64_t store_id) const;
+  void confirm_ownership(uint64_t store_id, const std::string& node_metadata,
+                         Callback<Result<>> on_done);
+  Result<> load_identity();
   Result<> start_services(NodeIdentity identity);
   void handle_store_failure(const Error& error);
   void report_fatal_error(const Error& error);

@@ -4,13 +4,12 @@
 
 namespace steadydisk {
 
-Result<NodeIdentity> NodeIdentity::load_from(const BlockStore& store) {
+Result<NodeIdentity> NodeIdentity::decode_from(const std::string& node_metadata) {
   NodeIdentity identity;
-  const std::string& bytes = store.get_node_metadata();
-  if (bytes.empty()) {
+  if (node_metadata.empty()) {
     return identity;
   }
-  const auto input = std::as_bytes(std::span(bytes));
+  const auto input = std::as_bytes(std::span(node_metadata));
   FormatVersion& version = identity.cluster_version;
   if (!Decoder(input).decode(version) || version < kOldestVersion || version > kNewestVersion ||
       !Decoder(input.subspan(sizeof(version)), version).decode(identity)) {

@@ -27,7 +27,10 @@ struct NodeIdentity {
   STEADYDISK_FIELDS(cluster_id, node_id, start_count, peers)
 
   // All zero for a store that has not joined a cluster.
-  static Result<NodeIdentity> load_from(const BlockStore& store);
+  static Result<NodeIdentity> decode_from(const std::string& node_metadata);
+  static Result<NodeIdentity> load_from(const BlockStore& store) {
+    return decode_from(store.get_node_metadata());
+  }
   void save_to(BlockStore& store) const;
 
   NodeId get_highest_peer_id() const { return peers.empty() ? 0 : peers.back().node_id; }

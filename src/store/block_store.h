@@ -75,7 +75,8 @@ class BlockStore {
   // Verifies the superblocks, the journal and the checkpoint log in background steps, and rewrites
   // what is damaged. Does nothing while that is in progress.
   virtual void scrub_metadata() = 0;
-  // Call once a second, to learn whether the device hangs or fails every read.
+  // Call once a second, to learn whether the device hangs or fails every read. The store fails with
+  // kAlreadyExists if another process has opened or formatted the device.
   virtual void probe_device() = 0;
 
   // The bytes of changes that are not yet durable, which callers use for backpressure.
@@ -104,6 +105,12 @@ struct StoreOptions {
   bool format_if_blank = true;
   // A store whose maps exceed their share opens, so that space can be freed, and admits no write.
   MemoryOptions memory;
+  // Called once recovery has read the store, and before it writes anything. Recovery fails with the
+  // error passed to `on_done`, or with kAlreadyExists if the device has changed meanwhile. If it is
+  // null, the caller must own the device.
+  Callback<uint64_t /*store_id*/, const std::string& /*node_metadata*/,
+           Callback<Result<>> /*on_done*/>
+      confirm_ownership;
 };
 
 // Stands for any position when the damaged record could not be read at all.

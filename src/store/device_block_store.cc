@@ -6,6 +6,7 @@ DeviceBlockStore::DeviceBlockStore(std::unique_ptr<StoreCore> core,
                                    Callback<const Error&> on_failure)
     : core_(std::move(core)) {
   core_->device.set_failure_handler(std::move(on_failure));
+  core_->device.get_probe().set_own_superblock(core_->checkpointer->get_superblock());
   core_->journal.emplace(core_->loop, core_->device, *core_->data_area, core_->state,
                          *core_->checkpointer);
   core_->reclaimer.emplace(core_->loop, core_->device, core_->scheduler, core_->state,

@@ -9,6 +9,7 @@
 #include "base/rare_path.h"
 #include "store/device_block_store.h"
 #include "store/persistence/checkpoint_replay.h"
+#include "store/persistence/foreign_write_check.h"
 #include "store/persistence/inline_replay.h"
 #include "store/persistence/journal_loader.h"
 #include "store/persistence/superblock_loader.h"
@@ -33,16 +34,17 @@ class Recovery {
         options_(std::move(options)),
         on_done_(std::move(on_done)),
         random_(runtime.get_random("recovery")),
-        step_timer_(runtime.loop) {
-    core_->device.set_failure_handler(
-        [this](const Error& error) { finish(tl::unexpected(error)); });
+        step_timer_(runtime.loop),
+        foreign_write_check_(runtime, device, scheduler) {
+    core_->device.set_failure_handler([this](const Error& error) { handle_failure(error); });
     core_->device.set_read_retry_count(kReadRetryCount);
     // A killed process leaves writes that are readable but not yet durable.
     core_->device.flush_writes([this] {
       load_or_format_superblock(core_->device, random_, options_.format_if_blank,
-                                [this](const Result<Superblock>& superblock) {
-                                  if (check_result(superblock)) {
-                                    start_log_replay(*superblock);
+                                [this](const Result<LoadedSuperblock>& loaded) {
+                                  if (check_result(loaded)) {
+                                    are_superblocks_equal_ = loaded->are_copies_equal;
+                                    start_log_replay(loaded->superblock);
                                   }
                                 });
     });
@@ -73,6 +75,11 @@ class Recovery {
     core_->data_area.emplace(core_->device, geometry.first_slot, geometry.slot_count);
     core_->checkpoint_space.emplace(core_->device, *core_->data_area, geometry);
     journal_loader_.emplace(core_->device, core_->geometry->journal, [this](Buffer journal) {
+      if (options_.confirm_ownership) {
+        foreign_write_check_.record_superblock(superblock_);
+        foreign_write_check_.record_journal(journal);
+        may_have_other_owner_ = true;
+      }
       journal_reader_.emplace(std::move(journal),
                               JournalIdentity{superblock_.store_id, superblock_.generation},
                               superblock_.journal_start);
@@ -145,7 +152,36 @@ class Recovery {
     for (const Slot block : core_->checkpoint_space->list_blocks()) {
       inline_replay_.discard_block(block);
     }
-    write_inline_data();
+    confirm_ownership();
+  }
+
+  // The earlier steps only read. A file lock does not cover a second path to the same device.
+  void confirm_ownership() {
+    if (!std::exchange(may_have_other_owner_, false)) {
+      repair_superblocks();
+      return;
+    }
+    const auto start_writing = [this](const Result<>& comparison) {
+      if (check_result(comparison)) {
+        repair_superblocks();
+      }
+    };
+    options_.confirm_ownership(
+        superblock_.store_id, core_->state.get_node_metadata(),
+        core_->device.bind_callback([this, start_writing](const Result<>& ownership) {
+          if (check_result(ownership)) {
+            foreign_write_check_.compare_with_device(start_writing);
+          }
+        }));
+  }
+
+  void repair_superblocks() {
+    if (are_superblocks_equal_) {
+      write_inline_data();
+      return;
+    }
+    count_rare_path<"store.superblock_repaired">();
+    write_superblocks(core_->device, superblock_, [this] { write_inline_data(); });
   }
 
   // It is durable before the checkpoint that releases its records.
@@ -311,6 +347,19 @@ class Recovery {
     });
   }
 
+  // A store that another process writes during the reads looks corrupt, which invites an erasure.
+  void handle_failure(const Error& error) {
+    if (error.code != ErrorCode::kCorruption || !may_have_other_owner_) {
+      finish(tl::unexpected(error));
+      return;
+    }
+    step_timer_.cancel();
+    checkpoint_replay_.reset();
+    foreign_write_check_.compare_with_device([this, error](const Result<>& comparison) {
+      finish(tl::unexpected(comparison ? error : comparison.error()));
+    });
+  }
+
   void finish(Result<std::unique_ptr<BlockStore>> result) {
     step_timer_.cancel();
     auto on_done = std::move(on_done_);  // It may destroy this object.
@@ -338,6 +387,9 @@ class Recovery {
   Random& random_;
   Timer step_timer_;
   Superblock superblock_;
+  bool are_superblocks_equal_ = false;
+  ForeignWriteCheck foreign_write_check_;
+  bool may_have_other_owner_ = false;  // From the journal's read until confirm_ownership().
 
   std::optional<TornWriteDetector> torn_write_detector_;
   const std::function<void(Slot, Checksum)> on_release_ = [this](Slot slot, Checksum checksum) {

@@ -1,7 +1,9 @@
 #include "store/persistence/device_probe.h"
 
 #include <bit>
+#include <utility>
 
+#include "store/persistence/foreign_write_check.h"
 #include "store/persistence/store_device.h"
 #include "store/persistence/superblock.h"
 
@@ -11,18 +13,43 @@ namespace {
 // The first probe has then been unanswered for 3 s.
 constexpr uint64_t kHungTickCount = 4;
 constexpr int kMaxPendingCount = 8;
+// A second process waits a second for a paused one's answer, and also has to read the store.
+constexpr Duration kMaxTickInterval = 1100ms;
 
 }  // namespace
 
+void DeviceProbe::set_own_superblock(const Superblock& superblock) {
+  store_id_ = superblock.store_id;
+  generation_ = superblock.generation;
+  first_write_count_ = superblock.write_count;
+}
+
+bool DeviceProbe::must_delay_writes() {
+  if (loop_.get_time() > tick_deadline_) {
+    tick_deadline_ = loop_.get_time() + kMaxTickInterval;
+    ++pause_count_;
+    are_writes_delayed_ = true;
+    start_probe();
+  }
+  return are_writes_delayed_;
+}
+
 void DeviceProbe::run_tick() {
+  const bool are_writes_delayed = must_delay_writes();
+  tick_deadline_ = loop_.get_time() + kMaxTickInterval;
   // A single command can be stuck, so a probe is repeated, with a backoff.
-  if (std::has_single_bit(++tick_count_) || failure_tick_ == tick_count_ - 1) {
-    read_superblock(pending_counts_[1] < pending_counts_[0] ? 1 : 0, /*is_last=*/false);
+  if (std::has_single_bit(++tick_count_) || failure_tick_ == tick_count_ - 1 ||
+      are_writes_delayed) {
+    start_probe();
   }
 }
 
 bool DeviceProbe::is_device_unreadable() const {
   return failure_tick_ || tick_count_ >= kHungTickCount;
+}
+
+void DeviceProbe::start_probe() {
+  read_superblock(pending_counts_[1] < pending_counts_[0] ? 1 : 0, /*is_last=*/false);
 }
 
 // One bad sector is no failure of the device.
@@ -32,16 +59,41 @@ void DeviceProbe::read_superblock(uint64_t copy_index, bool is_last) {
     return;
   }
   ++pending_counts_[copy_index];
-  device_.read_blocks(copy_index * kBlocksPerSuperblockCopy,
-                      Buffer::allocate(Device::kDeviceBlockSize), IoClass::kBackground,
-                      [this, copy_index, is_last](const Result<>& result) {
-                        --pending_counts_[copy_index];
-                        if (!result && is_last) {
-                          failure_tick_ = tick_count_;
-                        } else if (!result) {
-                          read_superblock(1 - copy_index, /*is_last=*/true);
-                        }
-                      });
+  const Buffer block = Buffer::allocate(Device::kDeviceBlockSize);
+  device_.read_blocks(
+      copy_index * kBlocksPerSuperblockCopy, block, IoClass::kBackground,
+      [this, copy_index, is_last, block, pause_count = pause_count_](const Result<>& result) {
+        --pending_counts_[copy_index];
+        if (result) {
+          check_owner(block.get_bytes());
+        } else if (is_last) {
+          failure_tick_ = tick_count_;
+        } else {
+          read_superblock(1 - copy_index, /*is_last=*/true);
+          return;
+        }
+        // A read from before the pause shows nothing of it.
+        if (pause_count == pause_count_) {
+          resume_writes();
+        }
+      });
+}
+
+// An older superblock is a lost write, which the scrub repairs.
+void DeviceProbe::check_owner(std::span<const std::byte> block) {
+  const Result<Superblock> superblock = decode_superblock(block);
+  if (superblock &&
+      (superblock->store_id != store_id_ ||
+       (superblock->generation != generation_ && superblock->write_count >= first_write_count_))) {
+    device_.report_failure(make_foreign_write_error(store_id_));
+  }
+}
+
+void DeviceProbe::resume_writes() {
+  are_writes_delayed_ = false;
+  for (Callback<>& start_write : std::exchange(delayed_writes_, {})) {
+    start_write();
+  }
 }
 
 }  // namespace steadydisk

@@ -123,6 +123,13 @@ void StoreDevice::start_write(uint64_t first_block, BufferList buffers,
   if (has_failed_) {
     return;
   }
+  if (probe_.must_delay_writes()) {
+    probe_.delay_write(
+        [=, this, buffers = std::move(buffers), on_done = std::move(on_done)]() mutable {
+          start_write(first_block, std::move(buffers), durability, std::move(on_done));
+        });
+    return;
+  }
   for (const Buffer& buffer : buffers) {
     written_bytes_ += buffer.size();
   }

@@ -91,7 +91,7 @@ class StoreDevice {
   Callback<const Error&> on_failure_;
   bool has_failed_ = false;
   ReadBackCheck read_back_check_{loop_, *this};
-  DeviceProbe probe_{*this};
+  DeviceProbe probe_{loop_, *this};
   size_t read_retry_count_ = 0;
   InFlightQueue foreground_operations_;
   std::array<Duration, 7> recent_latencies_{};

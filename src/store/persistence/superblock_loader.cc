@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 
-#include "base/rare_path.h"
 #include "store/persistence/journal_format.h"
 
 namespace steadydisk {
@@ -13,7 +12,7 @@ namespace {
 class SuperblockLoader : public std::enable_shared_from_this<SuperblockLoader> {
  public:
   SuperblockLoader(StoreDevice& device, Random& random, bool format_if_blank,
-                   Callback<Result<Superblock>> on_done)
+                   Callback<Result<LoadedSuperblock>> on_done)
       : device_(device),
         random_(random),
         format_if_blank_(format_if_blank),
@@ -45,12 +44,13 @@ class SuperblockLoader : public std::enable_shared_from_this<SuperblockLoader> {
     const auto& [first, second] = copies_;
     for (const Result<Superblock>& copy : copies_) {
       if (!copy && copy.error().code == ErrorCode::kUnsupportedVersion) {
-        on_done_(copy);
+        on_done_(tl::unexpected(copy.error()));
         return;
       }
     }
     if (!first && !second) {
-      on_done_(first.error().code == ErrorCode::kInvalidArgument ? second : first);
+      on_done_(tl::unexpected(
+          (first.error().code == ErrorCode::kInvalidArgument ? second : first).error()));
       return;
     }
     superblock_ = !second || (first && first->write_count > second->write_count) ? *first : *second;
@@ -62,11 +62,9 @@ class SuperblockLoader : public std::enable_shared_from_this<SuperblockLoader> {
       on_done_(make_error(ErrorCode::kCorruption,
                           "the superblocks have store_id={} and store_id={}", first->store_id,
                           second->store_id));
-    } else if (first && second && first->write_count == second->write_count) {
-      on_done_(superblock_);
     } else {
-      count_rare_path<"store.superblock_repaired">();
-      write_copies();
+      on_done_(LoadedSuperblock{superblock_,
+                                first && second && first->write_count == second->write_count});
     }
   }
 
@@ -99,14 +97,15 @@ class SuperblockLoader : public std::enable_shared_from_this<SuperblockLoader> {
   }
 
   void write_copies() {
-    write_superblocks(device_, superblock_,
-                      [self = shared_from_this()] { self->on_done_(self->superblock_); });
+    write_superblocks(device_, superblock_, [self = shared_from_this()] {
+      self->on_done_(LoadedSuperblock{self->superblock_});
+    });
   }
 
   StoreDevice& device_;
   Random& random_;
   const bool format_if_blank_;
-  Callback<Result<Superblock>> on_done_;
+  Callback<Result<LoadedSuperblock>> on_done_;
   std::array<Result<Superblock>, kSuperblockCopyCount> copies_;
   bool is_blank_ = true;
   Superblock superblock_;
@@ -115,7 +114,7 @@ class SuperblockLoader : public std::enable_shared_from_this<SuperblockLoader> {
 }  // namespace
 
 void load_or_format_superblock(StoreDevice& device, Random& random, bool format_if_blank,
-                               Callback<Result<Superblock>> on_done) {
+                               Callback<Result<LoadedSuperblock>> on_done) {
   if (device.get_size() < Geometry::kMinBlockCount * kBlockSize) {
     on_done(make_error(ErrorCode::kInvalidArgument,
                        "the device has size_bytes={}, below min_size_bytes={}", device.get_size(),

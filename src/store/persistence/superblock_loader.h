@@ -5,9 +5,14 @@
 
 namespace steadydisk {
 
-// Finds the current superblock, or formats a blank device if `format_if_blank` is set. On success
-// both copies are durable and equal. A failed write goes to the device's failure handler instead.
+struct LoadedSuperblock {
+  Superblock superblock;
+  bool are_copies_equal = true;
+};
+
+// Finds the current superblock, or formats a blank device if `format_if_blank` is set. It writes to
+// no other device. A failed write goes to the device's failure handler instead.
 void load_or_format_superblock(StoreDevice& device, Random& random, bool format_if_blank,
-                               Callback<Result<Superblock>> on_done);
+                               Callback<Result<LoadedSuperblock>> on_done);
 
 }  // namespace steadydisk
