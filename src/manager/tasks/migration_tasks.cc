@@ -17,37 +17,47 @@ namespace {
 using Migration = proto::MigrationRecord;
 using Request = proto::MigrateVolumes;
 
-const char* describe_outcome(const proto::VolumeRecord& record) {
+const char* describe_outcome(Migration::Outcome outcome) {
+  switch (outcome) {
+    case Migration::PENDING:
+      return "has not started yet";
+    case Migration::CANCELLED:
+      return "was cancelled before it started";
+    case Migration::HANDED_OVER:
+      return "has completed";
+    case Migration::ABORTING:
+    case Migration::ABORTED:
+      return "was aborted";
+    case Migration::ABORTED_LATE:
+      return "was aborted after the destination had taken over and may have written, so the guest "
+             "must be restarted";
+    default:
+      return "has an unknown outcome, so the destination may have written";
+  }
+}
+
+std::string describe_migration(const proto::VolumeRecord& record) {
   if (!record.has_migration()) {
     return "no migration is recorded";
   }
-  switch (record.migration().outcome()) {
-    case Migration::PENDING:
-      return "its migration has not started yet";
-    case Migration::CANCELLED:
-      return "its last migration was cancelled before it started";
-    case Migration::HANDED_OVER:
-      return "its last migration has completed";
-    case Migration::ABORTING:
-    case Migration::ABORTED:
-      return "its last migration was aborted";
-    case Migration::ABORTED_LATE:
-      return "the destination had taken it over before it was fenced, and may have written, so "
-             "its guest must be restarted";
-    default:
-      return "the outcome of its last migration is unknown, so the destination may have written";
+  const Migration& migration = record.migration();
+  std::string text = fmt::format("its last migration {}", describe_outcome(migration.outcome()));
+  if (const Migration::Outcome previous = get_outcome_for_abort(migration);
+      previous != migration.outcome() && previous != Migration::CANCELLED) {
+    text += fmt::format("; the previous one {}", describe_outcome(previous));
   }
+  return text;
 }
 
 // The error for a request that the outcome of the volume's last migration contradicts.
 tl::unexpected<Error> make_outcome_error(const proto::VolumeRecord& record) {
   if (record.gateway().empty()) {
     return make_error(ErrorCode::kFailedPrecondition, "volume '{}' is not attached; {}",
-                      record.name(), describe_outcome(record));
+                      record.name(), describe_migration(record));
   }
   return make_error(ErrorCode::kFailedPrecondition,
                     "volume '{}' is not migrating; it is attached to gateway '{}', and {}",
-                    record.name(), record.gateway(), describe_outcome(record));
+                    record.name(), record.gateway(), describe_migration(record));
 }
 
 Result<> check_start(ClusterState& state, VolumeState& volume, const std::string& gateway_name) {
@@ -96,13 +106,13 @@ Result<> check_finish(const VolumeState& volume) {
 // written.
 Result<> check_abort(const VolumeState& volume, bool is_forced) {
   const proto::VolumeRecord& record = volume.record;
-  const bool needs_force = record.has_migration()
-                               ? record.migration().outcome() == Migration::ABORTED_LATE
-                               : may_have_lost_standby(volume);
-  const bool is_abortable = needs_force
-                                ? is_forced
-                                : record.migration().outcome() != Migration::UNKNOWN &&
-                                      record.migration().outcome() != Migration::HANDED_OVER;
+  const Migration::Outcome outcome = get_outcome_for_abort(record.migration());
+  const bool needs_force =
+      record.has_migration() ? outcome == Migration::ABORTED_LATE : may_have_lost_standby(volume);
+  const bool is_abortable =
+      has_migration_outcome(record, Migration::PENDING) ||
+      (needs_force ? is_forced
+                   : outcome != Migration::UNKNOWN && outcome != Migration::HANDED_OVER);
   if (record.gateway().empty() || !is_abortable) {
     return make_outcome_error(record);
   }
@@ -360,7 +370,7 @@ class FinishMigrationTask final : public MigrationTask {
 
  private:
   Outcome advance_migration(VolumeState& volume, bool is_expired) override {
-    if (!std::exchange(is_handed_over_, true)) {
+    if (!is_handed_over_) {
       if (Result<> allowed = check_finish(volume); !allowed) {
         return allowed;
       }
@@ -368,7 +378,11 @@ class FinishMigrationTask final : public MigrationTask {
         const std::vector names{volume.record.gateway(), volume.record.standby_gateway()};
         change_migration(state_, volume, attachment_event::FinishMigration{});
         gateway_wait_.add_gateways(context_, names);
+      } else if (Outcome confirmed = wait_for_confirmation(volume, is_expired);
+                 !confirmed || !*confirmed) {
+        return confirmed;  // A restored catalog may lack a later migration.
       }
+      is_handed_over_ = true;
     }
     Outcome fenced = wait_for_fences(volume, is_expired);
     return fenced && *fenced ? finish_after(gateway_wait_, is_expired) : fenced;
@@ -491,7 +505,7 @@ class AbortMigrationTask final : public MigrationTask {
       return Result<>{};
     }
     if (has_migration_outcome(volume.record, Migration::PENDING)) {
-      change_migration(state_, volume, attachment_event::CancelMigration{});
+      change_migration(state_, volume, attachment_event::CancelMigration{.is_abort = true});
     }
     return poll_volumes(list_attached_peers(state_, volume),
                         [&](VolumeState& peer) { return abort_lost_migration(peer, is_expired); });

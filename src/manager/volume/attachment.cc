@@ -123,7 +123,10 @@ class AttachmentStep {
          record_.migration().destination() != request.gateway_name)) {
       return false;
     }
+    const Migration::Outcome previous_outcome =
+        record_.has_migration() ? get_outcome_for_abort(record_.migration()) : Migration::CANCELLED;
     Migration& migration = *record_.mutable_migration();
+    migration.set_previous_outcome(previous_outcome);
     migration.set_id(request.migration_id);
     migration.set_destination(request.gateway_name);
     migration.set_outcome(Migration::PENDING);
@@ -131,7 +134,11 @@ class AttachmentStep {
     return true;
   }
 
-  bool apply_event(const event::CancelMigration& /*cancellation*/) {
+  bool apply_event(const event::CancelMigration& cancellation) {
+    if (cancellation.is_abort &&
+        record_.migration().previous_outcome() != Migration::ABORTED_LATE) {
+      record_.mutable_migration()->set_previous_outcome(Migration::CANCELLED);
+    }
     edit_.changes_assignments = false;
     return change_outcome(Migration::PENDING, Migration::CANCELLED);
   }
@@ -259,6 +266,12 @@ Result<VolumeEdit> step_attachment(const proto::VolumeRecord& record,
                       record.migration().ShortDebugString(), event.index());
   }
   return edit;
+}
+
+Migration::Outcome get_outcome_for_abort(const Migration& migration) {
+  return migration.outcome() == Migration::PENDING || migration.outcome() == Migration::CANCELLED
+             ? migration.previous_outcome()
+             : migration.outcome();
 }
 
 uint64_t compute_attachment_id(const proto::VolumeRecord& record) {

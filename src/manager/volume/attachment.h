@@ -29,7 +29,7 @@
 //      v            v            v
 //   CANCELLED   HANDED_OVER   UNKNOWN       the source is detached before it has reported
 //
-// Only the next migration or attachment replaces a final outcome.
+// A final outcome remains as `previous_outcome` until the next migration starts.
 namespace steadydisk {
 
 enum class AttachmentState : uint8_t {
@@ -78,7 +78,9 @@ struct RequestMigration {
   uint64_t migration_id = 0;
   std::string gateway_name;
 };
-struct CancelMigration {};
+struct CancelMigration {
+  bool is_abort = false;  // The cause is `migrate --abort`.
+};
 struct StartMigration {};
 // Outside kMigrating, it aborts a migration that a catalog restore may have lost.
 struct AbortMigration {};
@@ -110,6 +112,9 @@ inline bool has_migration_outcome(const proto::VolumeRecord& record,
                                   proto::MigrationRecord::Outcome outcome) {
   return record.has_migration() && record.migration().outcome() == outcome;
 }
+// The outcome that answers an abort. A migration that has not started does not hide the previous
+// one, which the abort's caller may mean.
+proto::MigrationRecord::Outcome get_outcome_for_abort(const proto::MigrationRecord& migration);
 
 // Zero for a detached volume. It changes whenever another gateway gets a grant, and never repeats.
 uint64_t compute_attachment_id(const proto::VolumeRecord& record);

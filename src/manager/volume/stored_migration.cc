@@ -20,9 +20,9 @@ using Migration = proto::MigrationRecord;
 // - late_abort_grant equals abort_grant if the destination had taken over.
 // - grant_without_handover equals `grant` unless the last migration was handed over.
 void write_version_2_outcome(proto::VolumeRecord& record) {
-  const bool is_late = has_migration_outcome(record, Migration::ABORTED_LATE);
-  if (is_late || has_migration_outcome(record, Migration::ABORTING) ||
-      has_migration_outcome(record, Migration::ABORTED)) {
+  const Migration::Outcome outcome = get_outcome_for_abort(record.migration());
+  const bool is_late = outcome == Migration::ABORTED_LATE;
+  if (is_late || outcome == Migration::ABORTING || outcome == Migration::ABORTED) {
     record.set_abort_grant(record.last_standby_grant() + 1);
     record.set_late_abort_grant(is_late ? record.abort_grant() : 0);
   }

@@ -65,6 +65,12 @@ class PendingChangeTest : public RestoreEvidenceFixture {
     ASSERT_TRUE(execute_request("migrate_volumes { names: 'v' gateway: 'gateway1' }"));
     ASSERT_TRUE(execute_request("migrate_volumes { names: 'v' action: FINISH }"));
   }
+  void fence_destination_after_its_write() {
+    world.get_network().set_partitioned("gateway1", "manager0", true);
+    volume = open_export("v", 1);
+    ASSERT_TRUE(write_chunk(0, 2));
+    ASSERT_TRUE(execute_request("fence_gateway { name: 'gateway1' }"));
+  }
   proto::VolumeRecord get_record() { return list_records<proto::VolumeRecord>("volume").at(0); }
   int count_snapshot_gateways() {
     return list_records<proto::SnapshotRecord>("snapshot").at(0).gateways_size();
@@ -168,7 +174,7 @@ TEST_F(PendingChangeTest, FinishFailsAfterAFenceHasCancelledTheNextMigration) {
   hand_over_volume();
   ASSERT_FALSE(run_during_stall(kReturn, "fence_gateway { name: 'gateway0' }"));
   EXPECT_FALSE(execute_request(kFinish));
-  EXPECT_TRUE(execute_request(kAbort));
+  EXPECT_FALSE(execute_request(kAbort));  // It may be meant for the handover.
 }
 
 TEST_F(PendingChangeTest, FinishFailsWhileTheNextMigrationWaitsAndAfterItsTimeout) {
@@ -199,10 +205,14 @@ TEST_F(PendingChangeTest, EarlierAbortDoesNotCountForAMigrationThatAFenceHasEnde
   for (const char* text : {kMigration, kAbort, kAbort, kMigration}) {
     ASSERT_TRUE(execute_request(text)) << text;
   }
-  world.get_network().set_partitioned("gateway1", "manager0", true);
-  volume = open_export("v", 1);
-  ASSERT_TRUE(write_chunk(0, 2));
-  ASSERT_TRUE(execute_request(kFence));
+  ASSERT_NO_FATAL_FAILURE(fence_destination_after_its_write());
+  EXPECT_FALSE(execute_request(kAbort));
+}
+
+TEST_F(PendingChangeTest, MigrationThatHasNotStartedHidesNoLateAbort) {
+  ASSERT_TRUE(execute_request(kMigration));
+  ASSERT_NO_FATAL_FAILURE(fence_destination_after_its_write());
+  ASSERT_FALSE(execute_request(kMigration));
   EXPECT_FALSE(execute_request(kAbort));
 }
 
