@@ -16,12 +16,20 @@ counts as up, and a pending renewal would take the standby's grant.
 
 ## Fix
 
-None has been tried. The renewal stays, because without it two gateways can hold one grant.
+The renewal starts only once the source has sent a message after the request's arrival. A paused source
+times out instead, and the migration then takes the existing path for a source that is down: the destination
+renews after the handover. A finalized cluster whose catalog was never restored needs no renewal.
+
+Abandoning a pending renewal was rejected. The standby's grant would then be over one margin above the
+committed one, where a restored catalog does not recognize it as lost.
+
+A source that stops during the renewal itself still fails the migration.
 
 ## Test
 
-`RestoreGrantTest.FirstMigrationAfterAnUpgradeLeavesASourceThatHasJustPaused` is an expected failure.
+`UnfinalizedRestoreGrantTest.FirstMigrationAfterAnUpgradeLeavesASourceThatHasJustPaused`.
+`FirstMigrationAfterAnUpgradeLeavesASourceThatCannotRenew` is an expected failure.
 
 ## Cost
 
-None yet.
+That migration waits for one heartbeat, or for the source's timeout.

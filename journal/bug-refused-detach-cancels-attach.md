@@ -11,18 +11,20 @@ cancelled, and had to be repeated.
 
 ## Cause
 
-A request cancels the opposite [pending changes](bug-abandoned-attach.md) when it is admitted, before its
-gateways have answered.
+A request cancelled the opposite [pending changes](bug-abandoned-attach.md) when it was admitted, before its
+gateways had answered.
 
 ## Fix
 
-None has been tried. The attach would have to wait for the detach's outcome. A cancellation at the end of the
-detach alone would let the attach outlast a successful detach.
+An unforced detach suspends the earlier attaches, and cancels them once all its gateways have agreed. They
+continue if it is refused. A cancellation at the end of the detach alone would let the attach outlast a
+successful detach. An abort of several volumes had the same fault, and now cancels a waiting migration only
+after every destination has agreed.
 
 ## Test
 
-`PendingChangeTest.RefusedDetachCancelsNoAttach` is an expected failure.
+`PendingChangeTest.RefusedDetachCancelsNoAttach` and `DetachOfSeveralVolumesCancelsAnAttachThatCouldProceedMeanwhile`.
 
 ## Cost
 
-None yet.
+The attach can time out while the detach waits for a silent gateway.

@@ -14,12 +14,13 @@ Such an abort issues no grant, so it records no `abort_grant`.
 
 ## Fix
 
-None has been tried. Recording the current grant could hide that an earlier abort was late.
+The [migration record](migration-record.md) has the outcome `CANCELLED`. Recording the current grant instead
+could have hidden that an earlier abort was late.
 
 ## Test
 
-`PendingChangeTest.AbortOfAWaitingMigrationCanBeRepeated` is an expected failure.
+`PendingChangeTest.AbortOfAWaitingMigrationCanBeRepeated`.
 
 ## Cost
 
-None yet.
+One catalog change for each volume of a cancelled migration.
