@@ -11,6 +11,9 @@
 namespace steadydisk {
 namespace {
 
+// A node that has just registered omits a peer from its report until its first ping has timed out.
+constexpr Duration kObserverWarmupTime = 1500ms;
+
 // One answered observer refutes the verdict, so that a broken link, or an observer that reaches
 // nobody, takes no other node's copies out of the count.
 bool is_unreachable(const LeaderContext& context, const NodeState& node) {
@@ -18,11 +21,13 @@ bool is_unreachable(const LeaderContext& context, const NodeState& node) {
   bool has_observer = false;
   for (const NodeId observer_id : node.observer_ids) {
     const NodeState& observer = context.state.get_node(observer_id);
-    if (!observer.is_up() || observer.is_late || !observer.presence.links) {
+    if (!observer.is_up() ||
+        context.get_time() - observer.last_absence_time < kObserverWarmupTime ||
+        !observer.presence.links) {
       continue;
     }
     has_observer = true;
-    // A restarted observer lists the node as silent at once, and as unreachable only later.
+    // A restarted observer lists the node as silent before it lists it as unreachable.
     const proto::LinkReport& links = *observer.presence.links;
     if (!std::ranges::binary_search(
             was_unreachable ? links.silent_node_ids() : links.unreachable_node_ids(),

@@ -116,7 +116,7 @@ void CopyTracker::read_node(size_t node_index) {
     copy.node_index = node_index;
     copy.last_working_time = working_time;
     if (membership.generation != 0 && replica->get_metadata().gaps.empty()) {
-      copy.last_complete_time = working_time;
+      copy.last_gapless_time = time_;
     }
   }
 }
@@ -158,7 +158,7 @@ int64_t CopyTracker::count_working_voters(const Group& group) const {
 int64_t CopyTracker::count_complete_copies(const Group& group, MemberId ignored_id) const {
   std::set<std::string> hosts;
   for (const auto& [id, copy] : group.copies) {
-    if (id != ignored_id && copy.last_complete_time > time_ - kDetectionTimeout) {
+    if (id != ignored_id && copy.get_last_complete_time() > time_ - kDetectionTimeout) {
       hosts.insert(cluster_.get_nodes()[copy.node_index]->get_host_label());
     }
   }

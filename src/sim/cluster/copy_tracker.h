@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <vector>
 
@@ -19,7 +20,11 @@ class CopyTracker {
   struct Copy {
     size_t node_index = 0;  // In Cluster::get_nodes().
     Duration last_working_time = Duration::min();
-    Duration last_complete_time = Duration::min();  // At which it worked and had no gap.
+    Duration last_gapless_time = Duration::min();
+
+    Duration get_last_complete_time() const {
+      return std::min(last_working_time, last_gapless_time);
+    }
   };
   struct Group {
     proto::GroupRecord record;

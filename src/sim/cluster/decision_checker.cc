@@ -78,13 +78,18 @@ Violation DecisionChecker::check_dropped_copies(const GroupHistory& history,
     for (const proto::MemberRecord& member : *members) {
       const auto copy = group.copies.find(member.id());
       if (copy == group.copies.end() ||
-          copy->second.last_complete_time <= tracker_.get_time() - CopyTracker::kDetectionTimeout ||
+          copy->second.get_last_complete_time() <=
+              tracker_.get_time() - CopyTracker::kDetectionTimeout ||
           contains_member(make_members(group.record.voters()), member.id()) ||
           contains_member(make_members(group.record.retired()), member.id())) {
         continue;
       }
+      const bool may_be_evicted =
+          is_evicting ||
+          (cluster_.get_scenario().fills_stores &&
+           contains_member(make_members(group.record.voters()), member.failed_member_id()));
       if (const int64_t count = tracker_.count_complete_copies(group, member.id());
-          std::cmp_less(count + (is_evicting ? 1 : 0), kReplicaCount)) {
+          std::cmp_less(count + (may_be_evicted ? 1 : 0), kReplicaCount)) {
         return fmt::format(
             "decision: group {} has dropped the complete member_id={} with other_copy_count={}",
             group.record.id(), member.id(), count);

@@ -1,0 +1,46 @@
+# One definition of a copy that counts
+
+## Problem
+
+Each planner judged a copy by its node's heartbeats and its last report. A hung device sends heartbeats but no new report, and a
+blocked data port changes neither while its groups are idle. With six nodes:
+
+| Fault | Release 0.2.1 | Now |
+| --- | --- | --- |
+| A blocked port, and a second failure 100 s later | The balancer kept filling that node, and the volumes stalled | No copy placed there, no stall, and `status` names the node in every sample |
+| A hung device with 24 idle copies | Not rebuilt, with `degraded_group_count` 0 | All rebuilt |
+| A forced removal beside a hung device | Removed a needed copy | Refused until the rebuild |
+| Two hosts stop 0.3 s apart | The causes named only healthy nodes | All 14 causes name a node that is down |
+
+## Design
+
+`assess_member` has two more conditions. `kFaulty` follows from `NodeState::fault`, and `kNonVoter` from the newest membership
+that any member has applied. Relying on a member needs `is_voting()`. Attempting a commit needs only `may_acknowledge()`: a device that
+fails every read can still commit the replacement of a dead voter.
+
+| Question | Chosen | Rejected, by reasoning |
+| --- | --- | --- |
+| Who decides reachability | All assigned observers must fail to reach the node | A majority: if a third of the nodes is cut off, 21% of the others have three of five observers there. The group's own voters: needs pings between all nodes. |
+| Is a faulty node down | No, only its members are | Down nodes are disconnected, and a hung one cannot register again, so `status` would lose the cause. |
+| When is it replaced | After a third of `member_timeout`, like a slow node | At once: a controller reset of a few seconds would start a rebuild. |
+| How a move's target shows that it works | It stores its member, and the manager has it exchange pings with the voters | A learner in the log: exact, but a change of the protocol and its model. The slow-node prober: about 2 s for each move. |
+
+A fault that begins after the pings is a new failure, and cancels the move once it is detected. Below cluster version 4 only the
+periodic pings count. The members of a faulty node are deleted only after the fault, because an eviction gives them their vote back.
+
+## What the checkers found
+
+`status_checker` and `decision_checker` read the stores and etcd, and use no report.
+
+- A new leader counted an unreachable node for 3 s, in about 10 of 300 long runs. The verdict is now in the node's record.
+- An observer that restarts omits a peer for 300 ms after its first ping. That cleared the verdict, and in one run a working voter lost its
+  vote to the blocked node. An observer now counts only 1.5 s after its last absence.
+
+The checkers were wrong twice. One missed a fill that ended between its last sample and a crash. One charged a new gap to the age of an
+earlier failure. The first long rounds also kept the load running, which exceeded the time limit of a seed, and twice made a hung node's small store refuse writes;
+that was not traced further. They now have idle periods, which these bugs need anyway.
+
+## Limits
+
+A node that cannot open connections, but accepts them, still counts. It fails the verification of a move, but a rebuild can choose it, and
+then [takes `member_timeout` longer](bug-stalled-fill.md). A device whose reads work while its writes hang is noticed only by a group that writes.
