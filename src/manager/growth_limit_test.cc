@@ -92,6 +92,13 @@ TEST_F(CloneSpaceTest, ClonesLeaveTheSpaceForTheRebuildOfAHost) {
   EXPECT_EQ(create_clones(8), "");
 }
 
+TEST_F(CloneSpaceTest, FailedHostIsNotReservedTwice) {
+  create_origin(5);
+  kill_node(0);
+  world_.run_for(5s);
+  EXPECT_THAT(create_clones(9), HasSubstr("8 would fit"));
+}
+
 TEST_F(CloneSpaceTest, UnfinishedClonesKeepTheirSpaceAfterAFailover) {
   create_origin(3);
   ASSERT_EQ(create_clones(4), "");

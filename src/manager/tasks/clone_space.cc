@@ -86,8 +86,11 @@ Result<> check_clone_space(const ClusterState& state, const proto::SnapshotRefer
   if (clone_bytes == 0 || capacities.size() < kReplicaCount) {
     return {};  // Placement::check_capacity() names a lack of hosts.
   }
-  // With three hosts, a failure starts no rebuild.
-  const bool reserves_rebuild = capacities.size() > kReplicaCount;
+  // With three hosts, a failure starts no rebuild. While a node is out, the reserve is in use.
+  const bool reserves_rebuild = capacities.size() > kReplicaCount &&
+                                std::ranges::none_of(state.get_nodes(), [](const NodeState& node) {
+                                  return node.is_out_of_service() && !node.record.is_replaced();
+                                });
   if (reserves_rebuild) {
     capacities.erase(std::ranges::max_element(capacities));
   }
