@@ -17,6 +17,11 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} groups have one complete copy"}
+      - alert: SteadydiskRackExposed
+        expr: steadydisk_rack_exposed_groups > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The outage of one rack can stall {{ $value }} groups"}
       - alert: SteadydiskUnrepairedBlocks
         expr: steadydisk_unrepaired_groups > 0
         for: 1m

@@ -23,6 +23,8 @@ void ManagerDaemon::add_settings(SettingTable& table) {
                     "Silence after which a gateway is down");
   table.add_setting("rebalance_delay", manager.rebalance_delay,
                     "Time that a node must be stable before copies and primaries move to it");
+  table.add_setting("rack_timeout", manager.rack_timeout,
+                    "Silence of a whole rack after which its data is rebuilt");
   table.add_setting("member_timeout", manager.member_timeout,
                     "Time after which a lagging copy on a live node is replaced");
   table.add_setting("request_timeout", manager.request_timeout,

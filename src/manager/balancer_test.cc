@@ -197,8 +197,8 @@ TEST_F(BalancerTest, RestoresRackDiversityAfterARackReturns) {
   start_node(0);
   start_node(3);
   world_.run_for(5s);
-  EXPECT_EQ(count_groups_sharing_a_rack(), 80);
-  run_until_no_copy_moves();
+  EXPECT_EQ(count_replicas(), kReplicaCount * groups_.states.size());
+  EXPECT_EQ(run_until_no_copy_moves(), 0);
   EXPECT_EQ(count_groups_sharing_a_rack(), 0);
 }
 

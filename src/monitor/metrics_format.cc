@@ -117,6 +117,9 @@ void add_cluster(const proto::ClusterStatus& status, MetricSet& metrics) {
                     status.single_copy_group_count());
   metrics.add_value("unavailable_groups", "Groups whose I/O stalls.",
                     status.unavailable_group_count());
+  metrics.add_value("rack_exposed_groups",
+                    "Groups that one rack's outage can stall. 0 with fewer than three racks.",
+                    status.rack_exposed_group_count());
   metrics.add_value("unrepaired_groups", "Groups with a corrupt block that no copy has repaired.",
                     status.unrepaired_group_count());
   metrics.add_value("moving_groups", "Groups with a copy that is moving between live nodes.",

@@ -8,6 +8,7 @@
 #include "base/rare_path.h"
 #include "group/replica_cost.h"
 #include "manager/placement/spare_placement.h"
+#include "manager/state/group_racks.h"
 #include "manager/state/unrepaired_groups.h"
 
 namespace steadydisk {
@@ -177,8 +178,10 @@ std::optional<proto::GroupRecord> MembershipPlanner::plan_repair(const GroupEntr
         proto::GroupRecord record = swap_voter(
             group, index, retired, is_predecessor ? retired.replaced_member_id() : returnable_id);
         // If that was the original of a move, the move's target now makes up for the failure.
+        // A former substitute of the voter records the node's present start_count.
         for (proto::MemberRecord& other : *record.mutable_voters()) {
-          if (other.moved_member_id() == retired.id()) {
+          if (other.moved_member_id() == retired.id() ||
+              other.failed_member_id() == group.voters(index).id()) {
             other = mark_successor(group.voters(index), other);
           }
         }
@@ -216,6 +219,9 @@ std::optional<proto::GroupRecord> MembershipPlanner::plan_repair(const GroupEntr
         return swap_voter(group, index, *predecessor, predecessor->replaced_member_id());
       }
     }
+  }
+  if (std::optional<proto::GroupRecord> record = plan_rack_return(entry, health)) {
+    return record;
   }
   return count_colocated_voters(state_, group) > 0 ? plan_host_separation(entry, health)
                                                    : plan_move_resumption(entry, health);
@@ -256,6 +262,27 @@ std::optional<proto::GroupRecord> MembershipPlanner::plan_host_separation(
         node_id != 0 && !state_.get_node(node_id).is_late) {
       count_rare_path<"manager.colocated_voter_moved">();
       return plan_move(group, index, node_id);
+    }
+  }
+  return std::nullopt;
+}
+
+// The substitute is complete, so this is a move, whose target fetches only what has changed.
+std::optional<proto::GroupRecord> MembershipPlanner::plan_rack_return(
+    const GroupEntry& entry, const GroupHealth& health) const {
+  if (entry.record.retired().empty() || !health.is_complete()) {
+    return std::nullopt;
+  }
+  for (int index = 0; index < entry.record.voters_size(); ++index) {
+    for (const proto::MemberRecord* predecessor : list_predecessors(entry.record, index)) {
+      if (restores_rack(state_, entry, index, *predecessor) &&
+          can_reinstate(entry, index, *predecessor) &&
+          !state_.get_node(predecessor->node_id()).is_slow) {
+        count_rare_path<"manager.rack_copy_reinstated">();
+        proto::MemberRecord target = *predecessor;
+        target.set_moved_member_id(entry.record.voters(index).id());
+        return swap_voter(entry.record, index, std::move(target), /*replaced_member_id=*/0);
+      }
     }
   }
   return std::nullopt;
@@ -321,7 +348,8 @@ PlacementRequest MembershipPlanner::make_placement_request(const proto::GroupRec
   PlacementRequest request{
       .copy_bytes = health.used_bytes,
       .metadata_bytes = kReplicaMetadataBytes + get_max_history_bytes(health.snapshot_count),
-      .is_second_copy = count_other_complete_copies(health, voter_index) < 2};
+      .is_second_copy = count_other_complete_copies(health, voter_index) < 2,
+      .replaces_rack = state_.get_node(group.voters(voter_index).node_id()).is_rack_silent};
   for (int index = 0; index < group.voters_size(); ++index) {
     if (index != voter_index) {
       request.peer_node_ids.push_back(group.voters(index).node_id());

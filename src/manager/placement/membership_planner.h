@@ -61,6 +61,8 @@ class MembershipPlanner {
   void replace_spare(proto::GroupRecord& group, NodeId node_id);
   std::optional<proto::GroupRecord> plan_host_separation(const GroupEntry& entry,
                                                          const GroupHealth& health);
+  std::optional<proto::GroupRecord> plan_rack_return(const GroupEntry& entry,
+                                                     const GroupHealth& health) const;
   std::optional<proto::GroupRecord> plan_move_resumption(const GroupEntry& entry,
                                                          const GroupHealth& health) const;
 

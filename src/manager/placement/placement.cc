@@ -94,6 +94,7 @@ bool has_capacity_for_copy(const NodeState& node, const PlacementRequest& reques
                                    : final_bytes <= statistics.write_limit_bytes() + margin_bytes;
   }
   return !statistics.is_full() &&
+         !(request.replaces_rack && request.copy_bytes > 0 && is_nearly_full(node, request)) &&
          count_free_copies(node, metadata_bytes, kMaxAccountFractionForRebuild) > 0 &&
          (request.copy_bytes == 0 || final_bytes + (request.may_use_margin ? 0 : margin_bytes) <=
                                          statistics.write_limit_bytes());

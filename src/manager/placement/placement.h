@@ -15,6 +15,7 @@ struct PlacementRequest {
   uint64_t metadata_bytes = 0;  // That the member of an existing group needs besides its versions.
   bool is_second_copy = false;  // The group has only one complete copy.
   bool may_use_margin = false;  // A third copy may take the node up to its write limit.
+  bool replaces_rack = false;   // A third copy must leave the space that snapshots need.
 };
 
 // A node's full report is one control frame.

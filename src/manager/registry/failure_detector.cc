@@ -163,6 +163,7 @@ void FailureDetector::run_tick() {
     detect_silence();
   }
   detect_mass_failure();
+  rack_monitor_.update_racks();
   if (now - last_sample_time_ >= kSampleInterval) {
     sample_statistics();
     end_expired_maintenance();

@@ -4,6 +4,7 @@
 #include <set>
 #include <vector>
 
+#include "manager/registry/rack_monitor.h"
 #include "manager/registry/replacement_queue.h"
 #include "manager/server/leader_context.h"
 
@@ -37,6 +38,7 @@ class FailureDetector {
   // True while so many hosts are silent that a partition or a power loss is the likely cause, and
   // afterwards while they keep returning.
   bool is_mass_failure() const { return is_mass_failure_; }
+  size_t get_working_rack_count() const { return rack_monitor_.get_working_rack_count(); }
   // True if the group must not get a new voter yet, unless the old one is lost.
   bool is_replacement_deferred(GroupId id) const {
     return is_mass_failure_ || replacement_queue_.contains_group(id);
@@ -60,6 +62,7 @@ class FailureDetector {
 
   const LeaderContext& context_;
   ReplacementQueue replacement_queue_{context_};
+  RackMonitor rack_monitor_{context_};
   Instant start_time_;
   Instant gathering_end_time_ = Instant::max();
   Instant last_tick_time_;

@@ -11,8 +11,9 @@ namespace steadydisk {
 namespace {
 
 constexpr Duration kTickInterval = 250ms;
-// Bounds a tick to about 2 ms, also when racks make every move impossible.
-constexpr int kMaxChecksPerTick = 20'000;
+// Bounds a tick to about 2 ms for each 200 nodes, also when racks make every move impossible.
+constexpr int kMinChecksPerTick = 20'000;
+constexpr int kChecksPerNode = 100;
 constexpr int kChecksPerGroup = 8;
 constexpr int kChecksPerSource = 500;
 // Keeps a full node without a possible target from using up every tick.
@@ -27,6 +28,8 @@ constexpr double kToleranceOfMean = 0.08;
 constexpr double kMinTolerance = 0.02;
 // Only a lack of space justifies a copy on a slow node, or a second one in a rack.
 constexpr double kScarceSpaceFraction = 0.8;
+// Above this, a node refuses snapshots and soon writes, so a returned node relieves it at once.
+constexpr double kUrgentFraction = 0.9;
 // A move out of a shared rack stops below that, so that the next move does not undo it.
 constexpr double kMaxFractionForRackMove = 0.7;
 // In multiples of member_timeout: how long a node is slow before it loses its copies.
@@ -80,7 +83,8 @@ void CopyBalancer::run_tick() {
   if (targets_.empty() || detector_.is_mass_failure()) {
     return;
   }
-  remaining_check_count_ = kMaxChecksPerTick;
+  remaining_check_count_ =
+      std::max(kMinChecksPerTick, kChecksPerNode * static_cast<int>(loads_.size()));
   std::vector<NodeLoad*> full_sources;
   for (NodeLoad& load : loads_) {
     if (load.node->is_working() && load.node->record.is_draining()) {
@@ -93,15 +97,24 @@ void CopyBalancer::run_tick() {
   if (NodeLoad* source = choose_slow_source()) {
     start_moves(*source, Reason::kSlowNode);
   }
-  if (NodeLoad& load = loads_[rack_cursor_++ % loads_.size()];
-      is_stable(*load.node) && !load.node->record.rack().empty()) {
-    start_moves(load, Reason::kSharedRack);
-  }
+  start_rack_moves();
   std::ranges::stable_sort(full_sources, std::greater(), &NodeLoad::used_fraction);
   for (NodeLoad* source : full_sources) {
     Instant& retry_time = retry_times_[source->node->record.id()];
     if (context_.get_time() >= retry_time && !start_moves(*source, Reason::kImbalance)) {
       retry_time = context_.get_time() + kRetryDelay;
+    }
+  }
+}
+
+// Half of the checks remain for the balance, because a layout can make every such move impossible.
+void CopyBalancer::start_rack_moves() {
+  const int reserved_count = remaining_check_count_ / 2;
+  for (size_t count = 0; count < loads_.size() && remaining_check_count_ > reserved_count;
+       ++count) {
+    if (NodeLoad& load = loads_[rack_cursor_++ % loads_.size()];
+        load.node->shared_rack_voter_count > 0 && is_stable(*load.node)) {
+      start_moves(load, Reason::kSharedRack);
     }
   }
 }
@@ -120,9 +133,10 @@ void CopyBalancer::forget_finished_moves() {
 void CopyBalancer::compute_loads() {
   loads_.clear();
   targets_.clear();
-  has_absent_node_ = false;
+  has_absent_node_ = has_nearly_full_node_ = false;
   for (const NodeState& node : context_.state.get_nodes()) {
     has_absent_node_ |= node.is_late || node.is_out_of_service();
+    has_nearly_full_node_ |= node.is_working() && node.get_used_fraction() > kUrgentFraction;
     NodeLoad& load = loads_.emplace_back(NodeLoad{.node = &node});
     load.used_fraction = node.get_used_fraction(node.incoming_bytes) -
                          load.get_fraction(node.statistics.reclaim_backlog_bytes());
@@ -153,7 +167,8 @@ void CopyBalancer::account_move(const Move& move) {
 
 bool CopyBalancer::is_stable(const NodeState& node) const {
   return node.is_working() && !node.is_leaving() &&
-         context_.get_time() - node.last_absence_time >= context_.options.rebalance_delay;
+         ((has_nearly_full_node_ && !node.is_late) ||
+          context_.get_time() - node.last_absence_time >= context_.options.rebalance_delay);
 }
 
 // One node at a time, starting with the one that has been slow for longest.

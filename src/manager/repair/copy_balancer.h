@@ -40,6 +40,7 @@ class CopyBalancer {
   void forget_finished_moves();
   void compute_loads();
   bool is_stable(const NodeState& node) const;
+  void start_rack_moves();
   // Null if no node should lose its copies.
   NodeLoad* choose_slow_source();
   void account_move(const Move& move);
@@ -64,6 +65,7 @@ class CopyBalancer {
   double tolerance_ = 0;
   int remaining_check_count_ = 0;
   bool has_absent_node_ = false;
+  bool has_nearly_full_node_ = false;
 };
 
 }  // namespace steadydisk

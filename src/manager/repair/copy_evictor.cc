@@ -194,6 +194,18 @@ bool CopyEvictor::evict_copies(const NodeState& node, uint64_t required_bytes) {
           return member.node_id() == group.record.voters(index).failed_node_id() && other.is_late &&
                  !other.is_down();
         });
+    if (index < 0 && required_bytes > 0) {
+      const auto* report =
+          std::ranges::find(group.reports, node.record.id(),
+                            [](const MemberReport& each) { return each.member.node_id; });
+      const uint64_t size_bytes = report == group.reports.end() ? 0 : report->used_bytes;
+      if (const std::optional<Member> member = reconciler_.evict_retired_substitute(group, node)) {
+        log_eviction(node, "retired", id, size_bytes);
+        evictions_.push_back({*member, size_bytes, context_.get_time() + kEvictionTimeout, id});
+        required_bytes -= std::min(required_bytes, size_bytes);
+      }
+      has_removable_copy = true;
+    }
     const bool may_evict = index >= 0 && is_substitute(group.record, group.record.voters(index));
     const bool is_move_target =
         index >= 0 && group.record.retired_size() == 1 &&

@@ -9,6 +9,7 @@
 #include "base/rare_path.h"
 #include "manager/placement/spare_placement.h"
 #include "manager/state/attachment_state.h"
+#include "manager/state/group_racks.h"
 #include "manager/state/group_stall.h"
 #include "manager/state/inherited_snapshots.h"
 #include "manager/state/rollback_evidence.h"
@@ -250,6 +251,7 @@ std::vector<NodeId> GroupReconciler::list_stalled_nodes(GroupEntry& group,
 void GroupReconciler::reconcile_group(GroupEntry& group) {
   track_group_stall(state_, group, context_.get_time());
   update_failure_marks(group);
+  state_.update_shared_racks(group);
   GroupHealth health = assess_group(state_, group);
   const MemberId expired_id = track_impairment(group, health);
   if (auto record = planner_.plan_repair(group, health, expired_id,
@@ -303,7 +305,7 @@ void GroupReconciler::reconcile_group(GroupEntry& group) {
   if (is_repair_pending(health)) {
     answer_repair_reports(group, health);
   } else if (health.is_complete()) {
-    if (awaits_move_target(context_, group.record)) {
+    if (awaits_move_target(context_, group.record) || awaits_rack_return(group)) {
       return;
     }
     delete_retired_members(group);
@@ -505,6 +507,11 @@ void GroupReconciler::create_members(GroupEntry& group, const GroupHealth& healt
   }
 }
 
+Duration GroupReconciler::get_fill_deferral_lease() const {
+  return kFillDeferralLease +
+         2 * kSweepInterval * (std::ssize(state_.get_unsettled_group_ids()) / kMaxGroupsPerSweep);
+}
+
 // A replacement copies no old data while the member that it replaces is likely to return, and two
 // other voters are complete. A revert needs a complete primary, which may be the replacement.
 Duration GroupReconciler::get_fill_deferral(const GroupEntry& group, const GroupHealth& health,
@@ -519,9 +526,11 @@ Duration GroupReconciler::get_fill_deferral(const GroupEntry& group, const Group
   for (const proto::MemberRecord* replaced : list_predecessors(record, voter_index)) {
     const NodeState& node = state_.get_node(replaced->node_id());
     if (assess_member(state_, group, *replaced).condition != MemberCondition::kLost &&
-        node.liveness != NodeState::Liveness::kFailed && (!node.is_up() || node.is_late)) {
-      duration = std::max(duration, node.is_in_maintenance() || detector_.is_mass_failure()
-                                        ? kFillDeferralLease
+        node.liveness != NodeState::Liveness::kFailed &&
+        (!node.is_up() || node.is_late || node.is_awaited_with_rack)) {
+      duration = std::max(duration, node.is_in_maintenance() || node.is_awaited_with_rack ||
+                                            detector_.is_mass_failure()
+                                        ? get_fill_deferral_lease()
                                         : detector_.get_down_time(node) - context_.get_time());
     }
   }
@@ -533,6 +542,10 @@ void GroupReconciler::defer_backfills(const GroupEntry& group, const GroupHealth
     if (const Duration duration = get_fill_deferral(group, health, index);
         duration > Duration::zero()) {
       nodes_.defer_fill(make_member(group.record.voters(index)), duration);
+    } else if (get_fill_deferral_lease() > kFillDeferralLease &&
+               health.voters[index].is_working() && !health.voters[index].has_no_gaps() &&
+               std::ranges::count_if(health.voters, &MemberHealth::has_no_gaps) < 2) {
+      nodes_.defer_fill(make_member(group.record.voters(index)), 0ns);  // Ends a long lease.
     }
   }
 }
@@ -684,6 +697,55 @@ void GroupReconciler::forget_failed_member(GroupEntry& group, MemberId member_id
     state_.update_group(group, std::move(record));
     ++action_count_;
   }
+}
+
+// A group with a retired member cannot move, so the wait yields to a drain, and to another rack.
+bool GroupReconciler::awaits_rack_return(const GroupEntry& group) const {
+  const proto::GroupRecord& record = group.record;
+  if (record.retired().empty() || std::ranges::any_of(record.voters(), [&](const auto& voter) {
+        return state_.get_node(voter.node_id()).record.is_draining();
+      })) {
+    return false;
+  }
+  for (int index = 0; index < record.voters_size(); ++index) {
+    for (const proto::MemberRecord* member : list_predecessors(record, index)) {
+      const NodeState& node = state_.get_node(member->node_id());
+      const bool is_awaited =
+          node.is_working()
+              ? context_.get_time() - node.last_absence_time < context_.options.member_timeout
+              : !node.is_out_of_service() || node.is_awaited_with_rack || node.is_rack_returning ||
+                    (node.is_rack_silent && detector_.get_working_rack_count() < kReplicaCount);
+      if (is_awaited && restores_rack(state_, group, index, *member) &&
+          assess_member(state_, group, *member).condition != MemberCondition::kLost) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+std::optional<Member> GroupReconciler::evict_retired_substitute(GroupEntry& group,
+                                                                const NodeState& node) {
+  const proto::GroupRecord& record = group.record;
+  if (record.retired_size() != 1 || record.retired(0).node_id() != node.record.id()) {
+    return std::nullopt;
+  }
+  const Member substitute = make_member(record.retired(0));
+  const GroupHealth health = assess_group(state_, group);
+  bool has_original = false;
+  for (int index = 0; index < record.voters_size(); ++index) {
+    if (record.voters(index).id() == record.retired(0).failed_member_id()) {
+      has_original = true;
+    } else if (health.voters[index].condition != MemberCondition::kComplete ||
+               state_.get_node(record.voters(index).node_id()).is_late) {
+      return std::nullopt;
+    }
+  }
+  if (!has_original || is_repair_pending(health)) {
+    return std::nullopt;
+  }
+  delete_retired_members(group);
+  return substitute;
 }
 
 // Two complete voters that have applied the final membership hold every earlier entry, and no later

@@ -25,6 +25,9 @@ class GroupReconciler {
   void change_voters(GroupEntry& group, proto::GroupRecord record);
   // Likewise, with a new spare on `node_id`, or none if that is zero.
   void change_spare(GroupEntry& group, NodeId node_id);
+  // Deletes the group's retired substitute on `node`, whose returned original is still catching up.
+  // Returns none unless it has one, and both other voters are complete.
+  std::optional<Member> evict_retired_substitute(GroupEntry& group, const NodeState& node);
 
  private:
   void run_step();
@@ -51,6 +54,8 @@ class GroupReconciler {
   bool reconcile_spare(GroupEntry& group, const GroupHealth& health);
   // True if the next membership has waited too long for the creation of its spare.
   bool is_spare_overdue(GroupEntry& group, const GroupHealth& health);
+  // Outlasts two sweeps of the unsettled groups.
+  Duration get_fill_deferral_lease() const;
   // For how long the voter should not fill its gaps. Zero or negative if it should.
   Duration get_fill_deferral(const GroupEntry& group, const GroupHealth& health,
                              int voter_index) const;
@@ -62,6 +67,8 @@ class GroupReconciler {
   void answer_repair_reports(const GroupEntry& group, const GroupHealth& health);
   void update_failure_marks(GroupEntry& group);
   void forget_failed_member(GroupEntry& group, MemberId member_id);
+  // True if a retired member is the cheapest way to give the group its third rack again.
+  bool awaits_rack_return(const GroupEntry& group) const;
   void delete_evicted_members(GroupEntry& group, const GroupHealth& health);
   // Keeps a member with data on `kept_node_id`.
   void delete_retired_members(GroupEntry& group, NodeId kept_node_id = 0);

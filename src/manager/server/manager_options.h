@@ -30,6 +30,8 @@ struct ManagerOptions {
   Duration request_timeout = 20s;
   std::string location = "an unknown host";  // Names this process if it is refused as a duplicate.
   ClusterLimits limits;
+  // The data of a rack whose nodes are all silent is rebuilt only after this long.
+  Duration rack_timeout = 10min;
 };
 
 }  // namespace steadydisk

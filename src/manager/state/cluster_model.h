@@ -80,6 +80,9 @@ struct NodeState {
   absl::InlinedVector<NodeId, 6> observer_ids;     // The nodes that are assigned to probe it.
   absl::btree_map<NodeId, LinkCheck> link_checks;  // By peer.
   bool has_undeleted_members = false;              // The catalog has dropped them during its fault.
+  bool is_rack_silent = false;                     // See RackMonitor.
+  bool is_rack_returning = false;     // The first other node of its silent rack has just returned.
+  bool is_awaited_with_rack = false;  // Its data is not rebuilt yet.
   bool is_slow = false;
   SlowCause slow_cause = SlowCause::kNone;
   Duration slow_delay{};  // The measurement that shows slow_cause.
@@ -104,9 +107,10 @@ struct NodeState {
   uint32_t spare_count = 0;
   uint32_t voter_count = 0;
   uint32_t preferred_primary_count = 0;
-  uint64_t max_history_bytes = 0;  // Of its voters and retired members. See replica_cost.h.
-  uint64_t expected_bytes = 0;     // If every voter's extents were written.
-  uint64_t incoming_bytes = 0;     // That rebuilds have yet to copy here.
+  uint32_t shared_rack_voter_count = 0;  // Its voters that share a rack with another voter.
+  uint64_t max_history_bytes = 0;        // Of its voters and retired members. See replica_cost.h.
+  uint64_t expected_bytes = 0;           // If every voter's extents were written.
+  uint64_t incoming_bytes = 0;           // That rebuilds have yet to copy here.
   // The part of max_history_bytes for the voters without GroupEntry::is_history_current.
   uint64_t pending_history_bytes = 0;
 
@@ -248,6 +252,7 @@ struct GroupEntry {
   SpareReport spare_report = SpareReport::kNone;  // Of record.spare().
   // Of each voter: it has applied every snapshot update, so its node's statistics include that.
   std::array<bool, kReplicaCount> is_history_current{};
+  std::array<bool, kReplicaCount> is_rack_shared{};  // Of each voter, with another voter.
   // Of the members in `record`. In a large cluster, each separate object costs a cache miss.
   absl::InlinedVector<MemberReport, kReplicaCount> reports;
   std::array<CommitProgress, kCommitKindCount> commits;
@@ -264,6 +269,7 @@ struct GroupEntry {
   // False while the group is being created, with its volume or by a resize.
   bool is_ready() const;
   bool has_member(Member member) const;
+  bool has_shared_rack() const { return std::ranges::count(is_rack_shared, true) > 0; }
   const MemberReport* find_report(const proto::MemberRecord& member) const;
   template <typename Predicate>
   void erase_reports(Predicate is_selected) {

@@ -9,6 +9,7 @@
 #include "group/replica_cost.h"
 #include "manager/state/assignment_size.h"
 #include "manager/state/client_copy.h"
+#include "manager/state/group_racks.h"
 #include "manager/volume/stored_migration.h"
 
 namespace steadydisk {
@@ -534,12 +535,33 @@ void ClusterState::set_incoming_bytes(GroupEntry& group,
   group.incoming_bytes = bytes;
 }
 
+void ClusterState::update_shared_racks(GroupEntry& group) {
+  std::array<bool, kReplicaCount> is_shared{};
+  for (int index = 0; index < group.record.voters_size(); ++index) {
+    is_shared[index] = shares_rack_with_voter(*this, group.record, index,
+                                              get_node(group.record.voters(index).node_id()));
+  }
+  set_shared_racks(group, is_shared);
+}
+
+void ClusterState::set_shared_racks(GroupEntry& group,
+                                    const std::array<bool, kReplicaCount>& is_shared) {
+  for (int index = 0; index < group.record.voters_size(); ++index) {
+    get_node(group.record.voters(index).node_id()).shared_rack_voter_count +=
+        int{is_shared[index]} - int{group.is_rack_shared[index]};
+  }
+  shared_rack_group_count_ -= group.has_shared_rack() ? 1 : 0;
+  group.is_rack_shared = is_shared;
+  shared_rack_group_count_ += group.has_shared_rack() ? 1 : 0;
+}
+
 uint64_t ClusterState::get_expected_bytes(const GroupEntry& group) {
   return get_group_size(group.volume->get_planned_size(), group.index);
 }
 
 void ClusterState::index_group(GroupEntry& group) {
   groups_[group.record.id()] = &group;
+  update_shared_racks(group);
   account_history(group, 1);
   for (const proto::MemberRecord& voter : group.record.voters()) {
     NodeState& node = get_node(voter.node_id());
@@ -563,6 +585,7 @@ void ClusterState::index_group(GroupEntry& group) {
 
 void ClusterState::unindex_group(GroupEntry& group) {
   set_incoming_bytes(group, {});
+  set_shared_racks(group, {});
   account_history(group, -1);
   group.is_history_current = {};
   for (const proto::MemberRecord& voter : group.record.voters()) {

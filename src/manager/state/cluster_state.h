@@ -127,6 +127,9 @@ class ClusterState {
   void update_group(GroupEntry& group, proto::GroupRecord record);
   void set_incoming_bytes(GroupEntry& group, const std::array<uint64_t, kReplicaCount>& bytes);
   void set_history_current(GroupEntry& group, const std::array<bool, kReplicaCount>& is_current);
+  // Call when a node of the group may have a new rack label.
+  void update_shared_racks(GroupEntry& group);
+  size_t get_shared_rack_group_count() const { return shared_rack_group_count_; }
   static uint64_t get_expected_bytes(const GroupEntry& group);
 
   // A group is unsettled from when it is marked until the reconciler finds nothing left to do.
@@ -161,6 +164,7 @@ class ClusterState {
   void finish_group_allocation();
   bool are_all_copies_known() const;
   void record_foreign_ids(const VolumeState& volume);
+  void set_shared_racks(GroupEntry& group, const std::array<bool, kReplicaCount>& is_shared);
   void index_group(GroupEntry& group);
   void unindex_group(GroupEntry& group);
   // Updates each GroupEntry::snapshot_count, and what the nodes reserve for it.
@@ -180,6 +184,7 @@ class ClusterState {
   absl::btree_set<std::string> failed_schedules_;
   absl::node_hash_map<VolumeId, VolumeState> volumes_;
   size_t snapshot_count_ = 0;
+  size_t shared_rack_group_count_ = 0;
   std::string last_loaded_volume_name_;
   std::map<std::string, VolumeState*> volumes_by_name_;
   std::map<std::string, std::vector<VolumeState*>> consistency_groups_;

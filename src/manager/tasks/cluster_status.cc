@@ -8,6 +8,7 @@
 #include "manager/registry/node_fault.h"
 #include "manager/state/group_health.h"
 #include "manager/state/group_links.h"
+#include "manager/state/group_racks.h"
 #include "manager/state/group_stall.h"
 #include "manager/state/late_writes.h"
 #include "manager/state/names.h"
@@ -63,6 +64,9 @@ class StatusService::StatusBuilder {
       spares_.add_group(group, health);
       for (const proto::MemberRecord* voter : list_outgoing_voters(group)) {
         ++outgoing_voter_counts_[voter->node_id()];
+      }
+      if (group.is_ready() && !group.has_shared_rack() && is_rack_exposed(state_, group)) {
+        ++unshared_exposed_count_;
       }
       if (has_unrepaired_versions(health)) {
         add_unrepaired_group(group, health);
@@ -187,6 +191,29 @@ class StatusService::StatusBuilder {
     } else if (up_hosts.size() < kReplicaCount) {
       is_degraded_ = true;
       add_cause("{} hosts are up, and three copies need {}", up_hosts.size(), kReplicaCount);
+    }
+  }
+
+  void add_racks() {
+    std::set<std::string> racks;
+    std::set<std::string> awaited_racks;
+    for (const NodeState& node : state_.get_nodes()) {
+      if (!node.record.is_replaced() && !node.record.rack().empty()) {
+        racks.insert(node.record.rack());
+      }
+      if (node.is_awaited_with_rack) {
+        awaited_racks.insert(node.record.rack());
+      }
+    }
+    if (!awaited_racks.empty()) {
+      add_cause("racks are down, and their data is rebuilt only after rack_timeout: {}",
+                format_name_set(awaited_racks));
+    }
+    const uint64_t count = state_.get_shared_rack_group_count() + unshared_exposed_count_;
+    if (racks.size() >= kReplicaCount && count > 0) {
+      status_.set_rack_exposed_group_count(count);
+      add_cause("{} groups have voters in fewer than three racks, and can stall if one rack fails",
+                count);
     }
   }
 
@@ -349,8 +376,9 @@ class StatusService::StatusBuilder {
   uint64_t rebuilding_count_ = 0;
   uint64_t unreplaced_count_ = 0;
   uint64_t colocated_count_ = 0;
-  bool is_degraded_ = false;         // For a reason other than a degraded group.
-  bool has_stalled_volume_ = false;  // A gateway of version 1 reports no VolumeFault.
+  uint64_t unshared_exposed_count_ = 0;  // Rack-exposed, although the catalog has three racks.
+  bool is_degraded_ = false;             // For a reason other than a degraded group.
+  bool has_stalled_volume_ = false;      // A gateway of version 1 reports no VolumeFault.
   uint64_t largest_incoming_bytes_ = 0;
   uint64_t reserved_metadata_bytes_ = 0;  // Beyond the reported use.
   std::set<std::string> degraded_volume_names_;
@@ -380,6 +408,7 @@ void StatusService::run_step() {
       builder_->add_next_processes()) {
     builder_->add_group_causes();
     builder_->add_nodes();
+    builder_->add_racks();
     builder_->add_gateways();
     proto::FromManager message;
     *message.mutable_admin_reply()->mutable_status() =

@@ -28,6 +28,7 @@ constexpr auto kDefinitions = std::to_array<FeatureDefinition>({
     {Feature::kStallingDisks, "stalling_disks", 0.5},
     {Feature::kSharedHosts, "shared_hosts", 0.15},
     {Feature::kPartialFailures, "partial_failures", 0.05},
+    {Feature::kRacks, "racks", 0.1},
 });
 
 }  // namespace

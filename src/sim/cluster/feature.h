@@ -25,6 +25,7 @@ enum class Feature : uint8_t {
   kSharedHosts,        // The first two nodes have one host label.
   kTailRot,            // In a site power loss, a second node's latest writes are corrupted.
   kPartialFailures,    // The first round is long, and has hung devices and blocked ports.
+  kRacks,              // The nodes are in three racks, each of which can stop as a whole.
   kCatalogRestores,    // A scenario of its own, which only a required feature selects.
   kNoWaivers,          // Known issues count as violations. Only a required feature selects it.
 };

@@ -81,6 +81,12 @@ std::string NodeHost::get_host_label() {
              : get_name();
 }
 
+std::string NodeHost::get_rack_label() {
+  return get_environment().scenario.has_feature(Feature::kRacks)
+             ? fmt::format("rack{}", (get_name().back() - '0') % kReplicaCount)
+             : "";
+}
+
 void NodeHost::create_daemon() {
   const Environment& environment = get_environment();
   get_process().set_identity({PeerRole::kNode, get_name()});
@@ -96,6 +102,7 @@ void NodeHost::create_daemon() {
       std::make_unique<Node>(get_runtime(), *device_, *scheduler_,
                              NodeOptions{.name = get_name(),
                                          .host = get_host_label(),
+                                         .rack = get_rack_label(),
                                          .listen_address = get_name() + ":7100",
                                          .manager_addresses = environment.manager_addresses,
                                          .ticket_keys = {kTicketKey},
@@ -160,6 +167,7 @@ void ManagerHost::create_daemon() {
   etcd_client_ = etcd_.create_client(get_process());
   ManagerOptions options{get_name(), get_address(), {kTicketKey}};
   options.rebalance_delay = 500ms;  // Lets copies and primaries move within a round of faults.
+  options.rack_timeout = 1s;
   manager_ =
       std::make_unique<Manager>(get_runtime(), *etcd_client_, options, make_fatal_error_handler());
 }

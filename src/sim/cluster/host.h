@@ -81,6 +81,7 @@ class NodeHost final : public Host {
 
   SimulatedDisk& get_disk() { return disk_; }
   std::string get_host_label();
+  std::string get_rack_label();
   // Null unless the store is open.
   BlockStore* get_store() { return node_ == nullptr ? nullptr : node_->get_store(); }
   // Null unless the store is open and has a member of the group.

@@ -98,6 +98,11 @@ void apply_features(Random& random, Scenario& scenario) {
     scenario.features.erase(Feature::kStallingDisks);  // The end of a stall would end a hang.
     scenario.rounds.front() = draw_partial_failure_round(random);
   }
+  if (scenario.has_feature(Feature::kRacks) && scenario.fills_stores) {
+    scenario.features.erase(Feature::kRacks);  // Each store of a full cluster needs an equal share.
+  } else if (scenario.has_feature(Feature::kRacks)) {
+    scenario.node_count = std::max<size_t>(scenario.node_count, 6);
+  }
   if (scenario.has_feature(Feature::kStallingDisks)) {
     scenario.node_count = std::max<size_t>(scenario.node_count, 4);  // The fourth has the spare.
   }

@@ -48,6 +48,10 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload, DamageInjecto
   if (cluster.get_scenario().has_feature(Feature::kPartialFailures)) {
     schedule_idle_period();
   }
+  if (cluster.get_scenario().has_feature(Feature::kRacks) &&
+      std::ranges::count(round.faults, Fault::kKill) > 0) {
+    schedule_rack_outage();
+  }
 }
 
 FaultInjector::~FaultInjector() {
@@ -109,6 +113,18 @@ void FaultInjector::schedule_stall() {
     stall_disks();
     workload_.start_burst();
     schedule_stall();
+  });
+}
+
+void FaultInjector::schedule_rack_outage() {
+  schedule_event(random_.draw_duration(0ns, round_.duration / 2), [this] {
+    const std::string rack = draw_element(random_, cluster_.get_nodes())->get_rack_label();
+    for (const auto& node : cluster_.get_nodes()) {
+      if (node->get_rack_label() == rack) {
+        crash_host(*node, CrashKind::kPowerLoss);
+      }
+    }
+    schedule_rack_outage();
   });
 }
 
