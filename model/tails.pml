@@ -26,6 +26,7 @@
 #define PARTIAL_COPY_NEEDS_HEDGED_POSITION 13
 #define INSTALL_KEEPS_OWN_DOUBT 14
 #define OWN_COPY_DELAYS_ANSWER 15
+#define INSTALL_SKIPS_DOUBTFUL_ENTRY 16
 
 /* What a member's log has at the write's position. */
 #define NO_ENTRY 0
@@ -294,6 +295,19 @@ inline copy_entry(source) {
   }
 }
 
+/* ReplicaLog::apply_suspended_entries(). The entry's intact blocks become versions. */
+inline apply_suspended_entry(source) {
+  d_step {
+    HAS_BIT(suspended_mask, _pid) && entry[source] != NO_ENTRY && vote_floor[_pid] != NO_FLOOR &&
+    RULE(INSTALL_SKIPS_DOUBTFUL_ENTRY, !has_doubt[source]) ->
+    printf("member=%d applies its entry, and installs the state of source=%d\n", _pid, source);
+    copy_doubt(source);
+    entry[_pid] = CORRUPT_VERSION;
+    has_used_partial_copy = true;
+    end_restart_check()
+  }
+}
+
 /* The answer to a repair. An intact copy ends the doubt instead. */
 inline collect_denial(voter) {
   d_step {
@@ -340,6 +354,7 @@ end:
   :: check_write()
   FOR_EACH_MEMBER(probe_voter)
   FOR_EACH_MEMBER(copy_entry)
+  FOR_EACH_MEMBER(apply_suspended_entry)
   FOR_EACH_MEMBER(collect_denial)
   od
 }

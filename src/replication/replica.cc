@@ -219,7 +219,14 @@ void Replica::handle_message(ChannelId channel, InstallRequest&& request) {
   if (request.state.is_valid() && request.state.head.position.term <= request.term &&
       (request.state.head.doubtful_writes.empty() || may_store_doubt(context_)) &&
       follow_primary(channel, request.header, request.term, request.stream_id)) {
+    std::vector<BlockVersion> versions = context_.log.list_unreadable_versions();
     backup_.handle_install(channel, std::move(request));
+    // No fill reads the other copy of an applied write, which may be corrupt in other blocks.
+    std::erase_if(versions, [&](const BlockVersion& version) {
+      return version.index > context_.log.get_applied_index() ||
+             context_.get_metadata().gaps.contains(version.index);
+    });
+    repairer_.refetch_versions(versions);
   }
 }
 

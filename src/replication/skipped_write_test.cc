@@ -1,10 +1,33 @@
 #include "replication/unreadable_copies_fixture.h"
-#include "simio/expected_failure.h"
 
 namespace steadydisk {
 namespace {
 
-using SkippedWriteTest = UnreadableCopiesTest;
+class SkippedWriteTest : public UnreadableCopiesTest {
+ protected:
+  // Member 3 has the writes of seed 2 only in its log. Member 2 skips them, and has a later one.
+  void skip_writes_and_lose_power(const std::vector<BlockRange>& skipped_writes) {
+    is_dropped = [](NodeId, NodeId destination, const Message& message) {
+      const auto* append = std::get_if<AppendRequest>(&message);
+      return destination == 2 || (append != nullptr && !append->entry);
+    };
+    uint64_t request_id = 0;
+    for (const BlockRange blocks : skipped_writes) {
+      request_id = send_operation(1, make_next_write(blocks, 2));
+    }
+    ASSERT_TRUE(wait_for_commit(request_id));
+    world.run_for(2s);
+    is_dropped = [](NodeId, NodeId destination, const Message& message) {
+      return destination == 3 || std::holds_alternative<FetchRequest>(message);
+    };
+    world.run_for(2s);
+    ASSERT_TRUE(write_block(1, 2, 3));
+    world.run_for(2s);
+    ASSERT_FALSE(get_gaps(2).empty());
+    ASSERT_TRUE(get_gaps(3).empty());
+    lose_all_power();
+  }
+};
 
 // Member 3 has the write only in its log, where it is corrupt. Member 2 has skipped it in a
 // catch-up.
@@ -32,28 +55,17 @@ TEST_F(SkippedWriteTest, GroupServesWithoutThePrimary) {
   EXPECT_TRUE(has_data(2, 0, 2));
 }
 
-// The same, but member 2 also has a later write. Member 3 installs the state of member 2, including
-// the gap, and both then reject reads of blocks that the skipped write has not changed.
+// The same, but member 2 also has a later write. Member 3 installs the state of member 2. With the
+// same gap, both would reject reads of blocks that the skipped write has not changed.
 TEST_F(SkippedWriteTest, GroupServesOtherBlocksAfterTheGapIsInstalled) {
-  is_dropped = [](NodeId, NodeId destination, const Message& message) {
-    const auto* append = std::get_if<AppendRequest>(&message);
-    return destination == 2 || (append != nullptr && !append->entry);
-  };
-  ASSERT_TRUE(write_block(1, 0, 2));
-  world.run_for(2s);
-  is_dropped = [](NodeId, NodeId destination, const Message& message) {
-    return destination == 3 || std::holds_alternative<FetchRequest>(message);
-  };
-  world.run_for(2s);
-  ASSERT_TRUE(write_block(1, 2, 3));
-  world.run_for(2s);
-  ASSERT_FALSE(get_gaps(2).empty());
-  ASSERT_TRUE(get_gaps(3).empty());
-  lose_all_power();
+  ASSERT_NO_FATAL_FAILURE(skip_writes_and_lose_power({{0, 1}}));
   corrupt_write(3, 2);
   restart_members({2, 3}, 60s);
   ASSERT_NE(elect_any_primary({2, 3}, 60s), 0);
-  run_expected_failure([&] { EXPECT_TRUE(has_data(2, 1, 1) || has_data(3, 1, 1)); });
+  EXPECT_TRUE(has_data(2, 1, 1) && has_data(3, 1, 1));
+  for (const NodeId id : {2U, 3U}) {
+    EXPECT_EQ(get_reason(read_block(id, 0)), Reason::kIncomplete) << "member_id=" << id;
+  }
 
   restart_members({1});
   ASSERT_NE(elect_any_primary(), 0);
@@ -61,6 +73,65 @@ TEST_F(SkippedWriteTest, GroupServesOtherBlocksAfterTheGapIsInstalled) {
     EXPECT_TRUE(has_data(id, 0, 2)) << "member_id=" << id;
     EXPECT_TRUE(has_data(id, 1, 1)) << "member_id=" << id;
     EXPECT_TRUE(has_data(id, 2, 3)) << "member_id=" << id;
+  }
+}
+
+TEST_F(SkippedWriteTest, IntactBlocksAndSuccessorsSurviveARestartAndTheLossOfThePrimary) {
+  ASSERT_NO_FATAL_FAILURE(skip_writes_and_lose_power({{0, 2}, {4, 1}}));
+  corrupt_write(3, 2);
+  restart_members({2, 3});
+  ASSERT_NE(elect_any_primary({2, 3}, 0s), 0);
+  get_member(2).lose_power();
+  get_member(3).lose_power();
+  restart_members({2, 3});
+  ASSERT_NE(elect_any_primary({2, 3}), 0);
+  for (const NodeId id : {2U, 3U}) {
+    get_member(id).report_loss(1);
+    world.run_for(10s);
+    EXPECT_EQ(get_reason(read_block(id, 0)), Reason::kCorrupt) << "member_id=" << id;
+    EXPECT_TRUE(has_data(id, 1, 2) && has_data(id, 4, 2)) << "member_id=" << id;
+  }
+}
+
+TEST_F(SkippedWriteTest, LateCopyThatIsCorruptInAnotherBlockCompletesTheWrite) {
+  ASSERT_NO_FATAL_FAILURE(skip_writes_and_lose_power({{0, 2}}));
+  corrupt_write(3, 2);
+  ASSERT_EQ(corrupt_test_data(get_member(1).get_disk(), 1, 2), 1);
+  restart_members({2, 3});
+  ASSERT_NE(elect_any_primary({2, 3}), 0);
+  get_member(2).lose_power();
+  get_member(3).lose_power();
+  restart_members({1, 2, 3});
+  ASSERT_NE(elect_any_primary(), 0);
+  for (const NodeId id : {2U, 3U}) {
+    EXPECT_TRUE(has_data(id, 0, 2) && has_data(id, 1, 2)) << "member_id=" << id;
+  }
+}
+
+// Only member 1 has stored the write, and its block 1 is intact.
+TEST_F(SkippedWriteTest, InstallDoesNotApplyAnUncommittedEntry) {
+  isolated_ids = {1};
+  ASSERT_FALSE(commit_operation(1, make_next_write({0, 2}, 2)));
+  lose_all_power();
+  corrupt_write(1, 2);
+  restart_members({2, 3});
+  ASSERT_NE(elect_any_primary({2, 3}), 0);
+  restart_members({1});
+  EXPECT_TRUE(has_data(1, 0, 1) && has_data(1, 1, 1));
+}
+
+TEST_F(SkippedWriteTest, InstallDoesNotApplyTheIntactBlockOfAWriteThatIsUndone) {
+  isolated_ids = {3};
+  drop_messages<AppendReply>();
+  ASSERT_FALSE(commit_operation(1, make_next_write({0, 2}, 2)));
+  lose_all_power();
+  tear_write_under_older_release(1);
+  tear_write_under_older_release(2);
+  restart_members({2, 3});
+  ASSERT_EQ(elect_any_primary({2}), 2);
+  restart_members({1});
+  for (NodeId id = 1; id <= 3; ++id) {
+    EXPECT_TRUE(has_data(id, 0, 1) && has_data(id, 1, 1)) << "member_id=" << id;
   }
 }
 

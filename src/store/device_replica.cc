@@ -11,6 +11,7 @@ namespace {
 
 constexpr size_t kCostBytesPerVisit = 10;
 constexpr size_t kMaxVersionsPerChange = 128;
+static_assert(kMaxVersionsPerChange >= kMaxTransferBlocks, "the merge of one write is atomic");
 
 Checksum get_zero_block_checksum() {
   static const Checksum checksum = compute_checksum(std::array<std::byte, kBlockSize>{});
@@ -110,10 +111,14 @@ void DeviceReplica::truncate_log(LogIndex first_index) {
 }
 
 LogEntry DeviceReplica::apply_next_entry() {
-  STEADYDISK_CHECK(
-      !get_log_tail().empty() && (get_log_tail().front().is_readable() || get_metadata().is_spare),
-      "member_id={}", get_member_id());
+  STEADYDISK_CHECK(!get_log_tail().empty(), "member_id={}", get_member_id());
   LogEntry entry = get_log_tail().front();
+  if (!entry.is_readable() && !get_metadata().is_spare) {
+    const BlockRange blocks = entry.get_mutation()->blocks;
+    STEADYDISK_CHECK(
+        get_metadata().unrepaired_blocks.contains_all({{blocks.first, blocks.get_end()}}),
+        "member_id={} index={}", get_member_id(), entry.position.index);
+  }
   // After a restart, a member without peers cannot learn of a commit, and so serves only the
   // snapshots that it has durably applied.
   core_.commit_change(change::ApplyEntry{get_member_id()},

@@ -65,7 +65,8 @@ class StoredReplica {
   virtual void truncate_log(LogIndex first_index) = 0;
   // Applies the tail's first entry, which must be committed and locally durable, and returns it.
   // This starts no device operation: it is recorded with the next journal write, which a timer
-  // forces on an idle store. Replaced versions are freed once that record is durable.
+  // forces on an idle store. Replaced versions are freed once that record is durable. An unreadable
+  // write yields corrupt versions, so a voter must have listed its blocks as unrepaired.
   virtual LogEntry apply_next_entry() = 0;
   // Atomically drops the whole tail and replaces the applied state and the metadata. Block
   // versions stay, except those that no snapshot of `state` retains.
@@ -116,7 +117,8 @@ class StoredReplica {
   // It keeps for each block the newest version and those that live snapshots retain. A version
   // that is already held is rewritten only if `is_repair` is set. When `on_done` reports success,
   // the versions are visible and precede every later change; sync() makes them durable. Fails with
-  // kNoSpace from SpaceLevel::kCritical on, unless `is_repair` is set and slots remain.
+  // kNoSpace from SpaceLevel::kCritical on, unless `is_repair` is set and slots remain. A merge of
+  // up to kMaxTransferBlocks versions is atomic.
   virtual void merge_versions(VersionBatch batch, bool is_repair, Callback<Result<>> on_done) = 0;
 };
 

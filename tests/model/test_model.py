@@ -111,6 +111,7 @@ RULE_CONFIGURATIONS = {
     "DOUBT_OMITS_FIRST_COPY": "damaged_spare_copy",
     "INSTALL_KEEPS_OWN_DOUBT": "damaged_spare_copy",
     "OWN_COPY_DELAYS_ANSWER": "intact_successor",
+    "INSTALL_SKIPS_DOUBTFUL_ENTRY": "damaged_spare_copy",
     "TORN_COPY_IS_DENIED": "damaged_spare_copy",
     "REWRITE_COMPARES_BYTES": "resend",
     "CORRUPT_RESEND_IS_REFUSED": "resend",

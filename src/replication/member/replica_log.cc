@@ -14,11 +14,13 @@ size_t estimate_entry_bytes(const LogEntry& entry) {
   return sizeof(entry) + (mutation != nullptr ? mutation->data.size() : 0);
 }
 
-std::vector<BlockVersion> list_uncorrectable_versions(const Mutation& mutation, LogIndex index) {
+// Any block of an unreadable write may be the corrupt one.
+std::vector<BlockVersion> list_corrupt_versions(const LogEntry& entry) {
+  const Mutation& mutation = *entry.get_mutation();
   std::vector<BlockVersion> versions;
   for (uint32_t offset = 0; offset < mutation.blocks.count; ++offset) {
-    if (mutation.is_uncorrectable(offset)) {
-      versions.push_back({{mutation.blocks.first + offset, 1}, index});
+    if (!entry.is_readable() || mutation.is_uncorrectable(offset)) {
+      versions.push_back({{mutation.blocks.first + offset, 1}, entry.position.index});
     }
   }
   return versions;
@@ -146,6 +148,16 @@ Result<> ReplicaLog::replace_entry(LogEntry entry) {
   });
 }
 
+std::vector<BlockVersion> ReplicaLog::list_unreadable_versions() const {
+  std::vector<BlockVersion> versions;
+  for (const LogEntry& entry : get_suspended_entries()) {
+    if (!entry.is_readable()) {
+      std::ranges::copy(list_corrupt_versions(entry), std::back_inserter(versions));
+    }
+  }
+  return versions;
+}
+
 void ReplicaLog::drop_suspended_entries() {
   if (!get_suspended_entries().empty()) {
     stored_.truncate_log(get_last_index() + 1);
@@ -184,6 +196,7 @@ void ReplicaLog::install_state(GroupState state) {
   // An acknowledged entry may be one of only two copies, so it is applied, not skipped. If its term
   // was dropped, two other members have applied its index: see HistoryTrimmer.
   learn_history(state.list_known_terms(), state.head.position.index);
+  apply_suspended_entries(state);
 
   ReplicaMetadata metadata = stored_.get_metadata();
   metadata.gaps.insert({get_applied_index() + 1, state.head.position.index + 1});
@@ -194,6 +207,26 @@ void ReplicaLog::install_state(GroupState state) {
   sync_lifetime_.reset();
   rebuild_head();
   request_sync();
+}
+
+// A gap does not name its blocks, so it would suspend all reads if no running member could fill it.
+// A corrupt version suspends only its own. The caller rebuilds the head.
+void ReplicaLog::apply_suspended_entries(const GroupState& state) {
+  // A doubtful write may be undone, so its intact blocks must not become versions. A full list may
+  // have dropped its record.
+  if (get_applied_index() < get_last_index() ||
+      state.head.doubtful_writes.size() >= GroupHead::kMaxDoubtfulWriteCount) {
+    return;
+  }
+  while (!stored_.get_log_tail().empty()) {
+    const LogEntry& entry = stored_.get_log_tail().front();
+    if (state.find_term(entry.position.index) != entry.position.term || entry.is_doubtful() ||
+        state.head.find_doubt(entry.position.index) != nullptr) {
+      return;
+    }
+    count_rare_path<"replication.suspended_entry_applied">();
+    apply_next_entry();
+  }
 }
 
 void ReplicaLog::release_through(LogIndex index) {
@@ -254,22 +287,27 @@ void ReplicaLog::request_sync() {
 
 void ReplicaLog::apply_entries() {
   while (get_applied_index() < std::min(commit_index_, durable_index_)) {
-    if (cache_.empty()) {
-      base_term_ = get_applied_state().head.position.term;
-    }
-    if (const Mutation* mutation = stored_.get_log_tail().front().get_mutation()) {
-      record_applied_mutation(mutation->sequence, get_applied_index() + 1);
-      if (mutation->uncorrectable_mask != 0) {
-        unrepaired_.add_versions(list_uncorrectable_versions(*mutation, get_applied_index() + 1));
-      }
-    }
-    cache_.push_back(stored_.apply_next_entry());
-    node_.log_cache_used_bytes += estimate_entry_bytes(cache_.back());
-    if (has_live_snapshot(cache_.back().operation)) {
-      sync_applied_update();
-    }
+    apply_next_entry();
   }
   release_through(release_index_);
+}
+
+void ReplicaLog::apply_next_entry() {
+  if (cache_.empty()) {
+    base_term_ = get_applied_state().head.position.term;
+  }
+  const LogEntry& entry = stored_.get_log_tail().front();
+  if (const Mutation* mutation = entry.get_mutation()) {
+    record_applied_mutation(mutation->sequence, get_applied_index() + 1);
+    if (mutation->uncorrectable_mask != 0 || !entry.is_readable()) {
+      unrepaired_.add_versions(list_corrupt_versions(entry));
+    }
+  }
+  cache_.push_back(stored_.apply_next_entry());
+  node_.log_cache_used_bytes += estimate_entry_bytes(cache_.back());
+  if (has_live_snapshot(cache_.back().operation)) {
+    sync_applied_update();
+  }
 }
 
 void ReplicaLog::sync_applied_update() {

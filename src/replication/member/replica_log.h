@@ -85,13 +85,16 @@ class ReplicaLog {
   auto get_suspended_entries() const {
     return std::views::drop(stored_.get_log_tail(), get_last_index() - get_applied_index());
   }
+  // One for each block of the suspended writes that are unreadable.
+  std::vector<BlockVersion> list_unreadable_versions() const;
   void drop_suspended_entries();
   void commit_through(LogIndex index);
   // Commits through `position`, which must be committed, if the log contains it.
   void learn_commit(LogPosition position);
   // Commits the durable entries that belong to a committed log with these terms and last index.
   void learn_history(std::span<const LogPosition> term_starts, LogIndex last_index);
-  // Skips to `state`, which is above the commit index and not in the log, and records the gap.
+  // Skips to `state`, which is above the commit index and not in the log, and records the gap. It
+  // first applies the stored entries that `state` shows to be committed, suspended ones included.
   void install_state(GroupState state);
 
   // Lets the cache drop the entries through `index`, now or when they are applied.
@@ -112,6 +115,8 @@ class ReplicaLog {
   void rebuild_head();
   void request_sync();
   void apply_entries();
+  void apply_next_entry();
+  void apply_suspended_entries(const GroupState& state);
   void sync_applied_update();
   void evict_oldest_entry();
   void clear_cache();

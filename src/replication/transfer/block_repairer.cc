@@ -33,6 +33,18 @@ void BlockRepairer::repair_versions(std::span<const BlockVersion> versions) {
   }
 }
 
+void BlockRepairer::refetch_versions(std::span<const BlockVersion> versions) {
+  const bool was_idle = corrupt_versions_.empty();
+  for (const BlockVersion& version : versions) {
+    if (!is_backlogged()) {
+      corrupt_versions_.insert({version.blocks.first, version.index});
+    }
+  }
+  if (was_idle) {
+    repair_next_version();
+  }
+}
+
 bool BlockRepairer::is_backlogged() const {
   return corrupt_versions_.size() >= kMaxQueuedVersionCount / 2;
 }

@@ -14,6 +14,9 @@ class BlockRepairer {
   explicit BlockRepairer(MemberContext& context) : context_(context), transfer_(context) {}
 
   void repair_versions(std::span<const BlockVersion> versions);
+  // The same for versions that may be intact or listed. A source verifies its copies as it reads
+  // them.
+  void refetch_versions(std::span<const BlockVersion> versions);
   // True while the queue could not take the versions of a further step. It drops those beyond it.
   bool is_backlogged() const;
   void handle_fetch_reply(FetchReply& reply) { transfer_.handle_reply(reply); }
