@@ -568,8 +568,9 @@ void Primary::reject_waiting_requests() {
   };
   std::ranges::for_each(waiters_, reject_waiter);
   std::ranges::for_each(membership_waiters_, reject_waiter);
+  // The client repeats the update, and the next primary waits until every copy has applied it.
   for (const CommittedUpdate& update : committed_updates_) {
-    send_commit_reply(update.waiter);
+    reject_waiter(update.waiter);
   }
 }
 
