@@ -6,7 +6,8 @@
  * Parameters: MAX_FAULT_COUNT, and WITH_SPARE. The spare has the write unreadable. Voter 0 has it
  * too, with or without a hedged position, or lacks it, or an older release has torn both copies.
  * With WITH_INTACT_SUCCESSOR, that release has torn it on the spare and on voter 1, and voter 0 has
- * it intact behind a torn entry.
+ * it intact behind a torn entry. WITH_VERSION_4 selects that version's rule for the use of this copy,
+ * and lets any voter that a doubt does not name be reported as lost.
  */
 
 #include "quorum.pml"
@@ -27,6 +28,8 @@
 #define INSTALL_KEEPS_OWN_DOUBT 14
 #define OWN_COPY_DELAYS_ANSWER 15
 #define INSTALL_SKIPS_DOUBTFUL_ENTRY 16
+#define INSTALL_KEEPS_SUCCESSORS 17
+#define OWN_COPY_AWAITS_OTHER_DOUBTS 18
 
 /* What a member's log has at the write's position. */
 #define NO_ENTRY 0
@@ -46,6 +49,11 @@
 #else
 #define HAS_SPARE false
 #endif
+#ifdef WITH_VERSION_4
+#define HAS_VERSION_4 true
+#else
+#define HAS_VERSION_4 false
+#endif
 #ifdef WITH_INTACT_SUCCESSOR
 #define HAS_INTACT_COPY(member) (member == 0)
 #else
@@ -57,6 +65,7 @@ byte entry[MEMBER_COUNT];
 bool has_doubt[MEMBER_COUNT];
 byte named_mask[MEMBER_COUNT]; /* The members that its record of the doubt names. */
 byte suspended_mask;
+byte removed_mask; /* These members have a damaged position, and no longer its entry. */
 /* The restart records. A damaged journal is like an old disk. */
 byte damaged_mask;
 byte rolled_back_mask;
@@ -68,6 +77,7 @@ byte vote_floor[MEMBER_COUNT] = BELOW_WRITE;
 byte answer_mask[MEMBER_COUNT];
 byte covering_answer_mask[MEMBER_COUNT];
 byte denial_mask[MEMBER_COUNT];
+byte no_undo_mask; /* They have told voter 0 that they cannot undo the write without its denial. */
 
 /* History variables. A write that two members have stored may have been acknowledged. */
 byte holder_mask;
@@ -98,6 +108,13 @@ hidden byte committed_entries_survive, no_stale_read, writes_are_atomic, sole_co
 /* PartialCopies::has_intact_original(). */
 #define MAY_USE_OWN_COPY (HAS_INTACT_COPY(_pid) && (named_mask[_pid] & LOST_COPY_BIT) != 0)
 
+/* may_undo_without_denial(), for voter 0. */
+#define MAY_UNDO_WITHOUT_VOTER_0(member) \
+  (has_doubt[member] && (named_mask[member] & (LOST_COPY_BIT | BIT(0))) == 0)
+
+/* A voter does not report a damaged position without an entry, which release 0.1.0 has left. */
+#define REPORTS_FLOOR(member) (vote_floor[member] == COVERS_WRITE && !HAS_BIT(removed_mask, member))
+
 /* find_write_evidence(). */
 #define DENIES_WRITE(member) \
   (entry[member] != NO_ENTRY -> HAS_BIT(named_mask[member], member) : \
@@ -119,6 +136,7 @@ inline reset_volatile_state(floor) {
 
 inline end_restart_check() {
   suspended_mask = suspended_mask & ~BIT(_pid);
+  removed_mask = removed_mask & ~BIT(_pid);
   damaged_mask = damaged_mask & ~BIT(_pid);
   rolled_back_mask = rolled_back_mask & ~BIT(_pid);
   reset_volatile_state(BELOW_WRITE)
@@ -185,7 +203,7 @@ inline probe_voter(voter) {
     printf("member=%d probes voter=%d\n", _pid, voter);
     answer_mask[_pid] = answer_mask[_pid] | BIT(voter);
     if
-    :: entry[voter] != NO_ENTRY || (USES_OTHER_FLOORS && vote_floor[voter] == COVERS_WRITE) ->
+    :: entry[voter] != NO_ENTRY || (USES_OTHER_FLOORS && REPORTS_FLOOR(voter)) ->
        covering_answer_mask[_pid] = covering_answer_mask[_pid] | BIT(voter)
     :: else -> covering_answer_mask[_pid] = covering_answer_mask[_pid] & ~BIT(voter)
     fi;
@@ -261,9 +279,21 @@ inline use_own_copy_or_answer() {
   d_step {
     HAS_INTACT_COPY(0) && entry[_pid] == SUBSTITUTE ->
     printf("member=%d repairs its version from its own copy, or reports it as corrupt\n", _pid);
-    has_used_own_copy = has_used_own_copy || MAY_USE_OWN_COPY;
+    has_used_own_copy =
+      has_used_own_copy ||
+      (MAY_USE_OWN_COPY &&
+       RULE(OWN_COPY_AWAITS_OTHER_DOUBTS, !HAS_VERSION_4 || no_undo_mask == OTHER_VOTERS));
     corrupt_answer_mask =
       corrupt_answer_mask | (RULE(OWN_COPY_DELAYS_ANSWER, !MAY_USE_OWN_COPY) -> BIT(_pid) : 0)
+  }
+}
+
+inline collect_doubt_answer(voter) {
+  d_step {
+    HAS_VERSION_4 && MAY_USE_OWN_COPY && voter != _pid && !MAY_UNDO_WITHOUT_VOTER_0(voter) &&
+    entry[voter] != NO_ENTRY ->
+    printf("member=%d learns that voter=%d cannot undo the write\n", _pid, voter);
+    no_undo_mask = no_undo_mask | BIT(voter)
   }
 }
 
@@ -295,7 +325,18 @@ inline copy_entry(source) {
   }
 }
 
-/* ReplicaLog::apply_suspended_entries(). The entry's intact blocks become versions. */
+/* The installed state ends at the write's predecessor. */
+inline install_earlier_state() {
+  d_step {
+    HAS_BIT(suspended_mask, _pid) && vote_floor[_pid] != NO_FLOOR &&
+    IS_REMOVED(INSTALL_KEEPS_SUCCESSORS) ->
+    printf("member=%d removes its entry in an install\n", _pid);
+    suspended_mask = suspended_mask & ~BIT(_pid);
+    removed_mask = removed_mask | BIT(_pid)
+  }
+}
+
+/* ReplicaLog::find_first_skipped_index(). The entry's intact blocks become versions. */
 inline apply_suspended_entry(source) {
   d_step {
     HAS_BIT(suspended_mask, _pid) && entry[source] != NO_ENTRY && vote_floor[_pid] != NO_FLOOR &&
@@ -324,7 +365,8 @@ inline check_write() {
     assert(no_stale_read);
     writes_are_atomic =
       !(MAY_UNDO &&
-        (has_used_partial_copy || (has_used_own_copy && corrupt_answer_mask == OLD_VOTERS)));
+        (has_used_partial_copy ||
+         (has_used_own_copy && (HAS_VERSION_4 || corrupt_answer_mask == OLD_VOTERS))));
     assert(writes_are_atomic);
     /* One voter suffices, since the others repair their versions from it. */
     sole_copy_is_undone =
@@ -351,7 +393,9 @@ end:
   :: restore_entry()
   :: repair_block()
   :: use_own_copy_or_answer()
+  :: install_earlier_state()
   :: check_write()
+  FOR_EACH_MEMBER(collect_doubt_answer)
   FOR_EACH_MEMBER(probe_voter)
   FOR_EACH_MEMBER(copy_entry)
   FOR_EACH_MEMBER(apply_suspended_entry)

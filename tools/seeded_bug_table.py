@@ -239,7 +239,8 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
              "reply.batch.append_placeholders(reply.corrupt_versions);", ""),
     ],
     "silent_copy_counts_as_lost": [
-        Edit("replication/transfer/repair_retrier.cc", "has_asked_all && !may_have_intact_copy_",
+        Edit("replication/transfer/repair_retrier.cc",
+             "has_asked_all && !answers_.may_have_intact_copy",
              "has_asked_all"),
     ],
     "revert_zeroes_lost_block": [

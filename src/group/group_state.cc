@@ -113,6 +113,22 @@ const Doubt* GroupHead::find_doubt(LogIndex index) const {
   return write != doubtful_writes.end() ? &write->doubt : nullptr;
 }
 
+std::optional<LogIndex> GroupHead::find_previous_index(LogIndex index, BlockNumber block) const {
+  for (const DoubtfulWrite& write : doubtful_writes) {
+    if (write.position.index == index && block >= write.blocks.first &&
+        block - write.blocks.first < write.doubt.previous_indexes.size()) {
+      return write.doubt.previous_indexes[block - write.blocks.first];
+    }
+  }
+  return std::nullopt;
+}
+
+bool GroupHead::has_previous_indexes() const {
+  return std::ranges::any_of(doubtful_writes, [](const DoubtfulWrite& write) {
+    return !write.doubt.previous_indexes.empty();
+  });
+}
+
 bool GroupHead::contains_mutation(uint64_t sequence) const {
   return sequence == 0 ||
          (sequence <= last_sequence &&
@@ -173,6 +189,12 @@ std::optional<LogIndex> GroupState::find_snapshot(SnapshotEpoch epoch) const {
 }
 
 bool GroupState::is_version_retained(LogIndex index, LogIndex successor_index) const {
+  for (const DoubtfulWrite& write : head.doubtful_writes) {
+    if (std::ranges::count(write.doubt.previous_indexes, index) > 0 && index != 0 &&
+        successor_index >= write.position.index) {
+      return true;
+    }
+  }
   if (snapshots.empty() || snapshots.back().index < index) {
     return false;
   }

@@ -59,6 +59,9 @@ struct GroupHead {
   bool is_reverting() const { return fence.revert_epoch && revert_cursor < kBlocksPerGroup; }
   // Null unless the entry at `index` is doubtful.
   const Doubt* find_doubt(LogIndex index) const;
+  // The element of Doubt::previous_indexes for `block` of the doubtful write at `index`.
+  std::optional<LogIndex> find_previous_index(LogIndex index, BlockNumber block) const;
+  bool has_previous_indexes() const;
   // True if the log has the mutation with `sequence` of the current attachment, with its data.
   bool contains_mutation(uint64_t sequence) const;
 
@@ -107,7 +110,8 @@ struct GroupState {
 
   // The index of the live snapshot `epoch`.
   std::optional<LogIndex> find_snapshot(SnapshotEpoch epoch) const;
-  // True if a live snapshot holds a version written at `index` and replaced at `successor_index`.
+  // True if a live snapshot or a doubtful write holds a version written at `index` and replaced at
+  // `successor_index`.
   bool is_version_retained(LogIndex index, LogIndex successor_index) const;
   // The term of the entry at `index`, unless it is above `head.position` or was dropped.
   std::optional<Term> find_term(LogIndex index) const;

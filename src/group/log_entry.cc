@@ -1,5 +1,6 @@
 #include "group/log_entry.h"
 
+#include <algorithm>
 #include <bit>
 #include <utility>
 
@@ -13,6 +14,10 @@ bool is_valid_mutation(const Mutation& mutation) {
       (mutation.doubt && mutation.kind != Mutation::Kind::kEmpty &&
        (mutation.kind != Mutation::Kind::kWrite ||
         std::cmp_not_equal(std::popcount(mutation.uncorrectable_mask), mutation.blocks.count)))) {
+    return false;
+  }
+  if (mutation.doubt && !mutation.doubt->previous_indexes.empty() &&
+      mutation.doubt->previous_indexes.size() != mutation.blocks.count) {
     return false;
   }
   switch (mutation.kind) {
@@ -30,6 +35,18 @@ bool is_valid_mutation(const Mutation& mutation) {
 }
 
 }  // namespace
+
+bool Doubt::names_voter(MemberId member_id) const {
+  return std::ranges::count(silent_voter_ids, member_id) > 0;
+}
+
+void Doubt::record_lost_copy(FormatVersion cluster_version) {
+  if (cluster_version >= 4) {
+    has_lost_copy_flag = true;
+  } else if (!has_lost_copy()) {
+    silent_voter_ids.push_back(kVersion2LostCopyId);
+  }
+}
 
 ChecksumList compute_block_checksums(const Buffer& data) {
   ChecksumList checksums;

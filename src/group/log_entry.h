@@ -34,6 +34,9 @@ struct Barrier {
 // Marks the substitute for a write whose data was unreadable after a restart. The write was either
 // torn and never committed, or committed with a silent voter and corrupted afterwards.
 struct Doubt {
+  // Version 2 records `has_lost_copy_flag` as this id among `silent_voter_ids`.
+  static constexpr MemberId kVersion2LostCopyId = 0;
+
   std::vector<MemberId> silent_voter_ids;
   // The substitute's data is the previous contents of its blocks. They become readable again once
   // every silent voter has answered that it lacks the write.
@@ -41,9 +44,19 @@ struct Doubt {
   // Set if the write may have been secured with a spare that is silent. It counts as a silent
   // voter.
   Member silent_spare;
+  bool has_lost_copy_flag = false;
+  // Empty if `has_previous_data` is set, or the previous contents are unknown or no longer needed.
+  // Otherwise the index of each block's previous version, which the store retains, or 0 for a hole.
+  std::vector<LogIndex> previous_indexes;
 
   STEADYDISK_FIELDS(silent_voter_ids, has_previous_data, silent_spare)
+  STEADYDISK_FIELDS_SINCE(4, has_lost_copy_flag, previous_indexes)
   bool operator==(const Doubt&) const = default;
+
+  bool names_voter(MemberId member_id) const;
+  // True if a second member may have lost its copy of the original. The write is never undone then.
+  bool has_lost_copy() const { return has_lost_copy_flag || names_voter(kVersion2LostCopyId); }
+  void record_lost_copy(FormatVersion cluster_version);
 };
 
 // A gateway's write or trim, applied atomically and at most once.

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "base/check.h"
+#include "replication/member/restart_record.h"
 
 namespace steadydisk {
 namespace {
@@ -93,7 +94,8 @@ bool ReplicaSet::needs_copy_flag() const {
 uint32_t ReplicaSet::count_recovering_members() const {
   return std::ranges::count_if(context_.store.list_replicas(), [&](const StoredReplica* stored) {
     const auto replica = index_.find(stored->get_member_id());
-    return replica != index_.end() && replica->second->get_status().repair.is_pending;
+    return has_legacy_tail(context_.store, *stored) ||
+           (replica != index_.end() && replica->second->get_status().repair.is_pending);
   });
 }
 

@@ -11,9 +11,6 @@ class ChecksumCollisionTest : public GroupFixture {
  protected:
   void SetUp() override {
     GroupFixture::SetUp();
-    for (NodeId id = 1; id <= 4; ++id) {
-      get_member(id).get_context().runtime.versions.raise_cluster_version(2);
-    }
     first_write = make_text_write(kFirstText);
     colliding_write = make_text_write(kCollidingText);
     ASSERT_EQ(first_write.checksums, colliding_write.checksums);

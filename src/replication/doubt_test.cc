@@ -9,9 +9,6 @@ class DoubtTest : public GroupFixture {
  protected:
   void SetUp() override {
     GroupFixture::SetUp();
-    for (NodeId id = 1; id <= 4; ++id) {
-      get_member(id).get_context().runtime.versions.raise_cluster_version(2);
-    }
     ASSERT_TRUE(write_block(1, 0, 1));
     world.run_for(1s);
   }
@@ -177,7 +174,90 @@ class OverlappingDoubtTest : public DoubtTest {
   }
 };
 
-TEST_F(OverlappingDoubtTest, GroupWaitsForTheSilentVoterInsteadOfLosingTheAcknowledgedWrite) {
+// The second substitute names the first write as its previous version.
+class PreviousVersionTest : public AtClusterVersion<4, OverlappingDoubtTest> {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(AtClusterVersion::SetUp());
+    ASSERT_NO_FATAL_FAILURE(elect_survivor());
+  }
+  void expect_previous_versions_released(const std::vector<NodeId>& ids) {
+    for (const NodeId id : ids) {
+      EXPECT_EQ(get_member(id).get_stored().get_retained_bytes(), 0) << "member_id=" << id;
+      EXPECT_EQ(get_status(id).repair.version_count, 0) << "member_id=" << id;
+      EXPECT_TRUE(get_member(id).get_store().check_consistency()) << "member_id=" << id;
+    }
+  }
+};
+
+TEST_F(PreviousVersionTest, GroupServesAndTheUndoRestoresTheAcknowledgedWrite) {
+  ASSERT_TRUE(write_block(2, 1, 4));
+  EXPECT_TRUE(has_data(3, 1, 4));
+  EXPECT_EQ(get_reason(read_block(3, 0)), Reason::kIncomplete);
+  expect_seed_once_member_1_returns(2);
+  expect_previous_versions_released({1, 2, 3});
+}
+
+TEST_F(PreviousVersionTest, UndoInASnapshotFollowsAnOverwriteAndRestarts) {
+  ASSERT_TRUE(commit_operation(2, SnapshotUpdate{1, {{1, 2}}}));
+  ASSERT_TRUE(write_block(2, 0, 4));
+  for (const NodeId id : {2U, 3U}) {
+    get_member(id).lose_power();
+    get_member(id).restart();
+  }
+  elect_survivor();
+  EXPECT_EQ(get_reason(read_block(3, 0, /*snapshot_epoch=*/1)), Reason::kIncomplete);
+  expect_seed_once_member_1_returns(4);
+  for (NodeId id = 1; id <= 3; ++id) {
+    EXPECT_TRUE(has_data(id, 0, 2, /*snapshot_epoch=*/1)) << "member_id=" << id;
+  }
+}
+
+TEST_F(PreviousVersionTest, OverwriteReleasesThePreviousVersionWithoutTheSilentVoter) {
+  EXPECT_EQ(get_member(3).get_stored().get_retained_bytes(), kBlockSize);
+  ASSERT_TRUE(write_block(2, 0, 4));
+  world.run_for(10s);
+  expect_previous_versions_released({2, 3});
+}
+
+TEST_F(PreviousVersionTest, ReplacementReceivesThePreviousVersion) {
+  ASSERT_TRUE(commit_operation(2, make_membership_replacing_member_3()));
+  ASSERT_TRUE(wait_until_complete(4));
+  EXPECT_EQ(get_member(4).get_stored().get_retained_bytes(), kBlockSize);
+}
+
+TEST_F(PreviousVersionTest, LossOfTheSilentVoterYieldsNoPreviousData) {
+  report_loss_of_member_1(10s);
+  EXPECT_EQ(get_reason(read_block(3, 0)), Reason::kCorrupt);
+}
+
+// The parameter is whether member 1, which is silent, has the previous contents intact.
+class CorruptPreviousVersionTest : public AtClusterVersion<4, DoubtTest>,
+                                   public testing::WithParamInterface<bool> {};
+
+TEST_P(CorruptPreviousVersionTest, OnlyTheBlocksOfTheWriteWaitForTheRetiredVoter) {
+  lose_power(/*is_committed=*/false);
+  for (NodeId id = GetParam() ? 2 : 1; id <= 3; ++id) {
+    corrupt_write(id, 1);
+  }
+  ASSERT_NO_FATAL_FAILURE(elect_survivor());
+  expect_reads_refused(Reason::kIncomplete);
+  ASSERT_TRUE(commit_operation(
+      2, Membership{.generation = 2, .voters = {{2, 2}, {3, 3}, {4, 4}}, .retired = {{1, 1}}}));
+  get_member(1).restart();
+  world.run_for(20s);
+  for (NodeId id = 2; id <= 4; ++id) {
+    EXPECT_TRUE(GetParam() ? has_data(id, 0, 1) : get_reason(read_block(id, 0)) == Reason::kCorrupt)
+        << "member_id=" << id;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(IsIntact, CorruptPreviousVersionTest, testing::Bool());
+
+using UnfinalizedOverlappingDoubtTest = AtClusterVersion<2, OverlappingDoubtTest>;
+
+TEST_F(UnfinalizedOverlappingDoubtTest,
+       GroupWaitsForTheSilentVoterInsteadOfLosingTheAcknowledgedWrite) {
   EXPECT_FALSE(elect_primary(2));
   get_member(1).restart();
   world.run_for(2s);
@@ -356,12 +436,12 @@ TEST_F(DoubtTest, SurvivorWithAGapRestoresThePreviousDataThatItHadSkipped) {
   expect_seed_once_member_1_returns(5);
 }
 
-using DoubtAtVersion1Test = GroupFixture;
+using UnfinalizedDoubtTest = AtClusterVersion<2, GroupFixture>;
 
-TEST_F(DoubtAtVersion1Test, MessagesWithADoubtAreRefused) {
+TEST_F(UnfinalizedDoubtTest, MessagesWithADoubtOfVersion4AreRefused) {
   Mutation write = make_next_write({0, 1}, 1);
   write.uncorrectable_mask = 1;
-  write.doubt = Doubt{{3}};
+  write.doubt = Doubt{.silent_voter_ids = {3}, .previous_indexes = {1}};
   EXPECT_EQ(get_reason(wait_for_reply(send_operation(1, write))), Reason::kInvalid);
 
   const PeerHeader header{TestMember::kGroupId, 2, {1, 1}};

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <cstdlib>
 #include <map>
 #include <set>
 
@@ -24,7 +25,7 @@ class GroupFixture : public testing::Test {
         .generation = 1, .voters = {{1, 1}, {2, 2}, {3, 3}}, .spare = get_spare()};
     for (NodeId id = 1; id <= std::max(4U, get_spare().node_id); ++id) {
       members_.try_emplace(
-          id, world, id, get_device_size(id),
+          id, world, id, get_device_size(id), get_cluster_version(),
           id <= 3 ? GroupState::make_initial(membership, 0, get_base_state()) : GroupState{},
           [this, id](NodeId destination, const Message& message) {
             return route_message(id, destination, message);
@@ -36,6 +37,11 @@ class GroupFixture : public testing::Test {
     world.run_for(100ms);
   }
 
+  // CTest runs all tests a second time with this variable.
+  virtual FormatVersion get_cluster_version() const {
+    return std::getenv("STEADYDISK_TEST_UNFINALIZED") != nullptr ? kPreviousVersion
+                                                                 : kNewestVersion;
+  }
   virtual Member get_spare() const { return {}; }  // None, or member 5.
   virtual BaseState get_base_state() const { return BaseState::kNone; }
   virtual uint64_t get_device_size(NodeId) const { return 64 << 20; }
@@ -166,6 +172,13 @@ class GroupFixture : public testing::Test {
   std::map<NodeId, TestMember> members_;
   std::map<uint64_t, Message> replies_;
   uint64_t last_request_id_ = 0;
+};
+
+// For the tests of a rule that holds at only one cluster version.
+template <FormatVersion kVersion, typename Fixture>
+class AtClusterVersion : public Fixture {
+ protected:
+  FormatVersion get_cluster_version() const override { return kVersion; }
 };
 
 }  // namespace steadydisk

@@ -1,5 +1,4 @@
 #include "replication/unreadable_copies_fixture.h"
-#include "simio/expected_failure.h"
 
 namespace steadydisk {
 namespace {
@@ -59,7 +58,9 @@ TEST_F(PartialCopiesTest, IntactSuccessorOnALateHolderIsNotLostWithItsSuspendedE
   expect_intact_blocks({1}, 3);
 }
 
-TEST_F(PartialCopiesTest, IntactBlocksOfASubstitutedEntrySurviveASecondPowerLoss) {
+using SavedPartialCopiesTest = AtClusterVersion<4, PartialCopiesTest>;
+
+TEST_F(SavedPartialCopiesTest, IntactBlocksOfASubstitutedEntrySurviveASecondPowerLoss) {
   commit_blocks_and_lose_power();
   corrupt_block(1, 0);
   corrupt_block(2, 1);
@@ -70,7 +71,41 @@ TEST_F(PartialCopiesTest, IntactBlocksOfASubstitutedEntrySurviveASecondPowerLoss
   ASSERT_NE(elect_any_primary({2, 3}), 0);
   restart_members({1});
   ASSERT_FALSE(has_data(2, 0, 1));
-  run_expected_failure([&] { expect_intact_blocks({0, 1, 2}); });
+  expect_intact_blocks({0, 1, 2});
+  expect_no_recovery_records();
+}
+
+TEST_F(SavedPartialCopiesTest, CopiesAreReleasedOnceTheBlocksAreOverwritten) {
+  commit_blocks_and_lose_power();
+  corrupt_block(2, 1);
+  restart_members({2, 3});
+  ASSERT_EQ(elect_any_primary({2}), 2);
+  for (const NodeId id : {2U, 3U}) {
+    EXPECT_EQ(get_member(id).get_stored().get_partial_copy_block_count(), 3) << "member_id=" << id;
+  }
+  ASSERT_TRUE(commit_operation(2, make_next_write({0, 3}, 4)));
+  world.run_for(10s);
+  expect_no_recovery_records({2, 3});
+}
+
+using UnfinalizedPartialCopiesTest = AtClusterVersion<2, PartialCopiesTest>;
+
+TEST_F(UnfinalizedPartialCopiesTest, CopiesInMemoryAreSavedOnceTheClusterVersionRises) {
+  commit_blocks_and_lose_power();
+  corrupt_block(1, 0);
+  corrupt_block(2, 1);
+  restart_members({2, 3});
+  ASSERT_EQ(elect_any_primary({2}), 2);
+  EXPECT_EQ(get_member(2).get_stored().get_partial_copy_block_count(), 0);
+  for (const NodeId id : list_member_ids()) {
+    get_member(id).raise_cluster_version(4);
+  }
+  world.run_for(5s);
+  get_member(2).lose_power();
+  get_member(3).lose_power();
+  restart_members({1, 2, 3});
+  ASSERT_NE(elect_any_primary(), 0);
+  expect_intact_blocks({0, 1, 2});
 }
 
 // The parameters are how long member 1 outlives the commit, and the member that returns late, or 0.

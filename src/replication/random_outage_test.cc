@@ -330,8 +330,8 @@ TEST_P(RandomOutageTest, CopiesThatAreCorruptInDifferentBlocksLoseNoBlock) {
   ASSERT_TRUE(write_and_lose_power({1, second_holder_id}, {2, 2}));
   ASSERT_EQ(corrupt_test_data(get_member(1).get_disk(), 2, 2), 1);
   ASSERT_EQ(corrupt_test_data(get_member(second_holder_id).get_disk(), 3, 2), 1);
-  // The intact blocks of a substituted entry are only in memory.
-  may_stop_members = false;
+  // Below cluster version 4, the intact blocks of a substituted entry are only in memory.
+  may_stop_members = get_cluster_version() >= 4;
   for (const NodeId id : run_outages()) {
     EXPECT_TRUE(has_data(id, 2, 2) && has_data(id, 3, 2)) << trace;
   }
@@ -344,6 +344,25 @@ TEST_P(RandomOutageTest, PartlyCorruptSoleCopyOfAnUnacknowledgedWriteChangesNoBl
   for (const NodeId id : run_outages()) {
     EXPECT_TRUE(has_data(id, 0, 1)) << trace;
   }
+}
+
+// Members 1 and 2 have acknowledged seed 3, and only member 2 has stored seed 2 after it.
+TEST_P(RandomOutageTest, TwoCorruptWritesToOneBlockLoseNoAcknowledgedWrite) {
+  get_member(3).get_disk().set_hanging(true);
+  ASSERT_TRUE(write_block(1, 0, 3));
+  world.run_for(random() % 2 * 1s);
+  ASSERT_FALSE(write_and_lose_power({2}));
+  corrupt_write(2, 2);
+  corrupt_write(2, 3);
+  const std::vector<NodeId> voter_ids = run_outages();
+  for (const NodeId id : voter_ids) {
+    // Only a read finds the corruption of a version that was applied before the power loss.
+    if (id == 2 && get_reason(read_block(id, 0)) == Reason::kCorrupt) {
+      world.run_for(1s);
+    }
+    EXPECT_TRUE(has_data(id, 0, 3)) << "member_id=" << id << trace;
+  }
+  expect_no_recovery_records(voter_ids);
 }
 
 TEST_P(RandomOutageTest, VotersAgreeOnPartlyCorruptWrites) {

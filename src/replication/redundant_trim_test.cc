@@ -80,12 +80,6 @@ TEST_F(RedundantTrimTest, WriteInAGapOfThePrimaryIsTrimmed) {
 
 class WideTrimTest : public RedundantTrimTest {
  protected:
-  void SetUp() override {
-    RedundantTrimTest::SetUp();
-    for (NodeId id = 1; id <= 4; ++id) {
-      get_member(id).get_context().runtime.versions.raise_cluster_version(2);
-    }
-  }
   void write_and_trim(NodeId id, uint32_t extent_number) {
     const BlockNumber block = extent_number * kBlocksPerExtent + 7;
     ASSERT_TRUE(write_block(id, block, 1));

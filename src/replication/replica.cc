@@ -27,8 +27,9 @@ constexpr ChannelId kLocalChannel = 0;
 
 namespace {
 
-bool may_store_doubt(const MemberContext& context) {
-  return context.node.runtime.versions.get_cluster_version() >= 2;
+// A primary can learn of a higher cluster version before this member does.
+bool may_store_doubt(const MemberContext& context, const auto& record) {
+  return get_required_version(record) <= context.node.runtime.versions.get_cluster_version();
 }
 
 // The spare is securing writes while this member's device hangs. Its promise would wait behind
@@ -204,11 +205,12 @@ bool Replica::follow_primary(ChannelId channel, const PeerHeader& header, Term t
 }
 
 void Replica::handle_message(ChannelId channel, AppendRequest&& request) {
-  if (request.entry && (request.entry->position.index != request.previous.index + 1 ||
-                        request.entry->position.term < request.previous.term ||
-                        request.entry->position.term > request.term ||
-                        (request.entry->is_doubtful() && !may_store_doubt(context_)) ||
-                        !is_valid_operation(request.entry->operation))) {
+  if (request.entry &&
+      (request.entry->position.index != request.previous.index + 1 ||
+       request.entry->position.term < request.previous.term ||
+       request.entry->position.term > request.term ||
+       (request.entry->is_doubtful() && !may_store_doubt(context_, *request.entry)) ||
+       !is_valid_operation(request.entry->operation))) {
     backup_.refuse_request(channel, request.header, request.stream_id);
   } else if (follow_primary(channel, request.header, request.term, request.stream_id)) {
     backup_.handle_append(channel, std::move(request));
@@ -217,7 +219,7 @@ void Replica::handle_message(ChannelId channel, AppendRequest&& request) {
 
 void Replica::handle_message(ChannelId channel, InstallRequest&& request) {
   if (request.state.is_valid() && request.state.head.position.term <= request.term &&
-      (request.state.head.doubtful_writes.empty() || may_store_doubt(context_)) &&
+      (request.state.head.doubtful_writes.empty() || may_store_doubt(context_, request.state)) &&
       follow_primary(channel, request.header, request.term, request.stream_id)) {
     std::vector<BlockVersion> versions = context_.log.list_unreadable_versions();
     backup_.handle_install(channel, std::move(request));
@@ -540,7 +542,7 @@ void Replica::update_roles() {
   update_gap_filler();
   update_reverter();
   update_repair_retrier();
-  context_.partial_copies.release_copies();
+  context_.partial_copies.update_copies();
   history_trimmer_.schedule_probes();
   update_status();
   check_invariants();
@@ -626,7 +628,7 @@ void Replica::update_reverter() {
 }
 
 void Replica::update_repair_retrier() {
-  if (context_.unrepaired.get_blocks().empty()) {
+  if (!RepairRetrier::is_needed(context_)) {
     repair_retrier_.reset();
   } else if (!repair_retrier_) {
     repair_retrier_ = std::make_unique<RepairRetrier>(context_);

@@ -226,9 +226,6 @@ TEST_F(RestartTest, IntactStoreVotesWhileAVoterIsSilent) {
 
 // Member 2 first takes its floor from the intact copy of member 1.
 TEST_F(RestartTest, PrimaryIsElectedAfterTheOnlyIntactCopyOfAnEntryIsRolledBack) {
-  for (NodeId id = 1; id <= 3; ++id) {
-    get_member(id).get_context().runtime.versions.raise_cluster_version(2);
-  }
   const SimulatedDisk::Image old_image = get_member(1).get_disk().get_image();
   isolated_ids = {3};
   ASSERT_TRUE(write_block(1, 0, 1));
@@ -245,8 +242,6 @@ TEST_F(RestartTest, PrimaryIsElectedAfterTheOnlyIntactCopyOfAnEntryIsRolledBack)
   get_member(1).get_disk().restore_image(old_image);
   deliver_all_messages();
   get_member(1).restart();
-  // `old_image` has cluster version 1. A node receives the current one from the manager.
-  get_member(1).get_context().runtime.versions.raise_cluster_version(2);
   world.run_for(20s);
   ASSERT_TRUE(elect_primary(2));
   world.run_for(20s);

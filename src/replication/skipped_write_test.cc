@@ -76,6 +76,18 @@ TEST_F(SkippedWriteTest, GroupServesOtherBlocksAfterTheGapIsInstalled) {
   }
 }
 
+// One corrupt block and one lost disk. Block 1 has not been written since the set-up.
+TEST_F(SkippedWriteTest, OtherBlocksAreServedAfterTheSilentVoterIsLost) {
+  ASSERT_NO_FATAL_FAILURE(skip_writes_and_lose_power({{0, 1}}));
+  corrupt_write(3, 2);
+  restart_members({2, 3}, 60s);
+  ASSERT_NE(elect_any_primary({2, 3}, 60s), 0);
+  get_member(2).report_loss(1);
+  get_member(3).report_loss(1);
+  world.run_for(600s);
+  EXPECT_TRUE(has_data(2, 1, 1) && has_data(3, 1, 1));
+}
+
 TEST_F(SkippedWriteTest, IntactBlocksAndSuccessorsSurviveARestartAndTheLossOfThePrimary) {
   ASSERT_NO_FATAL_FAILURE(skip_writes_and_lose_power({{0, 2}, {4, 1}}));
   corrupt_write(3, 2);

@@ -12,7 +12,6 @@ class SpareTest : public GroupFixture {
 
   void SetUp() override {
     GroupFixture::SetUp();
-    get_member(4).get_context().runtime.versions.raise_cluster_version(2);
     ASSERT_TRUE(write_block(1, 0, 1));
     world.run_for(3s);
   }

@@ -18,15 +18,13 @@ class TestMember final : public Transport {
   using Sender = std::function<bool(NodeId destination, const Message&)>;
   static constexpr GroupId kGroupId = 1;
 
-  TestMember(SimulatedWorld& world, NodeId id, uint64_t device_size, GroupState state, Sender send,
-             bool is_spare = false)
+  TestMember(SimulatedWorld& world, NodeId id, uint64_t device_size, FormatVersion cluster_version,
+             GroupState state, Sender send, bool is_spare = false)
       : id_(id),
+        cluster_version_(cluster_version),
         send_(std::move(send)),
         process_(world, fmt::format("node{}", id)),
         disk_(world, device_size) {
-    if (is_spare || state.head.membership.spare.id != 0) {
-      process_.get_runtime().versions.raise_cluster_version(2);
-    }
     open_store();
     StoredReplica& stored = *store_->create_replica(kGroupId, id, std::move(state)).value();
     if (is_spare) {
@@ -76,6 +74,10 @@ class TestMember final : public Transport {
   }
   // The next restart finds no rollback, as if the last reports had not reached the manager.
   void clear_recorded_mark() { recorded_mark_ = {}; }
+  void raise_cluster_version(FormatVersion version) {
+    cluster_version_ = version;
+    process_.get_runtime().versions.raise_cluster_version(version);
+  }
   NodeContext& get_context() { return *context_; }
   void report_loss(MemberId member_id) { replica_->record_lost_member(member_id); }
 
@@ -120,6 +122,7 @@ class TestMember final : public Transport {
   }
 
   void open_store() {
+    process_.get_runtime().versions.raise_cluster_version(cluster_version_);
     device_ = disk_.open_device(process_);
     scheduler_.emplace(process_);
     const auto opening = open_block_store(
@@ -137,6 +140,7 @@ class TestMember final : public Transport {
   }
 
   NodeId id_;
+  FormatVersion cluster_version_;
   Sender send_;
   SimulatedProcess process_;
   SimulatedDisk disk_;

@@ -11,9 +11,6 @@ class UnreadableCopiesTest : public GroupFixture {
  protected:
   void SetUp() override {
     GroupFixture::SetUp();
-    for (NodeId id = 1; id <= 4; ++id) {
-      get_member(id).get_context().runtime.versions.raise_cluster_version(2);
-    }
     ASSERT_TRUE(commit_operation(1, make_next_write({0, 2}, 1)));
     world.run_for(3s);
     for (const NodeId id : list_member_ids()) {
@@ -99,6 +96,14 @@ class UnreadableCopiesTest : public GroupFixture {
     });
     world.run_for(duration);
     return id == ids.end() ? 0 : *id;
+  }
+  void expect_no_recovery_records(const std::vector<NodeId>& ids = {1, 2, 3}) {
+    for (const NodeId id : ids) {
+      const StoredReplica& stored = get_member(id).get_stored();
+      EXPECT_EQ(stored.get_partial_copy_block_count(), 0) << "member_id=" << id;
+      EXPECT_FALSE(stored.get_applied_state().head.has_previous_indexes()) << "member_id=" << id;
+      EXPECT_TRUE(get_member(id).get_store().check_consistency()) << "member_id=" << id;
+    }
   }
   void expect_only_block_0_lost(NodeId primary_id) {
     ASSERT_NE(primary_id, 0);

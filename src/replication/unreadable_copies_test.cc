@@ -1,3 +1,4 @@
+#include "replication/member/restart_record.h"
 #include "replication/unreadable_copies_fixture.h"
 #include "simio/expected_failure.h"
 
@@ -341,11 +342,26 @@ INSTANTIATE_TEST_SUITE_P(Faults, SecuredCopiesTest,
                                           testing::Values(Fault::kCorruptSlot, Fault::kRollback),
                                           testing::Values(0, 1, 3, 5)));
 
-using UnreadableCopyAtVersion1Test = GroupFixture;
+class LegacyTailTest : public AtClusterVersion<2, UnreadableCopiesTest> {
+ protected:
+  bool blocks_version_4(NodeId id) {
+    return has_legacy_tail(get_member(id).get_store(), get_member(id).get_stored());
+  }
+};
+
+TEST_F(LegacyTailTest, TornEntryBlocksVersion4UntilItsGroupHasRecovered) {
+  commit_write_and_lose_power();
+  tear_write_under_older_release(2);
+  restart_members({2, 3}, 1s);
+  EXPECT_TRUE(blocks_version_4(2));
+  EXPECT_FALSE(blocks_version_4(3));
+  restart_members({1}, 1s);
+  ASSERT_NE(elect_any_primary(), 0);
+  EXPECT_FALSE(blocks_version_4(2));
+}
 
 // Release 0.1.0 removed a torn entry during its recovery, and kept the damaged position.
-TEST_F(UnreadableCopyAtVersion1Test, TwoDamagedPositionsWithoutEntriesDoNotStallTheGroup) {
-  ASSERT_TRUE(write_block(1, 0, 1));
+TEST_F(LegacyTailTest, TwoDamagedPositionsWithoutEntriesDoNotStallTheGroup) {
   isolated_ids = {3};
   drop_messages<AppendReply>();
   ASSERT_FALSE(write_block(1, 0, 2));
@@ -364,37 +380,11 @@ TEST_F(UnreadableCopyAtVersion1Test, TwoDamagedPositionsWithoutEntriesDoNotStall
   for (NodeId id = 1; id <= 3; ++id) {
     get_member(id).restart();
   }
+  EXPECT_TRUE(blocks_version_4(2));
   world.run_for(2s);
   ASSERT_TRUE(elect_primary(2));
   EXPECT_TRUE(has_data(2, 0, 1));
-}
-
-TEST_F(UnreadableCopyAtVersion1Test, LossReportDropsNoEntryAndTheUpgradeEndsTheWait) {
-  ASSERT_TRUE(write_block(1, 0, 1));
-  isolated_ids = {3};
-  ASSERT_TRUE(write_block(1, 0, 2));
-  get_member(1).lose_power();
-  get_member(2).lose_power();
-  corrupt_write(2, 2);
-  deliver_all_messages();
-  watermark = {};
-  get_member(2).restart();
-  const auto report_loss_of_member_1 = [&] {
-    for (Duration elapsed{}; elapsed < 20s; elapsed += 250ms) {
-      get_member(2).report_loss(1);
-      world.run_for(250ms);
-    }
-  };
-  report_loss_of_member_1();
-  ASSERT_FALSE(elect_primary(2) || elect_primary(3));
-
-  for (NodeId id = 2; id <= 3; ++id) {
-    get_member(id).get_context().runtime.versions.raise_cluster_version(2);
-  }
-  report_loss_of_member_1();
-  ASSERT_TRUE(elect_primary(2));
-  report_loss_of_member_1();
-  EXPECT_EQ(get_reason(read_block(2, 0)), Reason::kCorrupt);
+  EXPECT_FALSE(blocks_version_4(2));
 }
 
 }  // namespace

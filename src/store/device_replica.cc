@@ -129,8 +129,51 @@ LogEntry DeviceReplica::apply_next_entry() {
 }
 
 void DeviceReplica::install_state(GroupState state, ReplicaMetadata metadata) {
-  core_.commit_change(change::InstallState{get_member_id(), std::move(state), std::move(metadata)},
-                      Journal::Commit::kAtOnce);
+  const LogPosition position = state.head.position;
+  const std::deque<LogEntry>& tail = get_log_tail();
+  const bool has_successors = !tail.empty() && position.index < tail.back().position.index &&
+                              (position == get_applied_state().head.position ||
+                               std::ranges::count(tail, position, &LogEntry::position) > 0);
+  if (!has_successors) {
+    core_.commit_change(
+        change::InstallState{get_member_id(), std::move(state), std::move(metadata)},
+        Journal::Commit::kAtOnce);
+    return;
+  }
+  change::DefineReplica image = state_.make_image();
+  image.state = std::move(state);
+  image.metadata = std::move(metadata);
+  std::erase_if(image.tail, [&](const change::AppendEntry& append) {
+    return append.entry.position.index <= position.index;
+  });
+  core_.commit_change(std::move(image), Journal::Commit::kAtOnce);
+}
+
+std::vector<PartialCopy> DeviceReplica::list_partial_copies() const {
+  std::vector<PartialCopy> copies;
+  for (const auto& [key, saved] : state_.get_partial_copies()) {
+    copies.push_back(saved.copy);
+  }
+  return copies;
+}
+
+Result<> DeviceReplica::save_partial_copy(PartialCopy copy) {
+  const uint32_t block_count = copy.write.blocks.count;
+  return core_.check_space(block_count + kMaxTransferBlocks, ResourceUsage::Threshold::kCapacity)
+      .map([&] {
+        core_.commit_change(change::SavePartialCopy{get_member_id(), std::move(copy),
+                                                    core_.journal->allocate_slots(block_count)},
+                            Journal::Commit::kAtOnce);
+      });
+}
+
+void DeviceReplica::release_partial_copies(LogPosition position) {
+  const ReplicaState::PartialCopyMap& copies = state_.get_partial_copies();
+  if (const auto first = copies.lower_bound({position, 0});
+      first != copies.end() && first->first.first == position) {
+    core_.commit_change(change::ReleasePartialCopies{get_member_id(), position},
+                        Journal::Commit::kLazy);
+  }
 }
 
 void DeviceReplica::drop_term(LogIndex start_index) {

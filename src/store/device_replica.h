@@ -33,6 +33,13 @@ class DeviceReplica final : public StoredReplica {
   void install_state(GroupState state, ReplicaMetadata metadata) override;
   void drop_term(LogIndex start_index) override;
 
+  std::vector<PartialCopy> list_partial_copies() const override;
+  size_t get_partial_copy_block_count() const override {
+    return state_.get_partial_copy_slot_count();
+  }
+  Result<> save_partial_copy(PartialCopy copy) override;
+  void release_partial_copies(LogPosition position) override;
+
   bool can_trim_free_space(BlockRange blocks) const override;
   bool is_trim_retaining(BlockRange blocks) const override;
   BlockRange widen_trim(BlockRange blocks, Interval extent_numbers) const override;

@@ -148,6 +148,9 @@ class Recovery {
           unread_tail_writes_.push_back({&replica, offset});
         }
       }
+      for (auto& [key, saved] : replica.get_partial_copies()) {
+        unread_copies_.push_back(&saved);
+      }
     }
     for (const Slot block : core_->checkpoint_space->list_blocks()) {
       inline_replay_.discard_block(block);
@@ -188,7 +191,7 @@ class Recovery {
   void write_inline_data() {
     std::vector<BlockWrite> writes = inline_replay_.take_writes();
     if (writes.empty()) {
-      read_tails();
+      read_partial_copies();
       return;
     }
     const SlotAllocator& allocator = core_->data_area->get_allocator();
@@ -203,6 +206,33 @@ class Recovery {
     count_rare_path<"store.inline_data_replayed">();
     core_->device.write_scattered_blocks(std::move(writes), IoClass::kBackground,
                                          [this] { write_inline_data(); });
+  }
+
+  void read_partial_copies() {
+    if (unread_copies_.empty()) {
+      read_tails();
+      return;
+    }
+    change::SavePartialCopy& saved = *unread_copies_.back();
+    unread_copies_.pop_back();
+    DataArea::VersionList versions;
+    for (const Slot slot : saved.slots) {
+      if (!check_slot(core_->data_area->get_allocator().is_free(slot), slot)) {
+        return;
+      }
+      versions.push_back(
+          {saved.copy.position.index, slot, saved.copy.write.checksums[versions.size()]});
+    }
+    core_->data_area->read_slots(
+        std::move(versions), IoClass::kBackground, [this, &copy = saved.copy](SlotData result) {
+          copy.write.data = std::move(result.data);
+          for (uint32_t offset = 0; offset < copy.write.blocks.count; ++offset) {
+            if (result.is_corrupt[offset]) {
+              copy.invalidate_block(offset);
+            }
+          }
+          read_partial_copies();
+        });
   }
 
   void read_tails() {
@@ -404,6 +434,7 @@ class Recovery {
   uint64_t journal_end_ = 0;
   bool is_journal_damaged_ = false;
 
+  std::vector<change::SavePartialCopy*> unread_copies_;
   std::deque<TailWrite> unread_tail_writes_;
   size_t tail_read_count_ = 0;
 

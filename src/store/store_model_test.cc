@@ -19,6 +19,7 @@ struct ModelReplica {
   GroupState state;
   ReplicaMetadata metadata;
   std::vector<LogEntry> tail;
+  std::map<LogPosition, PartialCopy> partial_copies;
   std::vector<History> held;
   std::vector<History> skipped;
 
@@ -66,7 +67,8 @@ void add_history(std::vector<History>& histories, const LogEntry& entry) {
 
 class ModelRun : StoreTestHarness {
  public:
-  explicit ModelRun(uint64_t seed) : StoreTestHarness(seed), random_(seed) {}
+  ModelRun(uint64_t seed, bool has_recovery_changes)
+      : StoreTestHarness(seed), random_(seed), has_recovery_changes_(has_recovery_changes) {}
 
   void run_operations(int operation_count) {
     disk.get_options().latency = {20us, 200us, random_.draw_chance(0.5) ? 0.05 : 0, 5ms};
@@ -191,6 +193,11 @@ class ModelRun : StoreTestHarness {
     } else if (choice < 42) {
       merge_history(*replica);
       return;
+    } else if (choice < 46 && has_recovery_changes_) {
+      install_state_within_tail(*replica);
+    } else if (choice < 52 && has_recovery_changes_ &&
+               process.get_runtime().versions.get_cluster_version() >= 4) {
+      change_partial_copies(*replica);
     } else {
       change_replica(*replica, choice);
     }
@@ -206,6 +213,33 @@ class ModelRun : StoreTestHarness {
       model.state.apply_entry(model.tail.front());
       add_history(model.held, model.tail.front());
       model.tail.erase(model.tail.begin());
+    }
+  }
+
+  void install_state_within_tail(StoredReplica& replica) {
+    ModelReplica& model = start_change().replicas[replica.get_member_id()];
+    for (uint64_t count = random_.draw_below(model.tail.size() + 1); count > 0; --count) {
+      model.state.apply_entry(model.tail.front());
+      add_history(model.skipped, model.tail.front());
+      model.tail.erase(model.tail.begin());
+    }
+    model.metadata = {.promised_term = ++last_seed_};
+    replica.install_state(model.state, model.metadata);
+  }
+
+  void change_partial_copies(StoredReplica& replica) {
+    const MemberId member_id = replica.get_member_id();
+    const LogPosition released_position{1, random_.draw_below(4)};
+    start_change().replicas[member_id].partial_copies.erase(released_position);
+    replica.release_partial_copies(released_position);
+
+    const PartialCopy copy{.position = {1, random_.draw_below(4)},
+                           .write = make_write({0, 2}, ++last_seed_)};
+    if (replica.save_partial_copy(copy)) {
+      start_change().replicas[member_id].partial_copies[copy.position] = copy;
+    } else {
+      EXPECT_GE(store->get_space_level(), SpaceLevel::kCritical);
+      replica.set_metadata(replica.get_metadata());
     }
   }
 
@@ -237,7 +271,10 @@ class ModelRun : StoreTestHarness {
         model.state.apply_entry(entry);
         add_history(model.skipped, entry);
       }
-      model.tail.clear();
+      // Every entry has term 1, so a tail that reaches the state's index has its position.
+      std::erase_if(model.tail, [&](const LogEntry& entry) {
+        return entry.position <= model.state.head.position;
+      });
       model.metadata = {.promised_term = ++last_seed_};
       replica.install_state(model.state, model.metadata);
       forget_durable_entries();
@@ -313,7 +350,12 @@ class ModelRun : StoreTestHarness {
       restart.damaged_position = std::max(restart.damaged_position, model.tail.back().position);
       model.metadata.restart = restart;
     }
-    if (encode_value(tail) != encode_value(model.tail) ||
+    const auto is_equal_copy = [](const PartialCopy& copy, const auto& expected) {
+      return encode_value(copy) == encode_value(expected.second) &&
+             copy.compute_intact_mask() == 0b11;
+    };
+    if (!std::ranges::equal(replica.list_partial_copies(), model.partial_copies, is_equal_copy) ||
+        encode_value(tail) != encode_value(model.tail) ||
         encode_value(replica.get_applied_state()) != encode_value(model.state) ||
         encode_value(replica.get_metadata()) != encode_value(model.metadata)) {
       return false;
@@ -418,7 +460,7 @@ class ModelRun : StoreTestHarness {
     ASSERT_TRUE(consistency) << consistency.error().message;
     size_t slot_count = 0;
     for (const auto& [member_id, model] : models_.back().replicas) {
-      slot_count += check_scan(*find_replica(member_id), model);
+      slot_count += check_scan(*find_replica(member_id), model) + 2 * model.partial_copies.size();
       for (const LogEntry& entry : model.tail) {
         slot_count += entry.get_mutation() != nullptr ? entry.get_mutation()->checksums.size() : 0;
       }
@@ -428,6 +470,7 @@ class ModelRun : StoreTestHarness {
   }
 
   Random random_;
+  const bool has_recovery_changes_;
   // The state after each change, from the last one that is known to be durable.
   std::deque<Model> models_{1};
   uint64_t first_number_ = 0;
@@ -445,11 +488,12 @@ TEST_P(StoreModelTest, MatchesReferenceAcrossCrashes) {
   for (uint64_t seed = GetParam() * kSeedsPerTest;
        seed < (GetParam() + 1) * kSeedsPerTest && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
-    ModelRun(seed).run_operations(seed % 100 == 0 ? 4000 : 400);
+    ModelRun(seed, /*has_recovery_changes=*/GetParam() >= 4)
+        .run_operations(seed % 100 == 0 ? 4000 : 400);
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, StoreModelTest, testing::Range<uint64_t>(0, 4));
+INSTANTIATE_TEST_SUITE_P(Seeds, StoreModelTest, testing::Range<uint64_t>(0, 6));
 
 }  // namespace
 }  // namespace steadydisk

@@ -10,6 +10,7 @@
 #include "group/block_changes.h"
 #include "group/block_version.h"
 #include "group/group_state.h"
+#include "group/partial_copy.h"
 #include "group/replica_metadata.h"
 
 namespace steadydisk {
@@ -55,8 +56,7 @@ class StoredReplica {
   // can add metadata if the reserve of the metadata area is used up.
   virtual Result<> append_entry(LogEntry entry) = 0;
   // Replaces the tail's entry with the same position, and keeps its successors. It may use the
-  // slots that append_entry() leaves, and releases as many, so a kNoSpace is temporary. Needs
-  // cluster version 2.
+  // slots that append_entry() leaves, and releases as many, so a kNoSpace is temporary.
   virtual Result<> replace_entry(LogEntry entry) = 0;
   // Reads `blocks` of the tail's write at `index` from the device. The result is empty if any of
   // them is unreadable.
@@ -68,11 +68,21 @@ class StoredReplica {
   // forces on an idle store. Replaced versions are freed once that record is durable. An unreadable
   // write yields corrupt versions, so a voter must have listed its blocks as unrepaired.
   virtual LogEntry apply_next_entry() = 0;
-  // Atomically drops the whole tail and replaces the applied state and the metadata. Block
-  // versions stay, except those that no snapshot of `state` retains.
+  // Atomically replaces the applied state and the metadata. If the position of `state` is the
+  // applied one or in the tail, the entries above it stay. All others are dropped. Block versions
+  // stay, except the replaced ones that `state` does not retain.
   virtual void install_state(GroupState state, ReplicaMetadata metadata) = 0;
   // Calls GroupState::drop_term() on the applied state. A restart may undo it.
   virtual void drop_term(LogIndex start_index) = 0;
+
+  virtual std::vector<PartialCopy> list_partial_copies() const = 0;
+  virtual size_t get_partial_copy_block_count() const = 0;
+  // Replaces any copy with the same position and holder. Needs cluster version 4. Fails only with
+  // kNoSpace, if it would leave fewer than kMaxTransferBlocks slots free or the metadata area is
+  // full.
+  virtual Result<> save_partial_copy(PartialCopy copy) = 0;
+  // Does nothing if there is no copy at `position`.
+  virtual void release_partial_copies(LogPosition position) = 0;
 
   // The next three methods judge a trim of `blocks` by the applied versions.
 

@@ -26,6 +26,10 @@ CONFIGURATIONS = {
     "damaged_copies": "tails.pml MAX_FAULT_COUNT=3",
     "damaged_spare_copy": "tails.pml MAX_FAULT_COUNT=2 WITH_SPARE",
     "intact_successor": "tails.pml MAX_FAULT_COUNT=0 WITH_SPARE WITH_INTACT_SUCCESSOR",
+    "intact_successor_version_4": (
+        "tails.pml MAX_FAULT_COUNT=0 WITH_SPARE WITH_INTACT_SUCCESSOR WITH_VERSION_4"
+    ),
+    "previous_versions": "previous_versions.pml",
     "resend": "resend.pml MAX_INDEX=6",
     "gaps": "blocks.pml MAX_INDEX=4 BLOCK_COUNT=2 MAX_SKIP_COUNT=2",
     "deletion": "blocks.pml MAX_INDEX=3 BLOCK_COUNT=1 MAX_SKIP_COUNT=2 REPLACED_MEMBER=2",
@@ -112,6 +116,12 @@ RULE_CONFIGURATIONS = {
     "INSTALL_KEEPS_OWN_DOUBT": "damaged_spare_copy",
     "OWN_COPY_DELAYS_ANSWER": "intact_successor",
     "INSTALL_SKIPS_DOUBTFUL_ENTRY": "damaged_spare_copy",
+    "INSTALL_KEEPS_SUCCESSORS": "damaged_copies",
+    "OWN_COPY_AWAITS_OTHER_DOUBTS": "intact_successor_version_4",
+    "DOUBT_RETAINS_PREVIOUS_VERSION": "previous_versions",
+    "UNDO_READS_NAMED_INDEX": "previous_versions",
+    "RELEASE_AWAITS_UNDO": "previous_versions",
+    "RELEASE_AWAITS_FILL": "previous_versions",
     "TORN_COPY_IS_DENIED": "damaged_spare_copy",
     "REWRITE_COMPARES_BYTES": "resend",
     "CORRUPT_RESEND_IS_REFUSED": "resend",

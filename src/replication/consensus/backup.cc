@@ -38,6 +38,23 @@ bool may_use_space(const MemberContext& context, const Mutation& mutation) {
          context.stored.is_trim_retaining(mutation.blocks);
 }
 
+// The intact blocks of a committed entry that the install skips may be their only copies.
+bool prepare_tail_for_install(MemberContext& context, const GroupState& state) {
+  const ReplicaLog& log = context.log;
+  if (log.has_unsynced_predecessor()) {
+    return false;
+  }
+  if (log.get_suspended_entries().empty()) {
+    return true;
+  }
+  const LogIndex first_index = log.find_first_skipped_index(state);
+  const std::vector<LogPosition> terms = state.list_known_terms();
+  return context.partial_copies.save_copies([&](LogPosition position) {
+    return position.index >= first_index && position.index <= state.head.position.index &&
+           find_term(terms, position.index) == position.term;
+  });
+}
+
 }  // namespace
 
 void Backup::handle_append(ChannelId channel, AppendRequest&& request) {
@@ -130,9 +147,11 @@ void Backup::handle_install(ChannelId channel, InstallRequest&& request) {
              may_add_gap(context_.get_metadata()) &&
              has_metadata_space(context_.node.store, context_.stored.get_applied_state(),
                                 request.state) &&
-             std::ranges::all_of(request.state.head.doubtful_writes, [&](DoubtfulWrite& write) {
-               return add_write_evidence(context_, write.position, write.doubt);
-             })) {
+             std::ranges::all_of(request.state.head.doubtful_writes,
+                                 [&](DoubtfulWrite& write) {
+                                   return add_write_evidence(context_, write.position, write.doubt);
+                                 }) &&
+             prepare_tail_for_install(context_, request.state)) {
     count_rare_path<"replication.state_installed">();
     log.install_state(std::move(request.state));
   } else {

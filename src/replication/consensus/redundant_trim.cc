@@ -61,8 +61,7 @@ std::optional<Mutation> make_wide_trim(const MemberContext& context, Mutation tr
   const bool follows_unapplied_snapshot =
       std::max(trim.snapshot_epoch, context.log.get_head().snapshot_epoch) >
       context.log.get_applied_state().head.snapshot_epoch;
-  if (!holds_all_versions || follows_unapplied_snapshot ||
-      context.node.runtime.versions.get_cluster_version() < 2) {
+  if (!holds_all_versions || follows_unapplied_snapshot) {
     return std::nullopt;
   }
   if (const Interval numbers = find_unwritten_extents(context, trim.blocks.first);

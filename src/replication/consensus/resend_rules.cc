@@ -18,9 +18,7 @@ std::vector<Mutation> list_doubt_notices(const GroupHead& head) {
 
 bool may_need_rewrite(const MemberContext& context, const Mutation& mutation,
                       LogIndex first_index) {
-  // At cluster version 1, the sequence numbers in a log must ascend.
-  if (mutation.kind != Mutation::Kind::kWrite ||
-      context.node.runtime.versions.get_cluster_version() < 2) {
+  if (mutation.kind != Mutation::Kind::kWrite) {
     return false;
   }
   for (uint32_t offset = 0; offset < mutation.blocks.count; ++offset) {

@@ -11,9 +11,8 @@ namespace {
 WriteEvidence find_evidence(const MemberContext& context, LogIndex index, bool is_in_log) {
   if (is_in_log) {
     const Doubt* doubt = context.log.get_head().find_doubt(index);
-    return doubt != nullptr && std::ranges::count(doubt->silent_voter_ids, context.self.id) > 0
-               ? WriteEvidence::kNeverStored
-               : WriteEvidence::kMaybeStored;
+    return doubt != nullptr && doubt->names_voter(context.self.id) ? WriteEvidence::kNeverStored
+                                                                   : WriteEvidence::kMaybeStored;
   }
   // The record stays until the log has every entry that another voter may have stored too.
   const std::optional<RestartRecord>& restart = context.get_metadata().restart;
@@ -36,6 +35,16 @@ WriteEvidence find_committed_write_evidence(const MemberContext& context, LogInd
   return find_evidence(context, index, context.log.may_have_committed_entry(index));
 }
 
+bool may_undo_without_denial(const MemberContext& context, LogIndex index, MemberId member_id) {
+  const Doubt* doubt = context.log.get_head().find_doubt(index);
+  for (const LogEntry& entry : context.log.get_suspended_entries()) {
+    if (entry.position.index == index && entry.is_doubtful()) {
+      doubt = &*entry.get_mutation()->doubt;
+    }
+  }
+  return doubt != nullptr && !doubt->has_lost_copy() && !doubt->names_voter(member_id);
+}
+
 bool add_write_evidence(const MemberContext& context, LogPosition position, Doubt& doubt) {
   // Two voters can substitute one write with different doubts, each of which is sufficient.
   if (const Doubt* own_doubt = context.log.get_head().find_doubt(position.index);
@@ -43,14 +52,14 @@ bool add_write_evidence(const MemberContext& context, LogPosition position, Doub
     doubt = *own_doubt;
     return true;
   }
-  const auto own_id = std::ranges::find(doubt.silent_voter_ids, context.self.id);
-  if (own_id == doubt.silent_voter_ids.end()) {
+  if (!doubt.names_voter(context.self.id)) {
     return true;
   }
   const WriteEvidence evidence = find_write_evidence(context, position);
   if (evidence == WriteEvidence::kMaybeStored) {
     count_rare_path<"replication.doubtful_write_has_second_holder">();
-    *own_id = kLostCopyMemberId;
+    std::erase(doubt.silent_voter_ids, context.self.id);
+    doubt.record_lost_copy(context.node.runtime.versions.get_cluster_version());
   }
   return evidence != WriteEvidence::kUnverified;
 }

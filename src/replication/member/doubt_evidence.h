@@ -8,10 +8,6 @@
 // a power loss alone can leave it on two members.
 namespace steadydisk {
 
-// Stands in a Doubt for a member that may have lost its copy of the original. No member has this
-// id, so that doubt is never undone, by an older release either.
-inline constexpr MemberId kLostCopyMemberId = 0;
-
 enum class WriteEvidence : uint8_t {
   kNeverStored,
   kMaybeStored,
@@ -23,9 +19,13 @@ WriteEvidence find_write_evidence(const MemberContext& context, LogPosition posi
 // The same for a repair, which names only the index, and follows a probe with the term history.
 WriteEvidence find_committed_write_evidence(const MemberContext& context, LogIndex index);
 
+// True if the member's record of the doubtful write at `index` permits its undo without the denial
+// of `member_id`.
+bool may_undo_without_denial(const MemberContext& context, LogIndex index, MemberId member_id);
+
 // Call before the member stores `doubt` for the write at `position`. A member that already has a
-// record of that write keeps it, and so its answer. Any other replaces its id in `doubt` with
-// kLostCopyMemberId, unless it never stored the write. False if it must not store `doubt` yet.
+// record of that write keeps it, and so its answer. Any other replaces its id in `doubt` with a
+// lost copy, unless it never stored the write. False if it must not store `doubt` yet.
 [[nodiscard]] bool add_write_evidence(const MemberContext& context, LogPosition position,
                                       Doubt& doubt);
 

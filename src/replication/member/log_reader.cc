@@ -9,6 +9,11 @@ Interval get_overlap(BlockRange left, BlockRange right) {
   return {std::max(left.first, right.first), std::min(left.get_end(), right.get_end())};
 }
 
+bool changes_blocks(const Mutation* mutation, BlockRange blocks) {
+  return mutation != nullptr && mutation->kind != Mutation::Kind::kEmpty &&
+         mutation->blocks.overlaps(blocks);
+}
+
 // `buffer` holds the blocks of `range`.
 std::span<std::byte> get_block_bytes(const Buffer& buffer, BlockRange range, uint64_t block) {
   return buffer.get_bytes().subspan((block - range.first) * kBlockSize, kBlockSize);
@@ -50,6 +55,29 @@ void apply_mutation(const Mutation& mutation, BlockRange blocks, const Buffer& d
   }
 }
 
+void add_uncopied_base(const MemberContext& context, BlockRange blocks, IntervalSet& gaps) {
+  if (context.log.get_applied_state().head.base_state == BaseState::kCopying &&
+      blocks.get_end() > context.get_metadata().base_cursor.block) {
+    gaps.insert({kBaseIndex, kBaseIndex + 1});
+  }
+}
+
+std::optional<LogIndex> find_log_version_index(const MemberContext& context, BlockNumber block,
+                                               const IntervalSet& gaps) {
+  const ReplicaLog& log = context.log;
+  for (LogIndex index = log.get_last_index(); index > log.get_applied_index(); --index) {
+    const Mutation* mutation = log.get_entry(index).get_mutation();
+    if (changes_blocks(mutation, {block, 1})) {
+      return mutation->kind == Mutation::Kind::kWrite ? index : 0;
+    }
+  }
+  const BlockVersion version = context.stored.get_newest_version(block);
+  if (gaps.intersects({version.index + 1, log.get_applied_index() + 1})) {
+    return std::nullopt;
+  }
+  return version.is_tombstone ? 0 : version.index;
+}
+
 }  // namespace
 
 std::vector<Mutation> list_unapplied_mutations(const ReplicaLog& log, BlockRange blocks,
@@ -57,8 +85,7 @@ std::vector<Mutation> list_unapplied_mutations(const ReplicaLog& log, BlockRange
   std::vector<Mutation> mutations;
   for (LogIndex index = log.get_applied_index() + 1; index <= last_index; ++index) {
     const Mutation* mutation = log.get_entry(index).get_mutation();
-    if (mutation != nullptr && mutation->kind != Mutation::Kind::kEmpty &&
-        mutation->blocks.overlaps(blocks)) {
+    if (changes_blocks(mutation, blocks)) {
       mutations.push_back(*mutation);
     }
   }
@@ -97,10 +124,7 @@ IntervalSet list_allocated_log_blocks(const MemberContext& context, BlockRange b
 IntervalSet list_uncertain_log_blocks(const MemberContext& context, BlockRange blocks,
                                       IntervalSet gaps) {
   const GroupHead& head = context.log.get_applied_state().head;
-  if (head.base_state == BaseState::kCopying &&
-      blocks.get_end() > context.get_metadata().base_cursor.block) {
-    gaps.insert({kBaseIndex, kBaseIndex + 1});
-  }
+  add_uncopied_base(context, blocks, gaps);
   IntervalSet uncertain;
   for (BlockNumber block = blocks.first;
        !(gaps.empty() && head.doubtful_writes.empty()) && block < blocks.get_end(); ++block) {
@@ -118,6 +142,20 @@ IntervalSet list_uncertain_log_blocks(const MemberContext& context, BlockRange b
     }
   }
   return uncertain;
+}
+
+std::vector<LogIndex> list_log_version_indexes(const MemberContext& context, BlockRange blocks,
+                                               IntervalSet gaps) {
+  add_uncopied_base(context, blocks, gaps);
+  std::vector<LogIndex> indexes;
+  for (BlockNumber block = blocks.first; block < blocks.get_end(); ++block) {
+    const std::optional<LogIndex> index = find_log_version_index(context, block, gaps);
+    if (!index) {
+      return {};
+    }
+    indexes.push_back(*index);
+  }
+  return indexes;
 }
 
 bool is_previous_data(const MemberContext& context, const BlockVersion& version,

@@ -8,7 +8,7 @@ MemberContext::MemberContext(NodeContext& node_context, StoredReplica& stored_re
       stored(stored_replica),
       unrepaired(stored),
       log(node, stored, unrepaired, std::move(on_durable)),
-      partial_copies(node, stored),
+      partial_copies(node, stored, [this] { on_change(); }),
       group_id(stored.get_group_id()),
       self{stored.get_member_id(), node.node_id} {}
 

@@ -3,15 +3,18 @@
 #include <algorithm>
 #include <bit>
 #include <ranges>
+#include <tuple>
 #include <utility>
 
-#include "replication/member/doubt_evidence.h"
+#include "base/rare_path.h"
 
 namespace steadydisk {
 namespace {
 
 // Of the writes whose copies a member accepts from others.
 constexpr size_t kMaxWriteCount = 1024;
+// Of the received copies that a member saves. Its own copies are bounded by its tail.
+constexpr size_t kMaxSavedBlockCount = 4096;
 
 // A substitute has the position of its original, but other data.
 bool is_original_write(const Mutation* write) {
@@ -19,17 +22,14 @@ bool is_original_write(const Mutation* write) {
          write->uncorrectable_mask == 0;
 }
 
-bool has_lost_copy(const Doubt& doubt) {
-  return std::ranges::count(doubt.silent_voter_ids, kLostCopyMemberId) > 0;
-}
-
 }  // namespace
 
-PartialCopies::PartialCopies(NodeContext& node, StoredReplica& stored)
-    : node_(node),
-      stored_(stored),
-      hedged_position_(stored.get_metadata().is_spare ? kUnknownPosition
-                                                      : stored.get_metadata().hedged_position) {
+PartialCopies::PartialCopies(NodeContext& node, StoredReplica& stored, Callback<> on_saved)
+    : node_(node), stored_(stored), on_saved_(std::move(on_saved)) {
+  for (const PartialCopy& record : stored.list_partial_copies()) {
+    copies_[record.position][record.holder_id] = {record, record.compute_intact_mask(),
+                                                  /*is_saved=*/true};
+  }
   for (const LogEntry& entry :
        std::views::drop_while(stored.get_log_tail(), &LogEntry::is_readable)) {
     // A member denies a write that it may have torn, so its copy must not count as a second one.
@@ -42,42 +42,58 @@ PartialCopies::PartialCopies(NodeContext& node, StoredReplica& stored)
 
 // A failed device read says nothing about its single blocks.
 void PartialCopies::read_own_copy(const LogEntry& entry) {
+  PartialCopy record{.position = entry.position,
+                     .holder_id = stored_.get_member_id(),
+                     .is_from_spare = stored_.get_metadata().is_spare,
+                     .hedged_position = stored_.get_metadata().hedged_position,
+                     .write = *entry.get_mutation()};
   if (entry.is_readable()) {
-    store_own_copy(entry.position, *entry.get_mutation());
+    insert_copy(std::move(record));
     return;
   }
-  Mutation write = *entry.get_mutation();
-  write.data = Buffer::allocate_zeroed(size_t{write.blocks.count} * kBlockSize);
-  const auto pending_count = std::make_shared<uint32_t>(write.blocks.count);
-  for (uint32_t offset = 0; offset < write.blocks.count; ++offset) {
+  const BlockRange blocks = record.write.blocks;
+  record.write.data = Buffer::allocate(size_t{blocks.count} * kBlockSize);
+  const auto pending_block_count = std::make_shared<uint32_t>(blocks.count);
+  ++pending_read_count_;
+  for (uint32_t offset = 0; offset < blocks.count; ++offset) {
     stored_.read_entry_data(
-        entry.position.index, {write.blocks.first + offset, 1},
-        lifetime_.bind([this, position = entry.position, write, offset,
-                        pending_count](const Buffer& block) {
-          const Buffer target = write.data.get_slice(size_t{offset} * kBlockSize, kBlockSize);
-          std::ranges::copy(block.get_bytes(), target.data());
-          if (block.empty() && compute_checksum(target.get_bytes()) == write.checksums[offset]) {
-            target.data()[0] = std::byte{1};  // An unreadable block must fail its checksum.
+        entry.position.index, {blocks.first + offset, 1},
+        lifetime_.bind([this, record, offset, pending_block_count](const Buffer& block) mutable {
+          if (block.empty()) {
+            record.invalidate_block(offset);
+          } else {
+            std::ranges::copy(block.get_bytes(),
+                              record.write.data.data() + size_t{offset} * kBlockSize);
           }
-          if (--*pending_count == 0) {
-            store_own_copy(position, write);
+          if (--*pending_block_count == 0) {
+            --pending_read_count_;
+            insert_copy(std::move(record));
           }
         }));
   }
 }
 
-void PartialCopies::store_own_copy(LogPosition position, Mutation write) {
-  store_copy(stored_.get_member_id(), position, std::move(write), hedged_position_);
-}
-
-void PartialCopies::store_copy(MemberId holder_id, LogPosition position, Mutation write,
-                               LogPosition hedged_position) {
-  const ChecksumList checksums = compute_block_checksums(write.data);
-  uint32_t intact_mask = 0;
-  for (uint32_t offset = 0; offset < write.blocks.count; ++offset) {
-    intact_mask |= checksums[offset] == write.checksums[offset] ? 1U << offset : 0;
+// A holder repeats its copy, and can read other blocks of it after each restart.
+void PartialCopies::insert_copy(PartialCopy record) {
+  const uint32_t intact_mask = record.compute_intact_mask();
+  Copy& copy = copies_[record.position]
+                   .try_emplace(record.holder_id, Copy{record, intact_mask})
+                   .first->second;
+  const uint32_t added_mask = intact_mask & ~copy.intact_mask;
+  if (added_mask == 0 || record.write.blocks != copy.record.write.blocks) {
+    return;
   }
-  copies_[position][holder_id] = {std::move(write), intact_mask, hedged_position};
+  // The store may share the old buffer.
+  Buffer& data = copy.record.write.data;
+  data = Buffer::copy_from(data.get_bytes());
+  for (size_t offset = 0; offset < record.write.blocks.count; ++offset) {
+    if ((added_mask >> offset & 1) != 0) {
+      std::copy_n(record.write.data.data() + offset * kBlockSize, kBlockSize,
+                  data.data() + offset * kBlockSize);
+    }
+  }
+  copy.intact_mask |= added_mask;
+  copy.is_saved = false;
 }
 
 void PartialCopies::send_own_copies(const Member& receiver, LogIndex last_index) const {
@@ -86,11 +102,12 @@ void PartialCopies::send_own_copies(const Member& receiver, LogIndex last_index)
     const auto copy = copies.find(self.id);
     if (copy != copies.end() && position.index <= last_index &&
         node_.transport.has_send_capacity(receiver.node_id)) {
+      const PartialCopy& record = copy->second.record;
       node_.transport.send_to_peer(
           receiver.node_id, PartialEntry{.header = {stored_.get_group_id(), receiver.id, self},
-                                         .is_from_spare = stored_.get_metadata().is_spare,
-                                         .hedged_position = hedged_position_,
-                                         .entry = {position, copy->second.write}});
+                                         .is_from_spare = record.is_from_spare,
+                                         .hedged_position = record.hedged_position,
+                                         .entry = {position, record.write}});
     }
   }
 }
@@ -103,19 +120,78 @@ void PartialCopies::add_copy(PartialEntry partial) {
       (copies_.size() < kMaxWriteCount || copies_.contains(partial.entry.position))) {
     // The received buffer can share its memory with many other messages.
     write->data = Buffer::copy_from(write->data.get_bytes());
-    store_copy(partial.header.sender.id, partial.entry.position, std::move(*write),
-               partial.is_from_spare ? kUnknownPosition : partial.hedged_position);
+    insert_copy({.position = partial.entry.position,
+                 .holder_id = partial.header.sender.id,
+                 .is_from_spare = partial.is_from_spare,
+                 .hedged_position = partial.hedged_position,
+                 .write = std::move(*write)});
   }
 }
 
-void PartialCopies::release_copies() {
+bool PartialCopies::save_copies(absl::FunctionRef<bool(LogPosition)> is_selected) {
+  if (node_.runtime.versions.get_cluster_version() < 4) {
+    return true;
+  }
+  bool has_unsaved_own_block = false;
+  for (auto& [position, copies] : copies_) {
+    for (auto& [holder_id, copy] : copies) {
+      if (!copy.is_saved && is_selected(position)) {
+        const bool is_own = holder_id == stored_.get_member_id();
+        copy.is_saved =
+            (is_own || has_space_for_received_copy(copy.record)) && save_copy(copy.record);
+        has_unsaved_own_block |= is_own && !copy.is_saved && copy.intact_mask != 0;
+      }
+    }
+  }
+  return !has_unsaved_own_block && pending_read_count_ == 0 && pending_sync_count_ == 0;
+}
+
+bool PartialCopies::save_copy(const PartialCopy& record) {
+  if (!stored_.save_partial_copy(record)) {
+    return false;
+  }
+  count_rare_path<"replication.partial_copy_saved">();
+  ++pending_sync_count_;
+  node_.store.sync(lifetime_.bind([this] {
+    if (--pending_sync_count_ == 0) {
+      on_saved_();
+    }
+  }));
+  return true;
+}
+
+// Unlike a member's own copy, it replaces no entry, so it must not use the store's reserve.
+bool PartialCopies::has_space_for_received_copy(const PartialCopy& record) const {
+  return node_.store.get_space_level() < SpaceLevel::kCritical &&
+         stored_.get_partial_copy_block_count() + record.write.blocks.count <= kMaxSavedBlockCount;
+}
+
+bool PartialCopies::is_needed(const PartialCopy& record) const {
+  const GroupState& state = stored_.get_applied_state();
+  const auto [term, index] = record.position;
+  if (index > state.head.position.index) {
+    return term >= state.head.position.term;
+  }
   const ReplicaMetadata& metadata = stored_.get_metadata();
+  const BlockRange blocks = record.write.blocks;
+  return state.find_term(index).value_or(term) == term &&
+         (metadata.gaps.contains(index) ||
+          metadata.unrepaired_blocks.intersects({blocks.first, blocks.get_end()}));
+}
+
+void PartialCopies::update_copies() {
+  if (copies_.empty()) {
+    return;
+  }
   std::erase_if(copies_, [&](const auto& item) {
-    const LogIndex index = item.first.index;
-    const BlockRange blocks = item.second.begin()->second.write.blocks;
-    return index <= stored_.get_applied_state().head.position.index &&
-           !metadata.gaps.contains(index) &&
-           !metadata.unrepaired_blocks.intersects({blocks.first, blocks.get_end()});
+    if (is_needed(item.second.begin()->second.record)) {
+      return false;
+    }
+    stored_.release_partial_copies(item.first);
+    return true;
+  });
+  std::ignore = save_copies([&](LogPosition position) {
+    return position.index <= stored_.get_applied_state().head.position.index;
   });
 }
 
@@ -126,19 +202,19 @@ bool PartialCopies::may_be_acknowledged(LogPosition position) const {
   bool has_spare_copy = false;
   bool is_hedged = false;
   for (const Copy& copy : std::views::values(copies_.at(position))) {
-    const bool is_spare = copy.hedged_position == kUnknownPosition;
+    const bool is_spare = copy.record.is_from_spare;
     has_spare_copy |= is_spare;
     voter_count += is_spare ? 0 : 1;
-    is_hedged |= !is_spare && copy.hedged_position >= position;
+    is_hedged |= !is_spare && copy.record.hedged_position >= position;
   }
   return voter_count >= 2 || (has_spare_copy && is_hedged);
 }
 
 Buffer PartialCopies::find_block(LogPosition position, BlockNumber block) const {
-  for (const auto& [write, intact_mask, hedged_position] :
-       std::views::values(copies_.at(position))) {
+  for (const Copy& copy : std::views::values(copies_.at(position))) {
+    const Mutation& write = copy.record.write;
     const size_t offset = block - write.blocks.first;
-    if (write.blocks.overlaps({block, 1}) && (intact_mask >> offset & 1) != 0) {
+    if (write.blocks.overlaps({block, 1}) && (copy.intact_mask >> offset & 1) != 0) {
       return write.data.get_slice(offset * kBlockSize, kBlockSize);
     }
   }
@@ -150,7 +226,7 @@ Buffer PartialCopies::assemble_data(LogPosition position) const {
   if (copies == copies_.end() || !may_be_acknowledged(position)) {
     return {};
   }
-  const BlockRange blocks = copies->second.begin()->second.write.blocks;
+  const BlockRange blocks = copies->second.begin()->second.record.write.blocks;
   Buffer data = Buffer::allocate(size_t{blocks.count} * kBlockSize);
   for (uint32_t offset = 0; offset < blocks.count; ++offset) {
     const Buffer block = find_block(position, blocks.first + offset);
@@ -162,7 +238,8 @@ Buffer PartialCopies::assemble_data(LogPosition position) const {
   return data;
 }
 
-Buffer PartialCopies::find_original_block(const BlockVersion& version) const {
+Buffer PartialCopies::find_original_block(const BlockVersion& version,
+                                          bool needs_own_denial) const {
   if (copies_.empty()) {
     return {};
   }
@@ -176,25 +253,37 @@ Buffer PartialCopies::find_original_block(const BlockVersion& version) const {
   // A member can hold a substitute without a record of its doubt, but not with this checksum.
   const Doubt* doubt = state.head.find_doubt(version.index);
   const bool has_applied_original = compute_checksum(block.get_bytes()) == version.checksum &&
-                                    (doubt == nullptr || has_lost_copy(*doubt));
-  return has_applied_original || has_intact_original(version.index) || may_be_acknowledged(position)
+                                    (doubt == nullptr || doubt->has_lost_copy());
+  return has_applied_original || (needs_own_denial && has_intact_original(version.index)) ||
+                 may_be_acknowledged(position)
              ? block
              : Buffer{};
 }
 
-bool PartialCopies::has_intact_original(LogIndex index) const {
-  const std::vector<DoubtfulWrite>& writes = stored_.get_applied_state().head.doubtful_writes;
-  return std::ranges::any_of(writes, [&](const DoubtfulWrite& write) {
-    const auto copies = write.position.index == index && has_lost_copy(write.doubt)
+std::optional<LogPosition> PartialCopies::find_intact_original(LogIndex index) const {
+  for (const DoubtfulWrite& write : stored_.get_applied_state().head.doubtful_writes) {
+    const auto copies = write.position.index == index && write.doubt.has_lost_copy()
                             ? copies_.find(write.position)
                             : copies_.end();
-    if (copies == copies_.end()) {
-      return false;
+    if (copies == copies_.end() || !copies->second.contains(stored_.get_member_id())) {
+      continue;
     }
-    const auto copy = copies->second.find(stored_.get_member_id());
-    return copy != copies->second.end() &&
-           std::cmp_equal(std::popcount(copy->second.intact_mask), copy->second.write.blocks.count);
-  });
+    const Copy& copy = copies->second.at(stored_.get_member_id());
+    if (!copy.record.may_be_undone &&
+        std::cmp_equal(std::popcount(copy.intact_mask), copy.record.write.blocks.count)) {
+      return write.position;
+    }
+  }
+  return std::nullopt;
+}
+
+void PartialCopies::record_possible_undo(LogIndex index) {
+  if (const std::optional<LogPosition> position = find_intact_original(index)) {
+    Copy& copy = copies_.at(*position).at(stored_.get_member_id());
+    copy.record.may_be_undone = true;
+    copy.is_saved = false;
+    update_copies();
+  }
 }
 
 }  // namespace steadydisk

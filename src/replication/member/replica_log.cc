@@ -123,8 +123,7 @@ Result<> ReplicaLog::append_entry(LogEntry entry) {
                    "entry_position={}.{} last_position={}.{}", entry.position.term, index,
                    head_.position.term, get_last_index());
   if (const auto suspended = get_suspended_entries();
-      !suspended.empty() && suspended.front().position == entry.position &&
-      node_.runtime.versions.get_cluster_version() >= 2) {
+      !suspended.empty() && suspended.front().position == entry.position) {
     return replace_entry(std::move(entry));
   }
   drop_suspended_entries();
@@ -141,6 +140,7 @@ Result<> ReplicaLog::replace_entry(LogEntry entry) {
   STEADYDISK_CHECK(index > commit_index_, "index={} commit_index={}", index, commit_index_);
   return stored_.replace_entry(std::move(entry)).map([&] {
     count_rare_path<"replication.entry_replaced">();
+    has_unsynced_predecessor_ = true;
     durable_index_ = std::min(durable_index_, index - 1);
     sync_lifetime_.reset();
     rebuild_head();
@@ -196,7 +196,13 @@ void ReplicaLog::install_state(GroupState state) {
   // An acknowledged entry may be one of only two copies, so it is applied, not skipped. If its term
   // was dropped, two other members have applied its index: see HistoryTrimmer.
   learn_history(state.list_known_terms(), state.head.position.index);
-  apply_suspended_entries(state);
+  // A gap does not name its blocks, so it would suspend all reads if no running member could fill
+  // it. A corrupt version suspends only its own.
+  for (const LogIndex end_index = find_first_skipped_index(state);
+       get_applied_index() + 1 < end_index;) {
+    count_rare_path<"replication.suspended_entry_applied">();
+    apply_next_entry();
+  }
 
   ReplicaMetadata metadata = stored_.get_metadata();
   metadata.gaps.insert({get_applied_index() + 1, state.head.position.index + 1});
@@ -204,29 +210,41 @@ void ReplicaLog::install_state(GroupState state) {
   durable_index_ = std::min(durable_index_, get_applied_index());
   commit_index_ = state.head.position.index;
   stored_.install_state(std::move(state), std::move(metadata));
+  has_unsynced_predecessor_ = !stored_.get_log_tail().empty();
   sync_lifetime_.reset();
   rebuild_head();
   request_sync();
 }
 
-// A gap does not name its blocks, so it would suspend all reads if no running member could fill it.
-// A corrupt version suspends only its own. The caller rebuilds the head.
-void ReplicaLog::apply_suspended_entries(const GroupState& state) {
+LogIndex ReplicaLog::find_first_skipped_index(const GroupState& state) const {
   // A doubtful write may be undone, so its intact blocks must not become versions. A full list may
   // have dropped its record.
-  if (get_applied_index() < get_last_index() ||
-      state.head.doubtful_writes.size() >= GroupHead::kMaxDoubtfulWriteCount) {
-    return;
-  }
-  while (!stored_.get_log_tail().empty()) {
-    const LogEntry& entry = stored_.get_log_tail().front();
-    if (state.find_term(entry.position.index) != entry.position.term || entry.is_doubtful() ||
-        state.head.find_doubt(entry.position.index) != nullptr) {
-      return;
+  const auto may_be_doubtful = [&](const LogEntry& entry) {
+    return entry.is_doubtful() || state.head.find_doubt(entry.position.index) != nullptr ||
+           state.head.doubtful_writes.size() >= GroupHead::kMaxDoubtfulWriteCount;
+  };
+  LogIndex end_index = get_applied_index() + 1;
+  for (const LogEntry& entry : stored_.get_log_tail()) {
+    const LogIndex index = entry.position.index;
+    const bool is_committed = state.find_term(index) == entry.position.term;
+    if (index <= get_last_index() ? index > durable_index_
+                                  : index != end_index || may_be_doubtful(entry)) {
+      break;
     }
-    count_rare_path<"replication.suspended_entry_applied">();
-    apply_next_entry();
+    end_index = is_committed ? index + 1 : end_index;
   }
+  return end_index;
+}
+
+void ReplicaLog::release_previous_versions(LogIndex index) {
+  GroupState state = get_applied_state();
+  for (DoubtfulWrite& write : state.head.doubtful_writes) {
+    if (write.position.index == index) {
+      write.doubt.previous_indexes.clear();
+    }
+  }
+  stored_.install_state(std::move(state), stored_.get_metadata());
+  rebuild_head();
 }
 
 void ReplicaLog::release_through(LogIndex index) {
@@ -280,6 +298,7 @@ void ReplicaLog::request_sync() {
         node_.statistics.device_latency.record(latency);
         device_us_ = count_microseconds(latency);
         durable_index_ = index;
+        has_unsynced_predecessor_ = false;
         apply_entries();
         on_durable_();
       }));

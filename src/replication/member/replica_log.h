@@ -80,7 +80,7 @@ class ReplicaLog {
 
   // Replaces any entries from the entry's index on, which must be above the commit index.
   Result<> append_entry(LogEntry entry);
-  // Replaces the suspended or uncommitted entry with the same position. Needs cluster version 2.
+  // Replaces the suspended or uncommitted entry with the same position.
   Result<> replace_entry(LogEntry entry);
   auto get_suspended_entries() const {
     return std::views::drop(stored_.get_log_tail(), get_last_index() - get_applied_index());
@@ -93,9 +93,17 @@ class ReplicaLog {
   void learn_commit(LogPosition position);
   // Commits the durable entries that belong to a committed log with these terms and last index.
   void learn_history(std::span<const LogPosition> term_starts, LogIndex last_index);
+  // True while entries that the member may have acknowledged lie above the durable index, because a
+  // replacement or an install below them awaits its sync. A further install would skip them.
+  bool has_unsynced_predecessor() const { return has_unsynced_predecessor_; }
+  // The first index that install_state(`state`) would record as a gap.
+  LogIndex find_first_skipped_index(const GroupState& state) const;
   // Skips to `state`, which is above the commit index and not in the log, and records the gap. It
   // first applies the stored entries that `state` shows to be committed, suspended ones included.
+  // If a suspended entry has the position of `state`, its successors stay.
   void install_state(GroupState state);
+  // Clears Doubt::previous_indexes of the applied write at `index`.
+  void release_previous_versions(LogIndex index);
 
   // Lets the cache drop the entries through `index`, now or when they are applied.
   void release_through(LogIndex index);
@@ -116,7 +124,6 @@ class ReplicaLog {
   void request_sync();
   void apply_entries();
   void apply_next_entry();
-  void apply_suspended_entries(const GroupState& state);
   void sync_applied_update();
   void evict_oldest_entry();
   void clear_cache();
@@ -135,6 +142,7 @@ class ReplicaLog {
   LogIndex synced_update_index_ = 0;
   std::vector<LogIndex> unsynced_update_indexes_;     // Ascending.
   std::optional<LogPosition> contradicted_position_;  // The lowest that learn_history() last found.
+  bool has_unsynced_predecessor_ = false;
   MutationRun mutation_run_;
   uint32_t device_us_ = 0;
   std::deque<LogEntry> cache_;

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <algorithm>
+#include <optional>
+
 #include "base/rare_path.h"
 #include "store/block_store.h"
 
@@ -27,6 +30,19 @@ inline void compare_restart_mark(RestartRecord& record, StoreMark recorded_mark)
 // True if the store may lack any durable change, a promise included.
 inline bool may_have_lost_records(const RestartRecord& record) {
   return record.is_rolled_back || record.damaged_position == kUnknownPosition;
+}
+
+// True if the member's tail or restart record may be one that a release before 0.3.0 has torn or
+// shortened. Recovery cannot tell those from lost acknowledged writes, so the cluster version rises
+// to 4 only while this is false for every member. It becomes false when the restart check ends.
+inline bool has_legacy_tail(const BlockStore& store, const StoredReplica& stored) {
+  const LogPosition damaged_position =
+      stored.get_metadata().restart.value_or(RestartRecord{}).damaged_position;
+  return (damaged_position != LogPosition{} && damaged_position != kUnknownPosition) ||
+         std::ranges::any_of(stored.get_log_tail(), [&](const LogEntry& entry) {
+           return !entry.is_readable() &&
+                  store.may_be_torn(stored.get_member_id(), entry.position.index);
+         });
 }
 
 }  // namespace steadydisk

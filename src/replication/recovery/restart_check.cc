@@ -13,7 +13,8 @@ constexpr Duration kMaxProbeInterval = 500ms;
 constexpr size_t kMaxContactCount = 32;
 
 // The position before the first entry that a release up to 0.2.0 may have torn without proof.
-// 0.1.0 also removes such entries, and keeps only their damaged position.
+// 0.1.0 also removes such entries, and keeps only their damaged position. This release removes a
+// suspended entry above its log only if that cannot have been acknowledged.
 std::optional<LogPosition> find_position_before_tear(const MemberContext& context) {
   const LogPosition damaged_position =
       context.get_metadata().restart.value_or(RestartRecord{}).damaged_position;
@@ -131,7 +132,7 @@ std::optional<UnrecoverableTail> RestartCheck::find_unrecoverable_tail() const {
 }
 
 void RestartCheck::clear_record() {
-  // A group without a spare needs no hedged position, and cluster version 1 cannot store one.
+  // A group without a spare needs no hedged position.
   const bool has_spare = context_.log.get_head().membership.get_active_spare().id != 0;
   const auto hedged_position = has_spare ? find_hedged_position() : std::nullopt;
   context_.log.drop_suspended_entries();

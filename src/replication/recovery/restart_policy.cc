@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/rare_path.h"
-#include "replication/member/doubt_evidence.h"
 #include "replication/member/restart_record.h"
 
 namespace steadydisk {
@@ -217,7 +216,7 @@ std::optional<UnrecoverableTail> find_unrecoverable_tail(const RestartInputs& in
         inputs.spare.has_verified_seal || is_reported_lost(inputs, inputs.spare.member.id, now);
   }
   if (inputs.spare.may_have_lost_second_copy) {
-    tail.doubt.silent_voter_ids.push_back(kLostCopyMemberId);
+    tail.doubt.has_lost_copy_flag = true;
   }
   return tail.doubt == Doubt{} ? std::nullopt : std::optional(tail);
 }

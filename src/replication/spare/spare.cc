@@ -274,7 +274,7 @@ void Spare::offer_entries(const LogPositionReply& voter_state) {
 }
 
 void Spare::update_account_and_timer() {
-  partial_copies_.release_copies();
+  partial_copies_.update_copies();
   const size_t log_bytes = stored_.get_used_bytes() + get_entries().size() * sizeof(LogEntry);
   node_.spare_log_bytes += log_bytes - std::exchange(log_bytes_, log_bytes);
   if (get_entries().empty()) {

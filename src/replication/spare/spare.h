@@ -68,7 +68,7 @@ class Spare {
   NodeContext& node_;
   StoredReplica& stored_;
   const bool is_restarted_;
-  PartialCopies partial_copies_{node_, stored_};
+  PartialCopies partial_copies_{node_, stored_, /*on_saved=*/[] {}};
   size_t log_bytes_ = 0;    // This spare's part of NodeContext::spare_log_bytes.
   bool is_sealed_ = false;  // A SealRequest has arrived since the log was last empty.
   uint32_t probe_count_ = 0;

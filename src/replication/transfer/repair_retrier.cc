@@ -14,6 +14,12 @@ using Permit = BackgroundScheduler::Permit;
 constexpr Duration kMinPassDelay = 20ms;
 constexpr Duration kMaxPassDelay = 2s;
 
+bool is_previous_version(const GroupHead& head, LogIndex index) {
+  return std::ranges::any_of(head.doubtful_writes, [&](const DoubtfulWrite& write) {
+    return std::ranges::count(write.doubt.previous_indexes, index) > 0;
+  });
+}
+
 }  // namespace
 
 RepairRetrier::RepairRetrier(MemberContext& context)
@@ -22,6 +28,11 @@ RepairRetrier::RepairRetrier(MemberContext& context)
       pass_delay_(kMinPassDelay),
       timer_(context.node.runtime.loop) {
   timer_.start(pass_delay_, [this] { start_pass(); });
+}
+
+bool RepairRetrier::is_needed(const MemberContext& context) {
+  return !context.unrepaired.get_blocks().empty() ||
+         context.log.get_applied_state().head.has_previous_indexes();
 }
 
 void RepairRetrier::record_lost_member(MemberId member_id) {
@@ -50,6 +61,12 @@ void RepairRetrier::start_pass() {
   nonce_ = context_.node.runtime.get_random("repair_retrier").draw_bits() | 1;
   probed_index_ = context_.log.get_applied_index();
   membership_version_ = context_.log.get_head().membership.get_version();
+  for (const DoubtfulWrite& write : context_.log.get_applied_state().head.doubtful_writes) {
+    if (!write.doubt.previous_indexes.empty() &&
+        !context_.get_metadata().gaps.contains(write.position.index)) {
+      resolved_indexes_.insert(write.position.index);
+    }
+  }
   sources_ = list_sources();
   for (const Source& source : sources_) {
     context_.send_fill_query(source.member, nonce_);
@@ -110,8 +127,7 @@ void RepairRetrier::start_next_version() {
     return;
   }
   source_index_ = 0;
-  former_holder_ids_.clear();
-  may_have_intact_copy_ = corrupt_versions_.back().index > probed_index_;
+  answers_ = {.may_have_intact_copy = corrupt_versions_.back().index > probed_index_};
   fetch_from_next_source();
 }
 
@@ -132,8 +148,12 @@ void RepairRetrier::fetch_from_next_source() {
           [this](const auto& outcome) { record_fetch(outcome); });
       return;
     }
-    may_have_intact_copy_ |=
-        source.state == Source::State::kSilent && !lost_member_ids_.contains(source.member.id);
+    if (source.state == Source::State::kSilent) {
+      const bool is_lost = lost_member_ids_.contains(source.member.id);
+      answers_.may_have_intact_copy |= !is_lost;
+      answers_.may_lack_doubt |= !source.is_spare;
+      answers_.may_undo_write |= !source.is_spare && is_lost;
+    }
   }
   verify_own_copy();
 }
@@ -150,11 +170,20 @@ void RepairRetrier::record_fetch(const std::optional<VersionTransfer::Outcome>& 
   if (!outcome) {
     source.state = Source::State::kSilent;
   } else if (outcome->is_former_holder) {
-    former_holder_ids_.insert(source.member.id);
+    answers_.former_holder_ids.insert(source.member.id);
   }
-  // A voter that lacks the index is catching up, and may already have fetched the version.
+  const LogIndex index = corrupt_versions_.back().index;
   const bool is_voter = contains_member(context_.list_other_voters(), source.member.id);
-  may_have_intact_copy_ |= !outcome || !(outcome->is_corrupt || (outcome->is_missing && !is_voter));
+  // A voter that lacks the index is catching up, and may already have fetched the version.
+  const bool lacks_copy = outcome && (outcome->is_corrupt || (outcome->is_missing && !is_voter));
+  const bool has_skipped_index =
+      outcome && outcome->is_missing && outcome->source_applied_index >= index;
+  const bool is_released = outcome && !outcome->is_corrupt && !outcome->is_missing &&
+                           is_previous_version(context_.log.get_applied_state().head, index);
+  answers_.may_have_intact_copy |= !lacks_copy && !is_released;
+  answers_.is_released |= is_released;
+  answers_.may_lack_doubt |= !source.is_spare && !lacks_copy && !has_skipped_index;
+  answers_.may_undo_write |= outcome && outcome->may_undo_write;
   fetch_from_next_source();
 }
 
@@ -173,20 +202,39 @@ void RepairRetrier::verify_own_copy() {
 }
 
 void RepairRetrier::judge_version(const BlockVersion& version) {
-  if (Buffer block = context_.partial_copies.find_original_block(version); !block.empty()) {
-    restore_original_block(version, std::move(block));
-    return;
-  }
   const GroupHead& head = context_.log.get_head();
   const bool has_asked_all = membership_version_ == head.membership.get_version();
-  const bool has_no_copy = has_asked_all && !may_have_intact_copy_;
-  const Doubt* doubt = head.find_doubt(version.index);
-  if (has_no_copy && doubt != nullptr && doubt->has_previous_data &&
-      have_silent_voters_answered(*doubt)) {
-    restore_previous_data(version);
+  // A member of version 2 does not report its doubt. The busy answers alone delay its undo.
+  bool needs_own_denial = true;
+  if (context_.node.runtime.versions.get_cluster_version() >= 4) {
+    if (answers_.may_undo_write) {
+      context_.partial_copies.record_possible_undo(version.index);
+    }
+    needs_own_denial = has_asked_all && context_.log.is_membership_committed() &&
+                       !answers_.may_lack_doubt && !answers_.may_undo_write;
+  }
+  if (Buffer block = context_.partial_copies.find_original_block(version, needs_own_denial);
+      !block.empty()) {
+    count_rare_path<"replication.block_restored_from_partial_copy">();
+    restore_block(version, std::move(block));
     return;
   }
-  context_.unrepaired.record_unrepaired_version(version, has_no_copy, doubt != nullptr);
+  const bool has_no_copy = has_asked_all && !answers_.may_have_intact_copy &&
+                           !context_.partial_copies.has_intact_original(version.index);
+  const Doubt* doubt = head.find_doubt(version.index);
+  if (has_no_copy && !answers_.is_released && doubt != nullptr &&
+      have_silent_voters_answered(*doubt)) {
+    if (doubt->has_previous_data) {
+      restore_previous_data(version);
+      return;
+    }
+    if (const auto index = head.find_previous_index(version.index, version.blocks.first);
+        index && !context_.unrepaired.is_lost({version.blocks, *index})) {
+      restore_previous_version(version, *index);
+      return;
+    }
+  }
+  record_unrepaired_version(version, has_no_copy);
   start_next_version();
 }
 
@@ -197,15 +245,14 @@ bool RepairRetrier::have_silent_voters_answered(const Doubt& doubt) const {
     return member_id == context_.self.id ||
            std::ranges::any_of(sources_, [&](const Source& source) {
              return source.member.id == member_id && source.state == Source::State::kAnswering &&
-                    !former_holder_ids_.contains(member_id);
+                    !answers_.former_holder_ids.contains(member_id);
            });
   };
-  return std::ranges::all_of(doubt.silent_voter_ids, has_answered) &&
+  return !doubt.has_lost_copy() && std::ranges::all_of(doubt.silent_voter_ids, has_answered) &&
          (doubt.silent_spare.id == 0 || has_answered(doubt.silent_spare.id));
 }
 
-void RepairRetrier::restore_original_block(const BlockVersion& version, Buffer block) {
-  count_rare_path<"replication.block_restored_from_partial_copy">();
+void RepairRetrier::restore_block(const BlockVersion& version, Buffer block) {
   context_.node.scheduler.submit_step(
       WorkClass::kRebuild, kBlockSize + 2 * BackgroundScheduler::kOperationCostBytes,
       lifetime_.bind(
@@ -235,6 +282,22 @@ void RepairRetrier::restore_previous_data(const BlockVersion& version) {
       }));
 }
 
+// A member that lacks the version with `previous_index` is repaired from another in a later pass.
+void RepairRetrier::restore_previous_version(const BlockVersion& version, LogIndex previous_index) {
+  if (previous_index == 0) {
+    restore_block(version, Buffer::allocate_zeroed(kBlockSize));
+    return;
+  }
+  read_versions(VersionQuery::make_single({version.blocks.first, previous_index}),
+                [this, version](const VersionData& previous) {
+                  if (previous.batch.data.empty()) {
+                    finish_restoration(version, /*is_restored=*/false);
+                  } else {
+                    restore_block(version, previous.batch.data);
+                  }
+                });
+}
+
 void RepairRetrier::merge_block(const BlockVersion& version, Buffer block,
                                 const std::shared_ptr<Permit>& permit) {
   const Checksum checksum = compute_checksum(block.get_bytes());
@@ -247,14 +310,22 @@ void RepairRetrier::merge_block(const BlockVersion& version, Buffer block,
 
 void RepairRetrier::finish_restoration(const BlockVersion& version, bool is_restored) {
   if (!is_restored) {
-    context_.unrepaired.record_unrepaired_version(
-        version, /*is_lost_now=*/false,
-        /*is_doubtful=*/context_.log.get_head().find_doubt(version.index) != nullptr);
+    record_unrepaired_version(version, /*is_lost=*/false);
   }
   start_next_version();
 }
 
+void RepairRetrier::record_unrepaired_version(const BlockVersion& version, bool is_lost) {
+  resolved_indexes_.erase(version.index);
+  context_.unrepaired.record_unrepaired_version(
+      version, is_lost,
+      /*is_doubtful=*/context_.log.get_head().find_doubt(version.index) != nullptr);
+}
+
 void RepairRetrier::finish_pass() {
+  for (const LogIndex index : std::exchange(resolved_indexes_, {})) {
+    context_.log.release_previous_versions(index);
+  }
   std::vector<MemberId> awaited_member_ids;
   for (const Source& source : sources_) {
     if (source.state == Source::State::kSilent && !lost_member_ids_.contains(source.member.id)) {

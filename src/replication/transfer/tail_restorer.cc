@@ -8,13 +8,12 @@
 
 namespace steadydisk {
 
-bool TailRestorer::may_replace_entries() const {
-  return !context_.log.get_suspended_entries().empty() &&
-         context_.node.runtime.versions.get_cluster_version() >= 2;
+bool TailRestorer::may_record_previous_indexes() const {
+  return context_.node.runtime.versions.get_cluster_version() >= 4;
 }
 
 const LogEntry* TailRestorer::find_unreadable_entry() const {
-  if (may_replace_entries()) {
+  if (has_suspended_entries()) {
     return &context_.log.get_suspended_entries().front();
   }
   return spare_offer_ && spare_offer_->previous == context_.log.get_last_position()
@@ -23,7 +22,7 @@ const LogEntry* TailRestorer::find_unreadable_entry() const {
 }
 
 void TailRestorer::restore_from_request(AttachmentEpoch attachment, const Mutation& mutation) {
-  if (!may_replace_entries()) {
+  if (!has_suspended_entries()) {
     return;
   }
   AttachmentEpoch entry_attachment = context_.log.get_head().fence.attachment;
@@ -46,7 +45,7 @@ void TailRestorer::restore_from_request(AttachmentEpoch attachment, const Mutati
 }
 
 void TailRestorer::restore_from_partial_copies() {
-  if (!may_replace_entries()) {
+  if (!has_suspended_entries()) {
     return;
   }
   for (const LogEntry& entry : context_.log.get_suspended_entries()) {
@@ -80,7 +79,7 @@ void TailRestorer::substitute_next_entry() {
     return;
   }
   const LogEntry& entry = *find_unreadable_entry();
-  if (!may_replace_entries()) {
+  if (!has_suspended_entries()) {
     start_substitution(entry);  // It is the spare's.
     return;
   }
@@ -98,6 +97,11 @@ void TailRestorer::substitute_next_entry() {
 }
 
 void TailRestorer::start_substitution(const LogEntry& entry) {
+  if (!context_.partial_copies.save_copies(
+          [&](LogPosition position) { return position == entry.position; })) {
+    is_reading_ = false;
+    return;
+  }
   const ReplicaLog& log = context_.log;
   if (const std::optional<SnapshotEpoch> epoch = log.get_head().fence.revert_epoch) {
     read_reverted_blocks(
@@ -121,7 +125,8 @@ void TailRestorer::fill_blocks(const LogEntry& entry, size_t source_index, Versi
   }
   transfer_.start_step({.source = answering_voters_[source_index],
                         .query = {.indexes = gaps, .start = cursor, .end_block = end_block},
-                        .work_class = WorkClass::kCriticalRebuild},
+                        .work_class = WorkClass::kCriticalRebuild,
+                        .accepts_placeholders = may_record_previous_indexes()},
                        [=, this](const std::optional<VersionTransfer::Outcome>& outcome) {
                          fill_blocks(entry, outcome ? source_index : source_index + 1,
                                      outcome ? outcome->next : cursor);
@@ -150,20 +155,23 @@ void TailRestorer::repair_blocks(const LogEntry& entry, bool are_gaps_filled,
 
 void TailRestorer::read_previous_data(const LogEntry& entry, bool are_gaps_filled) {
   const BlockRange blocks = entry.get_mutation()->blocks;
-  const bool is_certain =
-      list_uncertain_log_blocks(context_, blocks,
-                                are_gaps_filled ? IntervalSet{} : context_.get_metadata().gaps)
-          .empty();
-  read_log_blocks(
-      context_, blocks, lifetime_, [this, entry, is_certain](std::optional<Buffer> data) {
-        // Such a substitute could not be undone, and would destroy acknowledged data.
-        if (!(is_certain && data) && !are_silent_members_lost_) {
-          count_rare_path<"replication.doubtful_write_withheld">();
-          is_reading_ = false;
-          return;
-        }
-        finish_entry(make_substitute(entry, is_certain ? std::move(data) : std::nullopt));
-      });
+  const IntervalSet gaps = are_gaps_filled ? IntervalSet{} : context_.get_metadata().gaps;
+  const bool is_certain = list_uncertain_log_blocks(context_, blocks, gaps).empty();
+  const std::vector<LogIndex> indexes = may_record_previous_indexes()
+                                            ? list_log_version_indexes(context_, blocks, gaps)
+                                            : std::vector<LogIndex>{};
+  read_log_blocks(context_, blocks, lifetime_,
+                  [this, entry, is_certain, indexes](std::optional<Buffer> data) {
+                    if (is_certain && data) {
+                      finish_entry(make_substitute(entry, std::move(data), {}));
+                    } else if (indexes.empty() && !are_silent_members_lost_) {
+                      // Such a substitute could not be undone, and would destroy acknowledged data.
+                      count_rare_path<"replication.doubtful_write_withheld">();
+                      is_reading_ = false;
+                    } else {
+                      finish_entry(make_substitute(entry, std::nullopt, indexes));
+                    }
+                  });
 }
 
 // A revert's write copies the snapshot, so the member usually has its data a second time. The
@@ -181,35 +189,40 @@ void TailRestorer::read_reverted_blocks(const LogEntry& entry, LogIndex snapshot
           mutation.data = std::move(snapshot.data);
           finish_entry(std::move(restored));
         } else {
-          finish_entry(make_substitute(std::move(restored), std::nullopt));
+          finish_entry(make_substitute(std::move(restored), std::nullopt, {}));
         }
       }));
 }
 
-LogEntry TailRestorer::make_substitute(LogEntry entry, std::optional<Buffer> previous_data) const {
+LogEntry TailRestorer::make_substitute(LogEntry entry, std::optional<Buffer> previous_data,
+                                       std::vector<LogIndex> previous_indexes) const {
   auto& mutation = std::get<Mutation>(entry.operation);
   // The unreadable entry may itself be a substitute, whose silent voters must answer too.
   Doubt doubt = mutation.doubt.value_or(Doubt{});
   for (const MemberId member_id : doubt_.silent_voter_ids) {
-    if (std::ranges::count(doubt.silent_voter_ids, member_id) == 0) {
+    if (!doubt.names_voter(member_id)) {
       doubt.silent_voter_ids.push_back(member_id);
     }
   }
   // The spare's entry is the first copy, so this member's answer counts like that of any other.
   // A holder denies the write only if an older release may have torn its entry.
-  if (find_write_evidence(context_, entry.position) == WriteEvidence::kNeverStored &&
-      !entry.is_doubtful()) {
+  const bool denies_write =
+      find_write_evidence(context_, entry.position) == WriteEvidence::kNeverStored &&
+      !entry.is_doubtful();
+  if (denies_write) {
     doubt.silent_voter_ids.push_back(context_.self.id);
-  } else if (!may_replace_entries()) {
-    doubt.silent_voter_ids.push_back(kLostCopyMemberId);
+  }
+  if (doubt_.has_lost_copy() || !(denies_write || has_suspended_entries())) {
+    doubt.record_lost_copy(context_.node.runtime.versions.get_cluster_version());
   }
   // A doubt names only possible second copies. It could never be undone if it named the first.
   const bool is_spare_first_copy =
-      !may_replace_entries() && spare_offer_->header.sender == doubt_.silent_spare;
+      !has_suspended_entries() && spare_offer_->header.sender == doubt_.silent_spare;
   if (doubt.silent_spare.id == 0 && !is_spare_first_copy) {
     doubt.silent_spare = doubt_.silent_spare;
   }
   doubt.has_previous_data = previous_data.has_value();
+  doubt.previous_indexes = std::move(previous_indexes);
   mutation.doubt = std::move(doubt);
   mutation.data = previous_data
                       ? std::move(*previous_data)

@@ -8,7 +8,7 @@
 namespace steadydisk {
 
 // Returns a restarted member's suspended entries to its log without the help of a primary, so
-// that the log reaches the member's vote floor. It does nothing below cluster version 2.
+// that the log reaches the member's vote floor.
 class TailRestorer {
  public:
   explicit TailRestorer(MemberContext& context) : context_(context), transfer_(context) {}
@@ -23,14 +23,15 @@ class TailRestorer {
   void add_unreadable_entry(SpareOffer offer) { spare_offer_ = std::move(offer); }
   // Replaces each unreadable entry through `vote_floor` with a doubtful write. It stops if the
   // store is full, and a later call continues. It calls MemberContext::on_change, but never inside
-  // this call. Unless `are_silent_members_lost`, it also stops at an entry whose previous data is
-  // unknown.
+  // this call. Unless `are_silent_members_lost`, it also stops at an entry whose substitute
+  // could not be undone, for lack of its previous data and of the indexes of that.
   void substitute_entries(LogPosition vote_floor, Doubt doubt, std::vector<Member> answering_voters,
                           bool are_silent_members_lost);
   void handle_fetch_reply(FetchReply& reply) { transfer_.handle_reply(reply); }
 
  private:
-  bool may_replace_entries() const;
+  bool has_suspended_entries() const { return !context_.log.get_suspended_entries().empty(); }
+  bool may_record_previous_indexes() const;
   // The unreadable entry that follows the log, or null.
   const LogEntry* find_unreadable_entry() const;
   void substitute_next_entry();
@@ -41,7 +42,8 @@ class TailRestorer {
                      const std::vector<BlockVersion>& corrupt_versions, size_t step_index);
   void read_previous_data(const LogEntry& entry, bool are_gaps_filled);
   void read_reverted_blocks(const LogEntry& entry, LogIndex snapshot_index);
-  LogEntry make_substitute(LogEntry entry, std::optional<Buffer> previous_data) const;
+  LogEntry make_substitute(LogEntry entry, std::optional<Buffer> previous_data,
+                           std::vector<LogIndex> previous_indexes) const;
   void finish_entry(LogEntry entry);
 
   MemberContext& context_;

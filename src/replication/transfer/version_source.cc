@@ -22,6 +22,7 @@ bool is_valid_query(const VersionQuery& query) {
 
 // `reply` has found the version with `index` corrupt or missing.
 void add_write_evidence(const MemberContext& context, LogIndex index, FetchReply& reply) {
+  reply.may_undo_write = may_undo_without_denial(context, index, reply.header.receiver_id);
   const WriteEvidence evidence = find_committed_write_evidence(context, index);
   if (evidence == WriteEvidence::kMaybeStored) {
     reply.is_former_holder = true;
@@ -29,6 +30,14 @@ void add_write_evidence(const MemberContext& context, LogIndex index, FetchReply
              reply.status == FetchReply::Status::kMissing) {
     reply.status = FetchReply::Status::kBusy;
   }
+}
+
+// A repair that finds the version corrupt on every member undoes it or counts it as lost, so a
+// member that may yet restore it answers as busy.
+bool awaits_own_copy(const MemberContext& context, const VersionData& versions) {
+  return std::ranges::any_of(versions.corrupt_versions, [&](const BlockVersion& version) {
+    return context.partial_copies.has_intact_original(version.index);
+  });
 }
 
 }  // namespace
@@ -68,10 +77,15 @@ void VersionSource::handle_fetch(ChannelId channel, FetchRequest&& request) {
           context_.node.transport.send_reply(channel, reply);
           return;
         }
+        const bool is_single_block = query.end_block == query.start.block + 1;
         read_step(std::move(query), std::move(permit),
-                  [this, channel, arrival_time, origin,
+                  [this, channel, arrival_time, origin, is_single_block,
                    reply = std::move(reply)](VersionData versions) mutable {
-                    fill_reply(std::move(versions), origin, reply);
+                    if (is_single_block && awaits_own_copy(context_, versions)) {
+                      count_rare_path<"replication.fetch_awaits_own_copy">();
+                    } else {
+                      fill_reply(std::move(versions), origin, reply);
+                    }
                     send_versions(channel, std::move(reply), arrival_time);
                   });
       }));
@@ -127,12 +141,6 @@ void VersionSource::fill_reply(VersionData versions, const std::optional<OriginF
     versions.batch = make_base_batch(versions.batch, *index);
     std::erase_if(versions.corrupt_versions,
                   [&](const BlockVersion& version) { return !is_in_snapshot(version, *index); });
-  }
-  if (std::ranges::any_of(versions.corrupt_versions, [&](const BlockVersion& version) {
-        return context_.partial_copies.has_intact_original(version.index);
-      })) {
-    count_rare_path<"replication.fetch_awaits_own_copy">();
-    return;  // The source counts as busy.
   }
   reply.status = FetchReply::Status::kFound;
   reply.batch = std::move(versions.batch);

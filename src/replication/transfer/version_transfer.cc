@@ -93,9 +93,11 @@ void VersionTransfer::handle_reply(FetchReply& reply) {
   const bool is_corrupt = !reply.corrupt_versions.empty();
   const bool is_missing = reply.status == FetchReply::Status::kMissing;
   if (step_.is_repair && (is_corrupt || is_missing)) {
-    finish_step(Outcome{.is_corrupt = is_corrupt,
+    finish_step(Outcome{.source_applied_index = reply.applied_position.index,
+                        .is_corrupt = is_corrupt,
                         .is_missing = is_missing,
-                        .is_former_holder = reply.is_former_holder});
+                        .is_former_holder = reply.is_former_holder,
+                        .may_undo_write = reply.may_undo_write});
     return;
   }
   if (!is_expected_reply(reply) ||

@@ -35,6 +35,7 @@ class VersionTransfer {
     bool is_corrupt = false;
     bool is_missing = false;        // The source does not hold the index.
     bool is_former_holder = false;  // As in FetchReply.
+    bool may_undo_write = false;    // As in FetchReply.
   };
 
   explicit VersionTransfer(MemberContext& context)

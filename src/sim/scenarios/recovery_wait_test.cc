@@ -204,7 +204,11 @@ TEST_F(CorruptWriteWaitTest, OtherBlocksAreReadAfterTwoCorruptWritesToOneBlock) 
   ASSERT_NO_FATAL_FAILURE(corrupt_unanswered_write());
   ASSERT_EQ(corrupt_test_data(voters[1]->get_disk(), /*block=*/0, /*seed=*/3), 1);
   start_site({voters[0]});
-  expect_read_without(*voters[0]);
+  start_read(*volume, 1, acknowledged_seeds[1]);
+  EXPECT_TRUE(wait_for_requests(60s));
+  voters[0]->start();
+  start_read(*volume, 0, /*seed=*/3);
+  EXPECT_TRUE(wait_for_requests());
 }
 
 TEST_F(CorruptWriteWaitTest, SavedBlocksAreReadAfterTheLossOfAVotersDisk) {

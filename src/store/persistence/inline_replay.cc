@@ -23,8 +23,8 @@ bool InlineReplay::add_record(const JournalRecord& record) {
       for (const change::MergedVersion& merged : merge->versions) {
         blocks_.erase(merged.version.slot);
       }
-    } else if (const auto* append = std::get_if<change::AppendEntry>(&change)) {
-      for (const Slot slot : append->slots) {
+    } else {
+      for (const Slot slot : get_payload_slots(change)) {
         blocks_.erase(slot);
         if (data_offset < record.inline_data.size()) {
           blocks_[slot] = record.inline_data.get_slice(data_offset, kBlockSize);

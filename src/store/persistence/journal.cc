@@ -64,11 +64,11 @@ void Journal::commit_change(Change change, Commit commit) {
   Encoder encoder(batch.payload);
   encoder.encode(change);
   size_t size = batch.payload.size() - old_size;
-  if (const auto* append = std::get_if<change::AppendEntry>(&change);
-      append != nullptr && !append->slots.empty()) {
-    append_slot_writes(append->slots, *encoder.get_payload(), batch.data_writes);
-    batch.slot_count += append->slots.size();
-    size += append->slots.size() * kBlockSize;
+  if (const std::span<const Slot> slots = get_payload_slots(change); !slots.empty()) {
+    append_slot_writes(slots, *encoder.get_payload(), batch.data_writes);
+    batch.slot_count += slots.size();
+    batch.has_partial_copy |= std::holds_alternative<change::SavePartialCopy>(change);
+    size += slots.size() * kBlockSize;
   }
   STEADYDISK_CHECK(state_.apply_change(change, batch.released_slots), "change_type={}",
                    change.index());
@@ -145,7 +145,7 @@ void Journal::seal_batch() {
     open_batch_.is_inline =
         inline_policy_.decide_batch(loop_.get_time(), open_batch_.payload.size(),
                                     open_batch_.slot_count) &&
-        has_spare_blocks;
+        has_spare_blocks && !open_batch_.has_partial_copy;
   }
   const uint64_t block_count = count_journal_blocks(
       open_batch_.payload.size(), open_batch_.is_inline ? open_batch_.slot_count : 0);

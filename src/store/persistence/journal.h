@@ -57,6 +57,8 @@ class Journal {
     uint64_t position = 0;
     uint64_t end_position = 0;
     bool is_inline = false;
+    // Recovery replays an inline record whose data is torn, and a copy may replace an intact one.
+    bool has_partial_copy = false;
     bool is_written = false;
     Instant submit_time;
   };

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <span>
 #include <string>
 #include <variant>
 #include <vector>
 
+#include "group/partial_copy.h"
 #include "group/replica_metadata.h"
 #include "store/versions/extent_versions.h"
 
@@ -28,15 +30,38 @@ struct AppendEntry {
   STEADYDISK_FIELDS_SINCE(2, is_replacement)
 };
 
-// Creates a replica, or replaces everything but its block versions.
+// Replaces any copy with the same position and holder. Also the form of a copy in DefineReplica.
+struct SavePartialCopy {
+  MemberId member_id = 0;
+  PartialCopy copy;
+  SlotList slots;  // One for each block.
+
+  STEADYDISK_FIELDS(member_id, copy, slots)
+  static FormatVersion get_min_version() { return 4; }
+  // A slot has one owner, so it identifies the record.
+  bool operator==(const SavePartialCopy& other) const { return slots == other.slots; }
+};
+
+struct ReleasePartialCopies {
+  MemberId member_id = 0;
+  LogPosition position;
+
+  STEADYDISK_FIELDS(member_id, position)
+  static FormatVersion get_min_version() { return 4; }
+};
+
+// Creates a replica, or replaces everything but its block versions. It writes no slot, so those
+// that it names are the replica's already.
 struct DefineReplica {
   MemberId member_id = 0;
   GroupId group_id = 0;
   GroupState state;
   ReplicaMetadata metadata;
   std::vector<AppendEntry> tail;
+  std::vector<SavePartialCopy> partial_copies;
 
   STEADYDISK_FIELDS(member_id, group_id, state, metadata, tail)
+  STEADYDISK_FIELDS_SINCE(4, partial_copies)
 };
 
 struct DeleteReplica {
@@ -139,10 +164,22 @@ struct AddRetainedTrims {
 
 namespace steadydisk {
 
-using Change = std::variant<change::SetNodeMetadata, change::DefineReplica, change::DeleteReplica,
-                            change::SetMetadata, change::AppendEntry, change::TruncateLog,
-                            change::ApplyEntry, change::InstallState, change::MergeVersions,
-                            change::ReclaimVersions, change::DefineVersions, change::Padding,
-                            change::DefineThinExtents, change::AddRetainedTrims>;
+using Change =
+    std::variant<change::SetNodeMetadata, change::DefineReplica, change::DeleteReplica,
+                 change::SetMetadata, change::AppendEntry, change::TruncateLog, change::ApplyEntry,
+                 change::InstallState, change::MergeVersions, change::ReclaimVersions,
+                 change::DefineVersions, change::Padding, change::DefineThinExtents,
+                 change::AddRetainedTrims, change::SavePartialCopy, change::ReleasePartialCopies>;
+
+// The slots to which the journal writes the payload of `change`.
+inline std::span<const Slot> get_payload_slots(const Change& change) {
+  if (const auto* append = std::get_if<change::AppendEntry>(&change)) {
+    return append->slots;
+  }
+  if (const auto* save = std::get_if<change::SavePartialCopy>(&change)) {
+    return save->slots;
+  }
+  return {};
+}
 
 }  // namespace steadydisk

@@ -1,6 +1,9 @@
 #include "store/versions/replica_state.h"
 
 #include <algorithm>
+#include <iterator>
+#include <limits>
+#include <ranges>
 
 #include "base/callback.h"
 #include "group/replica_cost.h"
@@ -11,6 +14,7 @@ namespace {
 
 // Upper bounds on the fixed parts of encoded records.
 constexpr size_t kReplicaImageBytes = 300;
+constexpr size_t kPartialCopyImageBytes = 96;
 constexpr size_t kEntryImageBytes = 84;
 
 size_t get_image_bytes(const Membership& membership) {
@@ -23,7 +27,8 @@ size_t get_image_bytes(const IntervalSet& set) {
 }
 
 size_t get_image_bytes(const Doubt& doubt) {
-  return sizeof(DoubtfulWrite) + sizeof(MemberId) * doubt.silent_voter_ids.size();
+  return sizeof(DoubtfulWrite) + sizeof(MemberId) * doubt.silent_voter_ids.size() +
+         sizeof(LogIndex) * doubt.previous_indexes.size();
 }
 
 template <typename T>
@@ -44,6 +49,11 @@ VersionUsage get_entry_usage(const LogEntry& entry, const SlotList& slots) {
       entry.is_doubtful() ? get_image_bytes(*entry.get_mutation()->doubt) : 0;
   return VersionUsage::make_for_record(kEntryImageBytes + variable_bytes + doubt_bytes,
                                        slots.size());
+}
+
+VersionUsage get_copy_usage(const SlotList& slots) {
+  return VersionUsage::make_for_record(
+      kPartialCopyImageBytes + slots.size() * sizeof(StoredVersion), slots.size());
 }
 
 bool has_valid_layout(const LogEntry& entry, const SlotList& slots) {
@@ -80,6 +90,7 @@ bool is_any_cut_removed(const std::vector<SnapshotCut>& old_cuts,
 VersionUsage ReplicaState::get_usage() const {
   VersionUsage usage = versions_.get_usage();
   usage.replace_part({}, tail_usage_);
+  usage.replace_part({}, partial_copy_usage_);
   size_t record_bytes = kReplicaImageBytes + get_image_bytes(applied_state_.head.membership) +
                         get_image_bytes(applied_state_.head.catalog_mark) +
                         get_image_bytes(applied_state_.head.fence.revert_intent) +
@@ -102,6 +113,7 @@ change::DefineReplica ReplicaState::make_image() const {
   for (size_t offset = 0; offset < tail_.size(); ++offset) {
     image.tail.push_back({member_id_, tail_[offset], tail_slots_[offset]});
   }
+  std::ranges::copy(std::views::values(partial_copies_), std::back_inserter(image.partial_copies));
   return image;
 }
 
@@ -116,15 +128,67 @@ void ReplicaState::visit_slots(absl::FunctionRef<void(std::span<const Slot>)> vi
   for (const SlotList& entry_slots : tail_slots_) {
     visitor(entry_slots);
   }
+  for (const change::SavePartialCopy& saved : std::views::values(partial_copies_)) {
+    visitor(saved.slots);
+  }
 }
 
 bool ReplicaState::apply_change(change::DefineReplica& change, Effects& effects) {
-  truncate_tail(0, effects);
+  std::vector<Slot> old_slots;
+  Effects removal{old_slots};
+  truncate_tail(0, removal);
+  erase_partial_copies(partial_copies_.begin(), partial_copies_.end(), removal);
   group_id_ = change.group_id;
-  applied_state_ = std::move(change.state);
+  replace_applied_state(std::move(change.state), effects);
   metadata_ = std::move(change.metadata);
-  return std::ranges::all_of(
-      change.tail, [&](change::AppendEntry& append) { return apply_change(append, effects); });
+
+  std::vector<Slot> new_slots;
+  const auto add_record = [&](auto& record) {
+    new_slots.insert(new_slots.end(), record.slots.begin(), record.slots.end());
+    return apply_change(record, effects);
+  };
+  const bool is_valid = std::ranges::all_of(change.tail, add_record) &&
+                        std::ranges::all_of(change.partial_copies, add_record);
+  std::ranges::sort(old_slots);
+  std::ranges::sort(new_slots);
+  std::ranges::set_difference(old_slots, new_slots, std::back_inserter(effects.released_slots));
+  return is_valid;
+}
+
+void ReplicaState::replace_applied_state(GroupState state, Effects& effects) {
+  effects.needs_reclaim = is_any_cut_removed(applied_state_.snapshots, state.snapshots) ||
+                          applied_state_.head.has_previous_indexes();
+  applied_state_ = std::move(state);
+}
+
+bool ReplicaState::apply_change(change::SavePartialCopy& change, Effects& effects) {
+  const PartialCopy& copy = change.copy;
+  if (change.slots.empty() || !has_valid_layout({copy.position, copy.write}, change.slots)) {
+    return false;
+  }
+  const std::pair key(copy.position, copy.holder_id);
+  const auto [first, end] = partial_copies_.equal_range(key);
+  erase_partial_copies(first, end, effects);
+  partial_copy_usage_.replace_part({}, get_copy_usage(change.slots));
+  partial_copies_.emplace(key, std::move(change));
+  return true;
+}
+
+bool ReplicaState::apply_change(change::ReleasePartialCopies& change, Effects& effects) {
+  erase_partial_copies(
+      partial_copies_.lower_bound({change.position, 0}),
+      partial_copies_.upper_bound({change.position, std::numeric_limits<MemberId>::max()}),
+      effects);
+  return true;
+}
+
+void ReplicaState::erase_partial_copies(PartialCopyMap::iterator first,
+                                        PartialCopyMap::iterator end, Effects& effects) {
+  for (; first != end; first = partial_copies_.erase(first)) {
+    const SlotList& slots = first->second.slots;
+    effects.released_slots.insert(effects.released_slots.end(), slots.begin(), slots.end());
+    partial_copy_usage_.replace_part(get_copy_usage(slots), {});
+  }
 }
 
 bool ReplicaState::apply_change(change::SetMetadata& change, Effects& /*effects*/) {
@@ -195,9 +259,13 @@ void ReplicaState::apply_entry(const LogEntry& entry, const SlotList& slots, Eff
   if (std::holds_alternative<SnapshotUpdate>(entry.operation)) {
     old_cuts = applied_state_.snapshots;
   }
+  // A doubtful entry can evict the record of an earlier one.
+  const bool may_release_versions =
+      entry.is_doubtful() && applied_state_.head.has_previous_indexes();
   // The state comes first, because a snapshot that this entry takes retains what it replaces.
   applied_state_.apply_entry(entry);
-  effects.needs_reclaim = is_any_cut_removed(old_cuts, applied_state_.snapshots);
+  effects.needs_reclaim =
+      may_release_versions || is_any_cut_removed(old_cuts, applied_state_.snapshots);
 
   if (const Mutation* mutation = entry.get_mutation()) {
     if (mutation->kind == Mutation::Kind::kTrim) {
@@ -213,8 +281,7 @@ void ReplicaState::apply_entry(const LogEntry& entry, const SlotList& slots, Eff
 
 bool ReplicaState::apply_change(change::InstallState& change, Effects& effects) {
   truncate_tail(0, effects);
-  effects.needs_reclaim = is_any_cut_removed(applied_state_.snapshots, change.state.snapshots);
-  applied_state_ = std::move(change.state);
+  replace_applied_state(std::move(change.state), effects);
   metadata_ = std::move(change.metadata);
   return true;
 }
@@ -296,6 +363,7 @@ void ReplicaState::set_tail_data(size_t tail_offset, Buffer data) {
 
 VersionMap ReplicaState::take_versions(Effects& effects) {
   truncate_tail(0, effects);
+  erase_partial_copies(partial_copies_.begin(), partial_copies_.end(), effects);
   return std::exchange(versions_, {});
 }
 
