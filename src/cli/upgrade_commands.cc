@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/version.h"
 #include "control/daemon_software.h"
 
 namespace steadydisk {

@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "admin/blocking_admin.h"
+#include "base/version.h"
 #include "cluster/detached_process.h"
 #include "cluster/socket_probe.h"
 #include "control/volume_availability.h"
