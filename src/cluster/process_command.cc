@@ -12,6 +12,9 @@ namespace {
 
 // Under the profile "fiora", node-1, node-101 and so on have a slow device.
 constexpr uint32_t kSlowNodeInterval = 100;
+// More nodes run at a lower priority. The manager's work grows with their number, while its fair
+// share of a saturated machine shrinks until it loses its etcd lease. See journal/ping-mesh.md.
+constexpr uint32_t kMaxNormalPriorityNodeCount = 32;
 
 toml::array make_manager_array(const ClusterLayout& layout) {
   const std::vector<std::string> addresses = layout.get_client_config().manager_addresses;
@@ -108,6 +111,10 @@ Result<std::vector<std::string>> prepare_command(const ClusterLayout& layout, Pr
                                       config_path};
   for (const auto& [key, value] : get_overrides(layout.get_manifest(), id.role)) {
     command.push_back(fmt::format("{}={}", get_flag_name(key), value));
+  }
+  if (id.role == ProcessRole::kNode &&
+      layout.get_manifest().node_count > kMaxNormalPriorityNodeCount) {
+    command.insert(command.begin(), {"nice", "-n", "19"});
   }
   return write_config(config_path, make_daemon_config(layout, id),
                       layout.get_tls_directory(id.get_name()))

@@ -153,6 +153,30 @@ TEST_F(CopyHealthTest, NodeThatReachesNobodyMakesNoOtherNodeUnreachable) {
   EXPECT_EQ(get_node_info(2).fault(), "");
 }
 
+TEST_F(CopyHealthTest, DeadVoterDoesNotCountBecauseItsPeerOmitsIt) {
+  start_cluster(30);
+  create_volumes(1);
+  world_.run_for(5s);
+  const auto voters = groups_.states.begin()->second.head.membership.voters;
+  const std::set<NodeId> dead_ids = {voters[0].node_id, voters[1].node_id};
+  std::vector<int> dead_indexes;
+  for (int index = 0; index < 30; ++index) {
+    hosts_[index].store.pings_only_assigned_peers = true;
+    if (dead_ids.contains(get_node_id(index))) {
+      dead_indexes.push_back(index);
+    }
+  }
+  for (const int index : dead_indexes) {
+    kill_node(index);
+  }
+  for (Host& host : hosts_) {
+    host.store.unreachable_node_ids = dead_ids;
+  }
+  groups_.is_rebuild_paused = true;
+  world_.run_for(5s);
+  EXPECT_GT(get_status().unavailable_group_count(), 0);
+}
+
 // Node 3 is the only possible target of the drain of node 0.
 class MoveVerificationTest : public CopyHealthTest {
  protected:

@@ -44,6 +44,7 @@ struct FakeStore {
   uint32_t recovering_member_count = 0;
   bool refuses_creations = false;
   bool is_device_unreadable = false;
+  bool pings_only_assigned_peers = false;
   std::set<NodeId> unreachable_node_ids;  // It reports them, and they answer no requested ping.
   bool ignores_ping_requests = false;
 };
@@ -108,6 +109,9 @@ class FakeNode {
       } else {
         store_.replicas[deletion.member_id()].set_is_deleted(true);
       }
+    }
+    if (message.has_health_notice()) {
+      notice_ = message.health_notice();
     }
     for (const NodeId id : message.node_commands().ping_node_ids()) {
       if (!store_.ignores_ping_requests && !store_.unreachable_node_ids.contains(id)) {
@@ -214,8 +218,14 @@ class FakeNode {
     heartbeat.mutable_statistics()->set_is_device_unreadable(store_.is_device_unreadable);
     proto::LinkReport& links = *heartbeat.mutable_links();
     for (const NodeId id : store_.unreachable_node_ids) {
-      links.add_silent_node_ids(id);
-      links.add_unreachable_node_ids(id);
+      if (!store_.pings_only_assigned_peers ||
+          std::ranges::count(notice_.probe_target_ids(), id) > 0) {
+        links.add_silent_node_ids(id);
+        links.add_unreachable_node_ids(id);
+      }
+    }
+    if (store_.pings_only_assigned_peers) {
+      heartbeat.mutable_health();  // Only a node that reports gets notices.
     }
     for (const NodeId id : std::exchange(answered_ping_node_ids_, {})) {
       heartbeat.add_answered_ping_node_ids(id);
@@ -267,6 +277,7 @@ class FakeNode {
   uint64_t start_count_ = 0;
   uint64_t rebuild_received_bytes_ = 0;
   std::vector<NodeId> answered_ping_node_ids_;
+  proto::HealthNotice notice_;
   bool is_refused_ = false;
   std::unique_ptr<Listener> listener_;
   std::list<std::unique_ptr<Channel>> channels_;

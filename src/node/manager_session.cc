@@ -317,13 +317,14 @@ void ManagerSession::handle_commands(const proto::NodeCommands& commands) {
 void ManagerSession::handle_directory(const proto::DirectoryUpdate& update) {
   std::vector<PeerAddress> changed_peers;
   for (const proto::NodeAddress& peer : update.nodes()) {
-    parts_.link_monitor.set_monitored(
+    parts_.peer_monitor.set_peer_present(
         peer.node_id(), !peer.is_replaced() && peer.node_id() != parts_.identity.node_id);
     if (parts_.identity.set_peer_address(peer.node_id(), peer.address())) {
       parts_.transport.set_peer_address(peer.node_id(), peer.address());
       changed_peers.push_back({peer.node_id(), peer.address()});
     }
   }
+  parts_.peer_monitor.update_monitored_peers();
   if (!changed_peers.empty()) {
     parts_.announcer.schedule_announcement();
     parts_.identity.save_to(parts_.context.store);
@@ -337,18 +338,21 @@ void ManagerSession::handle_directory(const proto::DirectoryUpdate& update) {
 
 void ManagerSession::handle_health_notice(const proto::HealthNotice& notice) {
   prober_.apply_notice(notice);
+  parts_.peer_monitor.set_assigned_peers(
+      {notice.probe_target_ids().begin(), notice.probe_target_ids().end()});
   is_slow_ = std::ranges::count(notice.slow_node_ids(), parts_.identity.node_id) > 0;
 }
 
 void ManagerSession::run_checks() {
   check_timer_.start(kCheckInterval, [this] { run_checks(); });
   parts_.context.store.probe_device();
+  parts_.peer_monitor.update_monitored_peers();
   // The manager's last reports of the members are those of this process only if it has registered.
   if (has_compared_record_ && failure_.empty() &&
       link_.get_last_leader_time() <= parts_.context.get_time() - kCheckInterval / 2) {
     proto::RelayedHeartbeat heartbeat;
     heartbeat.set_node_id(parts_.identity.node_id);
-    *heartbeat.mutable_links() = parts_.link_monitor.make_report();
+    *heartbeat.mutable_links() = parts_.peer_monitor.make_report();
     parts_.announcer.relay_heartbeat(heartbeat);
   }
 }
@@ -439,7 +443,7 @@ void ManagerSession::send_heartbeat(proto::NodeHeartbeat heartbeat) {
     parts_.context.is_store_copy = false;
   }
   heartbeat.set_is_store_copy(parts_.context.is_store_copy);
-  *heartbeat.mutable_links() = parts_.link_monitor.make_report();
+  *heartbeat.mutable_links() = parts_.peer_monitor.make_report();
   for (auto& [sender, relayed] : std::exchange(relayed_heartbeats_, {})) {
     *heartbeat.add_relayed_heartbeats() = std::move(relayed);
   }

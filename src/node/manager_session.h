@@ -3,12 +3,12 @@
 #include <set>
 #include <string>
 
-#include "control/link_monitor.h"
 #include "control/manager_link.h"
 #include "discovery/identity_announcer.h"
 #include "node/node_identity.h"
 #include "node/node_options.h"
 #include "node/node_transport.h"
+#include "node/peer_monitor.h"
 #include "node/peer_prober.h"
 #include "node/replica_set.h"
 
@@ -24,7 +24,7 @@ class ManagerSession {
     NodeTransport& transport;
     ReplicaSet& replicas;
     IdentityAnnouncer& announcer;
-    LinkMonitor& link_monitor;
+    PeerMonitor& peer_monitor;
   };
 
   // `options.advertised_address` is set.

@@ -36,7 +36,7 @@ struct Node::Services {
                     if (std::holds_alternative<ControlFrame>(message)) {
                       discovery.handle_message(channel, message);
                     } else if (const auto* pong = std::get_if<Pong>(&message)) {
-                      link_monitor.record_reply(static_cast<NodeId>(pong->token));
+                      peer_monitor.record_reply(static_cast<NodeId>(pong->token));
                       if (session) {
                         session->record_pong(static_cast<NodeId>(pong->token));
                       }
@@ -58,8 +58,9 @@ struct Node::Services {
                   [this] { return list_peer_addresses(identity); }),
         memory_monitor(node.runtime_.loop, node.options_, *node.store_, transport) {
     for (const PeerAddress& peer : identity.peers) {
-      link_monitor.set_monitored(peer.node_id, peer.node_id != identity.node_id);
+      peer_monitor.set_peer_present(peer.node_id, peer.node_id != identity.node_id);
     }
+    peer_monitor.update_monitored_peers();
   }
 
   // It precedes the members, whose first probes must name the address.
@@ -85,9 +86,7 @@ struct Node::Services {
                              }};
   IdentityAnnouncer announcer;
   MemoryMonitor memory_monitor;
-  LinkMonitor link_monitor{context.runtime.loop, [this](NodeId node_id) {
-                             transport.send_to_peer(node_id, Ping{.token = node_id});
-                           }};
+  PeerMonitor peer_monitor{context.runtime, transport};
   std::optional<ManagerSession> session;
 };
 
@@ -183,7 +182,7 @@ Result<> Node::start_services(NodeIdentity identity) {
   services_ = std::move(services);
   services_->session.emplace(
       ManagerSession::Parts{services_->context, services_->identity, services_->transport,
-                            services_->replicas, services_->announcer, services_->link_monitor},
+                            services_->replicas, services_->announcer, services_->peer_monitor},
       options_, [this](const Error& error) { report_fatal_error(error); });
   services_->context.on_status_change = [this](MemberId member_id) {
     services_->session->report_replica(member_id);

@@ -123,7 +123,27 @@ void NodeTransport::close_accepted_channels() {
 }
 
 bool NodeTransport::send_to_peer(NodeId node_id, const Message& message) {
-  return send_on_link(node_id, &Peer::foreground, message);
+  return send_on_link(prepare_link(node_id, &Peer::foreground), message);
+}
+
+void NodeTransport::send_ping(NodeId node_id) {
+  if (Peer* peer = find_peer(node_id)) {
+    prepare_dialer(peer->foreground, peer->address);
+    send_on_link(&peer->foreground, Ping{.token = node_id});
+  }
+}
+
+uint64_t NodeTransport::get_request_count(NodeId node_id) const {
+  const Peer* peer = find_peer(node_id);
+  return peer != nullptr ? peer->request_count : 0;
+}
+
+void NodeTransport::close_unused_link(NodeId node_id) {
+  if (Peer* peer = find_peer(node_id);
+      peer != nullptr && peer->request_count == 0 && peer->foreground.dialer) {
+    peer->foreground.dialer->reset_connection();
+    handle_connection_loss(peer->foreground);
+  }
 }
 
 void NodeTransport::send_commit_notice(NodeId node_id, const AppendRequest& notice,
@@ -142,7 +162,7 @@ void NodeTransport::open_link(NodeId node_id) {
 }
 
 bool NodeTransport::send_fetch(NodeId node_id, const Message& message) {
-  return send_on_link(node_id, &Peer::bulk, message);
+  return send_on_link(prepare_link(node_id, &Peer::bulk), message);
 }
 
 void NodeTransport::send_reply(ChannelId channel, const Message& message) {
@@ -208,19 +228,25 @@ bool NodeTransport::is_link_silent(const Link& link) const {
          runtime_.loop.get_time() - *link.unanswered_since > kSilentLinkTimeout;
 }
 
+void NodeTransport::prepare_dialer(Link& link, const std::string& address) {
+  if (!link.dialer) {
+    create_dialer(link, address);
+  } else if (is_link_silent(link)) {
+    count_rare_path<"node.silent_link_reset">();
+    link.dialer->reset_connection();
+    handle_connection_loss(link);
+  }
+}
+
 NodeTransport::Link* NodeTransport::prepare_link(NodeId node_id, Link Peer::*link_member) {
   Peer* peer = find_peer(node_id);
   if (peer == nullptr) {
     return nullptr;
   }
   Link& link = peer->*link_member;
-  if (!link.dialer) {
-    create_dialer(link, peer->address);
+  prepare_dialer(link, peer->address);
+  if (peer->request_count++ == 0) {
     schedule_bulk_link(node_id, *peer);
-  } else if (is_link_silent(link)) {
-    count_rare_path<"node.silent_link_reset">();
-    link.dialer->reset_connection();
-    handle_connection_loss(link);
   }
   return &link;
 }
@@ -231,8 +257,7 @@ void NodeTransport::handle_connection_loss(Link& link) {
   link.notices->handle_connection_loss();
 }
 
-bool NodeTransport::send_on_link(NodeId node_id, Link Peer::*link_member, const Message& message) {
-  Link* link = prepare_link(node_id, link_member);
+bool NodeTransport::send_on_link(Link* link, const Message& message) const {
   if (link == nullptr) {
     return false;
   }

@@ -41,6 +41,12 @@ class NodeTransport final : public Transport {
   // since the previous call.
   void close_stalled_channel();
   bool is_channel_open(ChannelId channel) const { return channels_.contains(channel); }
+  // Uses the connection that carries requests, but does not count as one.
+  void send_ping(NodeId node_id);
+  // Since the peer's address was last set.
+  uint64_t get_request_count(NodeId node_id) const;
+  // Closes the connection to `node_id` if it has carried only pings.
+  void close_unused_link(NodeId node_id);
 
   bool send_to_peer(NodeId node_id, const Message& message) override;
   bool send_fetch(NodeId node_id, const Message& message) override;
@@ -62,6 +68,7 @@ class NodeTransport final : public Transport {
   struct Peer {
     std::string address;
     bool is_address_confirmed = false;
+    uint64_t request_count = 0;
     Link foreground;
     Link bulk;
     std::unique_ptr<Timer> bulk_open_timer;
@@ -77,10 +84,11 @@ class NodeTransport final : public Transport {
 
   Peer* find_peer(NodeId node_id) const;
   bool is_link_silent(const Link& link) const;
-  // Null if the peer is unknown.
+  void prepare_dialer(Link& link, const std::string& address);
+  // Counts a request. Null if the peer is unknown.
   Link* prepare_link(NodeId node_id, Link Peer::*link_member);
   static void handle_connection_loss(Link& link);
-  bool send_on_link(NodeId node_id, Link Peer::*link_member, const Message& message);
+  bool send_on_link(Link* link, const Message& message) const;
   // Returns false if `message` must go on the connection that carried its request.
   bool piggyback_reply(NodeId node_id, const Message& message);
   void record_reply(Link& link) const;

@@ -12,6 +12,12 @@ constexpr size_t kPaddingBytes = 16 << 10;
 constexpr Duration kProbeInterval = 2 * kSamplingInterval;
 // Longer than two retransmission timeouts of TCP.
 constexpr Duration kProbeTimeout = 500ms;
+// A node whose ticks are this late lacks CPU time. It measures its own delay, and fast probes would
+// add to the load that makes its estimates inconclusive. See journal/ping-mesh.md.
+constexpr Duration kMaxTickLateness = 3 * kMinLateResponseDelay;
+constexpr int kAveragedTickCount = 8;
+// Its probe interval grows by this multiple of the lateness, to at most 1.4 s.
+constexpr int kIntervalToLatenessRatio = 50;
 
 }  // namespace
 
@@ -39,14 +45,29 @@ void PeerProber::apply_notice(const proto::HealthNotice& notice) {
   expiry_time_ = runtime_.loop.get_time() + kHealthNoticeLifetime;
   if (!timer_.is_pending()) {
     // A random phase, because all nodes get their first notice together.
-    timer_.start(runtime_.get_random("peer_prober").draw_duration(0ns, kProbeInterval),
-                 [this] { run_tick(); });
+    schedule_tick(runtime_.get_random("peer_prober").draw_duration(0ns, kProbeInterval));
   }
+}
+
+void PeerProber::schedule_tick(Duration delay) {
+  timer_.start(delay, [this, due_time = runtime_.loop.get_time() + delay] {
+    // The bound limits the effect of a single stall to one tick.
+    const Duration lateness =
+        std::min(runtime_.loop.get_time() - due_time, kAveragedTickCount * kMaxTickLateness);
+    tick_lateness_ += (lateness - tick_lateness_) / kAveragedTickCount;
+    run_tick();
+  });
 }
 
 void PeerProber::run_tick() {
   const Instant now = runtime_.loop.get_time();
   if (targets_.empty() || now >= expiry_time_) {
+    return;
+  }
+  if (tick_lateness_ > kMaxTickLateness) {
+    // No probe times out, because each timeout costs a new handshake.
+    start_next_probe();
+    schedule_tick(kProbeInterval + kIntervalToLatenessRatio * tick_lateness_);
     return;
   }
   bool is_any_inconclusive = false;
@@ -75,8 +96,7 @@ void PeerProber::run_tick() {
     next_probe_time_ = now + kProbeInterval;
     start_next_probe();
   }
-  timer_.start(is_any_inconclusive ? 2 * kFastSamplingInterval : kProbeInterval,
-               [this] { run_tick(); });
+  schedule_tick(is_any_inconclusive ? 2 * kFastSamplingInterval : kProbeInterval);
 }
 
 void PeerProber::start_next_probe() {

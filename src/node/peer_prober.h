@@ -11,7 +11,8 @@ namespace steadydisk {
 
 // Measures the network path to the few peers that the manager assigns, whether or not they carry
 // any traffic. A probe is an Echo on a connection of its own. The node sends five a
-// second, whatever the size of the cluster, and more while an estimate is inconclusive.
+// second, whatever the size of the cluster, and more while an estimate is inconclusive. It sends
+// fewer while it lacks CPU time.
 class PeerProber {
  public:
   // `identity` must outlive the prober.
@@ -40,6 +41,7 @@ class PeerProber {
     Instant dispute_end_time;  // Until then, another observer's verdict awaits a confirmation.
   };
 
+  void schedule_tick(Duration delay);
   void run_tick();
   void start_next_probe();
   void start_probe(Target& target);
@@ -54,6 +56,7 @@ class PeerProber {
   std::map<NodeId, Target> targets_;
   NodeId last_probed_id_ = 0;  // The position of the round robin.
   Instant next_probe_time_;
+  Duration tick_lateness_{};  // A moving average.
   Instant expiry_time_;
   Timer timer_{runtime_.loop};
 };

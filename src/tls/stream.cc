@@ -41,7 +41,8 @@ void Stream::start_handshake(Callback<bool> on_done) {
       .on_close = [this](const Error& error) { shared_from_this()->handle_close(error); },
       .on_drain = [this] { shared_from_this()->handle_drain(); },
       // Not earlier, since each attempt to reach a dead host would then generate a key.
-      .on_connect = [this] { submit_handshake_step(); },
+      .on_connect =
+          [this] { context_.handshakes.acquire_slot(this, [this] { submit_handshake_step(); }); },
   });
   timer_.start(kHandshakeTimeout, [this] {
     shared_from_this()->fail_stream({ErrorCode::kUnavailable, "the handshake timed out"});
@@ -67,12 +68,14 @@ void Stream::submit_handshake_step() {
       }
     });
   };
-  // Under overload, the handshakes that have begun finish before their peers give up.
-  context_.workers.submit_job(std::move(job), std::exchange(has_handshake_begun_, true));
+  // Under overload, the handshakes that have begun finish first. The newest client follows, since
+  // the oldest would time out before its handshake ends.
+  context_.workers.submit_job(std::move(job), /*is_urgent=*/!is_first_server_step());
 }
 
 void Stream::finish_handshake_step(const Result<bool>& result, const Bytes& output, Bytes unread) {
   state_ = State::kHandshaking;
+  has_finished_step_ = true;
   backlog_.insert(backlog_.begin(), unread.begin(), unread.end());
   transport_->send(output);
   transport_->set_receiving_paused(false);
@@ -94,6 +97,7 @@ void Stream::finish_handshake_step(const Result<bool>& result, const Bytes& outp
 void Stream::open_stream() {
   state_ = State::kOpen;
   timer_.cancel();
+  context_.handshakes.release_slot(this);
   session_->set_output([this](std::span<const std::byte> bytes) {
     is_last_record_ ? transport_->send_at_once(bytes) : transport_->send(bytes);
   });
@@ -138,7 +142,8 @@ void Stream::handle_data(std::span<const std::byte> bytes) {
 }
 
 void Stream::handle_close(const Error& error) {
-  if (state_ == State::kWorking) {
+  // An overloaded server would otherwise spend all its time on clients that have timed out.
+  if (state_ == State::kWorking && !is_first_server_step()) {
     transport_error_ = error;
     return;
   }
@@ -292,6 +297,7 @@ void Stream::close_with_error(Error error) {  // NOLINT(performance-unnecessary-
 void Stream::close_silently() {
   state_ = State::kClosed;
   timer_.cancel();
+  context_.handshakes.release_slot(this);
   transport_.reset();
   plaintexts_.clear();
 }

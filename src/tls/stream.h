@@ -7,6 +7,7 @@
 
 #include "io/network.h"
 #include "io/throttled_warning.h"
+#include "tls/handshake_limiter.h"
 #include "tls/session.h"
 #include "tls/worker_pool.h"
 #include "uring/uring_event_loop.h"
@@ -21,6 +22,7 @@ struct StreamContext {
   Credential::Pointer credential;
   std::set<Stream*> streams;
   ThrottledWarning warning;
+  HandshakeLimiter handshakes{loop};
   WorkerPool workers;
 };
 
@@ -62,6 +64,7 @@ class Stream : public std::enable_shared_from_this<Stream> {
     size_t size = 0;  // A buffer that is not full is this stream's own, and takes further bytes.
   };
 
+  bool is_first_server_step() const { return is_server_ && !has_finished_step_; }
   void submit_handshake_step();
   void finish_handshake_step(const Result<bool>& result, const Bytes& output, Bytes unread);
   void open_stream();
@@ -83,7 +86,7 @@ class Stream : public std::enable_shared_from_this<Stream> {
   std::string description_;
   State state_ = State::kHandshaking;
   bool is_server_ = false;
-  bool has_handshake_begun_ = false;
+  bool has_finished_step_ = false;
   bool has_received_ = false;
   Callback<bool> on_handshake_done_;
   Connection::Handlers handlers_;

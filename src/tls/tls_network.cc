@@ -139,7 +139,7 @@ void TlsNetwork::schedule_reload() {
         [&loop = context_->loop, current = context_->credential, on_done] {
           loop.post(std::bind_front(on_done, tls::reload_credential(current)));
         },
-        /*is_urgent=*/false);
+        /*is_urgent=*/true);
   });
 }
 

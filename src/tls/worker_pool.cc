@@ -19,7 +19,8 @@ WorkerPool::~WorkerPool() {
 
 void WorkerPool::submit_job(Callback<> job, bool is_urgent) {
   std::unique_lock lock(mutex_);
-  jobs_.insert(is_urgent ? jobs_.begin() : jobs_.end(), std::move(job));
+  jobs_.insert(jobs_.begin() + (is_urgent ? 0 : urgent_job_count_), std::move(job));
+  urgent_job_count_ += is_urgent ? 1 : 0;
   const bool is_thread_needed = jobs_.size() > idle_count_ && threads_.size() < kMaxThreadCount;
   idle_count_ += is_thread_needed ? 1 : 0;
   lock.unlock();
@@ -42,6 +43,7 @@ void WorkerPool::run_jobs() {
     }
     Callback<> job = std::move(jobs_.front());
     jobs_.pop_front();
+    urgent_job_count_ -= urgent_job_count_ > 0 ? 1 : 0;
     --idle_count_;
     lock.unlock();
     std::exchange(job, nullptr)();

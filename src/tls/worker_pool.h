@@ -16,7 +16,7 @@ class WorkerPool {
  public:
   ~WorkerPool();
 
-  // An urgent job goes to the front of the queue.
+  // Urgent jobs run before all others. Within each class, the newest job runs first.
   void submit_job(Callback<> job, bool is_urgent);
 
  private:
@@ -25,6 +25,7 @@ class WorkerPool {
   std::mutex mutex_;
   std::condition_variable condition_;
   std::deque<Callback<>> jobs_;
+  int urgent_job_count_ = 0;  // At the front of `jobs_`.
   size_t idle_count_ = 0;
   bool is_stopping_ = false;
   std::vector<std::jthread> threads_;

@@ -68,3 +68,29 @@ def test_rebuild_leaves_a_target_that_cannot_connect_to_its_peers(
                    for index, nodes in voter_lists.items() if target not in nodes)
     # The default member_timeout is 30 s.
     assert poll_until(is_rebuilt, 30 + STALL_SECONDS), "the rebuild does not end"
+
+
+def test_blocked_port_is_detected_without_a_link_to_every_peer() -> None:
+    with contextlib.ExitStack() as stack:
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        cluster = NamespaceCluster(stack, directory, node_count=24)
+        recorder = cluster.start_cluster(cluster.directory / "history.jsonl", "16MiB")
+        victim = cluster.nodes[0]
+
+        def get_faults() -> dict[str, str]:
+            nodes = recorder.retry_command("status")["nodes"]
+            return {node["name"]: node["fault"] for node in nodes if node["fault"]}
+        run_program(*cluster.wrap_command(
+            victim, "nft", "add table ip firewall;"
+            "add chain ip firewall input { type filter hook input priority 0; };"
+            "add rule ip firewall input tcp dport 7101 drop"))
+        wait_until(lambda: get_faults() == {victim: "unreachable"}, f"{victim} is unreachable")
+        run_program(*cluster.wrap_command(victim, "nft", "delete table ip firewall"))
+        wait_until(lambda: not get_faults(), f"{victim} is reachable")
+
+        def count_links(node: str) -> int:
+            command = cluster.wrap_command(node, "ss", "-Htn", "state", "established", "dport 7101")
+            return len(run_program(*command).stdout.splitlines())
+        # Five links each for pings, probes and relays.
+        wait_until(lambda: sum(map(count_links, cluster.nodes)) <= 15 * len(cluster.nodes),
+                   "the nodes have at most 15 outgoing links on average")

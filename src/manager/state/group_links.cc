@@ -18,6 +18,15 @@ bool is_reachable(const ProcessPresence& observer, const NodeState& node) {
 
 bool has_outdated_links(const NodeState& node) { return node.is_down() && !node.relay_time; }
 
+// A node's report omits the peers that it does not ping, so only the assigned observers can show
+// that a node runs which the manager does not hear.
+bool may_be_running(const ClusterState& state, const NodeState& node) {
+  return !has_outdated_links(node) || std::ranges::any_of(node.observer_ids, [&](NodeId id) {
+    const NodeState& observer = state.get_node(id);
+    return observer.is_up() && !observer.is_late && is_reachable(observer.presence, node);
+  });
+}
+
 bool are_connected(const NodeState& first, const NodeState& second) {
   return !(has_outdated_links(first) && has_outdated_links(second)) &&
          (has_outdated_links(first) || is_reachable(first.presence, second)) &&
@@ -36,7 +45,7 @@ bool may_vote(const ClusterState& state, const GroupEntry& group,
   }
   const MemberReport* report = group.find_report(voter);
   // A node that relays its links has reported its members, if only to an earlier leader.
-  return node.failure.empty() &&
+  return node.failure.empty() && may_be_running(state, node) &&
          (report != nullptr ? report->is_verified : node.relay_time.has_value());
 }
 
@@ -72,7 +81,7 @@ bool has_reachable_complete_copy(const ClusterState& state, const GroupEntry& gr
     return node.liveness == NodeState::Liveness::kUnknown ||
            (report == nullptr && node.relay_time) ||
            (report != nullptr && report->is_complete && node.failure.empty() &&
-            node.fault == NodeFault::kNone &&
+            node.fault == NodeFault::kNone && may_be_running(state, node) &&
             (node.is_up() || node.relay_time ||
              std::ranges::any_of(group.record.voters(), reaches_node)));
   };
