@@ -36,6 +36,12 @@ void FillQueue::set_trims_pending(MemberId member_id, bool is_pending) {
   }
 }
 
+uint64_t FillQueue::update_initial_used_bytes(uint64_t used_bytes) {
+  const bool is_idle = active_.empty() && pending_trim_ids_.empty();
+  initial_used_bytes_ = is_idle ? used_bytes : std::min(initial_used_bytes_, used_bytes);
+  return initial_used_bytes_;
+}
+
 size_t FillQueue::count_active_fills(bool is_critical) const {
   return std::ranges::count(active_ | std::views::values, is_critical);
 }

@@ -25,6 +25,8 @@ class FillQueue {
   // Whether the member, in the queue or not, may free space with trims that it has yet to fetch.
   void set_trims_pending(MemberId member_id, bool is_pending);
   bool has_pending_trims() const { return !pending_trim_ids_.empty(); }
+  // The store's used bytes before the fills that are now in progress, at most `used_bytes`.
+  uint64_t update_initial_used_bytes(uint64_t used_bytes);
   // How many steps an admitted member may have in flight.
   size_t get_steps_per_fill() const {
     return std::max<size_t>(1, kMaxStepCount / std::max<size_t>(1, active_.size()));
@@ -41,6 +43,7 @@ class FillQueue {
   std::map<std::pair<bool, MemberId>, Callback<>> waiting_;
   std::map<MemberId, bool> active_;  // The value is is_critical.
   std::set<MemberId> pending_trim_ids_;
+  uint64_t initial_used_bytes_ = 0;
 };
 
 }  // namespace steadydisk

@@ -18,7 +18,8 @@ constexpr uint64_t kMinSpaceMarginBytes = 4 << 20;
 
 GapFiller::GapFiller(MemberContext& context)
     : context_(context),
-      initial_used_bytes_(context.node.store.get_statistics().used_bytes),
+      initial_used_bytes_(context.node.fill_queue.update_initial_used_bytes(
+          context.node.store.get_statistics().used_bytes)),
       retry_delay_(kMinRetryDelay),
       timer_(context.node.runtime.loop),
       review_timer_(context.node.runtime.loop) {
