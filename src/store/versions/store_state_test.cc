@@ -275,5 +275,56 @@ TEST(MemoryPoolTest, MemoryFreedByOneSizeClassServesTheOthers) {
   }
 }
 
+// By how much the account of `change` exceeds its encoding.
+int64_t measure_slack_bytes(StoreState& state, Change change) {
+  const auto count_slack_bytes = [&] {
+    return static_cast<int64_t>(state.get_image_bytes()) - std::ssize(state.encode_pass());
+  };
+  const int64_t initial_bytes = count_slack_bytes();
+  std::vector<Slot> released_slots;
+  EXPECT_TRUE(state.apply_change(change, released_slots));
+  return count_slack_bytes() - initial_bytes;
+}
+
+// The account of each member includes padding, so the smallest membership has the least slack.
+TEST(ImageAccountTest, CoversAReplicaWithEveryOptionalField) {
+  for (const bool has_mark : {false, true}) {
+    change::DefineReplica replica{kMemberId, 1};
+    GroupHead& head = replica.state.head;
+    head.membership.voters = {{1, 1}, {2, 2}, {3, 3}};
+    head.fence.revert_epoch = 1;
+    if (has_mark) {
+      head.catalog_mark = CatalogMark{.pending_grant = PendingGrant{}};
+    } else {
+      head.fence.revert_intent = RevertIntent{};
+    }
+    replica.metadata.restart = RestartRecord{};
+    StoreState state;
+    EXPECT_GE(measure_slack_bytes(state, replica), 0) << "has_mark=" << has_mark;
+  }
+}
+
+TEST(ImageAccountTest, CoversEachOperation) {
+  const std::vector<Operation> operations{
+      Barrier{},
+      Mutation{.kind = Mutation::Kind::kWrite, .blocks = {0, 1}, .checksums = {0}},
+      Mutation{
+          .kind = Mutation::Kind::kWrite, .blocks = {0, 1}, .checksums = {0}, .doubt = Doubt{}},
+      Fence{.revert_epoch = 1, .revert_intent = RevertIntent{}},
+      BaseCopyEnd{},
+      Membership{.spare = {1, 1}},
+      SnapshotUpdate{.catalog_mark = CatalogMark{.pending_grant = PendingGrant{}}}};
+  for (const Operation& operation : operations) {
+    change::DefineReplica replica{kMemberId, 1};
+    replica.state.head.catalog_mark = CatalogMark{};  // Selects the newest version's encoding.
+    StoreState state;
+    measure_slack_bytes(state, replica);
+    const SlotList slots(std::holds_alternative<Mutation>(operation) ? 1 : 0, Slot{1});
+    EXPECT_GE(
+        measure_slack_bytes(state, change::AppendEntry{kMemberId, {{1, 1}, operation}, slots}), 0)
+        << "operation_index=" << operation.index();
+  }
+}
+
 }  // namespace
 }  // namespace steadydisk
