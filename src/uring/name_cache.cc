@@ -34,7 +34,20 @@ struct CacheEntry {
   bool is_error_logged = false;
   std::shared_ptr<const FileDescriptor> lookup_event;  // Set while a lookup runs.
   Clock::time_point lookup_time = Clock::now() - kMinLookupInterval;
+  std::vector<std::string> failed_addresses;  // The most recent failure is last.
 };
+
+// The caller holds the entry's mutex.
+std::vector<SocketAddress> sort_addresses(CacheEntry& entry, std::vector<SocketAddress> addresses) {
+  for (std::string& failed : std::exchange(entry.failed_addresses, {})) {
+    const auto address = std::ranges::find(addresses, failed, &SocketAddress::format_address);
+    if (address != addresses.end()) {
+      std::rotate(address, address + 1, addresses.end());
+      entry.failed_addresses.push_back(std::move(failed));
+    }
+  }
+  return addresses;
+}
 
 std::shared_ptr<CacheEntry> get_entry(const std::string& address) {
   static std::mutex mutex;
@@ -138,11 +151,11 @@ CachedAddresses find_cached_addresses(const std::string& address) {
     start_lookup(address, entry);
   }
   if (!entry->addresses.empty()) {
-    return {entry->addresses};
+    return {sort_addresses(*entry, entry->addresses)};
   }
   const Duration age = Clock::now() - entry->lookup_time;
   if (!entry->stored_addresses.empty() && (entry->error || age >= kMaxAwaitedLookupAge)) {
-    return {entry->stored_addresses};
+    return {sort_addresses(*entry, entry->stored_addresses)};
   }
   if (entry->error) {
     return {tl::unexpected(*entry->error)};
@@ -150,6 +163,17 @@ CachedAddresses find_cached_addresses(const std::string& address) {
   return {make_error(ErrorCode::kUnavailable, "the DNS lookup of {} has no answer after {} ms",
                      address, age / 1ms),
           age < kMaxAwaitedLookupAge ? entry->lookup_event : nullptr};
+}
+
+void record_connect_result(const std::string& name, const SocketAddress& address,
+                           bool is_connected) {
+  std::string text = address.format_address();
+  const std::shared_ptr<CacheEntry> entry = get_entry(name);
+  const std::lock_guard lock(entry->mutex);
+  std::erase(entry->failed_addresses, text);
+  if (!is_connected) {
+    entry->failed_addresses.push_back(std::move(text));
+  }
 }
 
 void store_name_cache(const std::filesystem::path& path) { get_stored_names()->load_file(path); }

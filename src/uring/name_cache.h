@@ -23,6 +23,11 @@ struct CachedAddresses {
 // Like resolve_address(), but never blocks. It starts a lookup to refresh a host name.
 CachedAddresses find_cached_addresses(const std::string& address);
 
+// Orders the later results for `name`: an address follows all that have failed less recently. So
+// every address gets an attempt, however short the caller's timeout is.
+void record_connect_result(const std::string& name, const SocketAddress& address,
+                           bool is_connected);
+
 // Keeps the cache in `path`, so that a restart needs no name server. Call once, before any lookup.
 // A stored address is used only if the first lookup fails or is slow. It blocks.
 void store_name_cache(const std::filesystem::path& path);

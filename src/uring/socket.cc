@@ -9,6 +9,9 @@
 #include <sys/syscall.h>
 #include <sys/vfs.h>
 
+#include <functional>
+
+#include "uring/connector.h"
 #include "uring/name_cache.h"
 #include "uring/ring.h"
 
@@ -41,6 +44,16 @@ void set_tcp_options(int descriptor, const EventLoopOptions& options) {
   set_option(SOL_SOCKET, SO_REUSEADDR, 1);
 }
 
+void set_outgoing_options(const EventLoopOptions& options, int descriptor,
+                          const SocketAddress& address) {
+  if (!address.is_unix()) {
+    set_tcp_options(descriptor, options);
+    // Not for an accepted socket: it would also drop a live client that has stopped reading.
+    setsockopt(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, &kUserTimeoutMilliseconds,
+               sizeof(kUserTimeoutMilliseconds));
+  }
+}
+
 }  // namespace
 
 void Socket::adopt_descriptor(FileDescriptor descriptor, const SocketAddress& address) {
@@ -60,63 +73,42 @@ void Socket::connect_to_address(const std::string& address) {
   loop_.post_completion([self = shared_from_this(), address] {
     CachedAddresses cached = find_cached_addresses(address);
     if (!cached.lookup_event) {
-      self->handle_resolution(std::move(cached.addresses));
+      self->handle_resolution(address, std::move(cached.addresses));
       return;
     }
     io_uring_sqe* entry = self->loop_.get_ring().add_operation(
         [self, address, event = cached.lookup_event](const io_uring_cqe&) {
-          self->handle_resolution(find_cached_addresses(address).addresses);
+          self->handle_resolution(address, find_cached_addresses(address).addresses);
         });
     io_uring_prep_poll_add(entry, cached.lookup_event->get(), POLLIN);
   });
 }
 
-void Socket::handle_resolution(Result<std::vector<SocketAddress>> addresses) {
+void Socket::handle_resolution(const std::string& name,
+                               Result<std::vector<SocketAddress>> addresses) {
   if (!addresses) {
     close_with_error(addresses.error());
   } else if (state_ != State::kClosed) {
-    candidates_ = std::move(*addresses);
-    connect_to_candidate(0);
+    const auto connector = std::make_shared<Connector>(
+        loop_, name, std::move(*addresses),
+        Connector::Handlers{std::bind_front(set_outgoing_options, loop_.get_options()),
+                            std::bind_front(&Socket::handle_connect, shared_from_this())});
+    connector_ = connector;
+    connector->start_next_attempt();
   }
 }
 
-void Socket::connect_to_candidate(size_t index) {
-  const SocketAddress& address = candidates_[index];
-  const int descriptor = socket(address.storage.ss_family, SOCK_STREAM | SOCK_CLOEXEC, 0);
-  if (descriptor < 0) {
-    handle_connect(index, errno);
-    return;
-  }
-  descriptor_ = FileDescriptor(descriptor);
-  if (!address.is_unix()) {
-    set_tcp_options(descriptor, loop_.get_options());
-    // Not for an accepted socket: it would also drop a live client that has stopped reading.
-    setsockopt(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, &kUserTimeoutMilliseconds,
-               sizeof(kUserTimeoutMilliseconds));
-  }
-  io_uring_sqe* entry = loop_.get_ring().add_operation(
-      [self = shared_from_this(), index](const io_uring_cqe& completion) {
-        self->handle_connect(index, -completion.res);
-      });
-  io_uring_prep_connect(entry, descriptor, address.get_pointer(), address.size);
-}
-
-void Socket::handle_connect(size_t index, int error_number) {
-  if (state_ == State::kClosed) {
-    return;
-  }
-  if (error_number == 0) {
-    state_ = State::kConnected;
-    submit_receive();
-    schedule_send();
-    if (handlers_.on_connect) {
-      handlers_.on_connect();
-    }
-  } else if (index + 1 < candidates_.size()) {
-    connect_to_candidate(index + 1);
-  } else {
-    descriptor_ = FileDescriptor();  // No operation remains to be cancelled.
+void Socket::handle_connect(FileDescriptor descriptor, int error_number) {
+  if (error_number != 0) {
     close_with_error(make_socket_error(error_number));
+    return;
+  }
+  descriptor_ = std::move(descriptor);
+  state_ = State::kConnected;
+  submit_receive();
+  schedule_send();
+  if (handlers_.on_connect) {
+    handlers_.on_connect();
   }
 }
 
@@ -366,20 +358,13 @@ ClientAddress Socket::get_client_address() const {
 }
 
 void Socket::close_silently() {
-  const State previous_state = std::exchange(state_, State::kClosed);
-  if (previous_state == State::kClosed || !descriptor_.is_valid()) {
-    return;
+  if (std::exchange(state_, State::kClosed) == State::kConnected) {
+    // It ends sends and receives, and the peer learns at once. The descriptor closes when the last
+    // operation has ended.
+    shutdown(descriptor_.get(), SHUT_RDWR);
+  } else if (const std::shared_ptr<Connector> connector = connector_.lock()) {
+    connector->cancel_attempts();
   }
-  // The peer learns at once. The descriptor closes when the last operation has ended.
-  shutdown(descriptor_.get(), SHUT_RDWR);
-  // That ends sends and receives. A cancellation by descriptor searches all of the ring's
-  // operations.
-  if (previous_state == State::kConnected) {
-    return;
-  }
-  io_uring_sqe* entry =
-      loop_.get_ring().add_operation([self = shared_from_this()](const io_uring_cqe&) {});
-  io_uring_prep_cancel_fd(entry, descriptor_.get(), IORING_ASYNC_CANCEL_ALL);
 }
 
 void Socket::close_with_error(const Error& error) {

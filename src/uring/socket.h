@@ -15,6 +15,8 @@ struct io_uring_cqe;
 
 namespace steadydisk {
 
+class Connector;
+
 // The state of one Connection. Its operations in flight keep it alive after close_silently().
 class Socket : public std::enable_shared_from_this<Socket> {
  public:
@@ -42,9 +44,8 @@ class Socket : public std::enable_shared_from_this<Socket> {
  private:
   enum class State : uint8_t { kConnecting, kConnected, kClosed };
 
-  void handle_resolution(Result<std::vector<SocketAddress>> addresses);
-  void connect_to_candidate(size_t index);
-  void handle_connect(size_t index, int error_number);
+  void handle_resolution(const std::string& name, Result<std::vector<SocketAddress>> addresses);
+  void handle_connect(FileDescriptor descriptor, int error_number);
   // Returns how many bytes the kernel has accepted. An error counts as none.
   size_t try_send(const void* data, size_t size) const;
   void schedule_send();
@@ -64,7 +65,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   State state_ = State::kConnecting;
   FileDescriptor descriptor_;
   bool is_local_client_ = false;  // Accepted on a Unix socket.
-  std::vector<SocketAddress> candidates_;
+  std::weak_ptr<Connector> connector_;
   Connection::Handlers handlers_;
 
   SendQueue send_queue_;

@@ -192,3 +192,20 @@ def test_gateway_restarts_without_a_name_server(named):
     named.name_server.response_code = SERVER_FAILURE
     named.start_gateway()
     named.verify_io()
+
+
+@pytest.mark.parametrize("silent_address_count", [1, 15])
+def test_node_joins_although_the_first_addresses_drop_packets(
+        named: NamedCluster, silent_address_count: int) -> None:
+    named.start_manager()
+    # The resolver prefers the longest prefix in common with the source address, 127.0.0.1.
+    prefix = f"127.0.{random.randint(1, 254)}"
+    silent_addresses = [f"{prefix}.{index + 1}" for index in range(silent_address_count)]
+    for address in silent_addresses:
+        # The kernel drops each SYN for a listener whose queue is full.
+        named.stack.enter_context(socket.create_server((address, 7001), backlog=0))
+        named.stack.enter_context(socket.create_connection((address, 7001)))
+    (named.directory / "hosts").write_text(f"{named.address} etcd.test\n" + "".join(
+        f"{address} manager.test\n" for address in [*silent_addresses, named.address]))
+    named.start_node(0)
+    named.wait_for_log_line("node-0", "joined the cluster")
