@@ -9,8 +9,8 @@
 #include "io/throttled_warning.h"
 #include "tls/handshake_limiter.h"
 #include "tls/session.h"
-#include "tls/worker_pool.h"
 #include "uring/uring_event_loop.h"
+#include "uring/worker_pool.h"
 
 namespace steadydisk::tls {
 
@@ -23,7 +23,7 @@ struct StreamContext {
   std::set<Stream*> streams;
   ThrottledWarning warning;
   HandshakeLimiter handshakes{loop};
-  WorkerPool workers;
+  WorkerPool workers{"tls", /*thread_count=*/3};
 };
 
 // The state of one TLS Connection: it moves bytes between a Session and the connection below. The

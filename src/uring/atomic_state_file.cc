@@ -64,13 +64,14 @@ void AtomicStateFile::save_parts(Parts contents, Callback<Result<>> on_done) {
 void AtomicStateFile::start_save() {
   running_callbacks_ = std::exchange(queued_callbacks_, {});
   auto on_done = lifetime_.bind([this](const Result<>& result) { finish_save(result); });
-  writer_ = std::jthread([this, contents = std::move(queued_contents_), on_done] {
+  auto job = [this, contents = std::move(queued_contents_), on_done] {
     const std::string text = prepend_header(join_parts(contents));
     loop_.post([on_done = on_done, result = is_volatile_ ? replace_volatile_file(path_, text)
                                                          : replace_file(path_, text)]() mutable {
       on_done(result);
     });
-  });
+  };
+  writer_.submit_job(std::move(job), /*is_urgent=*/false);
 }
 
 void AtomicStateFile::finish_save(const Result<>& result) {

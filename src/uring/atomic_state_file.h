@@ -1,15 +1,15 @@
 #pragma once
 
 #include <string>
-#include <thread>
 #include <vector>
 
 #include "io/state_file.h"
 #include "uring/uring_event_loop.h"
+#include "uring/worker_pool.h"
 
 namespace steadydisk {
 
-// A StateFile with mode 0600, replaced by rename on a thread that exists only during a save.
+// A StateFile with mode 0600, replaced by rename on a thread of its own.
 // Saves that wait for the same earlier save are merged. The parent directory must exist.
 class AtomicStateFile final : public StateFile {
  public:
@@ -32,7 +32,7 @@ class AtomicStateFile final : public StateFile {
   std::vector<Callback<Result<>>> queued_callbacks_;
   std::vector<Callback<Result<>>> running_callbacks_;
   Lifetime lifetime_;
-  std::jthread writer_;
+  WorkerPool writer_{"state_file", /*thread_count=*/1};
 };
 
 }  // namespace steadydisk

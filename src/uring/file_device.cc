@@ -243,7 +243,7 @@ void FileDevice::start_attempt(std::unique_ptr<Request> request) {
   for (const Buffer& buffer : request->transfer.buffers) {
     request->vectors.push_back({buffer.data(), buffer.size()});
   }
-  if (is_memory_backed_) {
+  if (is_memory_backed_ || !loop_.get_ring().can_use_workers()) {
     const int64_t result = execute_request(*request);
     post_result(std::move(request), result);
   } else {
@@ -282,7 +282,12 @@ void FileDevice::submit_request(std::unique_ptr<Request> owned_request) {
   io_uring_sqe* entry = loop_.get_ring().add_operation(
       lifetime_.bind([this, file = file_,
                       request = std::move(owned_request)](const io_uring_cqe& completion) mutable {
-        finish_attempt(std::move(request), completion.res);
+        if (completion.res == -ECANCELED) {
+          loop_.get_ring().record_worker_failure();
+          start_attempt(std::move(request));
+        } else {
+          finish_attempt(std::move(request), completion.res);
+        }
       }));
   const auto& vectors = request.vectors;
   switch (request.kind) {

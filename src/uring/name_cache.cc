@@ -10,6 +10,7 @@
 #include <optional>
 #include <set>
 #include <sstream>
+#include <system_error>
 #include <thread>
 
 #include "base/time.h"
@@ -116,7 +117,7 @@ void start_lookup(const std::string& address, const std::shared_ptr<CacheEntry>&
     return;
   }
   entry->lookup_event = std::move(event);
-  std::thread([address, entry, stored_names = get_stored_names()] {
+  auto run_lookup = [address, entry, stored_names = get_stored_names()] {
     const auto addresses = resolve_address(address, NameLookup::kAllowed);
     std::unique_lock lock(entry->mutex);
     if (addresses) {
@@ -131,7 +132,15 @@ void start_lookup(const std::string& address, const std::shared_ptr<CacheEntry>&
     if (addresses) {
       stored_names->save_addresses(address, *addresses);
     }
-  }).detach();
+  };
+  try {
+    std::thread(std::move(run_lookup)).detach();
+  } catch (const std::system_error& error) {
+    entry->lookup_event.reset();
+    entry->error =
+        make_system_error(error.code().value(), "create a thread for the DNS lookup of", address)
+            .value();
+  }
 }
 
 }  // namespace

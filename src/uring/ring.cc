@@ -1,5 +1,6 @@
 #include "uring/ring.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -14,6 +15,7 @@ constexpr unsigned kSubmissionQueueSize = 256;
 constexpr unsigned kCompletionQueueSize = 2048;
 // Untouched pages cost no memory.
 constexpr size_t kReceiveBufferSize = 32 << 10;
+constexpr Duration kWorkerRetryDelay = 10s;
 
 uint16_t get_buffer_id(const io_uring_cqe& completion) {
   return completion.flags >> IORING_CQE_BUFFER_SHIFT;
@@ -108,6 +110,15 @@ io_uring_sqe* Ring::add_operation(Handler handler) {
 
 void Ring::cancel_operation(uint64_t user_data) {
   io_uring_prep_cancel64(add_operation(nullptr), user_data, 0);
+}
+
+void Ring::record_worker_failure() {
+  if (can_use_workers()) {
+    worker_retry_time_ = std::chrono::steady_clock::now() + kWorkerRetryDelay;
+    spdlog::warn(
+        "io_uring cannot create a worker thread, so its work delays the event loop: raise the "
+        "thread limit (TasksMax, pids.max or RLIMIT_NPROC)");
+  }
 }
 
 void Ring::move_overflow_entries() {

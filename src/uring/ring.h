@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -30,6 +31,13 @@ class Ring {
   io_uring_sqe* add_operation(Handler handler);
   // `user_data` is that of an added entry. Does nothing if the operation has ended.
   void cancel_operation(uint64_t user_data);
+
+  // The kernel ends an operation with ECANCELED if it needs a worker thread and the process is at
+  // its thread limit. For some seconds after such a failure, callers do such work themselves.
+  void record_worker_failure();
+  bool can_use_workers() const {
+    return !worker_retry_time_ || std::chrono::steady_clock::now() >= *worker_retry_time_;
+  }
 
   // For a receive that failed with ENOBUFS. Callbacks run in FIFO order, and only as many for each
   // deliver_completions() as the buffers can serve, so that no socket starves.
@@ -64,6 +72,7 @@ class Ring {
   io_uring ring_{};
   bool is_initialized_ = false;
   bool is_closing_ = false;
+  std::optional<Instant> worker_retry_time_;
   std::deque<io_uring_sqe> overflow_entries_;  // Entries that the submission queue had no room for.
   std::deque<Operation> operations_;           // A running handler keeps its address.
   std::vector<uint32_t> free_indexes_;

@@ -157,9 +157,13 @@ const msghdr* Socket::prepare_send_header() {
   return &send_header_;
 }
 
+bool Socket::should_copy_on_worker(size_t size) const {
+  return size > kMaxInlineCopyBytes && loop_.get_ring().can_use_workers();
+}
+
 // Not between daemons, whose small messages would wait for the worker behind a large one.
 bool Socket::should_send_on_worker() const {
-  return is_local_client_ && send_queue_.get_size() > kMaxInlineCopyBytes;
+  return is_local_client_ && should_copy_on_worker(send_queue_.get_size());
 }
 
 // A direct call goes out before the iteration's device operations, and needs no completion.
@@ -200,6 +204,11 @@ void Socket::submit_send() {
 
 void Socket::handle_send(int result) {
   is_sending_ = false;
+  if (result == -ECANCELED) {
+    loop_.get_ring().record_worker_failure();
+    schedule_send();
+    return;
+  }
   if (result < 0) {
     close_with_error(make_socket_error(-result));
     return;
@@ -222,9 +231,10 @@ void Socket::submit_receive() {
         self->handle_receive(completion, destination);
       });
   receive_operation_ = entry->user_data;
+  is_receiving_on_worker_ = should_copy_on_worker(destination.size());
   if (!destination.empty()) {
     io_uring_prep_recv(entry, descriptor_.get(), destination.data(), destination.size(), 0);
-    entry->flags |= destination.size() > kMaxInlineCopyBytes ? IOSQE_ASYNC : 0;
+    entry->flags |= is_receiving_on_worker_ ? IOSQE_ASYNC : 0;
     return;
   }
   if (std::exchange(is_receiving_payloads_, false)) {
@@ -260,6 +270,8 @@ void Socket::handle_receive(const io_uring_cqe& completion, const Buffer& destin
     });
   } else if (completion.res != -ECANCELED) {
     receive_error_ = make_socket_error(-completion.res);
+  } else if (is_receiving_on_worker_) {
+    loop_.get_ring().record_worker_failure();
   }
   deliver_backlog();
 }
@@ -278,6 +290,11 @@ void Socket::deliver_backlog() {
   submit_receive();
 }
 
+void Socket::cancel_receive() {
+  is_receiving_on_worker_ = false;
+  loop_.get_ring().cancel_operation(*receive_operation_);
+}
+
 void Socket::set_receiving_paused(bool is_paused) {
   if (std::exchange(is_paused_, is_paused) == is_paused) {
     return;
@@ -285,7 +302,7 @@ void Socket::set_receiving_paused(bool is_paused) {
   if (!is_paused) {
     loop_.post_completion([self = shared_from_this()] { self->deliver_backlog(); });
   } else if (receive_operation_) {
-    loop_.get_ring().cancel_operation(*receive_operation_);
+    cancel_receive();
   }
 }
 
@@ -293,7 +310,7 @@ void Socket::set_receive_destination(const Buffer& destination) {
   receive_destination_ = destination;
   if (destination.size() >= kMinDestinationBytes && !std::exchange(is_receiving_payloads_, true) &&
       receive_operation_) {
-    loop_.get_ring().cancel_operation(*receive_operation_);
+    cancel_receive();
   }
 }
 

@@ -50,12 +50,14 @@ class Socket : public std::enable_shared_from_this<Socket> {
   size_t try_send(const void* data, size_t size) const;
   void schedule_send();
   const msghdr* prepare_send_header();
+  bool should_copy_on_worker(size_t size) const;
   bool should_send_on_worker() const;
   void flush_send_queue();
   void submit_send();
   void handle_send(int result);
   void submit_receive();
   void handle_receive(const io_uring_cqe& completion, const Buffer& destination);
+  void cancel_receive();
   void deliver_backlog();
   void close_with_error(const Error& error);
   Error make_socket_error(int error_number) const;
@@ -74,6 +76,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   msghdr send_header_{};
 
   std::optional<uint64_t> receive_operation_;
+  bool is_receiving_on_worker_ = false;  // False once this socket has cancelled the receive.
   bool is_waiting_for_buffer_ = false;
   bool is_paused_ = false;
   Buffer receive_destination_;  // Valid until the next on_data.

@@ -1,4 +1,4 @@
-#include "tls/worker_pool.h"
+#include "uring/worker_pool.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -6,7 +6,7 @@
 #include <latch>
 #include <semaphore>
 
-namespace steadydisk::tls {
+namespace steadydisk {
 namespace {
 
 TEST(WorkerPoolTest, RunsUrgentJobsFirstAndThenTheNewest) {
@@ -15,7 +15,7 @@ TEST(WorkerPoolTest, RunsUrgentJobsFirstAndThenTheNewest) {
   std::latch finished_jobs(4);
   std::counting_semaphore<kThreadCount> permits(0);
   std::vector<int> order;
-  WorkerPool pool;
+  WorkerPool pool("test", kThreadCount);
   for (int index = 0; index < kThreadCount; ++index) {
     pool.submit_job(
         [&] {
@@ -40,4 +40,4 @@ TEST(WorkerPoolTest, RunsUrgentJobsFirstAndThenTheNewest) {
 }
 
 }  // namespace
-}  // namespace steadydisk::tls
+}  // namespace steadydisk
