@@ -10,6 +10,7 @@
 #include "posix/descriptor.h"
 #include "sched/paced_scheduler.h"
 #include "store/block_store.h"
+#include "store/persistence/superblock.h"
 #include "store/store_size.h"
 #include "uring/file_device.h"
 #include "uring/process_runtime.h"
@@ -45,7 +46,9 @@ Result<FileDescriptor> open_unused_device(const std::string& path) {
     return make_error(ErrorCode::kNotFound, "{} does not exist: pass --size to create a file",
                       path);
   }
-  if (!file.is_valid() || flock(file.get(), LOCK_EX | LOCK_NB) != 0) {
+  // udev holds a shared lock while it probes a new or changed device.
+  if (!file.is_valid() ||
+      !retry_until_released([&] { return flock(file.get(), LOCK_EX | LOCK_NB) == 0; })) {
     return errno == EBUSY || errno == EWOULDBLOCK
                ? make_error(ErrorCode::kFailedPrecondition, "{} is mounted or in use", path)
                : make_system_error(errno, "open", path);
@@ -54,7 +57,26 @@ Result<FileDescriptor> open_unused_device(const std::string& path) {
   if (fstat(file.get(), &status) != 0 || (!S_ISREG(status.st_mode) && !S_ISBLK(status.st_mode))) {
     return make_error(ErrorCode::kInvalidArgument, "{} is not a file or block device", path);
   }
-  return file;
+  return FileDevice::check_sector_size(file, path).map([&] { return std::move(file); });
+}
+
+std::string describe_contents(const FileDescriptor& file, const std::string& path) {
+  std::string description = fmt::format("data, which `file -sL {}` may identify", path);
+  std::vector<std::byte> block(kBlockSize);
+  for (uint64_t copy = 0; copy < kSuperblockCopyCount; ++copy) {
+    if (pread(file.get(), block.data(), block.size(),
+              copy * kBlocksPerSuperblockCopy * kBlockSize) != std::ssize(block)) {
+      continue;
+    }
+    const Result<Superblock> superblock = decode_superblock(block);
+    if (superblock) {
+      return fmt::format("a steadydisk store (store_id={})", superblock->store_id);
+    }
+    if (superblock.error().code != ErrorCode::kInvalidArgument) {
+      description = fmt::format("a steadydisk store ({})", superblock.error().message);
+    }
+  }
+  return description;
 }
 
 Result<> clear_signature_areas(const FileDescriptor& file, const std::string& path,
@@ -74,9 +96,8 @@ Result<> clear_signature_areas(const FileDescriptor& file, const std::string& pa
     } else if (pread(file.get(), area.data(), area.size(), offset) != std::ssize(area)) {
       return make_system_error(errno, "read", path);
     } else if (area != zeroes) {
-      return make_error(
-          ErrorCode::kAlreadyExists,
-          "{0} holds data, which `file -sL {0}` may identify: pass --erase to destroy it", path);
+      return make_error(ErrorCode::kAlreadyExists, "{} holds {}: pass --erase to destroy it", path,
+                        describe_contents(file, path));
     }
   }
   return {};

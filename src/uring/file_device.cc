@@ -165,12 +165,25 @@ Result<> FileDevice::create_file(const std::string& path, uint64_t size) {
   return result;
 }
 
+Result<> FileDevice::check_sector_size(const FileDescriptor& file, const std::string& path) {
+  unsigned int sector_size = 0;
+  if (ioctl(file.get(), BLKSSZGET, &sector_size) == 0 && sector_size > kDeviceBlockSize) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} has logical sectors of {} bytes, and a store needs at most {}", path,
+                      sector_size, kDeviceBlockSize);
+  }
+  return {};
+}
+
 Result<std::unique_ptr<FileDevice>> FileDevice::open(UringEventLoop& loop,
                                                      const std::string& path) {
   // Without O_CREAT, O_EXCL keeps a block device from being mounted, and is otherwise ignored.
   auto file = open_exclusively(path, O_EXCL);
   if (!file) {
     return tl::unexpected(file.error());
+  }
+  if (const Result<> result = check_sector_size(*file, path); !result) {
+    return tl::unexpected(result.error());
   }
   if (const Result<> result = enable_direct_io(*file, path); !result) {
     return tl::unexpected(result.error());

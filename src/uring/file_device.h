@@ -18,6 +18,8 @@ class FileDevice final : public Device {
   // Blocks. Fails with kAlreadyExists if `path` exists, and kFailedPrecondition if copy-on-write
   // cannot be disabled.
   static Result<> create_file(const std::string& path, uint64_t size);
+  // Fails if `file` is a block device whose logical sectors are larger than kDeviceBlockSize.
+  static Result<> check_sector_size(const FileDescriptor& file, const std::string& path);
   // Fails with kNotFound if `path` is missing, and kFailedPrecondition if it is in use or is a
   // blank copy-on-write file.
   static Result<std::unique_ptr<FileDevice>> open(UringEventLoop& loop, const std::string& path);

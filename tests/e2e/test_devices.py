@@ -3,6 +3,7 @@
 import fcntl
 import os
 import subprocess
+import threading
 
 import pytest
 
@@ -13,10 +14,12 @@ pytestmark = pytest.mark.skipif(
 
 
 @pytest.fixture
-def block_device(tmp_path):
+def block_device(request, tmp_path):
+    """The optional parameter is the sector size."""
     image_path = tmp_path / "image"
     run_program("truncate", "--size", "256M", image_path)
-    path = run_program("losetup", "--find", "--show", image_path).stdout.strip()
+    path = run_program("losetup", "--find", "--show", "--sector-size",
+                       getattr(request, "param", 512), image_path).stdout.strip()
     yield path
     run_program("losetup", "--detach", path)
     image_path.unlink()
@@ -47,6 +50,40 @@ def test_node_reserves_a_block_device_without_the_lock_that_udev_takes(block_dev
             assert_failure(run_steadydisk("format", block_device, "--erase", check=False), "in use")
         finally:
             node.kill()
+
+
+def test_format_waits_for_the_lock_that_udev_takes(block_device: str) -> None:
+    with open(block_device, "rb") as device:
+        fcntl.flock(device, fcntl.LOCK_SH)
+        threading.Timer(1, device.close).start()
+        assert "formatted" in run_steadydisk("format", block_device).stdout
+
+
+@pytest.mark.parametrize("erased_bytes", [0, 4096])
+def test_format_identifies_a_store_by_either_superblock(
+        block_device: str, erased_bytes: int) -> None:
+    run_steadydisk("format", block_device)
+    with open(block_device, "r+b") as device:
+        device.write(bytes(erased_bytes))
+    assert_failure(run_steadydisk("format", block_device, check=False),
+                   "holds a steadydisk store (store_id=", "--erase")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="libblkid does not know a store's signature")
+def test_store_has_a_signature_that_stops_mkfs(block_device: str) -> None:
+    run_steadydisk("format", block_device)
+    assert run_program("blkid", "--probe", block_device, check=False).stdout != ""
+
+
+@pytest.mark.parametrize("block_device", [8192], indirect=True)
+def test_format_refuses_large_sectors_before_it_erases(block_device: str) -> None:
+    with open(block_device, "r+b") as device:
+        device.write(b"data")
+    assert_failure(run_steadydisk("format", block_device, "--erase", check=False),
+                   "sectors of 8192 bytes")
+    with open(block_device, "rb") as device:
+        assert device.read(4) == b"data"
 
 
 def test_store_on_a_full_btrfs_can_be_overwritten(btrfs_directory):

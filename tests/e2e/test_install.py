@@ -275,7 +275,7 @@ def test_format_destroys_data_only_with_erase(tmp_path, offset):
     assert_failure(run_steadydisk("format", path, "--size", "64M", check=False), "exists")
     assert path.read_bytes() == contents
     run_steadydisk("format", path, "--erase")
-    assert_failure(run_steadydisk("format", path, check=False), "holds data")
+    assert_failure(run_steadydisk("format", path, check=False), "holds a steadydisk store")
 
 
 def test_format_reports_only_the_size_that_the_store_uses(tmp_path):
