@@ -35,9 +35,10 @@ periodic pings count. The members of a faulty node are deleted only after the fa
 - A new leader counted an unreachable node for 3 s, in about 10 of 300 long runs. The verdict is now in the node's record.
 - An observer that restarts omits a peer for 300 ms after its first ping. That cleared the verdict, and in one run a working voter lost its
   vote to the blocked node. An observer now counts only 1.5 s after its last absence.
+- A new leader committed an unverified move if the original's node had not reported yet (1 of 600 runs). It now waits.
 
-The checkers were wrong twice. One missed a fill that ended between its last sample and a crash. One charged a new gap to the age of an
-earlier failure. The first long rounds also kept the load running, which exceeded the time limit of a seed, and twice made a hung node's small store refuse writes;
+The checkers were wrong four times. They missed a fill that ended between their last sample and a crash or a status. They charged a new gap to the age of an
+earlier failure, and expected a blocked port to be found while no other node ran. The first long rounds also kept the load running, which exceeded the time limit of a seed, and twice made a hung node's small store refuse writes;
 that was not traced further. They now have idle periods, which these bugs need anyway.
 
 ## Limits

@@ -32,6 +32,13 @@ SEEDED_BUGS: dict[str, list[Edit]] = {
              "return log.get_head().membership.has_quorum(",
              "return log.get_durable_index() >= index || log.get_head().membership.has_quorum("),
     ],
+    "faulty_copy_counts": [
+        Edit("manager/state/group_health.cc", "return {MemberCondition::kFaulty, report};", ""),
+    ],
+    "unverified_move": [
+        Edit("manager/repair/group_reconciler.cc",
+             "return is_connected;", "return is_connected || health.has_primary();"),
+    ],
     "skip_flush": [
         Edit("store/persistence/store_device.cc", "Durability::kDurable", "Durability::kVolatile"),
     ],

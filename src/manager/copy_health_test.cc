@@ -202,6 +202,19 @@ TEST_F(MoveVerificationTest, TargetMustReachTheOtherVoters) {
   expect_drain_to_wait_for([&] { hosts_[3].store.ignores_ping_requests = false; });
 }
 
+TEST_F(MoveVerificationTest, NewLeaderWaitsForTheReportOfTheOriginal) {
+  const NodeId target_id = get_node_id(3);
+  hosts_[3].store.ignores_ping_requests = true;
+  ASSERT_EQ(get_failure("change_nodes { names: 'node-0' action: DRAIN }"), "");
+  world_.run_for(2s);
+  hosts_[0].process.set_paused(true);
+  restart_manager();
+  ASSERT_TRUE(world_.run_until([&] { return manager_->is_leader(); }, 10s));
+  world_.run_for(500ms);
+  hosts_[0].process.set_paused(false);
+  EXPECT_FALSE(world_.run_until([&] { return count_committed_voters(target_id) > 0; }, 30s));
+}
+
 TEST_F(MoveVerificationTest, PrimaryMustReachTheTarget) {
   hosts_[1].store.ignores_ping_requests = hosts_[2].store.ignores_ping_requests = true;
   expect_drain_to_wait_for([&] {

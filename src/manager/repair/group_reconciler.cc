@@ -390,20 +390,24 @@ bool GroupReconciler::verify_move_targets(GroupEntry& group, GroupHealth& health
                                                 (health.membership_version + 1) / 2);
   for (int index = 0; index < record.voters_size(); ++index) {
     const proto::MemberRecord* original = find_move_original(record, index);
-    if (original == nullptr || health.voters[index].is_voting() ||
-        !planner_.can_reinstate(group, index, *original)) {
+    if (original == nullptr || health.voters[index].is_voting()) {
       continue;
     }
     NodeState& target = state_.get_node(record.voters(index).node_id());
-    if (!target.is_faulty()) {
-      if (get_voter_generation(record) < next_generation ||
-          !assess_member(state_, group, *original).is_voting() ||
+    const bool can_cancel = planner_.can_reinstate(group, index, *original);
+    if (!can_cancel || !target.is_faulty()) {
+      const MemberHealth source = assess_member(state_, group, *original);
+      const bool may_vote = source.is_voting() || source.condition == MemberCondition::kUnreported;
+      if (get_voter_generation(record) < next_generation || !may_vote ||
           check_voter_links(group, health, index)) {
         continue;
       }
       if (now - wait_start_time < kMoveVerificationTimeout) {
         group.move_wait_start_time = wait_start_time;
         return false;
+      }
+      if (!can_cancel) {
+        continue;  // The original shares a host with another voter, or is late.
       }
     }
     count_rare_path<"manager.move_cancelled">();

@@ -39,15 +39,19 @@ CopyTracker::CopyTracker(Cluster& cluster, Callback<> on_update)
 
 void CopyTracker::run_update() {
   cluster_.get_world().schedule_event(kUpdateInterval, lifetime_.bind([this] { run_update(); }));
+  update_copies();
+  if (on_update_) {
+    on_update_();
+  }
+}
+
+void CopyTracker::update_copies() {
   time_ = cluster_.get_world().get_elapsed_time();
   if (revision_ != cluster_.get_etcd().get_revision()) {
     read_catalog();
   }
   for (size_t index = 0; index < histories_.size(); ++index) {
     read_node(index);
-  }
-  if (on_update_) {
-    on_update_();
   }
 }
 
@@ -90,7 +94,12 @@ CopyTracker::Failure CopyTracker::find_failure(NodeHost& node) const {
 void CopyTracker::read_node(size_t node_index) {
   NodeHost& node = *cluster_.get_nodes()[node_index];
   const Failure failure = find_failure(node);
-  if (failure != histories_[node_index].failure) {
+  // Only another running node can detect a blocked port.
+  const bool is_undetectable =
+      failure == Failure::kBlockedPort &&
+      std::ranges::count(histories_, Failure::kStopped, &NodeHistory::failure) ==
+          std::ssize(histories_) - 1;
+  if (failure != histories_[node_index].failure || is_undetectable) {
     histories_[node_index] = {failure, time_};
     if (node.get_store() == nullptr) {
       assume_voters_complete(node_index);

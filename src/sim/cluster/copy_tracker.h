@@ -36,6 +36,7 @@ class CopyTracker {
   // `cluster` must outlive the tracker. `on_update` runs after each periodic update.
   explicit CopyTracker(Cluster& cluster, Callback<> on_update = nullptr);
 
+  void update_copies();
   const std::map<GroupId, Group>& get_groups() const { return groups_; }
   // Of the last update.
   Duration get_time() const { return time_; }

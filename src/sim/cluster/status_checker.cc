@@ -33,6 +33,7 @@ void StatusChecker::handle_status(proto::ClusterStatus& status) {
   if (alter_status_) {
     alter_status_(status);
   }
+  tracker_.update_copies();
   // An eviction can commit while one status is in flight.
   const Violation violation = check_status(status);
   if (std::exchange(was_last_status_wrong_, violation.has_value())) {
