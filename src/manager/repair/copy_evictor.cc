@@ -185,7 +185,8 @@ bool CopyEvictor::evict_copies(const NodeState& node, uint64_t required_bytes) {
   bool has_removable_copy = false;
   bool awaits_late_node = false;
   examined_group_count_ += node.group_ids.size();
-  for (const GroupId id : node.group_ids) {
+  // The eviction of a retired substitute invalidates the iterators of the set.
+  for (const GroupId id : std::vector(node.group_ids.begin(), node.group_ids.end())) {
     GroupEntry& group = *context_.state.find_group(id);
     const int index = find_voter_index(group.record, node);
     awaits_late_node |=

@@ -91,8 +91,8 @@ Violation DecisionChecker::check_dropped_copies(const GroupHistory& history,
       if (const int64_t count = tracker_.count_complete_copies(group, member.id());
           std::cmp_less(count + (may_be_evicted ? 1 : 0), kReplicaCount)) {
         return fmt::format(
-            "decision: group {} has dropped the complete member_id={} with other_copy_count={}",
-            group.record.id(), member.id(), count);
+            "decision: group {} has dropped the complete member_id={} with other_copy_count={}: {}",
+            group.record.id(), member.id(), count, group.record.ShortDebugString());
       }
     }
   }
