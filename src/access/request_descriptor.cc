@@ -162,6 +162,9 @@ RequestDescriptor describe_request(const Request& request) {
       builder.add_subject(Scope::kGateway, Access::kChangeAttachment,
                           request.fence_gateway().name());
       break;
+    case Request::kForgetClients:
+      builder.add_subject(Scope::kGateway, Access::kName, request.forget_clients().gateway());
+      break;
     case Request::kCreateSnapshots:
       describe_snapshot_creation(builder, request.create_snapshots());
       break;

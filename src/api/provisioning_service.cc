@@ -20,6 +20,7 @@ void convert_volume(const proto::VolumeInfo& info, v1::Volume& volume) {
   volume.set_consistency_group(info.consistency_group());
   volume.set_used_bytes(info.used_bytes());
   volume.set_snapshot_count(info.snapshot_count());
+  volume.set_nbd_export(info.nbd_export());
   volume.set_copy_source(info.copy().snapshot());
 }
 
@@ -30,6 +31,7 @@ void convert_snapshot(const proto::SnapshotInfo& info, v1::Snapshot& snapshot) {
   snapshot.set_size_bytes(info.size_bytes());
   snapshot.set_is_ready(info.state() == "ready");
   snapshot.set_created_unix_seconds(info.created_unix_seconds());
+  snapshot.set_nbd_export(info.nbd_export());
   snapshot.set_is_protected(info.is_protected());
 }
 
@@ -39,6 +41,13 @@ void fill_response(const proto::AdminReply& /*reply*/, google::protobuf::Message
 void fill_response(const proto::AdminReply& reply, v1::Volume& response) {
   for (const proto::VolumeInfo& info : reply.volumes()) {
     convert_volume(info, response);
+  }
+}
+
+void fill_response(const proto::AdminReply& reply, v1::AttachVolumeResponse& response) {
+  for (const proto::ExportInfo& info : reply.exports()) {
+    response.set_nbd_export(info.nbd_export());
+    response.set_is_plain_name_refused(info.is_plain_name_refused());
   }
 }
 

@@ -61,12 +61,28 @@ void CatalogWriter::add_change(std::string key, std::optional<std::string> value
     reserve_changes(1);
   }
   --reserved_change_count_;
-  Transaction& transaction = transactions_.back();
-  if (const auto replaced = transaction.changes.find(key); replaced != transaction.changes.end()) {
-    transaction.size_bytes -= key.size() + (replaced->second ? replaced->second->size() : 0);
+  transactions_.back().set_change(std::move(key), std::move(value));
+}
+
+void CatalogWriter::add_prerequisite(std::string key, std::string value) {
+  if (transactions_.empty() || transactions_.back().is_sent) {
+    reserve_changes(0);
   }
-  transaction.size_bytes += key.size() + (value ? value->size() : 0);
-  transaction.changes.insert_or_assign(std::move(key), std::move(value));
+  auto transaction = std::prev(transactions_.end());
+  if (!transaction->changes.contains(key) &&
+      (transaction->changes.size() + reserved_change_count_ >= kMaxAtomicChanges ||
+       transaction->size_bytes + value.size() > kFullTransactionBytes)) {
+    transaction = transactions_.emplace(transaction);
+  }
+  transaction->set_change(std::move(key), std::move(value));
+}
+
+void CatalogWriter::Transaction::set_change(std::string key, std::optional<std::string> value) {
+  if (const auto replaced = changes.find(key); replaced != changes.end()) {
+    size_bytes -= key.size() + (replaced->second ? replaced->second->size() : 0);
+  }
+  size_bytes += key.size() + (value ? value->size() : 0);
+  changes.insert_or_assign(std::move(key), std::move(value));
 }
 
 void CatalogWriter::run_when_durable(Callback<> callback) {

@@ -28,14 +28,14 @@ class CatalogWriter {
   // Until this call every change and every callback waits, so a standby can prepare to lead.
   void start_committing(Leadership leadership);
 
-  // A record that does not parse would stop every later leader, so its text is made valid.
   template <typename Record>
   void put_record(const Record& record) {
-    std::string value = record.SerializeAsString();
-    if (!Record().ParseFromString(value)) {
-      value = convert_record_to_utf8(*Record::descriptor(), value);
-    }
-    add_change(convert_to_utf8(make_key(record)), std::move(value));
+    add_change(convert_to_utf8(make_key(record)), encode_record(record));
+  }
+  // `record` becomes durable with the previous change, or before it. It uses no reserved change.
+  template <typename Record>
+  void put_prerequisite_record(const Record& record) {
+    add_prerequisite(convert_to_utf8(make_key(record)), encode_record(record));
   }
   template <typename Record>
   void erase_record(const Record& record) {
@@ -69,9 +69,21 @@ class CatalogWriter {
     bool is_renewal = false;  // It has no changes, and nothing waits for it.
     bool is_sent = false;
     bool is_ambiguous = false;  // A copy of it has failed with kUnavailable.
+
+    void set_change(std::string key, std::optional<std::string> value);
   };
 
+  // A record that does not parse would stop every later leader, so its text is made valid.
+  template <typename Record>
+  static std::string encode_record(const Record& record) {
+    std::string value = record.SerializeAsString();
+    if (!Record().ParseFromString(value)) {
+      value = convert_record_to_utf8(*Record::descriptor(), value);
+    }
+    return value;
+  }
   void add_change(std::string key, std::optional<std::string> value);
+  void add_prerequisite(std::string key, std::string value);
   void send_next_transaction();
   void send_transaction();
   void resolve_ambiguous_transaction();

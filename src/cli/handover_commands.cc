@@ -1,6 +1,7 @@
 #include <memory>
 
 #include "cli/command.h"
+#include "cli/export_output.h"
 #include "cli/output.h"
 #include "cluster/socket_probe.h"
 
@@ -24,11 +25,13 @@ struct HandoverArguments {
 // Shows where each volume of the reply is attached now.
 void print_attachments(const CommandContext& context, const proto::AdminReply& reply) {
   Json volumes = Json::array();
-  std::vector<TableRow> rows = {{"NAME", "STATE", "GATEWAY", "DESTINATION"}};
+  std::vector<TableRow> rows = {{"NAME", "STATE", "GATEWAY", "DESTINATION", "NBD EXPORT"}};
   for (const proto::VolumeInfo& volume : reply.volumes()) {
     volumes.push_back(convert_to_json(volume));
     volumes.back().erase("groups");
-    rows.push_back({volume.name(), volume.state(), volume.gateway(), volume.standby_gateway()});
+    rows.push_back(
+        {volume.name(), volume.state(), volume.gateway(), volume.standby_gateway(),
+         volume.standby_gateway().empty() ? volume.nbd_export() : volume.standby_nbd_export()});
   }
   context.is_json ? print_json(volumes) : print_table(rows);
 }
@@ -44,6 +47,7 @@ Result<> run_migrate(const CommandContext& context, const HandoverArguments& arg
     body.set_action(arguments.is_aborted ? Migration::ABORT : Migration::FINISH);
   }
   return context.send_request(std::move(request)).map([&](const proto::AdminReply& reply) {
+    print_plain_name_warnings(reply);
     print_attachments(context, reply);
   });
 }
@@ -59,7 +63,13 @@ Result<> run_fence(const CommandContext& context, const HandoverArguments& argum
 }
 
 Result<> run_forget_clients(const CommandContext& context, const HandoverArguments& arguments) {
-  return forget_nbd_clients(arguments.socket_path, arguments.name).map([&] {
+  proto::AdminRequest request;
+  request.mutable_forget_clients()->set_gateway(arguments.name);
+  const Result<> result =
+      arguments.socket_path.empty()
+          ? context.send_request(std::move(request)).map([](const proto::AdminReply& /*reply*/) {})
+          : forget_nbd_clients(arguments.socket_path, arguments.name);
+  return result.map([&] {
     if (context.is_json) {
       print_json({{"forgotten", arguments.name}});
     }
@@ -77,14 +87,15 @@ void add_handover_commands(CLI::App& volume_group, CLI::App& gateway_group,
   CLI::App& fence = context.bind_command_group(gateway_group, arguments)(
       "fence", "Take every volume from a gateway by force", run_fence);
   CLI::App& forget = context.bind_command_group(gateway_group, arguments)(
-      "forget-clients", "Confirm that an export's former clients have ended, without a manager",
+      "forget-clients", "Confirm that a gateway's unrecorded former clients have ended",
       run_forget_clients);
 
   forget.footer("");
-  forget.add_option("NAME", arguments->name, "VOLUME or VOLUME@SNAPSHOT")->required();
-  forget.add_option("--socket", arguments->socket_path, "The gateway's NBD socket")
-      ->type_name("PATH")
-      ->required();
+  forget.add_option("NAME", arguments->name, "The gateway, or with --socket an export")->required();
+  forget
+      .add_option("--socket", arguments->socket_path,
+                  "The gateway's NBD socket, for clients from before `upgrade finalize`")
+      ->type_name("PATH");
   migrate.add_option("NAME", arguments->names)->required()->check(name_validator);
   fence.add_option("NAME", arguments->name)->required()->check(name_validator);
   CLI::App& action = *migrate.add_option_group("Action")->require_option(1);

@@ -4,6 +4,7 @@
 
 #include "cli/command.h"
 #include "cli/copy_progress.h"
+#include "cli/export_output.h"
 #include "cli/output.h"
 #include "cli/snapshot_commands.h"
 #include "cli/unit_options.h"
@@ -60,7 +61,23 @@ Result<> run_attach(const CommandContext& context, const VolumeArguments& argume
   body.mutable_names()->Add(arguments.names.begin(), arguments.names.end());
   body.set_gateway(arguments.gateway);
   body.set_forget_clients(arguments.forgets_clients);
-  return change_volumes(context, std::move(request), arguments.names, "attached");
+  return context.send_request(std::move(request)).map([&](const proto::AdminReply& reply) {
+    print_plain_name_warnings(reply);
+    Json exports = Json::object();
+    std::string lines;
+    for (const proto::ExportInfo& info : reply.exports()) {
+      if (!info.nbd_export().empty()) {
+        exports[info.name()] = info.nbd_export();
+        lines += fmt::format("NBD export: {}\n", info.nbd_export());
+      }
+    }
+    if (context.is_json) {
+      print_json({{"attached", arguments.names}, {"nbd_exports", exports}});
+    } else {
+      print_changed_names(/*is_json=*/false, "attached", arguments.names, "volume");
+      fmt::print("{}", lines);
+    }
+  });
 }
 
 Result<> run_detach(const CommandContext& context, const VolumeArguments& arguments) {
@@ -176,8 +193,12 @@ Result<> run_show(const CommandContext& context, const VolumeArguments& argument
                           (group.spare().empty() || group.is_spare_ready() ? "" : " (not ready)")});
     }
     std::vector<TableRow> details = make_limit_rows(volume.limits());
-    if (!volume.standby_gateway().empty()) {
-      details.push_back({"Migrating to:", volume.standby_gateway()});
+    for (TableRow row : {TableRow{"NBD export:", volume.nbd_export()},
+                         TableRow{"Migrating to:", volume.standby_gateway()},
+                         TableRow{"Destination's export:", volume.standby_nbd_export()}}) {
+      if (!row.back().empty()) {
+        details.push_back(std::move(row));
+      }
     }
     if (volume.has_copy()) {
       details.push_back({"Copy:", format_copy_progress(volume.copy())});

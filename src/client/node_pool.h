@@ -61,6 +61,7 @@ class NodePool {
   const HealthEstimator& get_estimator() const { return estimator_; }
 
   const Runtime& get_runtime() const { return runtime_; }
+  ClusterId get_cluster_id() const { return cluster_id_; }
   Instant get_time() const { return runtime_.loop.get_time(); }
   // A gateway's requests carry these.
   TicketTable& get_tickets() { return tickets_; }

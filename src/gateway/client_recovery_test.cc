@@ -29,7 +29,7 @@ class ClientRecoveryTest : public testing::Test {
     recovery.load_state(state, ledger);
   }
   bool can_connect(const proto::ExportClient& client) {
-    return ledger.add_connection({&client, 1}).has_value();
+    return ledger.check_client(client) && ledger.add_connection(client);
   }
 
   GatewayOptions options{.start_time = kGatewayStartTime};

@@ -27,20 +27,19 @@ TEST(EndedClientLimitTest, ClientsOfEndedExportsDoNotBlockANewTcpClient) {
   ledger.load_clients(saved);
 
   const proto::ExportClient last_client = make_tcp_snapshot_client(kLastEpoch);
-  const auto records = ledger.add_connection({&last_client, 1});
-  ASSERT_TRUE(records);
-  ledger.remove_connection(records->front(), /*has_client_ended=*/false);
+  ASSERT_TRUE(ledger.check_client(last_client));
+  ledger.remove_connection(ledger.add_connection(last_client), /*has_client_ended=*/false);
   ledger.end_unassigned_exports([](uint64_t) { return false; });
 
   const proto::ExportClient new_client = make_tcp_snapshot_client(kLastEpoch + 1);
-  const auto result = ledger.add_connection({&new_client, 1});
+  const auto result = ledger.check_client(new_client);
   EXPECT_TRUE(result) << result.error().message;
 
   proto::ExportClient former_client = make_tcp_snapshot_client(5);
   former_client.set_snapshot_epoch(kLastEpoch + 2);
-  EXPECT_FALSE(ledger.add_connection({&former_client, 1}));
+  EXPECT_FALSE(ledger.check_client(former_client));
   ledger.forget_ended_clients(former_client.export_name());
-  EXPECT_TRUE(ledger.add_connection({&former_client, 1}));
+  EXPECT_TRUE(ledger.check_client(former_client));
   EXPECT_EQ(ledger.describe_exhaustion(), std::nullopt);
 }
 

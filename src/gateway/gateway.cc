@@ -85,6 +85,7 @@ class ManagedGateway final : public Gateway {
       update_directory(state->nodes());
       proto::AssignmentUpdate update;
       *update.mutable_volumes() = state->volumes();
+      *update.mutable_export_marks() = state->export_marks();
       exports_->apply_update(update);
       client_recovery_.load_state(*state, exports_->get_clients());
       load_client_file();
@@ -108,8 +109,15 @@ class ManagedGateway final : public Gateway {
                                  "cannot open {}: no manager has answered yet", name);
   }
   Result<> forget_clients(const std::string& name) override {
-    return open_volume(name).map(
-        [&](const auto&) { exports_->get_clients().forget_ended_clients(name); });
+    return open_volume(name).and_then([&](const auto&) -> Result<> {
+      exports_->get_clients().forget_ended_clients(name);
+      if (std::ranges::count(list_names(), name) == 0) {
+        return make_error(ErrorCode::kFailedPrecondition,
+                          "the catalog marks the name {}; use `volume attach --forget-clients`",
+                          name);
+      }
+      return {};
+    });
   }
   proto::GatewayStatistics get_statistics() const override { return metrics_.get_statistics(); }
 
@@ -186,6 +194,7 @@ class ManagedGateway final : public Gateway {
     registration.set_is_starting(!announcer_);
     registration.set_accepts_group_changes(manager_link_->get_version() >= 2);
     const proto::GatewayInventory inventory = collect_inventory(/*with_groups=*/false);
+    registration.set_export_mark_sequence(inventory.export_marks().sequence());
     for (const proto::VolumeAssignment& assignment : inventory.volumes()) {
       proto::RegisterGateway::AssignmentVersion& version = *registration.add_assignments();
       version.set_volume_id(assignment.volume_id());
@@ -429,6 +438,9 @@ class ManagedGateway final : public Gateway {
     proto::GatewayState state = make_client_state();
     state.set_version(runtime_.versions.get_cluster_version());
     state.set_restart_count(restart_count_);
+    if (exports_->get_marks().sequence() != 0) {
+      *state.mutable_export_marks() = exports_->get_marks();
+    }
     for (const auto& [node_id, address] : node_addresses_) {
       proto::NodeAddress& node = *state.add_nodes();
       node.set_node_id(node_id);

@@ -61,6 +61,15 @@ std::vector<std::string> match_contexts(const Volume& volume,
   if (!is_selection && queries.empty()) {
     return contexts;
   }
+  // A base can be named with its token, which each query then checks.
+  for (const std::string_view query : queries) {
+    const std::string_view plain_query =
+        query.substr(0, query.find(':', kDirtyBitmapPrefix.size()));
+    if (query.starts_with(kDirtyBitmapPrefix) && std::ranges::count(contexts, plain_query) > 0 &&
+        std::ranges::count(contexts, query) == 0) {
+      contexts.emplace_back(query);
+    }
+  }
   std::erase_if(contexts, [&](const std::string& context) {
     return std::ranges::none_of(queries, [&](std::string_view query) {
       return query == context ||

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "access/export_policy.h"
+#include "base/export_token.h"
 #include "nbd/block_status.h"
 #include "nbd/reply.h"
 
@@ -123,7 +124,7 @@ void Handshake::handle_forget_clients(std::string_view name) {
 
 void Handshake::handle_list() {
   for (const std::string& name : directory_.list_names()) {
-    if (is_export_permitted(connection_.get_peer_identity(), name)) {
+    if (is_export_permitted(connection_.get_peer_identity(), get_plain_name(name))) {
       send_reply(Option::kList, OptionReply::kServer,
                  Packet(static_cast<uint32_t>(name.size()), name));
     }
@@ -207,7 +208,7 @@ void Handshake::handle_meta_context(Option option, PacketReader reader) {
 
 Result<std::unique_ptr<Volume>> Handshake::open_permitted_volume(std::string_view name) {
   const PeerIdentity* peer = connection_.get_peer_identity();
-  if (!is_export_permitted(peer, name)) {
+  if (!is_export_permitted(peer, get_plain_name(name))) {
     return make_error(ErrorCode::kPermissionDenied,
                       "permission denied: {} may not open this export", peer->format_identity());
   }
@@ -224,7 +225,9 @@ std::unique_ptr<Volume> Handshake::open_export(Option option, std::string_view n
 }
 
 Result<> Handshake::select_export(std::string_view name, std::unique_ptr<Volume> volume) {
-  Export selected{std::string(name), std::move(volume), export_.has_structured_replies};
+  // The server orders the connections of one volume, whether or not they use its token.
+  Export selected{std::string(get_plain_name(name)), std::move(volume),
+                  export_.has_structured_replies};
   if (context_export_name_ == name) {
     select_contexts(selected, selected_contexts_);
   }

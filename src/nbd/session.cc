@@ -73,7 +73,8 @@ Session::Session(const Context& context, std::unique_ptr<Connection> connection,
 // then reconnects.
 Session::~Session() {
   if (export_.volume && (state_ == State::kDisconnecting || (!is_remote() && is_abandoned()))) {
-    export_.volume->record_client_end();
+    export_.volume->record_client_end(state_ == State::kDisconnecting ? Volume::ClientEnd::kClean
+                                                                      : Volume::ClientEnd::kClosed);
   }
 }
 

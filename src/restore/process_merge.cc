@@ -7,6 +7,7 @@
 
 #include "base/version.h"
 #include "catalog/id_ranges.h"
+#include "restore/export_mark_merge.h"
 
 namespace steadydisk {
 namespace {
@@ -84,6 +85,7 @@ void merge_processes(CatalogContents& catalog, const ClusterInventory& inventory
       *silent_names.Add() = gateway.name();
     }
   }
+  merge_export_marks(catalog, inventory);
 }
 
 // A silent process gets the digest zero, because its copies may complete those of the others.

@@ -40,8 +40,12 @@ class Volume {
   // Call after register_client(), and answer the client only once it returns true: a successor of
   // this process then knows the client. After false, repeat the call from `on_progress`.
   virtual bool poll_client_saved(Callback<> /*on_progress*/) { return true; }
-  // The client has ended the connection itself, so it will not reconnect.
-  virtual void record_client_end() {}
+  enum class ClientEnd : uint8_t {
+    kClean,   // The client has announced that it will not reconnect.
+    kClosed,  // It has only closed its socket, as a proxy also does.
+  };
+  // The client has ended the connection itself.
+  virtual void record_client_end(ClientEnd /*end*/) {}
 
   // Tells when the client may have sent the next request, for the metrics of its latency.
   virtual void set_next_arrival_time(Instant /*time*/) {}
@@ -85,9 +89,9 @@ class VolumeDirectory {
  public:
   virtual ~VolumeDirectory() = default;
 
-  // "VOLUME" and "VOLUME@SNAPSHOT".
+  // "VOLUME" and "VOLUME@SNAPSHOT", with ":TOKEN" where the plain name is refused.
   virtual std::vector<std::string> list_names() const = 0;
-  // Fails with kNotFound. The handle must not outlive the directory.
+  // `name` may have a token. Fails with kNotFound. The handle must not outlive the directory.
   virtual Result<std::unique_ptr<Volume>> open_volume(const std::string& name) = 0;
   // Admits the former clients of the export, and of a volume's snapshots. Fails with kNotFound.
   virtual Result<> forget_clients(const std::string& name) {

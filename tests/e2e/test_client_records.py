@@ -1,7 +1,6 @@
-"""A gateway answers a client only once its successor would know that client."""
+"""Below cluster version 4, a gateway answers only the clients that its successor would know."""
 
 import os
-import signal
 import socket
 import subprocess
 
@@ -66,7 +65,7 @@ def test_container_without_its_state_file_refuses_only_former_clients(
         process_cluster: ProcessCluster) -> None:
     cluster = process_cluster
     cluster.command_prefixes["gateway-0"] = CONTAINER_PREFIX
-    cluster.start_cluster(nodes=3)
+    cluster.start_unfinalized_cluster(nodes=3)
     cluster.create_attached_volume("disk", MIB)
     attach_again(cluster)  # A detach stores the gateway's first report in the catalog.
     cluster.kill_processes("manager-0")
@@ -79,16 +78,30 @@ def test_container_without_its_state_file_refuses_only_former_clients(
     assert_only_this_process_refused(cluster)
 
 
-def restart_manager(cluster: ProcessCluster, binary: str) -> None:
-    if cluster.binaries["manager-0"] != binary:
-        cluster.kill_processes("manager-0", signal_number=signal.SIGTERM)
-        cluster.binaries["manager-0"] = binary
-        cluster.start_process("manager-0")
+@pytest.mark.parametrize("are_files_lost", [False, True])
+def test_process_of_a_fenced_attachment_is_refused(process_cluster: ProcessCluster,
+                                                   are_files_lost: bool) -> None:
+    cluster = process_cluster
+    cluster.start_unfinalized_cluster(nodes=3)
+    cluster.create_attached_volume("disk", MIB)
+    cluster.kill_processes("manager-0")
+    with cluster.open_export("disk"):
+        kill_gateway(cluster)
+    if are_files_lost:
+        cluster.erase_disk("gateway-0")
+        os.unlink(cluster.get_nbd_socket() + ".clients")
+    cluster.start_process("manager-0")
+    cluster.run_command("gateway", "fence", "gateway-0")
+    start_gateway(cluster, [])
+    attach_again(cluster)
+    assert_only_this_process_refused(cluster)
+    cluster.run_command("volume", "attach", "disk", "--gateway", "gateway-0", "--forget-clients")
+    cluster.write_export("disk", BLOCK)
 
 
 def test_client_file_alone_records_a_client(process_cluster: ProcessCluster) -> None:
     cluster = process_cluster
-    cluster.start_cluster(nodes=3)
+    cluster.start_unfinalized_cluster(nodes=3)
     cluster.create_attached_volume("disk", MIB)
     cluster.kill_processes("manager-0")
     state_path = cluster.directory / "gateway-0/gateway.state"
@@ -109,7 +122,7 @@ def test_client_file_alone_records_a_client(process_cluster: ProcessCluster) -> 
 def test_only_a_new_client_waits_while_nothing_can_record_it(
         process_cluster: ProcessCluster) -> None:
     cluster = process_cluster
-    cluster.start_cluster(nodes=3)
+    cluster.start_unfinalized_cluster(nodes=3)
     cluster.create_attached_volume("disk", MIB)
     with cluster.open_export("disk"):
         cluster.kill_processes("manager-0")
@@ -128,7 +141,7 @@ def test_only_a_new_client_waits_while_nothing_can_record_it(
 def test_full_file_system_stops_no_client_without_a_manager(
         process_cluster: ProcessCluster) -> None:
     cluster = process_cluster
-    cluster.start_cluster(nodes=3, gateways=0)
+    cluster.start_unfinalized_cluster(nodes=3, gateways=0)
     directory = cluster.directory / "gateway-0"
     directory.mkdir()
     run_program("mount", "-t", "tmpfs", "-o", "size=1M", "none", directory)
@@ -151,7 +164,7 @@ def test_full_file_system_stops_no_client_without_a_manager(
 def test_inherited_socket_has_its_client_file_in_the_runtime_directory(
         process_cluster: ProcessCluster) -> None:
     cluster = process_cluster
-    cluster.start_cluster(nodes=3)
+    cluster.start_unfinalized_cluster(nodes=3)
     cluster.create_attached_volume("disk", MIB)
     kill_gateway(cluster)
     os.unlink(cluster.get_nbd_socket())
@@ -167,7 +180,7 @@ def test_state_file_suffices_if_the_client_file_cannot_be_created(
         process_cluster: ProcessCluster) -> None:
     cluster = process_cluster
     (cluster.directory / "gateway-0.sock.clients").mkdir()
-    cluster.start_cluster(nodes=3)
+    cluster.start_unfinalized_cluster(nodes=3)
     cluster.create_attached_volume("disk", MIB)
     cluster.kill_processes("manager-0")
     cluster.write_export("disk", BLOCK)

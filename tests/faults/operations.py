@@ -260,7 +260,9 @@ class OperationInjector(FaultInjector):
         return changes
 
     def attach_copy(self, name: str) -> None:
-        self.recorder.retry_command("volume", "attach", name, "--gateway", self.recorder.gateway)
+        command = ("volume", "attach", name, "--gateway", self.recorder.gateway)
+        self.recorder.retry_command(*command)
+        self.recorder.ensure_admission(self.recorder.gateway, [name], *command)
 
     def delete_volume(self, name: str) -> None:
         self.recorder.retry_command("volume", "detach", name, "--force")

@@ -166,15 +166,22 @@ class Recorder:
                 time.sleep(generator.uniform(0, 2 * self.workload.mean_think_seconds))
             del connection
 
+    def get_export_name(self, gateway: str, volume: str) -> str:
+        """Returns the name with the token, or the plain name below cluster version 4."""
+        info = self.retry_command("volume", "show", volume)
+        key = "standby_nbd_export" if info["standby_gateway"] == gateway else "nbd_export"
+        return str(info.get(key) or volume)
+
     def ensure_admission(self, gateway: str, volumes: Sequence[str], *command: object) -> None:
         """`command` has given `volumes` to `gateway`, where this process may be a former client.
 
-        Any other process must be admitted. All recorded clients share this one, and none uses a new
-        connection for an old attachment, so the gateway is told to forget it if it is refused.
+        Any other process must be admitted with the token. All recorded clients share this one, and
+        none uses a new connection for an old attachment, so the gateway is told to forget it if it
+        refuses the plain name.
         """
         socket_path, deadline = self.sockets[gateway], time.monotonic() + TIMEOUT_SECONDS
         for volume in volumes:
-            uri = f"nbd+unix:///{volume}?socket={socket_path}"
+            uri = f"nbd+unix:///{self.get_export_name(gateway, volume)}?socket={socket_path}"
             wait_until(lambda: run_program("nbdinfo", "--size", uri, check=False).returncode == 0,
                        f"{gateway} admits a new process to {volume}")
             try:

@@ -26,7 +26,8 @@ def describe_catalog(cluster):
     return {
         "volumes": [{field: volume[field] for field in STABLE_VOLUME_FIELDS}
                     for volume in cluster.query_json("volume", "list")],
-        "snapshots": [snapshot for snapshot in cluster.query_json("snapshot", "list")
+        "snapshots": [{field: value for field, value in snapshot.items() if field != "nbd_export"}
+                      for snapshot in cluster.query_json("snapshot", "list")
                       if snapshot["schedule"] is None],
         "schedules": [{"name": schedule["name"], "keep_count": schedule["keep_count"]}
                       for schedule in cluster.query_json("snapshot", "schedule", "list")],

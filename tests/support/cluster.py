@@ -55,6 +55,22 @@ def wait_until(predicate, description):
         time.sleep(0.05)
 
 
+def connect_new_client(socket_path: str, export: str) -> nbd.NBD:
+    """Adds the present token to `export` if the gateway refuses the plain name."""
+    handle = nbd.NBD()
+    handle.set_opt_mode(True)
+    handle.set_export_name(export)
+    handle.connect_unix(socket_path)
+    with contextlib.suppress(nbd.Error):
+        handle.opt_go()
+        return handle
+    names: list[str] = []
+    handle.opt_list(lambda name, _description: names.append(name))
+    handle.set_export_name(next((name for name in names if name.startswith(export + ":")), export))
+    handle.opt_go()
+    return handle
+
+
 class Cluster:
     """A local cluster in `directory`."""
 
@@ -137,9 +153,7 @@ class Cluster:
     @contextlib.contextmanager
     def open_export(self, export, gateway="gateway-0"):
         """Yields a libnbd handle."""
-        handle = nbd.NBD()
-        handle.set_export_name(export)
-        handle.connect_unix(self.get_nbd_socket(gateway))
+        handle = connect_new_client(self.get_nbd_socket(gateway), export)
         try:
             yield handle
         finally:

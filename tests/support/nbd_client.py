@@ -5,7 +5,7 @@ import time
 
 import nbd
 
-from support.cluster import MIB, TIMEOUT_SECONDS, Cluster, wait_until
+from support.cluster import MIB, TIMEOUT_SECONDS, Cluster, connect_new_client, wait_until
 
 
 class NbdClient:
@@ -16,11 +16,10 @@ class NbdClient:
         socket_path = cluster.get_nbd_socket(gateway)
 
         def try_connect() -> bool:
-            self.handle = nbd.NBD()
-            self.handle.set_export_name(export)
             with contextlib.suppress(nbd.Error):
-                self.handle.connect_unix(socket_path)
-            return bool(self.handle.aio_is_ready())
+                self.handle = connect_new_client(socket_path, export)
+                return True
+            return False
         wait_until(try_connect, f"{gateway} exports {export}")
 
     def close_connection(self) -> None:

@@ -11,7 +11,7 @@ import subprocess
 import tempfile
 from typing import Any, Optional
 
-from support.cluster import BINARY, MIB, TIMEOUT_SECONDS, Cluster, wait_until
+from support.cluster import BINARY, MIB, OLD_BINARY, TIMEOUT_SECONDS, Cluster, wait_until
 from support.fault_device import FaultDevice
 from support.relay import Relay
 from support.tls import can_connect, parse_address
@@ -67,6 +67,15 @@ class ProcessCluster(Cluster):
             self.add_gateway()
         for _ in range(nodes):
             self.add_node(**node_options)
+        self.wait_until_joined()
+
+    def start_unfinalized_cluster(self, **options: Any) -> None:
+        """The previous release creates the catalog. `options` are those of start_cluster()."""
+        self.binaries["manager-0"] = OLD_BINARY
+        self.start_cluster(**options)
+        self.kill_processes("manager-0", signal_number=signal.SIGTERM)
+        del self.binaries["manager-0"]
+        self.start_process("manager-0")
         self.wait_until_joined()
 
     def list_names(self, role: str) -> list[str]:

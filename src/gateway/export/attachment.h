@@ -1,17 +1,12 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 
 #include "control/control.pb.h"
+#include "control/export_marks.h"
 #include "group/types.h"
 
 namespace steadydisk {
-
-// The last grant with which the manager knows the volume's writer to have changed.
-inline uint64_t get_known_handover_grant(const proto::VolumeAssignment& assignment) {
-  return std::max(assignment.first_grant(), assignment.handover_grant());
-}
 
 // The state machine of one attachment on its gateway. It has no effects: VolumeSession performs
 // them. A transition that is not drawn here aborts the process.

@@ -63,27 +63,16 @@ bool is_current_before(const proto::ExportClient& client, uint64_t grant) {
 
 }  // namespace
 
-Result<std::vector<ClientLedger::RecordPointer>> ClientLedger::add_connection(
-    std::span<const proto::ExportClient> uses) {
-  if (count_records() >= kMaxRecordCount) {
-    compact_records();
-  }
-  for (const proto::ExportClient& client : uses) {
-    if (Result<> allowed = check_client(client); !allowed) {
-      return tl::unexpected(allowed.error());
-    }
-  }
-  std::vector<RecordPointer> records;
-  for (const proto::ExportClient& client : uses) {
-    records.push_back(add_client(client));
-  }
-  return records;
+bool ClientLedger::was_client_admitted(const proto::ExportClient& client) const {
+  const RecordPointer record = find_record(client);
+  return record && !record->client.is_advisory();
 }
 
 bool ClientLedger::poll_saved(std::span<const RecordPointer> records, Callback<> on_progress) {
   const bool is_saved = std::ranges::all_of(records, [this](const RecordPointer& record) {
-    return record->sequence <=
-           (record->client.host().empty() ? saved_sequences_.local : saved_sequences_.remote);
+    return record->client.is_advisory() ||
+           record->sequence <=
+               (record->client.host().empty() ? saved_sequences_.local : saved_sequences_.remote);
   });
   if (!is_saved) {
     save_waiters_.push_back(std::move(on_progress));
@@ -98,9 +87,13 @@ void ClientLedger::set_saved_sequences(SavedSequences sequences) {
   }
 }
 
-Result<> ClientLedger::check_client(const proto::ExportClient& client) const {
+Result<> ClientLedger::check_client(const proto::ExportClient& client) {
+  if (count_records() >= kMaxRecordCount) {
+    compact_records();
+  }
   for (const auto& [volume_id, record] : records_) {
-    if (record->client.is_presumed() && ignores_presumed_clients_) {
+    if (record->client.is_advisory() ||
+        (record->client.is_presumed() && ignores_presumed_clients_)) {
       continue;
     }
     // A process that has lost no connection does not reconnect. Over TCP, a close can be lost.
@@ -113,7 +106,8 @@ Result<> ClientLedger::check_client(const proto::ExportClient& client) const {
           client.process_id(), client.export_name());
     }
   }
-  if (!is_known_process(client) && count_records() >= kMaxRecordCount && !find_record(client)) {
+  if (!client.is_advisory() && !is_known_process(client) && count_records() >= kMaxRecordCount &&
+      !find_record(client)) {
     return make_error(
         ErrorCode::kUnavailable,
         "cannot open {}: the gateway has client_count={}, which is the limit; "
@@ -137,7 +131,7 @@ void ClientLedger::compact_records() {
     const bool is_selected =
         record.connection_count == 0 && record.client.has_export_ended() &&
         (record.client.snapshot_epoch() != 0 || record.client.volume_id() == 0) &&
-        !is_known_process(record.client);
+        !is_known_process(record.client) && !record.client.is_advisory();
     if (is_selected) {
       *ended.add_clients() = record.client;
     }
@@ -164,7 +158,7 @@ std::optional<std::string> ClientLedger::describe_exhaustion() const {
       kMaxRecordCount);
 }
 
-ClientLedger::RecordPointer ClientLedger::add_client(const proto::ExportClient& client) {
+ClientLedger::RecordPointer ClientLedger::add_connection(const proto::ExportClient& client) {
   erase_records([&](const Record& record) {
     return record.client.is_presumed() && may_be_same_client(record.client, client);
   });
@@ -320,6 +314,9 @@ void ClientLedger::forget_ended_clients(const std::string& name) {
 void ClientLedger::forget_exited_processes() {
   erase_records([&](const Record& record) {
     const proto::ExportClient& client = record.client;
+    if (record.connection_count == 0 && client.is_advisory() && client.has_export_ended()) {
+      return true;
+    }
     if (record.connection_count > 0 || client.process_id() == 0) {
       return false;
     }

@@ -21,7 +21,8 @@ inline constexpr uint64_t kBootTime = 2;  // 1 stands for an unknown start of th
 
 // The clients that have opened an export, and have not been seen to end. A client that loses its
 // connection opens the same name again, at any later time, and repeats its requests. The ledger
-// refuses it if the name has come to mean another attachment or snapshot since.
+// refuses it if the name has come to mean another attachment or snapshot since. From cluster
+// version 4 on, ExportMarks do that, and new records are advisory.
 class ClientLedger {
  public:
   struct Record {
@@ -57,9 +58,11 @@ class ClientLedger {
   // Of a copy that is made now.
   std::function<uint64_t()> get_sequence = [] { return 0; };
 
-  // `uses` has the export, and then the bases of its dirty bitmaps. Fails, and changes nothing, if
-  // the client may have used one of their names for an export that has ended.
-  Result<std::vector<RecordPointer>> add_connection(std::span<const proto::ExportClient> uses);
+  // Fails if `client` may have used its export_name for an export that has ended.
+  Result<> check_client(const proto::ExportClient& client);
+  // True if `client` was admitted to its export below cluster version 4.
+  bool was_client_admitted(const proto::ExportClient& client) const;
+  RecordPointer add_connection(const proto::ExportClient& client);
   // If it returns false, the next set_saved_sequences() calls `on_progress`.
   bool poll_saved(std::span<const RecordPointer> records, Callback<> on_progress);
   void set_saved_sequences(SavedSequences sequences);
@@ -101,12 +104,10 @@ class ClientLedger {
   void visit_disconnected_clients(absl::FunctionRef<void(const proto::ExportClient&)> visit) const;
 
  private:
-  Result<> check_client(const proto::ExportClient& client) const;
   // With the weight of their `name_hashes`.
   size_t count_records() const;
   void compact_records();
   void stop_expecting_client(Record& record);
-  RecordPointer add_client(const proto::ExportClient& client);
   void erase_records(absl::FunctionRef<bool(const Record&)> is_selected);
   RecordPointer find_record(const proto::ExportClient& client) const;
   void set_export_ended(Record& record, bool has_ended);

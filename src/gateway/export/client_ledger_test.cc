@@ -15,10 +15,10 @@ TEST(ClientLedgerTest, LimitRefusesOnlyClientsWithoutAProcessId) {
 
   proto::ExportClient client;
   client.set_export_name("other");
-  EXPECT_FALSE(ledger.add_connection({&client, 1}));
+  EXPECT_FALSE(ledger.check_client(client));
   EXPECT_NE(ledger.describe_exhaustion(), std::nullopt);
   client.set_process_id(100);
-  EXPECT_TRUE(ledger.add_connection({&client, 1}));
+  EXPECT_TRUE(ledger.check_client(client));
 }
 
 }  // namespace

@@ -42,6 +42,7 @@ bool ExportTable::apply_update(const proto::AssignmentUpdate& update) {
     }
   };
   forget_clients();
+  plain_names_.begin_update(update);
   for (const proto::GroupChange& change : update.group_changes()) {
     set_group(get_entry(change.volume_id()), change.is_origin(), change.index(), change.placement(),
               change.access_ticket());
@@ -73,6 +74,7 @@ bool ExportTable::apply_update(const proto::AssignmentUpdate& update) {
     clients_.end_unassigned_exports([this](uint64_t id) { return entries_.contains(id); });
   }
   forget_clients();
+  has_header_changed |= plain_names_.finish_update(update);
   while (!context_.name_checks.empty() &&
          context_.name_checks.begin()->first <= update.name_check_id()) {
     context_.name_checks.extract(context_.name_checks.begin()).mapped()();
@@ -165,12 +167,19 @@ void ExportTable::start_session(Entry& entry) {
 void ExportTable::update_sessions(uint64_t volume_id, Entry& entry) {
   const proto::VolumeAssignment& header = entry.get_header();
   clients_.update_exports(volume_id, header);
+  plain_names_.update_exports(volume_id, header);
+  const uint64_t known_grant = get_known_handover_grant(header);
+  const bool has_token_changed = known_grant > entry.handover_grant && has_export_tokens(context_);
+  if (known_grant >= entry.handover_grant || header.grant() == 0) {
+    entry.handover_grant = known_grant;
+    found_handover_volume_ids_.erase(volume_id);
+  }
   if (const auto displaced = displaced_grants_.find(volume_id);
       displaced != displaced_grants_.end() &&
-      (header.grant() == 0 || displaced->second <= get_known_handover_grant(header) + 1)) {
+      (header.grant() == 0 || displaced->second <= known_grant + 1)) {
     displaced_grants_.erase(displaced);
   }
-  if (entry.session && entry.session->get_attachment().can_continue(header)) {
+  if (entry.session && !has_token_changed && entry.session->get_attachment().can_continue(header)) {
     entry.session->update_assignment();
   } else if (entry.session) {
     drop_session(volume_id, entry);
@@ -197,6 +206,21 @@ void ExportTable::drop_session(uint64_t volume_id, Entry& entry) {
   if (entry.get_header().grant() != 0) {
     displaced_grants_[volume_id] = entry.get_header().grant();
   }
+}
+
+bool ExportTable::adopt_found_handover(uint64_t volume_id, Entry& entry) {
+  const State state = entry.session->get_attachment().get_state();
+  const uint64_t found_grant = entry.session->get_handover_grant();
+  // An import's assignment has no handover grant, and no token.
+  if ((state == State::kFenced || state == State::kServing) && entry.handover_grant != 0 &&
+      found_grant > entry.handover_grant) {
+    entry.handover_grant = found_grant;
+    found_handover_volume_ids_.insert(volume_id);
+    if (has_export_tokens(context_)) {
+      return true;
+    }
+  }
+  return state == State::kFenced && clients_.has_client_before(volume_id, found_grant);
 }
 
 void ExportTable::join_snapshot_clock(Entry& entry) {
@@ -227,6 +251,10 @@ ExportTable::Grants ExportTable::append_assignments(StateFile::Parts& state) con
 
 proto::GatewayInventory ExportTable::collect_inventory(bool with_groups) const {
   proto::GatewayInventory inventory;
+  if (has_export_tokens(context_)) {
+    *inventory.mutable_export_marks() = get_marks();
+    inventory.set_is_from_manager(plain_names_.are_marks_from_manager());
+  }
   for (const auto& [volume_id, entry] : entries_) {
     if (entry.has_header()) {
       proto::VolumeAssignment& volume = *inventory.add_volumes() = entry.get_header();
@@ -264,9 +292,7 @@ bool ExportTable::advance_attachments(uint64_t min_restart_count) {
     Entry& entry = entries_.at(volume_id);
     const Attachment& attachment = entry.session->get_attachment();
     // After a restart, only the groups show a writer between a client's grant and the present one.
-    if (!attachment.can_continue(entry.get_header()) ||
-        (attachment.get_state() == State::kFenced &&
-         clients_.has_client_before(volume_id, entry.session->get_handover_grant()))) {
+    if (adopt_found_handover(volume_id, entry) || !attachment.can_continue(entry.get_header())) {
       // Another writer has intervened, so the old clients must not continue under the new grant.
       count_rare_path<"gateway.renewal_refused">();
       drop_session(volume_id, entry);
@@ -397,26 +423,46 @@ GatewayContext::OpenSnapshots ExportTable::list_open_snapshots() const {
 
 std::vector<std::string> ExportTable::list_names() const {
   std::vector<std::string> names;
+  const auto add_name = [&](const NamedExport& target) {
+    names.push_back(!has_export_tokens(context_) || plain_names_.check_plain_name(target)
+                        ? target.name
+                        : append_export_token(target.name, target.token));
+  };
   for (const auto& [volume_id, entry] : entries_) {
     if (entry.is_openable()) {
-      names.push_back(entry.get_header().name());
+      add_name({entry.get_header().name(), compute_token(entry)});
     }
     for (const proto::SnapshotExport& snapshot : entry.get_header().snapshots()) {
-      names.push_back(entry.get_header().name() + "@" + snapshot.name());
+      add_name(
+          {entry.get_header().name() + "@" + snapshot.name(),
+           compute_snapshot_token({context_.pool.get_cluster_id(), volume_id}, snapshot.epoch())});
     }
   }
   return names;
 }
 
+Result<std::unique_ptr<Volume>> ExportTable::open_session(std::shared_ptr<VolumeSession> session,
+                                                          const std::string& name,
+                                                          ExportToken token) {
+  if (!is_plain_name(name) && !(has_export_tokens(context_) && matches_export_token(name, token))) {
+    return make_error(ErrorCode::kNotFound,
+                      "cannot open {}: its token is not that of the present export, so its "
+                      "attachment or snapshot has ended",
+                      name);
+  }
+  return VolumeSession::open_handle(std::move(session),
+                                    {clients_, plain_names_, token, is_plain_name(name)});
+}
+
 Result<std::unique_ptr<Volume>> ExportTable::open_volume(const std::string& name) {
-  const ExportName parts = split_export_name(name);
+  const ExportName parts = split_export_name(get_plain_name(name));
   for (auto& [volume_id, entry] : entries_) {
     if (entry.get_header().name() != parts.volume) {
       continue;
     }
     if (!parts.snapshot) {
       if (entry.is_openable()) {
-        return VolumeSession::open_handle(entry.session, clients_);
+        return open_session(entry.session, name, compute_token(entry));
       }
       continue;
     }
@@ -429,7 +475,9 @@ Result<std::unique_ptr<Volume>> ExportTable::open_volume(const std::string& name
         session = std::make_shared<VolumeSession>(context_, entry.assignment, &*snapshot, [] {});
         entry.snapshot_sessions[snapshot->epoch()] = session;
       }
-      return VolumeSession::open_handle(std::move(session), clients_);
+      return open_session(
+          std::move(session), name,
+          compute_snapshot_token({context_.pool.get_cluster_id(), volume_id}, snapshot->epoch()));
     }
   }
   return make_error(ErrorCode::kNotFound, "{} is not attached to this gateway", name);
@@ -451,6 +499,12 @@ void ExportTable::describe_attachments(proto::GatewayHeartbeat& heartbeat) const
     displaced.set_volume_id(volume_id);
     displaced.set_grant(grant);
   }
+  for (const uint64_t volume_id : found_handover_volume_ids_) {
+    proto::VolumeGrant& handover = *heartbeat.add_found_handovers();
+    handover.set_volume_id(volume_id);
+    handover.set_grant(entries_.at(volume_id).handover_grant);
+  }
+  plain_names_.report_clean_marks(heartbeat);
   const GatewayContext::OpenSnapshots snapshots = list_open_snapshots();
   for (auto open = snapshots.begin(); open != snapshots.end();
        open = snapshots.upper_bound(*open)) {

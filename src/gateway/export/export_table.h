@@ -25,6 +25,7 @@ class ExportTable {
       : context_(context), clients_(std::move(on_client_change)) {}
 
   ClientLedger& get_clients() { return clients_; }
+  const proto::ExportMarks& get_marks() const { return plain_names_.get_marks(); }
 
   // Returns false if only groups have changed.
   bool apply_update(const proto::AssignmentUpdate& update);
@@ -46,7 +47,8 @@ class ExportTable {
 
   std::vector<std::string> list_names() const;
   Result<std::unique_ptr<Volume>> open_volume(const std::string& name);
-  // Adds `fencing_volume_ids`, `promotions`, `displaced_grants` and `open_snapshots`.
+  // Adds `fencing_volume_ids`, `promotions`, `displaced_grants`, `found_handovers`,
+  // `clean_mark_ids` and `open_snapshots`.
   void describe_attachments(proto::GatewayHeartbeat& heartbeat) const;
   // Returns `volume_faults`, `typed_alarms` and `has_stalled_volume`. It visits every volume.
   proto::GatewayHeartbeat detect_faults();
@@ -68,6 +70,8 @@ class ExportTable {
     std::shared_ptr<Assignment> assignment;
     std::optional<uint64_t> refused_grant;   // Of the last header, if that was invalid.
     std::shared_ptr<VolumeSession> session;  // Null without a grant. Handles are its other owners.
+    // Determines the token. Every client of `session` was admitted with this value.
+    uint64_t handover_grant = 0;
     bool is_released = false;
     uint64_t snapshot_clock_id = 0;  // The consistency_group_id of the session's clock.
     std::map<SnapshotEpoch, std::weak_ptr<VolumeSession>> snapshot_sessions;
@@ -79,9 +83,17 @@ class ExportTable {
   // These two return true if the header in the state file is outdated.
   bool assign_volume(const proto::VolumeAssignment& received);
   bool encode_header(Entry& entry);
+  ExportToken compute_token(const Entry& entry) const {
+    return compute_attachment_token(
+        {context_.pool.get_cluster_id(), entry.get_header().volume_id()}, entry.handover_grant);
+  }
   void start_session(Entry& entry);
   void update_sessions(uint64_t volume_id, Entry& entry);
   void drop_session(uint64_t volume_id, Entry& entry);
+  // Returns true if the session's fence round has found a handover that its clients precede.
+  bool adopt_found_handover(uint64_t volume_id, Entry& entry);
+  Result<std::unique_ptr<Volume>> open_session(std::shared_ptr<VolumeSession> session,
+                                               const std::string& name, ExportToken token);
   // True if a client uses the volume, or a snapshot that is exported only because that is attached.
   bool has_dependent_client(const Entry& entry) const;
   // Includes those of the clients that will reconnect.
@@ -94,11 +106,13 @@ class ExportTable {
 
   GatewayContext& context_;
   ClientLedger clients_;
+  PlainNameTable plain_names_{context_.pool.get_cluster_id()};
   std::map<uint64_t, Entry> entries_;  // By volume_id.
   // Includes every volume whose attachment has a transition to make, so that the work of an update
   // does not depend on the number of volumes. Each has a session.
   std::set<uint64_t> starting_volume_ids_;
   std::set<uint64_t> promoted_volume_ids_;
+  std::set<uint64_t> found_handover_volume_ids_;  // Their handover_grant is above the header's.
   Grants saved_grants_;
   // By volume_id: the grant after that of a writer which the manager may not know to have begun.
   std::map<uint64_t, uint64_t> displaced_grants_;

@@ -22,8 +22,13 @@ constexpr uint64_t kMaxAllocationQueryBytes = 32 * kExtentSize;
 
 class VolumeSession::Handle final : public Volume {
  public:
-  Handle(std::shared_ptr<VolumeSession> session, ClientLedger& clients)
-      : session_(std::move(session)), clients_(clients), size_(session_->size_) {
+  Handle(std::shared_ptr<VolumeSession> session, const HandleOptions& options)
+      : session_(std::move(session)),
+        clients_(options.clients),
+        plain_names_(options.plain_names),
+        token_(options.token),
+        has_plain_name_(options.has_plain_name),
+        size_(session_->size_) {
     if (session_->is_snapshot()) {
       hold_snapshot("", session_->snapshot_epoch_);
     }
@@ -37,44 +42,36 @@ class VolumeSession::Handle final : public Volume {
     for (const ClientLedger::RecordPointer& record : client_records_) {
       clients_.remove_connection(record, has_client_ended_ || is_client_unanswered_);
     }
+    for (const PlainNameTable::UsagePointer& usage : plain_name_usages_) {
+      PlainNameTable::remove_connection(*usage, has_ended_cleanly_ || is_client_unanswered_);
+      session_->context_.on_change();
+    }
   }
 
   Result<> register_client(const ClientAddress& address) override {
-    const proto::VolumeAssignment& header = session_->assignment_->header;
-    const uint64_t start_time =
-        address.process_id == 0 ? 0 : clients_.get_start_time(address.process_id).value_or(0);
-    std::vector<proto::ExportClient> uses(1);
-    uses[0].set_export_name(header.name());
-    if (session_->is_snapshot()) {
-      uses.clear();
-    } else {
-      uses[0].set_grant(session_->attachment_->get_grant().number);
-    }
-    for (const auto& [base_name, snapshot] : held_snapshots_) {
-      // That base was deleted during the handshake. Its record would pass for one of the volume.
-      if (snapshot->second == 0) {
-        continue;
+    const std::vector<ExportUse> uses = list_uses(address);
+    for (const ExportUse& use : uses) {
+      if (Result<> allowed = check_use(use); !allowed) {
+        return allowed;
       }
-      uses.emplace_back().set_export_name(base_name.empty() ? session_->name_
-                                                            : header.name() + "@" + base_name);
-      uses.back().set_snapshot_epoch(snapshot->second);
     }
-    for (proto::ExportClient& use : uses) {
-      use.set_volume_id(header.volume_id());
-      use.set_process_id(address.process_id);
-      use.set_process_inode(address.process_inode);
-      use.set_host(address.host);
-      use.set_max_start_time(start_time);
+    for (const ExportUse& use : uses) {
+      client_records_.push_back(clients_.add_connection(use.client));
+      if (auto usage = use.has_plain_name ? plain_names_.add_connection(use.token) : nullptr) {
+        plain_name_usages_.push_back(std::move(usage));
+      }
     }
-    return clients_.add_connection(uses).map(
-        [this](auto records) { client_records_ = std::move(records); });
+    return {};
   }
   bool poll_client_saved(Callback<> on_progress) override {
     is_client_unanswered_ =
         !clients_.poll_saved(client_records_, lifetime_.bind(std::move(on_progress)));
     return !is_client_unanswered_;
   }
-  void record_client_end() override { has_client_ended_ = true; }
+  void record_client_end(ClientEnd end) override {
+    has_client_ended_ = true;
+    has_ended_cleanly_ = end == ClientEnd::kClean;
+  }
 
   uint64_t get_size() const override { return size_; }
   bool is_read_only() const override { return session_->is_snapshot(); }
@@ -143,16 +140,72 @@ class VolumeSession::Handle final : public Volume {
  private:
   using Kind = ReadRequest::Kind;
 
+  // Of the export, or of the base of a dirty bitmap.
+  struct ExportUse {
+    proto::ExportClient client;
+    ExportToken token = 0;
+    bool has_plain_name = false;
+  };
+
+  // The export's use is the first.
+  std::vector<ExportUse> list_uses(const ClientAddress& address) const {
+    const proto::VolumeAssignment& header = session_->assignment_->header;
+    proto::ExportClient client;
+    client.set_export_name(session_->name_);
+    client.set_volume_id(header.volume_id());
+    client.set_snapshot_epoch(session_->snapshot_epoch_);
+    client.set_process_id(address.process_id);
+    client.set_process_inode(address.process_inode);
+    client.set_host(address.host);
+    client.set_max_start_time(
+        address.process_id == 0 ? 0 : clients_.get_start_time(address.process_id).value_or(0));
+    client.set_is_advisory(has_export_tokens(session_->context_));
+    std::vector<ExportUse> uses = {{client, token_, has_plain_name_}};
+    if (!session_->is_snapshot()) {
+      uses.front().client.set_grant(session_->attachment_->get_grant().number);
+    }
+    for (const auto& [base_name, snapshot] : held_snapshots_) {
+      // A base that was deleted during the handshake has no epoch.
+      if (const SnapshotEpoch epoch = snapshot->second; epoch != 0 && !base_name.empty()) {
+        client.set_export_name(fmt::format("{}@{}", header.name(), get_plain_name(base_name)));
+        client.set_snapshot_epoch(epoch);
+        uses.push_back({client,
+                        compute_snapshot_token(
+                            {session_->context_.pool.get_cluster_id(), header.volume_id()}, epoch),
+                        is_plain_name(base_name)});
+      }
+    }
+    return uses;
+  }
+  Result<> check_use(const ExportUse& use) {
+    if (!use.has_plain_name) {
+      return {};
+    }
+    if (use.client.is_advisory() && !clients_.was_client_admitted(use.client)) {
+      if (Result<> allowed = plain_names_.check_plain_name({use.client.export_name(), use.token});
+          !allowed) {
+        return allowed;
+      }
+    }
+    return clients_.check_client(use.client);
+  }
+
   bool is_base(const proto::SnapshotExport& snapshot) const {
     return !session_->is_snapshot() || snapshot.epoch() < session_->snapshot_epoch_;
   }
   // Null if there is none, or if this handle holds an earlier snapshot of that name.
   const proto::SnapshotExport* find_base(const std::string& name) const {
-    const auto& snapshots = session_->assignment_->header.snapshots();
-    const auto base = std::ranges::find(snapshots, name, &proto::SnapshotExport::name);
+    const proto::VolumeAssignment& header = session_->assignment_->header;
+    const auto& snapshots = header.snapshots();
+    const auto base =
+        std::ranges::find(snapshots, get_plain_name(name), &proto::SnapshotExport::name);
     const auto held = held_snapshots_.find(name);
-    const bool is_found = base != snapshots.end() && is_base(*base) &&
-                          (held == held_snapshots_.end() || held->second->second == base->epoch());
+    const bool is_found =
+        base != snapshots.end() && is_base(*base) &&
+        matches_export_token(name, compute_snapshot_token({session_->context_.pool.get_cluster_id(),
+                                                           header.volume_id()},
+                                                          base->epoch())) &&
+        (held == held_snapshots_.end() || held->second->second == base->epoch());
     return is_found ? &*base : nullptr;
   }
   void hold_snapshot(const std::string& name, SnapshotEpoch epoch) {
@@ -194,6 +247,11 @@ class VolumeSession::Handle final : public Volume {
 
   std::shared_ptr<VolumeSession> session_;
   ClientLedger& clients_;
+  PlainNameTable& plain_names_;
+  ExportToken token_;
+  bool has_plain_name_;
+  std::vector<PlainNameTable::UsagePointer> plain_name_usages_;
+  bool has_ended_cleanly_ = false;
   std::vector<ClientLedger::RecordPointer> client_records_;  // The export's is the first.
   bool has_client_ended_ = false;
   bool is_client_unanswered_ = false;
@@ -230,8 +288,8 @@ VolumeSession::VolumeSession(GatewayContext& context, std::shared_ptr<const Assi
 }
 
 std::unique_ptr<Volume> VolumeSession::open_handle(std::shared_ptr<VolumeSession> session,
-                                                   ClientLedger& clients) {
-  return std::make_unique<Handle>(std::move(session), clients);
+                                                   const HandleOptions& options) {
+  return std::make_unique<Handle>(std::move(session), options);
 }
 
 void VolumeSession::update_assignment() {

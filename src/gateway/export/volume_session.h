@@ -7,9 +7,14 @@
 #include "gateway/export/attachment.h"
 #include "gateway/export/client_ledger.h"
 #include "gateway/export/fence_round.h"
+#include "gateway/export/plain_name_table.h"
 #include "gateway/export/request_queue.h"
 
 namespace steadydisk {
+
+inline bool has_export_tokens(GatewayContext& context) {
+  return context.pool.get_runtime().versions.get_cluster_version() >= kExportTokenVersion;
+}
 
 // Why an export cannot serve.
 struct ExportFault {
@@ -26,9 +31,15 @@ class VolumeSession final : public GroupClient::Owner {
   VolumeSession(GatewayContext& context, std::shared_ptr<const Assignment> assignment,
                 const proto::SnapshotExport* snapshot, Callback<> on_change);
 
-  // `clients` must outlive the handle.
+  struct HandleOptions {
+    // These two must outlive the handle.
+    ClientLedger& clients;
+    PlainNameTable& plain_names;
+    ExportToken token = 0;  // Of the export.
+    bool has_plain_name = false;
+  };
   static std::unique_ptr<Volume> open_handle(std::shared_ptr<VolumeSession> session,
-                                             ClientLedger& clients);
+                                             const HandleOptions& options);
 
   GroupSet& get_groups() { return groups_; }
   // Call when the header of the assignment has changed.

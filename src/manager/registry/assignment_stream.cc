@@ -82,6 +82,9 @@ void AssignmentStream::start_revision(bool is_full) {
   revision_.emplace().set_revision(++gateway_.sent_revision);
   revision_->set_is_full(is_full);
   revision_->set_name_check_id(sent_name_check_id_ = name_check_id_);
+  if (std::exchange(gateway_.are_export_marks_dirty, false) || is_full) {
+    *revision_->mutable_export_marks() = gateway_.export_marks;
+  }
   auto& forgotten = gateway_.forgotten_client_names;
   for (auto entry = forgotten.begin(); entry != forgotten.end();) {
     if (update_forgotten_exports(context_.state, gateway_, entry->second)) {

@@ -26,7 +26,8 @@ class AssignmentStream {
 
   GatewayState& get_gateway() const { return gateway_; }
   bool has_update() const {
-    return revision_ || !gateway_.dirty_volume_ids.empty() || sent_name_check_id_ < name_check_id_;
+    return revision_ || gateway_.get_pending_revision() > gateway_.sent_revision ||
+           sent_name_check_id_ < name_check_id_;
   }
   // Has the next revision answer GatewayHeartbeat::name_check_id. Returns false if `id` is not new.
   bool request_name_check(uint64_t id) {

@@ -8,6 +8,7 @@
 #include "control/volume_availability.h"
 #include "manager/state/attachment_state.h"
 #include "manager/state/client_copy.h"
+#include "manager/state/export_names.h"
 #include "manager/state/late_writes.h"
 #include "manager/state/names.h"
 
@@ -25,6 +26,19 @@ bool is_paused_on_same_machine(const GatewayState& holder, const proto::Register
          holder.presence.session_id != request.session_id() && request.is_starting() &&
          !request.boot_id().empty() && holder.clients.boot_id() == request.boot_id() &&
          holder.clients.socket_path() != request.socket_path();
+}
+
+void record_found_handovers(ClusterState& state, const GatewayState& gateway) {
+  for (const proto::VolumeGrant& found : gateway.heartbeat.found_handovers()) {
+    VolumeState* volume = state.find_volume(found.volume_id());
+    if (volume != nullptr && volume->record.gateway() == gateway.name &&
+        state.get_cluster_version() >= kExportTokenVersion) {
+      if (const Result<VolumeEdit> edit =
+              step_attachment(volume->record, attachment_event::RecordHandover{found.grant()})) {
+        state.apply_edit(*volume, *edit);
+      }
+    }
+  }
 }
 
 }  // namespace
@@ -65,6 +79,11 @@ Result<Admission> GatewayRegistry::register_gateway(ConnectionId id,
   }
   GatewayState& gateway =
       known != nullptr && !known->is_removed ? *known : state.add_gateway(request.name());
+  // A gateway that was removed must not pass for evidence of a catalog restore.
+  if (request.export_mark_sequence() > gateway.export_marks.sequence()) {
+    gateway.export_marks.set_sequence(request.export_mark_sequence());
+    state.save_gateway(gateway);
+  }
   // The process that has passed its identity check is the original, whichever registers first.
   Result<Admission> admission =
       gateway.heartbeat.is_starting() && !request.is_starting()
@@ -139,6 +158,8 @@ void GatewayRegistry::handle_heartbeat(ConnectionId id, const proto::GatewayHear
       add_late_write(context_.state, gateway->name, write);
     }
     record_attachment_progress(*gateway);
+    record_found_handovers(context_.state, *gateway);
+    apply_mark_report(context_.state, *gateway);
     if (Session& session = sessions_.at(id);
         session.assignments.request_name_check(heartbeat.name_check_id())) {
       context_.state.get_writer().confirm_leadership();

@@ -4,6 +4,7 @@
 
 #include "control/export_clients.h"
 #include "manager/state/attachment_state.h"
+#include "manager/state/export_names.h"
 
 namespace steadydisk {
 namespace {
@@ -33,6 +34,9 @@ void add_unreported_clients(ClusterState& state, const GatewayState& gateway,
   for (const auto& [volume_id, unreported] : gateway.unreported_clients) {
     *reply.add_unreported_clients() = unreported.client;
   }
+  if (state.get_cluster_version() >= kExportTokenVersion) {
+    return;  // The present attachments get marks when they end.
+  }
   for (const VolumeId id : gateway.volume_ids) {
     const VolumeState& volume = state.get_volume(id);
     if (const uint64_t grant = get_served_grant(volume, gateway.name); grant != 0) {
@@ -57,6 +61,9 @@ size_t truncate_clients(google::protobuf::RepeatedPtrField<proto::ExportClient>&
 
 void record_unreported_clients(ClusterState& state, const std::string& gateway_name,
                                const VolumeState& volume) {
+  if (state.get_cluster_version() >= kExportTokenVersion) {
+    return;
+  }
   GatewayState& gateway = *state.find_gateway(gateway_name);
   UnreportedClient& unreported = gateway.unreported_clients[volume.record.id()];
   unreported = {make_volume_client(volume), gateway.get_pending_revision()};
@@ -84,7 +91,7 @@ bool update_forgotten_exports(const ClusterState& state, const GatewayState& gat
   return std::ranges::includes(forgotten.exports, previous);
 }
 
-void fill_previous_clients(ClusterState& state, const GatewayState& gateway,
+void fill_previous_clients(ClusterState& state, GatewayState& gateway,
                            const proto::RegisterGateway& request, proto::GatewayRegistered& reply) {
   *reply.mutable_clients() = gateway.clients;
   // A client knows a socket, and so also reaches a gateway that has another name than its
@@ -99,6 +106,7 @@ void fill_previous_clients(ClusterState& state, const GatewayState& gateway,
   }
   if (newest != &gateway) {
     *reply.mutable_neighbor_clients() = newest->clients;
+    inherit_export_marks(state, gateway, *newest);
   }
   if (request.cluster_id() == 0) {
     add_unreported_clients(state, gateway, reply);

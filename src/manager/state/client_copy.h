@@ -14,7 +14,7 @@ void record_unreported_clients(ClusterState& state, const std::string& gateway_n
 bool update_forgotten_exports(const ClusterState& state, const GatewayState& gateway,
                               ForgottenClients& forgotten);
 // Adds what a gateway needs to recognize the clients of its earlier processes.
-void fill_previous_clients(ClusterState& state, const GatewayState& gateway,
+void fill_previous_clients(ClusterState& state, GatewayState& gateway,
                            const proto::RegisterGateway& request, proto::GatewayRegistered& reply);
 // Adds as much of the copy as a catalog transaction can hold.
 void fill_stored_clients(const GatewayState& gateway, proto::GatewayRecord& record);

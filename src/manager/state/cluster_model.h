@@ -177,15 +177,17 @@ struct GatewayState {
   bool is_record_outdated = false;  // The catalog lacks a change of these two.
   // AssignmentUpdate::forgotten_client_names, each until the gateway has applied this revision.
   absl::btree_map<std::string, ForgottenClients> forgotten_client_names;
-  bool is_removed = false;             // It has no record, and is listed again once it registers.
+  bool is_removed = false;             // It is listed again once it registers.
   uint64_t unknown_volume_digest = 0;  // See GatewayRecord.
   uint64_t order_epoch = 0;            // Likewise.
   uint64_t fence_id = 0;               // Likewise.
+  proto::ExportMarks export_marks;
+  bool are_export_marks_dirty = false;  // No revision has their last change.
 
   bool is_up() const { return presence.connection_id != 0 && !is_down; }
   // The revision that will include every change so far, also after a reconnection.
   uint64_t get_pending_revision() const {
-    return sent_revision + (dirty_volume_ids.empty() ? 0 : 1);
+    return sent_revision + (dirty_volume_ids.empty() && !are_export_marks_dirty ? 0 : 1);
   }
 };
 
@@ -278,6 +280,12 @@ struct GroupEntry {
   }
 };
 
+struct PublishedAttachment {
+  std::string gateway_name;
+  uint64_t token = 0;  // An ExportToken.
+  bool is_standby = false;
+};
+
 struct VolumeState {
   proto::VolumeRecord record;
   std::deque<GroupEntry> groups;        // Only ever appended to, so that pointers stay valid.
@@ -288,7 +296,8 @@ struct VolumeState {
   absl::btree_map<SnapshotEpoch, std::string> inherited_snapshot_names;
   uint64_t snapshot_revision = 1;          // Raised when the groups need a new SnapshotUpdate.
   std::vector<std::string> gateway_names;  // Those that list it in GatewayState::volume_ids.
-  uint64_t reported_grant = 0;             // The highest that a member has reported.
+  std::vector<PublishedAttachment> attachments;  // As last published.
+  uint64_t reported_grant = 0;                   // The highest that a member has reported.
   uint64_t assignment_bytes = 0;  // The result of estimate_assignment_bytes() when last published.
   // Above every grant, and epoch, that a gateway may hold from a former leader. See lost_grants.h.
   uint64_t lost_grant_limit = 0;

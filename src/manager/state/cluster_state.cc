@@ -9,6 +9,7 @@
 #include "group/replica_cost.h"
 #include "manager/state/assignment_size.h"
 #include "manager/state/client_copy.h"
+#include "manager/state/export_names.h"
 #include "manager/state/group_racks.h"
 #include "manager/volume/stored_migration.h"
 
@@ -44,9 +45,17 @@ bool has_foreign_ids(const proto::ClusterRecord& cluster, const proto::GroupReco
   return !are_all_issued;
 }
 
-proto::GatewayRecord make_gateway_record(const std::string& name) {
+proto::GatewayRecord make_gateway_record(const GatewayState& gateway) {
   proto::GatewayRecord record;
-  record.set_name(name);
+  record.set_name(gateway.name);
+  record.set_unknown_volume_digest(gateway.unknown_volume_digest);
+  record.set_order_epoch(gateway.order_epoch);
+  record.set_fence_id(gateway.fence_id);
+  fill_stored_clients(gateway, record);
+  if (gateway.export_marks.sequence() != 0) {
+    *record.mutable_export_marks() = gateway.export_marks;
+    record.set_is_removed(gateway.is_removed);
+  }
   return record;
 }
 
@@ -182,20 +191,27 @@ GatewayState& ClusterState::add_gateway(const std::string& name) {
 }
 
 void ClusterState::save_gateway(const GatewayState& gateway) {
-  proto::GatewayRecord record = make_gateway_record(gateway.name);
-  record.set_unknown_volume_digest(gateway.unknown_volume_digest);
-  record.set_order_epoch(gateway.order_epoch);
-  record.set_fence_id(gateway.fence_id);
-  fill_stored_clients(gateway, record);
-  writer_.put_record(record);
+  writer_.put_record(make_gateway_record(gateway));
+}
+
+void ClusterState::publish_export_marks(GatewayState& gateway) {
+  writer_.put_prerequisite_record(make_gateway_record(gateway));
+  gateway.are_export_marks_dirty = true;
+  dirty_gateway_names_.insert(gateway.name);
+  handlers_.on_dirty_gateway();
 }
 
 void ClusterState::remove_gateway(GatewayState& gateway) {
-  writer_.erase_record(make_gateway_record(gateway.name));
   gateway.is_removed = gateway.is_down = true;
+  if (gateway.export_marks.marks().empty() && !gateway.export_marks.is_incomplete()) {
+    writer_.erase_record(make_gateway_record(gateway));
+  } else {
+    save_gateway(gateway);
+  }
 }
 
 void ClusterState::publish_volume(VolumeState& volume) {
+  mark_ended_attachments(*this, volume);
   absl::btree_set<std::string> names;
   for (const std::string& name : {volume.record.gateway(), volume.record.standby_gateway()}) {
     if (!name.empty()) {
@@ -376,7 +392,10 @@ std::vector<Member> ClusterState::erase_volume(VolumeState& volume) {
 void ClusterState::put_snapshot(VolumeState& volume, const proto::SnapshotRecord& snapshot) {
   writer_.put_record(snapshot);
   volume.live_epochs.insert({snapshot.epoch(), snapshot.epoch() + 1});
-  snapshot_count_ += volume.snapshots.insert_or_assign(snapshot.name(), snapshot).second ? 1 : 0;
+  const auto [stored, is_new] = volume.snapshots.try_emplace(snapshot.name());
+  snapshot_count_ += is_new ? 1 : 0;
+  mark_ended_snapshot(*this, volume,
+                      std::exchange(stored->second, proto::SnapshotRecord(snapshot)));
   account_snapshots(volume);
   tenants_.account_volume(volume);
   publish_volume(volume);
@@ -392,7 +411,7 @@ void ClusterState::erase_snapshot(VolumeState& volume, const std::string& name) 
   // The flag is saved first, so that no crash can lose the groups' part of the deletion.
   request_snapshot_update(volume);
   writer_.erase_record(snapshot->second);
-  volume.snapshots.erase(snapshot);
+  mark_ended_snapshot(*this, volume, volume.snapshots.extract(snapshot).mapped());
   account_snapshots(volume);
   tenants_.account_volume(volume);
   publish_volume(volume);

@@ -85,10 +85,13 @@ class ClusterState {
   GatewayState* find_gateway(const std::string& name);
   GatewayState& add_gateway(const std::string& name);
   void save_gateway(const GatewayState& gateway);
-  // Erases the record of a gateway that has no volume. The object stays valid.
+  // Erases the record of a gateway that has no volume, except its export marks. The object stays
+  // valid.
   void remove_gateway(GatewayState& gateway);
   // Schedules an update for the gateways that export the volume, or did before.
   void publish_volume(VolumeState& volume);
+  // Only for commit_export_marks().
+  void publish_export_marks(GatewayState& gateway);
   absl::btree_set<std::string> take_dirty_gateways();
 
   const std::map<std::string, VolumeState*>& get_volumes() const { return volumes_by_name_; }

@@ -70,6 +70,8 @@ Result<> ClusterState::load_processes(CatalogContents& contents) {
     gateways_[record.name()].unknown_volume_digest = record.unknown_volume_digest();
     gateways_[record.name()].order_epoch = record.order_epoch();
     gateways_[record.name()].fence_id = record.fence_id();
+    gateways_[record.name()].export_marks = record.export_marks();
+    gateways_[record.name()].is_removed = gateways_[record.name()].is_down = record.is_removed();
   }
   std::ranges::sort(contents.deletions, {}, &proto::DeletionRecord::sequence);
   deletions_.assign(contents.deletions.begin(), contents.deletions.end());

@@ -10,6 +10,7 @@
 #include "manager/tasks/attachment_tasks.h"
 #include "manager/tasks/backup_requests.h"
 #include "manager/tasks/consistency_group_task.h"
+#include "manager/tasks/former_clients.h"
 #include "manager/tasks/gateway_fence_task.h"
 #include "manager/tasks/limit_tasks.h"
 #include "manager/tasks/listing.h"
@@ -217,6 +218,8 @@ Result<AdminTasks> AdminService::plan_request(const proto::AdminRequest& request
       return plan_migration(context_, request.migrate_volumes());
     case proto::AdminRequest::kFenceGateway:
       return plan_gateway_fence(context_, request.fence_gateway());
+    case proto::AdminRequest::kForgetClients:
+      return plan_client_forgetting(context_, request.forget_clients());
     case proto::AdminRequest::kResizeVolume:
       return plan_resize(context_, request.resize_volume());
     case proto::AdminRequest::kSetConsistencyGroup:

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/export_name.h"
 #include "manager/state/attachment_state.h"
+#include "manager/state/export_names.h"
 #include "manager/state/names.h"
 #include "manager/state/volume_guards.h"
 #include "manager/tasks/former_clients.h"
@@ -133,7 +134,17 @@ class AttachTask final : public AdminTask {
       }
       revision_ = gateway_.get_pending_revision();
     }
+    if (export_.snapshot_id != 0) {
+      assigned_export_ =
+          make_snapshot_export(state_, volume->record, volume->snapshots.at(export_.snapshot_name));
+    } else if (volume->record.gateway() == gateway_.name) {
+      assigned_export_ = make_attachment_export(state_, volume->record, gateway_.name);
+    }
     return wait_for_gateway(*volume, is_expired);
+  }
+
+  void fill_reply(proto::AdminReply& reply) const override {
+    *reply.add_exports() = make_export_info(state_, gateway_, assigned_export_);
   }
 
  private:
@@ -167,7 +178,8 @@ class AttachTask final : public AdminTask {
       if (Outcome current = wait_for_later_detaches(is_expired); !current || !*current) {
         return current;
       }
-      if (Result<> ended = check_former_clients(gateway_, volume); !ended && !forgets_clients_) {
+      if (Result<> ended = check_former_clients(state_, gateway_, volume);
+          !ended && !forgets_clients_) {
         return ended;
       }
       if (Outcome confirmed = wait_for_confirmation(volume, is_expired);
@@ -223,6 +235,7 @@ class AttachTask final : public AdminTask {
   Export export_;
   GatewayState& gateway_;
   bool forgets_clients_;
+  NamedExport assigned_export_;
   std::shared_ptr<const PendingChange> pending_change_;
   uint64_t revision_ = 0;
   uint64_t grant_ = 0;
@@ -422,7 +435,7 @@ Result<AdminTasks> plan_attachment(const AdminContext& context,
       }
       if (const VolumeState& volume = *target.find_volume(state);
           !request.forget_clients() && gateway->is_up() && volume.record.gateway().empty()) {
-        if (Result<> ended = check_former_clients(*gateway, volume); !ended) {
+        if (Result<> ended = check_former_clients(state, *gateway, volume); !ended) {
           return tl::unexpected(ended.error());
         }
       }

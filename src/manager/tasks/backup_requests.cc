@@ -28,7 +28,7 @@ void fill_access(const ClusterState& state, const VolumeState& volume, const Sna
   assignment.set_grant(grant);
   for (const proto::SnapshotRecord* snapshot : snapshots) {
     add_snapshot_export(*snapshot, assignment);
-    *reply.add_snapshots() = make_snapshot_info(volume, *snapshot);
+    *reply.add_snapshots() = make_snapshot_info(state, volume, *snapshot);
   }
   reply.set_volume_access(access.SerializeAsString());
 }

@@ -1,15 +1,53 @@
 #include "manager/tasks/former_clients.h"
 
 #include "control/export_clients.h"
+#include "manager/registry/cluster_version.h"
 #include "manager/state/attachment_state.h"
 #include "manager/state/client_copy.h"
+#include "manager/state/export_names.h"
+#include "manager/tasks/listing.h"
 
 namespace steadydisk {
+namespace {
 
-Result<> check_former_clients(const GatewayState& gateway, const VolumeState& volume) {
-  // A gateway that has been rolled back refuses no client, and could not forget one.
-  if (!gateway.heartbeat.has_clients() && !gateway.heartbeat.is_starting()) {
-    return {};
+// It keeps the listed marks, so a delayed request covers no export that has ended since.
+class ForgetClientsTask final : public AdminTask {
+ public:
+  ForgetClientsTask(const AdminContext& context, GatewayState& gateway)
+      : AdminTask(context, gateway.name), gateway_(gateway) {}
+
+  Outcome advance_task(bool is_expired) override {
+    if (!wait_) {
+      gateway_.export_marks.clear_is_incomplete();
+      gateway_.export_marks.clear_confirmed_names();
+      commit_export_marks(state_, gateway_);
+      wait_.emplace().add_gateways(context_, {gateway_.name});
+    }
+    return finish_after(*wait_, is_expired);
+  }
+
+ private:
+  GatewayState& gateway_;
+  std::optional<GatewayWait> wait_;
+};
+
+}  // namespace
+
+Result<AdminTasks> plan_client_forgetting(const AdminContext& context,
+                                          const proto::ForgetClients& request) {
+  return require_cluster_version(context, kExportTokenVersion, "forgetting a gateway's clients")
+      .and_then([&] { return find_registered_gateway(context.state, request.gateway()); })
+      .map([&](GatewayState* gateway) {
+        AdminTasks tasks;
+        tasks.push_back(std::make_unique<ForgetClientsTask>(context, *gateway));
+        return tasks;
+      });
+}
+
+Result<> check_former_clients(const ClusterState& state, const GatewayState& gateway,
+                              const VolumeState& volume) {
+  if (state.get_cluster_version() >= kExportTokenVersion) {
+    return {};  // A new client can use the token.
   }
   for (const proto::ExportClient& client : gateway.clients.clients()) {
     // The gateway tells the other clients from new processes.
@@ -32,7 +70,7 @@ Result<> check_migration_clients(ClusterState& state, VolumeState& volume,
     return {};
   }
   for (const VolumeState* peer : state.list_epoch_peers(volume)) {
-    if (Result<> ended = check_former_clients(*gateway, *peer);
+    if (Result<> ended = check_former_clients(state, *gateway, *peer);
         !ended && !peer->record.gateway().empty()) {
       return ended;
     }
@@ -43,6 +81,10 @@ Result<> check_migration_clients(ClusterState& state, VolumeState& volume,
 void forget_former_clients(ClusterState& state, GatewayState& gateway, VolumeState& volume,
                            const std::string& name) {
   state.publish_volume(volume);
+  if (state.get_cluster_version() >= kExportTokenVersion) {
+    clear_export_marks(gateway.export_marks, name);
+    commit_export_marks(state, gateway);
+  }
   update_forgotten_exports(
       state, gateway,
       gateway.forgotten_client_names[name] = {gateway.get_pending_revision(), volume.record.id()});

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "manager/state/cluster_state.h"
+#include "manager/tasks/admin_task.h"
 
 // The clients of a gateway's ended attachments. The gateway itself refuses them when they
 // reconnect.
@@ -8,7 +8,8 @@ namespace steadydisk {
 
 // Precedes a new attachment of `volume`. Fails if the gateway cannot tell such a client from a new
 // one, and so would refuse both.
-Result<> check_former_clients(const GatewayState& gateway, const VolumeState& volume);
+Result<> check_former_clients(const ClusterState& state, const GatewayState& gateway,
+                              const VolumeState& volume);
 // The same for the destination of `request`, and the attached volumes of the consistency group. It
 // passes until that gateway is up, and for a migration that has already started.
 Result<> check_migration_clients(ClusterState& state, VolumeState& volume,
@@ -17,5 +18,8 @@ Result<> check_migration_clients(ClusterState& state, VolumeState& volume,
 // with its pending revision. The gateway must export one of them.
 void forget_former_clients(ClusterState& state, GatewayState& gateway, VolumeState& volume,
                            const std::string& name);
+
+Result<AdminTasks> plan_client_forgetting(const AdminContext& context,
+                                          const proto::ForgetClients& request);
 
 }  // namespace steadydisk

@@ -6,6 +6,7 @@
 #include "base/export_name.h"
 #include "base/tenant_name.h"
 #include "catalog/revert_intent.h"
+#include "manager/state/export_names.h"
 #include "manager/state/group_health.h"
 #include "manager/state/names.h"
 #include "manager/state/volume_copy.h"
@@ -41,8 +42,8 @@ Result<std::vector<const VolumeState*>> select_volumes(ClusterState& state, cons
   return volumes;
 }
 
-void fill_snapshot_page(const std::vector<const VolumeState*>& volumes, const proto::ListPage& page,
-                        proto::AdminReply& reply) {
+void fill_snapshot_page(const ClusterState& state, const std::vector<const VolumeState*>& volumes,
+                        const proto::ListPage& page, proto::AdminReply& reply) {
   const ExportName first = split_export_name(page.token());
   for (const VolumeState* volume : volumes) {
     const std::string& name = volume->record.name();
@@ -53,7 +54,7 @@ void fill_snapshot_page(const std::vector<const VolumeState*>& volumes, const pr
         reply.set_next_page_token(name + "@" + next->first);
         return;
       }
-      *reply.add_snapshots() = make_snapshot_info(*volume, next->second);
+      *reply.add_snapshots() = make_snapshot_info(state, *volume, next->second);
     }
   }
 }
@@ -217,6 +218,13 @@ proto::VolumeInfo make_volume_info(const ClusterState& state, const VolumeState&
     info.set_revert_epoch(revert.snapshot_epoch());
   }
   info.set_standby_gateway(volume.record.standby_gateway());
+  const auto format_export = [&](const std::string& gateway_name) {
+    return gateway_name.empty() ? ""
+                                : format_nbd_export(state, make_attachment_export(
+                                                               state, volume.record, gateway_name));
+  };
+  info.set_nbd_export(format_export(info.gateway()));
+  info.set_standby_nbd_export(format_export(info.standby_gateway()));
   if (volume.record.has_origin() || volume.record.has_revert()) {
     *info.mutable_copy() = make_copy_progress(state, volume);
   }
@@ -247,11 +255,13 @@ proto::VolumeInfo make_volume_info(const ClusterState& state, const VolumeState&
   return info;
 }
 
-proto::SnapshotInfo make_snapshot_info(const VolumeState& volume,
+proto::SnapshotInfo make_snapshot_info(const ClusterState& state, const VolumeState& volume,
                                        const proto::SnapshotRecord& snapshot) {
   proto::SnapshotInfo info;
   info.set_id(snapshot.id());
   info.set_epoch(snapshot.epoch());
+  info.set_nbd_export(
+      format_nbd_export(state, make_snapshot_export(state, volume.record, snapshot)));
   info.set_volume(volume.record.name());
   info.set_name(snapshot.name());
   info.set_size_bytes(snapshot.size_bytes());
@@ -315,7 +325,7 @@ Result<> list_snapshots(ClusterState& state, const proto::ListSnapshots& request
     return tl::unexpected(volumes.error());
   }
   if (request.page().size() != 0) {
-    fill_snapshot_page(*volumes, request.page(), reply);
+    fill_snapshot_page(state, *volumes, request.page(), reply);
     return {};
   }
   size_t count = 0;
@@ -335,7 +345,7 @@ Result<> list_snapshots(ClusterState& state, const proto::ListSnapshots& request
     }
     std::ranges::sort(snapshots, {}, &proto::SnapshotRecord::epoch);
     for (const proto::SnapshotRecord* snapshot : snapshots) {
-      *reply.add_snapshots() = make_snapshot_info(*volume, *snapshot);
+      *reply.add_snapshots() = make_snapshot_info(state, *volume, *snapshot);
     }
   }
   return {};

@@ -19,7 +19,7 @@ Result<const proto::SnapshotRecord*> find_ready_snapshot(ClusterState& state,
 
 proto::VolumeInfo make_volume_info(const ClusterState& state, const VolumeState& volume,
                                    bool with_groups);
-proto::SnapshotInfo make_snapshot_info(const VolumeState& volume,
+proto::SnapshotInfo make_snapshot_info(const ClusterState& state, const VolumeState& volume,
                                        const proto::SnapshotRecord& snapshot);
 
 Result<AdminTasks> plan_volume_listing(const AdminContext& context,

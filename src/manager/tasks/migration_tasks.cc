@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "manager/state/attachment_state.h"
+#include "manager/state/export_names.h"
 #include "manager/tasks/former_clients.h"
 #include "manager/tasks/growth_checks.h"
 #include "manager/tasks/listing.h"
@@ -161,6 +162,10 @@ class MigrationTask : public AdminTask {
   void fill_reply(proto::AdminReply& reply) const override {
     for (const VolumeState* peer : list_attached_peers(state_, *state_.find_volume(volume_id_))) {
       *reply.add_volumes() = make_volume_info(state_, *peer, /*with_groups=*/false);
+      const proto::VolumeRecord& record = peer->record;
+      const std::string& name = is_migrating(*peer) ? record.standby_gateway() : record.gateway();
+      *reply.add_exports() = make_export_info(state_, *state_.find_gateway(name),
+                                              make_attachment_export(state_, record, name));
     }
   }
 

@@ -334,7 +334,7 @@ Result<AdminTasks> plan_revert(const AdminContext& context, const proto::Snapsho
       return tl::unexpected(snapshot.error());
     }
     VolumeState& volume = *state.find_volume(name.volume());
-    *reply.add_snapshots() = make_snapshot_info(volume, **snapshot);
+    *reply.add_snapshots() = make_snapshot_info(state, volume, **snapshot);
     first_snapshot = first_snapshot != nullptr ? first_snapshot : *snapshot;
     if (request_id != 0 && volume.record.revert_request_id() == request_id) {
       continue;
@@ -384,7 +384,7 @@ Result<AdminTasks> plan_revert_abort(const AdminContext& context,
     }
     // The volumes of one revert finish separately.
     if (volume.record.has_revert() || is_revert_aborted(volume.record)) {
-      *reply.add_snapshots() = make_snapshot_info(volume, **snapshot);
+      *reply.add_snapshots() = make_snapshot_info(context.state, volume, **snapshot);
       tasks.push_back(std::make_unique<AbortRevertTask>(context, volume));
     }
   }

@@ -222,7 +222,7 @@ class CreateSnapshotsTask final : public AdminTask {
 
   // Another request may delete the snapshot before the gateways have answered.
   void add_result(const VolumeState& volume, const proto::SnapshotRecord& snapshot) {
-    infos_.push_back(make_snapshot_info(volume, snapshot));
+    infos_.push_back(make_snapshot_info(state_, volume, snapshot));
     gateway_wait_.add_gateways(context_, volume.gateway_names);
   }
 
@@ -404,7 +404,7 @@ class ConfirmSnapshotTask final : public AdminTask {
   ConfirmSnapshotTask(const AdminContext& context, const SnapshotTarget& target)
       : AdminTask(context, target.format_name()) {
     const VolumeState& volume = *state_.find_volume(target.volume_id);
-    info_ = make_snapshot_info(volume, *target.find_by_name(state_));
+    info_ = make_snapshot_info(state_, volume, *target.find_by_name(state_));
     gateway_wait_.add_gateways(context_, volume.gateway_names);
   }
 

@@ -8,6 +8,7 @@
 
 #include "base/checksum.h"
 #include "base/rare_path.h"
+#include "control/export_marks.h"
 
 namespace steadydisk {
 namespace {
@@ -177,6 +178,16 @@ class AttachmentStep {
     record_.clear_standby_gateway();
     record_.set_handover_grant(get_standby_grant(record_));
     start_fence(record_.handover_grant());
+    return true;
+  }
+
+  // The gateway then stops reporting its displaced grant, which a pending renewal still needs.
+  bool apply_event(const event::RecordHandover& handover) {
+    if (!has_gateway() || has_pending_fence(record_) || handover.handover_grant > record_.grant() ||
+        handover.handover_grant <= get_known_handover_grant(record_)) {
+      return false;
+    }
+    record_.set_handover_grant(handover.handover_grant);
     return true;
   }
 

@@ -85,6 +85,10 @@ struct StartMigration {};
 // Outside kMigrating, it aborts a migration that a catalog restore may have lost.
 struct AbortMigration {};
 struct FinishMigration {};
+// The gateway has found the fence of another writer, as after a late abort. The token changes.
+struct RecordHandover {
+  uint64_t handover_grant = 0;
+};
 
 }  // namespace attachment_event
 
@@ -95,7 +99,7 @@ using AttachmentEvent =
                  attachment_event::ChangeSnapshotClock, attachment_event::CommitFence,
                  attachment_event::RequestMigration, attachment_event::CancelMigration,
                  attachment_event::StartMigration, attachment_event::AbortMigration,
-                 attachment_event::FinishMigration>;
+                 attachment_event::FinishMigration, attachment_event::RecordHandover>;
 
 AttachmentState get_attachment_state(const proto::VolumeRecord& record);
 

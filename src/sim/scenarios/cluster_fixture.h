@@ -39,6 +39,14 @@ class ClusterFixture : public testing::Test {
   }
   void TearDown() override { EXPECT_EQ(violations_.get_first(), std::nullopt); }
 
+  // Call before SetUp().
+  void select_cluster_version(FormatVersion version) {
+    Host& manager = *cluster.get_managers().front();
+    manager.crash(CrashKind::kKill);
+    manager.install_version(version);
+    manager.start();
+  }
+
   // `text` is an AdminRequest in Protobuf's text format.
   Result<proto::AdminReply> execute_request(const std::string& text) {
     proto::AdminRequest request;

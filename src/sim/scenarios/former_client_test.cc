@@ -19,10 +19,11 @@ constexpr const char* kDetachRequest = "detach_volumes { names: 'v' }";
 constexpr const char* kFenceRequest = "fence_gateway { name: 'gateway0' }";
 constexpr const char* kCreateSnapshotRequest = "create_snapshots { snapshot: 's' }";
 
-// Clients that lose their connection to gateway0, and open the same name again.
+// Clients that lose their connection to gateway0, and open the same name again, while the client
+// ledger decides. ExportNameTest covers cluster version 4.
 class FormerClientTest : public ClusterFixture {
  protected:
-  FormerClientTest() : ClusterFixture(3) {}
+  FormerClientTest() : ClusterFixture(3) { select_cluster_version(kPreviousVersion); }
 
   // Null if the gateway refuses the client.
   std::unique_ptr<Volume> connect_client(uint32_t process_id, const std::string& name = "v",
@@ -37,7 +38,7 @@ class FormerClientTest : public ClusterFixture {
   bool can_connect(uint32_t process_id, const std::string& name = "v") {
     const std::unique_ptr<Volume> handle = connect_client(process_id, name);
     if (handle) {
-      handle->record_client_end();
+      handle->record_client_end(Volume::ClientEnd::kClean);
     }
     return handle != nullptr;
   }
@@ -91,7 +92,7 @@ TEST_F(FormerClientTest, ClientContinuesThroughRestartsAndRenewals) {
     volume = connect_client(process_id);
     ASSERT_TRUE(volume && write_chunk(0, 2));
     migrate_volume("gateway1");
-    volume->record_client_end();
+    volume->record_client_end(Volume::ClientEnd::kClean);
     volume.reset();
     world.run_for(10ms);
     migrate_volume("gateway0");
@@ -230,7 +231,7 @@ TEST_F(FormerClientTest, ReaderDoesNotHideTheLossOfAnUnidentifiedClient) {
   volume = connect_client(kUnidentified);
   std::unique_ptr<Volume> reader = connect_client(kUnidentified);
   volume.reset();
-  reader->record_client_end();
+  reader->record_client_end(Volume::ClientEnd::kClean);
   reader.reset();
   ASSERT_TRUE(execute_request(kDetachRequest));
   EXPECT_THAT(get_failure(kAttachRequest), HasSubstr("--forget-clients"));
@@ -392,7 +393,7 @@ TEST_F(FormerClientTest, WriterOfAnotherHostIsNotTakenForAReconnection) {
   volume = open_export("v");
   ASSERT_TRUE(volume->register_client({.host = "192.0.2.2"}));
   ASSERT_TRUE(write_chunk(0, 2));
-  volume->record_client_end();
+  volume->record_client_end(Volume::ClientEnd::kClean);
   volume.reset();
   ASSERT_TRUE(execute_request(kDetachRequest));
   EXPECT_THAT(get_failure(kAttachRequest), HasSubstr("--forget-clients"));
@@ -445,7 +446,7 @@ TEST_F(FormerClientTest, TcpClientThatReconnectsReadsAndEndsIsNoUser) {
     if (does_read) {
       volume->read(0, kSectorSize, [](const auto& /*result*/) {});
     }
-    volume->record_client_end();
+    volume->record_client_end(Volume::ClientEnd::kClean);
     volume.reset();
     EXPECT_EQ(execute_request(kDetachRequest).has_value(), does_read);
   }
@@ -535,7 +536,7 @@ TEST_F(FormerClientTest, ProcessOutsideTheNamespaceIsKnownByItsInode) {
   volume = open_export("v");
   ASSERT_TRUE(volume->register_client({.process_inode = 2}));
   ASSERT_TRUE(write_chunk(0, 2));
-  volume->record_client_end();
+  volume->record_client_end(Volume::ClientEnd::kClean);
   volume.reset();
   ASSERT_EQ(get_failure(kDetachRequest), "");
   ASSERT_EQ(get_failure(kAttachRequest), "");

@@ -242,7 +242,8 @@ TEST_P(RestoreDeletedPeerTest, GatewayThatRegistersFirstDoesNotKeepIt) {
   std::ranges::for_each(nodes, &Host::start);
   world.run_for(30s);
 
-  EXPECT_EQ(list_volume_names().size(), has_merge && !is_node_down ? 1 : 2);
+  // The gateway's export marks reveal the restore even without `has_merge`.
+  EXPECT_EQ(list_volume_names().size(), is_node_down ? 2 : 1);
   EXPECT_FALSE(
       execute_request("create_volumes { names: 'clone' origin { volume: 'w' snapshot: 's' } }"));
   EXPECT_EQ(std::ranges::count(list_volume_names(), "clone"), 0);
@@ -298,13 +299,9 @@ TEST_P(UnmarkedRestoreTest, DeletedVolumeDoesNotStayAttachedWhileANodeIsDown) {
   start_restore();
   world.run_for(30s);
 
-  const std::string gateway = get_volume("w").gateway();
+  EXPECT_EQ(get_volume("w").gateway(), "");
   if (GetParam()) {
-    (void)execute_request("detach_volumes { names: 'w' force: true }");
-    ASSERT_TRUE(execute_request("delete_volumes { names: 'w' }"));
-    run_expected_failure([&] { EXPECT_EQ(gateway, ""); });
-  } else {
-    EXPECT_EQ(gateway, "");
+    EXPECT_TRUE(execute_request("delete_volumes { names: 'w' }"));
   }
 }
 

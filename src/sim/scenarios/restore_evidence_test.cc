@@ -37,11 +37,15 @@ TEST_F(RestoreEvidenceTest, CommandsBeforeTheNodesReturnLoseNoVolume) {
   ASSERT_NO_FATAL_FAILURE(create_filled_volume("new", 4 << 20, 2));
   detach_volume("new");
   crash_nodes(list_nodes());
+  // The gateway's export marks would reveal the restore.
+  world.get_network().set_partitioned("gateway0", "manager0", true);
   start_restore();
   for (int count = 0; count < 50; ++count) {
     ASSERT_TRUE(execute_request("limit_volumes { names: 'v' iops: 0 }"));
   }
   ASSERT_NO_FATAL_FAILURE(start_nodes(list_nodes()));
+  world.get_network().heal_partitions();
+  world.run_for(10s);
   const std::vector<std::string> names = list_volume_names();
   ASSERT_THAT(names, ElementsAre(StartsWith("recovered-"), "v"));
   ASSERT_TRUE(attach_volume(names[0]));

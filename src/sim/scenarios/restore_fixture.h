@@ -10,14 +10,6 @@ class RestoreFixture : public BackupFixture {
  protected:
   explicit RestoreFixture(size_t node_count = 5) : BackupFixture(node_count, 64 << 20) {}
 
-  // Call before SetUp().
-  void select_cluster_version(FormatVersion version) {
-    Host& manager = *cluster.get_managers().front();
-    manager.crash(CrashKind::kKill);
-    manager.install_version(version);
-    manager.start();
-  }
-
   void take_backup() { backup_ = cluster.get_etcd().get_items(); }
 
   // The next restore is then that of `steadydisk catalog restore`.

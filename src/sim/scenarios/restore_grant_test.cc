@@ -402,9 +402,9 @@ TEST_F(RestoreGrantTest, WaitingFenceCoversALostMigrationOnceItsVotersReturn) {
   world.schedule_event(1s, [&] { std::ranges::for_each(voters, &Host::start); });
   ASSERT_TRUE(execute_request("fence_gateway { name: 'gateway1' remove: true }"));
   EXPECT_FALSE(write_chunk(0, 2));
-  EXPECT_EQ(std::ranges::count(list_records<proto::GatewayRecord>("gateway"), "gateway1",
-                               &proto::GatewayRecord::name),
-            0);
+  for (const proto::GatewayRecord& record : list_records<proto::GatewayRecord>("gateway")) {
+    EXPECT_EQ(record.is_removed(), record.name() == "gateway1");
+  }
 }
 
 TEST_F(RestoreGrantTest, FenceOfARegisteredGatewayWaitsForNoUnavailableVolume) {

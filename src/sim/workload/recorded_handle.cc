@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
+#include "base/export_token.h"
 #include "base/rare_path.h"
 #include "group/types.h"
 #include "sim/history/sector_pattern.h"
@@ -18,7 +19,8 @@ std::unique_ptr<RecordedHandle> RecordedHandle::open_export(Recorder& recorder,
                                                             VolumeDirectory& directory,
                                                             size_t gateway_index,
                                                             const std::string& name) {
-  const std::pair<std::string, std::string> parts = absl::StrSplit(name, '@');
+  const std::pair<std::string, std::string> parts =
+      absl::StrSplit(std::string(get_plain_name(name)), '@');
   VolumeModel& model = *recorder.find_volume(parts.first);
   std::optional<SnapshotModel> snapshot;
   if (!parts.second.empty()) {

@@ -1,0 +1,104 @@
+#include "gateway/export/plain_name_table.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace steadydisk {
+
+// The state file's update has no revision.
+void PlainNameTable::begin_update(const proto::AssignmentUpdate& update) {
+  are_new_exports_inherited_ = update.is_full() || update.revision() == 0;
+}
+
+void PlainNameTable::update_exports(uint64_t volume_id, const proto::VolumeAssignment& header) {
+  std::vector<ExportToken> previous_tokens;
+  if (auto node = tokens_.extract(volume_id)) {
+    previous_tokens = std::move(node.mapped());
+  }
+  for (const ExportToken token : previous_tokens) {
+    usages_.at(token)->has_export_ended = true;
+  }
+  for (const NamedExport& assigned : list_assigned_exports(cluster_id_, header)) {
+    tokens_[volume_id].push_back(assigned.token);
+    UsagePointer& usage = usages_[assigned.token];
+    if (!usage) {
+      usage = std::make_shared<Usage>(Usage{.is_unclean = are_new_exports_inherited_});
+    }
+    usage->has_export_ended = false;
+  }
+  std::ranges::copy_if(previous_tokens, std::back_inserter(ended_tokens_),
+                       [this](ExportToken token) { return usages_.at(token)->has_export_ended; });
+}
+
+bool PlainNameTable::finish_update(const proto::AssignmentUpdate& update) {
+  const uint64_t previous_sequence = marks_.sequence();
+  if (update.has_export_marks()) {
+    marks_ = update.export_marks();
+    are_marks_from_manager_ = update.revision() != 0;
+    auto previous_usages = std::exchange(marked_usages_, {});
+    for (const proto::ExportMark& mark : marks_.marks()) {
+      // An older mark with a present token is that of a snapshot's earlier attachment.
+      if (mark.id() > previous_sequence) {
+        bind_mark(mark);
+      } else {
+        marked_usages_.insert(previous_usages.extract(mark.id()));
+      }
+    }
+  }
+  for (const ExportToken token : std::exchange(ended_tokens_, {})) {
+    if (const auto usage = usages_.find(token);
+        usage != usages_.end() && usage->second->has_export_ended) {
+      usages_.erase(usage);
+    }
+  }
+  return marks_.sequence() != previous_sequence;
+}
+
+void PlainNameTable::bind_mark(const proto::ExportMark& mark) {
+  std::vector<UsagePointer> usages;
+  for (const ExportToken token : mark.tokens()) {
+    const auto usage = usages_.find(token);
+    if (usage == usages_.end() || usage->second->is_unclean) {
+      return;
+    }
+    usages.push_back(usage->second);
+  }
+  marked_usages_[mark.id()] = std::move(usages);
+}
+
+Result<> PlainNameTable::check_plain_name(const NamedExport& target) const {
+  // A token that only the groups show belongs to an export whose predecessor has no mark yet.
+  if (usages_.contains(target.token) && is_plain_name_allowed(marks_, target)) {
+    return {};
+  }
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "a client of an earlier export named {} may still run; use {} instead, or end "
+                    "that client and repeat `volume attach` with --forget-clients",
+                    target.name, append_export_token(target.name, target.token));
+}
+
+PlainNameTable::UsagePointer PlainNameTable::add_connection(ExportToken token) {
+  const auto usage = usages_.find(token);
+  if (usage == usages_.end()) {
+    return nullptr;
+  }
+  ++usage->second->connection_count;
+  return usage->second;
+}
+
+void PlainNameTable::remove_connection(Usage& usage, bool is_clean) {
+  --usage.connection_count;
+  usage.is_unclean |= !is_clean;
+}
+
+void PlainNameTable::report_clean_marks(proto::GatewayHeartbeat& heartbeat) const {
+  for (const auto& [id, usages] : marked_usages_) {
+    if (std::ranges::all_of(usages, [](const UsagePointer& usage) {
+          return usage->has_export_ended && usage->connection_count == 0 && !usage->is_unclean;
+        })) {
+      heartbeat.add_clean_mark_ids(id);
+    }
+  }
+}
+
+}  // namespace steadydisk

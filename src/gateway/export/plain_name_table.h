@@ -1,0 +1,60 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "base/result.h"
+#include "control/export_marks.h"
+
+namespace steadydisk {
+
+// Admits the connections that name an export without its token, and finds the ExportMarks that no
+// client needs. It stores nothing: a mark stays unless this process has seen its exports begin and
+// end, and each of those connections end cleanly.
+class PlainNameTable {
+ public:
+  // Of one export's plain name.
+  struct Usage {
+    size_t connection_count = 0;
+    bool is_unclean = false;  // A client may open the name again.
+    bool has_export_ended = false;
+  };
+  using UsagePointer = std::shared_ptr<Usage>;
+
+  explicit PlainNameTable(uint64_t cluster_id) : cluster_id_(cluster_id) {}
+
+  // Each AssignmentUpdate takes these three steps. `header` is empty for a removed volume.
+  void begin_update(const proto::AssignmentUpdate& update);
+  void update_exports(uint64_t volume_id, const proto::VolumeAssignment& header);
+  // Returns true if get_marks() has changed.
+  bool finish_update(const proto::AssignmentUpdate& update);
+
+  const proto::ExportMarks& get_marks() const { return marks_; }
+  // False while they are those of the state file.
+  bool are_marks_from_manager() const { return are_marks_from_manager_; }
+
+  // Fails if a client of an earlier export with the name of `target` may exist.
+  Result<> check_plain_name(const NamedExport& target) const;
+  // The result is null if no assignment has `token`.
+  UsagePointer add_connection(ExportToken token);
+  static void remove_connection(Usage& usage, bool is_clean);
+  // Adds `clean_mark_ids`.
+  void report_clean_marks(proto::GatewayHeartbeat& heartbeat) const;
+
+ private:
+  void bind_mark(const proto::ExportMark& mark);
+
+  uint64_t cluster_id_;
+  proto::ExportMarks marks_;
+  bool are_marks_from_manager_ = false;
+  bool are_new_exports_inherited_ = false;  // Another process may have served them.
+  absl::flat_hash_map<ExportToken, UsagePointer> usages_;
+  absl::flat_hash_map<uint64_t, std::vector<ExportToken>> tokens_;  // By volume_id.
+  std::vector<ExportToken> ended_tokens_;                           // Of the current update.
+  std::map<uint64_t, std::vector<UsagePointer>> marked_usages_;     // By ExportMark.id.
+};
+
+}  // namespace steadydisk

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <string>
+
+#include "control/export_marks.h"
+#include "manager/state/cluster_state.h"
+
+// The tokens and marks of the gateways' exports. From cluster version 4 on, the end of an export is
+// never durable before its mark. See docs/attachments.md, "Export names".
+namespace steadydisk {
+
+// `gateway_name` is the volume's gateway, or the destination of its migration.
+NamedExport make_attachment_export(const ClusterState& state, const proto::VolumeRecord& record,
+                                   const std::string& gateway_name);
+NamedExport make_snapshot_export(const ClusterState& state, const proto::VolumeRecord& record,
+                                 const proto::SnapshotRecord& snapshot);
+// Returns "NAME:TOKEN", or nothing below cluster version 4.
+std::string format_nbd_export(const ClusterState& state, const NamedExport& target);
+proto::ExportInfo make_export_info(const ClusterState& state, const GatewayState& gateway,
+                                   const NamedExport& target);
+
+// ClusterState calls these two directly after it has written the record that ends the exports.
+void mark_ended_attachments(ClusterState& state, VolumeState& volume);
+// `previous` is the former record of a snapshot that has been changed or erased.
+void mark_ended_snapshot(ClusterState& state, const VolumeState& volume,
+                         const proto::SnapshotRecord& previous);
+
+// Call after each heartbeat. It clears the marks that the gateway reports as clean.
+void apply_mark_report(ClusterState& state, GatewayState& gateway);
+// The clients of `predecessor` reach `gateway`, which has taken over its socket.
+void inherit_export_marks(ClusterState& state, GatewayState& gateway,
+                          const GatewayState& predecessor);
+// Call after a change of `gateway.export_marks`. It bounds, saves and publishes them.
+void commit_export_marks(ClusterState& state, GatewayState& gateway);
+
+}  // namespace steadydisk
