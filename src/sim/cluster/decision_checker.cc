@@ -72,8 +72,16 @@ Violation DecisionChecker::check_voter_change(const GroupHistory& history,
 
 Violation DecisionChecker::check_dropped_copies(const GroupHistory& history,
                                                 const CopyTracker::Group& group) const {
+  // A rebuild can replace the vacant voter between the eviction and the next update.
+  const auto is_new_vacancy = [&](const proto::MemberRecord& retired) {
+    return retired.is_vacant() &&
+           std::ranges::none_of(history.record.retired(), [&](const auto& old) {
+             return old.id() == retired.id() && old.is_vacant();
+           });
+  };
   const bool is_evicting =
-      std::ranges::any_of(group.record.voters(), &proto::MemberRecord::is_vacant);
+      std::ranges::any_of(group.record.voters(), &proto::MemberRecord::is_vacant) ||
+      std::ranges::any_of(group.record.retired(), is_new_vacancy);
   for (const auto* members : {&history.record.voters(), &history.record.retired()}) {
     for (const proto::MemberRecord& member : *members) {
       const auto copy = group.copies.find(member.id());
