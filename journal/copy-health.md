@@ -37,9 +37,14 @@ periodic pings count. The members of a faulty node are deleted only after the fa
   vote to the blocked node. An observer now counts only 1.5 s after its last absence.
 - A new leader committed an unverified move if the original's node had not reported yet (1 of 600 runs). It now waits.
 
-The checkers were wrong four times. They missed a fill that ended between their last sample and a crash or a status. They charged a new gap to the age of an
-earlier failure, and expected a blocked port to be found while no other node ran. The first long rounds also kept the load running, which exceeded the time limit of a seed, and twice made a hung node's small store refuse writes;
-that was not traced further. They now have idle periods, which these bugs need anyway.
+The checkers were wrong five times. They missed a fill that ended between their last sample and a crash or a status. They charged a new gap to the age of an
+earlier failure, and expected a blocked port to be found while no other node ran. They also took an eviction for a dropped copy when a rebuild followed within one sample.
+
+The first long rounds kept the load running, which exceeded the time limit of a seed. They now have idle periods. Two of those runs had also filled the metadata of a hung
+node's small store: it keeps appending fences and snapshot updates, which are never refused, and cannot apply them. Its idle groups then refused every write, because a backup's space
+counts until it lags. Such a node now announces no lack of space. The growth itself is open, and lasts until the node is replaced or its device resumes (`UnreplacedHungDeviceTest`).
+
+With `unverified_move` seeded, the decision checker fails at seed 12 of `--feature partial_failures`. With `faulty_copy_counts`, the status checker fails 5 of the first 8.
 
 ## Limits
 

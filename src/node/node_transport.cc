@@ -76,10 +76,14 @@ void NodeTransport::deliver_message(ChannelId channel, Message&& message) {
 }
 
 void NodeTransport::announce_space_level() {
-  const SpaceLevel level = store_.get_space_level();
+  SpaceLevel level = store_.get_space_level();
   // Space is consumed by messages, but freed in the background.
   if (level != SpaceLevel::kAvailable && !space_timer_.is_pending()) {
     space_timer_.start(kSpacePollInterval, [this] { announce_space_level(); });
+  }
+  // Primaries ignore the level of a backup that lags, but it cannot lag while they refuse writes.
+  if (level != SpaceLevel::kAvailable && store_.get_statistics().is_device_unreadable) {
+    level = SpaceLevel::kAvailable;
   }
   const SpaceNotice notice{level, level == SpaceLevel::kAvailable ? SpaceResource::kUnknown
                                                                   : store_.get_scarcest_resource()};

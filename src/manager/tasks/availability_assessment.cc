@@ -131,7 +131,7 @@ size_t AvailabilityAssessment::add_node(const NodeState& node) {
       });
     }
     // A hypervisor pauses its guest after ENOSPC, so the gateway sees no further request fail.
-    if (node.statistics.is_full() && group.is_ready() &&
+    if (node.statistics.is_full() && !is_unreadable && group.is_ready() &&
         std::ranges::count(group.record.voters(), node.record.id(), &proto::MemberRecord::node_id) >
             0) {
       add_volume(*group.volume, unavailability::kNodeFull, [&] {

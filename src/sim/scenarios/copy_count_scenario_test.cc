@@ -2,6 +2,7 @@
 
 #include "sim/scenarios/cluster_fixture.h"
 #include "sim/scenarios/commit_trigger.h"
+#include "simio/expected_failure.h"
 
 // Which copies `status`, `node ok-to-stop` and `node remove --force` count.
 namespace steadydisk::sim {
@@ -109,6 +110,31 @@ TEST_F(MoveTargetTest, TargetThatOnlyThePrimaryCannotReachTakesNoVote) {
 TEST_F(MoveTargetTest, OriginalVotesAgainIfTheTargetBecomesUnreachableAfterItsVerification) {
   run_before_next_commit(cluster, [&] { partition_target_from_voters(kReplicaCount); });
   expect_drain_to_tolerate_a_failure();
+}
+
+// Three nodes, so no other can take the copies of a hung device.
+class UnreplacedHungDeviceTest : public ClusterFixture {
+ protected:
+  UnreplacedHungDeviceTest() : ClusterFixture(3, 8 << 20) {}
+};
+
+TEST_F(UnreplacedHungDeviceTest, ControlEntriesDoNotFillItsMetadata) {
+  ASSERT_TRUE(execute_request("create_volumes { names: 'wide' size_bytes: 274877906944 }"));
+  NodeHost& node = *cluster.get_nodes()[0];
+  node.get_disk().set_hanging(true);
+  world.run_for(10s);
+  const auto is_full = [&] {
+    return node.get_store()->get_space_level() != SpaceLevel::kAvailable;
+  };
+  for (int count = 0; count < 200 && !is_full(); ++count) {
+    ASSERT_TRUE(execute_request("attach_volumes { names: 'wide' gateway: 'gateway0' }"));
+    ASSERT_TRUE(execute_request("detach_volumes { names: 'wide' }"));
+  }
+  world.run_for(1s);
+  run_expected_failure([&] { EXPECT_FALSE(is_full()); });
+  EXPECT_TRUE(write_chunk(0, 2));
+  node.get_disk().set_hanging(false);
+  EXPECT_EQ(wait_until_healthy(), std::nullopt);
 }
 
 class UncommittedReplacementTest : public ClusterFixture {
