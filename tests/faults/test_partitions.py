@@ -17,7 +17,7 @@ PARTITION_SECONDS = 2  # Above the manager's node_timeout.
 
 
 @contextlib.contextmanager
-def record_and_check(tmp_path, node_count):
+def record_and_check(tmp_path, node_count, capacity="384MiB"):
     """Yields a cluster under load and its recorder. The history must then pass the checker."""
     history_path = tmp_path / "history.jsonl"
     with contextlib.ExitStack() as stack:
@@ -26,7 +26,7 @@ def record_and_check(tmp_path, node_count):
         stack.callback(lambda: [(tmp_path / path.name).write_bytes(path.read_bytes())
                                 for path in directory.glob("*.log")])
         cluster = NamespaceCluster(stack, directory, node_count)
-        recorder = cluster.start_cluster(history_path)
+        recorder = cluster.start_cluster(history_path, capacity)
         with recorder.record_load():
             yield cluster, recorder
         assert [process.args for process in cluster.processes if process.poll() is not None] == []
@@ -50,6 +50,15 @@ def test_writes_continue_while_one_node_lacks_some_links(tmp_path):
     with record_and_check(tmp_path, node_count=4) as (cluster, recorder):
         for peers in (cluster.nodes[1:], cluster.nodes[1:2], [recorder.gateway], [CONTROL]):
             with cluster.partition_hosts(cluster.nodes[:1], peers):
+                time.sleep(PARTITION_SECONDS)
+                recorder.wait_for_writes()
+            recorder.wait_until_healthy()
+
+
+def test_writes_continue_in_a_partitioned_cluster_without_a_ping_mesh(tmp_path: Path) -> None:
+    with record_and_check(tmp_path, node_count=20, capacity="96MiB") as (cluster, recorder):
+        for node_count in (10, 1):
+            with cluster.partition_hosts(cluster.nodes[:node_count], cluster.nodes[node_count:]):
                 time.sleep(PARTITION_SECONDS)
                 recorder.wait_for_writes()
             recorder.wait_until_healthy()
