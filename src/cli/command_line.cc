@@ -1,5 +1,6 @@
 #include "cli/command_line.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
@@ -71,6 +72,24 @@ void add_bench_forwarder(CLI::App& app, CommandContext& context, char** argv) {
   command.fallthrough(false)->prefix_command()->allow_extras()->set_help_flag();
 }
 
+// CLI11 would read "010" as octal.
+void make_integer_options_decimal(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    if (const std::string type = option->get_type_name();
+        type.starts_with("UINT") || type == "INT" || type.starts_with("INT:")) {
+      option->transform([](std::string text) {
+        while (text.size() > 1 && text[0] == '0' && absl::ascii_isdigit(text[1])) {
+          text.erase(0, 1);
+        }
+        return text;
+      });
+    }
+  }
+  for (CLI::App* subcommand : command.get_subcommands(nullptr)) {
+    make_integer_options_decimal(*subcommand);
+  }
+}
+
 }  // namespace
 
 int run_command_line(int argc, char** argv,
@@ -115,6 +134,7 @@ int run_command_line(int argc, char** argv,
   add_daemon_commands(app, context);
   add_node_commands(*app.get_subcommand("node"), context);
   add_handover_commands(volume_group, *app.get_subcommand("gateway"), context);
+  make_integer_options_decimal(app);
 
   try {
     app.parse(argc, argv);

@@ -10,6 +10,7 @@
 #include <limits>
 #include <map>
 #include <optional>
+#include <regex>
 
 namespace steadydisk {
 namespace {
@@ -45,6 +46,18 @@ std::string take_prefix(std::string& text, const char* characters) {
   std::string prefix = text.substr(0, text.find_first_not_of(characters));
   text = normalize_text(text.substr(prefix.size()));
   return prefix;
+}
+
+// Many locales write 5000 as "5.000". A fraction needs no trailing zero, so "1.125" is one.
+Result<> check_decimal_point(std::string_view text) {
+  static const std::regex kGroupedNumber(R"((^|\D)[1-9]\d{0,2}\.\d\d0(?!\d))");
+  if (std::regex_search(text.begin(), text.end(), kGroupedNumber)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "ambiguous number \"{}\": write thousands without a separator, and a "
+                      "fraction without trailing zeros",
+                      text);
+  }
+  return {};
 }
 
 // Sums terms such as "1d 12h" or "2 weeks".
@@ -85,6 +98,9 @@ std::optional<absl::Duration> sum_duration_terms(std::string text) {
 }  // namespace
 
 Result<uint64_t> parse_count(std::string_view text) {
+  if (Result<> checked = check_decimal_point(text); !checked) {
+    return tl::unexpected(checked.error());
+  }
   const std::map<std::string, std::string> exponents = {{"", ""}, {"k", "e3"}, {"m", "e6"}};
   std::string unit = normalize_text(text);
   const std::string number = take_prefix(unit, kNumberCharacters);
@@ -99,6 +115,9 @@ Result<uint64_t> parse_count(std::string_view text) {
 }
 
 Result<uint64_t> parse_size(std::string_view text) {
+  if (Result<> checked = check_decimal_point(text); !checked) {
+    return tl::unexpected(checked.error());
+  }
   std::string unit = normalize_text(text);
   std::string digits = take_prefix(unit, kNumberCharacters);
   const std::optional<int> shift = parse_size_unit(unit);
@@ -146,6 +165,9 @@ std::string format_size(uint64_t size_bytes) {
 }
 
 Result<Duration> parse_duration(std::string_view text) {
+  if (Result<> checked = check_decimal_point(text); !checked) {
+    return tl::unexpected(checked.error());
+  }
   const absl::Duration duration =
       sum_duration_terms(normalize_text(text)).value_or(absl::ZeroDuration());
   if (duration <= absl::ZeroDuration() || duration > kMaxDuration) {

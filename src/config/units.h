@@ -8,6 +8,7 @@
 #include "base/result.h"
 #include "base/time.h"
 
+// Every parser refuses a number such as "5.000", whose period may separate thousands.
 namespace steadydisk {
 
 // Parses "5000", "5k" or "1.5M". The units are decimal.

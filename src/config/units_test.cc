@@ -37,6 +37,20 @@ TEST(ParseCountTest, UnitsAreDecimal) {
   }
 }
 
+TEST(DecimalPointTest, PeriodThatMaySeparateThousandsIsRefused) {
+  for (const char* text : {"5.000", " 120.000 ", "1.500k", "1.000 M", "1.000.000"}) {
+    for (const Result<uint64_t>& result : {parse_count(text), parse_size(text)}) {
+      ASSERT_FALSE(result) << text;
+      EXPECT_THAT(result.error().message, HasSubstr(fmt::format("ambiguous number \"{}\"", text)));
+    }
+  }
+  EXPECT_FALSE(parse_duration("3.600s"));
+  EXPECT_FALSE(parse_optional_duration("1h 1.500ms"));
+  EXPECT_EQ(parse_size("1.125G").value_or(0), 9 << 27);
+  EXPECT_EQ(parse_size("1.50G").value_or(0), 3 << 29);
+  EXPECT_EQ(parse_duration("0.500s").value_or(0s), 500ms);
+}
+
 TEST(FormatSizeTest, UsesTheLargestUnit) {
   EXPECT_EQ(format_size(0), "0 B");
   EXPECT_EQ(format_size(1023), "1023 B");

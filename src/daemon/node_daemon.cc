@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 
+#include "config/label.h"
 #include "config/units.h"
 #include "daemon/fault_signal_listener.h"
 #include "daemon/huge_page_heap.h"
@@ -172,6 +173,12 @@ void NodeDaemon::add_settings(SettingTable& table) {
 }
 
 Result<> NodeDaemon::run_daemon() {
+  if (Result<> normalized = normalize_label("host", node.host).and_then([&] {
+        return normalize_label("rack", node.rack);
+      });
+      !normalized) {
+    return normalized;
+  }
   const Result<DeviceProfile> profile = parse_device_profile(device_profile);
   if (!profile) {
     return tl::unexpected(profile.error());

@@ -7,6 +7,7 @@
 #include "posix/files.h"
 #include "tls/certificate_signer.h"
 #include "tls/credential_files.h"
+#include "tls/revocation_list.h"
 
 namespace steadydisk::tls {
 namespace {
@@ -32,12 +33,15 @@ Result<> copy_revocation_file(const fs::path& authority_directory, const fs::pat
   return lock
       .and_then(
           [&](const FileDescriptor&) { return read_file(authority_directory / kRevocationFile); })
-      .and_then([&](std::string contents) {
-        const std::vector<std::string> listed = list_first_words(contents);
-        const std::set<std::string> serial_numbers(listed.begin(), listed.end());
-        for (const std::string& serial_number :
-             list_first_words(read_file(directory / kRevocationFile).value_or(""))) {
-          if (!serial_numbers.contains(serial_number)) {
+      .and_then([&](std::string contents) -> Result<> {
+        const auto listed = parse_revocations(contents, authority_directory);
+        const auto existing =
+            parse_revocations(read_file(directory / kRevocationFile).value_or(""), directory);
+        if (!listed || !existing) {
+          return tl::unexpected((listed ? existing : listed).error());
+        }
+        for (const std::string& serial_number : *existing) {
+          if (!listed->contains(serial_number)) {
             contents += fmt::format("{}{}\n", contents.ends_with('\n') ? "" : "\n", serial_number);
           }
         }
@@ -209,10 +213,11 @@ Result<CertificateInfo> inspect_credential(const fs::path& directory) {
       fs::exists(client_path, ignored_error) ? client_path : directory / kCertificateFile);
 }
 
-Result<std::vector<std::string>> list_revoked_serial_numbers(const fs::path& authority_directory) {
+Result<std::set<std::string>> list_revoked_serial_numbers(const fs::path& authority_directory) {
   return read_root(authority_directory)
       .and_then([&](const KeyPair&) { return read_file(authority_directory / kRevocationFile); })
-      .map(list_first_words);
+      .and_then(
+          [&](const std::string& text) { return parse_revocations(text, authority_directory); });
 }
 
 Result<std::vector<IssuedCertificate>> list_issued_certificates(

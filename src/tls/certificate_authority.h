@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -41,7 +42,7 @@ Result<CertificateInfo> inspect_credential(const std::filesystem::path& director
 Result<std::vector<IssuedCertificate>> list_issued_certificates(
     const std::filesystem::path& authority_directory);
 
-Result<std::vector<std::string>> list_revoked_serial_numbers(
+Result<std::set<std::string>> list_revoked_serial_numbers(
     const std::filesystem::path& authority_directory);
 
 // Adds every certificate of the role and name to the authority's revocation file.

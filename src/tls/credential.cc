@@ -1,12 +1,11 @@
 #include "tls/credential.h"
 
-#include <absl/strings/ascii.h>
-
 #include <span>
 
 #include "base/check.h"
 #include "base/host_and_port.h"
 #include "tls/cipher_provider.h"
+#include "tls/revocation_list.h"
 
 namespace steadydisk::tls {
 namespace {
@@ -73,9 +72,11 @@ Result<Credential::Pointer> Credential::parse_files(CredentialFiles files) {
     return make_error(result.error().code, "cannot use {}: {}", path.string(),
                       result.error().message);
   }
-  for (const std::string& serial_number : list_first_words(files.revocations)) {
-    credential->revoked_.insert(absl::AsciiStrToUpper(serial_number));
+  auto revoked = parse_revocations(files.revocations, files.directory);
+  if (!revoked) {
+    return tl::unexpected(revoked.error());
   }
+  credential->revoked_ = std::move(*revoked);
   credential->files_ = std::move(files);
   return credential;
 }

@@ -12,6 +12,19 @@ namespace {
 
 constexpr size_t kMinTicketKeySize = 32;
 
+// The first word of each line that is not a comment.
+std::vector<std::string> list_first_words(const std::string& text) {
+  std::vector<std::string> words;
+  for (const absl::string_view line : absl::StrSplit(text, '\n', absl::SkipWhitespace())) {
+    const std::string word(
+        *absl::StrSplit(line, absl::ByAnyChar(" \t\r\f\v"), absl::SkipEmpty()).begin());
+    if (!word.starts_with('#')) {
+      words.push_back(word);
+    }
+  }
+  return words;
+}
+
 }  // namespace
 
 Result<CredentialFiles> read_credential_files(const std::filesystem::path& directory) {
@@ -40,18 +53,6 @@ Result<std::vector<std::string>> read_ticket_keys(const std::filesystem::path& d
                       kMinTicketKeySize);
   }
   return keys;
-}
-
-std::vector<std::string> list_first_words(const std::string& text) {
-  std::vector<std::string> words;
-  for (const absl::string_view line : absl::StrSplit(text, '\n', absl::SkipWhitespace())) {
-    const std::string word(
-        *absl::StrSplit(line, absl::ByAnyChar(" \t\r\f\v"), absl::SkipEmpty()).begin());
-    if (!word.starts_with('#')) {
-      words.push_back(word);
-    }
-  }
-  return words;
 }
 
 Result<std::string> read_secret_file(const std::filesystem::path& path) {

@@ -29,9 +29,6 @@ struct CredentialFiles {
 Result<CredentialFiles> read_credential_files(const std::filesystem::path& directory);
 Result<std::vector<std::string>> read_ticket_keys(const std::filesystem::path& directory);
 
-// The first word of each line that is not a comment.
-std::vector<std::string> list_first_words(const std::string& text);
-
 // Refuses a file that users other than its owner and group can access.
 Result<std::string> read_secret_file(const std::filesystem::path& path);
 

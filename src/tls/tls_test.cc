@@ -214,6 +214,15 @@ TEST_F(TlsTest, RevocationClosesAnOpenConnectionAndRefusesNewOnes) {
   EXPECT_THAT(wait_for_error(connect_client()), HasSubstr("certificate revoked"));
 }
 
+TEST_F(TlsTest, SerialNumberAsOpensslPrintsItIsRevoked) {
+  const PeerIdentity client = inspect_credential(directory / "client").value().identity;
+  ASSERT_TRUE(replace_file(directory / "ca" / kRevocationFile, "serial=" + client.serial_number));
+  EXPECT_THAT(list_revoked_serial_numbers(directory / "ca").value(),
+              testing::ElementsAre(client.serial_number));
+  ASSERT_TRUE(copy_revocations(directory / "ca", directory / "server"));
+  EXPECT_TRUE(Credential::load_directory(directory / "server").value()->is_revoked(client));
+}
+
 TEST_F(TlsTest, RefusesAnUnusableDirectory) {
   const auto get_error = [&] {
     return Credential::load_directory(directory / "client").error().message;

@@ -7,7 +7,8 @@ import struct
 import nbd
 import pytest
 
-from support.cluster import MIB, TIMEOUT_SECONDS, assert_failure, run_steadydisk
+from support.cluster import MIB, TIMEOUT_SECONDS, Cluster, assert_failure, run_steadydisk
+from support.process_cluster import ProcessCluster
 
 CONTENTS = bytes(range(256)) * 4096
 NBD_REQUEST_MAGIC = 0x25609513
@@ -172,3 +173,19 @@ def test_non_loopback_listener_needs_tls(tmp_path, role):
                 "manager": ["--etcd", peer]}[role]
     assert_failure(run_steadydisk(role, "--listen", "192.0.2.1:7000", *settings, check=False),
                    "192.0.2.1:7000", "requires TLS", "tls_directory")
+
+
+def test_labels_that_differ_in_whitespace_are_one_host(process_cluster: ProcessCluster) -> None:
+    process_cluster.start_cluster(nodes=3)
+    names = [process_cluster.add_node(host=host) for host in ("shared", "shared ")]
+    process_cluster.wait_until_joined()
+    assert [node["host"] for node in process_cluster.get_status()["nodes"]
+            if node["name"] in names] == ["shared", "shared"]
+
+
+def test_leading_zero_is_not_octal(intact_cluster: Cluster) -> None:
+    # Octal 04000 is within the option's range.
+    assert_failure(
+        intact_cluster.run_command("top", "--interval", "04000", "--frames", "x", check=False),
+        "4000 not in range")
+    intact_cluster.run_command("top", "--interval", "1", "--frames", "1", "--rows", "09")
