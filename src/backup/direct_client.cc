@@ -42,6 +42,7 @@ Result<> DirectClient::apply_access(const proto::AdminReply& reply) {
     return make_error(ErrorCode::kNotFound, "volume '{}' with id={} has been deleted",
                       access.assignment().name(), volume_id_);
   }
+  cluster_version_ = access.cluster_version();
   if (!exports_) {
     volume_id_ = access.assignment().volume_id();
     context_.emplace(environment_.runtime, access.cluster_id(), metrics_);

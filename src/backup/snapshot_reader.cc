@@ -29,6 +29,10 @@ Result<std::unique_ptr<SnapshotReader>> SnapshotReader::open_snapshot(
                      .identity = reply->snapshots(0).identity(),
                      .base_snapshot = base_snapshot,
                      .base_identity = base_snapshot.empty() ? "" : reply->snapshots(1).identity()};
+  if (reader->client_.get_cluster_version() >= kSnapshotTimeVersion) {
+    reader->header_.created_unix_seconds = reply->snapshots(0).created_unix_seconds();
+    reader->header_.cut_identity = reply->snapshots(0).cut_identity();
+  }
   Result<std::unique_ptr<Volume>> handle = reader->client_.open_export(volume + "@" + snapshot);
   if (!handle) {
     return tl::unexpected(handle.error());

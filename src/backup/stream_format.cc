@@ -14,16 +14,19 @@ namespace steadydisk::backup {
 namespace {
 
 constexpr uint64_t kMagic = 0x4b42'5944'4145'5453;  // "STEADYBK"
+constexpr uint32_t kNewestStreamVersion = 2;
 constexpr size_t kMaxNameSize = 255;
+constexpr uint64_t kMaxUnixSeconds = 253'402'300'799;  // The end of the year 9999.
 
 enum FrameKind : uint32_t { kHeaderFrame = 1, kDataFrame, kZeroFrame, kEndFrame };
 
 struct Preamble {
   static constexpr size_t kSize = 12;
   uint64_t magic = kMagic;
-  uint32_t version = kStreamVersion;
+  uint32_t version = 0;
 
   STEADYDISK_FIELDS(magic, version)
+  FormatVersion get_header_version() const { return version == 1 ? 1 : kSnapshotTimeVersion; }
 };
 
 struct FrameHeader {
@@ -67,7 +70,8 @@ bool is_valid_name(const std::string& name) {
 bool is_valid_header(const StreamHeader& header) {
   return header.size_bytes > 0 && header.size_bytes % kSectorSize == 0 &&
          is_valid_name(header.volume) && is_valid_name(header.snapshot) &&
-         is_valid_name(header.identity) &&
+         is_valid_name(header.identity) && header.created_unix_seconds <= kMaxUnixSeconds &&
+         (header.cut_identity.empty() || is_valid_name(header.cut_identity)) &&
          (header.is_full()
               ? header.base_snapshot.empty()
               : is_valid_name(header.base_snapshot) && is_valid_name(header.base_identity));
@@ -80,9 +84,11 @@ tl::unexpected<Error> make_file_error(std::string_view action) {
 }  // namespace
 
 Result<> StreamWriter::write_header(const StreamHeader& header) {
-  const std::vector<std::byte> payload = encode_value(header);
+  const Preamble preamble{.version = header.created_unix_seconds == 0 ? 1 : kNewestStreamVersion};
+  std::vector<std::byte> payload;
+  Encoder(payload, preamble.get_header_version()).encode(header);
   position_.stream_bytes = Preamble::kSize;
-  return write_bytes(encode_value(Preamble{})).and_then([&] {
+  return write_bytes(encode_value(preamble)).and_then([&] {
     return write_frame(kHeaderFrame, 0, payload.size(), payload);
   });
 }
@@ -127,14 +133,15 @@ Result<StreamHeader> StreamReader::read_header() {
   if (!Decoder(bytes).decode(preamble) || preamble.magic != kMagic) {
     return make_error(ErrorCode::kCorruption, "the input is not a steadydisk backup stream");
   }
-  if (preamble.version != kStreamVersion) {
-    return make_error(ErrorCode::kUnsupportedVersion, "the stream has version={}, expected {}",
-                      preamble.version, kStreamVersion);
+  if (preamble.version == 0 || preamble.version > kNewestStreamVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion, "the stream has version={}, expected 1 to {}",
+                      preamble.version, kNewestStreamVersion);
   }
   position_.stream_bytes = Preamble::kSize;
   return read_frame().and_then([&](const Frame& frame) -> Result<StreamHeader> {
     StreamHeader header;
-    if (frame.header.kind != kHeaderFrame || !Decoder(frame.payload.get_bytes()).decode(header) ||
+    if (frame.header.kind != kHeaderFrame ||
+        !Decoder(frame.payload.get_bytes(), preamble.get_header_version()).decode(header) ||
         !is_valid_header(header)) {
       return make_damage_error("is not a valid header");
     }

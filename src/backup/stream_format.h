@@ -8,12 +8,14 @@
 #include "base/buffer.h"
 #include "base/interval_set.h"
 #include "base/result.h"
+#include "base/version.h"
 
 // The backup stream, which docs/backup.md specifies. All methods block. The files stay the
 // caller's.
 namespace steadydisk::backup {
 
-inline constexpr uint32_t kStreamVersion = 1;
+// From this cluster version on, streams have version 2, which release 0.2.1 cannot read.
+inline constexpr FormatVersion kSnapshotTimeVersion = 4;
 inline constexpr uint64_t kMaxRecordBytes = 1 << 20;
 
 struct StreamHeader {
@@ -24,8 +26,11 @@ struct StreamHeader {
   // Both are empty in a full stream.
   std::string base_snapshot;
   std::string base_identity;
+  uint64_t created_unix_seconds = 0;  // Of the snapshot. Zero exactly in a stream of version 1.
+  std::string cut_identity;           // Empty if unknown.
 
   STEADYDISK_FIELDS(size_bytes, volume, snapshot, identity, base_snapshot, base_identity)
+  STEADYDISK_FIELDS_SINCE(kSnapshotTimeVersion, created_unix_seconds, cut_identity)
   bool operator==(const StreamHeader&) const = default;
   bool is_full() const { return base_identity.empty(); }
 };

@@ -10,7 +10,7 @@ namespace {
 
 using testing::HasSubstr;
 
-const StreamHeader kHeader{1 << 20, "disk", "tuesday", "id2", "monday", "id1"};
+const StreamHeader kHeader{1 << 20, "disk", "tuesday", "id2", "monday", "id1", 1700000000, "cut"};
 
 std::string encode_stream(const std::vector<Interval>& ranges,
                           const StreamHeader& header = kHeader) {
@@ -40,6 +40,15 @@ TEST(StreamFormatTest, RoundTrip) {
   EXPECT_EQ(summary.header, kHeader);
   EXPECT_EQ(summary.end.data_bytes, 512);
   EXPECT_EQ(summary.end.zero_bytes, (1 << 20) - 4096);
+}
+
+TEST(StreamFormatTest, HeaderWithoutATimeHasVersion1) {
+  constexpr size_t kVersionOffset = 8;
+  const StreamHeader header{1 << 20, "disk", "monday", "id1"};
+  const std::string stream = encode_stream({}, header);
+  EXPECT_EQ(stream[kVersionOffset], 1);
+  EXPECT_EQ(verify_bytes(stream).value().header, header);
+  EXPECT_EQ(encode_stream({})[kVersionOffset], 2);
 }
 
 TEST(StreamFormatTest, EveryFlippedBitAndEveryTruncationIsRefused) {
@@ -74,7 +83,7 @@ TEST(StreamFormatTest, InvalidContentsAreRefusedDespiteValidChecksums) {
     EXPECT_THAT(get_failure(encode_stream(ranges)), HasSubstr("invalid"));
   }
   EXPECT_THAT(get_failure(encode_stream({}, {512, "disk", "\xff", "id"})), HasSubstr("header"));
-  EXPECT_THAT(get_failure(encode_stream({}).replace(8, 1, "\x02")), HasSubstr("version=2"));
+  EXPECT_THAT(get_failure(encode_stream({}).replace(8, 1, "\x03")), HasSubstr("version=3"));
 }
 
 }  // namespace

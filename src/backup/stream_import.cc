@@ -112,6 +112,8 @@ class ImportSession {
     proto::ChangeImport& change = *request.mutable_change_import();
     change.set_snapshot(header.snapshot);
     change.set_identity(header.identity);
+    change.set_created_unix_seconds(static_cast<int64_t>(header.created_unix_seconds));
+    change.set_cut_identity(header.cut_identity);
     change.set_base_snapshot(header.base_snapshot);
     change.set_base_identity(header.base_identity);
     change.set_size_bytes(header.size_bytes);

@@ -6,11 +6,14 @@ import random
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 import nbd
 import pytest
 
-from support.cluster import BINARY, MIB, assert_failure, run_program, wait_until
+from support.cluster import (BINARY, MIB, OLD_BINARY, Cluster, assert_failure, run_program,
+                             wait_until)
+from support.process_cluster import ProcessCluster
 
 BLOCK = 4096
 SIZE = 48 * MIB
@@ -347,3 +350,48 @@ def test_schedule_keeps_its_count_across_a_manager_failover(make_cluster):
                                        check=False), "is protected")
     cluster.run_command("snapshot", "unprotect", f"first@{protected}")
     cluster.run_command("snapshot", "delete", f"first@{protected}")
+
+
+def test_import_keeps_the_time_and_the_cut(cluster: Cluster, tmp_path: Path) -> None:
+    def copy_snapshot(source: str, volume: str) -> None:
+        stream = tmp_path / f"{source}-to-{volume}"
+        cluster.run_command("snapshot", "export", source, stream)
+        cluster.run_command("snapshot", "import", stream, volume)
+
+    def get_creation_time(volume: str) -> int:
+        return cluster.query_json("snapshot", "list", volume)[0]["created_unix_seconds"]
+
+    for group in ("source", "copy", "second", "mixed"):
+        cluster.run_command("volume", "create", f"{group}-data", f"{group}-wal", "--size", "1M",
+                            "--consistency-group", group)
+    cluster.run_command("volume", "create", "other", "--size", "1M")
+    cluster.run_command("snapshot", "create", "source-data@monday", "source-wal@monday",
+                        "other@monday")
+    creation_time = get_creation_time("source-data")
+    wait_until(lambda: time.time() >= creation_time + 1, "the next second")
+    for source_group, group in (("source", "copy"), ("copy", "second")):
+        for suffix in ("data", "wal"):
+            copy_snapshot(f"{source_group}-{suffix}@monday", f"{group}-{suffix}")
+        assert get_creation_time(f"{group}-data") == creation_time
+        cluster.run_command("snapshot", "revert", "--consistency-group", group, "monday")
+    header = cluster.query_json("snapshot", "verify", tmp_path / "copy-data@monday-to-second-data")
+    assert header["created_unix_seconds"] == creation_time
+
+    copy_snapshot("source-data@monday", "mixed-data")
+    copy_snapshot("other@monday", "mixed-wal")
+    assert_failure(cluster.run_command("snapshot", "revert", "--consistency-group", "mixed",
+                                       "monday", check=False), "not taken together")
+
+
+def test_previous_release_imports_a_stream_of_an_unfinalized_cluster(
+        process_cluster: ProcessCluster, tmp_path: Path) -> None:
+    cluster = process_cluster
+    cluster.binaries["manager-0"] = OLD_BINARY
+    cluster.start_cluster(nodes=3)
+    cluster.create_attached_volume("db", MIB)
+    cluster.write_export("db", b"1" * MIB)
+    cluster.run_command("snapshot", "create", "db@monday")
+    cluster.run_command("snapshot", "export", "db@monday", tmp_path / "stream")
+    run_program(OLD_BINARY, "--config", cluster.config_path, "snapshot", "import",
+                tmp_path / "stream", "copy")
+    assert_volume_contents(cluster, "copy", b"1" * MIB)

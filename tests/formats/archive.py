@@ -17,6 +17,7 @@ from urllib.parse import quote
 from support.cluster import MIB, Cluster
 
 SECTOR_BYTES = 512
+UNARCHIVED_SNAPSHOT_FIELDS = ("cut_identity", "nbd_export")  # New in release 0.3.0.
 STABLE_VOLUME_FIELDS = ("name", "size_bytes", "state", "gateway", "consistency_group", "limits")
 RECORDED_COMMAND = ("volume", "create", "tenant/thin", "--size", "1M", "--request-id", "stored")
 
@@ -26,7 +27,8 @@ def describe_catalog(cluster):
     return {
         "volumes": [{field: volume[field] for field in STABLE_VOLUME_FIELDS}
                     for volume in cluster.query_json("volume", "list")],
-        "snapshots": [{field: value for field, value in snapshot.items() if field != "nbd_export"}
+        "snapshots": [{field: value for field, value in snapshot.items()
+                       if field not in UNARCHIVED_SNAPSHOT_FIELDS}
                       for snapshot in cluster.query_json("snapshot", "list")
                       if snapshot["schedule"] is None],
         "schedules": [{"name": schedule["name"], "keep_count": schedule["keep_count"]}

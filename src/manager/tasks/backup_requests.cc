@@ -22,6 +22,7 @@ void fill_access(const ClusterState& state, const VolumeState& volume, const Sna
                  uint64_t grant, proto::AdminReply& reply) {
   proto::VolumeAccess access;
   access.set_cluster_id(state.get_cluster_id());
+  access.set_cluster_version(state.get_cluster_version());
   *access.mutable_directory() = make_directory(state).directory_update();
   proto::VolumeAssignment& assignment = *access.mutable_assignment();
   fill_volume_layout(volume, assignment);
@@ -134,6 +135,10 @@ Result<> check_import_target(const VolumeState& volume, const proto::ChangeImpor
     return make_error(ErrorCode::kInvalidArgument, "the stream's identity has length={}",
                       request.identity().size());
   }
+  if (request.cut_identity().size() > kMaxIdentityLength) {
+    return make_error(ErrorCode::kInvalidArgument, "the stream's cut_identity has length={}",
+                      request.cut_identity().size());
+  }
   return validate_name("snapshot", request.snapshot());
 }
 
@@ -151,6 +156,8 @@ Result<> begin_import(VolumeState& volume, const proto::ChangeImport& request) {
           proto::ImportState& import_state = *volume.record.mutable_import_state();
           import_state.set_snapshot(request.snapshot());
           import_state.set_identity(request.identity());
+          import_state.set_created_unix_seconds(request.created_unix_seconds());
+          import_state.set_cut_identity(request.cut_identity());
           import_state.set_base_snapshot(base_name);
         });
   });

@@ -11,6 +11,7 @@
 #include "manager/state/names.h"
 #include "manager/state/volume_copy.h"
 #include "manager/tasks/request_order.h"
+#include "manager/tasks/snapshot_cuts.h"
 
 namespace steadydisk {
 namespace {
@@ -268,6 +269,7 @@ proto::SnapshotInfo make_snapshot_info(const ClusterState& state, const VolumeSt
   info.set_state(snapshot.is_ready() ? "ready" : "pending");
   info.set_created_unix_seconds(snapshot.created_unix_seconds());
   info.set_identity(snapshot.identity());
+  info.set_cut_identity(get_cut_identity(snapshot));
   info.set_schedule(snapshot.schedule());
   info.set_is_protected(snapshot.is_protected());
   return info;

@@ -150,7 +150,7 @@ class RevertTask final : public AdminTask {
   }
 
   // An unavailable volume has been refused by now, because its pending fence would keep its peers
-  // from being attached. Snapshots of different epochs are no cut, and need no common outcome.
+  // from being attached. A restored catalog can complete only a revert to snapshots of one epoch.
   Outcome prepare_volumes(bool is_expired) {
     std::vector<VolumeState*> volumes;
     bool are_all_started = true;

@@ -330,6 +330,11 @@ class CreateSnapshotsTask final : public AdminTask {
       snapshot.set_create_request_id(request_id_);
       snapshot.set_created_unix_seconds(context_.get_unix_seconds());
       snapshot.set_identity(make_identity(target));
+      if (const proto::ImportState& stream = get_volume(target).record.import_state();
+          import_grant_ != 0 && stream.created_unix_seconds() != 0) {
+        snapshot.set_created_unix_seconds(stream.created_unix_seconds());
+        snapshot.set_imported_cut_identity(stream.cut_identity());
+      }
       snapshot.set_schedule(schedule_);
       state_.put_snapshot(get_volume(target), snapshot);
       revisions_.push_back(get_volume(target).snapshot_revision);
