@@ -3,10 +3,14 @@
 import contextlib
 import random
 import shutil
+import signal
+import sys
+from pathlib import Path
 
 import nbd
 
-from support.cluster import MIB
+from support import unix_relay
+from support.cluster import MIB, Cluster
 from support.guest import Guest
 from support.guest_image import GuestImage, build_initramfs, copy_with_libraries, find_kernel
 from support.tls import TlsCluster
@@ -28,21 +32,55 @@ exec sh
 """
 
 
+def start_guest(staging: Path, relay_command: str) -> Guest:
+    """The guest has the files of `staging`. Each of its NBD connections runs `relay_command`."""
+    initramfs = staging.with_name("initramfs")
+    copy_with_libraries(staging, "/sbin/nbd-client")
+    build_initramfs(staging, initramfs, ["virtio_pci", "virtio_net", "nbd"], INIT_SCRIPT)
+    return Guest(GuestImage(find_kernel(), initramfs, None, None), "", [], qemu_options=[
+        "-nic", "user,model=virtio-net-pci,restrict=on,net=192.0.2.0/24,"
+        f"guestfwd=tcp:{FORWARDED_HOST}:10809-cmd:{relay_command}"])
+
+
+def test_timed_out_write_never_replaces_a_later_one(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.create_attached_volume("db", MIB)
+    staging = tmp_path / "staging"
+    staging.mkdir()
+    (staging / "old").write_bytes(b"o" * MIB)
+    (staging / "new").write_bytes(b"n" * MIB)
+    node_names = [name for name in cluster.get_processes() if name.startswith("node-")]
+    client_command = f"/sbin/nbd-client {FORWARDED_HOST} -name db"
+    relay_command = f"{sys.executable} {unix_relay.__file__} {cluster.get_nbd_socket()}"
+    with contextlib.closing(start_guest(staging, relay_command)) as guest:
+        # With two connections, the driver would resend on one that is already open.
+        guest.run_command(f"! {client_command} /dev/nbd0 -connections 2 -timeout 2")
+        assert "does not support multiple connections" in guest.run_command("dmesg | grep nbd0")
+
+        guest.run_command(f"{client_command} /dev/nbd1 -timeout 5 -persist")
+        guest.run_command("dd if=/dev/nbd1 of=/dev/null count=1")  # Scans for partitions.
+        guest.run_command(f"{client_command} /dev/nbd2 && dd if=/dev/nbd2 of=/dev/null count=1")
+        with contextlib.ExitStack() as pause_stack:
+            for name in node_names:
+                cluster.signal_process(name, signal.SIGSTOP)
+                pause_stack.callback(cluster.signal_process, name, signal.SIGCONT)
+            guest.run_command("! dd if=/old of=/dev/nbd1 bs=64k conv=fsync")
+            assert "Connection timed out" in guest.run_command("dmesg | grep nbd1")
+            guest.run_command("dd if=/new of=/dev/nbd2 bs=64k conv=fsync & writer_pid=$!")
+        guest.run_command("wait $writer_pid")
+    cluster.assert_contents("db", b"n" * MIB)
+
+
 def test_nbd_client_writes_over_tls(make_cluster, tmp_path):
     data = random.Random(1).randbytes(MIB)
     with contextlib.ExitStack() as stack:
         secure = TlsCluster(stack, make_cluster())
         secure.start_tcp_gateway("tcp")
         secure.cluster.create_attached_volume("db", len(data), "tcp")
-        staging, initramfs = tmp_path / "staging", tmp_path / "initramfs"
-        copy_with_libraries(staging, "/sbin/nbd-client")
+        staging = tmp_path / "staging"
         shutil.copytree(secure.issue_credential("nbd-client", "db"), staging / "db")
         (staging / "data").write_bytes(data)
-        build_initramfs(staging, initramfs, ["virtio_pci", "virtio_net", "nbd"], INIT_SCRIPT)
         host, port = secure.addresses["nbd"]
-        guest = Guest(GuestImage(find_kernel(), initramfs, None, None), "", [], qemu_options=[
-            "-nic", "user,model=virtio-net-pci,restrict=on,net=192.0.2.0/24,"
-            f"guestfwd=tcp:{FORWARDED_HOST}:10809-cmd:busybox nc {host} {port}"])
+        guest = start_guest(staging, f"busybox nc {host} {port}")
         stack.callback(guest.close)
         guest.run_command(
             f"/sbin/nbd-client {FORWARDED_HOST} -name db /dev/nbd0 -tlshostname {host} "
