@@ -31,3 +31,8 @@ oldest is tested, so a dispatch costs at most one scan of the append flow for ea
 
 **Tests.** `TwoFlowOverlapTest.WritesKeepTheirArrivalOrder`, `DispatchTest.RandomOverlappingWritesKeepTheirArrivalOrder` and
 `DamagedBlockTest.OvertakenWritesChangeOnlyTheBytesThatNoLaterWriteCovers` fail without the fixes.
+
+**Seed 398** then failed: the durability checker looked on the disks for a write whose only sector a later write had replaced. The overtaken write
+adopts bytes only from an entry that has committed successfully, and is acknowledged only after its own entry has committed too. A snapshot between the two entries
+has the later write, and is cut before the earlier one's acknowledgement. So the checker now accepts a block of an unaligned write if a later write, durable on two hosts, covers each
+of the write's sectors in it. It cannot observe a trim, and so accepts any later one that was issued before the acknowledgement.

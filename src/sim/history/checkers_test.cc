@@ -154,6 +154,28 @@ TEST_F(HistoryCheckerTest, DurabilityRequiresTwoDistinctHosts) {
   EXPECT_EQ(checker.check_acknowledgement(history, id), std::nullopt);
 }
 
+TEST_F(HistoryCheckerTest, UnstoredWriteRequiresADurableLaterWriteForEachSector) {
+  DurabilityChecker checker;
+  const auto store_write = [&](WriteId write_id, size_t host_count) {
+    const Buffer data = encode_sectors(write_id, history.writes[write_id].sectors);
+    checker.record_received_entry(data.get_bytes());
+    for (size_t host_index = 0; host_index < host_count; ++host_index) {
+      checker.record_durable_block(host_index, data.get_bytes());
+    }
+  };
+  const WriteId aligned_id = add_write({{0, 8}, 1, 4});
+  store_write(add_write({{0, 8}, 2, 3}), 2);
+  EXPECT_NE(checker.check_acknowledgement(history, aligned_id), std::nullopt);
+  const WriteId id = add_write({{2, 4}, 10, 20});
+  store_write(add_write({{0, 3}, 11, 15}), 2);
+  EXPECT_NE(checker.check_acknowledgement(history, id), std::nullopt);
+  const WriteId last_id = add_write({{3, 8}, 12, 16});
+  store_write(last_id, 1);
+  EXPECT_NE(checker.check_acknowledgement(history, id), std::nullopt);
+  store_write(last_id, 2);
+  EXPECT_EQ(checker.check_acknowledgement(history, id), std::nullopt);
+}
+
 TEST_F(HistoryCheckerTest, AcknowledgementRequiresASecondVoterToReceiveEveryBlock) {
   const WriteId id = add_write({{0, 16}, 10, 20});
   const Buffer data = encode_sectors(id, {0, 16});

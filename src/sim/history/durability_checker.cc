@@ -39,19 +39,52 @@ Violation DurabilityChecker::check_acknowledgement(const History& history, Write
   const WriteRecord& write = history.writes[id];
   for (uint64_t block = write.sectors.begin / kSectorsPerBlock;
        !write.is_zeroes && block * kSectorsPerBlock < write.sectors.end; ++block) {
-    const auto entry = host_masks_.find({id, block});
-    const int host_count = entry == host_masks_.end() ? 0 : std::popcount(entry->second);
-    if (host_count < 2) {
-      return fmt::format("durability: the block at {} of {} is durable on host_count={}",
-                         format_sector(block * kSectorsPerBlock), format_write(history, id),
-                         host_count);
-    }
-    if (!received_blocks_.contains({id, block})) {
-      return fmt::format("reachability: no second voter has received the block at {} of {}",
-                         format_sector(block * kSectorsPerBlock), format_write(history, id));
+    if (Violation violation = check_block(history, id, block);
+        violation && !is_block_overwritten(history, id, block)) {
+      return violation;
     }
   }
   return std::nullopt;
+}
+
+Violation DurabilityChecker::check_block(const History& history, WriteId id, uint64_t block) const {
+  const auto entry = host_masks_.find({id, block});
+  const int host_count = entry == host_masks_.end() ? 0 : std::popcount(entry->second);
+  if (host_count < 2) {
+    return fmt::format("durability: the block at {} of {} is durable on host_count={}",
+                       format_sector(block * kSectorsPerBlock), format_write(history, id),
+                       host_count);
+  }
+  if (!received_blocks_.contains({id, block})) {
+    return fmt::format("reachability: no second voter has received the block at {} of {}",
+                       format_sector(block * kSectorsPerBlock), format_write(history, id));
+  }
+  return std::nullopt;
+}
+
+bool DurabilityChecker::is_block_overwritten(const History& history, WriteId id,
+                                             uint64_t block) const {
+  // Only a write with a partial block can be overtaken.
+  const Interval sectors = history.writes[id].sectors;
+  if (sectors.begin % kSectorsPerBlock == 0 && sectors.end % kSectorsPerBlock == 0) {
+    return false;
+  }
+  const auto is_overwritten = [&](SectorAddress sector) {
+    for (WriteId later_id = id + 1; later_id < history.writes.size(); ++later_id) {
+      const WriteRecord& later = history.writes[later_id];
+      if (later.covers(sector) && (later.is_zeroes || !check_block(history, later_id, block))) {
+        return true;
+      }
+    }
+    return false;
+  };
+  for (SectorAddress sector = block * kSectorsPerBlock; sector < (block + 1) * kSectorsPerBlock;
+       ++sector) {
+    if (history.writes[id].covers(sector) && !is_overwritten(sector)) {
+      return false;
+    }
+  }
+  return true;
 }
 
 }  // namespace steadydisk::sim

@@ -22,6 +22,12 @@ class DurabilityChecker {
   Violation check_acknowledgement(const History& history, WriteId id) const;
 
  private:
+  Violation check_block(const History& history, WriteId id, uint64_t block) const;
+  // A gateway stores none of the sectors that a later write has replaced first. True if each of
+  // the write's sectors in `block` has a later write that passes check_block(), or that is a trim,
+  // which leaves no data to observe.
+  bool is_block_overwritten(const History& history, WriteId id, uint64_t block) const;
+
   // By write and volume block, a bit for each host.
   absl::flat_hash_map<std::pair<WriteId, uint64_t>, uint32_t> host_masks_;
   absl::flat_hash_set<std::pair<WriteId, uint64_t>> received_blocks_;
