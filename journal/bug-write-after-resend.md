@@ -31,6 +31,6 @@ a resend on a connection that was already open, every write would have to wait f
 connection at its limit would stop them all.
 
 **Test.** `NbdServerTest.UnreadWriteOfOpenConnectionNeverFollowsItsResend` and `IncompleteWriteOfOpenConnectionNeverFollowsItsResend`;
-`UndetectedResendTest`, which also has the open cases.
+`UndetectedResendTest`, whose remaining cases now test [the manual's rule](kernel-client.md#resends).
 
 **Cost.** The first write of a connection that opens beside a busy writer waits 10 ms or more.
